@@ -1,0 +1,119 @@
+// Package batch defines what a producer sends and what its shard answers.
+//
+// All times are Unix milliseconds.
+package batch
+
+import (
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Never is a time before every sample. It leaves room to subtract any duration.
+const Never int64 = math.MinInt64 / 2
+
+// ShardOf places a producer. Changing it would strand every saved sample.
+func ShardOf(producer string, shards int) int {
+	return int(xxhash.Sum64String(producer) % uint64(shards))
+}
+
+// Kind says how a shard is to treat a batch.
+type Kind uint8
+
+const (
+	// Push carries samples that a third party sent. They may come through any gateway, any
+	// number of times, and the shard infers the seal from their rhythm.
+	Push Kind = iota
+	// Open asks for a new epoch, which fences every earlier one.
+	Open
+	// Sequenced carries a collector's own samples, partials and seal under (Epoch, Seq).
+	Sequenced
+	// Resend carries a collector's samples from an earlier or fenced epoch. They are saved
+	// like a Push, but say nothing about how far the producer is complete.
+	Resend
+	// Retire takes a producer off the roster: a sign-off if Epoch is set, else an operator's order.
+	Retire
+)
+
+// A Batch is one producer's unit of admission: all of it commits in one log record.
+type Batch struct {
+	Producer string
+	Kind     Kind
+	Epoch    uint64 // Sequenced and sign-off: as granted by Open
+	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch
+
+	Samples  Samples
+	Metadata []Metadata
+
+	// The rest belongs to Sequenced batches.
+	Seal     int64     // this epoch will send no further sample at or before this time
+	Lost     []Span    // times whose samples the collector dropped unsent
+	Plan     uint64    // the plan version that the collector runs
+	Since    int64     // the partials saw every sample of this epoch after this time
+	Partials []Partial // for steps after the previous batch's seal, up to this one's
+}
+
+// A Span is the times after From, up to and including To.
+type Span struct{ From, To int64 }
+
+// Samples holds series in columns. Series i has the samples [Ends[i-1], Ends[i]), in any order.
+type Samples struct {
+	// Layout is the series' label sets. A producer mostly repeats it, so it may be left out
+	// once the shard has accepted it, in which case Digest stands for it.
+	Layout Layout
+	Digest Digest
+
+	Ends       []uint32
+	Times      []int64
+	Floats     []float64
+	Histograms []*histogram.FloatHistogram // nil, or as long as Times with nil for each float
+}
+
+// A Layout is a list of label sets, encoded.
+type Layout []byte
+
+// A Digest identifies a Layout.
+type Digest [16]byte
+
+// Metadata describes a metric family.
+type Metadata struct{ Metric, Type, Unit, Help string }
+
+// A Partial is one producer's result for one slice of a definition at one step.
+// Empty Rows is the proof of having looked and found nothing.
+type Partial struct {
+	Slice  [16]byte
+	Step   int64
+	Groups []labels.Labels // the labels of the groups that Rows refers to
+	Rows   []byte
+}
+
+// Outcome is a shard's decision on a batch.
+type Outcome uint8
+
+const (
+	// Saved acknowledges the batch, now or as a replay, but for the samples in Verdict.Refused.
+	Saved Outcome = iota + 1
+	// Unknown is never the shard's own word: no verdict came in time. Send the batch again.
+	Unknown
+	// UnknownLayout took nothing. Send the batch again with its Layout.
+	UnknownLayout
+	// Gap took nothing, because an earlier sequence number is missing. Verdict.Seq is the last one saved.
+	Gap
+	// Fenced took nothing, because a newer epoch has been opened.
+	Fenced
+	// Invalid took nothing and never will. Verdict.Detail says why.
+	Invalid
+)
+
+// A Verdict answers one batch.
+type Verdict struct {
+	Outcome    Outcome
+	Epoch, Seq uint64 // the producer's position after the batch
+	Refused    int    // samples that were not taken, and never will be
+	Detail     string // which samples or what was wrong, for a person to read
+
+	// PlanTag changes whenever the part of the plan that can match the producer may have.
+	PlanTag uint64
+}

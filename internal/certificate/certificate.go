@@ -1,0 +1,116 @@
+// Package certificate holds the checks that an answer must pass, and the record of them that
+// travels with it.
+package certificate
+
+import "fmt"
+
+// Source says where an answer came from, or may come from.
+type Source string
+
+// The sources. Auto is only ever asked for.
+const (
+	Auto    Source = "auto"
+	Summary Source = "summary"
+	Exact   Source = "exact"
+)
+
+// ErrorKind says what an error bound is a bound on.
+type ErrorKind string
+
+// The kinds of error.
+const (
+	None     ErrorKind = "none"
+	Relative ErrorKind = "relative"
+	Rank     ErrorKind = "rank"
+)
+
+// A Certificate accompanies every reply to a query. Its times are Unix seconds.
+type Certificate struct {
+	Source        Source     `json:"source,omitempty"`
+	Refused       Reason     `json:"refused,omitempty"`
+	Plan          uint64     `json:"plan"`
+	Cut           string     `json:"cut,omitempty"`
+	Watermark     float64    `json:"watermark"`
+	MaxStaleness  float64    `json:"max_staleness"`
+	Error         Bound      `json:"error"`
+	Producers     Producers  `json:"producers"`
+	WithheldCount int        `json:"withheld_count"`
+	Withheld      []Withheld `json:"withheld"`
+	Checks        []Check    `json:"checks"`
+}
+
+// A Bound holds for every value in an answer.
+type Bound struct {
+	Kind       ErrorKind `json:"kind"`
+	Bound      float64   `json:"bound"`
+	Confidence float64   `json:"confidence"`
+}
+
+// NoError is the bound of an answer that no sketch went into.
+var NoError = Bound{Kind: None, Confidence: 1}
+
+// Producers accounts for everyone who could match a query.
+type Producers struct {
+	Required    int      `json:"required"`
+	Repaired    int      `json:"repaired"`
+	AbsentCount int      `json:"absent_count"`
+	Absent      []Absent `json:"absent"`
+}
+
+// Absent names a producer whose samples are in the answer only up to Through.
+type Absent struct {
+	ID      string  `json:"id"`
+	Through float64 `json:"through"`
+	// State is "absent", "down", or "gap" for one that is back but lost samples in the query's range.
+	State string `json:"state"`
+}
+
+// Withheld says that results with these labels are left out from From to To, both included.
+type Withheld struct {
+	Labels   map[string]string `json:"labels"`
+	From     float64           `json:"from"`
+	To       float64           `json:"to"`
+	Coverage float64           `json:"coverage"`
+}
+
+// A Check is the outcome of one of the seven checks. On an exact answer, a failed one says why
+// summaries were not used.
+type Check struct {
+	Name   string `json:"name"`
+	OK     bool   `json:"ok"`
+	Detail string `json:"detail,omitempty"`
+}
+
+// Reason is why a query was refused.
+type Reason string
+
+// The reasons.
+const (
+	Stale       Reason = "stale"
+	Incomplete  Reason = "incomplete"
+	Accuracy    Reason = "accuracy"
+	Unplanned   Reason = "unplanned"
+	CutExpired  Reason = "cut_expired"
+	Unavailable Reason = "unavailable"
+	Overloaded  Reason = "overloaded"
+)
+
+// A Refusal is the error for a query that cannot be answered as asked.
+type Refusal struct {
+	Reason  Reason
+	Message string // what happened and what to do
+	Final   bool   // retrying cannot help
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// Refuse makes a refusal that a retry may overcome.
+func Refuse(reason Reason, format string, args ...any) *Refusal {
+	return &Refusal{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+// ForGood marks a refusal as one that a retry cannot overcome.
+func (r *Refusal) ForGood() *Refusal {
+	r.Final = true
+	return r
+}
