@@ -1,0 +1,131 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// MaxBytes bounds one encoded batch. A sender splits whatever comes out larger.
+const MaxBytes = 4 << 20
+
+// version leads every batch and every list of verdicts. Batches outlive the program
+// that wrote them, in logs and spools, so any change of format needs a new one.
+const version = 1
+
+// AppendTo appends the batch's encoding to dst, with the layout's digest if Digest is zero:
+//
+//	version | producer | kind | epoch | seq
+//	digest | block(layout) | runs of times | numbers | histograms
+//	block(metadata) | seal | lost | plan | since | block(partials)
+//
+// Integers are varints, and strings and lists follow their length. Blocks are compressed.
+func (b *Batch) AppendTo(dst []byte) []byte {
+	dst = appendBytes(append(dst, version), b.Producer)
+	dst = append(dst, byte(b.Kind))
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
+	dst = b.Samples.appendTo(dst)
+	dst = appendBlock(dst, encodeMetadata(b.Metadata))
+	dst = appendCount(binary.AppendVarint(dst, b.Seal), len(b.Lost))
+	for _, span := range b.Lost {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, span.From), span.To)
+	}
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
+	return appendBlock(dst, encodePartials(b.Partials))
+}
+
+// Decode replaces b with the batch in src. It reuses b's slices, and Layout and the partials'
+// Rows may alias src; strings, labels and histograms are the caller's to keep. The columns are sure
+// to agree with each other, but not with the layout, and histograms are not validated.
+func (b *Batch) Decode(src []byte) error {
+	r := reader{rest: src}
+	r.version()
+	b.Producer = r.string()
+	if b.Kind = Kind(r.byte()); b.Kind > Retire {
+		r.fail(fmt.Errorf("kind %d is unknown", b.Kind))
+	}
+	b.Epoch, b.Seq = r.uvarint(), r.uvarint()
+	b.Samples.decode(&r)
+	b.Metadata = r.metadata(b.Metadata[:0])
+	b.Seal, b.Lost = r.varint(), b.Lost[:0]
+	for range r.count(2) {
+		b.Lost = append(b.Lost, Span{From: r.varint(), To: r.varint()})
+	}
+	b.Plan, b.Since = r.uvarint(), r.varint()
+	b.Partials = r.partials(b.Partials[:0])
+	if err := r.end(); err != nil {
+		return fmt.Errorf("cannot decode batch: %w", err)
+	}
+	return nil
+}
+
+// ProducerOf reads just enough of an encoded batch to route it.
+func ProducerOf(encoded []byte) (string, error) {
+	r := reader{rest: encoded}
+	r.version()
+	producer := r.string()
+	if r.err != nil {
+		return "", fmt.Errorf("cannot decode batch: %w", r.err)
+	}
+	return producer, nil
+}
+
+func (r *reader) version() {
+	if v := r.byte(); v != version {
+		r.fail(fmt.Errorf("it has format %d and this program reads %d; upgrade the older side", v, version))
+	}
+}
+
+func encodeMetadata(list []Metadata) (dst []byte) {
+	for _, m := range list {
+		for _, s := range [...]string{m.Metric, m.Type, m.Unit, m.Help} {
+			dst = appendBytes(dst, s)
+		}
+	}
+	return dst
+}
+
+func (r *reader) metadata(dst []Metadata) []Metadata {
+	block := reader{rest: r.block()}
+	for len(block.rest) > 0 {
+		dst = append(dst, Metadata{Metric: block.string(), Type: block.string(), Unit: block.string(), Help: block.string()})
+	}
+	if block.err != nil {
+		r.fail(block.err)
+	}
+	return dst
+}
+
+func encodePartials(list []Partial) (dst []byte) {
+	for _, p := range list {
+		dst = binary.AppendVarint(append(dst, p.Slice[:]...), p.Step)
+		dst = appendCount(dst, len(p.Groups))
+		for _, group := range p.Groups {
+			dst = Layout(dst).Append(group)
+		}
+		dst = appendBytes(dst, p.Rows)
+	}
+	return dst
+}
+
+func (r *reader) partials(dst []Partial) []Partial {
+	block := reader{rest: r.block()}
+	var builder labels.ScratchBuilder
+	for len(block.rest) > 0 {
+		var p Partial
+		block.fill(p.Slice[:])
+		p.Step = block.varint()
+		for range block.count(1) {
+			p.Groups = append(p.Groups, block.labels(&builder))
+		}
+		if rows := block.bytes(); len(rows) > 0 {
+			p.Rows = rows
+		}
+		dst = append(dst, p)
+	}
+	if block.err != nil {
+		r.fail(block.err)
+	}
+	return dst
+}

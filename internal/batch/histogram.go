@@ -1,0 +1,88 @@
+package batch
+
+import (
+	"encoding/binary"
+
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// appendHistograms writes each histogram after its index in the column plus one, and ends with a zero.
+func appendHistograms(dst []byte, column []*histogram.FloatHistogram) []byte {
+	for i, h := range column {
+		if h == nil {
+			continue
+		}
+		dst = append(appendCount(dst, i+1), byte(h.CounterResetHint))
+		dst = binary.AppendVarint(dst, int64(h.Schema))
+		for _, v := range [...]float64{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum} {
+			dst = appendNumber(dst, v, new(int64))
+		}
+		dst = appendNumbers(appendSpans(dst, h.PositiveSpans), h.PositiveBuckets)
+		dst = appendNumbers(appendSpans(dst, h.NegativeSpans), h.NegativeBuckets)
+		dst = appendNumbers(dst, h.CustomValues)
+	}
+	return append(dst, 0)
+}
+
+func (r *reader) histograms(samples int) (column []*histogram.FloatHistogram) {
+	for i := r.uvarint(); i > 0; i = r.uvarint() {
+		if i > uint64(samples) {
+			r.fail(errCorrupt)
+			return nil
+		}
+		if column == nil {
+			column = make([]*histogram.FloatHistogram, samples)
+		}
+		column[i-1] = &histogram.FloatHistogram{
+			CounterResetHint: histogram.CounterResetHint(r.byte()),
+			Schema:           int32(r.varint()),
+			ZeroThreshold:    r.number(new(int64)),
+			ZeroCount:        r.number(new(int64)),
+			Count:            r.number(new(int64)),
+			Sum:              r.number(new(int64)),
+			PositiveSpans:    r.spans(),
+			PositiveBuckets:  r.numbers(),
+			NegativeSpans:    r.spans(),
+			NegativeBuckets:  r.numbers(),
+			CustomValues:     r.numbers(),
+		}
+	}
+	return column
+}
+
+func appendSpans(dst []byte, spans []histogram.Span) []byte {
+	dst = appendCount(dst, len(spans))
+	for _, s := range spans {
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(s.Offset)), uint64(s.Length))
+	}
+	return dst
+}
+
+func (r *reader) spans() (spans []histogram.Span) {
+	for range r.count(2) {
+		spans = append(spans, histogram.Span{Offset: int32(r.varint()), Length: uint32(r.uvarint())})
+	}
+	return spans
+}
+
+func appendNumbers(dst []byte, values []float64) []byte {
+	dst = appendCount(dst, len(values))
+	var previous int64
+	for _, v := range values {
+		dst = appendNumber(dst, v, &previous)
+	}
+	return dst
+}
+
+func (r *reader) numbers() []float64 {
+	n := r.count(1)
+	if n == 0 {
+		return nil
+	}
+	values := make([]float64, n)
+	var previous int64
+	for i := range values {
+		values[i] = r.number(&previous)
+	}
+	return values
+}

@@ -1,0 +1,67 @@
+package batch
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Append returns the layout with one more label set. Layouts may also be concatenated.
+func (l Layout) Append(set labels.Labels) Layout {
+	l = appendCount(l, set.Len())
+	set.Range(func(label labels.Label) {
+		l = appendBytes(appendBytes(l, label.Name), label.Value)
+	})
+	return l
+}
+
+// Decode returns the label sets, which share no memory with the layout. It refuses a set that
+// is empty, is not sorted by name, repeats a name, or has a name or value that is empty or not UTF-8.
+func (l Layout) Decode() ([]labels.Labels, error) {
+	var (
+		r       = reader{rest: l}
+		sets    []labels.Labels
+		builder labels.ScratchBuilder
+	)
+	for len(r.rest) > 0 {
+		set := r.labels(&builder)
+		if set.IsEmpty() {
+			r.fail(errors.New("it has no labels"))
+		}
+		if r.err != nil {
+			return nil, fmt.Errorf("cannot decode series %d of the layout: %w", len(sets), r.err)
+		}
+		sets = append(sets, set)
+	}
+	return sets, nil
+}
+
+// Digest identifies the layout. The empty layout has the zero Digest.
+func (l Layout) Digest() Digest {
+	if len(l) == 0 {
+		return Digest{}
+	}
+	sum := sha256.Sum256(l)
+	return Digest(sum[:len(Digest{})])
+}
+
+func (r *reader) labels(builder *labels.ScratchBuilder) labels.Labels {
+	builder.Reset()
+	var previous []byte
+	for range r.count(2) {
+		name, value := r.bytes(), r.bytes()
+		if !isLabelText(name) || !isLabelText(value) || bytes.Compare(previous, name) >= 0 {
+			r.fail(fmt.Errorf("label %.100q is empty, repeated, out of order or not UTF-8", name))
+			return labels.EmptyLabels()
+		}
+		builder.Add(string(name), string(value))
+		previous = name
+	}
+	return builder.Labels()
+}
+
+func isLabelText(b []byte) bool { return len(b) > 0 && len(b) <= maxInflated && utf8.Valid(b) }

@@ -1,0 +1,65 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// AppendRequest appends encoded batches to dst, each after its length. Requests may be concatenated.
+func AppendRequest(dst []byte, encoded [][]byte) []byte {
+	for _, b := range encoded {
+		dst = appendBytes(dst, b)
+	}
+	return dst
+}
+
+// SplitRequest undoes AppendRequest. The batches alias body.
+func SplitRequest(body []byte) ([][]byte, error) {
+	const minBytes = len(Digest{}) // keeps the list from being much larger than the body
+	var encoded [][]byte
+	for r := (reader{rest: body}); len(r.rest) > 0; {
+		b := r.bytes()
+		if len(b) < minBytes {
+			return nil, fmt.Errorf("cannot read batch %d of the request: %w", len(encoded), errCorrupt)
+		}
+		if len(b) > MaxBytes {
+			return nil, fmt.Errorf("batch %d of the request has %d bytes, the limit is %d; split it", len(encoded), len(b), MaxBytes)
+		}
+		encoded = append(encoded, b)
+	}
+	return encoded, nil
+}
+
+// AppendVerdicts appends the encoding of a request's verdicts to dst.
+func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
+	dst = appendCount(append(dst, version), len(verdicts))
+	for _, v := range verdicts {
+		dst = append(dst, byte(v.Outcome))
+		for _, n := range [...]uint64{v.Epoch, v.Seq, uint64(v.Refused), v.PlanTag} {
+			dst = binary.AppendUvarint(dst, n)
+		}
+		dst = appendBytes(dst, v.Detail)
+	}
+	return dst
+}
+
+// DecodeVerdicts undoes AppendVerdicts. The result shares no memory with src.
+func DecodeVerdicts(src []byte) ([]Verdict, error) {
+	r := reader{rest: src}
+	r.version()
+	verdicts := make([]Verdict, r.count(6))
+	for i := range verdicts {
+		verdicts[i] = Verdict{
+			Outcome: Outcome(r.byte()),
+			Epoch:   r.uvarint(),
+			Seq:     r.uvarint(),
+			Refused: int(r.uvarint()),
+			PlanTag: r.uvarint(),
+			Detail:  r.string(),
+		}
+	}
+	if err := r.end(); err != nil {
+		return nil, fmt.Errorf("cannot decode verdicts: %w", err)
+	}
+	return verdicts, nil
+}

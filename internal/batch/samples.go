@@ -1,0 +1,129 @@
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+)
+
+// Add appends one series. It clears Digest, which no longer describes the layout.
+func (s *Samples) Add(l labels.Labels, floats []promql.FPoint, histograms []promql.HPoint) {
+	s.Layout, s.Digest = s.Layout.Append(l), Digest{}
+	for _, p := range floats {
+		s.Append(p.T, p.F, nil)
+	}
+	for _, p := range histograms {
+		s.Append(p.T, 0, p.H)
+	}
+	s.Ends = append(s.Ends, uint32(len(s.Times)))
+}
+
+// Append adds a sample to the columns: h, or f if h is nil. The caller keeps Ends.
+func (s *Samples) Append(t int64, f float64, h *histogram.FloatHistogram) {
+	if h != nil && s.Histograms == nil {
+		s.Histograms = make([]*histogram.FloatHistogram, len(s.Times))
+	}
+	s.Times, s.Floats = append(s.Times, t), append(s.Floats, f)
+	if s.Histograms != nil {
+		s.Histograms = append(s.Histograms, h)
+	}
+}
+
+// Reset empties the samples and keeps the columns' memory, but not the layout's, which may be shared.
+func (s *Samples) Reset() {
+	*s = Samples{Ends: s.Ends[:0], Times: s.Times[:0], Floats: s.Floats[:0]}
+}
+
+// Bounds returns where series i starts and ends in the columns.
+func (s *Samples) Bounds(i int) (from, to int) {
+	if i > 0 {
+		from = int(s.Ends[i-1])
+	}
+	return from, int(s.Ends[i])
+}
+
+func (s *Samples) timesOf(i int) []int64 {
+	from, to := s.Bounds(i)
+	return s.Times[from:to]
+}
+
+func (s *Samples) appendTo(dst []byte) []byte {
+	digest := s.Digest
+	if digest == (Digest{}) {
+		digest = s.Layout.Digest()
+	}
+	dst = appendBlock(append(dst, digest[:]...), s.Layout)
+	dst = s.appendTimes(dst)
+	for i := range s.Ends {
+		from, to := s.Bounds(i)
+		var previous int64
+		for _, f := range s.Floats[from:to] {
+			dst = appendNumber(dst, f, &previous)
+		}
+	}
+	return appendHistograms(dst, s.Histograms)
+}
+
+func (s *Samples) decode(r *reader) {
+	s.Reset()
+	r.fill(s.Digest[:])
+	if layout := Layout(r.block()); len(layout) > 0 {
+		s.Layout = layout
+		if layout.Digest() != s.Digest {
+			r.fail(errors.New("its digest is not that of its layout"))
+		}
+	}
+	s.decodeTimes(r)
+	for i := range s.Ends {
+		var previous int64
+		for range s.timesOf(i) {
+			s.Floats = append(s.Floats, r.number(&previous))
+		}
+	}
+	s.Histograms = r.histograms(len(s.Times))
+}
+
+// appendTimes writes each run of series that share their times once, which for a scrape is once in all.
+func (s *Samples) appendTimes(dst []byte) []byte {
+	var previous int64
+	for i := 0; i < len(s.Ends); {
+		times, run := s.timesOf(i), 1
+		for len(times) > 0 && i+run < len(s.Ends) && slices.Equal(times, s.timesOf(i+run)) {
+			run++
+		}
+		dst = appendCount(appendCount(dst, run), len(times))
+		for _, t := range times {
+			dst = binary.AppendVarint(dst, t-previous)
+			previous = t
+		}
+		i += run
+	}
+	return append(dst, 0)
+}
+
+func (s *Samples) decodeTimes(r *reader) {
+	var previous int64
+	for run := r.count(1); run > 0; run = r.count(1) {
+		n, first := r.count(1), len(s.Times)
+		// Every sample has a byte or more still to come, and empty series are never in a run.
+		if first+run*n > len(r.rest) || n == 0 && run > 1 {
+			r.fail(errCorrupt)
+			return
+		}
+		for range n {
+			previous += r.varint()
+			s.Times = append(s.Times, previous)
+		}
+		s.Ends = append(s.Ends, uint32(len(s.Times)))
+		for range run - 1 {
+			for _, t := range s.Times[first : first+n] {
+				s.Times = append(s.Times, t)
+			}
+			s.Ends = append(s.Ends, uint32(len(s.Times)))
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+var errCorrupt = errors.New("it is cut short or corrupt")
+
+// A reader consumes encoded fields. After its first error it returns only zeros,
+// so callers check err once, at the end.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+func (r *reader) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+	r.rest = nil
+}
+
+// end returns the first error, or one for bytes that nothing has read.
+func (r *reader) end() error {
+	if len(r.rest) > 0 {
+		r.fail(errCorrupt)
+	}
+	return r.err
+}
+
+func (r *reader) uvarint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.fail(errCorrupt)
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *reader) varint() int64 { return unzigzag(r.uvarint()) }
+
+// count reads the length of a list whose items take at least size bytes each, which
+// keeps a forged length from allocating more than the input justifies.
+func (r *reader) count(size int) int {
+	n := r.uvarint()
+	if n > uint64(len(r.rest)/size) {
+		r.fail(errCorrupt)
+		return 0
+	}
+	return int(n)
+}
+
+func (r *reader) bytes() []byte {
+	n := r.count(1)
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+func (r *reader) string() string { return string(r.bytes()) }
+
+func (r *reader) fill(dst []byte) {
+	if len(r.rest) < len(dst) {
+		r.fail(errCorrupt)
+		return
+	}
+	r.rest = r.rest[copy(dst, r.rest):]
+}
+
+func (r *reader) byte() byte {
+	var b [1]byte
+	r.fill(b[:])
+	return b[0]
+}
+
+func appendCount(dst []byte, n int) []byte { return binary.AppendUvarint(dst, uint64(n)) }
+
+func appendBytes[T ~string | ~[]byte](dst []byte, b T) []byte {
+	return append(appendCount(dst, len(b)), b...)
+}
+
+func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }
+func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
+
+// A number is one varint. Its low three bits give a count of decimal places, and the rest
+// the digits, as a difference from the digits of the number before it in the same series.
+// A float that no short decimal reproduces bit for bit has verbatim there, and its 8 bytes follow.
+const verbatim = 7
+
+var powersOfTen = [verbatim]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
+
+func appendNumber(dst []byte, v float64, previous *int64) []byte {
+	for places, power := range &powersOfTen {
+		scaled := math.RoundToEven(v * power)
+		if !(math.Abs(scaled) < 1<<53) {
+			break
+		}
+		digits := int64(scaled)
+		if math.Float64bits(float64(digits)/power) == math.Float64bits(v) {
+			dst = binary.AppendUvarint(dst, zigzag(digits-*previous)<<3|uint64(places))
+			*previous = digits
+			return dst
+		}
+	}
+	return binary.LittleEndian.AppendUint64(append(dst, verbatim), math.Float64bits(v))
+}
+
+func (r *reader) number(previous *int64) float64 {
+	u := r.uvarint()
+	places := u & 7
+	if places == verbatim {
+		var b [8]byte
+		r.fill(b[:])
+		return math.Float64frombits(binary.LittleEndian.Uint64(b[:]))
+	}
+	*previous += unzigzag(u >> 3)
+	return float64(*previous) / powersOfTen[places]
+}
+
+// A block is its inflated length, or 0 if it is stored as it is, and then its bytes.
+const (
+	minCompressed = 128
+	// maxInflated bounds what a block can make a reader allocate. A longer one is left
+	// uncompressed, so that its batch exceeds MaxBytes and the sender splits it.
+	maxInflated = 2 * MaxBytes
+)
+
+// The small window and low concurrency keep a host's collector small.
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(2)))
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		return must(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxInflated)))
+	})
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func appendBlock(dst, block []byte) []byte {
+	if len(block) < minCompressed || len(block) > maxInflated {
+		return appendBytes(append(dst, 0), block)
+	}
+	return appendBytes(appendCount(dst, len(block)), compressor().EncodeAll(block, nil))
+}
+
+func (r *reader) block() []byte {
+	size, stored := r.uvarint(), r.bytes()
+	if size == 0 {
+		return stored
+	}
+	if size <= maxInflated {
+		block, err := decompressor().DecodeAll(stored, make([]byte, 0, size))
+		if err == nil && len(block) == int(size) {
+			return block
+		}
+	}
+	r.fail(errCorrupt)
+	return nil
+}
