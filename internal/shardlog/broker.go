@@ -1,0 +1,145 @@
+package shardlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
+)
+
+// maxPayload leaves room for headers and framing around the largest entry.
+const maxPayload = MaxEntry + 1<<20
+
+// broker is the embedded NATS server. It can be stopped and started again
+// under its client, which then reconnects and keeps its subscriptions.
+type broker struct {
+	cfg     Config
+	token   string
+	running atomic.Pointer[server.Server] // nil while stopped
+}
+
+func newBroker(cfg Config) *broker { return &broker{cfg: cfg, token: rand.Text()} }
+
+func (b *broker) start(dir string) error {
+	opts, err := b.options(dir)
+	if err != nil {
+		return err
+	}
+	s, err := server.NewServer(opts)
+	if err != nil {
+		return fmt.Errorf("cannot configure the log's server: %w", err)
+	}
+	logger := &natsLogger{log: b.cfg.Logger}
+	s.SetLogger(logger, false, false)
+	s.Start()
+	for logger.fatal.Load() == nil {
+		if s.ReadyForConnections(50 * time.Millisecond) {
+			b.running.Store(s)
+			return nil
+		}
+	}
+	s.Shutdown()
+	return fmt.Errorf("cannot start the log's server: %s", *logger.fatal.Load())
+}
+
+func (b *broker) stop() {
+	if s := b.running.Swap(nil); s != nil {
+		s.Shutdown()
+		s.WaitForShutdown()
+	}
+}
+
+func (b *broker) options(dir string) (*server.Options, error) {
+	opts := &server.Options{
+		ServerName:             b.cfg.Name,
+		DontListen:             true,
+		Authorization:          b.token,
+		NoSigs:                 true,
+		MaxPayload:             maxPayload,
+		NoFastProducerStall:    true,
+		JetStream:              true,
+		JetStreamMaxStore:      math.MaxInt64 / 1024, // The disk is the limit, not its free space at start.
+		DisableJetStreamBanner: true,
+		StoreDir:               dir,
+		SyncAlways:             !b.cfg.UnsafeNoSync,
+	}
+	if b.cfg.alone() {
+		return opts, nil
+	}
+	host, portText, err := net.SplitHostPort(b.cfg.Listen)
+	port, _ := strconv.Atoi(portText)
+	if err != nil || port <= 0 {
+		return nil, fmt.Errorf("the log cannot listen on %q; give host:port", b.cfg.Listen)
+	}
+	// NATS opens no routes until it listens for clients. So it gets a loopback
+	// port, locked by a token that never leaves this process.
+	opts.DontListen, opts.Host, opts.Port = false, "127.0.0.1", server.RANDOM_PORT
+	opts.Cluster = server.ClusterOpts{
+		Name:          "vouch",
+		Host:          host,
+		Port:          port,
+		Advertise:     b.cfg.self().Addr,
+		TLSConfig:     b.cfg.TLS,
+		Compression:   server.CompressionOpts{Mode: server.CompressionOff},
+		PingInterval:  500 * time.Millisecond,
+		MaxPingsOut:   3,
+		WriteDeadline: time.Second,
+	}
+	// The route to itself is ignored, but counted: NATS takes the size of a new
+	// cluster from the number of routes.
+	for _, m := range b.cfg.Members {
+		opts.Routes = append(opts.Routes, &url.URL{Scheme: "nats-route", Host: m.Addr})
+	}
+	return opts, nil
+}
+
+func (b *broker) connect() (*nats.Conn, error) {
+	return nats.Connect("",
+		nats.InProcessServer(b),
+		nats.Token(b.token),
+		nats.Timeout(30*time.Second),
+		nats.MaxReconnects(-1),
+		nats.ReconnectWait(50*time.Millisecond),
+		nats.ReconnectJitter(0, 0),
+		nats.ReconnectBufSize(-1), // Callers retry; a buffer would only hold their stale attempts.
+		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
+			b.cfg.Logger.Warn("log client fell behind or failed", "err", err)
+		}),
+	)
+}
+
+// InProcessConn implements nats.InProcessConnProvider.
+func (b *broker) InProcessConn() (net.Conn, error) {
+	s := b.running.Load()
+	if s == nil {
+		return nil, errors.New("the log's server is stopped")
+	}
+	return s.InProcessConn()
+}
+
+// natsLogger passes on what NATS logs, and keeps a fatal error from ending the process.
+type natsLogger struct {
+	log   *slog.Logger
+	fatal atomic.Pointer[string]
+}
+
+func (n *natsLogger) Tracef(string, ...any)      {}
+func (n *natsLogger) Debugf(string, ...any)      {}
+func (n *natsLogger) Noticef(f string, v ...any) { n.log.Debug("nats", "text", fmt.Sprintf(f, v...)) }
+func (n *natsLogger) Warnf(f string, v ...any)   { n.log.Info("nats", "text", fmt.Sprintf(f, v...)) }
+func (n *natsLogger) Errorf(f string, v ...any)  { n.log.Warn("nats", "text", fmt.Sprintf(f, v...)) }
+
+func (n *natsLogger) Fatalf(f string, v ...any) {
+	text := fmt.Sprintf(f, v...)
+	n.fatal.CompareAndSwap(nil, &text)
+	n.log.Error("nats", "text", text)
+}

@@ -1,0 +1,81 @@
+package shardlog
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+)
+
+// Member is one server of the cluster.
+type Member struct {
+	Name string // Its identity in Raft: it must never change.
+	Addr string // The host:port at which the others reach its Config.Listen.
+}
+
+// Config describes one member's part of the log. Members and Streams must be
+// the same on all of them.
+type Config struct {
+	Name    string
+	Dir     string
+	Listen  string   // host:port for replication; the guard takes the port 50 above it. Default: the member's Addr.
+	Members []Member // This one included. With one or none, the log is alone and listens nowhere.
+	Streams []string
+	TLS     *tls.Config // Optional. Both sides of every connection must then show a trusted certificate.
+	Logger  *slog.Logger
+
+	// UnsafeNoSync acknowledges without fsync. It is the control of the
+	// power-loss tests, and does lose data.
+	UnsafeNoSync bool
+	// ForceJoin starts this member without the guard's consent. It is for an
+	// operator who has lost most disks and accepts losing what only they held.
+	ForceJoin bool
+}
+
+// complete checks the configuration and fills in its defaults.
+func (c Config) complete() (Config, error) {
+	if c.Name == "" || c.Dir == "" {
+		return c, errors.New("the log needs a member name and a directory")
+	}
+	for _, s := range c.Streams {
+		if s == "" || strings.ContainsAny(s, ".*>/\\ \t\r\n") {
+			return c, fmt.Errorf("stream name %q is invalid; use letters, digits, - and _", s)
+		}
+	}
+	if len(c.Members) == 0 {
+		c.Members = []Member{{Name: c.Name}}
+	}
+	if len(c.peers()) != len(c.Members)-1 {
+		return c, fmt.Errorf("the members must include %q exactly once", c.Name)
+	}
+	if c.Listen == "" {
+		c.Listen = c.self().Addr
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.TLS != nil {
+		c.TLS = c.TLS.Clone()
+		c.TLS.ClientAuth = tls.RequireAndVerifyClientCert
+		if c.TLS.ClientCAs == nil {
+			c.TLS.ClientCAs = c.TLS.RootCAs
+		}
+		if c.TLS.RootCAs == nil {
+			c.TLS.RootCAs = c.TLS.ClientCAs
+		}
+		if c.TLS.RootCAs == nil {
+			return c, errors.New("the log's TLS settings name no authority; set the cluster's own, or any public certificate could join")
+		}
+	}
+	return c, nil
+}
+
+func (c Config) isSelf(m Member) bool { return m.Name == c.Name }
+
+func (c Config) self() Member { return c.Members[slices.IndexFunc(c.Members, c.isSelf)] }
+
+func (c Config) peers() []Member { return slices.DeleteFunc(slices.Clone(c.Members), c.isSelf) }
+
+func (c Config) alone() bool { return len(c.Members) == 1 }

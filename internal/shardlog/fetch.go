@@ -1,0 +1,94 @@
+package shardlog
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+// A fetch reads a chosen peer's replica, which the direct get of NATS cannot:
+// it always prefers the local one.
+//
+//	request: from (8 bytes), stream name
+//	reply:   trimmed (1 byte), then for each entry: time (8), length (4), data
+const (
+	entryHeader  = 12
+	fetchTimeout = time.Second
+)
+
+func fetchSubject(member string) string { return "fetch." + hex.EncodeToString([]byte(member)) }
+
+// fetch asks each peer in turn, until one has the entry at from.
+func (l *Log) fetch(ctx context.Context, s *stream, from uint64) (result page) {
+	request := append(binary.BigEndian.AppendUint64(nil, from), s.name...)
+	peers := l.cfg.peers()
+	start := int(s.source.Load())
+	for i := range peers {
+		source := (start + i) % len(peers)
+		attempt, cancel := context.WithTimeout(ctx, fetchTimeout)
+		reply, err := l.conn.RequestWithContext(attempt, fetchSubject(peers[source].Name), request)
+		cancel()
+		if err != nil {
+			continue
+		}
+		p := decodePage(reply.Data, from)
+		if len(p.entries) > 0 {
+			s.source.Store(uint32(source))
+			return p
+		}
+		result.trimmed = result.trimmed || p.trimmed
+	}
+	return result
+}
+
+func (l *Log) serveFetches() error {
+	_, err := l.conn.Subscribe(fetchSubject(l.cfg.Name), func(m *nats.Msg) {
+		var p page
+		if len(m.Data) > 8 {
+			if s := l.streams[string(m.Data[8:])]; s != nil {
+				p = l.readReplica(s, max(1, binary.BigEndian.Uint64(m.Data)))
+			}
+		}
+		_ = m.Respond(p.encode()) // The reader asks again.
+	})
+	return err
+}
+
+func (p page) encode() []byte {
+	out := []byte{0}
+	if p.trimmed {
+		out[0] = 1
+	}
+	for _, e := range p.entries {
+		if len(out)+entryHeader+len(e.Data) > maxPayload {
+			break
+		}
+		out = binary.BigEndian.AppendUint64(out, uint64(e.Time))
+		out = binary.BigEndian.AppendUint32(out, uint32(len(e.Data)))
+		out = append(out, e.Data...)
+	}
+	return out
+}
+
+// decodePage returns an empty page for a malformed reply.
+func decodePage(reply []byte, from uint64) page {
+	if len(reply) == 0 {
+		return page{}
+	}
+	p := page{trimmed: reply[0] == 1}
+	for rest := reply[1:]; len(rest) > 0; from++ {
+		if len(rest) < entryHeader {
+			return page{}
+		}
+		end := entryHeader + uint64(binary.BigEndian.Uint32(rest[8:]))
+		if end > uint64(len(rest)) {
+			return page{}
+		}
+		p.entries = append(p.entries, Entry{from, int64(binary.BigEndian.Uint64(rest)), rest[entryHeader:end:end]})
+		rest = rest[end:]
+	}
+	return p
+}

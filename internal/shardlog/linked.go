@@ -1,0 +1,97 @@
+package shardlog
+
+import (
+	"fmt"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/nats-io/nats-server/v2/server"
+)
+
+// This file holds all that reaches past the exported API of NATS. The compiler
+// checks none of it, so an upgrade must be read against it, and is refused
+// until natsVersion says that it was.
+const natsVersion = "2.15.3"
+
+//go:linkname minElectionTimeout github.com/nats-io/nats-server/v2/server.minElectionTimeout
+var minElectionTimeout time.Duration
+
+//go:linkname maxElectionTimeout github.com/nats-io/nats-server/v2/server.maxElectionTimeout
+var maxElectionTimeout time.Duration
+
+//go:linkname heartbeatInterval github.com/nats-io/nats-server/v2/server.hbInterval
+var heartbeatInterval time.Duration
+
+//go:linkname lostQuorumInterval github.com/nats-io/nats-server/v2/server.lostQuorumInterval
+var lostQuorumInterval time.Duration
+
+//go:linkname lostQuorumCheck github.com/nats-io/nats-server/v2/server.lostQuorumCheck
+var lostQuorumCheck time.Duration
+
+//go:linkname lookupStream github.com/nats-io/nats-server/v2/server.(*Account).lookupStream
+func lookupStream(account *server.Account, name string) (stream unsafe.Pointer, err error)
+
+//go:linkname streamStore github.com/nats-io/nats-server/v2/server.(*stream).Store
+func streamStore(stream unsafe.Pointer) server.StreamStore
+
+// tuneRaft shortens failover from about 7 s to about 2 s. The timers belong to
+// the process, so it must run before the first server starts.
+var tuneRaft = sync.OnceValue(func() error {
+	if server.VERSION != natsVersion {
+		return fmt.Errorf("built with NATS %s, but shardlog was checked against %s; review linked.go", server.VERSION, natsVersion)
+	}
+	for _, t := range []struct {
+		timer     *time.Duration
+		was, want time.Duration
+	}{
+		{&minElectionTimeout, 4 * time.Second, time.Second},
+		{&maxElectionTimeout, 9 * time.Second, 2 * time.Second},
+		{&heartbeatInterval, time.Second, 200 * time.Millisecond},
+		{&lostQuorumInterval, 10 * time.Second, 2 * time.Second},
+		{&lostQuorumCheck, 10 * time.Second, time.Second},
+	} {
+		if *t.timer != t.was {
+			return fmt.Errorf("a Raft timer of NATS is %s, not %s; review linked.go", *t.timer, t.was)
+		}
+		*t.timer = t.want
+	}
+	return nil
+})
+
+// replica returns the server's own copy of a stream, or nil if it has none.
+// A store holds committed entries only.
+func replica(s *server.Server, name string) server.StreamStore {
+	if s == nil {
+		return nil
+	}
+	stream, err := lookupStream(s.GlobalAccount(), name)
+	if err != nil {
+		return nil
+	}
+	return streamStore(stream)
+}
+
+// storedMessage has the layout of server.StoreMsg, whose fields are unexported.
+type storedMessage struct {
+	subject           string
+	header, data, buf []byte
+	sequence          uint64
+	unixNano          int64
+}
+
+// This compiles only while the two have the same size.
+var _ [unsafe.Sizeof(server.StoreMsg{})]byte = [unsafe.Sizeof(storedMessage{})]byte{}
+
+// loadEntry copies one entry out of a replica, which verifies its checksum.
+func loadEntry(store server.StreamStore, position uint64) (Entry, error) {
+	loaded, err := store.LoadMsg(position, nil)
+	if err != nil {
+		return Entry{}, err
+	}
+	m := (*storedMessage)(unsafe.Pointer(loaded))
+	if m.sequence != position {
+		return Entry{}, fmt.Errorf("found entry %d in place of %d", m.sequence, position)
+	}
+	return Entry{Position: position, Time: time.Unix(0, m.unixNano).UnixMilli(), Data: m.data}, nil
+}

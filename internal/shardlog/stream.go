@@ -1,0 +1,103 @@
+package shardlog
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	commitSubject = "committed"
+	// repeatInterval bounds how long a reader misses an entry whose announcement was lost.
+	repeatInterval = 250 * time.Millisecond
+)
+
+// stream is what this member has heard about one stream.
+type stream struct {
+	name, subject string
+	source        atomic.Uint32 // Which peer to fetch from first; it moves on when that one fails.
+
+	mu        sync.Mutex // Guards the fields below.
+	committed uint64
+	advanced  chan struct{} // Closed and replaced when committed grows.
+}
+
+func newStream(name string) *stream {
+	return &stream{name: name, subject: "log." + name, advanced: make(chan struct{})}
+}
+
+// watch returns the newest position known to be committed, and a channel that
+// closes when there is a newer one.
+func (s *stream) watch() (uint64, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.committed, s.advanced
+}
+
+func (s *stream) advance(position uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if position > s.committed {
+		s.committed = position
+		close(s.advanced)
+		s.advanced = make(chan struct{})
+	}
+}
+
+// announceCommit wakes the stream's readers on every member.
+func (l *Log) announceCommit(s *stream, position uint64) {
+	s.advance(position)
+	if !l.cfg.alone() {
+		_ = l.conn.Publish(commitSubject, appendCommit(nil, s.name, position)) // repeatCommits makes up for a loss.
+	}
+}
+
+// repeatCommits announces the end of every local replica, again and again: an
+// appender can die between its commit and its announcement.
+func (l *Log) repeatCommits() {
+	var message []byte
+	for {
+		message = message[:0]
+		for _, s := range l.streams {
+			if state, ok := l.replicaState(s); ok {
+				s.advance(state.LastSeq)
+				message = appendCommit(message, s.name, state.LastSeq)
+			}
+		}
+		_ = l.conn.Publish(commitSubject, message) // There is always a next one.
+		if l.pause(l.life, repeatInterval) != nil {
+			return
+		}
+	}
+}
+
+func (l *Log) followCommits() error {
+	_, err := l.conn.Subscribe(commitSubject, func(m *nats.Msg) {
+		for rest := m.Data; len(rest) > 8 && len(rest) >= 9+int(rest[8]); {
+			position, end := binary.BigEndian.Uint64(rest), 9+int(rest[8])
+			if s := l.streams[string(rest[9:end])]; s != nil {
+				s.advance(position)
+			}
+			rest = rest[end:]
+		}
+	})
+	return err
+}
+
+// appendCommit encodes a position, a name's length (NATS allows 255 bytes) and the name.
+func appendCommit(dst []byte, name string, position uint64) []byte {
+	return append(append(binary.BigEndian.AppendUint64(dst, position), byte(len(name))), name...)
+}
+
+// replicaState describes this member's copy of a stream, if it has one.
+func (l *Log) replicaState(s *stream) (state server.StreamState, ok bool) {
+	store := replica(l.broker.running.Load(), s.name)
+	if store != nil {
+		store.FastState(&state)
+	}
+	return state, store != nil
+}
