@@ -1,0 +1,139 @@
+package summary
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const hasHistograms = 0x80
+
+var errMalformed = errors.New("cannot decode summary: it is malformed or cut short")
+
+// AppendTo appends the encoding of s to dst. States with the same samples have the same encoding.
+func (s *State) AppendTo(dst []byte) []byte {
+	if s.histograms == 0 {
+		dst = binary.AppendUvarint(append(dst, byte(s.kind)), s.floats)
+	} else {
+		dst = binary.AppendUvarint(append(dst, byte(s.kind)|hasHistograms), s.floats)
+		dst = binary.AppendUvarint(dst, s.histograms)
+	}
+	if s.floats > 0 {
+		dst = s.appendFloats(dst)
+	}
+	if s.histograms > 0 && s.keepsHistograms() {
+		dst = s.bulk.layouts.appendTo(dst)
+	}
+	return dst
+}
+
+func (s *State) appendFloats(dst []byte) []byte {
+	switch s.kind {
+	case Sum:
+		return s.sum.appendTo(dst)
+	case Min, Max:
+		return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, s.word), s.copies)
+	case Value:
+		return binary.LittleEndian.AppendUint64(dst, s.word)
+	case Moments:
+		return s.bulk.squares.appendTo(s.sum.appendTo(dst))
+	case Quantile:
+		return appendBins(dst, s.bulk.bins)
+	default:
+		return dst
+	}
+}
+
+// decode fills an empty state. The caller must call returnBulk, even after an error.
+func (s *State) decode(encoded []byte) error {
+	if len(encoded) == 0 {
+		return errMalformed
+	}
+	if kind := Kind(encoded[0] &^ hasHistograms); kind != s.kind {
+		return fmt.Errorf("cannot decode summary: it is of kind %d, not %d", kind, s.kind)
+	}
+	r := reader{data: encoded, next: 1}
+	s.floats = r.upTo(maxCount)
+	if encoded[0]&hasHistograms != 0 {
+		s.histograms = r.count(maxCount)
+	}
+	if s.floats > 0 {
+		s.readFloats(&r)
+	}
+	if s.histograms > 0 && s.keepsHistograms() {
+		s.bulk = borrowBulk()
+		s.bulk.layouts.read(&r, s.histograms)
+	}
+	if r.failed || r.left() > 0 {
+		return errMalformed
+	}
+	return nil
+}
+
+func (s *State) readFloats(r *reader) {
+	switch s.kind {
+	case Sum:
+		s.sum.read(r, s.floats)
+	case Min, Max:
+		s.word, s.copies = r.word(), r.count(s.floats)
+	case Value:
+		s.word = r.word()
+	case Moments:
+		s.bulk = borrowBulk()
+		s.sum.read(r, s.floats)
+		s.bulk.squares.read(r, 0)
+	case Quantile:
+		s.bulk = borrowBulk()
+		s.bulk.bins = readBins(s.bulk.bins, r, s.floats)
+	}
+}
+
+// reader parses untrusted bytes. After the first fault it stays failed and yields zeros.
+type reader struct {
+	data   []byte
+	next   int
+	failed bool
+}
+
+func (r *reader) left() uint64 { return uint64(len(r.data) - r.next) }
+
+func (r *reader) require(ok bool) {
+	if !ok {
+		r.next, r.failed = len(r.data), true
+	}
+}
+
+// upTo reads a uvarint that must not exceed limit.
+func (r *reader) upTo(limit uint64) uint64 {
+	v, n := binary.Uvarint(r.data[r.next:])
+	if n <= 0 || v > limit {
+		r.require(false)
+		return 0
+	}
+	r.next += n
+	return v
+}
+
+// count reads a uvarint from 1 to limit.
+func (r *reader) count(limit uint64) uint64 {
+	v := r.upTo(limit)
+	r.require(v > 0)
+	return v
+}
+
+// bytes returns the next n bytes without copying them.
+func (r *reader) bytes(n uint64) []byte {
+	if n > r.left() {
+		r.require(false)
+		return nil
+	}
+	r.next += int(n)
+	return r.data[r.next-int(n) : r.next]
+}
+
+func (r *reader) word() uint64 {
+	if b := r.bytes(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}

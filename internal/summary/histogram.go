@@ -1,0 +1,136 @@
+package summary
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// HistogramSum returns the sum of the histograms in a Sum, or nil if there are
+// none. The caller owns it. Each field is rounded once for each layout.
+//
+// It returns nil and false if Prometheus would drop the sum or annotate it: for
+// floats among the histograms, custom buckets among others, or counter reset
+// hints that contradict each other. The caller must then ask the engine.
+func (s *State) HistogramSum() (h *histogram.FloatHistogram, plain bool) {
+	if s.histograms == 0 {
+		return nil, true
+	}
+	if s.floats > 0 || !s.keepsHistograms() {
+		return nil, false
+	}
+	var seen hints
+	for i := range s.bulk.layouts {
+		l := &s.bulk.layouts[i]
+		seen |= l.hints()
+		if term := l.histogram(); h == nil {
+			h = term
+		} else if !rescalable(h) || !rescalable(term) {
+			return nil, false
+		} else if _, _, _, err := h.Add(term); err != nil {
+			return nil, false
+		}
+	}
+	if seen.has(histogram.CounterReset) && seen.has(histogram.NotCounterReset) {
+		return nil, false
+	}
+	return h.Compact(0), true
+}
+
+// rescalable reports whether h can be added to a histogram of another layout.
+// Prometheus's Add never returns if a zero threshold is NaN.
+func rescalable(h *histogram.FloatHistogram) bool {
+	return histogram.IsExponentialSchema(h.Schema) && h.ZeroThreshold >= 0 &&
+		withinFloats(h.NegativeSpans, h.Schema) && withinFloats(h.PositiveSpans, h.Schema)
+}
+
+// withinFloats reports whether buckets stay near the range of floats, where their bounds are ordered.
+func withinFloats(spans []histogram.Span, schema int32) bool {
+	limit := int64(-minOctave) << (schema - histogram.ExponentialSchemaMin) >> -histogram.ExponentialSchemaMin
+	var index int64
+	for _, span := range spans {
+		first := index + int64(span.Offset)
+		if index = first + int64(span.Length); first < -limit || index > limit {
+			return false
+		}
+	}
+	return true
+}
+
+// layouts is a sum of histograms, in order of their bounds. Layouts stay apart
+// until the sum is read, since a change of schema could not be retracted.
+type layouts []layout
+
+func (ls layouts) search(bounds []byte) (i int, found bool) {
+	return slices.BinarySearchFunc(ls, bounds, func(l layout, b []byte) int { return bytes.Compare(l.bounds, b) })
+}
+
+// next appends an empty layout, in the memory of an earlier one if there was any.
+func (ls *layouts) next() *layout {
+	*ls = slices.Grow(*ls, 1)[:len(*ls)+1]
+	l := &(*ls)[len(*ls)-1]
+	l.bounds, l.fields = l.bounds[:0], l.fields[:0]
+	return l
+}
+
+func (ls *layouts) merge(in layouts) {
+	sorted := len(*ls)
+	for _, term := range in {
+		i, found := (*ls)[:sorted].search(term.bounds)
+		if !found {
+			i = len(*ls)
+			l := ls.next()
+			l.bounds = append(l.bounds, term.bounds...)
+		}
+		(*ls)[i].fields.merge(term.fields, func(sum, term *total) { sum.merge(term, false) })
+	}
+	if len(*ls) > sorted {
+		slices.SortFunc(*ls, func(a, b layout) int { return bytes.Compare(a.bounds, b.bounds) })
+	}
+}
+
+func (ls layouts) contains(in layouts) bool {
+	for _, term := range in {
+		if i, found := ls.search(term.bounds); !found || !ls[i].fields.contains(term.fields) {
+			return false
+		}
+	}
+	return true
+}
+
+func (ls *layouts) retract(in layouts) {
+	for _, term := range in {
+		i, _ := ls.search(term.bounds)
+		l := &(*ls)[i]
+		if l.samples() == term.samples() {
+			l.fields = l.fields[:0]
+		} else {
+			l.fields.retract(term.fields, func(sum, term *total) { sum.merge(term, true) })
+		}
+	}
+	*ls = slices.DeleteFunc(*ls, func(l layout) bool { return len(l.fields) == 0 })
+}
+
+func (ls layouts) appendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ls)))
+	for i := range ls {
+		dst = ls[i].appendTo(dst)
+	}
+	return dst
+}
+
+// read fills an empty list with layouts that must hold the given number of histograms.
+func (ls *layouts) read(r *reader, histograms uint64) {
+	var previous []byte
+	for range r.count(r.left()) {
+		l := ls.next()
+		l.read(r, histograms)
+		if r.require(bytes.Compare(previous, l.bounds) < 0); r.failed {
+			return
+		}
+		previous, histograms = l.bounds, histograms-l.samples()
+	}
+	r.require(histograms == 0)
+}
