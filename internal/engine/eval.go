@@ -1,0 +1,239 @@
+// Package engine is Prometheus's PromQL parser and engine, with two additions.
+//
+// A hole is a node that stands for a vector computed elsewhere, which lets the stock engine finish
+// a query whose lower parts came from summaries.
+//
+// Every sum and avg operator is computed from an exact sum of its operand's floats, so its result
+// does not depend on their order, and agrees bit for bit with one merged from summaries. The stock
+// engine evaluates the operand, this package adds it up, and the result goes back in as a hole.
+//
+// As in a default Prometheus, metric names are dropped at once, not at the end of the query, and
+// start timestamps are not used.
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// Prometheus's defaults.
+const (
+	// Lookback is how far back a selector looks for a series' latest sample.
+	Lookback = 5 * time.Minute
+
+	subqueryStep      = time.Minute
+	defaultMaxSamples = 50_000_000
+)
+
+// Input is what an expression is evaluated over. Every field is optional.
+type Input struct {
+	Raw storage.Queryable
+
+	// Holes has an entry, even if nil, for each hole in the expression, with points on the steps of
+	// the grid where that hole is evaluated. A hole has no value between or after its points.
+	Holes map[string]promql.Matrix
+
+	Lookback   time.Duration // for raw samples
+	MaxSamples int           // in memory at once
+}
+
+// Eval evaluates expr on g. It modifies neither expr nor the holes, and the caller owns the result,
+// which is a promql.Matrix sorted by labels unless g is an instant.
+func Eval(ctx context.Context, expr parser.Expr, g Grid, in Input) (parser.Value, annotations.Annotations, error) {
+	if t := expr.Type(); g.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
+		return nil, nil, fmt.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(t))
+	}
+	ev := evaluation{ctx: ctx, in: in}
+	v, err := ev.value(expr, g)
+	return v, ev.annotations, err
+}
+
+// An evaluation is one call of Eval.
+type evaluation struct {
+	ctx         context.Context
+	in          Input
+	annotations annotations.Annotations
+}
+
+func (ev *evaluation) value(expr parser.Expr, g Grid) (parser.Value, error) {
+	if hole := asHole(expr); hole != nil {
+		m, err := ev.hole(hole, g)
+		if err != nil {
+			return nil, err
+		}
+		return result(copyPoints(m), g), nil
+	}
+	expr, err := prepare(expr, g)
+	if err != nil {
+		return nil, err
+	}
+	if agg := asSum(expr); agg != nil {
+		m, err := ev.sum(agg, g)
+		if err != nil {
+			return nil, err
+		}
+		return result(m, g), nil
+	}
+	if err := ev.substitute(&expr, g); err != nil {
+		return nil, err
+	}
+	v, _, err := ev.run(expr, g)
+	return v, err
+}
+
+// matrix evaluates a prepared vector expression. The result is only to be read, and only until
+// recycle is called.
+func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle func(), err error) {
+	if hole := asHole(expr); hole != nil {
+		m, err = ev.hole(hole, g)
+		return m, func() {}, err
+	}
+	if agg := asSum(expr); agg != nil {
+		m, err = ev.sum(agg, g)
+		return m, func() {}, err
+	}
+	if err := ev.substitute(&expr, g); err != nil {
+		return nil, nil, err
+	}
+	v, recycle, err := ev.run(expr, g)
+	return toMatrix(v), recycle, err
+}
+
+// substitute makes a prepared expression ready for the stock engine: it fills the holes, and turns
+// each sum and avg into one.
+func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
+	if hole := asHole(*expr); hole != nil {
+		m, err := ev.hole(hole, g)
+		fill(hole, m, g)
+		return err
+	}
+	if agg := asSum(*expr); agg != nil {
+		m, err := ev.sum(agg, g)
+		*expr = standIn(*expr, m, g)
+		return err
+	}
+	switch n := (*expr).(type) {
+	case *parser.SubqueryExpr:
+		g = SubqueryGrid(g, n)
+	case *parser.StepInvariantExpr:
+		g.End = min(g.End, g.Start) // The engine evaluates the first step and copies it to the rest.
+	}
+	eachChild(*expr, func(child *parser.Expr) {
+		if err == nil {
+			err = ev.substitute(child, g)
+		}
+	})
+	return err
+}
+
+// standIn returns a node that yields m in the place of expr. The parentheses keep expr's position
+// for annotations, and keep timestamp() and absent() from taking the hole for a selector.
+func standIn(expr parser.Expr, m promql.Matrix, g Grid) parser.Expr {
+	hole := Hole("")
+	fill(hole, m, g)
+	return &parser.ParenExpr{Expr: hole, PosRange: expr.PositionRange()}
+}
+
+// hole returns the caller's points for a hole, as far as they lie within g.
+func (ev *evaluation) hole(hole *parser.VectorSelector, g Grid) (promql.Matrix, error) {
+	given, ok := ev.in.Holes[hole.Name]
+	if !ok {
+		return nil, fmt.Errorf("no values were given for the hole %q", hole.Name)
+	}
+	m := make(promql.Matrix, 0, len(given))
+	for _, s := range given {
+		if s = clip(s, g.Start, g.End); !isEmpty(s) {
+			m = append(m, s)
+		}
+	}
+	return m, nil
+}
+
+func asHole(expr parser.Expr) *parser.VectorSelector {
+	if n, ok := unparen(expr).(*parser.VectorSelector); ok && isHole(n.LabelMatchers) {
+		return n
+	}
+	return nil
+}
+
+func asSum(expr parser.Expr) *parser.AggregateExpr {
+	if n, ok := unparen(expr).(*parser.AggregateExpr); ok && (n.Op == parser.SUM || n.Op == parser.AVG) {
+		return n
+	}
+	return nil
+}
+
+func unparen(expr parser.Expr) parser.Expr {
+	if n, ok := expr.(*parser.ParenExpr); ok {
+		return unparen(n.Expr)
+	}
+	return expr
+}
+
+// copyPoints gives each series of m points of its own.
+func copyPoints(m promql.Matrix) promql.Matrix {
+	total := 0
+	for _, s := range m {
+		total += len(s.Floats)
+	}
+	floats := make([]promql.FPoint, 0, total)
+	for i := range m {
+		s := &m[i]
+		if len(s.Floats) > 0 {
+			floats = append(floats, s.Floats...)
+			s.Floats = slices.Clip(floats[len(floats)-len(s.Floats):])
+		}
+		s.Histograms = slices.Clone(s.Histograms)
+		for j, p := range s.Histograms {
+			s.Histograms[j].H = p.H.Copy()
+		}
+	}
+	return m
+}
+
+// result gives m the form in which the stock engine would return it.
+func result(m promql.Matrix, g Grid) parser.Value {
+	if g.Step != 0 {
+		sort.Sort(m)
+		return m
+	}
+	v := make(promql.Vector, len(m))
+	for i, s := range m {
+		v[i] = promql.Sample{Metric: s.Metric, T: g.Start}
+		if len(s.Floats) > 0 {
+			v[i].F = s.Floats[0].F
+		} else {
+			v[i].H = s.Histograms[0].H
+		}
+	}
+	return v
+}
+
+// toMatrix is the inverse of result.
+func toMatrix(v parser.Value) promql.Matrix {
+	vector, ok := v.(promql.Vector)
+	if !ok {
+		m, _ := v.(promql.Matrix)
+		return m
+	}
+	m := make(promql.Matrix, len(vector))
+	floats := make([]promql.FPoint, len(vector))
+	for i, s := range vector {
+		m[i].Metric = s.Metric
+		if s.H == nil {
+			floats[i] = promql.FPoint{T: s.T, F: s.F}
+			m[i].Floats = floats[i : i+1 : i+1]
+		} else {
+			m[i].Histograms = []promql.HPoint{{T: s.T, H: s.H}}
+		}
+	}
+	return m
+}

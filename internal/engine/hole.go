@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"context"
+	"math"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+)
+
+// holeMark is every hole's first matcher. It is recognized by its address, so no query text can
+// forge a hole, and it is on a metadata label, which absent() leaves out of its result.
+var holeMark = labels.MustNewMatcher(labels.MatchEqual, "__type__", "hole")
+
+// Hole returns a node that stands for the vector Input.Holes[name], computed elsewhere. The
+// matchers in keep filter nothing: absent() takes its labels from them.
+func Hole(name string, keep ...*labels.Matcher) *parser.VectorSelector {
+	return &parser.VectorSelector{Name: name, LabelMatchers: append([]*labels.Matcher{holeMark}, keep...)}
+}
+
+func isHole(matchers []*labels.Matcher) bool { return len(matchers) > 0 && matchers[0] == holeMark }
+
+// fill makes the engine read m, whose points are on g, from a hole.
+func fill(hole *parser.VectorSelector, m promql.Matrix, g Grid) {
+	hole.Series = make([]storage.Series, len(m)) // Not nil, or the engine would ask the storage.
+	for i, s := range m {
+		hole.Series[i] = promql.NewStorageSeries(promql.Series{
+			Metric: s.Metric, Floats: markGaps(s, g), Histograms: s.Histograms,
+		})
+	}
+}
+
+// markGaps returns the floats of s with a stale marker at the first step of each gap, which keeps
+// the engine from looking back.
+func markGaps(s promql.Series, g Grid) []promql.FPoint {
+	if len(s.Floats)+len(s.Histograms) == g.Len() {
+		return s.Floats
+	}
+	marked := make([]promql.FPoint, 0, len(s.Floats)+1)
+	floats, histograms, present := s.Floats, s.Histograms, false
+	for i := range g.Len() {
+		switch t := g.At(i); {
+		case len(floats) > 0 && floats[0].T == t:
+			marked, floats, present = append(marked, floats[0]), floats[1:], true
+		case len(histograms) > 0 && histograms[0].T == t:
+			histograms, present = histograms[1:], true
+		case present:
+			marked, present = append(marked, promql.FPoint{T: t, F: math.Float64frombits(value.StaleNaN)}), false
+		}
+	}
+	return marked
+}
+
+// holeQuerier keeps the selects that the engine makes for holes away from the raw storage, and
+// opens that only if something else is selected.
+type holeQuerier struct {
+	storage.LabelQuerier // never used by the engine, except for Close
+
+	raw        storage.Queryable
+	mint, maxt int64
+	opened     storage.Querier
+}
+
+func (q *holeQuerier) Querier(mint, maxt int64) (storage.Querier, error) {
+	q.mint, q.maxt = mint, maxt
+	return q, nil
+}
+
+func (q *holeQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if q.raw == nil || isHole(matchers) {
+		return storage.EmptySeriesSet()
+	}
+	if q.opened == nil {
+		opened, err := q.raw.Querier(q.mint, q.maxt)
+		if err != nil {
+			return storage.ErrSeriesSet(err)
+		}
+		q.opened = opened
+	}
+	return q.opened.Select(ctx, sorted, hints, matchers...)
+}
+
+func (q *holeQuerier) Close() error {
+	if q.opened == nil {
+		return nil
+	}
+	return q.opened.Close()
+}

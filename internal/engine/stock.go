@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// stockEngines holds a *promql.Engine for each limit on samples, which Prometheus sets per engine.
+var stockEngines sync.Map
+
+func stockEngine(maxSamples int) *promql.Engine {
+	e, ok := stockEngines.Load(maxSamples)
+	if !ok {
+		e, _ = stockEngines.LoadOrStore(maxSamples, promql.NewEngine(promql.EngineOpts{
+			MaxSamples:               maxSamples,
+			Timeout:                  24 * time.Hour, // The caller's context sets the real limit.
+			LookbackDelta:            Lookback,
+			NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
+			EnableAtModifier:         true,
+			EnableNegativeOffset:     true,
+			Parser:                   placeholderParser{language},
+		}))
+	}
+	return e.(*promql.Engine)
+}
+
+// placeholderParser spares the engine from parsing a text whose tree is about to be replaced.
+type placeholderParser struct{ parser.Parser }
+
+func (placeholderParser) ParseExpr(string) (parser.Expr, error) { return &parser.NumberLiteral{}, nil }
+
+// run executes a prepared expression, whose holes are filled, in Prometheus's engine. Calling
+// recycle gives the result's memory back to the engine.
+func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle func(), err error) {
+	stock := stockEngine(cmp.Or(ev.in.MaxSamples, defaultMaxSamples))
+	query, err := stock.NewInstantQuery(ev.ctx, &holeQuerier{raw: ev.in.Raw}, nil, "", time.Time{})
+	if err != nil {
+		return nil, nil, err
+	}
+	// The engine only takes text, but it hands out the statement that it is going to execute.
+	statement := query.Statement().(*parser.EvalStmt)
+	statement.Expr = expr
+	statement.Start, statement.End, statement.Interval = g.times()
+	statement.LookbackDelta = cmp.Or(ev.in.Lookback, Lookback)
+
+	result := query.Exec(ev.ctx)
+	ev.annotations.Merge(result.Warnings)
+	return result.Value, query.Close, result.Err
+}
