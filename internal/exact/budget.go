@@ -1,0 +1,105 @@
+// Package exact rations the exact path, so that queries over raw samples cannot take the cores that
+// ingest and summary answers need.
+//
+// A query's cost is the number of samples that it is estimated to read. They are decoded as a
+// stream, so they cost time, not memory. Queries that cannot start at once wait in three lanes,
+// served in this order: alerts, people's recurring queries, people's first-time queries. The last
+// lane is nevertheless owed a quarter of the work. Within a lane cheap queries overtake costly
+// ones, but only those that came a few seconds before them.
+package exact
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"vouch/internal/certificate"
+)
+
+// Class says who is asking.
+type Class uint8
+
+// The classes.
+const (
+	Person Class = iota
+	Alert
+)
+
+const (
+	sampleTime = 30 * time.Nanosecond // to decode and evaluate one sample, roughly
+
+	leastCost   = 30_000        // any query costs about a millisecond
+	cheapCost   = 10_000_000    // up to here, a query gives its slot back within a second
+	largestCost = 1_000_000_000 // half a minute
+)
+
+// Config sizes a Budget. A zero field takes its default.
+type Config struct {
+	// Slots is how many queries run at once: a quarter of the cores, at least 2. Costly queries
+	// leave one slot to cheap ones.
+	Slots int
+	// Samples limits the estimates of the costly queries in flight, added up: 250 million a slot,
+	// at least a billion. Cheap queries are limited by the slots alone.
+	Samples int64
+	// Queue is how many queries may wait in each lane: 1024.
+	Queue int
+	// Wait is how long a query may wait: 10s.
+	Wait time.Duration
+}
+
+// A Budget decides when exact queries run. It is safe for concurrent use.
+type Budget struct {
+	mu        sync.Mutex
+	scheduler scheduler // guarded by mu, except for its Config
+}
+
+// NewBudget returns a budget with nothing in flight.
+func NewBudget(c Config) *Budget {
+	c.Slots = cmp.Or(c.Slots, max(2, runtime.GOMAXPROCS(0)/4))
+	c.Samples = cmp.Or(c.Samples, max(largestCost, int64(c.Slots)*largestCost/4))
+	c.Queue = cmp.Or(c.Queue, 1024)
+	c.Wait = cmp.Or(c.Wait, 10*time.Second)
+	return &Budget{scheduler: scheduler{Config: c}}
+}
+
+// Acquire waits until a query that reads about this many samples may run. The caller calls release
+// when it has ended. Any error is a *certificate.Refusal.
+func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, samples int64) (release func(), err error) {
+	s := &b.scheduler
+	if limit := min(s.Samples, largestCost); samples > limit {
+		return nil, certificate.Refuse(certificate.Overloaded,
+			"this query would read about %d raw samples, and the limit is %d; shorten its time range, "+
+				"add label matchers, or declare it in a plan set so that summaries answer it", samples, limit).ForGood()
+	}
+	arrived := time.Now()
+	t := newTicket(class, firstTime, samples, arrived, s.Wait)
+
+	b.mu.Lock()
+	s.arrive(t)
+	b.mu.Unlock()
+
+	timeout := time.NewTimer(s.Wait)
+	defer timeout.Stop()
+	select {
+	case <-t.decided:
+	case <-timeout.C:
+	case <-ctx.Done():
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !t.started {
+		s.withdraw(t)
+		return nil, certificate.Refuse(certificate.Overloaded,
+			"too many queries are reading raw samples (%d running, %d waiting), and this one got no turn in %s; "+
+				"retry shortly, narrow it, or declare it in a plan set so that summaries answer it",
+			s.running, s.waiting(), time.Since(arrived).Round(time.Millisecond))
+	}
+	return sync.OnceFunc(func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		s.finish(t)
+	}), nil
+}

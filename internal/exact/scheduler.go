@@ -1,0 +1,152 @@
+package exact
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+type lane int
+
+const (
+	alerts lane = iota
+	recurring
+	firstTimers
+	laneCount
+)
+
+// A ticket is one query's place in the budget.
+type ticket struct {
+	lane lane
+	cost int64
+	due  time.Time // a lane is served in this order
+
+	decided chan struct{} // closed once it is started, or pushed out of a full lane
+	started bool
+}
+
+func newTicket(class Class, firstTime bool, samples int64, now time.Time, wait time.Duration) *ticket {
+	t := &ticket{lane: recurring, cost: max(samples, leastCost), decided: make(chan struct{})}
+	switch {
+	case class == Alert:
+		t.lane = alerts
+	case firstTime:
+		t.lane = firstTimers
+	}
+	// The handicap grows with the cost, but stays below half the wait, so that nobody starves.
+	work, most := 4*(time.Duration(t.cost)*sampleTime).Seconds(), wait.Seconds()/2
+	t.due = now.Add(time.Duration(float64(time.Second) * most * work / (most + work)))
+	return t
+}
+
+func (t *ticket) costly() bool { return t.cost > cheapCost }
+
+// scheduler is the budget's policy, without its lock and clock.
+type scheduler struct {
+	Config
+	lanes [laneCount][]*ticket
+
+	running       int
+	costlyRunning int
+	costlySamples int64
+	owed          int64 // samples that first-timers may read out of turn, for having been passed over
+}
+
+func (s *scheduler) arrive(t *ticket) {
+	queue := s.lanes[t.lane]
+	at := sort.Search(len(queue), func(i int) bool { return queue[i].due.After(t.due) })
+	s.lanes[t.lane] = slices.Insert(queue, at, t)
+	s.dispatch()
+
+	if queue = s.lanes[t.lane]; len(queue) > s.Queue {
+		last := queue[len(queue)-1]
+		s.remove(last)
+		close(last.decided)
+	}
+}
+
+// withdraw gives up the place of a ticket that has not started, which may have held others back.
+func (s *scheduler) withdraw(t *ticket) {
+	s.remove(t)
+	s.dispatch()
+}
+
+func (s *scheduler) finish(t *ticket) {
+	s.running--
+	if t.costly() {
+		s.costlyRunning--
+		s.costlySamples -= t.cost
+	}
+	s.dispatch()
+}
+
+func (s *scheduler) waiting() (n int) {
+	for _, queue := range s.lanes {
+		n += len(queue)
+	}
+	return n
+}
+
+func (s *scheduler) remove(t *ticket) {
+	if i := slices.Index(s.lanes[t.lane], t); i >= 0 {
+		s.lanes[t.lane] = slices.Delete(s.lanes[t.lane], i, i+1)
+	}
+	if len(s.lanes[firstTimers]) == 0 {
+		s.owed = 0 // A share that nobody wants is not saved up.
+	}
+}
+
+func (s *scheduler) dispatch() {
+	for s.running < s.Slots {
+		t := s.next()
+		if t == nil {
+			return
+		}
+		s.start(t)
+	}
+}
+
+// next chooses who gets a free slot, if anyone.
+func (s *scheduler) next() *ticket {
+	order := [...]lane{alerts, recurring, firstTimers}
+	if first := s.lanes[firstTimers]; len(first) > 0 && s.owed >= first[0].cost {
+		order = [...]lane{firstTimers, alerts, recurring}
+	}
+	// Once a costly query does not fit, no later costly one may take the room that it waits for.
+	reserved := s.costlyRunning >= max(1, s.Slots-1)
+	for _, l := range order {
+		for _, t := range s.lanes[l] {
+			if !t.costly() || !reserved && s.costlySamples+t.cost <= s.Samples {
+				return t
+			}
+			reserved = true
+		}
+	}
+	return nil
+}
+
+func (s *scheduler) start(t *ticket) {
+	if t.lane == firstTimers {
+		s.owed = max(0, s.owed-t.cost)
+	} else {
+		// Capped, so that a few huge queries do not put alerts behind a flood of first-timers.
+		s.owed = min(s.owed+t.cost/3, s.firstTimersNeed())
+	}
+	s.remove(t)
+
+	s.running++
+	if t.costly() {
+		s.costlyRunning++
+		s.costlySamples += t.cost
+	}
+	t.started = true
+	close(t.decided)
+}
+
+// firstTimersNeed is the most that they can be owed: a few seconds, or enough for the next of them.
+func (s *scheduler) firstTimersNeed() int64 {
+	if first := s.lanes[firstTimers]; len(first) > 0 {
+		return max(first[0].cost, 10*cheapCost)
+	}
+	return 0
+}
