@@ -86,3 +86,19 @@ func (r *reader) numbers() []float64 {
 	}
 	return values
 }
+
+// Storable returns h, or fh if h is nil, as a histogram that a shard can save, or says what is
+// wrong with it. It may modify and return fh.
+func Storable(h *histogram.Histogram, fh *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
+	if h != nil {
+		fh = h.ToFloat(nil)
+	}
+	if histogram.IsExponentialSchemaReserved(fh.Schema) && fh.Schema > histogram.ExponentialSchemaMax {
+		if err := fh.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
+			return nil, err
+		}
+	} else if h != nil {
+		return fh, h.Validate() // stricter: whole counts have to add up
+	}
+	return fh, fh.Validate()
+}

@@ -1,0 +1,94 @@
+// Package collector gets samples into the cluster: it scrapes targets, takes pushes, or both.
+// A gateway is a collector that only takes pushes.
+//
+//	scraper -> stream, one for each producer -> uplink -> servers
+//	              |  spool, while they are away    ^
+//	receive ---------------------------------------'
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/collector/receive"
+	"vouch/internal/collector/uplink"
+)
+
+// Config says what a collector does. It needs Listen, ConfigFile or both.
+type Config struct {
+	Servers    []string     // URLs of some of the cluster's servers; the rest are learned
+	Listen     string       // where to take pushes
+	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
+	Dir        string       // for the spool; needed for scraping only
+	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
+	Client     *http.Client // optional, for TLS and tokens; should keep 64 idle connections per host
+	Logger     *slog.Logger
+}
+
+// DefaultSpoolLimit holds days of a typical host's samples.
+const DefaultSpoolLimit = 256 << 20
+
+// shutdownGrace is how long a collector that is told to stop waits for its last verdicts.
+const shutdownGrace = 3 * time.Second
+
+// Run collects until ctx ends, and then takes a few seconds to deliver what it holds.
+func Run(ctx context.Context, cfg Config) error {
+	if cfg.Listen == "" && cfg.ConfigFile == "" {
+		return errors.New("the collector has nothing to do; give it an address for pushes, a scrape configuration, or both")
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	link, err := uplink.New(cfg.Servers, cfg.Client, cfg.Logger)
+	if err != nil {
+		return err
+	}
+	// The uplink outlives its users, who need it to finish.
+	var wg sync.WaitGroup
+	linkCtx, stopLink := context.WithCancel(context.WithoutCancel(ctx))
+	defer wg.Wait()
+	defer stopLink()
+	wg.Go(func() { link.Run(linkCtx) })
+
+	group, ctx := errgroup.WithContext(ctx)
+	if cfg.Listen != "" {
+		group.Go(func() error { return servePushes(ctx, cfg, link) })
+	}
+	return group.Wait()
+}
+
+func servePushes(ctx context.Context, cfg Config, link *uplink.Uplink) error {
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot take pushes: %w", err)
+	}
+	server := &http.Server{
+		Handler:           receive.Handler(link),
+		ReadHeaderTimeout: 30 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
+	}
+	cfg.Logger.Info("taking pushes", "address", listener.Addr().String())
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return errors.Join(fmt.Errorf("cannot take pushes: %w", err), server.Close())
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		_ = server.Close() // Senders that get no reply send again.
+	}
+	<-failed
+	return nil
+}

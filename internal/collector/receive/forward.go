@@ -1,0 +1,148 @@
+package receive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"vouch/internal/batch"
+)
+
+// counts is a number of samples.
+type counts struct{ floats, histograms int }
+
+// refusals collects the reasons why parts of a push were not taken.
+type refusals struct {
+	reasons []string
+	more    int
+}
+
+const maxReasons = 20
+
+func (r *refusals) add(format string, args ...any) {
+	if len(r.reasons) == maxReasons {
+		r.more++
+		return
+	}
+	r.reasons = append(r.reasons, fmt.Sprintf(format, args...))
+}
+
+func (r *refusals) err() error {
+	if len(r.reasons) == 0 {
+		return nil
+	}
+	text := strings.Join(r.reasons, "\n")
+	if r.more > 0 {
+		text += fmt.Sprintf("\nand %d more", r.more)
+	}
+	return errorf(http.StatusBadRequest, "these were not taken, and the rest is saved:\n%s", text)
+}
+
+// forward saves a push. While it waits it holds only the compressed body and the batches: on the
+// rare occasion that a shard has forgotten a layout, the body is decoded again.
+func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, held *reservation) (counts, error) {
+	out, err := r.prepare(ctx, proto, body, nil)
+	if err != nil {
+		return counts{}, err
+	}
+	result := result{refusals: out.refusals}
+	if err := r.send(ctx, out, held, &result); err != nil {
+		return result.saved, err
+	}
+	if forgotten := result.forgotten; forgotten != nil {
+		if out, err = r.prepare(ctx, proto, body, forgotten); err != nil {
+			return result.saved, err
+		}
+		if err := r.send(ctx, out, held, &result); err != nil {
+			return result.saved, err
+		}
+	}
+	return result.saved, result.err()
+}
+
+// prepare turns a push into batches. If only is set, it is for those producers alone, with their layouts.
+func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, only map[string]bool) (*outgoing, error) {
+	label := r.cluster.ProducerLabel()
+	if label == "" {
+		return nil, errNotReady
+	}
+	select {
+	case r.decoders <- struct{}{}:
+		defer func() { <-r.decoders }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	p := r.pushes.Get().(*push)
+	defer func() {
+		if p.worthKeeping() {
+			r.pushes.Put(p)
+		}
+	}()
+	p.reset(label)
+	if err := proto.decode(p, body); err != nil {
+		if _, ok := errors.AsType[statusError](err); !ok {
+			err = errorf(http.StatusBadRequest, "nothing was taken: cannot decode the push: %w", err)
+		}
+		return nil, err
+	}
+	out := &outgoing{refusals: p.refusals}
+	for i := range p.groups {
+		switch g := &p.groups[i]; {
+		case only == nil:
+			if digest, ok := r.layouts.find(g.producer, g.fingerprint); !ok || !out.addByDigest(p, g, digest) {
+				out.addWithLayout(p, g)
+			}
+		case only[g.producer]:
+			out.addWithLayout(p, g)
+		}
+	}
+	return out, nil
+}
+
+// A result sums up the verdicts on a push.
+type result struct {
+	refusals
+	saved     counts
+	forgotten map[string]bool // producers whose shards asked for their layouts
+}
+
+func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, result *result) error {
+	if err := held.grow(out.bytes); err != nil {
+		return err
+	}
+	verdicts, err := r.cluster.Send(ctx, out.encoded)
+	if err != nil {
+		return fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
+	}
+	for i, v := range verdicts {
+		switch b := out.batches[i]; {
+		case v.Outcome == batch.Saved:
+			result.countSaved(b, v)
+			if b.teaches != (batch.Digest{}) {
+				r.layouts.remember(b.producer, b.fingerprint, b.teaches)
+			}
+		case v.Outcome == batch.Invalid:
+			result.add("all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
+		case v.Outcome == batch.UnknownLayout && b.byDigest:
+			if result.forgotten == nil {
+				result.forgotten = map[string]bool{}
+			}
+			result.forgotten[b.producer] = true
+		default:
+			err = fmt.Errorf("cannot tell whether the samples of producer %.200q were saved; send the push again", b.producer)
+		}
+	}
+	return err
+}
+
+func (r *result) countSaved(b pending, v batch.Verdict) {
+	// A verdict does not say which kind of sample it refused. The total is right either way.
+	floats := min(v.Refused, b.floats)
+	r.saved.floats += b.floats - floats
+	r.saved.histograms += b.histograms - (v.Refused - floats)
+	if v.Refused > 0 {
+		r.add("%d samples of producer %.200q: %s", v.Refused, b.producer, v.Detail)
+	}
+}

@@ -1,0 +1,152 @@
+package receive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"vouch/internal/batch"
+)
+
+// maxOTLPBytes is lower than the limit for remote write, because OTLP is unmarshalled whole.
+const maxOTLPBytes = 8 << 20
+
+// translation is Prometheus's default, so that series get the names that they would have there.
+var translation = translator.Settings{
+	AddMetricSuffixes:                    true,
+	LabelNameUnderscoreSanitization:      true,
+	LabelNamePreserveMultipleUnderscores: true,
+	LookbackDelta:                        5 * time.Minute,
+}
+
+func otlp(header http.Header) (protocol, error) {
+	encoding := header.Get("Content-Encoding")
+	if encoding != "" && encoding != "identity" && encoding != "gzip" {
+		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is compressed with gzip or not at all, not with %q", encoding)
+	}
+	var (
+		unmarshaler pmetric.Unmarshaler
+		emptyReply  string
+	)
+	media, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
+	switch media {
+	case "application/x-protobuf":
+		unmarshaler = &pmetric.ProtoUnmarshaler{}
+	case "application/json":
+		unmarshaler, emptyReply = &pmetric.JSONUnmarshaler{}, "{}"
+	default:
+		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is application/x-protobuf or application/json, not %q", media)
+	}
+	return protocol{
+		decode: func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", unmarshaler) },
+		acknowledge: func(w http.ResponseWriter) {
+			w.Header().Set("Content-Type", media)
+			_, _ = io.WriteString(w, emptyReply)
+		},
+	}, nil
+}
+
+func (p *push) decodeOTLP(body []byte, gzipped bool, unmarshaler pmetric.Unmarshaler) error {
+	if gzipped {
+		inflater, err := gzip.NewReader(bytes.NewReader(body))
+		if err != nil {
+			return err
+		}
+		inflated := bytes.NewBuffer(p.inflated[:0])
+		if _, err := inflated.ReadFrom(io.LimitReader(inflater, maxOTLPBytes+1)); err != nil {
+			return err
+		}
+		p.inflated = inflated.Bytes()
+		body = p.inflated
+	}
+	if len(body) > maxOTLPBytes {
+		return errTooLarge
+	}
+	metrics, err := unmarshaler.UnmarshalMetrics(body)
+	if err != nil {
+		return err
+	}
+	p.refuseDeltas(metrics)
+	// The translator carries on past what it cannot translate.
+	_, err = translator.NewPrometheusConverter(otlpAppender{p}).FromMetrics(context.Background(), metrics, translation)
+	if errors.Is(err, errTooLarge) {
+		return errTooLarge
+	}
+	if err != nil {
+		p.refusals.add("%.2000v", err)
+	}
+	return nil
+}
+
+// refuseDeltas removes the metrics of delta temporality. Adding them up would take state, and
+// then it would matter which gateway gets a push, and how often.
+func (p *push) refuseDeltas(metrics pmetric.Metrics) {
+	for _, resource := range metrics.ResourceMetrics().All() {
+		for _, scope := range resource.ScopeMetrics().All() {
+			scope.Metrics().RemoveIf(func(m pmetric.Metric) bool {
+				delta := temporality(m) == pmetric.AggregationTemporalityDelta
+				if delta {
+					p.refusals.add("metric %.200q has delta temporality; send it as cumulative "+
+						"(set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, or use the deltatocumulative processor)", m.Name())
+				}
+				return delta
+			})
+		}
+	}
+}
+
+func temporality(m pmetric.Metric) pmetric.AggregationTemporality {
+	switch m.Type() {
+	case pmetric.MetricTypeSum:
+		return m.Sum().AggregationTemporality()
+	case pmetric.MetricTypeHistogram:
+		return m.Histogram().AggregationTemporality()
+	case pmetric.MetricTypeExponentialHistogram:
+		return m.ExponentialHistogram().AggregationTemporality()
+	default:
+		return pmetric.AggregationTemporalityUnspecified
+	}
+}
+
+// An otlpAppender adds the translator's samples to a push.
+type otlpAppender struct{ p *push }
+
+func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64,
+	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
+) (_ storage.SeriesRef, err error) {
+	p := a.p
+	if len(p.arena) > 2*maxInflatedBytes {
+		return 0, errTooLarge
+	}
+	start, from := len(p.arena), len(p.samples.Times)
+	set.Range(func(l labels.Label) { p.arena = appendLabel(p.arena, l.Name, l.Value) })
+	wire := p.arena[start:]
+	if h != nil || fh != nil {
+		err = p.addHistogram(wire, t, h, fh)
+	} else {
+		err = p.addFloat(t, v)
+	}
+	if err != nil || len(p.samples.Times) == from {
+		return 0, err
+	}
+	if err := p.addSeries([]byte(set.Get(p.label)), wire, from); err != nil {
+		return 0, err
+	}
+	meta := options.Metadata
+	p.current.describe(batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: meta.Help})
+	return 0, nil
+}
+
+func (otlpAppender) Commit() error   { return nil }
+func (otlpAppender) Rollback() error { return nil }

@@ -1,0 +1,130 @@
+package receive
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"vouch/internal/batch"
+)
+
+// outgoing is the batches that a push has become. It shares no memory with the push.
+type outgoing struct {
+	refusals
+	encoded [][]byte
+	batches []pending
+	bytes   int
+}
+
+// pending is what the verdict on a batch has to be matched with.
+type pending struct {
+	producer string
+	counts
+	byDigest bool
+
+	// Once the batch is saved, teaches may stand for labels with this fingerprint, unless it is zero.
+	teaches     batch.Digest
+	fingerprint uint64
+}
+
+// addByDigest adds a group whose labels are known to be fit for a batch as they are, if one batch holds it.
+func (o *outgoing) addByDigest(p *push, g *group, digest batch.Digest) bool {
+	b := p.newBatch(g)
+	b.Samples.Digest = digest
+	for i := range g.series {
+		p.copySeries(&b.Samples, g.series[i:i+1])
+	}
+	return o.add(p, b, pending{byDigest: true})
+}
+
+// addWithLayout checks a group's labels, and adds its valid series in as many batches as they need.
+func (o *outgoing) addWithLayout(p *push, g *group) {
+	b := p.newBatch(g)
+	var (
+		parser   labelParser
+		layout   batch.Layout
+		distinct [][]series // Prometheus repeats a series for each of its samples
+		index    = make(map[string]int, len(g.series))
+	)
+	for i, s := range g.series {
+		set, err := parser.parse(s.labels)
+		if err != nil {
+			o.refusals.add("%s: %v", describe(s.labels), err)
+			continue
+		}
+		start := len(layout)
+		layout = layout.Append(set)
+		if j, ok := index[string(layout[start:])]; ok {
+			layout, distinct[j] = layout[:start], append(distinct[j], s)
+			continue
+		}
+		index[string(layout[start:])] = len(distinct)
+		distinct = append(distinct, g.series[i:i+1:i+1])
+	}
+	if len(distinct) == 0 && len(g.series) > 0 {
+		return
+	}
+	for _, parts := range distinct {
+		p.copySeries(&b.Samples, parts)
+	}
+	b.Samples.Layout, b.Samples.Digest = layout, layout.Digest()
+	var note pending
+	if len(distinct) == len(g.series) {
+		note = pending{teaches: b.Samples.Digest, fingerprint: g.fingerprint}
+	}
+	if !o.add(p, b, note) {
+		o.addInHalves(p, b)
+	}
+}
+
+func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
+	if len(b.Samples.Times) < 2 {
+		o.refusals.add("a sample of producer %.200q: it is larger than %d bytes", b.Producer, batch.MaxBytes)
+		return
+	}
+	first, second := *b, *b
+	first.Samples, second.Samples = b.Samples.Halves()
+	second.Metadata = nil
+	for _, half := range []*batch.Batch{&first, &second} {
+		if !o.add(p, half, pending{}) {
+			o.addInHalves(p, half)
+		}
+	}
+}
+
+// add reports false, and adds nothing, if the batch is too large.
+func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
+	if p.encoded = b.AppendTo(p.encoded[:0]); len(p.encoded) > batch.MaxBytes {
+		return false
+	}
+	for _, h := range b.Samples.Histograms {
+		if h != nil {
+			note.histograms++
+		}
+	}
+	note.producer, note.floats = b.Producer, len(b.Samples.Times)-note.histograms
+	o.encoded, o.batches = append(o.encoded, slices.Clone(p.encoded)), append(o.batches, note)
+	o.bytes += len(p.encoded)
+	return true
+}
+
+func (p *push) newBatch(g *group) *batch.Batch {
+	b := &p.scratch
+	b.Producer, b.Kind, b.Metadata = g.producer, batch.Push, g.metadata
+	b.Samples.Reset()
+	return b
+}
+
+// copySeries adds the samples of parts to dst as one series.
+func (p *push) copySeries(dst *batch.Samples, parts []series) {
+	for _, s := range parts {
+		for i := s.from; i < s.to; i++ {
+			var h *histogram.FloatHistogram
+			if p.samples.Histograms != nil {
+				h = p.samples.Histograms[i]
+			}
+			dst.Append(p.samples.Times[i], p.samples.Floats[i], h)
+		}
+	}
+	dst.Ends = append(dst.Ends, uint32(len(dst.Times)))
+}

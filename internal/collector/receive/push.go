@@ -1,0 +1,137 @@
+package receive
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"vouch/internal/batch"
+)
+
+// Limits on one push. An empty series or histogram takes two bytes on the wire and far more in
+// memory, so the limit on bytes is not enough.
+const (
+	maxSeries        = 500_000
+	maxProducers     = 100_000
+	maxSamples       = 4_000_000
+	maxHistograms    = 200_000
+	maxMetadataBytes = 1 << 20 // for each producer; metadata beyond it is left out
+)
+
+// A push is one request, decoded and grouped by producer. Its memory is reused for the next.
+//
+// Whatever the protocol, labels stay in the wire form of remote write 1.0, unchecked.
+// They are parsed only if the producer's list of them has not been seen before.
+type push struct {
+	label    string
+	inflated []byte // the request, which series may alias
+	arena    []byte // the labels of protocols other than remote write 1.0
+	refusals refusals
+
+	samples    batch.Samples // the columns only
+	histograms int
+	series     int
+	groups     []group
+	byProducer map[string]int // index in groups
+	current    *group         // of the latest series; the next is usually the same producer's
+
+	scratch batch.Batch // for encoding
+	encoded []byte
+}
+
+// A group is one producer's part of a push.
+type group struct {
+	producer    string
+	series      []series
+	fingerprint uint64 // of the series' labels, in order
+
+	metadata      []batch.Metadata
+	described     map[string]bool
+	metadataBytes int
+}
+
+type series struct {
+	labels   []byte
+	from, to int // in the push's columns
+}
+
+// seed keeps senders from choosing labels whose fingerprints collide.
+var seed = maphash.MakeSeed()
+
+func newPush() *push { return &push{byProducer: map[string]int{}} }
+
+func (p *push) reset(label string) {
+	p.label, p.arena, p.refusals = label, p.arena[:0], refusals{}
+	p.samples.Reset()
+	p.histograms, p.series, p.groups, p.current = 0, 0, p.groups[:0], nil
+	clear(p.byProducer)
+}
+
+// worthKeeping keeps one huge push from pinning its memory in the pool.
+func (p *push) worthKeeping() bool { return cap(p.inflated)+cap(p.arena) <= 4<<20 }
+
+func (p *push) addFloat(t int64, v float64) error {
+	if len(p.samples.Times) == maxSamples {
+		return errTooLarge
+	}
+	p.samples.Append(t, v, nil)
+	return nil
+}
+
+// addHistogram takes either kind of histogram, or refuses it if it is invalid.
+func (p *push) addHistogram(labels []byte, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) error {
+	if p.histograms++; p.histograms > maxHistograms || len(p.samples.Times) == maxSamples {
+		return errTooLarge
+	}
+	fh, err := batch.Storable(h, fh)
+	if err != nil {
+		p.refusals.add("the histogram of %s at %d: %v", describe(labels), t, err)
+		return nil
+	}
+	p.samples.Append(t, 0, fh)
+	return nil
+}
+
+// addSeries gives the samples added since index from to a series.
+func (p *push) addSeries(producer, labels []byte, from int) error {
+	to := len(p.samples.Times)
+	if to == from {
+		return nil
+	}
+	if p.series++; p.series > maxSeries || len(p.groups) > maxProducers {
+		return errTooLarge
+	}
+	g := p.groupOf(producer)
+	g.series = append(g.series, series{labels, from, to})
+	g.fingerprint = maphash.Comparable(seed, [2]uint64{g.fingerprint, maphash.Bytes(seed, labels)})
+	return nil
+}
+
+func (p *push) groupOf(producer []byte) *group {
+	if p.current != nil && p.current.producer == string(producer) {
+		return p.current
+	}
+	i, ok := p.byProducer[string(producer)]
+	if !ok {
+		i = len(p.groups)
+		p.groups = slices.Grow(p.groups, 1)[:i+1]
+		p.groups[i] = group{producer: string(producer), series: p.groups[i].series[:0]}
+		p.byProducer[p.groups[i].producer] = i
+	}
+	p.current = &p.groups[i]
+	return p.current
+}
+
+// describe records the first description of each metric family.
+func (g *group) describe(m batch.Metadata) {
+	size := len(m.Metric) + len(m.Type) + len(m.Unit) + len(m.Help)
+	if m.Metric == "" || g.described[m.Metric] || g.metadataBytes+size > maxMetadataBytes {
+		return
+	}
+	if g.described == nil {
+		g.described = map[string]bool{}
+	}
+	g.metadata, g.described[m.Metric] = append(g.metadata, m), true
+	g.metadataBytes += size
+}

@@ -1,0 +1,186 @@
+// Package receive takes pushes by remote write and OTLP, and forwards them as one batch per producer.
+//
+// It keeps no samples: a push is acknowledged only by its shards' verdicts, and on any doubt the
+// sender is told to send it again. So any gateway may take any push, and none needs a disk.
+package receive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/uplink"
+)
+
+const (
+	maxBodyBytes     = 16 << 20
+	maxInflatedBytes = 32 << 20
+	bodyTimeout      = 30 * time.Second
+
+	// memoryBudget bounds the pushes that wait for a decoder or for their verdicts. Each counts as its
+	// compressed body, its batches, and pushOverhead for its goroutine and connection.
+	memoryBudget = 256 << 20
+	pushOverhead = 24 << 10
+	// maxDecoders bounds the pushes that are held inflated.
+	maxDecoders = 8
+)
+
+// A Cluster takes batches. See uplink.Uplink.
+type Cluster interface {
+	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
+	ProducerLabel() string
+}
+
+// A protocol is one way of pushing.
+type protocol struct {
+	decode func(p *push, body []byte) error
+	// report, if set, adds to the headers of a reply.
+	report func(http.Header, counts)
+	// acknowledge writes the reply to a push that was saved whole.
+	acknowledge func(http.ResponseWriter)
+}
+
+// A statusError is an error with the HTTP status that it calls for.
+type statusError struct {
+	status int
+	error
+}
+
+func errorf(status int, format string, args ...any) error {
+	return statusError{status, fmt.Errorf(format, args...)}
+}
+
+var (
+	errBusy     = errorf(http.StatusTooManyRequests, "too many pushes are waiting for the cluster; send again later")
+	errTooLarge = errorf(http.StatusRequestEntityTooLarge, "nothing was taken: the push is too large; send fewer samples at a time")
+	errNotReady = errors.New("the cluster has not been reached yet; send again later")
+)
+
+type receiver struct {
+	cluster  Cluster
+	memory   *semaphore.Weighted
+	decoders chan struct{}
+	pushes   sync.Pool
+	layouts  *layouts
+}
+
+// Handler serves POST /api/v1/write, POST /v1/metrics and GET /-/ready.
+func Handler(cluster Cluster) http.Handler {
+	return newReceiver(cluster, memoryBudget).routes()
+}
+
+func newReceiver(cluster Cluster, memory int64) *receiver {
+	return &receiver{
+		cluster:  cluster,
+		memory:   semaphore.NewWeighted(memory),
+		decoders: make(chan struct{}, min(maxDecoders, runtime.GOMAXPROCS(0))),
+		pushes:   sync.Pool{New: func() any { return newPush() }},
+		layouts:  newLayouts(),
+	}
+}
+
+func (r *receiver) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST /api/v1/write", r.endpoint(remoteWrite))
+	mux.Handle("POST /v1/metrics", r.endpoint(otlp))
+	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
+		if r.cluster.ProducerLabel() == "" {
+			fail(w, errNotReady)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return mux
+}
+
+func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		proto, err := negotiate(req.Header)
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		held := reservation{memory: r.memory}
+		defer held.release()
+		var saved counts
+		body, err := readBody(w, req, &held)
+		if err == nil {
+			saved, err = r.forward(req.Context(), proto, body, &held)
+		}
+		if proto.report != nil {
+			proto.report(w.Header(), saved)
+		}
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		proto.acknowledge(w)
+	}
+}
+
+// fail tells the sender to try again, unless err says otherwise.
+func fail(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	if known, ok := errors.AsType[statusError](err); ok {
+		status = known.status
+	}
+	if status == http.StatusTooManyRequests || errors.Is(err, uplink.ErrOverloaded) {
+		status = http.StatusTooManyRequests
+		w.Header().Set("Retry-After", "1")
+	}
+	http.Error(w, err.Error(), status)
+}
+
+// A reservation is one push's share of the memory budget.
+type reservation struct {
+	memory *semaphore.Weighted
+	bytes  int64
+}
+
+func (r *reservation) grow(bytes int) error {
+	if !r.memory.TryAcquire(int64(bytes)) {
+		return errBusy
+	}
+	r.bytes += int64(bytes)
+	return nil
+}
+
+func (r *reservation) release() { r.memory.Release(r.bytes) }
+
+// Write reserves room for what is read from a body of unknown length.
+func (r *reservation) Write(p []byte) (int, error) { return len(p), r.grow(len(p)) }
+
+func readBody(w http.ResponseWriter, req *http.Request, held *reservation) ([]byte, error) {
+	if req.ContentLength > maxBodyBytes {
+		return nil, errTooLarge
+	}
+	declared := max(0, int(req.ContentLength))
+	if err := held.grow(pushOverhead + declared); err != nil {
+		return nil, err
+	}
+	// A sender that stalls must not keep its reservation. Only test recorders have no deadlines.
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout))
+	var source io.Reader = http.MaxBytesReader(w, req.Body, maxBodyBytes)
+	if req.ContentLength < 0 {
+		source = io.TeeReader(source, held)
+	}
+	body := bytes.NewBuffer(make([]byte, 0, declared+bytes.MinRead))
+	if _, err := body.ReadFrom(source); err != nil {
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return nil, errTooLarge
+		}
+		return nil, fmt.Errorf("cannot read the push; send it again: %w", err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	return body.Bytes(), nil
+}

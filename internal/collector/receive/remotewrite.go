@@ -1,0 +1,150 @@
+package receive
+
+import (
+	"math"
+	"mime"
+	"net/http"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/prompb"
+
+	"vouch/internal/batch"
+)
+
+var (
+	remoteWrite1 = protocol{decode: decodeRemoteWrite1, acknowledge: noContent}
+	remoteWrite2 = protocol{decode: decodeRemoteWrite2, acknowledge: noContent, report: reportWritten}
+)
+
+func noContent(w http.ResponseWriter) { w.WriteHeader(http.StatusNoContent) }
+
+// remoteWrite picks the version. Senders of 1.0 often leave the headers out.
+func remoteWrite(header http.Header) (protocol, error) {
+	if encoding := header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
+		return protocol{}, errorf(http.StatusUnsupportedMediaType, "remote write is compressed with snappy, not %q", encoding)
+	}
+	const protobuf = "application/x-protobuf"
+	contentType := header.Get("Content-Type")
+	if contentType == "" || contentType == protobuf {
+		return remoteWrite1, nil
+	}
+	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == protobuf {
+		switch params["proto"] {
+		case "", "prometheus.WriteRequest":
+			return remoteWrite1, nil
+		case "io.prometheus.write.v2.Request":
+			return remoteWrite2, nil
+		}
+	}
+	return protocol{}, errorf(http.StatusUnsupportedMediaType, "content type %q is not that of remote write 1.0 or 2.0", contentType)
+}
+
+func (p *push) inflateSnappy(body []byte) error {
+	size, err := s2.DecodedLen(body)
+	if err != nil {
+		return err
+	}
+	if size > maxInflatedBytes {
+		return errTooLarge
+	}
+	p.inflated, err = s2.Decode(p.inflated[:cap(p.inflated)], body)
+	return err
+}
+
+// The fields of remote write 1.0. Samples and histograms are the same in 2.0.
+const (
+	request1Series   = 1<<3 | nested
+	request1Metadata = 3<<3 | nested
+	seriesSample     = 2<<3 | nested
+	series1Histogram = 4<<3 | nested
+	sampleValue      = 1<<3 | fixed64
+	sampleTime       = 2<<3 | varint
+)
+
+func decodeRemoteWrite1(p *push, body []byte) error {
+	if err := p.inflateSnappy(body); err != nil {
+		return err
+	}
+	m := message{rest: p.inflated}
+	for m.next() {
+		switch m.tag {
+		case request1Series:
+			m.fail(p.decodeSeries1(m.bytes))
+		case request1Metadata:
+			m.fail(p.decodeMetadata1(m.bytes))
+		}
+	}
+	return m.err
+}
+
+func (p *push) decodeSeries1(wire []byte) error {
+	var labels, producer []byte // labels reaches to the end of the last label, which samples normally follow
+	from := len(p.samples.Times)
+	m := message{rest: wire}
+	for m.next() {
+		switch m.tag {
+		case seriesLabel:
+			labels = wire[:len(wire)-len(m.rest)]
+			name, value, err := splitLabel(m.bytes)
+			if string(name) == p.label && len(value) > 0 {
+				producer = value
+			}
+			m.fail(err)
+		case seriesSample:
+			m.fail(p.decodeSample(m.bytes))
+		case series1Histogram:
+			m.fail(p.decodeHistogram(labels, m.bytes))
+		}
+	}
+	if m.err != nil {
+		return m.err
+	}
+	return p.addSeries(producer, labels, from)
+}
+
+func (p *push) decodeSample(wire []byte) error {
+	var t, bits uint64
+	m := message{rest: wire}
+	for m.next() {
+		switch m.tag {
+		case sampleValue:
+			bits = m.scalar
+		case sampleTime:
+			t = m.scalar
+		}
+	}
+	if m.err != nil {
+		return m.err
+	}
+	return p.addFloat(int64(t), math.Float64frombits(bits))
+}
+
+func (p *push) decodeHistogram(labels, wire []byte) error {
+	var h prompb.Histogram
+	if err := h.Unmarshal(wire); err != nil {
+		return err
+	}
+	if h.IsFloatHistogram() {
+		return p.addHistogram(labels, h.Timestamp, nil, h.ToFloatHistogram())
+	}
+	return p.addHistogram(labels, h.Timestamp, h.ToIntHistogram(), nil)
+}
+
+// decodeMetadata1 files metadata under the producer "", since 1.0 sends it apart from any series.
+func (p *push) decodeMetadata1(wire []byte) error {
+	var m prompb.MetricMetadata
+	if err := m.Unmarshal(wire); err != nil {
+		return err
+	}
+	p.groupOf(nil).describe(batch.Metadata{Metric: m.MetricFamilyName, Type: typeName(m.Type), Unit: m.Unit, Help: m.Help})
+	return nil
+}
+
+// typeName serves both versions, which number the types alike.
+func typeName(t prompb.MetricMetadata_MetricType) string {
+	if name, ok := prompb.MetricMetadata_MetricType_name[int32(t)]; ok {
+		return strings.ToLower(name)
+	}
+	return "unknown"
+}

@@ -1,0 +1,38 @@
+package uplink
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const firstBackoff = 100 * time.Millisecond
+
+// A Backoff spaces out the retries of something that keeps failing.
+type Backoff struct {
+	Limit time.Duration
+	delay time.Duration
+}
+
+// Next returns how long to wait after another failure: about twice as long as before, up to about Limit.
+func (b *Backoff) Next() time.Duration {
+	b.delay = min(max(2*b.delay, firstBackoff), b.Limit)
+	return Jitter(b.delay)
+}
+
+// Reset records a success.
+func (b *Backoff) Reset() { b.delay = 0 }
+
+// Failing reports whether the last try failed, so that an outage is logged once.
+func (b *Backoff) Failing() bool { return b.delay > 0 }
+
+// Jitter returns between a half and one and a half times d, so that a fleet does not act in step.
+func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// Sleep waits for d, or until ctx ends.
+func Sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
