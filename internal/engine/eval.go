@@ -29,7 +29,9 @@ const (
 	// Lookback is how far back a selector looks for a series' latest sample.
 	Lookback = 5 * time.Minute
 
-	subqueryStep      = time.Minute
+	// SubqueryStep is the step of a subquery that names none.
+	SubqueryStep = time.Minute
+
 	defaultMaxSamples = 50_000_000
 )
 

@@ -40,7 +40,7 @@ func (g Grid) times() (start, end time.Time, step time.Duration) {
 // SubqueryGrid is where the engine evaluates sq.Expr when sq itself, which must be resolved, is
 // evaluated on outer. Its End is before its Start if that is nowhere.
 func SubqueryGrid(outer Grid, sq *parser.SubqueryExpr) Grid {
-	step := cmp.Or(sq.Step.Milliseconds(), subqueryStep.Milliseconds())
+	step := cmp.Or(sq.Step.Milliseconds(), SubqueryStep.Milliseconds())
 	if outer.Len() == 0 {
 		return Grid{Start: outer.Start, End: outer.End, Step: step}
 	}

@@ -19,7 +19,7 @@ func stockEngine(maxSamples int) *promql.Engine {
 			MaxSamples:               maxSamples,
 			Timeout:                  24 * time.Hour, // The caller's context sets the real limit.
 			LookbackDelta:            Lookback,
-			NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
+			NoStepSubqueryIntervalFn: func(int64) int64 { return SubqueryStep.Milliseconds() },
 			EnableAtModifier:         true,
 			EnableNegativeOffset:     true,
 			Parser:                   placeholderParser{language},
