@@ -1,0 +1,120 @@
+// Package cluster runs a whole cluster on one machine, every node a process of its own.
+//
+// Its folder holds:
+//
+//	cluster.json   the Manifest, written once the cluster answers
+//	servers        how many servers share the data
+//	NAME/          one process's state, and nothing else: it may be emptied
+//	NAME.log       that process's output
+package cluster
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Roles of processes.
+const (
+	Server  = "server"
+	Gateway = "gateway"
+	Host    = "host"
+)
+
+const (
+	pushPorts = 100 // Gateway i listens this far above server i.
+	// The limits keep the ranges of ports apart.
+	maxNodes    = 50
+	maxGateways = 100
+)
+
+// Config describes a cluster.
+type Config struct {
+	Binary     string // vouch; simulated hosts are the vouch-host beside it
+	Dir        string
+	Nodes      int
+	Gateways   int
+	Hosts      int
+	Port       int      // the first server's; all others are counted up from it
+	ServerArgs []string // further flags for every server
+}
+
+// A Manifest is the content of cluster.json.
+type Manifest struct {
+	Query     []string  `json:"query"`
+	Push      []string  `json:"push"`
+	Processes []Process `json:"processes"`
+}
+
+// A Process is one node. Running its Argv, from any folder, brings it back.
+type Process struct {
+	Name string   `json:"name"`
+	Role string   `json:"role"`
+	Pid  int      `json:"pid"`
+	Dir  string   `json:"dir"`
+	Argv []string `json:"argv"`
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Nodes < 1 || c.Nodes > maxNodes:
+		return fmt.Errorf("--nodes must be from 1 to %d", maxNodes)
+	case c.Gateways < 0 || c.Gateways > maxGateways:
+		return fmt.Errorf("--gateways must be from 0 to %d", maxGateways)
+	case c.Hosts < 0:
+		return fmt.Errorf("--hosts must be 0 or more, not %d", c.Hosts)
+	case c.Port < 1 || slices.Max(c.Ports()) > 65535:
+		return fmt.Errorf("--port must be from 1 to %d, as the cluster's ports are counted up from it", 65535-slices.Max(c.Ports())+c.Port)
+	}
+	return nil
+}
+
+// Ports lists every port that the cluster listens on, but for those that the kernel picks.
+func (c Config) Ports() []int {
+	var ports []int
+	for i := range c.Nodes {
+		ports = append(ports, c.Port+i)
+		if c.Nodes > 1 {
+			ports = append(ports, c.Port+200+i, c.Port+250+i) // the log's
+		}
+	}
+	for i := range c.Gateways {
+		ports = append(ports, c.Port+pushPorts+i)
+	}
+	return ports
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+func nameOf(role string, i int) string { return fmt.Sprintf("%s-%d", role, i) }
+
+func (c Config) hostBinary() string { return filepath.Join(filepath.Dir(c.Binary), "vouch-host") }
+
+// layout is the manifest without pids, its processes in the order to start them in.
+func (c Config) layout() Manifest {
+	m := Manifest{Push: []string{}}
+	add := func(role string, i int, argv ...string) {
+		dir := filepath.Join(c.Dir, nameOf(role, i))
+		m.Processes = append(m.Processes, Process{Name: nameOf(role, i), Role: role, Dir: dir, Argv: append(argv, "--dir", dir)})
+	}
+	var members []string
+	for i := range c.Nodes {
+		members = append(members, nameOf(Server, i)+"="+loopback(c.Port+i))
+		m.Query = append(m.Query, "http://"+loopback(c.Port+i))
+	}
+	for i := range c.Nodes {
+		argv := []string{c.Binary, "server", "--name", nameOf(Server, i), "--members", strings.Join(members, ",")}
+		add(Server, i, append(argv, c.ServerArgs...)...)
+	}
+	servers := strings.Join(m.Query, ",")
+	for i := range c.Gateways {
+		listen := loopback(c.Port + pushPorts + i)
+		m.Push = append(m.Push, "http://"+listen)
+		add(Gateway, i, c.Binary, "collector", "--listen", listen, "--servers", servers)
+	}
+	for i := range c.Hosts {
+		add(Host, i, c.hostBinary(), "--index", fmt.Sprint(i), "--servers", servers)
+	}
+	return m
+}
