@@ -1,0 +1,205 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"vouch/internal/batch"
+	"vouch/internal/plan"
+	"vouch/internal/rawstore"
+	"vouch/internal/shard"
+	"vouch/internal/shardlog"
+)
+
+const (
+	// backfillPatience is the longest that ingest may keep backfill from taking a turn.
+	backfillPatience = 50 * time.Millisecond
+	readBackoff      = 200 * time.Millisecond
+)
+
+// A follower applies the log to one opening of a shard. It is the only goroutine that changes the core.
+type follower struct {
+	*replica
+	core         *shard.Shard
+	checkpointer checkpointer
+
+	caughtUp     bool // it has published a tick that was sent since the opening
+	plan         *plan.Plan
+	mayBackfill  bool
+	lastBackfill time.Duration
+
+	reported  uint64 // the position that our peers were last told
+	reportDue bool
+	ours      []applied // since the last Publish
+
+	record record
+	batch  batch.Batch
+}
+
+// applied is the outcome of a record that bears this node's name.
+type applied struct {
+	nonce     uint64
+	decisions []decision
+}
+
+func newFollower(r *replica, db *rawstore.DB, core *shard.Shard) *follower {
+	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core)}
+}
+
+// run returns nil when ctx ends. After an error, the core is of no further use.
+func (f *follower) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	reads := make(chan []shardlog.Entry)
+	from := f.core.Position() + 1
+	var reader sync.WaitGroup
+	reader.Go(func() { cancel(f.read(ctx, from, reads)) })
+	defer reader.Wait()
+	defer cancel(nil)
+	defer f.checkpointer.wait()
+
+	for ctx.Err() == nil {
+		if err := f.step(ctx, reads); err != nil {
+			return err
+		}
+	}
+	if err := context.Cause(ctx); errors.Is(err, shardlog.ErrTrimmed) {
+		return err
+	}
+	f.checkpointer.last()
+	return nil
+}
+
+// read stays one read ahead of the follower, until ctx ends or the log is found trimmed.
+func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlog.Entry) error {
+	for ctx.Err() == nil {
+		entries, err := f.store.cfg.Log.Read(ctx, f.stream, from)
+		switch {
+		case errors.Is(err, shardlog.ErrTrimmed):
+			return err
+		case err != nil && sleep(ctx, readBackoff):
+			f.logger.Warn("cannot read the log", "err", err)
+		case len(entries) > 0:
+			from = entries[len(entries)-1].Position + 1
+			select {
+			case reads <- entries:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// step does one piece of work, ingest before backfill, and waits if there is none.
+func (f *follower) step(ctx context.Context, reads <-chan []shardlog.Entry) error {
+	if p := f.store.plan.Load(); f.caughtUp && p != f.plan {
+		f.core.SetPlan(p)
+		f.plan, f.mayBackfill = p, true
+	}
+	if f.mayBackfill {
+		if now()-f.lastBackfill < backfillPatience {
+			select {
+			case entries := <-reads:
+				return f.apply(entries)
+			default:
+			}
+		}
+		return f.backfill()
+	}
+	select {
+	case entries := <-reads:
+		return f.apply(entries)
+	case <-f.planChanged:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (f *follower) backfill() (err error) {
+	if f.mayBackfill, err = f.core.Backfill(); err != nil {
+		return fmt.Errorf("cannot backfill: %w", err)
+	}
+	f.lastBackfill = now()
+	return nil
+}
+
+func (f *follower) apply(entries []shardlog.Entry) error {
+	for _, e := range entries {
+		if err := f.applyRecord(e); err != nil {
+			return fmt.Errorf("cannot apply record %d: %w", e.Position, err)
+		}
+		f.checkpointer.logBytes += len(e.Data)
+	}
+	if err := f.core.Publish(); err != nil {
+		return fmt.Errorf("cannot publish: %w", err)
+	}
+	if f.reportDue {
+		f.reported, f.reportDue = f.core.Position(), false
+		f.report(f.reported)
+	}
+	f.settle()
+	f.mayBackfill = f.caughtUp
+	return f.checkpointer.startIfDue()
+}
+
+// applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
+func (f *follower) applyRecord(e shardlog.Entry) error {
+	f.core.Begin(e.Position, e.Time)
+	r := &f.record
+	if err := r.decode(e.Data); err != nil {
+		if len(e.Data) > 0 {
+			f.logger.Warn("skipping a log record", "position", e.Position, "err", err)
+		}
+		return nil
+	}
+	ours := r.writer == f.store.cfg.Name
+	if r.has(isTick) {
+		f.core.Tick(r.rules, r.has(isDeaf))
+		f.reportDue = true
+		if r.has(claimsLease) && !ours {
+			f.peers.ticked(r.writer)
+		}
+	}
+	var decisions []decision
+	for _, encoded := range r.batches {
+		d, err := f.admit(encoded)
+		if err != nil {
+			return err
+		}
+		f.reportDue = f.reportDue || d.after > f.reported
+		if ours {
+			decisions = append(decisions, d)
+		}
+	}
+	if ours {
+		f.ours = append(f.ours, applied{nonce: r.nonce, decisions: decisions})
+	}
+	return nil
+}
+
+func (f *follower) admit(encoded []byte) (d decision, err error) {
+	if err := f.batch.Decode(encoded); err != nil {
+		return decision{verdict: invalid(err)}, nil
+	}
+	d.verdict, d.after, err = f.core.Admit(&f.batch)
+	return d, err
+}
+
+// settle acts on our own records, now that they are published.
+func (f *follower) settle() {
+	if len(f.ours) == 0 {
+		return
+	}
+	hold := f.peers.hold()
+	for _, a := range f.ours {
+		p := f.writer.settle(a.nonce, a.decisions, hold)
+		if p != nil && (p.header.has(isTick) || f.store.cfg.BarrierReads) {
+			f.caughtUp = true
+			f.confirm(p.sent)
+		}
+	}
+	clear(f.ours)
+	f.ours = f.ours[:0]
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"vouch/internal/shard"
+)
+
+// A record is one entry of a shard's log. A field is a uvarint length and that many bytes.
+//
+//	version  flags  nonce    writer  rules, in a tick  batches
+//	1 byte   1      8        field   field, JSON       a field each, to the end
+//
+// A record with no batches that is not a tick is a barrier.
+type record struct {
+	flags   recordFlags
+	nonce   uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	writer  string
+	rules   shard.Rules
+	batches [][]byte
+}
+
+type recordFlags uint8
+
+const (
+	isTick      recordFlags = 1 << iota
+	isDeaf                  // the tick's writer has lately turned producers away
+	claimsLease             // the tick's writer will answer queries on the strength of it
+)
+
+const (
+	recordVersion = 1
+	fixedHeader   = 10
+	headerRoom    = 4 << 10 // what a record leaves free for all that precedes its batches
+)
+
+var errBadRecord = errors.New("not a record of this version")
+
+func (r *record) has(flag recordFlags) bool { return r.flags&flag != 0 }
+
+// appendHeader appends all but the batches.
+func (r *record) appendHeader(dst []byte) []byte {
+	dst = append(dst, recordVersion, byte(r.flags))
+	dst = binary.BigEndian.AppendUint64(dst, r.nonce)
+	dst = appendField(dst, []byte(r.writer))
+	if r.has(isTick) {
+		rules, _ := json.Marshal(r.rules) // Plain numbers cannot fail.
+		dst = appendField(dst, rules)
+	}
+	return dst
+}
+
+// decode reuses r's memory. The batches alias src.
+func (r *record) decode(src []byte) error {
+	*r = record{batches: r.batches[:0]}
+	if len(src) < fixedHeader || src[0] != recordVersion {
+		return errBadRecord
+	}
+	r.flags, r.nonce = recordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
+	field, src, ok := cutField(src[fixedHeader:])
+	if !ok {
+		return errBadRecord
+	}
+	r.writer = string(field)
+	if r.has(isTick) {
+		if field, src, ok = cutField(src); !ok || json.Unmarshal(field, &r.rules) != nil {
+			return errBadRecord
+		}
+	}
+	for len(src) > 0 {
+		if field, src, ok = cutField(src); !ok {
+			return errBadRecord
+		}
+		r.batches = append(r.batches, field)
+	}
+	return nil
+}
+
+func appendField(dst, field []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+func cutField(src []byte) (field, rest []byte, ok bool) {
+	size, n := binary.Uvarint(src)
+	if n <= 0 || size > uint64(len(src)-n) {
+		return nil, nil, false
+	}
+	return src[n:][:size], src[n:][size:], true
+}

@@ -1,0 +1,67 @@
+package store
+
+import "vouch/internal/lease"
+
+// State says what a node's copy of a shard is doing.
+type State string
+
+// The states.
+const (
+	Loading    State = "loading"     // from its checkpoint
+	Fetching   State = "fetching"    // a peer's image, because the log no longer reaches back far enough
+	CatchingUp State = "catching up" // with the log, or cut off from it
+	Serving    State = "serving"
+	Failed     State = "failed" // and about to be reopened
+	Stopped    State = "stopped"
+)
+
+// Status describes a store, for operators.
+type Status struct {
+	Ready  bool          `json:"ready"`
+	Shards []ShardStatus `json:"shards"`
+}
+
+// ShardStatus describes a node's copy of one shard.
+type ShardStatus struct {
+	Shard       int    `json:"shard"`
+	State       State  `json:"state"`
+	Position    uint64 `json:"position"`   // the last log record published
+	Checkpoint  uint64 `json:"checkpoint"` // the last one that is safe on this node's disk
+	Series      uint64 `json:"series"`     // in memory
+	QueuedBytes int    `json:"queued_bytes"`
+	Error       string `json:"error,omitempty"` // why it is not serving, if something went wrong
+}
+
+// Ready reports whether every shard has caught up with its log within the last lease term.
+func (s *Store) Ready() bool {
+	_, behind := s.confirmedSince(now() - lease.Term)
+	return behind == nil
+}
+
+// Status never waits for the log or the disk.
+func (s *Store) Status() Status {
+	status := Status{Ready: s.Ready()}
+	for _, r := range s.replicas {
+		status.Shards = append(status.Shards, r.status())
+	}
+	return status
+}
+
+func (r *replica) status() ShardStatus {
+	status := ShardStatus{Shard: r.index, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes()}
+	if core := (*r.store.cores.Load())[r.index]; core != nil {
+		status.Position = core.Position()
+	}
+	if db := r.db.Load(); db != nil {
+		status.Series = db.Series()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	status.State = r.state
+	if r.confirmedSince(now() - lease.Term) {
+		status.State = Serving
+	} else if r.trouble != nil {
+		status.Error = r.trouble.Error()
+	}
+	return status
+}

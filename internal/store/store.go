@@ -1,0 +1,226 @@
+// Package store runs this node's copy of every shard. It gives the pure core in package shard its
+// log, disk, clock and peers.
+//
+// For each shard, a writer gathers submitted batches into log records and a follower applies the
+// log, whoever wrote it. These hold throughout:
+//
+//  1. A verdict comes only from applying a record, and is given only when every node that may
+//     answer queries has published what it depends on (see package lease).
+//  2. A lease comes only from publishing a tick that was sent since the shard was last opened.
+//  3. The log is trimmed only behind positions that two stores have lately said are checkpointed.
+//  4. After any error, a shard is reopened from its checkpoint, or from a peer's.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"vouch/internal/plan"
+	"vouch/internal/shard"
+	"vouch/internal/shardlog"
+)
+
+// Config describes a node's store. Shards and ProducerLabel must be the same on every node.
+type Config struct {
+	Name          string // unique in the cluster
+	Dir           string
+	Log           *shardlog.Log // must have the Streams, and outlive the store
+	Shards        int
+	ProducerLabel string
+	Rules         shard.Rules
+
+	Peers  map[string]string // each store's base URL by name; this node may be among them
+	Client *http.Client      // for fetching from peers; nil for the default
+
+	Retention       time.Duration // zero keeps samples of any age
+	RetentionBytes  int64         // for all shards together; zero sets no limit
+	CheckpointEvery time.Duration // zero for two minutes
+
+	// BarrierReads makes each query wait for a round trip through the log, and hold no lease.
+	BarrierReads bool
+
+	Logger *slog.Logger
+}
+
+// Streams names the log's streams, one to a shard.
+func Streams(shards int) []string {
+	names := make([]string, shards)
+	for i := range names {
+		names[i] = fmt.Sprintf("shard-%d", i)
+	}
+	return names
+}
+
+// A Store is this node's copy of every shard. It is an http.Handler for the paths under PathPrefix.
+type Store struct {
+	cfg      Config
+	peers    []string // the other stores' names
+	replicas []*replica
+	mux      *http.ServeMux
+	lock     fileutil.Releaser
+
+	plan atomic.Pointer[plan.Plan]
+
+	cores   atomic.Pointer[[]*shard.Shard] // replaced whenever a shard is reopened
+	coresMu sync.Mutex                     // orders those replacements
+
+	closing context.Context
+	stop    context.CancelFunc
+	running sync.Mutex // held by Run
+}
+
+// Open claims cfg.Dir and returns at once. Run loads the shards.
+func Open(ctx context.Context, cfg Config) (*Store, error) {
+	if cfg.Name == "" || cfg.Shards < 1 {
+		return nil, errors.New("a store needs a name and at least one shard")
+	}
+	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
+	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
+	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
+		return nil, fmt.Errorf("cannot create the store's folder: %w", err)
+	}
+	lock, _, err := fileutil.Flock(filepath.Join(cfg.Dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
+	}
+
+	s := &Store{cfg: cfg, lock: lock, mux: http.NewServeMux()}
+	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	for name := range cfg.Peers {
+		if name != cfg.Name {
+			s.peers = append(s.peers, name)
+		}
+	}
+	for i, stream := range Streams(cfg.Shards) {
+		s.replicas = append(s.replicas, newReplica(s, i, stream))
+	}
+	s.cores.Store(new(make([]*shard.Shard, cfg.Shards)))
+	s.mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/image", s.serveImage)
+	return s, nil
+}
+
+// Run follows the log until ctx ends or Close is called, and then takes a last checkpoint.
+// It outlasts trouble with a shard, which shows in Status, and fails only if it cannot start.
+func (s *Store) Run(ctx context.Context) error {
+	s.running.Lock()
+	defer s.running.Unlock()
+	if s.closing.Err() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.closing, cancel)()
+
+	stopListening, err := s.cfg.Log.Listen(reportTopic, s.hear)
+	if err != nil {
+		return fmt.Errorf("cannot listen to the other stores: %w", err)
+	}
+	defer stopListening()
+
+	var wg sync.WaitGroup
+	for _, r := range s.replicas {
+		wg.Go(func() { r.run(ctx) })
+		wg.Go(func() { r.writer.run(ctx) })
+	}
+	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
+	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
+	wg.Wait()
+	return nil
+}
+
+// inTurn does a chore for one shard at a time, going round once in each period.
+func (s *Store) inTurn(ctx context.Context, period time.Duration, chore func(*replica, context.Context)) {
+	// Nodes start at different shards, so that they seldom work on the same one at once.
+	for i := rand.IntN(len(s.replicas)); sleep(ctx, period/time.Duration(len(s.replicas))); i++ {
+		chore(s.replicas[i%len(s.replicas)], ctx)
+	}
+}
+
+// Close stops Run, waits for it and for the queries that are still reading, and frees the folder.
+// Call it once.
+func (s *Store) Close() error {
+	s.stop()
+	s.running.Lock()
+	defer s.running.Unlock()
+	return s.lock.Release()
+}
+
+// SetPlan has every shard take up p, as soon as it has caught up with its log.
+func (s *Store) SetPlan(p *plan.Plan) {
+	s.plan.Store(p)
+	for _, r := range s.replicas {
+		nudge(r.planChanged)
+	}
+}
+
+func (s *Store) setCore(index int, core *shard.Shard) {
+	s.coresMu.Lock()
+	defer s.coresMu.Unlock()
+	cores := slices.Clone(*s.cores.Load())
+	cores[index] = core
+	s.cores.Store(&cores)
+}
+
+// never is earlier than any reading of the clock, with room to subtract.
+const never = time.Duration(math.MinInt64 / 2)
+
+var started = time.Now()
+
+// now reads the monotonic clock, in a form that fits an atomic.
+func now() time.Duration { return time.Since(started) }
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// nudge wakes the one receiver of c, which has room for one.
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// A signal wakes any number of waiters. Each takes next before it looks at what it waits for.
+type signal struct {
+	mu sync.Mutex
+	c  chan struct{}
+}
+
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c == nil {
+		s.c = make(chan struct{})
+	}
+	return s.c
+}
+
+func (s *signal) raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c != nil {
+		close(s.c)
+		s.c = nil
+	}
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// graceCheckpoints is how many of our checkpoints a store may fall behind and still find what it
+	// needs in the log. Each stands for about two minutes, and at most for checkpointBytes.
+	graceCheckpoints = 5
+	// reportLife is how long a store's word on its checkpoint is good for. It may since have lost its disk.
+	reportLife = 3 * time.Second
+	trimWait   = 5 * time.Second
+)
+
+// A claim is what we know of one store's checkpoint.
+type claim struct {
+	position uint64
+	fresh    bool
+}
+
+// trimPosition returns the position behind which a log may be trimmed, given a claim for every
+// store. It spares what the slowest store needs, but not from before grace.
+func trimPosition(claims []claim, grace uint64) uint64 {
+	var fresh []uint64
+	slowest := claims[0].position
+	for _, c := range claims {
+		slowest = min(slowest, c.position)
+		if c.fresh {
+			fresh = append(fresh, c.position)
+		}
+	}
+	copies := min(2, len(claims))
+	if len(fresh) < copies {
+		return 0
+	}
+	slices.Sort(fresh)
+	return min(fresh[len(fresh)-copies], max(slowest, grace))
+}
+
+func (r *replica) trim(ctx context.Context) {
+	grace, own := r.checkpointRange()
+	claims := append(r.peers.claims(r.store.peers), claim{position: own, fresh: r.db.Load() != nil})
+	position := trimPosition(claims, grace)
+	if position <= r.trimmed {
+		return
+	}
+	limited, cancel := context.WithTimeout(ctx, trimWait)
+	defer cancel()
+	if err := r.store.cfg.Log.Trim(limited, r.stream, position); err == nil {
+		r.trimmed = position
+	} else if ctx.Err() == nil {
+		r.logger.Warn("cannot trim the log", "err", err)
+	}
+}
