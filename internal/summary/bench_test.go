@@ -76,7 +76,9 @@ func BenchmarkHistogramOf30Buckets(b *testing.B) {
 	})
 	b.Run("Merge", func(b *testing.B) {
 		for b.Loop() {
-			mustMerge(b, &s, encoded)
+			if err := s.Merge(encoded); err != nil {
+				b.Fatal(err)
+			}
 		}
 		b.ReportMetric(float64(len(encoded)), "bytes")
 	})

@@ -21,12 +21,10 @@ func (c cells[T]) search(from int, key uint64) (i int, found bool) {
 	if from < len(c) && c[from].key == key {
 		return from, true // Histograms of one layout tend to have the same buckets.
 	}
-	for to := len(c); from < to; {
-		if middle := int(uint(from+to) / 2); c[middle].key < key {
-			from = middle + 1
-		} else {
-			to = middle
-		}
+	// Keys are below 2^63, so a difference's sign can stand in for a branch that no CPU predicts.
+	for n := len(c) - from; n > 0; n >>= 1 {
+		half := (n + 1) >> 1
+		from += half & int(int64(c[from+half-1].key-key)>>63)
 	}
 	return from, from < len(c) && c[from].key == key
 }

@@ -13,7 +13,8 @@ import (
 //
 // It returns nil and false if Prometheus would drop the sum or annotate it: for
 // floats among the histograms, custom buckets among others, or counter reset
-// hints that contradict each other. The caller must then ask the engine.
+// hints that contradict each other. It does the same if Prometheus's answer may
+// depend on the order of the series. The caller must then ask the engine.
 func (s *State) HistogramSum() (h *histogram.FloatHistogram, plain bool) {
 	if s.histograms == 0 {
 		return nil, true
@@ -22,21 +23,44 @@ func (s *State) HistogramSum() (h *histogram.FloatHistogram, plain bool) {
 		return nil, false
 	}
 	var seen hints
-	for i := range s.bulk.layouts {
-		l := &s.bulk.layouts[i]
-		seen |= l.hints()
-		if term := l.histogram(); h == nil {
-			h = term
-		} else if !rescalable(h) || !rescalable(term) {
-			return nil, false
-		} else if _, _, _, err := h.Add(term); err != nil {
+	terms := make([]*histogram.FloatHistogram, len(s.bulk.layouts))
+	for i := range terms {
+		seen |= s.bulk.layouts[i].hints()
+		terms[i] = s.bulk.layouts[i].histogram()
+	}
+	if seen.has(histogram.CounterReset) && seen.has(histogram.NotCounterReset) || len(terms) > 1 && !addUpInAnyOrder(terms) {
+		return nil, false
+	}
+	for _, term := range terms[1:] {
+		if _, _, _, err := terms[0].Add(term); err != nil {
 			return nil, false
 		}
 	}
-	if seen.has(histogram.CounterReset) && seen.has(histogram.NotCounterReset) {
-		return nil, false
+	return terms[0].Compact(0), true
+}
+
+// addUpInAnyOrder reports whether histograms of different layouts have one sum.
+// They may not if a wider zero bucket cuts into another's buckets: how far it then
+// grows depends on which schemas Prometheus has met by that time.
+func addUpInAnyOrder(terms []*histogram.FloatHistogram) bool {
+	coarsest, widest := histogram.ExponentialSchemaMax, 0.0
+	for _, h := range terms {
+		if !rescalable(h) {
+			return false
+		}
+		coarsest, widest = min(coarsest, h.Schema), max(widest, h.ZeroThreshold)
 	}
-	return h.Compact(0), true
+	if !slices.ContainsFunc(terms, func(h *histogram.FloatHistogram) bool { return h.ZeroThreshold != widest }) {
+		return true
+	}
+	return !slices.ContainsFunc(terms, func(h *histogram.FloatHistogram) bool {
+		h, err := h.CopyToSchema(coarsest)
+		if err != nil {
+			return true
+		}
+		positive, negative := h.PositiveBucketIterator(), h.NegativeBucketIterator()
+		return positive.Next() && positive.At().Lower < widest || negative.Next() && negative.At().Upper > -widest
+	})
 }
 
 // rescalable reports whether h can be added to a histogram of another layout.

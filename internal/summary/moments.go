@@ -27,12 +27,12 @@ func (s *State) Variance() (v float64, ok bool) {
 		return math.NaN(), false
 	}
 	numerator := new(big.Float).SetInt(left)
-	numerator.SetMantExp(numerator, 128*place)
+	numerator.SetMantExp(numerator, 128*int(place))
 	return roundedQuotient(numerator, new(big.Float).SetInt(n.Mul(n, n))), true
 }
 
 // inUnitsOf returns n as a multiple of the word at place, which must not be above n's.
-func (n number) inUnitsOf(place int) *big.Int {
+func (n number) inUnitsOf(place int32) *big.Int {
 	z, word := new(big.Int), new(big.Int)
 	for i := range n.words {
 		z.Lsh(z, 64).Add(z, word.SetUint64(n.words[len(n.words)-1-i]))

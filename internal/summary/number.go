@@ -6,14 +6,15 @@ import (
 )
 
 // number is a sign and a magnitude, whose lowest word comes first and is at place.
+// It is no larger than four words, so that the compiler keeps it in registers.
 type number struct {
 	negative bool
-	place    int
+	place    int32
 	words    []uint64
 }
 
 // numberOf converts words from two's complement, in place.
-func numberOf(place int, words []uint64) number {
+func numberOf(place int32, words []uint64) number {
 	negative := len(words) > 0 && int64(words[len(words)-1]) < 0
 	if negative {
 		var borrow uint64
@@ -33,7 +34,7 @@ func (n number) trimmed() number {
 	for from < to && n.words[from] == 0 {
 		from++
 	}
-	return number{n.negative, n.place + from, n.words[from:to]}
+	return number{n.negative, n.place + int32(from), n.words[from:to]}
 }
 
 // byteRange returns the bytes of a trimmed number that lie between its zero bytes.
@@ -59,7 +60,7 @@ func (n number) quotient(divisor uint64) float64 {
 	if last >= 2 {
 		low = n.words[last-2]
 	}
-	place, inexact := n.place+last, last >= 3
+	place, inexact := int(n.place)+last, last >= 3
 	if divisor != 1 {
 		var rest uint64
 		high, rest = bits.Div64(0, high, divisor)
@@ -103,7 +104,7 @@ func round(top uint64, exponent int) float64 {
 
 // wide is a two's complement number that grows to fit its terms. Its highest word only absorbs carries.
 type wide struct {
-	place int
+	place int32
 	words []uint64
 }
 
@@ -126,7 +127,7 @@ func (w wide) plus(n number) wide {
 		clear(w.words[:below])
 		w.place = n.place
 	}
-	for w.place+len(w.words) <= n.place+len(n.words) {
+	for len(w.words) <= int(n.place-w.place)+len(n.words) {
 		w.words = append(w.words, extension)
 	}
 	addWords(w.words[n.place-w.place:], n.words, n.negative)

@@ -136,6 +136,22 @@ func FuzzHistogramSumMatchesPrometheus(f *testing.F) {
 	})
 }
 
+func FuzzWiderZeroBucketsMatchPrometheusOrAreDeclined(f *testing.F) {
+	fromSeeds(f, 500, func(t *testing.T, rng *rand.Rand) {
+		samples := someHistograms(rng)
+		for _, sample := range samples {
+			if h := sample.H; !h.UsesCustomBuckets() && rng.IntN(3) == 0 {
+				h.ZeroThreshold = pick(rng, 0.3, 0.7)
+				h.NegativeSpans[0].Offset, h.PositiveSpans[0].Offset = 2, 2
+			}
+		}
+		got, plain := stateOf(Sum, samples).HistogramSum()
+		if want, wantPlain := ask(t, "sum(x)", samples); plain && (!wantPlain || !nearHistogram(got, want.H)) {
+			t.Errorf("sum of %v:\n got %#v\nwant %#v, %v", samples, got, want.H, wantPlain)
+		}
+	})
+}
+
 func nearHistogram(a, b *histogram.FloatHistogram) bool {
 	fields := func(h *histogram.FloatHistogram) []float64 {
 		return slices.Concat([]float64{h.Count, h.Sum, h.ZeroCount, h.ZeroThreshold}, h.CustomValues, h.NegativeBuckets, h.PositiveBuckets)

@@ -72,7 +72,7 @@ func (t *total) add(f float64) {
 	case math.IsInf(f, -1):
 		t.needSpill().negInfs++
 	default:
-		t.needSpill().add(number{negative, exponent >> 6, []uint64{low, high}})
+		t.needSpill().add(number{negative, int32(exponent >> 6), []uint64{low, high}})
 	}
 }
 
@@ -85,12 +85,9 @@ func (t *total) addSquare(f float64) {
 	high, low := bits.Mul64(mantissa, mantissa)
 	shift := 2 * exponent & 63
 	words := []uint64{low << shift, high<<shift | low>>(64-shift), high >> (64 - shift)}
-	t.addNumber(number{false, 2 * exponent >> 6, words}.trimmed())
-}
-
-func (t *total) addNumber(n number) {
-	if i := n.place - windowPlace; i >= 0 && i+len(n.words) <= windowTerms {
-		addWords(t.window[i:], n.words, n.negative)
+	n := number{false, int32(2 * exponent >> 6), words}.trimmed()
+	if i := int(n.place - windowPlace); i >= 0 && i+len(n.words) <= windowTerms {
+		addWords(t.window[i:], n.words, false)
 	} else {
 		t.needSpill().add(n)
 	}
@@ -187,7 +184,7 @@ func (t *total) appendTo(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, header)
 	if to > from {
-		dst = binary.AppendVarint(dst, int64(8*n.place+from))
+		dst = binary.AppendVarint(dst, int64(8*int(n.place)+from))
 		var space [8 * len(buf)]byte
 		magnitude := space[:0]
 		for _, w := range n.words {
@@ -220,6 +217,13 @@ func (t *total) read(r *reader, terms uint64) {
 
 // addBytes adds or subtracts a little-endian magnitude times 256^exponent.
 func (t *total) addBytes(magnitude []byte, exponent int, negative bool) {
+	const windowBytes = 8 * windowTerms
+	if offset := exponent - 8*windowPlace; offset >= 0 && offset+len(magnitude) <= windowBytes {
+		var b [windowBytes]byte
+		copy(b[offset:], magnitude)
+		t.addToWindow(binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:]), binary.LittleEndian.Uint64(b[16:]), 0, negative)
+		return
+	}
 	var buf scratch
 	words, word, shift := buf[:0], uint64(0), exponent&7*8
 	for _, b := range magnitude {
@@ -231,5 +235,5 @@ func (t *total) addBytes(magnitude []byte, exponent int, negative bool) {
 	if word != 0 {
 		words = append(words, word)
 	}
-	t.addNumber(number{negative, exponent >> 3, words})
+	t.needSpill().add(number{negative, int32(exponent >> 3), words})
 }
