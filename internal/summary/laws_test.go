@@ -172,3 +172,12 @@ func TestEveryBinHoldsItsFloatsWithinTheBound(t *testing.T) {
 		}
 	}
 }
+
+// Only a count of many millions leaves a tie for the division's remainder to break.
+func TestTheRemainderOfAHugeCountBreaksATie(t *testing.T) {
+	s := floatState(Sum, 0x1p128, 0x1p75, 1)
+	s.floats = maxCount
+	if got, want := s.Avg(), 0x1p75+0x1p23; got != want {
+		t.Errorf("avg = %x, want %x", got, want)
+	}
+}
