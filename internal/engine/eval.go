@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 )
@@ -63,6 +64,7 @@ type evaluation struct {
 	ctx         context.Context
 	in          Input
 	annotations annotations.Annotations
+	infoDepth   int // how many calls of info() enclose the current node
 }
 
 func (ev *evaluation) value(expr parser.Expr, g Grid) (parser.Value, error) {
@@ -118,9 +120,18 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 		return err
 	}
 	if agg := asSum(*expr); agg != nil {
+		var ref reference
+		if ev.infoDepth > 0 {
+			ref, _ = referenceOf(agg)
+		}
+		position := (*expr).PositionRange()
 		m, err := ev.sum(agg, g)
-		*expr = standIn(*expr, m, g)
+		*expr = standIn(ref.hole(m, g), position)
 		return err
+	}
+	if isInfo(*expr) {
+		ev.infoDepth++
+		defer func() { ev.infoDepth-- }()
 	}
 	switch n := (*expr).(type) {
 	case *parser.SubqueryExpr:
@@ -136,12 +147,10 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 	return err
 }
 
-// standIn returns a node that yields m in the place of expr. The parentheses keep expr's position
-// for annotations, and keep timestamp() and absent() from taking the hole for a selector.
-func standIn(expr parser.Expr, m promql.Matrix, g Grid) parser.Expr {
-	hole := Hole("")
-	fill(hole, m, g)
-	return &parser.ParenExpr{Expr: hole, PosRange: expr.PositionRange()}
+// standIn puts a hole in parentheses. They keep the position of what it replaces, for annotations,
+// and keep timestamp() and absent() from taking it for a selector.
+func standIn(hole *parser.VectorSelector, position posrange.PositionRange) parser.Expr {
+	return &parser.ParenExpr{Expr: hole, PosRange: position}
 }
 
 // hole returns the caller's points for a hole, as far as they lie within g.

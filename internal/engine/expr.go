@@ -174,7 +174,7 @@ func dropHoles(expr *parser.Expr) (reads bool) {
 		}
 		*expr = &parser.NumberLiteral{}
 	case *parser.Call:
-		reads = n.Func.Name == "info"
+		reads = isInfo(n)
 	}
 	eachChild(*expr, func(child *parser.Expr) { reads = dropHoles(child) || reads })
 	return reads

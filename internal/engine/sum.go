@@ -15,6 +15,7 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 	if g.Len() == 0 {
 		return promql.Matrix{}, nil
 	}
+	position := agg.Expr.PositionRange()
 	operand, recycle, err := ev.matrix(agg.Expr, g)
 	if err != nil {
 		return nil, err
@@ -35,7 +36,10 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 		}
 	}
 	if slices.ContainsFunc(operand, func(s promql.Series) bool { return len(s.Histograms) > 0 }) {
-		return ev.withHistograms(agg, operand, sums, g)
+		hole := Hole("")
+		fill(hole, operand, g)
+		agg.Expr = standIn(hole, position)
+		return ev.withHistograms(agg, sums, g)
 	}
 	return sums, nil
 }
@@ -71,8 +75,7 @@ func addFloats(op parser.ItemType, operand promql.Matrix, members []int, g Grid,
 
 // withHistograms lets the stock engine aggregate an operand that has histograms, and decide what to
 // drop and what to warn of. Wherever its answer is a float, the exact one from sums replaces it.
-func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, operand, sums promql.Matrix, g Grid) (promql.Matrix, error) {
-	agg.Expr = standIn(agg.Expr, operand, g)
+func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matrix, g Grid) (promql.Matrix, error) {
 	v, _, err := ev.run(agg, g)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,28 @@
+package engine
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+)
+
+// Unwrap removes the parentheses around an expression.
+func Unwrap(expr parser.Expr) parser.Expr { return unparen(expr) }
+
+// DropName removes the labels that functions and arithmetic remove.
+func DropName(l labels.Labels) labels.Labels { return l.DropReserved(schema.IsMetadataLabel) }
+
+// Matches reports whether a selector selects a series.
+func Matches(selector []*labels.Matcher, l labels.Labels) bool {
+	return labels.Selector(selector).Matches(l)
+}
+
+// MetricName returns the one metric that a selector can select, or "".
+func MetricName(selector []*labels.Matcher) string {
+	for _, m := range selector {
+		if m.Name == labels.MetricName && m.Type == labels.MatchEqual {
+			return m.Value
+		}
+	}
+	return ""
+}
