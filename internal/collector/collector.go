@@ -62,6 +62,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Listen != "" {
 		group.Go(func() error { return servePushes(ctx, cfg, link) })
 	}
+	if cfg.ConfigFile != "" {
+		group.Go(func() error { return scrapeTargets(ctx, cfg, link) })
+	}
 	return group.Wait()
 }
 

@@ -1,0 +1,109 @@
+package collector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/config"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/scraper"
+	"vouch/internal/collector/spool"
+	"vouch/internal/collector/stream"
+	"vouch/internal/collector/uplink"
+)
+
+const (
+	spoolFolder = "spool"
+	labelFile   = "producer-label"
+	// firstContact is how long a collector's very first start waits to be told the producer label.
+	firstContact = 2 * time.Second
+)
+
+// scrapeTargets has to start even if the cluster is away, and so cannot always ask for the producer
+// label. It goes by the one it last heard, or the default, and starts over if that proves wrong.
+func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink) error {
+	if cfg.Dir == "" {
+		return errors.New("scraping needs a folder for the spool; give the collector one")
+	}
+	targets, err := scraper.Load(cfg.ConfigFile, cfg.Logger)
+	if err != nil {
+		return err
+	}
+	remembered, _ := os.ReadFile(filepath.Join(cfg.Dir, labelFile)) // missing at the first start
+	if len(remembered) == 0 {
+		select {
+		case <-link.Connected():
+		case <-time.After(firstContact):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel)
+	if err := scrapeBy(ctx, cfg, targets, labelled{link, label}); err != nil || ctx.Err() != nil {
+		return err
+	}
+	cfg.Logger.Error("the cluster has another producer label than was assumed; dropping the samples spooled so far",
+		"assumed", label, "label", link.ProducerLabel())
+	if err := os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder)); err != nil {
+		return fmt.Errorf("cannot empty the spool: %w", err)
+	}
+	return scrapeBy(ctx, cfg, targets, labelled{link, link.ProducerLabel()})
+}
+
+// scrapeBy scrapes until ctx ends or the cluster turns out to have another label.
+func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labelled) error {
+	limit := cmp.Or(max(0, cfg.SpoolLimit), DefaultSpoolLimit)
+	sp, err := spool.Open(filepath.Join(cfg.Dir, spoolFolder), limit, time.Now().UnixMilli(), cfg.Logger)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(cfg.Dir, labelFile), []byte(link.label), 0o600); err != nil {
+		cfg.Logger.Warn("cannot remember the producer label", "err", err)
+	}
+	streams := stream.Start(link, sp, cfg.Logger)
+	defer streams.Stop(shutdownGrace)
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() {
+		if link.confirm(ctx) != nil {
+			cancel()
+		}
+	})
+	return scraper.Run(ctx, targets, link.label, streams, cfg.Logger)
+}
+
+// labelled is an uplink for batches that were divided by a certain label. It sends none until the cluster agrees.
+type labelled struct {
+	*uplink.Uplink
+	label string
+}
+
+func (l labelled) confirm(ctx context.Context) error {
+	select {
+	case <-l.Connected():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if l.ProducerLabel() != l.label {
+		return fmt.Errorf("the cluster's producer label is %q, not %q", l.ProducerLabel(), l.label)
+	}
+	return nil
+}
+
+func (l labelled) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
+	if err := l.confirm(ctx); err != nil {
+		return nil, err
+	}
+	return l.Uplink.Send(ctx, encoded)
+}

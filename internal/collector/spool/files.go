@@ -1,0 +1,119 @@
+package spool
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+
+	"vouch/internal/batch"
+)
+
+const (
+	lostName      = "lost"
+	segmentFormat = "%016x_%d"
+	headerBytes   = 24
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+type segment struct {
+	id      uint64 // grows with time, across producers
+	name    string
+	span    batch.Span
+	records int
+	bytes   int64
+	open    bool // for appending
+}
+
+// segmentName includes the first time, so that a segment with no readable record still says what is lost.
+func segmentName(id uint64, from int64) string { return fmt.Sprintf(segmentFormat, id, from) }
+
+type record struct {
+	span  batch.Span
+	batch []byte
+}
+
+func encodeRecord(encoded []byte, span batch.Span) []byte {
+	b := make([]byte, headerBytes, headerBytes+len(encoded))
+	binary.LittleEndian.PutUint32(b, uint32(len(encoded)))
+	binary.LittleEndian.PutUint64(b[8:], uint64(span.From))
+	binary.LittleEndian.PutUint64(b[16:], uint64(span.To))
+	b = append(b, encoded...)
+	binary.LittleEndian.PutUint32(b[4:], crc32.Checksum(b[8:], castagnoli))
+	return b
+}
+
+// read returns a file's records up to the first damage, and whether that is all of it.
+func (q *Queue) read(name string) (records []record, whole bool) {
+	b, err := os.ReadFile(q.path(name))
+	for len(b) >= headerBytes {
+		end := headerBytes + int64(binary.LittleEndian.Uint32(b))
+		if end > int64(len(b)) || binary.LittleEndian.Uint32(b[4:]) != crc32.Checksum(b[8:end], castagnoli) {
+			break
+		}
+		span := batch.Span{From: int64(binary.LittleEndian.Uint64(b[8:])), To: int64(binary.LittleEndian.Uint64(b[16:]))}
+		records, b = append(records, record{span, b[headerBytes:end]}), b[end:]
+	}
+	return records, err == nil && len(b) == 0 && len(records) > 0
+}
+
+func (q *Queue) write(name string, b []byte, mode int) error {
+	q.spool.queues[q.folder] = q
+	if err := os.MkdirAll(q.path(""), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(q.path(name), os.O_WRONLY|os.O_CREATE|mode, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(b)
+	return errors.Join(err, f.Close())
+}
+
+// load finds the segments of an earlier run. What is damaged in one may reach to the start of the next.
+func (q *Queue) load(now int64) {
+	if records, _ := q.read(lostName); len(records) > 0 {
+		q.lost = &records[0].span
+	}
+	files, err := os.ReadDir(q.path(""))
+	q.spool.warn(err)
+	until := now
+	for _, file := range slices.Backward(files) {
+		s := segment{name: file.Name()}
+		if _, err := fmt.Sscanf(s.name, segmentFormat, &s.id, &s.span.From); err != nil {
+			continue
+		}
+		q.spool.nextID = max(q.spool.nextID, s.id+1)
+		if !q.scan(&s) {
+			q.spool.logger.Warn("part of the spool is damaged or of another format; its samples are lost", "file", q.path(s.name))
+			q.lose(batch.Span{From: min(s.span.To, until-1), To: max(s.span.To, until)})
+		}
+		until = s.span.From
+		if s.records == 0 {
+			q.spool.warn(os.Remove(q.path(s.name)))
+			continue
+		}
+		q.segments = append(q.segments, s)
+		q.spool.bytes += s.bytes
+	}
+	slices.Reverse(q.segments)
+}
+
+// scan fills in a segment from its file, and reports whether all of that can be sent.
+func (q *Queue) scan(s *segment) bool {
+	s.span.To = s.span.From
+	records, whole := q.read(s.name)
+	for _, r := range records {
+		producer, err := batch.ProducerOf(r.batch)
+		if err != nil {
+			return false
+		}
+		q.producer, s.span = producer, hull(s.span, r.span)
+		s.records++
+		s.bytes += int64(headerBytes + len(r.batch))
+	}
+	return whole
+}

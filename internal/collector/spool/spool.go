@@ -1,0 +1,109 @@
+// Package spool keeps batches on disk while the cluster is away, within a limit, and remembers
+// which times it had to give up.
+//
+// Each producer has a folder of segments, and a file "lost" if it has lost anything:
+//
+//	segment <id>_<from>: record...
+//	record:              length (4) | CRC-32C of the rest (4) | from (8) | to (8) | batch
+//
+// Nothing here has been acknowledged, so nothing is synced, and no damage is an error:
+// what cannot be written or read back is reported as lost.
+package spool
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// maxSegmentBytes is about what is resent in one request, and what is dropped at once.
+const maxSegmentBytes = 512 << 10
+
+// A Spool holds a queue for each producer. It and its queues are safe for concurrent use.
+type Spool struct {
+	dir          string
+	limit        int64
+	segmentBytes int64
+	logger       *slog.Logger
+
+	mu     sync.Mutex        // guards the rest, and every queue
+	queues map[string]*Queue // by folder name; only those with something in them
+	bytes  int64
+	nextID uint64
+}
+
+// Open reads what an earlier run left in dir. now, in Unix milliseconds, bounds what a damaged tail may have held.
+func Open(dir string, limit int64, now int64, logger *slog.Logger) (*Spool, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot create the spool: %w", err)
+	}
+	folders, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the spool: %w", err)
+	}
+	s := &Spool{dir: dir, limit: limit, segmentBytes: min(maxSegmentBytes, limit/8), logger: logger, queues: map[string]*Queue{}}
+	for _, folder := range folders {
+		if folder.IsDir() {
+			q := &Queue{spool: s, folder: folder.Name()}
+			s.queues[q.folder] = q
+			q.load(now)
+		}
+	}
+	s.shrink()
+	return s, nil
+}
+
+// Producers lists those that have batches in the spool.
+func (s *Spool) Producers() (producers []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, q := range s.queues {
+		if len(q.segments) > 0 {
+			producers = append(producers, q.producer)
+		}
+	}
+	return producers
+}
+
+// Queue returns a producer's queue, which must have one user at a time.
+func (s *Spool) Queue(producer string) *Queue {
+	sum := sha256.Sum256([]byte(producer)) // a label's value need not make a file name
+	folder := hex.EncodeToString(sum[:16])
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	q := s.queues[folder]
+	if q == nil {
+		q = &Queue{spool: s, folder: folder}
+	}
+	q.producer = producer
+	return q
+}
+
+// shrink drops the oldest segments, whoever's they are, until the spool is within its limit.
+func (s *Spool) shrink() {
+	for s.bytes > s.limit {
+		var oldest *Queue
+		for _, q := range s.queues {
+			if len(q.segments) > 0 && (oldest == nil || q.segments[0].id < oldest.segments[0].id) {
+				oldest = q
+			}
+		}
+		if oldest.lost == nil {
+			s.logger.Warn("the spool is full; dropping the oldest samples", "producer", oldest.producer, "limit", s.limit)
+		}
+		oldest.lose(oldest.segments[0].span)
+		oldest.removeOldest()
+	}
+}
+
+func (s *Spool) warn(err error) {
+	if err != nil {
+		s.logger.Warn("cannot use the spool", "err", err)
+	}
+}
+
+func (q *Queue) path(name string) string { return filepath.Join(q.spool.dir, q.folder, name) }

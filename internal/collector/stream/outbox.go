@@ -1,0 +1,174 @@
+package stream
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/spool"
+)
+
+const (
+	// An epoch outlasts an outage of up to maxWait, which spares the shard from repairing after it.
+	maxWait       = 2 * time.Minute
+	maxQueueBytes = 32 << 20
+	// spoolAfter is how long a batch may wait for its verdict before it is copied to disk.
+	spoolAfter = 3 * time.Second
+	// maxRequestBytes is where a request stops taking further batches.
+	maxRequestBytes = 512 << 10
+	// knownLayouts is how many of a producer's layouts its shard remembers.
+	knownLayouts = 4
+)
+
+// An outbox holds a producer's unacknowledged batches, and decides what to send next. It has no
+// clock and no network. Its rules:
+//
+//  1. An epoch's batches wait in the queue, in order. Those that wait long are copied to the spool.
+//  2. Whenever the sequence cannot go on, the epoch is abandoned: the queue moves to the spool and
+//     becomes the backlog, which is sent as plain samples. No sequence number is ever used twice.
+//  3. No seal is sent while there is a backlog, and the first one after it reports what was lost.
+//  4. The producer signs off only when nothing is waiting and nothing lost is unreported.
+type outbox struct {
+	producer string
+	spool    *spool.Queue
+	logger   *slog.Logger
+
+	// scraping is set by the stream while more batches are to come.
+	scraping bool
+	// era changes whenever an epoch is abandoned, even one that was never granted.
+	era uint64
+
+	nonce   uint64
+	epoch   uint64 // 0 until Open is answered
+	seq     uint64 // of the last batch acknowledged
+	queue   []queued
+	backlog bool
+	layouts []batch.Digest // that the shard should know, oldest first
+
+	reopenAt  time.Time // after being fenced
+	fenceWait time.Duration
+	warnedAt  time.Time
+}
+
+type queued struct {
+	batch   batch.Batch
+	cutAt   time.Time
+	bytes   int
+	spooled bool
+}
+
+// A request is batches of one kind, to be sent together.
+type request struct {
+	kind    batch.Kind
+	encoded [][]byte
+	era     uint64
+	segment uint64 // of the spool, for a Resend
+}
+
+func newOutbox(producer string, q *spool.Queue, logger *slog.Logger) *outbox {
+	return &outbox{producer: producer, spool: q, logger: logger, nonce: newNonce(), backlog: !q.Empty()}
+}
+
+func newNonce() uint64 { return rand.Uint64() | 1 }
+
+// diverting reports whether new batches go to the backlog, where partials are of no use.
+func (o *outbox) diverting(now time.Time) bool { return o.backlog || now.Before(o.reopenAt) }
+
+func (o *outbox) add(batches []batch.Batch, now time.Time) {
+	waiting := 0
+	for _, q := range o.queue {
+		waiting += q.bytes
+	}
+	if o.seq == 0 && len(o.queue) == 0 {
+		batches[0].Lost = o.spool.Lost()
+	}
+	for _, b := range batches {
+		o.queue = append(o.queue, queued{batch: b, cutAt: now, bytes: memoryBytes(&b)})
+	}
+	switch waited := now.Sub(o.queue[0].cutAt); {
+	case o.diverting(now):
+		o.divert() // none of the queue has been sent, so a granted epoch is still unused
+	case waited > maxWait || waiting > maxQueueBytes:
+		o.abandon()
+	case waited > spoolAfter:
+		o.persist()
+	}
+}
+
+// persist copies the queue's samples to the spool.
+func (o *outbox) persist() {
+	for i := range o.queue {
+		q := &o.queue[i]
+		if times := q.batch.Samples.Times; !q.spooled && len(times) > 0 {
+			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Samples: q.batch.Samples}
+			o.spool.Append(plain.AppendTo(nil), batch.Span{From: slices.Min(times) - 1, To: slices.Max(times)})
+		}
+		q.spooled = true
+	}
+}
+
+func (o *outbox) divert() {
+	o.persist()
+	o.queue, o.backlog = nil, !o.spool.Empty()
+	o.era++
+}
+
+func (o *outbox) abandon() {
+	o.divert()
+	if o.epoch != 0 {
+		o.nonce = newNonce()
+	}
+	o.epoch, o.seq, o.layouts = 0, 0, nil
+}
+
+// next returns the request to send, or nil if there is none for now.
+func (o *outbox) next(now time.Time) *request {
+	if o.epoch == 0 && (o.scraping || len(o.queue) > 0) && !now.Before(o.reopenAt) {
+		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce})
+	}
+	if o.backlog {
+		if id, encoded, ok := o.spool.Oldest(); ok {
+			return &request{kind: batch.Resend, encoded: encoded, segment: id}
+		}
+		o.backlog = false
+	}
+	switch {
+	case o.epoch == 0:
+		return nil
+	case len(o.queue) > 0:
+		return o.sequenced()
+	case !o.scraping && o.spool.Lost() == nil:
+		return o.single(batch.Batch{Kind: batch.Retire, Epoch: o.epoch})
+	}
+	return nil
+}
+
+func (o *outbox) single(b batch.Batch) *request {
+	b.Producer = o.producer
+	return &request{kind: b.Kind, encoded: [][]byte{b.AppendTo(nil)}, era: o.era}
+}
+
+func (o *outbox) sequenced() *request {
+	req := &request{kind: batch.Sequenced, era: o.era}
+	known := slices.Clone(o.layouts)
+	for i, size := 0, 0; i < len(o.queue) && size < maxRequestBytes; i++ {
+		b := o.queue[i].batch
+		b.Epoch, b.Seq = o.epoch, o.seq+1+uint64(i)
+		if slices.Contains(known, b.Samples.Digest) {
+			b.Samples.Layout = nil
+		}
+		known = withLayout(known, b.Samples.Digest)
+		req.encoded = append(req.encoded, b.AppendTo(nil))
+		size += len(req.encoded[i])
+	}
+	return req
+}
+
+func withLayout(known []batch.Digest, digest batch.Digest) []batch.Digest {
+	if digest == (batch.Digest{}) || slices.Contains(known, digest) {
+		return known
+	}
+	return append(known[max(0, len(known)-knownLayouts+1):], digest)
+}

@@ -1,0 +1,183 @@
+// Package stream turns scraped samples into each producer's sequence of sealed batches, and delivers it.
+//
+// A stream is one goroutine around three parts. The window holds recent samples and cuts batches,
+// the planner knows which partials go with them, and the outbox decides what to send next.
+package stream
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/spool"
+)
+
+// A Cluster takes batches and hands out plans. See uplink.Uplink.
+type Cluster interface {
+	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
+	Plan(ctx context.Context, producer string) ([]byte, error)
+}
+
+// A Sample is a histogram, or a float if H is nil.
+type Sample struct {
+	Labels labels.Labels
+	T      int64
+	F      float64
+	H      *histogram.FloatHistogram
+}
+
+// A Scrape is what one scrape found for one producer.
+type Scrape struct {
+	Samples  []Sample
+	Metadata []batch.Metadata
+}
+
+// A Set runs a stream for each producer that is being scraped or has batches in the spool.
+// It is safe for concurrent use.
+type Set struct {
+	cluster Cluster
+	spool   *spool.Spool
+	logger  *slog.Logger
+	// delay is how long after each boundary batches are cut. It is the same for all the streams, so
+	// that they share requests, and differs between processes, so that a fleet's requests are spread.
+	delay time.Duration
+
+	ctx      context.Context // ends when the streams must stop waiting for the cluster
+	cancel   context.CancelFunc
+	stopping chan struct{} // closed, under mu, when they are to finish
+	wg       sync.WaitGroup
+
+	mu      sync.Mutex // guards inboxes and what is in them
+	inboxes map[string]*inbox
+}
+
+// An inbox is where scrapes meet a stream.
+type inbox struct {
+	scrapes []Scrape
+	holds   map[*Hold]bool
+	wake    chan struct{}
+}
+
+// Start begins to deliver what an earlier run left in the spool. The caller must call Stop.
+func Start(cluster Cluster, sp *spool.Spool, logger *slog.Logger) *Set {
+	s := &Set{
+		cluster: cluster, spool: sp, logger: logger, delay: minDelay + rand.N(maxDelay-minDelay),
+		stopping: make(chan struct{}), inboxes: map[string]*inbox{},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, producer := range sp.Producers() {
+		s.inbox(producer)
+	}
+	return s
+}
+
+// Stop sends what has been committed and signs off. What is not acknowledged within grace goes to
+// the spool, and then its producer does not sign off. Scrapes still in flight are discarded.
+func (s *Set) Stop(grace time.Duration) {
+	s.mu.Lock()
+	close(s.stopping)
+	s.mu.Unlock()
+	defer s.cancel()
+	defer time.AfterFunc(grace, s.cancel).Stop()
+	s.wg.Wait()
+}
+
+func (s *Set) stopped() bool {
+	select {
+	case <-s.stopping:
+		return true
+	default:
+		return false
+	}
+}
+
+// A Hold stands for a scrape in flight. It keeps seals from passing the scrape's timestamp.
+type Hold struct {
+	set     *Set
+	seal    int64 // the latest that it allows
+	inboxes []*inbox
+}
+
+// Hold is to be called as a scrape starts, with the producers that it is expected to feed.
+// Samples for any other are still saved, but may be revisions. The caller must call Commit.
+func (s *Set) Hold(producers []string) *Hold {
+	h := &Hold{set: s, seal: time.Now().Add(-holdMargin).UnixMilli()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped() {
+		return h
+	}
+	for _, producer := range producers {
+		in := s.inbox(producer)
+		in.holds[h], h.inboxes = true, append(h.inboxes, in)
+	}
+	return h
+}
+
+// Commit ends the hold and hands over the scrape's results, if any, by producer.
+func (h *Hold) Commit(scrapes map[string]*Scrape) {
+	s := h.set
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped() {
+		return
+	}
+	for producer, scrape := range scrapes {
+		in := s.inbox(producer)
+		in.scrapes, h.inboxes = append(in.scrapes, *scrape), append(h.inboxes, in)
+	}
+	for _, in := range h.inboxes {
+		delete(in.holds, h)
+		select {
+		case in.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// inbox starts the producer's stream if need be. The caller holds mu.
+func (s *Set) inbox(producer string) *inbox {
+	in := s.inboxes[producer]
+	if in == nil {
+		in = &inbox{holds: map[*Hold]bool{}, wake: make(chan struct{}, 1)}
+		s.inboxes[producer] = in
+		s.wg.Go(newStream(s, producer, in).run)
+	}
+	return in
+}
+
+// collect empties an inbox. Every sample still to come is after limit, which is less than
+// math.MaxInt64 only while a scrape is in flight.
+func (s *Set) collect(in *inbox) (scrapes []Scrape, limit int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped() {
+		clear(in.holds)
+	}
+	limit = math.MaxInt64
+	for h := range in.holds {
+		limit = min(limit, h.seal)
+	}
+	scrapes, in.scrapes = in.scrapes, nil
+	return scrapes, limit
+}
+
+// dismiss lets an idle stream end, unless a scrape has come for it.
+func (s *Set) dismiss(producer string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if in := s.inboxes[producer]; len(in.scrapes) > 0 || len(in.holds) > 0 {
+		return false
+	}
+	delete(s.inboxes, producer)
+	return true
+}

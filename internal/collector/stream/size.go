@@ -1,0 +1,80 @@
+package stream
+
+import (
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"vouch/internal/batch"
+)
+
+// A batch is divided before it is encoded, by upper bounds on what its parts can take.
+const (
+	maxMetadataBytes = batch.MaxBytes / 8
+	maxPartialBytes  = batch.MaxBytes / 4
+	maxSampleBytes   = batch.MaxBytes / 2 // all of a batch's samples, with their layout
+	numberBytes      = 10
+)
+
+// Fits reports whether a batch can hold the sample.
+func (s Sample) Fits() bool { return 2*int(s.Labels.ByteSize())+histogramBytes(s.H) < maxSampleBytes/2 }
+
+// fit returns b as batches that are each within batch.MaxBytes. Only the last moves the seal on
+// from previous. Metadata and partials that do not fit are left out, and the shard repairs the latter.
+func fit(b batch.Batch, previous int64) []batch.Batch {
+	b.Metadata = within(maxMetadataBytes, b.Metadata, metadataBytes)
+	b.Partials = within(maxPartialBytes, b.Partials, partialBytes)
+	if sampleBytes(&b.Samples) <= maxSampleBytes {
+		return []batch.Batch{b}
+	}
+	first := b
+	first.Seal, first.Metadata, first.Partials = previous, nil, nil
+	first.Samples, b.Samples = b.Samples.Halves()
+	first.Samples.Digest, b.Samples.Digest = first.Samples.Layout.Digest(), b.Samples.Layout.Digest()
+	return append(fit(first, previous), fit(b, previous)...)
+}
+
+func within[T any](limit int, list []T, size func(T) int) []T {
+	for i, item := range list {
+		if limit -= size(item); limit < 0 {
+			return list[:i]
+		}
+	}
+	return list
+}
+
+// memoryBytes is roughly what a batch takes until it is acknowledged.
+func memoryBytes(b *batch.Batch) int {
+	n := sampleBytes(&b.Samples)
+	for _, p := range b.Partials {
+		n += partialBytes(p)
+	}
+	return n
+}
+
+func sampleBytes(s *batch.Samples) int {
+	n := len(s.Layout) + numberBytes*(len(s.Ends)+2*len(s.Times))
+	for _, h := range s.Histograms {
+		n += histogramBytes(h)
+	}
+	return n
+}
+
+func histogramBytes(h *histogram.FloatHistogram) int {
+	if h == nil {
+		return 0
+	}
+	const fixedFields = 12
+	return numberBytes * (fixedFields + len(h.PositiveSpans) + len(h.NegativeSpans) +
+		len(h.PositiveBuckets) + len(h.NegativeBuckets) + len(h.CustomValues))
+}
+
+func metadataBytes(m batch.Metadata) int {
+	return 2*numberBytes + len(m.Metric) + len(m.Type) + len(m.Unit) + len(m.Help)
+}
+
+func partialBytes(p batch.Partial) int {
+	n := len(p.Slice) + 2*numberBytes + len(p.Rows)
+	for _, group := range p.Groups {
+		n += numberBytes + int(group.ByteSize()) + 2*group.Len()
+	}
+	return n
+}

@@ -1,0 +1,109 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/uplink"
+)
+
+const (
+	// Two collectors for one producer fence each other in turn, and each new epoch costs the shard
+	// repairs. So the wait before reopening doubles, and starts afresh only after a quiet hour.
+	minFenceWait, maxFenceWait = 30 * time.Second, 10 * time.Minute
+	fenceMemory                = time.Hour
+
+	warnEvery = time.Minute
+)
+
+var errUndecided = errors.New("the cluster gave no verdict in time")
+
+// settle acts on the verdicts for a request. After an error, the next request should wait.
+func (o *outbox) settle(req *request, verdicts []batch.Verdict, now time.Time) error {
+	first := verdicts[0]
+	switch {
+	case first.Outcome == batch.Unknown:
+		return errUndecided
+	case req.kind == batch.Open:
+		if first.Outcome != batch.Saved {
+			return fmt.Errorf("the cluster refuses to open an epoch: %s", first.Detail)
+		}
+		o.epoch = first.Epoch
+	case req.kind == batch.Resend:
+		return o.settleResend(req, verdicts, now)
+	case req.era != o.era: // The epoch was abandoned meanwhile, and these batches are in the backlog.
+	case req.kind == batch.Retire:
+		o.abandon()
+	default:
+		return o.settleSequenced(verdicts, now)
+	}
+	return nil
+}
+
+func (o *outbox) settleResend(req *request, verdicts []batch.Verdict, now time.Time) error {
+	saved := true
+	for _, v := range verdicts {
+		if v.Outcome != batch.Saved && v.Outcome != batch.Invalid {
+			return errUndecided
+		}
+		saved = saved && v.Outcome == batch.Saved
+		o.warnIfRefused(v, now)
+	}
+	o.spool.Remove(req.segment, saved)
+	return nil
+}
+
+// settleSequenced stops at the first batch that was not saved, since those after it only met a gap.
+func (o *outbox) settleSequenced(verdicts []batch.Verdict, now time.Time) error {
+	for _, v := range verdicts {
+		switch {
+		case v.Outcome == batch.Saved:
+			o.warnIfRefused(v, now)
+			o.acknowledge()
+		case v.Outcome == batch.Unknown:
+			return errUndecided
+		case v.Outcome == batch.UnknownLayout && len(o.layouts) > 0:
+			o.layouts = nil
+			return nil
+		case v.Outcome == batch.Fenced && v.Epoch > o.epoch:
+			o.yield(now)
+			return nil
+		default:
+			err := fmt.Errorf("the cluster does not take batch %d of epoch %d, so a new epoch is needed: %s", o.seq+1, o.epoch, v.Detail)
+			o.abandon()
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *outbox) acknowledge() {
+	o.layouts = withLayout(o.layouts, o.queue[0].batch.Samples.Digest)
+	o.seq++
+	o.queue = slices.Delete(o.queue, 0, 1)
+	if len(o.queue) == 0 || !o.queue[0].spooled {
+		o.spool.Clear() // it holds only copies of acknowledged batches, and losses that have been reported
+	}
+}
+
+// yield leaves the seal to the collector that has fenced this one, for a while.
+func (o *outbox) yield(now time.Time) {
+	if now.Sub(o.reopenAt) > fenceMemory {
+		o.fenceWait = 0
+	}
+	o.fenceWait = min(max(2*o.fenceWait, minFenceWait), maxFenceWait)
+	o.reopenAt = now.Add(uplink.Jitter(o.fenceWait))
+	o.logger.Error("another collector has taken over this producer; samples are still saved, "+
+		"but give each collector its own value of the producer label", "reopen_at", o.reopenAt)
+	o.abandon()
+}
+
+func (o *outbox) warnIfRefused(v batch.Verdict, now time.Time) {
+	if (v.Refused > 0 || v.Outcome == batch.Invalid) && now.Sub(o.warnedAt) >= warnEvery {
+		o.warnedAt = now
+		o.logger.Warn("the cluster refused samples", "detail", v.Detail)
+	}
+}

@@ -1,0 +1,152 @@
+package stream
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/batch"
+)
+
+const (
+	// quietAfter ends a series that gets no stale marker, such as one with its own timestamps.
+	quietAfter = 15 * time.Minute
+	// describeEvery is how often metadata is sent again, for a shard that has lost it.
+	describeEvery = 10 * time.Minute
+)
+
+// A window is one producer's recent samples: those that the next batch will carry, and those
+// that this epoch's batches have carried, from which partials are computed.
+type window struct {
+	series     []promql.Series // in order of first appearance
+	states     []seriesState   // one for each of series
+	index      map[string]int  // by labels
+	generation uint64          // changes with the list of series
+	since      int64           // the newest sample that trim has dropped
+	key        []byte
+
+	metadata    []batch.Metadata // for the next batch
+	described   map[batch.Metadata]bool
+	describedAt time.Time
+}
+
+type seriesState struct {
+	newest int64     // the time of its newest sample
+	cut    int64     // samples after this time are for the next batch
+	seen   time.Time // when it was last scraped
+	stale  bool
+	isUp   bool // a target's up series always ends in a stale marker, however rarely it is scraped
+}
+
+func (s *seriesState) live(now time.Time) bool {
+	return !s.stale && (s.isUp || now.Sub(s.seen) < quietAfter)
+}
+
+func newWindow() *window {
+	return &window{index: map[string]int{}, since: batch.Never, described: map[batch.Metadata]bool{}}
+}
+
+// add ignores a sample that is not its series' newest, as Prometheus does. Scraping relies on
+// that: a target's own timestamps repeat, and a replaced target's stale markers come late.
+func (w *window) add(scrape Scrape, now time.Time) {
+	for _, sample := range scrape.Samples {
+		i := w.find(sample)
+		series, state := &w.series[i], &w.states[i]
+		if state.seen = now; sample.T <= state.newest {
+			continue
+		}
+		state.newest, state.stale = sample.T, sample.H == nil && value.IsStaleNaN(sample.F)
+		if sample.H != nil {
+			series.Histograms = append(series.Histograms, promql.HPoint{T: sample.T, H: sample.H})
+		} else {
+			series.Floats = append(series.Floats, promql.FPoint{T: sample.T, F: sample.F})
+		}
+	}
+	for _, m := range scrape.Metadata {
+		if !w.described[m] {
+			w.metadata, w.described[m] = append(w.metadata, m), true
+		}
+	}
+}
+
+func (w *window) find(sample Sample) int {
+	w.key = sample.Labels.Bytes(w.key)
+	i, ok := w.index[string(w.key)]
+	if !ok {
+		i, w.index[string(w.key)] = len(w.series), len(w.series)
+		w.series = append(w.series, promql.Series{Metric: sample.Labels})
+		w.states = append(w.states, seriesState{newest: batch.Never, cut: batch.Never, isUp: sample.Labels.Get(model.MetricNameLabel) == "up"})
+		w.generation++
+	}
+	return i
+}
+
+// cut returns what has been added since the last cut.
+func (w *window) cut(now time.Time) (samples batch.Samples, metadata []batch.Metadata) {
+	for i, series := range w.series {
+		if state := &w.states[i]; state.newest > state.cut {
+			fresh := after(series, state.cut)
+			samples.Add(series.Metric, fresh.Floats, fresh.Histograms)
+			state.cut = state.newest
+		}
+	}
+	samples.Digest = samples.Layout.Digest()
+	if now.Sub(w.describedAt) >= describeEvery {
+		clear(w.described)
+		w.describedAt = now
+	}
+	metadata, w.metadata = w.metadata, nil
+	return samples, metadata
+}
+
+// trim follows a cut. It drops the samples up to a time, and the series that have ended and have none left.
+func (w *window) trim(through int64, now time.Time) {
+	kept := 0
+	for i, series := range w.series {
+		rest := after(series, through)
+		if n := len(series.Floats) - len(rest.Floats); n > 0 {
+			w.since = max(w.since, series.Floats[n-1].T)
+		}
+		if n := len(series.Histograms) - len(rest.Histograms); n > 0 {
+			w.since = max(w.since, series.Histograms[n-1].T)
+		}
+		if len(rest.Floats)+len(rest.Histograms) > 0 || w.states[i].live(now) {
+			w.series[kept], w.states[kept] = rest, w.states[i]
+			kept++
+		}
+	}
+	if kept == len(w.series) {
+		return
+	}
+	w.series, w.states = slices.Delete(w.series, kept, len(w.series)), w.states[:kept]
+	w.generation++
+	clear(w.index)
+	for i, series := range w.series {
+		w.key = series.Metric.Bytes(w.key)
+		w.index[string(w.key)] = i
+	}
+}
+
+// forget drops the samples that have been cut, which belong to an earlier epoch.
+func (w *window) forget() {
+	for i, series := range w.series {
+		w.series[i] = after(series, w.states[i].cut)
+	}
+	w.since = batch.Never
+	clear(w.described)
+}
+
+// live reports whether any series is still being scraped.
+func (w *window) live(now time.Time) bool {
+	return slices.ContainsFunc(w.states, func(s seriesState) bool { return s.live(now) })
+}
+
+func after(s promql.Series, t int64) promql.Series {
+	s.Floats = s.Floats[sort.Search(len(s.Floats), func(i int) bool { return s.Floats[i].T > t }):]
+	s.Histograms = s.Histograms[sort.Search(len(s.Histograms), func(i int) bool { return s.Histograms[i].T > t }):]
+	return s
+}
