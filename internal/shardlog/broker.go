@@ -8,7 +8,6 @@ import (
 	"math"
 	"net"
 	"net/url"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -75,10 +74,9 @@ func (b *broker) options(dir string) (*server.Options, error) {
 	if b.cfg.alone() {
 		return opts, nil
 	}
-	host, portText, err := net.SplitHostPort(b.cfg.Listen)
-	port, _ := strconv.Atoi(portText)
-	if err != nil || port <= 0 {
-		return nil, fmt.Errorf("the log cannot listen on %q; give host:port", b.cfg.Listen)
+	host, port, err := splitAddr(b.cfg.Listen)
+	if err != nil {
+		return nil, err
 	}
 	// NATS opens no routes until it listens for clients. So it gets a loopback
 	// port, locked by a token that never leaves this process.

@@ -39,6 +39,9 @@ func (c Config) complete() (Config, error) {
 	if c.Name == "" || c.Dir == "" {
 		return c, errors.New("the log needs a member name and a directory")
 	}
+	if len(c.Streams) == 0 {
+		return c, errors.New("the log needs at least one stream")
+	}
 	for _, s := range c.Streams {
 		if s == "" || strings.ContainsAny(s, ".*>/\\ \t\r\n") {
 			return c, fmt.Errorf("stream name %q is invalid; use letters, digits, - and _", s)

@@ -15,6 +15,8 @@ import (
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+
+	"vouch/internal/shardlog/guard"
 )
 
 // MaxEntry is the size of the largest entry, in bytes.
@@ -38,6 +40,7 @@ type Entry struct {
 type Log struct {
 	cfg     Config
 	streams map[string]*stream
+	guard   *guard.Guard
 	broker  *broker
 	conn    *nats.Conn
 	js      jetstream.JetStream
@@ -70,7 +73,13 @@ func Open(ctx context.Context, cfg Config) (*Log, error) {
 }
 
 func (l *Log) join(ctx context.Context) (err error) {
-	if err := l.broker.start(l.cfg.Dir + "/data"); err != nil {
+	if err := l.openGuard(); err != nil {
+		return err
+	}
+	if err := l.guard.Admit(ctx); err != nil {
+		return err
+	}
+	if err := l.broker.start(guard.DataDir(l.cfg.Dir)); err != nil {
 		return err
 	}
 	if l.conn, err = l.broker.connect(); err != nil {
@@ -82,8 +91,13 @@ func (l *Log) join(ctx context.Context) (err error) {
 	if err := errors.Join(l.serveFetches(), l.followCommits()); err != nil {
 		return err
 	}
+	l.guard.Started()
 	l.workers.Go(l.repeatCommits)
-	return l.createStreams(ctx)
+	l.workers.Go(l.watch)
+	if err := l.createStreams(ctx); err != nil {
+		return err
+	}
+	return l.guard.Formed(ctx)
 }
 
 // Close leaves the cluster. It may be called more than once.
@@ -94,6 +108,9 @@ func (l *Log) Close() error {
 		l.conn.Close()
 	}
 	l.broker.stop()
+	if l.guard != nil {
+		l.guard.Close()
+	}
 	return nil
 }
 

@@ -92,6 +92,7 @@ func (l *Log) readReplica(s *stream, from uint64) page {
 	for at, size := from, 0; at <= state.LastSeq && size < maxReadBytes && len(entries) < maxReadEntries; at++ {
 		e, err := loadEntry(store, at)
 		if err != nil {
+			s.unreadable.Store(at)
 			return page{entries: entries, distant: true}
 		}
 		entries, size = append(entries, e), size+len(e.Data)

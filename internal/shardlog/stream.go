@@ -20,6 +20,7 @@ const (
 type stream struct {
 	name, subject string
 	source        atomic.Uint32 // Which peer to fetch from first; it moves on when that one fails.
+	unreadable    atomic.Uint64 // A position that the local replica should have had, and did not.
 
 	mu        sync.Mutex // Guards the fields below.
 	committed uint64

@@ -1,0 +1,156 @@
+// Package natsdisk checks the files of a stopped NATS server. NATS itself cuts
+// a damaged Raft log short and votes with what is left, and serves a damaged
+// stream with a hole in it, so damage has to be found before it starts.
+//
+//	jetstream/$SYS/_js_/GROUP/msgs/N.blk              a Raft log
+//	jetstream/$SYS/_js_/GROUP/snapshots/snap.TERM.IDX what it was compacted into
+//	jetstream/$G/streams/NAME/msgs/N.blk              a stream's entries
+//	jetstream/$G/streams/NAME/meta.inf, meta.sum      its settings
+package natsdisk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/minio/highwayhash"
+)
+
+// Marks gives, for each Raft group, an index that its log is known to have reached.
+type Marks map[string]uint64
+
+// CheckRaft fails if a Raft log or snapshot under dir is damaged or falls short
+// of its mark. A write that a crash tore off the end of a log is no damage.
+func CheckRaft(dir string, marks Marks) error {
+	root := filepath.Join(dir, "jetstream", "$SYS", "_js_")
+	groups, err := list(root)
+	if err != nil {
+		return err
+	}
+	reached := Marks{}
+	for _, group := range groups {
+		if reached[group], err = checkGroup(filepath.Join(root, group)); err != nil {
+			return fmt.Errorf("raft group %s: %w", group, err)
+		}
+	}
+	for group, mark := range marks {
+		if reached[group] < mark {
+			return fmt.Errorf("raft group %s ends at %d, but had reached %d", group, reached[group], mark)
+		}
+	}
+	return nil
+}
+
+// CheckStreams fails if a stream under dir has damaged settings or entries, or a gap.
+func CheckStreams(dir string) error {
+	root := filepath.Join(dir, "jetstream", "$G", "streams")
+	streams, err := list(root)
+	if err != nil {
+		return err
+	}
+	for _, name := range streams {
+		path := filepath.Join(root, name)
+		held, err := checkBlocks(path)
+		if err == nil && held.last > 0 {
+			err = checkSettings(path)
+		}
+		if err != nil {
+			return fmt.Errorf("stream %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// checkGroup returns the last index of a Raft log.
+func checkGroup(dir string) (uint64, error) {
+	compacted, err := checkSnapshot(dir)
+	if err != nil {
+		return 0, err
+	}
+	held, err := checkBlocks(dir)
+	if err != nil {
+		return 0, err
+	}
+	if held.first > compacted+1 {
+		return 0, fmt.Errorf("its log starts at %d, but its snapshot ends at %d", held.first, compacted)
+	}
+	return max(compacted, held.last), nil
+}
+
+// checkSnapshot returns the last index in a group's newest snapshot, or 0.
+func checkSnapshot(dir string) (uint64, error) {
+	names, err := list(filepath.Join(dir, "snapshots"))
+	if err != nil {
+		return 0, err
+	}
+	var newest string
+	var newestIndex uint64
+	for _, name := range names {
+		var term, index uint64
+		if _, err := fmt.Sscanf(name, "snap.%d.%d\n", &term, &index); err == nil && index > newestIndex {
+			newest, newestIndex = name, index
+		}
+	}
+	if newest == "" {
+		return 0, nil
+	}
+	data, err := os.ReadFile(filepath.Join(dir, "snapshots", newest))
+	if err != nil {
+		return 0, err
+	}
+	end := len(data) - checksumSize
+	if end < 0 || !bytes.Equal(checksum(keyedHash(filepath.Base(dir)), data[:end]), data[end:]) {
+		return 0, fmt.Errorf("%s fails its checksum", newest)
+	}
+	return newestIndex, nil
+}
+
+func checkSettings(dir string) error {
+	settings, err1 := os.ReadFile(filepath.Join(dir, "meta.inf"))
+	sum, err2 := os.ReadFile(filepath.Join(dir, "meta.sum"))
+	if err := errors.Join(err1, err2); err != nil {
+		return err
+	}
+	if hex.EncodeToString(checksum(keyedHash(filepath.Base(dir)), settings)) != string(sum) {
+		return errors.New("meta.inf fails its checksum")
+	}
+	return nil
+}
+
+// list returns the names in a directory, and none if it does not exist.
+func list(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	return names, err
+}
+
+const checksumSize = 8
+
+var le = binary.LittleEndian
+
+func keyedHash(name string) hash.Hash {
+	key := sha256.Sum256([]byte(name))
+	h, _ := highwayhash.New64(key[:]) // It fails only on a key of another size.
+	return h
+}
+
+func checksum(h hash.Hash, parts ...[]byte) []byte {
+	h.Reset()
+	for _, p := range parts {
+		h.Write(p)
+	}
+	return h.Sum(nil)
+}
