@@ -12,6 +12,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -54,6 +55,7 @@ func Eval(ctx context.Context, expr parser.Expr, g Grid, in Input) (parser.Value
 	if t := expr.Type(); g.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return nil, nil, fmt.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(t))
 	}
+	in.MaxSamples = cmp.Or(in.MaxSamples, defaultMaxSamples)
 	ev := evaluation{ctx: ctx, in: in}
 	v, err := ev.value(expr, g)
 	return v, ev.annotations, err
@@ -64,6 +66,7 @@ type evaluation struct {
 	ctx         context.Context
 	in          Input
 	annotations annotations.Annotations
+	held        int // samples in sums that wait for the expression around them
 	infoDepth   int // how many calls of info() enclose the current node
 }
 
@@ -126,6 +129,9 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 		}
 		position := (*expr).PositionRange()
 		m, err := ev.sum(agg, g)
+		if ev.held += m.TotalSamples(); err == nil && ev.held > ev.in.MaxSamples {
+			return promql.ErrTooManySamples("query execution")
+		}
 		*expr = standIn(ref.hole(m, g), position)
 		return err
 	}
@@ -169,24 +175,17 @@ func (ev *evaluation) hole(hole *parser.VectorSelector, g Grid) (promql.Matrix, 
 }
 
 func asHole(expr parser.Expr) *parser.VectorSelector {
-	if n, ok := unparen(expr).(*parser.VectorSelector); ok && isHole(n.LabelMatchers) {
+	if n, ok := Unwrap(expr).(*parser.VectorSelector); ok && isHole(n.LabelMatchers) {
 		return n
 	}
 	return nil
 }
 
 func asSum(expr parser.Expr) *parser.AggregateExpr {
-	if n, ok := unparen(expr).(*parser.AggregateExpr); ok && (n.Op == parser.SUM || n.Op == parser.AVG) {
+	if n, ok := Unwrap(expr).(*parser.AggregateExpr); ok && (n.Op == parser.SUM || n.Op == parser.AVG) {
 		return n
 	}
 	return nil
-}
-
-func unparen(expr parser.Expr) parser.Expr {
-	if n, ok := expr.(*parser.ParenExpr); ok {
-		return unparen(n.Expr)
-	}
-	return expr
 }
 
 // copyPoints gives each series of m points of its own.

@@ -93,6 +93,7 @@ load 1m
 		`sum_over_time(sum(x * step() + range())[step()+2m:30s] @ end())`,
 		`sum(x @ 300) * time()`,
 		`sum(x)[5m:1m]`,
+		`sum_over_time(sum by (job) (x)[20m:300ms])`,
 		`sum by (job) (h)`,
 		`histogram_count(avg(h)) + 1`,
 		`histogram_quantile(0.5, (sum by (job) (x)))`,

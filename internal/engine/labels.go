@@ -1,13 +1,19 @@
 package engine
 
 import (
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 )
 
 // Unwrap removes the parentheses around an expression.
-func Unwrap(expr parser.Expr) parser.Expr { return unparen(expr) }
+func Unwrap(expr parser.Expr) parser.Expr {
+	if n, ok := expr.(*parser.ParenExpr); ok {
+		return Unwrap(n.Expr)
+	}
+	return expr
+}
 
 // DropName removes the labels that functions and arithmetic remove.
 func DropName(l labels.Labels) labels.Labels { return l.DropReserved(schema.IsMetadataLabel) }
@@ -20,7 +26,7 @@ func Matches(selector []*labels.Matcher, l labels.Labels) bool {
 // MetricName returns the one metric that a selector can select, or "".
 func MetricName(selector []*labels.Matcher) string {
 	for _, m := range selector {
-		if m.Name == labels.MetricName && m.Type == labels.MatchEqual {
+		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
 			return m.Value
 		}
 	}

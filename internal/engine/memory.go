@@ -38,7 +38,7 @@ func (q *memoryQuerier) Select(_ context.Context, sorted bool, hints *storage.Se
 
 func (q *memoryQuerier) match(matchers []*labels.Matcher, mint, maxt int64) (found promql.Matrix) {
 	for _, s := range q.series {
-		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(s.Metric.Get(m.Name)) }) {
+		if !Matches(matchers, s.Metric) {
 			continue
 		}
 		if s = clip(s, mint, maxt); !isEmpty(s) {

@@ -36,7 +36,7 @@ func (placeholderParser) ParseExpr(string) (parser.Expr, error) { return &parser
 // run executes a prepared expression, whose holes are filled, in Prometheus's engine. Calling
 // recycle gives the result's memory back to the engine.
 func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle func(), err error) {
-	stock := stockEngine(cmp.Or(ev.in.MaxSamples, defaultMaxSamples))
+	stock := stockEngine(ev.in.MaxSamples)
 	query, err := stock.NewInstantQuery(ev.ctx, &holeQuerier{raw: ev.in.Raw}, nil, "", time.Time{})
 	if err != nil {
 		return nil, nil, err

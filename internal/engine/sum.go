@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,23 +16,21 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 	if g.Len() == 0 {
 		return promql.Matrix{}, nil
 	}
-	position := agg.Expr.PositionRange()
+	position, held := agg.Expr.PositionRange(), ev.held
 	operand, recycle, err := ev.matrix(agg.Expr, g)
 	if err != nil {
 		return nil, err
 	}
 	defer recycle()
+	ev.held = held // The sums inside the operand are done with.
 
 	sums := make(promql.Matrix, 0)
-	var steps []summary.State // Groups take turns, so memory does not grow with their number.
+	block := make([]summary.State, min(g.Len(), blockSteps))
 	for _, group := range groupsOf(agg, operand) {
 		if err := ev.ctx.Err(); err != nil {
 			return nil, err
 		}
-		if steps == nil {
-			steps = make([]summary.State, g.Len())
-		}
-		if points := addFloats(agg.Op, operand, group.members, g, steps); len(points) > 0 {
+		if points := addFloats(agg.Op, group.members, g, block); len(points) > 0 {
 			sums = append(sums, promql.Series{Metric: group.labels, Floats: points})
 		}
 	}
@@ -44,33 +43,40 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 	return sums, nil
 }
 
-// addFloats aggregates the floats of one group at each step, using steps as scratch space.
-func addFloats(op parser.ItemType, operand promql.Matrix, members []int, g Grid, steps []summary.State) []promql.FPoint {
-	for i := range steps {
-		steps[i].Reset(summary.Sum)
-	}
-	longest := 0
-	for _, member := range members {
-		floats := operand[member].Floats
-		longest = max(longest, len(floats))
-		for i, p := range floats {
-			if len(floats) < len(steps) {
-				i = g.index(p.T)
+// blockSteps is how many steps are added up at a time. A subquery may have billions.
+const blockSteps = 1024
+
+// addFloats aggregates the floats of one group's members, which it uses up. The states in block are
+// scratch space.
+func addFloats(op parser.ItemType, members [][]promql.FPoint, g Grid, block []summary.State) (points []promql.FPoint) {
+	for {
+		members = slices.DeleteFunc(members, func(floats []promql.FPoint) bool { return len(floats) == 0 })
+		if len(members) == 0 {
+			return points
+		}
+		earliest := slices.MinFunc(members, func(a, b []promql.FPoint) int { return cmp.Compare(a[0].T, b[0].T) })
+		g.Start = earliest[0].T
+		points = slices.Grow(points, min(len(earliest), len(block)))
+
+		for i := range block {
+			block[i].Reset(summary.Sum)
+		}
+		for m, floats := range members {
+			for last := g.At(len(block) - 1); len(floats) > 0 && floats[0].T <= last; floats = floats[1:] {
+				block[g.index(floats[0].T)].Add(floats[0].F)
 			}
-			steps[i].Add(p.F)
+			members[m] = floats
+		}
+		for i := range block {
+			switch state := &block[i]; {
+			case state.Count() == 0:
+			case op == parser.AVG:
+				points = append(points, promql.FPoint{T: g.At(i), F: state.Avg()})
+			default:
+				points = append(points, promql.FPoint{T: g.At(i), F: state.Sum()})
+			}
 		}
 	}
-	points := make([]promql.FPoint, 0, longest)
-	for i := range steps {
-		switch state := &steps[i]; {
-		case state.Count() == 0:
-		case op == parser.AVG:
-			points = append(points, promql.FPoint{T: g.At(i), F: state.Avg()})
-		default:
-			points = append(points, promql.FPoint{T: g.At(i), F: state.Sum()})
-		}
-	}
-	return points
 }
 
 // withHistograms lets the stock engine aggregate an operand that has histograms, and decide what to
@@ -98,7 +104,7 @@ func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matr
 
 type group struct {
 	labels  labels.Labels
-	members []int // indexes into the operand
+	members [][]promql.FPoint
 }
 
 // groupsOf returns an aggregation's groups in the order of their first members.
@@ -115,7 +121,7 @@ func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
 		index   = map[string]int{}
 		builder = labels.NewBuilder(labels.EmptyLabels())
 	)
-	for member, s := range operand {
+	for _, s := range operand {
 		if agg.Without {
 			key = s.Metric.BytesWithoutLabels(key, names...)
 		} else {
@@ -133,7 +139,7 @@ func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
 			}
 			groups = append(groups, group{labels: builder.Labels()})
 		}
-		groups[i].members = append(groups[i].members, member)
+		groups[i].members = append(groups[i].members, s.Floats)
 	}
 	return groups
 }
