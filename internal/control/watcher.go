@@ -75,8 +75,12 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 	if q.Range = s.longest; now >= s.due && st.offer(id, q) {
 		s.due, s.round, s.recurs = now+offerEvery, round, true
 	}
-	if st.young == nil || len(st.young) >= generationSize {
-		st.young, st.old = map[keyID]sighting{}, st.young
+	if len(st.young) >= generationSize {
+		clear(st.old)
+		st.young, st.old = st.old, st.young
+	}
+	if st.young == nil {
+		st.young = map[keyID]sighting{}
 	}
 	st.young[id] = s
 }
