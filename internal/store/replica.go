@@ -120,12 +120,12 @@ func (r *replica) serve(ctx context.Context, suspect bool) error {
 	r.store.setCore(r.index, core)
 	r.db.Store(db)
 	r.setState(CatchingUp, nil)
-	r.writer.setActive(true)
+	r.writer.start(core.Position())
 
 	err = newFollower(r, db, core).run(ctx)
 
 	r.confirm(never)
-	r.writer.setActive(false)
+	r.writer.stop()
 	r.db.Store(nil)
 	r.store.setCore(r.index, nil)
 	return err

@@ -65,6 +65,7 @@ type writer struct {
 
 	mu      sync.Mutex // guards the rest
 	active  bool       // a follower is there to apply what we append
+	base    uint64     // the position at which it was opened
 	queue   []*parcel  // not yet sent
 	flights []*parcel  // sent and not yet applied, oldest first
 	bytes   int        // in both
@@ -202,7 +203,8 @@ func (w *writer) send(ctx context.Context, p *parcel) {
 	p.body = nil
 	limited, cancel := context.WithTimeout(ctx, appendWait)
 	defer cancel()
-	if _, err := w.cfg.Log.Append(limited, w.stream, data); err != nil {
+	position, err := w.cfg.Log.Append(limited, w.stream, data)
+	if err != nil {
 		if w.giveUp(p) && ctx.Err() == nil {
 			w.logger.Warn("cannot append to the log; producers will send again", "err", err)
 		}
@@ -212,6 +214,11 @@ func (w *writer) send(ctx context.Context, p *parcel) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p.appended = now()
+	if position <= w.base && slices.Contains(w.flights, p) {
+		// The follower will never meet this record, so the shard gets no lease.
+		w.logger.Error("the log is older than this store's checkpoint; restore both from the same backup",
+			"position", position, "checkpoint", w.base)
+	}
 }
 
 // giveUp abandons a parcel whose append failed, unless it has been settled anyway. The queue goes
@@ -240,14 +247,20 @@ func (w *writer) abandon(parcels []*parcel) {
 	w.lastSent, w.lastTick = never, never
 }
 
-// setActive starts or stops the writer. Either way it forgets its records, so that none that was
-// sent before a shard was reopened can give it a lease.
-func (w *writer) setActive(active bool) {
+// start lets the writer append, now that a follower is about to read what comes after base.
+func (w *writer) start(base uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.active, w.base = true, base
+	nudge(w.wake)
+}
+
+// stop forgets every record, so that none that was sent before a shard is reopened can give it a lease.
+func (w *writer) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.abandon(append(w.queue, w.flights...))
-	w.queue, w.flights, w.active = nil, nil, active
-	nudge(w.wake)
+	w.queue, w.flights, w.active = nil, nil, false
 }
 
 // settle hands a published record's decisions to those who wait for them. It returns the record's
