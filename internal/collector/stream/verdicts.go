@@ -49,7 +49,7 @@ func (o *outbox) settleResend(req *request, verdicts []batch.Verdict, now time.T
 		if v.Outcome != batch.Saved && v.Outcome != batch.Invalid {
 			return errUndecided
 		}
-		saved = saved && v.Outcome == batch.Saved
+		saved = saved && v.Outcome == batch.Saved && v.Refused == 0 // they may have grown too old in the spool
 		o.warnIfRefused(v, now)
 	}
 	o.spool.Remove(req.segment, saved)

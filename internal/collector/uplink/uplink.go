@@ -20,7 +20,10 @@ import (
 const (
 	// spacing is the least time between two requests that are not full. An idle uplink sends at
 	// once, and a busy one lets each request, and so each fsync of the log, carry many batches.
-	spacing = 15 * time.Millisecond
+	spacing = 10 * time.Millisecond
+	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
+	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
+	spacingPerRequest = 2 * time.Millisecond
 	// maxInFlight bounds the requests that await verdicts. Beyond it, requests grow instead.
 	maxInFlight = 64
 	// requestBytes is the size at which a request is full. One batch alone may exceed it.
@@ -129,7 +132,7 @@ func (u *Uplink) Run(ctx context.Context) {
 	wg.Go(func() { u.discover(ctx) })
 
 	slots := make(chan struct{}, maxInFlight)
-	for earliest := time.Now(); ; earliest = time.Now().Add(spacing) {
+	for earliest := time.Now(); ; {
 		select {
 		case slots <- struct{}{}:
 		case <-ctx.Done():
@@ -139,6 +142,7 @@ func (u *Uplink) Run(ctx context.Context) {
 		if p == nil {
 			return
 		}
+		earliest = time.Now().Add(spacing + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
 			u.deliver(ctx, p)
 			<-slots

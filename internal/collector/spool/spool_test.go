@@ -1,0 +1,172 @@
+package spool
+
+import (
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"vouch/internal/batch"
+)
+
+const now = 1_000_000
+
+func open(t *testing.T, dir string, limit int64) *Spool {
+	t.Helper()
+	s, err := Open(dir, limit, now, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// fill appends the batches first to last. Batch n covers the times (10n, 10n+10].
+func fill(q *Queue, first, last int64) {
+	for n := first; n <= last; n++ {
+		b := batch.Batch{Producer: q.producer, Kind: batch.Resend, Seq: uint64(n)}
+		q.Append(b.AppendTo(nil), batch.Span{From: 10 * n, To: 10*n + 10})
+	}
+}
+
+func drain(t *testing.T, q *Queue) (numbers []int64) {
+	t.Helper()
+	for id, encoded, ok := q.Oldest(); ok; id, encoded, ok = q.Oldest() {
+		for _, e := range encoded {
+			var b batch.Batch
+			if err := b.Decode(e); err != nil || b.Producer != q.producer {
+				t.Fatalf("got a batch of %q: %v", b.Producer, err)
+			}
+			numbers = append(numbers, int64(b.Seq))
+		}
+		q.Remove(id, true)
+	}
+	return numbers
+}
+
+// checkAccounted drains the queue, and checks that each of the batches 0 to last came back, in order, or is reported lost.
+func checkAccounted(t *testing.T, q *Queue, last int64) (returned int) {
+	t.Helper()
+	numbers, lost := drain(t, q), q.Lost()
+	if !slices.IsSorted(numbers) {
+		t.Fatalf("batches came back as %v", numbers)
+	}
+	for n := range last + 1 {
+		if !slices.Contains(numbers, n) && (lost == nil || lost[0].From > 10*n || lost[0].To < 10*n+10) {
+			t.Fatalf("batch %d is neither in %v nor in the lost %v", n, numbers, lost)
+		}
+	}
+	return len(numbers)
+}
+
+func segmentFiles(t *testing.T, dir string) (paths []string, bytes int64) {
+	t.Helper()
+	paths, _ = filepath.Glob(filepath.Join(dir, "*", "*_*"))
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		bytes += info.Size()
+	}
+	return paths, bytes
+}
+
+func TestBatchesOutliveARestart(t *testing.T) {
+	dir, producers := t.TempDir(), []string{"", "../host:9100"}
+	for run := range int64(2) {
+		s := open(t, dir, 16_000)
+		for _, producer := range producers {
+			fill(s.Queue(producer), 50*run, 50*run+49)
+		}
+	}
+	s := open(t, dir, 16_000)
+	if got := slices.Sorted(slices.Values(s.Producers())); !slices.Equal(got, producers) {
+		t.Fatalf("producers = %q", got)
+	}
+	for _, producer := range producers {
+		q := s.Queue(producer)
+		if n := checkAccounted(t, q, 99); n != 100 || q.Lost() != nil {
+			t.Errorf("%d batches came back, and %v is lost", n, q.Lost())
+		}
+		q.Clear()
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 || s.bytes != 0 {
+		t.Errorf("%v and %d bytes are left", left, s.bytes)
+	}
+}
+
+func TestAFullSpoolDropsTheOldestAndSaysSoAfterARestart(t *testing.T) {
+	const limit = 4000
+	dir := t.TempDir()
+	s := open(t, dir, limit)
+	fill(s.Queue("early"), 0, 199)
+	fill(s.Queue("late"), 0, 19)
+	if _, bytes := segmentFiles(t, dir); bytes > limit || bytes < limit/2 {
+		t.Errorf("the spool takes %d bytes", bytes)
+	}
+	s = open(t, dir, limit)
+	early := s.Queue("early")
+	if n := checkAccounted(t, early, 199); early.Lost()[0] != (batch.Span{From: 0, To: int64(10 * (200 - n))}) {
+		t.Errorf("%d batches came back, and %v is lost", n, early.Lost())
+	}
+	if n := checkAccounted(t, s.Queue("late"), 19); n != 20 {
+		t.Errorf("the newer producer kept %d batches", n)
+	}
+}
+
+func TestDamageAnywhereIsReportedAsLost(t *testing.T) {
+	original := t.TempDir()
+	fill(open(t, original, 1000).Queue("h"), 0, 8)
+	paths, _ := segmentFiles(t, original)
+	for i, path := range paths {
+		content, _ := os.ReadFile(path)
+		for at := 0; at < len(content); at += 7 {
+			flipped := slices.Clone(content)
+			flipped[at] ^= 0x40
+			for _, damaged := range [][]byte{flipped, content[:at]} {
+				dir := t.TempDir()
+				if err := os.CopyFS(dir, os.DirFS(original)); err != nil {
+					t.Fatal(err)
+				}
+				copies, _ := segmentFiles(t, dir)
+				if err := os.WriteFile(copies[i], damaged, 0o600); err != nil {
+					t.Fatal(err)
+				}
+				if n := checkAccounted(t, open(t, dir, 1000).Queue("h"), 8); n < 6 {
+					t.Fatalf("damage at byte %d of segment %d left only %d batches", at, i, n)
+				}
+			}
+		}
+	}
+}
+
+func TestASpoolThatVanishesOrCannotBeWrittenLosesOnlyThoseTimes(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "spool")
+	q := open(t, dir, 1000).Queue("h")
+	fill(q, 0, 2)
+	if err := os.RemoveAll(dir); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(dir, nil, fs.ModePerm); err != nil { // in the way of the folder
+		t.Fatal(err)
+	}
+	fill(q, 3, 4)
+	if err := os.Remove(dir); err != nil {
+		t.Fatal(err)
+	}
+	fill(q, 5, 8)
+	if n := checkAccounted(t, q, 8); n != 4 {
+		t.Errorf("%d batches came back, want the last 4", n)
+	}
+}
+
+func TestRemovingWhatWasDroppedMeanwhileTakesNothingElse(t *testing.T) {
+	q := open(t, t.TempDir(), 1000).Queue("h")
+	fill(q, 0, 1)
+	id, _, _ := q.Oldest()
+	fill(q, 2, 50)
+	q.Remove(id, true)
+	checkAccounted(t, q, 50)
+}

@@ -1,0 +1,240 @@
+package uplink
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"vouch/internal/batch"
+)
+
+// A network serves the hosts a, b and c in process, so that the tests can run on a fake clock.
+// A host answers each batch with its own sequence number, unless its condition says otherwise.
+type network struct {
+	mu         sync.Mutex
+	conditions map[string]condition
+	requests   []string // the host that each request with batches went to
+}
+
+type condition struct {
+	delay   time.Duration
+	status  int
+	outcome batch.Outcome
+}
+
+var (
+	paused      = condition{delay: time.Hour}
+	unready     = condition{status: http.StatusServiceUnavailable}
+	partitioned = condition{outcome: batch.Unknown}
+)
+
+func (n *network) set(c condition, hosts ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, host := range hosts {
+		n.conditions[host] = c
+	}
+}
+
+// take returns the requests since it was last called.
+func (n *network) take() (hosts []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	hosts, n.requests = n.requests, nil
+	return hosts
+}
+
+func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
+	n.mu.Lock()
+	c := n.conditions[req.URL.Host]
+	if req.Method == http.MethodPost {
+		n.requests = append(n.requests, req.URL.Host)
+	}
+	n.mu.Unlock()
+	if Sleep(req.Context(), c.delay); req.Context().Err() != nil {
+		return nil, req.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	switch {
+	case c.status != 0:
+		w.WriteHeader(c.status)
+	case req.Method == http.MethodGet:
+		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "servers": []string{"http://a", "http://b", "http://c"}})
+	default:
+		body, _ := io.ReadAll(req.Body)
+		encoded, err := batch.SplitRequest(body)
+		if err != nil {
+			return nil, err
+		}
+		var verdicts []batch.Verdict
+		for _, e := range encoded {
+			var b batch.Batch
+			if err := b.Decode(e); err != nil {
+				return nil, err
+			}
+			verdicts = append(verdicts, batch.Verdict{Outcome: max(c.outcome, batch.Saved), Seq: b.Seq})
+		}
+		_, _ = w.Write(batch.AppendVerdicts(nil, verdicts))
+	}
+	return w.Result(), nil
+}
+
+// run gives the test an uplink that was told of host a only, and the host that it sends to.
+func run(t *testing.T, test func(t *testing.T, u *Uplink, n *network, preferred string)) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{conditions: map[string]condition{}}
+		u, err := New([]string{"http://a/"}, &http.Client{Transport: n}, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer cancel()
+		wg.Go(func() { u.Run(ctx) })
+		<-u.Connected()
+		mustSave(t, u, 0)
+		time.Sleep(spacing)
+		test(t, u, n, n.take()[0])
+	})
+}
+
+func numbered(seq uint64) []byte { return (&batch.Batch{Seq: seq}).AppendTo(nil) }
+
+// mustSave sends a batch, and returns how long that took on the fake clock.
+func mustSave(t *testing.T, u *Uplink, seq uint64) time.Duration {
+	t.Helper()
+	start := time.Now()
+	v, err := u.Send(t.Context(), [][]byte{numbered(seq)})
+	if err != nil || v[0].Outcome != batch.Saved || v[0].Seq != seq {
+		t.Errorf("batch %d: got %v, %v", seq, v, err)
+	}
+	return time.Since(start)
+}
+
+// load sends a batch every millisecond, without waiting for the ones before.
+func load(t *testing.T, u *Uplink, batches uint64) {
+	var wg sync.WaitGroup
+	for seq := range batches {
+		wg.Go(func() { mustSave(t, u, seq) })
+		time.Sleep(time.Millisecond)
+	}
+	wg.Wait()
+}
+
+func TestAnIdleUplinkSendsAtOnceAndABusyOneCoalesces(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		if took := mustSave(t, u, 1); took != 0 {
+			t.Errorf("an idle uplink waited %s", took)
+		}
+		load(t, u, 1500)
+		if requests := len(n.take()); requests < 150 || requests > 152 {
+			t.Errorf("1.5s of batches took %d requests", requests)
+		}
+	})
+}
+
+func TestManyLargeBatchesKeepTheirOrder(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		var encoded [][]byte
+		for seq := range uint64(9) {
+			encoded = append(encoded, (&batch.Batch{Seq: seq, Producer: string(make([]byte, requestBytes/4))}).AppendTo(nil))
+		}
+		verdicts, err := u.Send(t.Context(), encoded)
+		if requests := len(n.take()); err != nil || len(verdicts) != 9 || requests != 3 {
+			t.Fatalf("%d verdicts in %d requests: %v", len(verdicts), requests, err)
+		}
+		for i, v := range verdicts {
+			if v.Seq != uint64(i) {
+				t.Errorf("verdict %d is for batch %d", i, v.Seq)
+			}
+		}
+	})
+}
+
+func TestABadServerIsLeftForALearnedOne(t *testing.T) {
+	for c, cost := range map[condition]time.Duration{paused: silentAfter, unready: 0, partitioned: 0} {
+		run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+			n.set(c, preferred)
+			if took := mustSave(t, u, 1); took != cost {
+				t.Errorf("%+v: the first batch took %s", c, took)
+			}
+			mustSave(t, u, 2)
+			if hosts := n.take(); len(hosts) != 3 || hosts[1] == preferred || hosts[2] != hosts[1] {
+				t.Errorf("%+v: requests went to %v", c, hosts)
+			}
+		})
+	}
+}
+
+func TestTheUplinkReturnsToItsOwnServer(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		settled := func() string {
+			time.Sleep(2 * refreshEvery)
+			n.take()
+			mustSave(t, u, 1)
+			return n.take()[0]
+		}
+		own := settled()
+		n.set(unready, own)
+		mustSave(t, u, 2)
+		n.set(condition{}, own)
+		if host := settled(); host != own {
+			t.Errorf("it stays with %s, and not %s", host, own)
+		}
+	})
+}
+
+func TestASlowAckInAFailoverIsWaitedFor(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		n.set(condition{delay: 7 * time.Second}, "a", "b", "c")
+		if took := mustSave(t, u, 1); took != 7*time.Second {
+			t.Errorf("the batch took %s", took)
+		}
+	})
+}
+
+func TestABusyServerIsNotHedged(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+		var wg sync.WaitGroup
+		wg.Go(func() { load(t, u, 6000) })
+		for _, delay := range []time.Duration{500, 1000, 1500, 2000} {
+			n.set(condition{delay: delay * time.Millisecond}, preferred)
+			time.Sleep(time.Second)
+		}
+		wg.Wait()
+		for _, host := range n.take() {
+			if host != preferred {
+				t.Fatalf("a copy went to %s", host)
+			}
+		}
+	})
+}
+
+func TestFailuresReachTheCaller(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		send := func(c condition) ([]batch.Verdict, error) {
+			n.set(c, "a", "b", "c")
+			return u.Send(t.Context(), [][]byte{numbered(1)})
+		}
+		if _, err := send(condition{status: http.StatusTooManyRequests}); !errors.Is(err, ErrOverloaded) || len(n.take()) != 1 {
+			t.Errorf("overloaded: err = %v, or the load was passed on", err)
+		}
+		if v, err := send(partitioned); err != nil || v[0].Outcome != batch.Unknown {
+			t.Errorf("partitioned: got %v, %v", v, err)
+		}
+		for _, c := range []condition{unready, paused, {status: http.StatusOK}} {
+			if v, err := send(c); err == nil {
+				t.Errorf("%+v: got %v", c, v)
+			}
+		}
+	})
+}
