@@ -1,0 +1,31 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"vouch/internal/collector"
+)
+
+func collectorCommand() *cobra.Command {
+	var cfg collector.Config
+	var spoolMiB int64
+	cmd := &cobra.Command{
+		Use: "collector", GroupID: "run", Args: arguments(0, 0),
+		Short: "Scrape targets, take pushes, or both",
+		Long: `A collector scrapes the targets of a Prometheus configuration and summarizes them for the plan.
+With --listen it is a gateway, which takes remote write at /api/v1/write and OTLP at /v1/metrics.`,
+		Example: `  vouch collector --servers http://10.0.0.1:9090 --config prometheus.yml --dir /var/lib/vouch
+  vouch collector --servers http://10.0.0.1:9090 --listen 127.0.0.1:9190`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg.Logger, cfg.SpoolLimit = logger(cmd), spoolMiB<<20
+			return collector.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&cfg.Servers, "servers", []string{defaultServer}, "`URLs` of some servers; the rest are learned")
+	f.StringVar(&cfg.Listen, "listen", "", "`host:port` on which to take pushes")
+	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml")
+	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away")
+	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait there")
+	return cmd
+}

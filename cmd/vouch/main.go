@@ -1,0 +1,54 @@
+// Command vouch is a Prometheus-compatible metrics pipeline whose answers come with a certificate.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	if err := rootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "vouch:", err)
+		os.Exit(1)
+	}
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "vouch",
+		Short: "Metrics for large fleets, with a certificate on every answer",
+		Long: `Vouch takes Prometheus and OpenTelemetry metrics and answers PromQL. Recurring queries are
+answered from summaries, and every answer says how fresh, complete and accurate it is.`,
+		Example: `  vouch up --dir data --hosts 20
+  vouch query 'sum by (region) (rate(http_requests_total[1m]))'`,
+		SilenceUsage: true, SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	root.AddGroup(&cobra.Group{ID: "run", Title: "Run Vouch:"}, &cobra.Group{ID: "ask", Title: "Ask a cluster:"})
+	root.AddCommand(upCommand(), serverCommand(), collectorCommand(), queryCommand(), verifyCommand(), statusCommand(), planCommand())
+	return root
+}
+
+func logger(cmd *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+}
+
+// arguments accepts from least to most arguments, or any number from least if most is negative.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || most >= 0 && len(args) > most {
+			return fmt.Errorf("cannot use the arguments %q; usage: %s", args, cmd.UseLine())
+		}
+		return nil
+	}
+}

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"vouch/internal/api"
+	"vouch/internal/render"
+)
+
+// question is the flags that say when a query is about, and what it demands of the answer.
+type question struct {
+	at         string
+	span, step time.Duration
+	full       bool
+	demands    map[string]*string // by the API's name; the server checks them
+}
+
+func newQuestion(f *pflag.FlagSet) *question {
+	q := &question{step: 15 * time.Second, demands: map[string]*string{}}
+	f.StringVar(&q.at, "time", "", "Unix seconds or an RFC 3339 `time`, to ask about or to end the range at (default now)")
+	durationVar(f, &q.span, "range", "ask about this long a range")
+	durationVar(f, &q.step, "step", "the range's step; without --time, its end is rounded down to one")
+	f.BoolVar(&q.full, "full", false, "list every absent producer and withheld group")
+	q.demand(f, "max_staleness", "how far the watermark may lag, as a `duration`")
+	q.demand(f, "max_error", "the largest `error` accepted from a sketch")
+	q.demand(f, "min_coverage", "the `share` of a group's producers that must be complete")
+	q.demand(f, "cut", "answer at the `cut` of an earlier certificate")
+	return q
+}
+
+func (q *question) demand(f *pflag.FlagSet, name, usage string) {
+	q.demands[name] = f.String(strings.ReplaceAll(name, "_", "-"), "", usage)
+}
+
+func (q *question) params(expr string) (url.Values, error) {
+	params := url.Values{"query": {expr}}
+	for name, value := range q.demands {
+		if *value != "" {
+			params.Set(name, *value)
+		}
+	}
+	if q.full {
+		params.Set("certificate", "full")
+	}
+	end := model.Now()
+	switch {
+	case q.step < time.Millisecond:
+		return nil, errors.New("--step must be at least 1ms")
+	case q.at != "":
+		ms, err := api.ParseTime(q.at)
+		if err != nil {
+			return nil, fmt.Errorf("--time: %w", err)
+		}
+		end = model.Time(ms)
+	case q.span > 0:
+		end -= end % model.Time(q.step.Milliseconds())
+	}
+	if q.span == 0 {
+		params.Set("time", end.String())
+	} else {
+		params.Set("start", end.Add(-q.span.Truncate(q.step)).String())
+		params.Set("end", end.String())
+		params.Set("step", model.Duration(q.step).String())
+	}
+	return params, nil
+}
+
+func queryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "query 'PROMQL'", Args: arguments(1, 1),
+		Short: "Print a query's answer and its certificate",
+		Example: `  vouch query 'sum by (region) (rate(http_requests_total[1m]))'
+  vouch query --range 1h --min-coverage 1 'sum by (depot) (dispatch_queue_parcels)'
+  vouch query --json --source exact up`,
+	}
+	r, q := newRemote(cmd), newQuestion(cmd.Flags())
+	q.demand(cmd.Flags(), "source", "use only this `source`, summary or exact, or refuse")
+	q.demand(cmd.Flags(), "error_kind", "the `kind` of error that --max-error bounds: relative or rank")
+	q.demand(cmd.Flags(), "min_confidence", "accept bounds that hold with only this `probability`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		params, err := q.params(args[0])
+		if err != nil {
+			return err
+		}
+		reply, err := r.Query(cmd.Context(), params)
+		if err != nil {
+			return err
+		}
+		if r.json {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\n", reply.JSON)
+		} else {
+			render.Reply(cmd.OutOrStdout(), reply)
+		}
+		return reply.Err()
+	}
+	return cmd
+}
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "verify 'PROMQL'", Args: arguments(1, 1),
+		Short: "Check a summary answer against the raw samples",
+		Long: `Verify answers a query from summaries, computes it again from raw samples at the same cut, and
+shows where they differ. It fails if they do so by more than the certificate's bound.`,
+		Example: `  vouch verify --range 5m 'sum by (region) (rate(http_requests_total[1m]))'`,
+	}
+	r, q := newRemote(cmd), newQuestion(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		params, err := q.params(args[0])
+		if err != nil {
+			return err
+		}
+		v, err := r.Verify(cmd.Context(), params)
+		if err != nil {
+			return err
+		}
+		if err := show(cmd, r, v, render.Verification); err != nil || len(v.Differences) == 0 {
+			return err
+		}
+		return errors.New("the answers differ, which is a bug in Vouch; please report it with this output")
+	}
+	return cmd
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"vouch/internal/server"
+)
+
+func serverCommand() *cobra.Command {
+	cfg := server.Config{Tuning: server.Defaults()}
+	var members []string
+	cmd := &cobra.Command{
+		Use: "server --dir DIR", GroupID: "run", Args: arguments(0, 0),
+		Short: "Run one server: its part of the log, its store and the query API",
+		Long: `A server answers queries and takes collectors' batches on one HTTP port. With --members it also
+replicates the log, on the ports 200 and 250 above that one. No port checks credentials, so keep
+them on a network that you trust. Give all servers the same flags but for --name, --dir and --listen.`,
+		Example: `  vouch server --dir /var/lib/vouch
+  vouch server --dir /var/lib/vouch --name a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, text := range members {
+				m, err := server.ParseMember(text)
+				if err != nil {
+					return err
+				}
+				cfg.Members = append(cfg.Members, m)
+			}
+			return server.Run(cmd.Context(), cfg, logger(cmd))
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Dir, "dir", "", "`folder` for this server's data (required)")
+	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
+	f.StringSliceVar(&members, "members", nil, "every server, as `name=host:port`; none for a single server with one copy")
+	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
+	f.BoolVar(&cfg.ForceJoin, "force-join", false, "after losing most disks: start anyway, without what only they held")
+	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
+	f.MarkHidden("unsafe-no-sync")
+	cmd.MarkFlagRequired("dir")
+	f.AddFlagSet(tuningFlags(&cfg.Tuning))
+	return cmd
+}
+
+// tuningFlags are those that `server` takes, and that `up` passes on. t holds their defaults.
+func tuningFlags(t *server.Tuning) *pflag.FlagSet {
+	f := pflag.NewFlagSet("tuning", pflag.ContinueOnError)
+	f.SortFlags = false
+	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
+	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
+	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever")
+	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk that a server's raw samples may take; 0 for no limit")
+
+	durationVar(f, &t.Rules.Overdue, "overdue", "how late a producer may be before it is absent")
+	durationVar(f, &t.Rules.Down, "down-after", "the silence after which a producer no longer counts against coverage")
+	durationVar(f, &t.Rules.Retire, "retire-after", "the silence after which a producer is no longer named")
+	durationVar(f, &t.Rules.Late, "max-late", "the age of the oldest sample that is taken")
+	durationVar(f, &t.Rules.Ahead, "max-ahead", "how far in the future a sample may be")
+	f.IntVar(&t.Rules.MaxSeries, "max-series", t.Rules.MaxSeries, "the most series that one producer may have")
+
+	durationVar(f, &t.Defaults.MaxStaleness, "max-staleness", "a query's max_staleness, unless it gives one")
+	f.Float64Var(&t.Defaults.MaxError, "max-error", t.Defaults.MaxError, "a query's max_error, unless it gives one")
+	f.Float64Var(&t.Defaults.MinConfidence, "min-confidence", t.Defaults.MinConfidence, "a query's min_confidence, unless it gives one")
+	f.Float64Var(&t.Defaults.MinCoverage, "min-coverage", t.Defaults.MinCoverage, "a query's min_coverage, unless it gives one")
+	durationVar(f, &t.QueryTimeout, "query-timeout", "the longest that a query may take")
+	f.BoolVar(&t.BarrierReads, "barrier-reads", false, "confirm each query through the log, in place of holding a lease")
+
+	f.IntVar(&t.Exact.Slots, "exact-slots", 0, "exact queries that run at once (default: a quarter of the cores)")
+	f.Int64Var(&t.Exact.Samples, "exact-samples", 0, "samples that they may read between them (default: by the slots)")
+	f.IntVar(&t.Exact.Queue, "exact-queue", 0, "exact queries of each kind that may wait (default 1024)")
+	durationVar(f, &t.Exact.Wait, "exact-wait", "how long they may wait (default 10s)")
+	return f
+}

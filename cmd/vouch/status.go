@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/api"
+	"vouch/internal/query"
+	"vouch/internal/render"
+)
+
+// overview has no plan or fleet if the cluster cannot answer, which is when it is most wanted.
+type overview struct {
+	Cluster api.Status     `json:"cluster"`
+	Plan    *query.Rollout `json:"plan,omitempty"`
+	Fleet   *api.Fleet     `json:"fleet,omitempty"`
+}
+
+func writeOverview(w io.Writer, o overview) {
+	render.Status(w, o.Cluster)
+	if o.Plan != nil {
+		render.Rollout(w, *o.Plan)
+	}
+	if o.Fleet != nil {
+		render.Fleet(w, *o.Fleet)
+	}
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "status", Args: arguments(0, 0),
+		Short:   "Show the servers, the plan and the producers that are missing",
+		Example: "  vouch status --server http://10.0.0.1:9090",
+	}
+	r := newRemote(cmd)
+	limit := cmd.Flags().Int("limit", 20, "the most missing producers to list; 0 for all")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		status, err := r.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		o := overview{Cluster: status}
+		rollout, err := r.Rollout(cmd.Context())
+		if err == nil {
+			o.Plan = &rollout
+			var fleet api.Fleet
+			if fleet, err = r.Fleet(cmd.Context(), *limit, "absent", "down"); err == nil {
+				o.Fleet = &fleet
+			}
+		}
+		return errors.Join(err, show(cmd, r, o, writeOverview))
+	}
+	return cmd
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"time"
+
+	"vouch/examples"
+	"vouch/internal/api"
+	"vouch/internal/client"
+	"vouch/internal/planfile"
+	"vouch/internal/render"
+)
+
+// firstQuery is one of the example rules.
+const firstQuery = "sum by (region) (rate(http_requests_total[1m]))"
+
+// tour declares the simulated fleet's queries, and shows a summary answer once there is one.
+func tour(ctx context.Context, out io.Writer, c client.Client, hosts int) error {
+	var found planfile.Found
+	if err := errors.Join(found.Add(examples.Rules, planfile.Options{}), found.Add(examples.Dashboard, planfile.Options{})); err != nil {
+		return err
+	}
+	if _, err := c.PutSet(ctx, "tallowmere", api.Set{Queries: found.Queries}); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "\nDeclared Tallowmere's %s. Waiting for its hosts' first summaries...\n", render.Count(len(found.Queries), "query"))
+	reply, err := firstAnswer(ctx, c, hosts)
+	if err != nil {
+		return err
+	}
+	at := ""
+	if c.URL != defaultServer {
+		at = " --server " + c.URL
+	}
+	fmt.Fprintf(out, "\n$ vouch query%s '%s'\n", at, firstQuery)
+	render.Reply(out, reply)
+	fmt.Fprintf(out, "\nIn another terminal, try:\n  vouch verify%s '%s'\n  vouch status%s\n", at, firstQuery, at)
+	return nil
+}
+
+// firstAnswer waits for an answer that has every host in it, and then settles for less.
+func firstAnswer(ctx context.Context, c client.Client, hosts int) (*client.Reply, error) {
+	for began := time.Now(); ; {
+		reply, err := c.Query(ctx, url.Values{"query": {firstQuery}, "source": {"summary"}})
+		if err == nil {
+			err = reply.Err()
+		}
+		whole := err == nil && len(reply.Data.Series) > 0 && reply.Certificate.Producers.Required >= hosts
+		if whole || time.Since(began) > 90*time.Second {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(500 * time.Millisecond):
+		}
+	}
+}

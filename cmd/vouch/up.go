@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"vouch/internal/client"
+	"vouch/internal/cluster"
+	"vouch/internal/render"
+	"vouch/internal/server"
+)
+
+func upCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "up --dir DIR", GroupID: "run", Args: arguments(0, 0),
+		Short: "Run a whole cluster on this machine",
+		Long: `Up runs every node as its own process, with its own ports, folder and log under DIR, and writes
+DIR/cluster.json once they answer. A process that dies is reported, not restarted. Ctrl-C stops
+them all, and up on the same DIR resumes with its data.`,
+		Example: `  vouch up --dir data --hosts 20
+  vouch up --dir data --nodes 1 --port 19090 --retention 2d`,
+	}
+	var cfg cluster.Config
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Dir, "dir", "", "`folder` for the cluster's data and logs (required)")
+	f.IntVar(&cfg.Nodes, "nodes", 3, "servers; an existing DIR keeps its number")
+	f.IntVar(&cfg.Gateways, "gateways", 1, "collectors that take remote write and OTLP")
+	f.IntVar(&cfg.Hosts, "hosts", 0, "simulated hosts of Tallowmere Logistics")
+	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 and 250 above")
+	cmd.MarkFlagRequired("dir")
+	settings := server.Defaults()
+	passedOn := tuningFlags(&settings)
+	f.AddFlagSet(passedOn)
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+		if err := settings.Check(); err != nil {
+			return err
+		}
+		if n := cluster.Nodes(cfg.Dir); n > 0 && !f.Changed("nodes") {
+			cfg.Nodes = n
+		}
+		passedOn.VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed {
+				cfg.ServerArgs = append(cfg.ServerArgs, "--"+flag.Name+"="+flag.Value.String())
+			}
+		})
+		return up(cmd, cfg)
+	}
+	return cmd
+}
+
+func up(cmd *cobra.Command, cfg cluster.Config) error {
+	ctx, out := cmd.Context(), cmd.OutOrStdout()
+	fmt.Fprintf(out, "Starting %s, %s and %s in %s.\n",
+		render.Count(cfg.Nodes, "server"), render.Count(cfg.Gateways, "gateway"), render.Count(cfg.Hosts, "simulated host"), cfg.Dir)
+	c, err := cluster.Start(ctx, cfg, logger(cmd))
+	if err != nil {
+		return unlessStopped(ctx, err)
+	}
+	defer c.Stop()
+	first := client.Client{URL: c.Query[0]}
+	status, err := first.Status(ctx)
+	if err != nil {
+		return unlessStopped(ctx, err)
+	}
+	welcome(out, c.Manifest, status.Copies)
+
+	var touring sync.WaitGroup
+	defer touring.Wait()
+	if cfg.Hosts > 0 {
+		touring.Go(func() {
+			if err := unlessStopped(ctx, tour(ctx, out, first, cfg.Hosts)); err != nil {
+				cmd.PrintErrln("vouch: cannot show a first answer:", err)
+			}
+		})
+	}
+	c.Watch(ctx)
+	fmt.Fprintln(out, "Stopping.")
+	return nil
+}
+
+func welcome(out io.Writer, m cluster.Manifest, copies int) {
+	fmt.Fprintf(out, "\n  query  %s\n", strings.Join(m.Query, "  "))
+	for _, url := range m.Push {
+		fmt.Fprintf(out, "  push   %s/api/v1/write (remote write)  %s/v1/metrics (OTLP)\n", url, url)
+	}
+	fmt.Fprintf(out, "\n%s\nThe cluster is ready. Ctrl-C stops it.\n", render.Copies(copies))
+}
+
+// unlessStopped drops an error that only comes of being asked to stop.
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}

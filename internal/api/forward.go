@@ -1,0 +1,73 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+// forwardedHeader marks a request that has had its one hop.
+const forwardedHeader = "Vouch-Forwarded"
+
+// A Peer is another server of the cluster.
+type Peer struct {
+	URL string
+	// Alive ends when the peer stops responding, which frees the requests that wait for it.
+	Alive context.Context
+}
+
+func newPeerTransport() *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
+		MaxIdleConnsPerHost: 256,
+		MaxConnsPerHost:     1024,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}
+}
+
+func (a *API) peerFor(c *call) (Peer, bool) {
+	if c.r.Header.Get(forwardedHeader) != "" {
+		return Peer{}, false
+	}
+	return a.Node.Peer()
+}
+
+// forward has a ready peer serve the call. If it returns false, nothing has been sent to the client.
+func (a *API) forward(ctx context.Context, c *call) bool {
+	peer, ok := a.peerFor(c)
+	return ok && a.forwardTo(ctx, c, peer)
+}
+
+func (a *API) forwardTo(ctx context.Context, c *call, peer Peer) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(peer.Alive, cancel)()
+
+	req, err := http.NewRequestWithContext(ctx, c.r.Method, peer.URL+c.r.URL.RequestURI(), bytes.NewReader(c.body))
+	if err != nil {
+		return false
+	}
+	req.Header.Set(forwardedHeader, "1")
+	req.Header["Content-Type"] = c.r.Header["Content-Type"]
+	req.Header["Idempotency-Key"] = nil // Not sent; lets net/http replace a connection that closed while idle.
+	resp, err := a.peers.RoundTrip(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	// The reply is read whole first, so that a peer that dies midway leaves the call to us.
+	body := bytes.NewBuffer(make([]byte, 0, min(resp.ContentLength, maxPooled)+bytes.MinRead))
+	if _, err := io.Copy(body, resp.Body); err != nil {
+		return false
+	}
+	if after, ok := resp.Header["Retry-After"]; ok {
+		c.w.Header()["Retry-After"] = after
+	}
+	a.metrics.forwarded.Inc()
+	c.send(resp.StatusCode, resp.Header["Content-Type"], body.Bytes())
+	return true
+}

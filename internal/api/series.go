@@ -1,0 +1,195 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/batch"
+	"vouch/internal/engine"
+)
+
+// maxSeries bounds the memory of one reply from /series.
+const maxSeries = 500_000
+
+// A lookup is a question about which series there are.
+type lookup struct {
+	storage.Querier
+	selectors  [][]*labels.Matcher
+	start, end int64
+	limit      int // 0 for none
+}
+
+// openLookup returns a lookup for the caller to close.
+func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
+	p := c.params()
+	l := &lookup{
+		start: param(&p, "start", -farthest, ParseTime),
+		end:   param(&p, "end", farthest, ParseTime),
+		limit: param(&p, "limit", 0, parseLimit),
+	}
+	for _, text := range p.Values["match[]"] {
+		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
+		if err != nil {
+			p.reject("match[]", "%v", err)
+		} else if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
+			p.reject("match[]", "%s matches every series; add a matcher that needs a value", text)
+		}
+		l.selectors = append(l.selectors, matchers)
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	raw, err := b.Engine.Raw(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l.Querier, err = raw.Querier(l.start, l.end)
+	return l, err
+}
+
+func series(ctx context.Context, c *call, b *Backend) error {
+	l, err := openLookup(ctx, c, b)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	if len(l.selectors) == 0 {
+		return badRequest("give at least one match[] parameter")
+	}
+	if l.limit == 0 || l.limit > maxSeries {
+		l.limit = maxSeries
+	}
+	var sets []storage.SeriesSet
+	for _, matchers := range l.selectors {
+		sets = append(sets, l.Select(ctx, true, &storage.SelectHints{Start: l.start, End: l.end, Func: "series"}, matchers...))
+	}
+	found, all := []labels.Labels{}, storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
+	for len(found) <= l.limit && all.Next() {
+		found = append(found, all.At().Labels())
+	}
+	if err := all.Err(); err != nil {
+		return err
+	}
+	return sendAtMost(c, found, l.limit)
+}
+
+func labelNames(ctx context.Context, c *call, b *Backend) error {
+	return sendUnion(ctx, c, b, func(q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+		return q.LabelNames(ctx, nil, matchers...)
+	})
+}
+
+func labelValues(ctx context.Context, c *call, b *Backend) error {
+	name := c.r.PathValue("name")
+	if strings.HasPrefix(name, "U__") {
+		name = model.UnescapeName(name, model.ValueEncodingEscaping)
+	}
+	if !model.UTF8Validation.IsValidLabelName(name) {
+		return badRequest("%q is not a label name", name)
+	}
+	return sendUnion(ctx, c, b, func(q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+		return q.LabelValues(ctx, name, nil, matchers...)
+	})
+}
+
+// sendUnion replies with all that list finds for any of the request's selectors, in order.
+func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) error {
+	l, err := openLookup(ctx, c, b)
+	if err != nil {
+		return err
+	}
+	defer l.Close() // The strings live in the querier's memory.
+	if len(l.selectors) == 0 {
+		l.selectors = append(l.selectors, nil)
+	}
+	all := []string{}
+	for _, matchers := range l.selectors {
+		some, _, err := list(l.Querier, matchers)
+		if err != nil {
+			return err
+		}
+		all = append(all, some...)
+	}
+	slices.Sort(all)
+	return sendAtMost(c, slices.Compact(all), l.limit)
+}
+
+func sendAtMost[T any](c *call, items []T, limit int) error {
+	if limit > 0 && len(items) > limit {
+		return c.sendData(items[:limit], "results truncated due to limit")
+	}
+	return c.sendData(items)
+}
+
+func metadata(ctx context.Context, c *call, b *Backend) error {
+	p := c.params()
+	only, limit, perMetric := p.Get("metric"), param(&p, "limit", 0, parseLimit), param(&p, "limit_per_metric", 0, parseLimit)
+	if p.err != nil {
+		return p.err
+	}
+	all, err := b.Engine.Metadata(ctx)
+	if err != nil {
+		return err
+	}
+	type entry struct {
+		Type string `json:"type"`
+		Help string `json:"help"`
+		Unit string `json:"unit"`
+	}
+	found, seen := map[string][]entry{}, map[batch.Metadata]bool{}
+	for _, m := range all {
+		if !seen[m] && (only == "" || only == m.Metric) && (perMetric == 0 || len(found[m.Metric]) < perMetric) {
+			found[m.Metric], seen[m] = append(found[m.Metric], entry{m.Type, m.Help, m.Unit}), true
+		}
+	}
+	if limit > 0 && len(found) > limit {
+		for _, name := range slices.Sorted(maps.Keys(found))[limit:] {
+			delete(found, name)
+		}
+	}
+	return c.sendData(found)
+}
+
+func formatQuery(c *call) error {
+	p := c.params()
+	p.require("query")
+	expr := param(&p, "query", nil, engine.Parse)
+	if p.err != nil {
+		return p.err
+	}
+	return c.sendData(expr.Pretty(0))
+}
+
+// buildInfo gives the linked Prometheus's version, from which clients infer what the API can do.
+func buildInfo(c *call) error {
+	info := map[string]string{"application": "Vouch", "version": "", "revision": "", "goVersion": runtime.Version()}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		for _, dep := range build.Deps {
+			// Prometheus 3.16.0 is the module v0.316.0.
+			if v, ok := strings.CutPrefix(dep.Version, "v0."); ok && dep.Path == "github.com/prometheus/prometheus" {
+				info["version"] = v[:1] + "." + strings.TrimPrefix(v[1:], "0")
+			}
+		}
+		for _, s := range build.Settings {
+			if s.Key == "vcs.revision" {
+				info["revision"] = s.Value
+			}
+		}
+	}
+	return c.sendData(info)
+}
+
+// constant serves an endpoint that clients expect, and that Vouch has nothing for.
+func constant(data any) func(*call) error {
+	return func(c *call) error { return c.sendData(data) }
+}

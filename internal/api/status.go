@@ -1,0 +1,89 @@
+package api
+
+import (
+	"net/http"
+
+	"vouch/internal/certificate"
+	"vouch/internal/shardlog"
+	"vouch/internal/store"
+)
+
+// Settings are what every server of a cluster must agree on, for as long as it holds data.
+type Settings struct {
+	ProducerLabel string `json:"producer_label"`
+	Shards        int    `json:"shards"`
+}
+
+// State is how far a server is from answering well.
+type State string
+
+// The states, in the order that a server goes through them.
+const (
+	Unreachable State = "unreachable"
+	Starting    State = "starting"
+	CatchingUp  State = "catching up"
+	Backfilling State = "backfilling"
+	Ready       State = "ready"
+)
+
+// Status is the cluster as one server sees it: the data of /api/v1/status/cluster.
+type Status struct {
+	Settings
+	Copies  int            `json:"copies"` // of each acknowledged sample in the log
+	Self    string         `json:"self"`
+	Servers []ServerStatus `json:"servers"`
+
+	// The rest is about Self, once it has started.
+	Store *store.Status    `json:"store,omitempty"`
+	Log   *shardlog.Status `json:"log,omitempty"`
+}
+
+// ServerStatus is one server's part of a Status.
+type ServerStatus struct {
+	Name  string `json:"name"`
+	URL   string `json:"url"`
+	State State  `json:"state"`
+}
+
+// A Directory tells collectors, and other servers, how the cluster is laid out.
+type Directory struct {
+	Settings
+	Servers []string `json:"servers"`
+	State   State    `json:"state"` // of the server that was asked
+}
+
+func (a *API) status(c *call) error {
+	status := a.Node.Status()
+	if b := a.Node.Backend(); b != nil {
+		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
+	}
+	return c.sendData(status)
+}
+
+func (a *API) describe() Directory {
+	status := a.Node.Status()
+	d := Directory{Settings: status.Settings}
+	for _, s := range status.Servers {
+		d.Servers = append(d.Servers, s.URL)
+		if s.Name == status.Self {
+			d.State = s.State
+		}
+	}
+	return d
+}
+
+func (a *API) directory(c *call) error { return c.sendJSON(a.describe()) }
+
+func healthy(c *call) error {
+	c.send(http.StatusOK, textType, []byte("healthy\n"))
+	return nil
+}
+
+// ready passes a server that is backfilling: its answers are right, only costlier or forwarded.
+func (a *API) ready(c *call) error {
+	if state := a.describe().State; state != Ready && state != Backfilling {
+		return certificate.Refuse(certificate.Unavailable, "this server is %s", state)
+	}
+	c.send(http.StatusOK, textType, []byte("ready\n"))
+	return nil
+}

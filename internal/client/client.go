@@ -1,0 +1,111 @@
+// Package client calls a Vouch server's HTTP API.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"vouch/internal/api"
+	"vouch/internal/query"
+)
+
+// A Client talks to the server at one URL.
+type Client struct{ URL string }
+
+// Status asks the server how it sees the cluster.
+func (c Client) Status(ctx context.Context) (api.Status, error) {
+	reply, err := call[struct{ Data api.Status }](ctx, c, http.MethodGet, "status/cluster", nil)
+	return reply.Data, err
+}
+
+// Fleet counts the producers, and lists the first limit of those in the given states.
+func (c Client) Fleet(ctx context.Context, limit int, states ...string) (api.Fleet, error) {
+	filter := url.Values{"limit": {strconv.Itoa(limit)}, "state": states}
+	reply, err := call[struct{ Data api.Fleet }](ctx, c, http.MethodGet, "fleet?"+filter.Encode(), nil)
+	return reply.Data, err
+}
+
+// Rollout says how far the plan has got.
+func (c Client) Rollout(ctx context.Context) (query.Rollout, error) {
+	return call[query.Rollout](ctx, c, http.MethodGet, "plan", nil)
+}
+
+// Sets lists the declared sets.
+func (c Client) Sets(ctx context.Context) (api.SetList, error) {
+	return call[api.SetList](ctx, c, http.MethodGet, "plan/sets", nil)
+}
+
+// Set returns one declared set.
+func (c Client) Set(ctx context.Context, name string) (api.Set, error) {
+	return call[api.Set](ctx, c, http.MethodGet, setPath(name), nil)
+}
+
+// PutSet declares a set, in place of any with its name.
+func (c Client) PutSet(ctx context.Context, name string, set api.Set) (api.Version, error) {
+	return call[api.Version](ctx, c, http.MethodPut, setPath(name), set)
+}
+
+// DeleteSet takes a set out of the plan.
+func (c Client) DeleteSet(ctx context.Context, name string) (api.Version, error) {
+	return call[api.Version](ctx, c, http.MethodDelete, setPath(name), nil)
+}
+
+// Explain says where each query's answers would come from.
+func (c Client) Explain(ctx context.Context, set api.Set) (api.Explanations, error) {
+	return call[api.Explanations](ctx, c, http.MethodPost, "plan/explain", set)
+}
+
+func setPath(name string) string { return "plan/sets/" + url.PathEscape(name) }
+
+// call sends request, unless it is nil, and reads the reply. Both are JSON.
+func call[Reply any](ctx context.Context, c Client, method, path string, request any) (reply Reply, err error) {
+	var body []byte
+	if request != nil {
+		if body, err = json.Marshal(request); err != nil {
+			return reply, err
+		}
+	}
+	status, body, err := c.send(ctx, method, path, "application/json", body)
+	if err != nil {
+		return reply, err
+	}
+	var failed struct{ Error string }
+	if status != http.StatusOK && json.Unmarshal(body, &failed) == nil && failed.Error != "" {
+		return reply, errors.New(failed.Error)
+	}
+	if status != http.StatusOK || json.Unmarshal(body, &reply) != nil {
+		return reply, c.unreadable(status, body)
+	}
+	return reply, nil
+}
+
+func (c Client) send(ctx context.Context, method, path, contentType string, body []byte) (status int, reply []byte, err error) {
+	base := strings.TrimSuffix(c.URL, "/")
+	if !strings.Contains(base, "://") {
+		base = "http://" + base
+	}
+	req, err := http.NewRequestWithContext(ctx, method, base+"/api/v1/"+path, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	req.Header.Set("Content-Type", contentType)
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return 0, nil, fmt.Errorf("cannot reach a server at %s (%w); start one with `vouch up`, or give --server", c.URL, errors.Unwrap(err))
+	}
+	defer resp.Body.Close()
+	reply, err = io.ReadAll(resp.Body)
+	return resp.StatusCode, reply, err
+}
+
+func (c Client) unreadable(status int, body []byte) error {
+	return fmt.Errorf("%s replied with HTTP %d and %.200q; is it a Vouch server's query port?", c.URL, status, body)
+}

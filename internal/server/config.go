@@ -1,0 +1,141 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/api"
+	"vouch/internal/exact"
+	"vouch/internal/query"
+	"vouch/internal/roster"
+)
+
+const (
+	// logPorts is how far above a server's port its log listens. The log takes the port 50 above
+	// that as well.
+	logPorts  = 200
+	maxShards = 256
+)
+
+// Config describes one server.
+type Config struct {
+	Name    string
+	Dir     string
+	Listen  string   // host:port; by default this member's address
+	Members []Member // all servers, this one included; none if it is alone
+	// ForceJoin starts the log even though too few peers can vouch for this server's disk.
+	ForceJoin bool
+	// UnsafeNoSync is the control of power-loss tests. It loses data.
+	UnsafeNoSync bool
+	Tuning
+}
+
+// Tuning is what an operator gives all of a cluster's servers alike.
+type Tuning struct {
+	api.Settings
+	Rules          roster.Rules
+	Defaults       query.Options
+	QueryTimeout   time.Duration
+	Retention      time.Duration
+	RetentionBytes int64
+	Exact          exact.Config
+	BarrierReads   bool
+}
+
+// Defaults are those of the public interface.
+func Defaults() Tuning {
+	return Tuning{
+		Settings: api.Settings{ProducerLabel: "instance", Shards: 8},
+		Rules:    roster.DefaultRules(), Defaults: query.Defaults(),
+		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour,
+	}
+}
+
+// Check names the first flag whose value makes no sense.
+func (t Tuning) Check() error {
+	share := func(v float64) bool { return v >= 0 && v <= 1 }
+	for _, rule := range []struct {
+		ok   bool
+		text string
+	}{
+		{t.Shards >= 1 && t.Shards <= maxShards, fmt.Sprintf("--shards must be from 1 to %d", maxShards)},
+		{model.UTF8Validation.IsValidLabelName(t.ProducerLabel) && !strings.HasPrefix(t.ProducerLabel, "__"),
+			"--producer-label must be a label's name, such as instance"},
+		{t.Rules.Overdue > 0, "--overdue must be more than 0"},
+		{t.Rules.Down >= t.Rules.Overdue, "--down-after must be at least --overdue"},
+		{t.Rules.Retire >= t.Rules.Down, "--retire-after must be at least --down-after"},
+		{t.Rules.Late > 0, "--max-late must be more than 0"},
+		{t.Rules.MaxSeries > 0, "--max-series must be more than 0"},
+		{t.Retention == 0 || t.Retention >= t.Rules.Late, "--retention must be at least --max-late, or 0 to keep everything"},
+		{t.RetentionBytes >= 0, "--retention-bytes must be 0 or more"},
+		{t.Defaults.MaxError >= 0, "--max-error must be 0 or more"},
+		{share(t.Defaults.MinConfidence), "--min-confidence must be from 0 to 1"},
+		{share(t.Defaults.MinCoverage), "--min-coverage must be from 0 to 1"},
+		{t.QueryTimeout > 0, "--query-timeout must be more than 0"},
+		{t.Exact.Slots >= 0 && t.Exact.Samples >= 0 && t.Exact.Queue >= 0, "the --exact flags must be 0 or more"},
+	} {
+		if !rule.ok {
+			return errors.New(rule.text)
+		}
+	}
+	return nil
+}
+
+// A Member is one server, as the others reach it.
+type Member struct {
+	Name string
+	Addr string // host:port of its HTTP API
+}
+
+// ParseMember reads name=host:port.
+func ParseMember(text string) (Member, error) {
+	name, addr, _ := strings.Cut(text, "=")
+	if _, err := logAddr(addr); err != nil || name == "" {
+		return Member{}, fmt.Errorf("member %q is not like server-0=10.0.0.1:9090", text)
+	}
+	return Member{name, addr}, nil
+}
+
+func (m Member) url() string { return "http://" + m.Addr }
+
+func logAddr(addr string) (string, error) {
+	host, text, err := net.SplitHostPort(addr)
+	port, _ := strconv.Atoi(text)
+	if err != nil || port < 1 || port+logPorts+50 > 65535 {
+		return "", fmt.Errorf("%q is not a host and a port up to %d, such as 127.0.0.1:9090", addr, 65535-logPorts-50)
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port+logPorts)), nil
+}
+
+// complete checks the configuration and fills in its defaults.
+func (c Config) complete() (Config, error) {
+	if c.Dir == "" || c.Name == "" {
+		return c, errors.New("a server needs a --dir and a --name")
+	}
+	if len(c.Members) == 0 {
+		if c.Listen == "" {
+			c.Listen = "127.0.0.1:9090"
+		}
+		c.Members = []Member{{c.Name, c.Listen}}
+	}
+	for i, m := range c.Members {
+		if slices.ContainsFunc(c.Members[:i], func(o Member) bool { return o.Name == m.Name || o.Addr == m.Addr }) {
+			return c, fmt.Errorf("--members repeats the name or the address of %s=%s", m.Name, m.Addr)
+		}
+	}
+	self := slices.IndexFunc(c.Members, func(m Member) bool { return m.Name == c.Name })
+	if self < 0 {
+		return c, fmt.Errorf("--members does not include this server's --name, %s", c.Name)
+	}
+	if c.Listen == "" {
+		c.Listen = c.Members[self].Addr
+	}
+	return c, c.Check()
+}

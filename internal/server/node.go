@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"vouch/internal/api"
+)
+
+// firstBackfill bounds how long a restarted server leaves its queries to its peers while it
+// rebuilds its summaries.
+const firstBackfill = 2 * time.Minute
+
+// Backend implements api.Node.
+func (s *server) Backend() *api.Backend { return s.backend.Load() }
+
+// Ready implements api.Node.
+func (s *server) Ready() bool { return s.state() == api.Ready }
+
+func (s *server) state() api.State {
+	switch b := s.Backend(); {
+	case b == nil:
+		return api.Starting
+	case !b.Store.Ready() || !b.Control.Ready():
+		return api.CatchingUp
+	case !s.backfilled.Load():
+		return api.Backfilling
+	default:
+		return api.Ready
+	}
+}
+
+// Peer implements api.Node. A peer that is backfilling will do if this server cannot answer at all.
+func (s *server) Peer() (api.Peer, bool) {
+	peer, ok := s.peerIn(api.Ready)
+	if !ok && s.state() != api.Backfilling {
+		return s.peerIn(api.Backfilling)
+	}
+	return peer, ok
+}
+
+func (s *server) peerIn(state api.State) (picked api.Peer, ok bool) {
+	n := 0
+	for _, p := range s.peers {
+		if seen := p.seen.Load(); seen.state == state {
+			if n++; rand.IntN(n) == 0 {
+				picked = api.Peer{URL: p.url(), Alive: seen.alive}
+			}
+		}
+	}
+	return picked, n > 0
+}
+
+// Status implements api.Node.
+func (s *server) Status() api.Status {
+	status := api.Status{Settings: s.cfg.Settings, Copies: min(3, len(s.cfg.Members)), Self: s.cfg.Name}
+	for _, m := range s.cfg.Members {
+		state := s.state()
+		if p, ok := s.peers[m.Name]; ok {
+			state = p.seen.Load().state
+		}
+		status.Servers = append(status.Servers, api.ServerStatus{Name: m.Name, URL: m.url(), State: state})
+	}
+	return status
+}
+
+// warmUp follows a server that has just started until it is ready for the first time.
+func (s *server) warmUp(ctx context.Context, b *api.Backend) {
+	const poll = 50 * time.Millisecond
+	began := time.Now()
+	for s.state() != api.Backfilling {
+		if !sleep(ctx, poll) {
+			return
+		}
+	}
+	s.served.Store(true)
+	s.log.Info("caught up with the log", "took", time.Since(began))
+
+	version := b.Control.Plan().Version
+	for deadline := time.Now().Add(firstBackfill); time.Now().Before(deadline); {
+		if r, err := b.Engine.Rollout(ctx); err == nil && r.Active >= version && !r.Backfilling {
+			break
+		}
+		if !sleep(ctx, 4*poll) {
+			return
+		}
+	}
+	s.backfilled.Store(true)
+	s.log.Info("ready", "took", time.Since(began), "plan", version)
+}

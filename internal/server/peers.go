@@ -1,0 +1,98 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/api"
+)
+
+const (
+	probeEvery = 250 * time.Millisecond
+	// probeTimeout is how long a request that was forwarded to a frozen peer can be stuck.
+	probeTimeout = time.Second
+)
+
+// A peer is another server, as this one last saw it. One goroutine at a time probes it.
+type peer struct {
+	Member
+	client *http.Client
+	seen   atomic.Pointer[sighting]
+}
+
+// A sighting's alive ends when the peer next fails to respond.
+type sighting struct {
+	state api.State
+	alive context.Context
+	lose  context.CancelFunc
+}
+
+func newPeer(m Member) *peer {
+	p := &peer{Member: m, client: &http.Client{Transport: &http.Transport{}, Timeout: probeTimeout}}
+	p.seen.Store(unreachable())
+	return p
+}
+
+func unreachable() *sighting {
+	alive, lose := context.WithCancel(context.Background())
+	return &sighting{api.Unreachable, alive, lose}
+}
+
+// probe asks the peer for its state. The only error is that it disagrees with our settings.
+func (p *peer) probe(ctx context.Context, ours api.Settings) (err error) {
+	last := p.seen.Load()
+	if d, ok := p.directory(ctx); ok {
+		if err = agree(ours, d.Settings, p.Name); err == nil {
+			p.seen.Store(&sighting{d.State, last.alive, last.lose})
+			return nil
+		}
+	}
+	p.seen.Store(unreachable())
+	last.lose()
+	return err
+}
+
+func (p *peer) directory(ctx context.Context) (d api.Directory, ok bool) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url()+"/internal/v1/cluster", nil)
+	if err != nil {
+		return d, false
+	}
+	resp, err := p.client.Do(req)
+	if err != nil {
+		return d, false
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, 1<<20))
+	return d, err == nil && json.Unmarshal(body, &d) == nil && d.Shards > 0
+}
+
+// watch probes a peer until ctx ends. Of two servers that disagree, one that has yet to serve
+// gives way, so a wrong flag on a new server cannot stop a working cluster.
+func (s *server) watch(ctx context.Context, p *peer) error {
+	defer p.client.CloseIdleConnections()
+	for warned := false; sleep(ctx, probeEvery); {
+		err := p.probe(ctx, s.cfg.Settings)
+		if err != nil && !s.served.Load() {
+			return err
+		}
+		if err != nil && !warned {
+			s.log.Error("a peer has other settings, and is ignored", "peer", p.Name, "error", err)
+		}
+		warned = err != nil
+	}
+	return nil
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

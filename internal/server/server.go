@@ -1,0 +1,190 @@
+// Package server puts one server together, and runs it:
+//
+//	api -> query -> store -> shardlog
+//	  \      \-> control ----^
+//	   '-> a peer, while this server is not ready
+//
+// The port opens first, so that a server that is starting can already pass queries on.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/api"
+	"vouch/internal/control"
+	"vouch/internal/exact"
+	"vouch/internal/query"
+	"vouch/internal/shardlog"
+	"vouch/internal/store"
+)
+
+// drain is how long requests under way get to finish when the server is told to stop.
+const drain = 3 * time.Second
+
+type server struct {
+	cfg   Config
+	log   *slog.Logger
+	peers map[string]*peer
+
+	backend    atomic.Pointer[api.Backend]
+	served     atomic.Bool // it has caught up with the log at least once
+	backfilled atomic.Bool
+}
+
+// Run serves until ctx ends, and then takes a last checkpoint.
+func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
+	cfg, err := cfg.complete()
+	if err != nil {
+		return err
+	}
+	lock, err := cfg.lockFolder()
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
+	s := &server{cfg: cfg, log: log, peers: map[string]*peer{}}
+	if err := s.meetPeers(ctx); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; stop what uses the address, or choose another --listen", err)
+	}
+	defer listener.Close()
+	if err := cfg.markFolder(); err != nil {
+		return fmt.Errorf("cannot write to --dir: %w", err)
+	}
+	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(cfg.Members), "shards", cfg.Shards)
+	if len(s.peers) == 0 {
+		log.Warn("this server is alone and keeps one copy: losing its disk loses the data")
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	// The backend outlives the port, as the last requests need it.
+	backendCtx, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopBackend()
+	group.Go(func() error { defer stopBackend(); return s.serve(ctx, listener) })
+	group.Go(func() error {
+		if err := s.runBackend(backendCtx); backendCtx.Err() == nil || !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
+	})
+	for _, p := range s.peers {
+		group.Go(func() error { return s.watch(ctx, p) })
+	}
+	return group.Wait()
+}
+
+// meetPeers catches settings that differ from the cluster's before they reach the disk or the log.
+func (s *server) meetPeers(ctx context.Context) error {
+	var probes errgroup.Group
+	for _, m := range s.cfg.Members {
+		if m.Name != s.cfg.Name {
+			p := newPeer(m)
+			s.peers[m.Name] = p
+			probes.Go(func() error { return p.probe(ctx, s.cfg.Settings) })
+		}
+	}
+	return probes.Wait()
+}
+
+func (s *server) serve(ctx context.Context, listener net.Listener) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	port := &http.Server{
+		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: registry}),
+		ReadHeaderTimeout: 30 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	defer port.Close() // Clients that get no reply ask again.
+	failed := make(chan error, 1)
+	go func() { failed <- port.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("cannot serve %s: %w", s.cfg.Listen, err)
+	case <-ctx.Done():
+	}
+	s.log.Info("stopping")
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), drain)
+	defer cancel()
+	port.Shutdown(grace)
+	<-failed
+	return nil
+}
+
+func (s *server) runBackend(ctx context.Context) (err error) {
+	cfg, b := s.cfg, &api.Backend{}
+	if b.Log, err = s.openLog(ctx); err != nil {
+		return fmt.Errorf("cannot open the log: %w", err)
+	}
+	defer func() { err = errors.Join(err, b.Log.Close()) }()
+
+	urls := map[string]string{}
+	for _, m := range cfg.Members {
+		urls[m.Name] = m.url()
+	}
+	b.Store, err = store.Open(ctx, store.Config{
+		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: urls,
+		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules,
+		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, BarrierReads: cfg.BarrierReads, Logger: s.log,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.Store.Close()) }()
+
+	b.Control, err = control.Open(ctx, control.Config{Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Logger: s.log})
+	if err != nil {
+		return err
+	}
+	b.Engine = query.New(query.Config{
+		ProducerLabel: cfg.ProducerLabel, Shards: b.Store.Shards, Plan: b.Control.Plan, Saw: b.Control.Saw,
+		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
+	})
+	s.backend.Store(b)
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	running.Go(func() { b.Control.Run(ctx) })
+	running.Go(func() { b.Engine.Run(ctx) })
+	running.Go(func() { s.warmUp(ctx, b) })
+	return b.Store.Run(ctx)
+}
+
+func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
+	cfg := shardlog.Config{
+		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: append(store.Streams(s.cfg.Shards), control.Stream),
+		ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
+	}
+	if len(s.peers) == 0 {
+		return shardlog.Open(ctx, cfg)
+	}
+	if cfg.Listen, err = logAddr(s.cfg.Listen); err != nil {
+		return nil, err
+	}
+	for _, m := range s.cfg.Members {
+		addr, err := logAddr(m.Addr)
+		if err != nil {
+			return nil, err
+		}
+		cfg.Members = append(cfg.Members, shardlog.Member{Name: m.Name, Addr: addr})
+	}
+	return shardlog.Open(ctx, cfg)
+}
