@@ -1,0 +1,52 @@
+package e2e_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"vouch/tools/harness"
+)
+
+// TestJudge runs the smoke workload of a black-box checker that is kept outside this repository.
+func TestJudge(t *testing.T) {
+	source := os.Getenv("VOUCH_JUDGE")
+	if source == "" {
+		t.Skip("VOUCH_JUDGE does not name the folder of the judge's source")
+	}
+	judge, reportFile := filepath.Join(t.TempDir(), "judge"), filepath.Join(t.TempDir(), "report.json")
+	if output, err := exec.Command("go", "build", "-C", source, "-buildvcs=false", "-o", judge, ".").CombinedOutput(); err != nil {
+		t.Fatalf("cannot build the judge: %v\n%s", err, output)
+	}
+	c := harness.Up(t, "--nodes", "3")
+	output, err := harness.Run(t, judge, "--workload", filepath.Join(source, "workloads/smoke.yaml"), "--cluster", c.File(), "--declare", "--json", reportFile)
+	t.Log(output)
+	harness.Must(t, err)
+
+	var report struct {
+		Stages []struct {
+			Counts struct{ Source, Failures map[string]int }
+		}
+	}
+	text, err := os.ReadFile(reportFile)
+	harness.Must(t, err)
+	harness.Must(t, json.Unmarshal(text, &report))
+	answers, summaries := 0, 0
+	for _, stage := range report.Stages {
+		for _, n := range stage.Counts.Source {
+			answers += n
+		}
+		summaries += stage.Counts.Source["summary"]
+		for failure, n := range stage.Counts.Failures {
+			if !strings.HasSuffix(failure, ": refused incomplete") {
+				t.Errorf("%d queries failed as %s", n, failure)
+			}
+		}
+	}
+	if answers == 0 || 100*summaries < 70*answers {
+		t.Errorf("%d of %d answers came from summaries, want at least 70%%", summaries, answers)
+	}
+}
