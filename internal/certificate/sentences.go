@@ -1,0 +1,51 @@
+package certificate
+
+import (
+	"fmt"
+	"math"
+	"strings"
+)
+
+// namedInWarning is as many producers as fit in a Grafana tooltip.
+const namedInWarning = 5
+
+// Warning says in one sentence who is absent and what is withheld, or is "" if nothing is.
+func (c *Certificate) Warning() string {
+	var parts []string
+	if p := c.Producers; p.AbsentCount > 0 {
+		var names []string
+		for _, a := range p.Absent[:min(len(p.Absent), namedInWarning)] {
+			names = append(names, a.ID)
+		}
+		if p.AbsentCount > len(names) {
+			names = append(names, "...")
+		}
+		parts = append(parts, fmt.Sprintf("%s absent (%s)", count(p.AbsentCount, "producer"), strings.Join(names, ", ")))
+	}
+	if c.WithheldCount > 0 {
+		parts = append(parts, count(c.WithheldCount, "group")+" withheld for lack of coverage")
+	}
+	if parts == nil {
+		return ""
+	}
+	return "Vouch: " + strings.Join(parts, ", and ") + "."
+}
+
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun + " is"
+	}
+	return fmt.Sprintf("%d %ss are", n, noun)
+}
+
+// Info says in one sentence where the answer came from and how fresh it is.
+func (c *Certificate) Info() string {
+	source, within := "summaries", ""
+	if c.Source == Exact {
+		source = "exact data"
+	}
+	if c.Error.Kind != None {
+		within = fmt.Sprintf(" with a %s error of at most %.2g%%", c.Error.Kind, 100*c.Error.Bound)
+	}
+	return "Vouch: answered from " + source + within + ", complete up to the watermark " + clock(int64(math.Round(c.Watermark*1000))) + "."
+}

@@ -1,0 +1,170 @@
+package partial
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/engine"
+)
+
+// A compiler turns the common shapes of expression into kernels. Wherever the engine might fail
+// or hesitate, such as on two series with the same labels, it gives up and returns nil.
+type compiler struct {
+	all   []labels.Labels
+	fed   []int32
+	notes []Note
+}
+
+func (c *compiler) compile(e parser.Expr) (k kernel) {
+	switch n := engine.Unwrap(e).(type) {
+	case *parser.VectorSelector:
+		if series, ok := c.selected(n); ok {
+			k = &instantKernel{series, n.OriginalOffset.Milliseconds()}
+		}
+	case *parser.Call:
+		k = c.call(n)
+	case *parser.BinaryExpr:
+		k = c.binary(n)
+	case *parser.AggregateExpr:
+		k = c.aggregate(n)
+	}
+	if k == nil || len(c.hashes(k, labels.Labels.Hash)) < k.width() {
+		return nil
+	}
+	return k
+}
+
+// hashes maps each of a kernel's outputs to its position.
+func (c *compiler) hashes(k kernel, hash func(labels.Labels) uint64) map[uint64]int32 {
+	positions := make(map[uint64]int32, k.width())
+	for i := range k.width() {
+		positions[hash(k.labels(i, c.all))] = int32(i)
+	}
+	return positions
+}
+
+func (c *compiler) selected(s *parser.VectorSelector) (series []int32, ok bool) {
+	for _, i := range c.fed {
+		if l := c.all[i]; l.Has("__type__") || l.Has("__unit__") {
+			return nil, false
+		} else if engine.Matches(s.LabelMatchers, l) {
+			series = append(series, i)
+		}
+	}
+	if len(series) == len(c.fed) {
+		series = c.fed
+	}
+	return series, !s.Anchored && !s.Smoothed
+}
+
+func (c *compiler) call(call *parser.Call) kernel {
+	k := &rangeKernel{call: call, function: promql.FunctionCalls[call.Func.Name]}
+	for _, arg := range call.Args {
+		if m, ok := arg.(*parser.MatrixSelector); ok {
+			s := m.VectorSelector.(*parser.VectorSelector)
+			if k.series, ok = c.selected(s); !ok {
+				return nil
+			}
+			k.span, k.offset = m.Range.Milliseconds(), s.OriginalOffset.Milliseconds()
+		} else if v, ok := number(arg); ok {
+			k.scalars = append(k.scalars, promql.Vector{{F: v}})
+		} else {
+			return nil
+		}
+	}
+	if k.span == 0 || k.function == nil {
+		return nil
+	}
+	if call.Func.Name == "rate" || call.Func.Name == "increase" {
+		c.noteNonCounters(k.series)
+	}
+	return k
+}
+
+func (c *compiler) noteNonCounters(series []int32) {
+	for _, i := range series {
+		name := c.all[i].Get(labels.MetricName)
+		switch name[strings.LastIndexByte(name, '_')+1:] {
+		case "total", "sum", "count", "bucket", "":
+			continue
+		}
+		if note := (Note{Text: annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()}); !slices.Contains(c.notes, note) {
+			c.notes = append(c.notes, note)
+		}
+	}
+}
+
+// number folds arithmetic on literals.
+func number(e parser.Expr) (float64, bool) {
+	switch n := engine.Unwrap(e).(type) {
+	case *parser.NumberLiteral:
+		return n.Val, true
+	case *parser.BinaryExpr:
+		l, left := number(n.LHS)
+		r, right := number(n.RHS)
+		if left && right && arithmetic(n.Op) {
+			return apply(n, l, r, l).v, true
+		}
+	}
+	return 0, false
+}
+
+func (c *compiler) binary(b *parser.BinaryExpr) kernel {
+	if !arithmetic(b.Op) && !b.Op.IsComparisonOperator() && b.Op != parser.LAND && b.Op != parser.LUNLESS {
+		return nil
+	}
+	for i, sides := range [][2]parser.Expr{{b.LHS, b.RHS}, {b.RHS, b.LHS}} {
+		if v, ok := number(sides[1]); ok {
+			if in := c.compile(sides[0]); in != nil {
+				return &scalarKernel{in: in, op: b, scalar: v, scalarFirst: i == 1}
+			}
+			return nil
+		}
+	}
+	left, right := c.compile(b.LHS), c.compile(b.RHS)
+	if left == nil || right == nil || b.VectorMatching.Card == parser.CardOneToMany {
+		return nil
+	}
+	m := b.VectorMatching
+	signature := func(l labels.Labels) uint64 { return l.MatchLabels(m.On, m.MatchingLabels...).Hash() }
+	partners := c.hashes(right, signature)
+	if len(partners) < right.width() || m.Card == parser.CardOneToOne && len(c.hashes(left, signature)) < left.width() {
+		return nil
+	}
+	k := &joinKernel{left: left, right: right, op: b}
+	for i := range left.width() {
+		if j, ok := partners[signature(left.labels(i, c.all))]; ok {
+			k.pairs = append(k.pairs, [2]int32{int32(i), j})
+		} else if b.Op == parser.LUNLESS {
+			k.pairs = append(k.pairs, [2]int32{int32(i), noPartner})
+		}
+	}
+	return k
+}
+
+func (c *compiler) aggregate(a *parser.AggregateExpr) kernel {
+	kind, ok := groupKinds[a.Op]
+	if !ok {
+		return nil
+	}
+	in := c.compile(a.Expr)
+	if in == nil {
+		return nil
+	}
+	k := &groupKernel{in: in, op: a, kind: kind}
+	positions := map[uint64]int{}
+	for i := range in.width() {
+		hash := k.group(in.labels(i, c.all)).Hash()
+		if _, ok := positions[hash]; !ok {
+			positions[hash], k.members = len(k.members), append(k.members, nil)
+		}
+		k.members[positions[hash]] = append(k.members[positions[hash]], int32(i))
+	}
+	return k
+}

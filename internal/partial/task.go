@@ -1,0 +1,221 @@
+package partial
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/summary"
+)
+
+// maxSamples bounds the memory that one producer's evaluation of one slice may take.
+const maxSamples = 20_000_000
+
+// A Task is a slice bound to the series of one producer that feed it.
+type Task struct {
+	plan.Match
+
+	kernel  kernel  // nil if only the engine can evaluate it
+	groupOf []int32 // for each of the kernel's outputs
+	groups  []taskGroup
+	// Notes are the annotations that follow from the labels alone, which a kernel does not repeat.
+	Notes []Note
+}
+
+type taskGroup struct {
+	hash   uint64
+	output int32 // one that falls in the group, from which its labels can be worked out again
+	named  bool  // a Result has carried its labels
+}
+
+// A Note is one of the engine's annotations.
+type Note struct {
+	Text    string
+	Warning bool
+}
+
+// Bind settles everything that depends on labels only, so that a step costs just arithmetic.
+func Bind(m plan.Match, series []labels.Labels) Task {
+	t := Task{Match: m}
+	c := compiler{all: series, fed: m.Series}
+	k := c.compile(m.Slice.Def.Expr)
+	if k == nil {
+		return t
+	}
+	t.kernel, t.Notes, t.groupOf = k, c.notes, make([]int32, k.width())
+	positions := map[uint64]int32{}
+	for i := range t.groupOf {
+		hash := m.Slice.Def.Merge.Group(k.labels(i, series)).Hash()
+		at, ok := positions[hash]
+		if !ok {
+			at, positions[hash] = int32(len(t.groups)), int32(len(t.groups))
+			t.groups = append(t.groups, taskGroup{hash: hash, output: int32(i)})
+		}
+		t.groupOf[i] = at
+	}
+	t.groups = slices.Clone(t.groups)
+	return t
+}
+
+// Rename makes the next results carry the labels of their groups again.
+func (t *Task) Rename() {
+	for i := range t.groups {
+		t.groups[i].named = false
+	}
+}
+
+// A Result is a task's partials for a run of steps. It is valid until the frame's next Evaluate.
+type Result struct {
+	Groups []labels.Labels // at least those that the task has not named before
+	Notes  []Note
+	Err    error // the expression fails on these samples; only the exact path can say how
+	// Fragile means that evaluating again might give other bytes, so these cannot be retracted:
+	// a raw histogram's reset hint depends on where storage began its chunk.
+	Fragile bool
+
+	rows Rows
+	ends []int
+}
+
+// Rows returns the partial of the i-th step.
+func (r *Result) Rows(i int) Rows {
+	if r.Err != nil {
+		return nil
+	}
+	return r.rows[r.ends[i]:r.ends[i+1]]
+}
+
+// A Frame is one producer's samples, with the scratch memory to evaluate tasks over them.
+type Frame struct {
+	names  []labels.Labels
+	series []promql.Series
+	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for
+
+	cells  []cell
+	call   rangeCall
+	states []summary.State
+	merger Merger
+	result Result
+}
+
+// Load points the frame at samples, which are in time order and include stale markers.
+// names are the labels that tasks were bound to, and series has an element for each.
+func (f *Frame) Load(names []labels.Labels, series []promql.Series) {
+	f.names, f.series = names, series
+	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
+	clear(f.live)
+}
+
+// Evaluate computes the task's partials on g, which is a range grid.
+func (f *Frame) Evaluate(t *Task, g engine.Grid) *Result {
+	f.resetResult()
+	floats := !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
+	if t.kernel == nil || !floats || !f.runKernel(t, g) {
+		f.resetResult()
+		f.result.Err = f.runEngine(t, g)
+	}
+	return &f.result
+}
+
+func (f *Frame) resetResult() {
+	r := &f.result
+	*r = Result{Groups: r.Groups[:0], rows: r.rows[:0], ends: append(r.ends[:0], 0)}
+}
+
+// runKernel reports false if it met something that the engine would remark on.
+func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
+	r, merge := &f.result, t.Slice.Def.Merge
+	if n := len(t.groups) - len(f.states); n > 0 {
+		f.states = append(f.states, make([]summary.State, n)...)
+	}
+	f.call.remarked = false
+	for at := g.Start; at <= g.End; at += g.Step {
+		for i := range t.groups {
+			f.states[i].Reset(merge.Kind)
+		}
+		f.cells = f.cells[:0]
+		for i, c := range t.kernel.eval(f, at) {
+			if c.ok && keeps(t.Slice.Filter, c.v) {
+				f.states[t.groupOf[i]].Add(c.v)
+			}
+		}
+		if f.call.remarked {
+			t.Rename()
+			return false
+		}
+		for i := range t.groups {
+			if group := &t.groups[i]; !f.states[i].Empty() {
+				r.rows = r.rows.append(group.hash, &f.states[i])
+				if !group.named {
+					r.Groups, group.named = append(r.Groups, merge.Group(t.kernel.labels(int(group.output), f.names))), true
+				}
+			}
+		}
+		r.ends = append(r.ends, len(r.rows))
+	}
+	return true
+}
+
+func keeps(f plan.Filter, v float64) bool { return f.Op == 0 || compare(f.Op, v, f.Threshold) }
+
+func (f *Frame) runEngine(t *Task, g engine.Grid) error {
+	r, def := &f.result, t.Slice.Def
+	fed := make([]promql.Series, len(t.Series))
+	for i, at := range t.Series {
+		fed[i] = f.series[at]
+		fed[i].Metric = f.names[at]
+	}
+	value, notes, err := engine.Eval(context.Background(), def.Expr, g, engine.Input{Raw: engine.Memory(fed), MaxSamples: maxSamples})
+	if err != nil {
+		return err
+	}
+	warnings, infos := notes.AsStrings("", 0, 0)
+	for i, text := range append(warnings, infos...) {
+		r.Notes = append(r.Notes, Note{text, i < len(warnings)})
+	}
+	matrix := value.(promql.Matrix)
+	groups := make([]uint64, len(matrix))
+	f.merger.Reset(def.Merge.Kind)
+	for at := g.Start; at <= g.End; at += g.Step {
+		f.merger.Clear()
+		for i := range matrix {
+			s := &matrix[i]
+			state := func() *summary.State {
+				if groups[i] == 0 {
+					group := def.Merge.Group(s.Metric)
+					groups[i] = group.Hash()
+					if _, named := f.merger.positions[groups[i]]; !named {
+						r.Groups = append(r.Groups, group)
+					}
+				}
+				return f.merger.state(groups[i])
+			}
+			if len(s.Floats) > 0 && s.Floats[0].T == at {
+				if keeps(t.Slice.Filter, s.Floats[0].F) {
+					state().Add(s.Floats[0].F)
+				}
+				s.Floats = s.Floats[1:]
+			} else if len(s.Histograms) > 0 && s.Histograms[0].T == at {
+				state().AddHistogram(s.Histograms[0].H)
+				r.Fragile = r.Fragile || s.Histograms[0].H.CounterResetHint != histogram.GaugeType
+				s.Histograms = s.Histograms[1:]
+			}
+		}
+		r.rows = f.merger.AppendTo(r.rows)
+		r.ends = append(r.ends, len(r.rows))
+	}
+	return nil
+}
+
+// Steps returns the multiples of step in (after, through].
+func Steps(after, through, step int64) engine.Grid {
+	return engine.Grid{Start: Floor(after, step) + step, End: Floor(through, step), Step: step}
+}
+
+// Floor rounds t down to a multiple of step.
+func Floor(t, step int64) int64 { return t - (t%step+step)%step }

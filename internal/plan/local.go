@@ -1,0 +1,123 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/engine"
+)
+
+// maxLagSpread keeps `x / x offset 1w` from becoming one part, which would read the whole week.
+const maxLagSpread = int64(time.Hour / time.Millisecond)
+
+// locality decides what one producer can evaluate alone. It is the producer label's name.
+type locality string
+
+// local reports whether each result of e comes from one producer's series and carries that
+// producer's label. Then e over the fleet is the disjoint union of e over each producer.
+func (p locality) local(e parser.Expr) bool {
+	switch n := e.(type) {
+	case *parser.VectorSelector, *parser.MatrixSelector:
+		return true
+	case *parser.ParenExpr:
+		return p.local(n.Expr)
+	case *parser.UnaryExpr:
+		return p.local(n.Expr)
+	case *parser.SubqueryExpr:
+		return p.local(n.Expr)
+	case *parser.Call:
+		return p.localCall(n)
+	case *parser.AggregateExpr:
+		return p.local(n.Expr) && constant(n.Param) && p.named(n.Grouping) != n.Without && !p.is(n.Param)
+	case *parser.BinaryExpr:
+		return p.localBinary(n)
+	}
+	return false
+}
+
+func (p locality) localCall(c *parser.Call) bool {
+	switch c.Func.Name {
+	case "absent", "absent_over_time", "scalar", "sort", "sort_desc", "sort_by_label", "sort_by_label_desc":
+		return false
+	case "label_replace", "label_join", "histogram_quantiles": // They write the label that this argument names.
+		if p.is(c.Args[1]) {
+			return false
+		}
+	}
+	inputs := 0
+	for _, arg := range c.Args {
+		if !constant(arg) {
+			if inputs++; !p.local(arg) {
+				return false
+			}
+		}
+	}
+	return inputs == 1
+}
+
+func (p locality) localBinary(b *parser.BinaryExpr) bool {
+	m := b.VectorMatching
+	switch {
+	case b.LHS.Type() == parser.ValueTypeScalar:
+		return constant(b.LHS) && p.local(b.RHS)
+	case b.RHS.Type() == parser.ValueTypeScalar:
+		return constant(b.RHS) && p.local(b.LHS)
+	case m.FillValues.LHS != nil || m.FillValues.RHS != nil:
+		return false
+	case constant(b.RHS): // A switch such as `and on() (vector(1) == 1)`.
+		drivenByLeft := b.Op == parser.LAND || b.Op == parser.LUNLESS || m.Card == parser.CardManyToOne
+		return drivenByLeft && !p.named(m.Include) && p.local(b.LHS)
+	case p.named(m.MatchingLabels) != m.On || !p.local(b.LHS) || !p.local(b.RHS):
+		return false
+	}
+	_, left := window(b.LHS)
+	_, right := window(b.RHS)
+	return max(left-right, right-left) <= maxLagSpread
+}
+
+func (p locality) named(names []string) bool { return slices.Contains(names, string(p)) }
+
+// is reports whether e is the producer label's name in quotes.
+func (p locality) is(e parser.Expr) bool {
+	s, ok := engine.Unwrap(e).(*parser.StringLiteral)
+	return ok && s.Val == string(p)
+}
+
+// constant reports whether e reads no series.
+func constant(e parser.Expr) bool { return e == nil || len(selectorsOf(e)) == 0 }
+
+// summarizable says why a query has no steady answer for each step, if it has none.
+func summarizable(expr parser.Expr) (why error) {
+	if engine.DependsOnGrid(expr) {
+		return errors.New("it depends on the request's own start, end or step")
+	}
+	if expr.Type() == parser.ValueTypeMatrix {
+		if _, raw := engine.Unwrap(expr).(*parser.MatrixSelector); raw {
+			return errors.New("it asks for raw samples")
+		}
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		var at *int64
+		var ahead bool
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			at, ahead = n.Timestamp, n.Smoothed || n.OriginalOffset < 0
+		case *parser.SubqueryExpr:
+			at, ahead = n.Timestamp, n.OriginalOffset < 0
+		case *parser.Call:
+			if n.Func.Name == "info" {
+				why = errors.New("info() chooses its series while it runs")
+			}
+		}
+		if at != nil {
+			why = errors.New("it uses the @ modifier")
+		} else if ahead {
+			why = errors.New("it reads samples later than the step, which are not final at the watermark")
+		}
+		return nil
+	})
+	return why
+}

@@ -1,0 +1,120 @@
+package roster
+
+import (
+	"errors"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/batch"
+)
+
+// ErrExpired means that a position is too old to be read.
+var ErrExpired = errors.New("the position is no longer kept")
+
+// A Reading says how complete a query's producers are. It adds up over shards.
+type Reading struct {
+	Watermark int64 // every required producer is complete up to here
+	Clock     int64 // the newest log time of any shard
+	Required  int
+	Repaired  int
+	Absent    []Absentee
+
+	// Complete lists the catalogs of the required producers that are not in Absent.
+	Complete []*Catalog
+}
+
+// An Absentee is a producer that could match a query but is not complete for it.
+type Absentee struct {
+	*Catalog
+	State   State // Live if it is back, but lost samples that the query would have read
+	Through int64
+	// Missing are the times at which it counts against coverage.
+	Missing []batch.Span
+	// Gone is the time after which it counts neither for nor against.
+	Gone int64
+}
+
+// Reset empties the reading and keeps its memory.
+func (g *Reading) Reset() {
+	clear(g.Complete)
+	*g = Reading{Watermark: -batch.Never, Clock: batch.Never, Absent: g.Absent[:0], Complete: g.Complete[:0]}
+}
+
+// Read adds the scope's producers, as they were at a position, to a reading. reads is the span of
+// samples that the query covers.
+func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) error {
+	members := s.refresh(r)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	now, ok := r.at(position)
+	if !ok {
+		return ErrExpired
+	}
+	g.Watermark, g.Clock = min(g.Watermark, now.clock), max(g.Clock, now.clock)
+	for _, m := range members {
+		p := &r.published[m.producer]
+		standing, ok := p.at(position)
+		if !ok || m.since > position || standing.State == Retired {
+			continue
+		}
+		a := Absentee{Catalog: p.catalog, State: standing.State, Through: standing.Through, Gone: -batch.Never}
+		for _, gap := range p.catalog.gaps {
+			if gap.From < reads.To && gap.To > reads.From {
+				a.Missing = append(a.Missing, gap)
+			}
+		}
+		if standing.State == Live {
+			g.Watermark = min(g.Watermark, standing.Seal)
+			if g.Required++; standing.repaired {
+				g.Repaired++
+			}
+			if a.Missing == nil {
+				g.Complete = append(g.Complete, p.catalog)
+				continue
+			}
+		} else {
+			a.Gone = standing.Through + now.down
+			a.Missing = append(a.Missing, batch.Span{From: standing.Seal, To: a.Gone})
+			if now.clock > a.Gone {
+				a.State = Down
+			}
+		}
+		g.Absent = append(g.Absent, a)
+	}
+	return nil
+}
+
+// Catalog returns a producer's newest published catalog, or nil.
+func (r *Roster) Catalog(id string) *Catalog {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if p := r.byID[id]; p != nil && p.Index < len(r.published) {
+		return r.published[p.Index].catalog
+	}
+	return nil
+}
+
+// A Member is one line of the roster, for people.
+type Member struct {
+	ID            string
+	Labels        labels.Labels
+	State         State
+	Seal, Through int64
+	Series        int
+}
+
+// Members appends the newest published state of every producer that has a series.
+func (r *Roster) Members(dst []Member) []Member {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, p := range r.published {
+		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, len(p.catalog.names)}
+		if now := r.moments[len(r.moments)-1]; m.State == Absent && now.clock > m.Through+now.down {
+			m.State = Down
+		}
+		if m.Series > 0 {
+			dst = append(dst, m)
+		}
+	}
+	return dst
+}

@@ -1,0 +1,166 @@
+package shard
+
+import (
+	"vouch/internal/batch"
+	"vouch/internal/partial"
+	"vouch/internal/plan"
+	"vouch/internal/roster"
+)
+
+const (
+	// jobSpan is the most history that one job adds. Newer steps are served while older ones are
+	// filled, a small new query never waits for a month of another, and reads stay small.
+	jobSpan = 2 * 3600_000
+	// idleVisits is how many producers with nothing to do one call of Backfill passes over.
+	idleVisits = 64
+	tidyEvery  = 30_000
+	// retryClosed is when a table that was over budget gets another chance.
+	retryClosed = 30 * 60_000
+)
+
+// A job gives some tables more history, one producer at a time. The producers that it has passed
+// are in those steps, and are revised there like anywhere else.
+type job struct {
+	tables []*table
+	index  *plan.Index
+	next   int // producer
+}
+
+// since returns the first step at which a table holds a producer.
+func (s *Shard) since(t *table, w *worker) int64 {
+	if s.job != nil && w.Index < s.job.next {
+		return min(t.from, t.filling)
+	}
+	return t.from
+}
+
+// SetPlan starts to keep the plan's slices, and drops all others. Those that it already keeps are
+// not disturbed. It must follow Publish, and the first call must wait until the log has been
+// replayed past everything in the raw store.
+func (s *Shard) SetPlan(p *plan.Plan) {
+	if !s.caughtUp {
+		s.caughtUp = true
+		s.roster.ExpireCuts()
+	}
+	tables := make(map[plan.ID]*table, len(p.Entries))
+	for _, e := range p.Entries {
+		t := s.tables[e.ID]
+		if t == nil || t.closed && s.roster.Clock() > t.closedAt+retryClosed {
+			t = &table{slice: e.Slice, from: unwanted, filling: unwanted, failed: nowhere}
+		}
+		t.history, tables[e.ID] = e.History, t
+		s.enqueue(t)
+	}
+	for id, t := range s.tables {
+		if tables[id] != t {
+			s.close(t, "")
+		}
+	}
+	s.mu.Lock()
+	s.plan, s.tables = p, tables
+	s.mu.Unlock()
+	s.report()
+}
+
+// wanted is the first step that a table should cover now.
+func (s *Shard) wanted(t *table) int64 {
+	return partial.Floor(s.roster.Clock()-t.history, t.slice.Def.Step)
+}
+
+func (s *Shard) enqueue(t *table) {
+	if !t.queued && !t.closed && s.wanted(t) < t.from {
+		t.queued, s.waiting = true, append(s.waiting, t)
+	}
+}
+
+// horizon is the time before which no table reads a sample.
+func (s *Shard) horizon() int64 { return s.roster.Clock() - s.plan.Depth - jobSpan }
+
+// Backfill does a little of the work of giving tables their history. It must follow Publish.
+func (s *Shard) Backfill() (more bool, err error) {
+	if s.err != nil || s.job == nil && len(s.waiting) == 0 {
+		return false, s.err
+	}
+	if s.job == nil {
+		s.startJob()
+	}
+	producers := s.roster.Producers()
+	for visits, worked := 0, false; s.job.next < len(producers) && visits < idleVisits && !worked && s.err == nil; visits++ {
+		worked, s.err = s.fill(producers[s.job.next])
+	}
+	if s.err == nil && s.job.next == len(producers) {
+		s.finishJob()
+	}
+	return s.job != nil || len(s.waiting) > 0, s.err
+}
+
+func (s *Shard) startJob() {
+	s.job, s.waiting = &job{tables: s.waiting, index: plan.NewIndex()}, nil
+	earliest := unwanted
+	for _, p := range s.roster.Producers() {
+		earliest = min(earliest, p.Saved().From)
+	}
+	for _, t := range s.job.tables {
+		step := t.slice.Def.Step
+		t.filling = max(s.wanted(t), partial.Floor(min(t.from, s.roster.Clock())-max(jobSpan, step), step))
+		if t.filling <= earliest {
+			t.filling = s.wanted(t)
+		}
+		s.job.index.Add(t.slice)
+	}
+}
+
+func (s *Shard) fill(p *roster.Producer) (worked bool, err error) {
+	w := s.worker(p)
+	if w.Forgotten() > s.horizon() {
+		w.bound = false // The new tables may reach back to series that the old ones did not.
+	}
+	if err := s.bind(w); err != nil {
+		return false, err
+	}
+	s.addTasks(w, s.job.index)
+	s.job.next++
+	err = s.evaluate(w, func(t *task) batch.Span {
+		if t.table.filling == unwanted {
+			return nowhere
+		}
+		worked = true
+		return batch.Span{From: batch.Never, To: min(t.table.from-1, w.summarized)}
+	}, s.addAll)
+	return worked, err
+}
+
+func (s *Shard) finishJob() {
+	for _, t := range s.job.tables {
+		for i := range t.cells {
+			if c := &t.cells[i]; t.first+int64(i)*t.slice.Def.Step < t.from && len(c.rows) > int(c.merged) {
+				s.merge(t, c, nil)
+			}
+		}
+		s.mu.Lock()
+		t.from = min(t.from, t.filling)
+		t.change(s.roster.Position(), t.from)
+		s.mu.Unlock()
+		t.filling, t.queued = unwanted, false
+		s.enqueue(t)
+	}
+	s.job = nil
+	s.report()
+}
+
+// tidy drops what has grown older than its table's history.
+func (s *Shard) tidy() {
+	if s.roster.Clock() < s.tidied+tidyEvery {
+		return
+	}
+	s.tidied = s.roster.Clock()
+	for _, t := range s.tables {
+		if !t.queued && !t.closed {
+			s.mu.Lock()
+			s.expire(t, s.wanted(t))
+			s.mu.Unlock()
+			s.prune(t)
+		}
+	}
+	s.report()
+}

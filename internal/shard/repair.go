@@ -1,0 +1,155 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"vouch/internal/batch"
+	"vouch/internal/engine"
+	"vouch/internal/partial"
+	"vouch/internal/plan"
+	"vouch/internal/roster"
+)
+
+var nowhere = batch.Span{From: unwanted, To: batch.Never}
+
+// advance merges a producer's partials for the steps that have become settled. It takes them from
+// the collector's batch b, which may be nil, where they can be trusted, and repairs the rest.
+func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
+	w := s.worker(p)
+	span := batch.Span{From: w.summarized, To: p.Settled(s.roster.Clock())}
+	if span.To <= span.From {
+		return nil
+	}
+	if err := s.bind(w); err != nil {
+		return err
+	}
+	if w.summarized = span.To; span.To < w.next {
+		return nil
+	}
+	sent := map[sentKey]*batch.Partial{}
+	if b != nil {
+		for i, part := range b.Partials {
+			sent[sentKey{part.Slice, part.Step}] = &b.Partials[i]
+		}
+	}
+	repaired, vouched := false, false
+	w.next = unwanted
+	err := s.evaluate(w, func(t *task) batch.Span {
+		step, rest := t.Slice.Def.Step, span
+		w.next = min(w.next, partial.Floor(span.To, step)+step)
+		for at := partial.Floor(span.From, step) + step; at <= span.To && len(sent) > 0; at += step {
+			part := sent[sentKey{t.Slice.ID, at}]
+			if part == nil || !s.accept(w, t, part, b.Since) {
+				break
+			}
+			rest.From, vouched = at, true
+		}
+		return rest
+	}, func(t *task, g engine.Grid, r *partial.Result) {
+		repaired = true
+		s.addAll(t, g, r)
+	})
+	if repaired || vouched {
+		p.SetRepaired(repaired)
+	}
+	return err
+}
+
+type sentKey struct {
+	slice plan.ID
+	step  int64
+}
+
+// accept merges a collector's partial if it was computed from exactly the saved samples.
+func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) bool {
+	def := t.Slice.Def
+	if from := part.Step - def.Reach; from < since || !w.Vouches(from) || part.Step < s.since(t.table, w) {
+		return false
+	}
+	s.merger.Reset(def.Merge.Kind)
+	if s.merger.Add(part.Rows) != nil {
+		return false
+	}
+	s.name(t.table, part.Groups)
+	for i := range s.merger.Len() {
+		if group, _ := s.merger.At(i); !t.table.knows(group) {
+			return false
+		}
+	}
+	s.note(t.table, t.Notes, engine.Grid{Start: part.Step, End: part.Step})
+	s.add(t.table, part.Step, part.Rows)
+	w.trusted = max(w.trusted, part.Step)
+	return true
+}
+
+// revise calls save, which adds samples under steps that are already summarized, and replaces the
+// producer's partials there. The old ones are not kept, but computed again before the samples land.
+func (s *Shard) revise(w *worker, samples []roster.Sample, span batch.Span, save func()) error {
+	changed := func(series int32) bool {
+		_, ok := slices.BinarySearchFunc(samples, series, func(s roster.Sample, i int32) int { return int(s.Series - i) })
+		return ok
+	}
+	touched := func(t *task) batch.Span {
+		def := t.Slice.Def
+		if steps := partial.Steps(span.From+def.Lag, w.summarized, def.Step); steps.End < steps.Start || !slices.ContainsFunc(t.Series, changed) {
+			return nowhere
+		}
+		return batch.Span{From: span.From + def.Lag, To: min(w.summarized, span.To+def.Reach-1)}
+	}
+	old := map[cellKey]partial.Rows{}
+	err := s.evaluate(w, touched, func(t *task, g engine.Grid, r *partial.Result) {
+		for i := range g.Len() {
+			// A collector on another kind of processor may have rounded differently.
+			if r.Fragile || g.At(i) <= w.trusted {
+				s.markRebuild(t.table, g.At(i))
+			} else if rows := r.Rows(i); len(rows) > 0 {
+				old[cellKey{t.table, g.At(i)}] = slices.Clone(rows)
+			}
+		}
+	})
+	if save(); err != nil {
+		return err
+	}
+	// Samples are only ever added, so this pass visits every step that the first one did.
+	return s.evaluate(w, touched, func(t *task, g engine.Grid, r *partial.Result) {
+		for i := range g.Len() {
+			if before := old[cellKey{t.table, g.At(i)}]; !bytes.Equal(before, r.Rows(i)) {
+				s.replace(t.table, g.At(i), before, r.Rows(i))
+			}
+		}
+	})
+}
+
+func (s *Shard) markRebuild(t *table, step int64) {
+	span, ok := s.rebuilds[t]
+	if !ok {
+		span = nowhere
+	}
+	s.rebuilds[t] = widen(span, step, step)
+}
+
+// rebuild computes afresh the cells from which a partial could not be taken back, such as a
+// maximum. That is as rare as a producer holding the maximum, so it costs about one more repair.
+func (s *Shard) rebuild() error {
+	if len(s.rebuilds) == 0 {
+		return nil
+	}
+	defer clear(s.rebuilds)
+	for t, span := range s.rebuilds {
+		for g, i := partial.Steps(span.From, span.To, t.slice.Def.Step), 0; i < g.Len() && !t.closed; i++ {
+			s.set(t, s.edit(t, g.At(i)), nil)
+		}
+	}
+	for _, w := range s.workers {
+		if err := s.evaluate(w, func(t *task) batch.Span {
+			if span, ok := s.rebuilds[t.table]; ok {
+				return batch.Span{From: span.From, To: min(span.To, w.summarized)}
+			}
+			return nowhere
+		}, s.addAll); err != nil {
+			return err
+		}
+	}
+	return nil
+}
