@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/batch"
+	"vouch/internal/plan"
 	"vouch/internal/roster"
 	"vouch/internal/shardlog"
 )
@@ -128,12 +129,17 @@ func (n *node) start() {
 	n.t.Helper()
 	s, err := Open(n.t.Context(), n.cfg)
 	must(n.t, err)
+	s.SetPlan(planOf(1, "sum(m)"))
 	n.store.Store(s)
 	go func() { // Close waits for it.
 		if err := s.Run(context.Background()); err != nil {
 			n.t.Error(err)
 		}
 	}()
+}
+
+func planOf(version uint64, expr string) *plan.Plan {
+	return plan.Build(version, []plan.Query{{Expr: expr, Step: time.Second, Range: time.Minute}}, "instance", nil)
 }
 
 func (n *node) stop() {

@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/batch"
 	"vouch/internal/certificate"
+	"vouch/internal/shard"
 )
 
 // eager checkpoints after nearly every read of the log, so that it is trimmed within seconds.
@@ -266,6 +267,24 @@ func TestRestartsUnderLoad(t *testing.T) {
 	if len(want) < 100 {
 		t.Error("too few to prove anything")
 	}
+}
+
+func TestShardsTakeUpThePlanAndBackfillIt(t *testing.T) {
+	t.Parallel()
+	n := startCluster(t, 1, nil)[0]
+	await := func(want uint64) {
+		eventually(t, fmt.Sprint("plan ", want, " is backfilled"), func() bool {
+			cores, err := n.store.Load().Shards(t.Context())
+			return err == nil && !slices.ContainsFunc(cores, func(core *shard.Shard) bool {
+				version, _ := core.Slices("host-0")
+				return version != want || core.Status().Backfilling
+			})
+		})
+	}
+	n.save("host-", 8)
+	await(1)
+	n.store.Load().SetPlan(planOf(2, "max(m)"))
+	await(2)
 }
 
 func TestImageRequests(t *testing.T) {

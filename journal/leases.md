@@ -1,0 +1,59 @@
+# Reads under a lease, or behind a barrier
+
+## The problem
+
+An acknowledged sample must be in every later answer, whichever server gives it. Each server answers from its own copy
+of a shard, and that copy lags. The log cannot be asked how far it has come: in our research on JetStream, with leaders
+cut off, stream info was stale in 2,071 of 10,528 answers and the leader's own get-last in 64 of 7,539. Only a write was
+never stale (0 of 27,824).
+
+The lag matters even on one machine. With the wait described below taken out, the three-node test failed on its third
+sample: `a answers queries without {host-2-0 ...}, which was acknowledged`.
+
+## Two ways, both built
+
+**Barrier** (`BarrierReads`). A query appends an empty record to every shard's log and waits until its own server has
+published them. Queries that arrive before a barrier is sent share it. Acks wait for nobody.
+
+**Lease** (the default). Each server appends a tick to each shard every second. Once it has published its own tick, it
+may answer until 6 s after it *sent* it. The cost moves to revisions, the few batches that can change an answer already
+given: their ack waits until each other server has reported publishing them, or its lease must have run out.
+
+The two are one mechanism. A shard remembers when its newest own, published record was sent. A lease asks that this be
+later than 6 s before the query; a barrier, that it be later than the query.
+
+`go test ./internal/store -bench .`: three nodes in one process, eight shards, no other traffic, one local disk, on a
+32-core machine that was busy with other work. Means of 300, three runs:
+
+| | lease | barrier |
+| --- | --- | --- |
+| before a query may read | 37-54 ns | 2.2-2.6 ms |
+| ack of a revision | 2.4 ms | 2.7-3.0 ms |
+
+We expected the revision to be dearer under leases, by a round of reports. It did not show: the two are within this
+machine's noise, and the barrier's is the higher. The barrier's 2 ms is its best case, since a query waits for the slowest
+of eight quorum fsyncs and here none crosses a network. In an election it waits for that too (1.3-3 s in the research),
+while a lease lasts through one. So leases are the default. The two have not yet been compared under the fleet's load.
+
+## What leases cost
+
+- When a server dies, revisions wait for up to 6.25 s, once. Other batches do not. `Submit` waits 8 s, so that the first
+  attempt can still succeed. A shorter term would cut this, but the term must cover a tick's interval plus an election.
+- Each server adds one append a second to each shard when idle. Under load the tick rides on a data record.
+- Clocks must run at nearly the same rate (250 ms in 6 s). They need not agree on the time. A machine whose monotonic
+  clock stands still while it is suspended can outstay its lease: use barriers there.
+
+## Details that safety or progress hangs on
+
+- **A verdict waits only for the leases known when its record was applied.** A later tick lies after the revision in the
+  log, so its lease implies the revision. If later ticks counted, a server whose reports were lost would block acks for ever.
+- **A report outlives its sender's restart.** The restarted server is behind what it reported, but its next lease needs a
+  new tick, which lies later still. For that, ticks carry a random nonce, and a writer forgets them all when a shard is reopened.
+- **A checkpoint hides the ticks before it**, so a shard that opens assumes that every peer has just ticked.
+- **One tick at a time.** A server replaying ten minutes of log would otherwise claim a new lease every second, and stall
+  all revisions until it had caught up.
+- **The hot path reads the list of shards twice**, around the leases, or it could pair an old lease with a reopened shard.
+
+`internal/lease` holds the rule, with no clock, and is tested against a seeded reader that lags, restarts and loses
+reports. With the wait halved, seed 0 fails. `TestAcknowledgedRevisionsAreOnEveryNodeThatAnswers` stalls a real follower,
+and requires that it refuse queries by the time of the ack.
