@@ -1,0 +1,407 @@
+package receive
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/shardtest"
+	"vouch/internal/collector/uplink"
+)
+
+const contentType2 = "application/x-protobuf;proto=io.prometheus.write.v2.Request"
+
+// A gateway is a receiver in front of a real shard.
+type gateway struct {
+	*testing.T
+	cluster *shardtest.Cluster
+	handler http.Handler
+	now     int64
+}
+
+func newGateway(t *testing.T) *gateway {
+	cluster := shardtest.New(t, "instance")
+	return &gateway{t, cluster, Handler(cluster), time.Now().UnixMilli()}
+}
+
+// post takes headers as names and values, and checks the status and that the reply has some text in it.
+func (g *gateway) post(path string, body []byte, status int, text string, headers ...string) http.Header {
+	g.Helper()
+	req, w := httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)), httptest.NewRecorder()
+	for pair := range slices.Chunk(headers, 2) {
+		req.Header.Set(pair[0], pair[1])
+	}
+	if g.handler.ServeHTTP(w, req); w.Code != status || !strings.Contains(w.Body.String(), text) {
+		g.Fatalf("got %d %q, want %d with %q", w.Code, w.Body, status, text)
+	}
+	return w.Header()
+}
+
+func (g *gateway) write(status int, text string, series ...prompb.TimeSeries) http.Header {
+	g.Helper()
+	return g.post("/api/v1/write", compress(&prompb.WriteRequest{Timeseries: series}), status, text)
+}
+
+func compress(message interface{ Marshal() ([]byte, error) }) []byte {
+	wire, err := message.Marshal()
+	if err != nil {
+		panic(err)
+	}
+	return snappy.Encode(nil, wire)
+}
+
+func sample(t int64, v float64, labels ...string) prompb.TimeSeries {
+	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: t, Value: v}}}
+	for pair := range slices.Chunk(labels, 2) {
+		s.Labels = append(s.Labels, prompb.Label{Name: pair[0], Value: pair[1]})
+	}
+	return s
+}
+
+// expect takes each saved series as its labels and its values. A histogram's value is h and its count.
+func (g *gateway) expect(want ...string) {
+	g.Helper()
+	var got []string
+	for line, s := range g.cluster.Saved() {
+		for _, p := range s.Floats {
+			line += fmt.Sprint(" ", p.F)
+		}
+		for _, p := range s.Histograms {
+			line += fmt.Sprint(" h", p.H.Count)
+		}
+		got = append(got, line)
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		g.Fatalf("saved:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+}
+
+func (g *gateway) expectMetadata(want batch.Metadata) {
+	g.Helper()
+	if !slices.ContainsFunc(g.cluster.Admitted(), func(a shardtest.Admission) bool { return slices.Contains(a.Metadata, want) }) {
+		g.Errorf("no batch has the metadata %v", want)
+	}
+}
+
+func TestAPushIsSplitByProducerAndSavedOnce(t *testing.T) {
+	g := newGateway(t)
+	push := &prompb.WriteRequest{
+		Timeseries: []prompb.TimeSeries{
+			sample(g.now, 1, "__name__", "x", "instance", "a"),
+			sample(g.now, math.Inf(-1), "__name__", "x", "instance", "b"),
+			sample(g.now+1, 0.25, "instance", "a", "empty", "", "__name__", "x"),
+			sample(g.now, 4, "__name__", "x"),
+			{Labels: []prompb.Label{{Name: "__name__", Value: "h"}}, Histograms: []prompb.Histogram{
+				prompb.FromIntHistogram(g.now, tsdbutil.GenerateTestHistogram(0)),
+				prompb.FromFloatHistogram(g.now+1, tsdbutil.GenerateTestFloatHistogram(1)),
+			}},
+		},
+		Metadata: []prompb.MetricMetadata{{MetricFamilyName: "x", Type: prompb.MetricMetadata_GAUGE, Help: "An x."}},
+	}
+	for range 2 {
+		g.post("/api/v1/write", compress(push), http.StatusNoContent, "")
+		g.expect(`{__name__="h"} h12 h21`, `{__name__="x", instance="a"} 1 0.25`, `{__name__="x", instance="b"} -Inf`, `{__name__="x"} 4`)
+	}
+	g.expectMetadata(batch.Metadata{Metric: "x", Type: "gauge", Help: "An x."})
+}
+
+func TestBadSeriesAreNamedAndGoodOnesSaved(t *testing.T) {
+	g := newGateway(t)
+	broken := tsdbutil.GenerateTestHistogram(0)
+	broken.Count++
+	good := sample(g.now, 1, "__name__", "good")
+	for reason, bad := range map[string]prompb.TimeSeries{
+		`series {job="j"}: it has no metric name`: sample(g.now, 1, "job", "j"),
+		`"a" is given twice`:                      sample(g.now, 1, "__name__", "x", "a", "1", "a", "2"),
+		`not UTF-8`:                               sample(g.now, 1, "__name__", "x", "instance", "\xff"),
+		`labels take more than`:                   sample(g.now, 1, "__name__", strings.Repeat("x", maxLabelBytes)),
+		`ahead`:                                   sample(g.now+3_600_000, 1, "__name__", "x"),
+		`another value`:                           sample(g.now, 2, "__name__", "good"),
+		`the histogram of series`:                 {Labels: good.Labels, Histograms: []prompb.Histogram{prompb.FromIntHistogram(g.now+1, broken)}},
+	} {
+		g.cluster.Wipe()
+		for range 2 { // the second time, the labels have been seen before
+			g.write(http.StatusBadRequest, reason, good, bad)
+		}
+		g.expect(`{__name__="good"} 1`)
+	}
+}
+
+func TestALayoutIsSentOnceAndAgainWhenAskedFor(t *testing.T) {
+	g := newGateway(t)
+	push := func(n int64, metric string) {
+		g.write(http.StatusNoContent, "", sample(g.now+n, float64(n), "__name__", metric, "instance", "a"))
+	}
+	push(0, "x")
+	push(1, "y")
+	push(2, "x")
+	g.expect(`{__name__="x", instance="a"} 0 2`, `{__name__="y", instance="a"} 1`)
+	g.cluster.Wipe()
+	push(3, "x")
+	push(4, "x")
+	g.expect(`{__name__="x", instance="a"} 3 4`)
+
+	var withLayout []bool
+	for _, a := range g.cluster.Admitted() {
+		withLayout = append(withLayout, a.Samples.Layout != nil)
+	}
+	if want := []bool{true, true, false, false, true, false}; !slices.Equal(withLayout, want) {
+		t.Errorf("layouts were sent %v, want %v", withLayout, want)
+	}
+}
+
+func TestAPushTooLargeForOneBatchIsSplit(t *testing.T) {
+	g, rng := newGateway(t), rand.NewChaCha8([32]byte{})
+	var series []prompb.TimeSeries
+	for range 10 {
+		noise := make([]byte, batch.MaxBytes/9)
+		_, _ = rng.Read(noise)
+		series = append(series, sample(g.now, 1, "__name__", "x", "noise", fmt.Sprintf("%x", noise)))
+	}
+	for range 2 {
+		g.write(http.StatusNoContent, "", series...)
+	}
+	if batches, saved := len(g.cluster.Admitted()), len(g.cluster.Saved()); batches != 4 || saved != len(series) {
+		t.Errorf("%d of %d series are saved, in %d batches", saved, len(series), batches)
+	}
+}
+
+// clusterFunc is for the replies that a shard never gives.
+type clusterFunc func(encoded [][]byte) ([]batch.Verdict, error)
+
+func (clusterFunc) ProducerLabel() string { return "instance" }
+
+func (f clusterFunc) Send(_ context.Context, encoded [][]byte) ([]batch.Verdict, error) {
+	return f(encoded)
+}
+
+func TestDoubtIsNeverAnAckOrAFinalRefusal(t *testing.T) {
+	g := newGateway(t)
+	good, bad := sample(g.now, 1, "__name__", "x"), sample(g.now, 1, "job", "j")
+	for _, fault := range []shardtest.Fault{shardtest.Away, shardtest.ReplyLost, shardtest.Undecided} {
+		g.cluster.SetFault(fault)
+		g.write(http.StatusServiceUnavailable, "again", good)
+		g.write(http.StatusServiceUnavailable, "again", good, bad)
+	}
+	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return nil, uplink.ErrOverloaded }))
+	if header := g.write(http.StatusTooManyRequests, "overloaded", good); header.Get("Retry-After") == "" {
+		t.Error("a 429 has no Retry-After")
+	}
+}
+
+func TestPushesBeyondTheMemoryBudgetAreTurnedAway(t *testing.T) {
+	g := newGateway(t)
+	series, waiting := sample(g.now, 1, "__name__", "x"), true
+	g.handler = newReceiver(clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
+		if waiting {
+			g.write(http.StatusTooManyRequests, "too many", series)
+		}
+		return g.cluster.Send(t.Context(), encoded)
+	}), pushOverhead*3/2).routes()
+	g.write(http.StatusNoContent, "", series)
+	waiting = false
+	g.write(http.StatusNoContent, "", series)
+}
+
+func TestUnreadableAndOversizedPushesTakeNothing(t *testing.T) {
+	g := newGateway(t)
+	wire, _ := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(g.now, 1, "__name__", "x")}}).Marshal()
+	g.post("/api/v1/write", []byte("not snappy"), http.StatusBadRequest, "nothing was taken")
+	g.post("/api/v1/write", snappy.Encode(nil, append(wire, 0x0a, 9)), http.StatusBadRequest, "nothing was taken")
+	g.post("/api/v1/write", nil, http.StatusUnsupportedMediaType, "snappy", "Content-Encoding", "zstd")
+	g.post("/api/v1/write", nil, http.StatusUnsupportedMediaType, "1.0 or 2.0", "Content-Type", "application/x-protobuf;proto=v3")
+
+	const tooLarge = http.StatusRequestEntityTooLarge
+	g.post("/api/v1/write", make([]byte, maxBodyBytes+1), tooLarge, "")
+	g.post("/api/v1/write", binary.AppendUvarint(nil, 1<<30), tooLarge, "")
+	g.post("/v1/metrics", gzipped(make([]byte, maxOTLPBytes+1)), tooLarge, "", "Content-Type", "application/json", "Content-Encoding", "gzip")
+	amplified := &writev2.Request{Symbols: []string{"", strings.Repeat("x", 1<<20)}, Timeseries: []writev2.TimeSeries{
+		{LabelsRefs: slices.Repeat([]uint32{1}, 10_000), Samples: []writev2.Sample{{}}},
+	}}
+	g.post("/api/v1/write", compress(amplified), tooLarge, "", "Content-Type", contentType2)
+	g.expect()
+}
+
+func remoteWrite2Push(now int64) *writev2.Request {
+	return &writev2.Request{
+		Symbols: []string{"", "__name__", "instance", "a", "wait_seconds_bucket", "size", "How long."},
+		Timeseries: []writev2.TimeSeries{
+			{
+				LabelsRefs: []uint32{1, 4, 2, 3},
+				Samples:    []writev2.Sample{{Timestamp: now, Value: 1, StartTimestamp: 5}, {Timestamp: now + 1, Value: 2}},
+				Exemplars:  []writev2.Exemplar{{Value: 9}},
+				Metadata:   writev2.Metadata{Type: writev2.Metadata_METRIC_TYPE_HISTOGRAM, HelpRef: 6},
+			},
+			{LabelsRefs: []uint32{1, 5}, Histograms: []writev2.Histogram{
+				writev2.FromIntHistogram(5, now, tsdbutil.GenerateTestCustomBucketsHistogram(0)),
+			}},
+		},
+	}
+}
+
+func TestRemoteWrite2ReportsWhatWasWritten(t *testing.T) {
+	g := newGateway(t)
+	push := remoteWrite2Push(g.now)
+	check := func(status int, text string) {
+		t.Helper()
+		header := g.post("/api/v1/write", compress(push), status, text, "Content-Type", contentType2)
+		for kind, want := range map[string]string{"Samples": "2", "Histograms": "1", "Exemplars": "0"} {
+			if got := header.Get("X-Prometheus-Remote-Write-" + kind + "-Written"); got != want {
+				t.Errorf("%s written = %q, want %s", kind, got, want)
+			}
+		}
+		g.expect(`{__name__="size"} h5`, `{__name__="wait_seconds_bucket", instance="a"} 1 2`)
+	}
+	check(http.StatusNoContent, "")
+	g.expectMetadata(batch.Metadata{Metric: "wait_seconds", Type: "histogram", Help: "How long."})
+
+	push.Timeseries[0].Samples = append(push.Timeseries[0].Samples, writev2.Sample{Timestamp: 1})
+	push.Timeseries = append(push.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 99}, Samples: []writev2.Sample{{Timestamp: g.now}}})
+	check(http.StatusBadRequest, "not in the table")
+}
+
+func gzipped(b []byte) []byte {
+	var out bytes.Buffer
+	w := gzip.NewWriter(&out)
+	_, _ = w.Write(b)
+	_ = w.Close()
+	return out.Bytes()
+}
+
+// otlpPush has a counter of the given temporality, and a cumulative exponential histogram.
+func otlpPush(now int64, temporality pmetric.AggregationTemporality) pmetric.Metrics {
+	metrics, at := pmetric.NewMetrics(), pcommon.NewTimestampFromTime(time.UnixMilli(now))
+	resource := metrics.ResourceMetrics().AppendEmpty()
+	resource.Resource().Attributes().PutStr("service.instance.id", "a")
+	list := resource.ScopeMetrics().AppendEmpty().Metrics()
+
+	counter := list.AppendEmpty()
+	counter.SetName("parcels.sent")
+	counter.SetEmptySum().SetIsMonotonic(true)
+	counter.Sum().SetAggregationTemporality(temporality)
+	point := counter.Sum().DataPoints().AppendEmpty()
+	point.SetTimestamp(at)
+	point.SetIntValue(7)
+
+	wait := list.AppendEmpty()
+	wait.SetName("wait")
+	wait.SetUnit("s")
+	wait.SetEmptyExponentialHistogram().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+	buckets := wait.ExponentialHistogram().DataPoints().AppendEmpty()
+	buckets.SetTimestamp(at)
+	buckets.SetCount(3)
+	buckets.Positive().BucketCounts().FromRaw([]uint64{1, 2})
+	return metrics
+}
+
+func TestOTLP(t *testing.T) {
+	const counter, histogram = `{__name__="parcels_sent_total", instance="a"} 7`, `{__name__="wait_seconds", instance="a"} h3`
+	for media, marshaler := range map[string]pmetric.Marshaler{
+		"application/x-protobuf": &pmetric.ProtoMarshaler{}, "application/json; charset=utf-8": &pmetric.JSONMarshaler{},
+	} {
+		g := newGateway(t)
+		delta, _ := marshaler.MarshalMetrics(otlpPush(g.now, pmetric.AggregationTemporalityDelta))
+		g.post("/v1/metrics", delta, http.StatusBadRequest, `"parcels.sent" has delta temporality`, "Content-Type", media)
+		g.expect(histogram)
+
+		cumulative, _ := marshaler.MarshalMetrics(otlpPush(g.now, pmetric.AggregationTemporalityCumulative))
+		g.post("/v1/metrics", gzipped(cumulative), http.StatusOK, "", "Content-Type", media, "Content-Encoding", "gzip")
+		g.expect(counter, histogram)
+		g.expectMetadata(batch.Metadata{Metric: "wait_seconds", Type: "histogram", Unit: "seconds"})
+	}
+}
+
+func saveAll(encoded [][]byte) ([]batch.Verdict, error) {
+	return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
+}
+
+// Whatever comes in, what goes out must be batches that a shard can read, each of one producer.
+func FuzzRemoteWrite(f *testing.F) {
+	one, _ := hostPush(1).Marshal()
+	two, _ := remoteWrite2Push(1).Marshal()
+	f.Add(one[:bytes.LastIndex(one[:400], []byte("\x0a\x08__name__"))-4], "")
+	f.Add(two, contentType2)
+	f.Fuzz(func(t *testing.T, wire []byte, contentType string) {
+		req := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(snappy.Encode(nil, wire)))
+		req.Header.Set("Content-Type", contentType)
+		Handler(clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
+			for _, e := range encoded {
+				var b batch.Batch
+				if err := b.Decode(e); err != nil {
+					t.Fatal(err)
+				}
+				sets, err := b.Samples.Layout.Decode()
+				if err != nil || len(sets) != len(b.Samples.Ends) {
+					t.Fatalf("%d label sets for %d series: %v", len(sets), len(b.Samples.Ends), err)
+				}
+				for _, set := range sets {
+					if set.Get("instance") != b.Producer {
+						t.Fatalf("%s is in a batch of %q", set, b.Producer)
+					}
+				}
+			}
+			return saveAll(encoded)
+		})).ServeHTTP(httptest.NewRecorder(), req)
+	})
+}
+
+func hostPush(samples int64) *prompb.WriteRequest {
+	var push prompb.WriteRequest
+	for i := range 225 {
+		s := sample(1_800_000_000_000, float64(1000*i), "__name__", fmt.Sprint("parcel_scans_total_", i/15),
+			"depot", "d7", "instance", "host-17", "job", "scanner", "route", fmt.Sprint("/route/", i%15))
+		for n := int64(1); n < samples; n++ {
+			s.Samples = append(s.Samples, prompb.Sample{Timestamp: s.Samples[0].Timestamp + 6000*n, Value: float64(1000*i) + float64(7*n)})
+		}
+		push.Timeseries = append(push.Timeseries, s)
+	}
+	return &push
+}
+
+func BenchmarkRemoteWrite1(b *testing.B) {
+	run := func(name string, samples int64, forget bool) {
+		r, body := newReceiver(clusterFunc(saveAll), memoryBudget), compress(hostPush(samples))
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if forget {
+					clear(r.layouts.byProducer)
+				}
+				held := reservation{memory: r.memory}
+				if _, err := r.forward(b.Context(), remoteWrite1, body, &held); err != nil {
+					b.Fatal(err)
+				}
+				held.release()
+			}
+		})
+	}
+	run("known layout", 1, false)
+	run("new layout", 1, true)
+	run("history", 20, false)
+	b.Run("only unmarshalling with prompb", func(b *testing.B) {
+		body := compress(hostPush(1))
+		for b.Loop() {
+			wire, _ := snappy.Decode(nil, body)
+			if err := new(prompb.WriteRequest).Unmarshal(wire); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,245 @@
+// Package shardtest gives the collector's tests a cluster of one real shard over a real TSDB.
+// Only the log is left out: a request is applied as it arrives.
+package shardtest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/teststorage"
+
+	"vouch/internal/batch"
+	"vouch/internal/plan"
+	"vouch/internal/roster"
+	"vouch/internal/shard"
+)
+
+// A Fault is what happens to a request.
+type Fault int
+
+// The faults.
+const (
+	None      Fault = iota
+	Away            // it never arrives
+	ReplyLost       // it is applied, but its sender is not told
+	Undecided       // it is not applied, and the verdicts are batch.Unknown
+)
+
+var errAway = errors.New("connection refused")
+
+// A Cluster is safe for concurrent use.
+type Cluster struct {
+	t     testing.TB
+	label string
+
+	mu       sync.Mutex // guards the rest
+	raw      *teststorage.TestStorage
+	shard    *shard.Shard
+	plan     *plan.Plan
+	fault    Fault
+	admitted []Admission
+}
+
+// An Admission is a batch, as it arrived, and the verdict on it.
+type Admission struct {
+	batch.Batch
+	Verdict batch.Verdict
+	At      time.Time
+}
+
+// New returns an empty cluster with the given producer label.
+func New(t testing.TB, label string) *Cluster {
+	c := &Cluster{t: t, label: label, plan: plan.Build(0, nil, label, nil)}
+	c.Wipe()
+	return c
+}
+
+// Wipe replaces the shard and its samples with empty ones.
+func (c *Cluster) Wipe() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.raw = teststorage.New(c.t, func(o *tsdb.Options) { o.OutOfOrderTimeWindow = roster.DefaultRules().Late.Milliseconds() })
+	c.shard = shard.New(c.label, c.raw)
+	c.apply(nil)
+	c.shard.SetPlan(c.plan)
+}
+
+// SetFault applies to every request from now on.
+func (c *Cluster) SetFault(f Fault) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fault = f
+}
+
+// Declare makes a new version of the plan from instant queries with a step of 5s.
+func (c *Cluster) Declare(exprs ...string) {
+	var queries []plan.Query
+	for _, expr := range exprs {
+		queries = append(queries, plan.Query{Expr: expr, Step: 5 * time.Second})
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.plan = plan.Build(c.plan.Version+1, queries, c.label, c.plan)
+	c.shard.SetPlan(c.plan)
+}
+
+// ProducerLabel is as for uplink.Uplink.
+func (c *Cluster) ProducerLabel() string { return c.label }
+
+// Send is as for uplink.Uplink.
+func (c *Cluster) Send(_ context.Context, encoded [][]byte) ([]batch.Verdict, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch c.fault {
+	case Away:
+		return nil, errAway
+	case Undecided:
+		return slices.Repeat([]batch.Verdict{{Outcome: batch.Unknown}}, len(encoded)), nil
+	case ReplyLost:
+		c.apply(encoded)
+		return nil, errAway
+	default:
+		return c.apply(encoded), nil
+	}
+}
+
+// apply makes two records, a tick and the batches, and then lets the shard finish its background work.
+func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
+	now, position := time.Now(), c.shard.Position()
+	c.shard.Begin(position+1, now.UnixMilli())
+	c.shard.Tick(roster.DefaultRules(), false)
+	c.shard.Begin(position+2, now.UnixMilli())
+	for _, e := range encoded {
+		if len(e) > batch.MaxBytes {
+			c.t.Errorf("a batch has %d bytes", len(e))
+		}
+		a := Admission{At: now}
+		err := a.Decode(slices.Clone(e))
+		if err == nil {
+			a.Verdict, _, err = c.shard.Admit(&a.Batch)
+		}
+		c.check(err)
+		verdicts, c.admitted = append(verdicts, a.Verdict), append(c.admitted, a)
+	}
+	for more := true; more; {
+		c.check(c.shard.Publish())
+		var err error
+		more, err = c.shard.Backfill()
+		c.check(err)
+	}
+	return verdicts
+}
+
+func (c *Cluster) check(err error) {
+	if err != nil {
+		c.t.Errorf("the shard failed: %v", err)
+	}
+}
+
+// Plan is as for uplink.Uplink.
+func (c *Cluster) Plan(_ context.Context, producer string) ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fault == Away {
+		return nil, errAway
+	}
+	return plan.Encode(c.shard.Slices(producer)), nil
+}
+
+// ServeHTTP serves the part of a server's API that collectors use.
+func (c *Cluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	reply, err := c.serve(r)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write(reply)
+}
+
+func (c *Cluster) serve(r *http.Request) ([]byte, error) {
+	switch r.URL.Path {
+	case "/internal/v1/cluster":
+		_, err := c.Plan(r.Context(), "") // fails while the cluster is away
+		return []byte(`{"producer_label": "` + c.label + `"}`), err
+	case "/internal/v1/plan":
+		return c.Plan(r.Context(), r.FormValue("producer"))
+	}
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := batch.SplitRequest(body)
+	c.check(err)
+	verdicts, err := c.Send(r.Context(), encoded)
+	return batch.AppendVerdicts(nil, verdicts), err
+}
+
+// Admitted returns every batch that has reached the shard, in order.
+func (c *Cluster) Admitted() []Admission {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.admitted)
+}
+
+// Member returns a producer's line of the roster, or the zero Member.
+func (c *Cluster) Member(producer string) roster.Member {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.shard.Roster().Members(nil) {
+		if m.ID == producer {
+			return m
+		}
+	}
+	return roster.Member{}
+}
+
+// Repaired reports whether the shard, and not a collector, computed the latest partials of any live producer.
+func (c *Cluster) Repaired() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var reading roster.Reading
+	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{everything})})
+	c.check(c.shard.Roster().Read(scope, c.shard.Position(), batch.Span{}, &reading))
+	return reading.Repaired > 0
+}
+
+var everything = labels.MustNewMatcher(labels.MatchNotEqual, "__name__", "")
+
+// Saved returns the raw samples, stale markers included, by the text of their labels.
+func (c *Cluster) Saved() map[string]promql.Series {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	querier, err := c.raw.Querier(math.MinInt64, math.MaxInt64)
+	if c.check(err); err != nil {
+		return nil
+	}
+	defer querier.Close()
+	saved := map[string]promql.Series{}
+	set := querier.Select(context.Background(), true, nil, everything)
+	for set.Next() {
+		s, it := promql.Series{Metric: set.At().Labels()}, set.At().Iterator(nil)
+		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+			if kind == chunkenc.ValFloat {
+				t, f := it.At()
+				s.Floats = append(s.Floats, promql.FPoint{T: t, F: f})
+			} else {
+				t, h := it.AtFloatHistogram(nil)
+				s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: h})
+			}
+		}
+		saved[s.Metric.String()] = s
+	}
+	c.check(set.Err())
+	return saved
+}

@@ -1,0 +1,413 @@
+package stream
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/shardtest"
+	"vouch/internal/collector/spool"
+	"vouch/internal/roster"
+)
+
+// A host is a collector with one target, on a fake clock, in front of a real shard.
+type host struct {
+	*testing.T
+	cluster    *shardtest.Cluster
+	name       string
+	dir        string
+	spoolLimit int64
+	set        *Set
+	scraped    []Sample
+}
+
+func withHost(t *testing.T, test func(h *host)) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(1700 * time.Millisecond) // off the boundaries, where the fake clock starts
+		h := newHost(t, shardtest.New(t, "instance"), "h1")
+		test(h)
+	})
+}
+
+func newHost(t *testing.T, cluster *shardtest.Cluster, name string) *host {
+	h := &host{T: t, cluster: cluster, name: name, dir: t.TempDir(), spoolLimit: 1 << 20}
+	h.start()
+	t.Cleanup(h.stop)
+	return h
+}
+
+func (h *host) start() {
+	logger := slog.New(slog.DiscardHandler)
+	sp, err := spool.Open(h.dir, h.spoolLimit, time.Now().UnixMilli(), logger)
+	if err != nil {
+		h.Fatal(err)
+	}
+	h.set = Start(h.cluster, sp, logger)
+}
+
+func (h *host) stop() {
+	if !h.set.stopped() {
+		h.set.Stop(3 * time.Second)
+	}
+}
+
+func (h *host) sample(metric string, t int64, v float64) Sample {
+	return Sample{Labels: labels.FromStrings("__name__", metric, "instance", h.name), T: t, F: v}
+}
+
+func (h *host) commit(hold *Hold, samples ...Sample) {
+	hold.Commit(map[string]*Scrape{h.name: {Samples: samples}})
+	h.scraped = append(h.scraped, samples...)
+}
+
+// scrape takes the given time.
+func (h *host) scrape(takes time.Duration) {
+	t := time.Now().UnixMilli()
+	hold := h.set.Hold([]string{h.name})
+	time.Sleep(takes)
+	h.commit(hold, h.sample("up", t, 1), h.sample("parcels_total", t, float64(t%1_000_000)/100))
+}
+
+// run scrapes every 3s.
+func (h *host) run(d time.Duration) {
+	for range d / (3 * time.Second) {
+		h.scrape(0)
+		time.Sleep(3 * time.Second)
+	}
+}
+
+// taken returns the host's batches of one kind that were saved.
+func (h *host) taken(kind batch.Kind) []shardtest.Admission {
+	return slices.DeleteFunc(h.cluster.Admitted(), func(a shardtest.Admission) bool {
+		return a.Producer != h.name || a.Kind != kind || a.Verdict.Outcome != batch.Saved
+	})
+}
+
+func (h *host) epochs() uint64 { return h.taken(batch.Open)[len(h.taken(batch.Open))-1].Verdict.Epoch }
+
+func (h *host) expectState(want roster.State) {
+	h.Helper()
+	synctest.Wait()
+	if got := h.cluster.Member(h.name).State; got != want {
+		h.Errorf("%s is %v, want %v", h.name, got, want)
+	}
+}
+
+// expectAllSaved checks the samples in the TSDB against those that were scraped.
+func (h *host) expectAllSaved() {
+	h.Helper()
+	saved := h.cluster.Saved()
+	for _, s := range h.scraped {
+		if !slices.ContainsFunc(saved[s.Labels.String()].Floats, func(p promql.FPoint) bool {
+			return p.T == s.T && math.Float64bits(p.F) == math.Float64bits(s.F)
+		}) {
+			h.Fatalf("%s at %d is not saved", s.Labels, s.T)
+		}
+	}
+}
+
+// expectHonestSeals checks that, as each seal reached the shard, everything scraped up to it had
+// arrived or been reported lost. It returns how many scrapes never arrived.
+func (h *host) expectHonestSeals() (lost int) {
+	h.Helper()
+	arrived, owed := map[int64]bool{}, h.scraped
+	var reported []batch.Span
+	for _, a := range h.cluster.Admitted() {
+		if a.Producer != h.name || a.Verdict.Outcome != batch.Saved {
+			continue
+		}
+		for _, t := range a.Samples.Times {
+			arrived[t] = true
+		}
+		reported = append(reported, a.Lost...)
+		for ; a.Kind == batch.Sequenced && len(owed) > 0 && owed[0].T <= a.Seal; owed = owed[1:] {
+			t := owed[0].T
+			if arrived[t] {
+				continue
+			}
+			if lost++; !slices.ContainsFunc(reported, func(s batch.Span) bool { return s.From < t && t <= s.To }) {
+				h.Fatalf("batch %d of epoch %d is sealed through %d without the scrape at %d", a.Seq, a.Epoch, a.Seal, t)
+			}
+		}
+	}
+	if len(owed) > 10 {
+		h.Fatalf("%d samples were never sealed", len(owed))
+	}
+	return lost
+}
+
+func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.scrape(0)
+		time.Sleep(30 * time.Second) // as a target with a long interval would
+		h.run(30 * time.Second)
+		h.expectState(roster.Live)
+		batches := h.taken(batch.Sequenced)
+		for i, a := range batches {
+			if lag := a.At.Sub(time.UnixMilli(a.Seal)); a.Seal != batches[0].Seal+5000*int64(i) || a.Seal%5000 != 0 || lag > maxDelay {
+				t.Errorf("batch %d is sealed through %d, and came %s later", a.Seq, a.Seal, lag)
+			}
+			if (a.Samples.Layout != nil) != (i == 0) {
+				t.Errorf("batch %d has a layout of %d bytes", a.Seq, len(a.Samples.Layout))
+			}
+		}
+		if len(batches) != 12 {
+			t.Errorf("a minute took %d batches", len(batches))
+		}
+		h.scrape(0)
+		h.stop()
+		h.expectAllSaved()
+		h.expectState(roster.Retired)
+	})
+}
+
+func TestTheShardTakesTheCollectorsPartials(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.cluster.Declare(`sum(rate(parcels_total[1m]))`)
+		h.run(21 * time.Second)
+		if last := h.taken(batch.Sequenced)[3]; h.cluster.Repaired() || last.Plan != 1 || last.Since != batch.Never || len(last.Partials) != 1 {
+			t.Errorf("plan %d, since %d, %d partials, repaired: %v", last.Plan, last.Since, len(last.Partials), h.cluster.Repaired())
+		}
+
+		h.run(15 * time.Minute)
+		h.cluster.Declare(`sum(rate(parcels_total[1m]))`, `max(max_over_time(parcels_total[20m]))`)
+		h.run(time.Minute)
+		if !h.cluster.Repaired() {
+			t.Error("the collector vouches for a window that it has trimmed")
+		}
+		h.run(15 * time.Minute)
+		if h.cluster.Repaired() {
+			t.Error("the collector's window has not grown with the plan")
+		}
+	})
+}
+
+func TestAHangingScrapeHoldsBackOnlyItsOwnSeal(t *testing.T) {
+	withHost(t, func(h *host) {
+		other := &host{T: h.T, cluster: h.cluster, name: "h2", set: h.set}
+		other.scrape(0)
+		h.run(6 * time.Second)
+		started := time.Now().UnixMilli()
+		hold := h.set.Hold([]string{h.name})
+		time.Sleep(9 * time.Second)
+		if own, others := h.cluster.Member(h.name).Seal, h.cluster.Member(other.name).Seal; own >= started || others < started+5000 {
+			t.Errorf("the seals are %d and %d ms after the scrape started", own-started, others-started)
+		}
+		h.commit(hold, h.sample("up", started, 0))
+		synctest.Wait()
+		if own, others := h.cluster.Member(h.name).Seal, h.cluster.Member(other.name).Seal; own != others {
+			t.Errorf("once the scrape has ended, its seal is still %d ms behind", others-own)
+		}
+		h.expectHonestSeals()
+	})
+}
+
+func TestAShortOutageKeepsTheEpoch(t *testing.T) {
+	for _, fault := range []shardtest.Fault{shardtest.Away, shardtest.ReplyLost, shardtest.Undecided} {
+		withHost(t, func(h *host) {
+			h.run(12 * time.Second)
+			h.cluster.SetFault(fault)
+			h.run(time.Minute)
+			h.cluster.SetFault(shardtest.None)
+			h.run(9 * time.Second)
+			if resent := len(h.taken(batch.Resend)); h.epochs() != 1 || resent > 0 || h.set.spool.Producers() != nil {
+				t.Errorf("fault %d: epoch %d, %d batches resent, spooled for %v", fault, h.epochs(), resent, h.set.spool.Producers())
+			}
+			h.stop()
+			h.expectAllSaved()
+			h.expectHonestSeals()
+		})
+	}
+}
+
+func TestARestartDuringAnOutageLosesNothing(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.run(12 * time.Second)
+		h.cluster.SetFault(shardtest.Away)
+		h.run(5 * time.Minute)
+		h.stop()
+		h.start()
+		h.run(time.Minute)
+		h.cluster.SetFault(shardtest.None)
+		h.run(12 * time.Second)
+		h.expectState(roster.Live)
+		if signOffs := len(h.taken(batch.Retire)); h.epochs() != 2 || signOffs > 0 {
+			t.Errorf("epoch %d, after %d sign-offs", h.epochs(), signOffs)
+		}
+		h.stop()
+		h.expectAllSaved()
+		h.expectHonestSeals()
+	})
+}
+
+func TestTheSpoolOfAProducerThatIsGoneIsSentWithoutASeal(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.cluster.SetFault(shardtest.Away)
+		h.run(12 * time.Second)
+		h.stop()
+		h.cluster.SetFault(shardtest.None)
+		h.start()
+		time.Sleep(time.Minute)
+		h.expectAllSaved()
+		if all, resent := h.cluster.Admitted(), h.taken(batch.Resend); len(all) != len(resent) {
+			t.Errorf("of %d batches, %d were resent samples", len(all), len(resent))
+		}
+	})
+}
+
+func TestWhatAFullSpoolDropsIsReportedWithTheNextSeal(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.stop()
+		h.spoolLimit = 8000
+		h.start()
+		h.cluster.SetFault(shardtest.Away)
+		h.run(10 * time.Minute)
+		h.stop()
+		h.cluster.SetFault(shardtest.None)
+		h.start()
+		h.run(12 * time.Second)
+		if lost := h.expectHonestSeals(); lost == 0 || lost > len(h.scraped)*3/4 {
+			t.Errorf("%d of %d samples were lost", lost, len(h.scraped))
+		}
+	})
+}
+
+func TestTwoCollectorsForOneHostBothSaveAndSeldomReopen(t *testing.T) {
+	withHost(t, func(h *host) {
+		twin := newHost(h.T, h.cluster, h.name)
+		for range 1200 {
+			h.scrape(0)
+			time.Sleep(time.Second)
+			twin.scrape(0)
+			time.Sleep(2 * time.Second)
+		}
+		if epochs := h.epochs(); epochs < 4 || epochs > 25 {
+			t.Errorf("an hour took %d epochs", epochs)
+		}
+		twin.stop()
+		h.run(16 * time.Minute)
+		h.expectState(roster.Live)
+		h.stop()
+		h.expectAllSaved()
+		twin.expectAllSaved()
+	})
+}
+
+func TestAShardThatKnowsNothingGetsANewEpoch(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.run(15 * time.Second)
+		h.cluster.Wipe()
+		h.scraped = nil
+		h.run(15 * time.Second)
+		h.expectState(roster.Live)
+		h.stop()
+		h.expectAllSaved()
+	})
+}
+
+func TestAForgottenLayoutIsSentAgain(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.run(15 * time.Second)
+		for i := range knownLayouts {
+			push := batch.Batch{Producer: h.name}
+			push.Samples.Add(h.sample(fmt.Sprint("pushed", i), 0, 0).Labels, []promql.FPoint{{T: time.Now().UnixMilli()}}, nil)
+			if _, err := h.cluster.Send(t.Context(), [][]byte{push.AppendTo(nil)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		h.run(15 * time.Second)
+		h.stop()
+		h.expectAllSaved()
+		asked := slices.ContainsFunc(h.cluster.Admitted(), func(a shardtest.Admission) bool { return a.Verdict.Outcome == batch.UnknownLayout })
+		if !asked || h.epochs() != 1 {
+			t.Errorf("asked for the layout: %v; epoch %d", asked, h.epochs())
+		}
+	})
+}
+
+func TestARemovedTargetSignsOffAndMayComeBack(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.run(15 * time.Second)
+		now, stale := time.Now().UnixMilli(), math.Float64frombits(value.StaleNaN)
+		time.Sleep(4 * time.Second) // Prometheus waits to see whether the target is replaced
+		h.commit(h.set.Hold([]string{h.name}), h.sample("up", now, stale), h.sample("parcels_total", now, stale))
+		time.Sleep(period)
+		sent := len(h.cluster.Admitted())
+		time.Sleep(time.Minute)
+		if signOffs := len(h.taken(batch.Retire)); signOffs != 1 || len(h.cluster.Admitted()) != sent {
+			t.Errorf("%d sign-offs, and %d batches after them", signOffs, len(h.cluster.Admitted())-sent)
+		}
+		h.expectState(roster.Retired)
+		h.run(9 * time.Second)
+		h.expectState(roster.Live)
+		h.stop()
+		h.expectAllSaved()
+	})
+}
+
+func TestAHugeScrapeIsSealedOnlyByItsLastPart(t *testing.T) {
+	withHost(t, func(h *host) {
+		now := time.Now().UnixMilli()
+		var samples []Sample
+		for i := range 1000 {
+			samples = append(samples, h.sample(fmt.Sprint(strings.Repeat("x", 10_000), i), now, 1))
+		}
+		h.commit(h.set.Hold([]string{h.name}), samples...)
+		time.Sleep(period)
+		parts := h.taken(batch.Sequenced)
+		for i, part := range parts {
+			if (part.Seal >= now) != (i == len(parts)-1) || len(parts) < 3 {
+				t.Errorf("part %d of %d is sealed %d ms after the scrape", i, len(parts), part.Seal-now)
+			}
+		}
+		h.expectAllSaved()
+	})
+}
+
+func FuzzSealsStayHonestThroughFaultsAndRestarts(f *testing.F) {
+	for seed := range uint64(12) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		withHost(t, func(h *host) {
+			h.cluster.Declare(`sum(rate(parcels_total[1m]))`)
+			small := rng.IntN(2) == 0
+			if small {
+				h.spoolLimit = 4000
+			}
+			for range 40 {
+				switch rng.IntN(6) {
+				case 0:
+					h.stop()
+					time.Sleep(time.Millisecond)
+					h.start()
+				case 1:
+					h.scrape(time.Duration(1+rng.IntN(10_000)) * time.Millisecond)
+				default:
+					h.cluster.SetFault(shardtest.Fault(rng.IntN(4)))
+					h.run(time.Duration(rng.IntN(1<<rng.IntN(9))) * time.Second)
+				}
+			}
+			h.cluster.SetFault(shardtest.None)
+			h.run(15 * time.Second)
+			h.stop()
+			h.expectHonestSeals()
+			h.expectState(roster.Retired)
+			if !small {
+				h.expectAllSaved()
+			}
+		})
+	})
+}
