@@ -120,9 +120,7 @@ func (s *Samples) decodeTimes(r *reader) {
 		}
 		s.Ends = append(s.Ends, uint32(len(s.Times)))
 		for range run - 1 {
-			for _, t := range s.Times[first : first+n] {
-				s.Times = append(s.Times, t)
-			}
+			s.Times = append(s.Times, s.Times[first:first+n]...)
 			s.Ends = append(s.Ends, uint32(len(s.Times)))
 		}
 	}
