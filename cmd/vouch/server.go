@@ -69,6 +69,6 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&t.Exact.Slots, "exact-slots", 0, "exact queries that run at once (default: a quarter of the cores)")
 	f.Int64Var(&t.Exact.Samples, "exact-samples", 0, "samples that they may read between them (default: by the slots)")
 	f.IntVar(&t.Exact.Queue, "exact-queue", 0, "exact queries of each kind that may wait (default 1024)")
-	durationVar(f, &t.Exact.Wait, "exact-wait", "how long they may wait (default 10s)")
+	durationVar(f, &t.Exact.Wait, "exact-wait", "how long they may wait; 0 means 10s")
 	return f
 }

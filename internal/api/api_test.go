@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promjson"
 	"vouch/internal/query"
 )
 
@@ -111,5 +113,33 @@ func TestARequestMakesOneHopAtMost(t *testing.T) {
 	a.ServeHTTP(w, r)
 	if len(hops) != 1 || w.Code != 503 || !strings.Contains(w.Body.String(), `"refused":"unavailable","plan":0,"watermark":0,"max_staleness":7`) {
 		t.Errorf("after %d hops: %d %s", len(hops), w.Code, w.Body)
+	}
+}
+
+// BenchmarkSend replies with a panel of about 40 KB over loopback. The time includes the client's.
+func BenchmarkSend(b *testing.B) {
+	rng, panel := rand.New(rand.NewPCG(1, 0)), []byte{}
+	for t := int64(0); len(panel) < 40_000; t++ {
+		panel = append(promjson.AppendPoint(panel, 1798761600000+15000*(t%240), 1000*rng.Float64()), ',')
+	}
+	server := httptest.NewServer(handle(func(c *call) error {
+		c.send(http.StatusOK, jsonType, panel)
+		return nil
+	}))
+	defer server.Close()
+	for _, coding := range []string{"identity", "gzip"} {
+		b.Run(coding, func(b *testing.B) {
+			req, _ := http.NewRequest("GET", server.URL, nil)
+			req.Header.Set("Accept-Encoding", coding)
+			for b.Loop() {
+				resp, err := server.Client().Do(req)
+				if err != nil {
+					b.Fatal(err)
+				}
+				n, _ := io.Copy(io.Discard, resp.Body)
+				resp.Body.Close()
+				b.ReportMetric(float64(n), "B/reply")
+			}
+		})
 	}
 }
