@@ -103,7 +103,7 @@ func TestFiftyThousandQueries(t *testing.T) {
 	began := time.Now()
 	must(c.Put(t.Context(), "all", queries))
 	t.Logf("took %s; the record has %d bytes", time.Since(began), len(encode(&record{Edit: &edit{Queries: queries}})))
-	if n := len(c.Plan().Queries()); n != len(queries) {
+	if n := len(c.Plan().QueriesSince(nil)); n != len(queries) {
 		t.Errorf("the plan has %d queries", n)
 	}
 }

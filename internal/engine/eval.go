@@ -111,7 +111,7 @@ func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle
 		return nil, nil, err
 	}
 	v, recycle, err := ev.run(expr, g)
-	return toMatrix(v), recycle, err
+	return ToMatrix(v), recycle, err
 }
 
 // substitute makes a prepared expression ready for the stock engine: it fills the holes, and turns
@@ -227,8 +227,8 @@ func result(m promql.Matrix, g Grid) parser.Value {
 	return v
 }
 
-// toMatrix is the inverse of result.
-func toMatrix(v parser.Value) promql.Matrix {
+// ToMatrix returns a vector as series of one point each, and a matrix as it is.
+func ToMatrix(v parser.Value) promql.Matrix {
 	vector, ok := v.(promql.Vector)
 	if !ok {
 		m, _ := v.(promql.Matrix)

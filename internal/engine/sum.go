@@ -90,7 +90,7 @@ func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matr
 	for _, s := range sums {
 		exact[string(s.Metric.Bytes(nil))] = s.Floats
 	}
-	m := toMatrix(v)
+	m := ToMatrix(v)
 	for _, s := range m {
 		points := exact[string(s.Metric.Bytes(nil))]
 		for i, p := range s.Floats {

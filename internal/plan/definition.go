@@ -81,6 +81,26 @@ func newPart(expr parser.Expr, merge Merge, filter Filter) *Part {
 	return p
 }
 
+// String says what producers do for the part.
+func (p *Part) String() string {
+	switch {
+	case p.Filter.Op != 0:
+		return fmt.Sprintf("each producer ships the series of %s that are %s %g", p.Text, p.Filter.Op, p.Filter.Threshold)
+	case p.Merge.Kind == summary.Value:
+		return "each producer ships the series of " + p.Text
+	}
+	grouping := ""
+	if p.Merge.Without {
+		grouping = " without (" + strings.Join(p.Merge.Grouping, ", ") + ")"
+	} else if len(p.Merge.Grouping) > 0 {
+		grouping = " by (" + strings.Join(p.Merge.Grouping, ", ") + ")"
+	}
+	return fmt.Sprintf("each producer ships its %s%s of %s", kindNames[p.Merge.Kind], grouping, p.Text)
+}
+
+var kindNames = map[summary.Kind]string{summary.Sum: "exact sum", summary.Count: "count", summary.Min: "minimum",
+	summary.Max: "maximum", summary.Moments: "exact moments", summary.Quantile: "quantile sketch"}
+
 // A Definition is what the slices of one panel or rule have in common.
 type Definition struct {
 	ID     ID
@@ -95,6 +115,19 @@ type Definition struct {
 
 // Name is the definition's ID, as people see it.
 func (d *Definition) Name() string { return hex.EncodeToString(d.ID[:6]) }
+
+// Project guesses the labels that a series' result has, for estimates of size.
+func (d *Definition) Project(l labels.Labels) labels.Labels {
+	parser.Inspect(d.Expr, func(n parser.Node, _ []parser.Node) error {
+		if a, ok := n.(*parser.AggregateExpr); ok && a.Op != parser.TOPK && a.Op != parser.BOTTOMK {
+			l = l.MatchLabels(!a.Without, a.Grouping...)
+		} else if c, ok := n.(*parser.Call); ok && c.Func.Name == "histogram_quantile" {
+			l = l.MatchLabels(false, labels.BucketLabel)
+		}
+		return nil
+	})
+	return l
+}
 
 // A Slice is a definition with a value for each lifted label: the unit that is computed and stored.
 type Slice struct {
@@ -112,7 +145,7 @@ func (p *Part) On(step int64, shared map[ID]*Definition) *Slice {
 	if def == nil {
 		def = &Definition{ID: id, Expr: p.expr, Lifted: p.lifted, Merge: p.Merge, Step: step,
 			Selectors: parser.ExtractSelectors(p.expr)}
-		def.Reach, def.Lag = window(p.expr)
+		def.Reach, def.Lag = Window(p.expr)
 		shared[id] = def
 	}
 	return &Slice{ID: hash("%x %d", p.Key, step), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}
@@ -130,8 +163,8 @@ func (s *Slice) Selectors() [][]*labels.Matcher {
 	return all
 }
 
-// window says that at t, expr reads the samples in (t-reach, t-lag].
-func window(expr parser.Expr) (reach, lag int64) {
+// Window says that at t, expr reads the samples in (t-reach, t-lag].
+func Window(expr parser.Expr) (reach, lag int64) {
 	from, to := engine.Span(expr, engine.Grid{}, engine.Lookback)
 	return 1 - from, -to
 }

@@ -73,8 +73,8 @@ func (p locality) localBinary(b *parser.BinaryExpr) bool {
 	case p.named(m.MatchingLabels) != m.On || !p.local(b.LHS) || !p.local(b.RHS):
 		return false
 	}
-	_, left := window(b.LHS)
-	_, right := window(b.RHS)
+	_, left := Window(b.LHS)
+	_, right := Window(b.RHS)
 	return max(left-right, right-left) <= maxLagSpread
 }
 

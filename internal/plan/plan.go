@@ -135,8 +135,15 @@ func (p *Plan) Defines(part *Part) bool { return p.shapes[part.Shape] }
 // Definitions counts the distinct definitions.
 func (p *Plan) Definitions() int { return len(p.definitions) }
 
-// Queries returns the queries that the plan was built from, in no order.
-func (p *Plan) Queries() []Query { return slices.Collect(maps.Keys(p.needs)) }
+// QueriesSince returns, in no order, the plan's queries that an older one lacks, which may be nil.
+func (p *Plan) QueriesSince(older *Plan) (added []Query) {
+	for q, needs := range p.needs {
+		if needs != nil && (older == nil || older.needs[q] == nil) {
+			added = append(added, q)
+		}
+	}
+	return added
+}
 
 // Index returns an index of all the slices.
 func (p *Plan) Index() *Index { return p.index() }

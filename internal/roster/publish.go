@@ -22,6 +22,7 @@ type Standing struct {
 // published is what readers see of a producer now. A query scans these, so they lie side by side.
 type published struct {
 	Standing
+	earliest int64
 	catalog  *Catalog
 	producer *Producer
 }
@@ -94,7 +95,7 @@ func (r *Roster) Publish() {
 			p.history = append(p.history, now.Standing)
 		}
 		now.producer, now.Standing = p, Standing{r.position, p.seal, p.through, int32(p.interval), p.state, p.repaired}
-		if catalogs[i] != nil {
+		if now.earliest = p.earliest; catalogs[i] != nil {
 			now.catalog, r.changes.producers = catalogs[i], append(r.changes.producers, int32(p.Index))
 		}
 		p.touched, p.recatalog = false, false

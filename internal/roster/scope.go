@@ -1,11 +1,13 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/batch"
 	"vouch/internal/engine"
 )
 
@@ -117,19 +119,23 @@ func (s *Scope) match(producer int32, c *Catalog) member {
 	return m
 }
 
-// Size returns how many producers and series can match now, and how many samples those series
-// get in a minute.
-func (s *Scope) Size(r *Roster) (producers, series int, perMinute int64) {
+// A Size is how much a scope's selectors can match.
+type Size struct {
+	Series    int
+	PerMinute int64 // samples
+	Earliest  int64 // no sample is older
+}
+
+// Size measures the scope at the newest published position.
+func (s *Scope) Size(r *Roster) Size {
 	const assumedInterval = 15_000
-	members := s.refresh(r)
+	members, size := s.refresh(r), Size{Earliest: -batch.Never}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, m := range members {
-		interval := int64(r.published[m.producer].interval)
-		if interval == 0 {
-			interval = assumedInterval
-		}
-		series, perMinute = series+int(m.series), perMinute+max(1, int64(m.series)*60_000/interval)
+		p := &r.published[m.producer]
+		size.Series, size.Earliest = size.Series+int(m.series), min(size.Earliest, p.earliest)
+		size.PerMinute += max(1, int64(m.series)*60_000/int64(cmp.Or(p.interval, assumedInterval)))
 	}
-	return len(members), series, perMinute
+	return size
 }

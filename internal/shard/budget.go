@@ -37,12 +37,12 @@ func (s *Shard) Budget() Budget {
 }
 
 // CheckProducer says how a producer that feeds a definition so many series is over budget, if it is.
-func (b Budget) CheckProducer(def *plan.Definition, series int) string {
+func (b Budget) CheckProducer(id string, def *plan.Definition, series int) string {
 	if series > b.ProducerSeries {
-		return fmt.Sprintf("has %d series for it, and the budget is %d", series, b.ProducerSeries)
+		return fmt.Sprintf("producer %s has %d series for it, and the budget is %d", id, series, b.ProducerSeries)
 	}
 	if samples := int64(series) * (def.Reach - def.Lag) / plan.BaseStep.Milliseconds(); samples > b.ProducerSamples {
-		return fmt.Sprintf("would read about %d samples at each step, and the budget is %d", samples, b.ProducerSamples)
+		return fmt.Sprintf("producer %s would read about %d samples at each step, and the budget is %d", id, samples, b.ProducerSamples)
 	}
 	return ""
 }

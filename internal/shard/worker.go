@@ -89,8 +89,8 @@ func (s *Shard) addTasks(w *worker, ix *plan.Index) {
 		if t == nil || t.closed || slices.ContainsFunc(had, func(o task) bool { return o.table == t }) {
 			continue
 		}
-		if why := s.budget.CheckProducer(m.Slice.Def, len(m.Series)); why != "" {
-			s.close(t, "producer "+w.ID+" "+why)
+		if why := s.budget.CheckProducer(w.ID, m.Slice.Def, len(m.Series)); why != "" {
+			s.close(t, why)
 			continue
 		}
 		w.tasks, w.next = append(w.tasks, task{Task: partial.Bind(m, w.names), table: t, namedAt: t.renamed}), batch.Never

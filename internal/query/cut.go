@@ -1,0 +1,59 @@
+package query
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+)
+
+const cutFormat = 1
+
+// A cut fixes one position for every producer.
+type cut struct {
+	positions []uint64 // by shard
+	taken     int64
+	// ceiling is the watermark of the answer that the cut came with. Summaries may hold it back to
+	// their grid, and the same request must mean the same time when it is put to exact data.
+	ceiling int64
+}
+
+func (c cut) String() string {
+	b := make([]byte, 0, 128)
+	b = binary.AppendVarint(append(b, cutFormat), c.taken)
+	b = binary.AppendVarint(b, c.taken-c.ceiling)
+	for _, p := range c.positions {
+		b = binary.AppendUvarint(b, p)
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
+
+var errCut = errors.New("the cut is not one of this cluster's; copy it whole from a certificate")
+
+func parseCut(text string, shards int) (c cut, err error) {
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(b) < 5 || b[0] != cutFormat || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
+		return c, errCut
+	}
+	b = b[1 : len(b)-4]
+	var times [2]int64
+	for i := range times {
+		v, n := binary.Varint(b)
+		if n <= 0 || v > 1<<50 || v < -1<<50 {
+			return c, errCut
+		}
+		times[i], b = v, b[n:]
+	}
+	c.taken, c.ceiling = times[0], times[0]-times[1]
+	for len(b) > 0 {
+		p, n := binary.Uvarint(b)
+		if n <= 0 {
+			return c, errCut
+		}
+		c.positions, b = append(c.positions, p), b[n:]
+	}
+	if len(c.positions) != shards {
+		return c, errCut
+	}
+	return c, nil
+}

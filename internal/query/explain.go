@@ -1,0 +1,106 @@
+package query
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/roster"
+	"vouch/internal/shard"
+	"vouch/internal/summary"
+)
+
+// Explain says where a query's answers will come from once it is planned, and at what cost on the
+// fleet as it is now.
+func (e *Engine) Explain(ctx context.Context, q plan.Query) Explanation {
+	x := Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
+	p, err := prepare(q.Expr, e.cfg.ProducerLabel)
+	switch {
+	case err != nil:
+		x.Source, x.Reason = "invalid", err.Error()
+		return x
+	case len(p.selectors) == 0:
+		x.Reason = "it reads no series"
+		return x
+	case p.split == nil:
+		x.Source, x.Reason = string(certificate.Exact), p.unplannable.Error()
+		return x
+	}
+	shards, unavailable := e.cfg.Shards(ctx)
+	for i, h := range p.split.Holes {
+		entry := h.Entry(q, map[plan.ID]*plan.Definition{})
+		x.Definitions = append(x.Definitions, entry.Def.Name())
+		if i > 0 {
+			x.Reason += "; "
+		}
+		x.Reason += h.Part.String()
+		producers := 0
+		for _, s := range shards {
+			c := estimate(s, entry)
+			producers, x.Series, x.RowsPerStep, x.Bytes = producers+c.producers, x.Series+c.series, x.RowsPerStep+c.rows, x.Bytes+c.bytes
+			if c.overBudget != "" {
+				x.Source, x.Reason = string(certificate.Exact), "it is over the plan's budget: "+c.overBudget
+				return x
+			}
+		}
+		x.Producers = max(x.Producers, producers)
+	}
+	if unavailable != nil {
+		x.Reason += fmt.Sprintf(" (its cost is not known: %v)", unavailable)
+	}
+	return x
+}
+
+type cost struct {
+	producers, series, rows int
+	bytes                   int64
+	overBudget              string
+}
+
+// estimate takes each series to keep its labels, and to pass no threshold.
+func estimate(s *shard.Shard, entry plan.Entry) (c cost) {
+	const rowBytes, binBytes = 20, 2
+	var selectors []roster.Selector
+	for _, matchers := range entry.Selectors() {
+		selectors = append(selectors, roster.NewSelector(matchers))
+	}
+	var reading roster.Reading
+	if reading.Reset(); s.Roster().Read(roster.NewScope(selectors), s.Position(), batch.Span{}, &reading) != nil {
+		return c
+	}
+	catalogs := reading.Complete
+	for _, a := range reading.Absent {
+		catalogs = append(catalogs, a.Catalog)
+	}
+	groups := map[uint64]bool{}
+	for _, catalog := range catalogs {
+		series := 0
+		for i, sel := range selectors {
+			sel.Active(catalog, func(l labels.Labels) {
+				if series++; i == 0 && entry.Filter.Op == 0 {
+					groups[entry.Def.Merge.Group(entry.Def.Project(l)).Hash()] = true
+				}
+			})
+		}
+		if c.producers, c.series = c.producers+1, c.series+series; c.overBudget == "" {
+			c.overBudget = s.Budget().CheckProducer(catalog.ID, entry.Def, series)
+		}
+	}
+	c.rows, c.bytes = len(groups), int64(len(groups))*rowBytes
+	if entry.Def.Merge.Kind == summary.Quantile {
+		c.bytes += int64(min(c.series, 1000*c.rows)) * binBytes
+	}
+	c.bytes *= entry.History / entry.Def.Step
+	var actual certificate.Part
+	if s.Inspect(entry.ID, engine.Grid{}, s.Position(), &actual, nil); actual.OverBudget != "" {
+		c.overBudget = actual.OverBudget
+	} else if c.overBudget == "" {
+		c.overBudget = s.Budget().CheckSlice(c.bytes)
+	}
+	return c
+}

@@ -1,0 +1,241 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/batch"
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/promjson"
+	"vouch/internal/shard"
+)
+
+// maxMemos is the number of grids on which one expression's points are kept.
+const maxMemos = 4
+
+// A memo keeps a range query's finished points as JSON, so that a refresh computes one new step
+// and copies the rest. It holds the answer over all saved samples: what is withheld depends on the
+// request, and is left out while copying.
+type memo struct {
+	mu        sync.Mutex
+	shards    []*shard.Shard
+	positions []uint64 // the cut at which its points were last known to hold
+	entries   []plan.Entry
+
+	grid   engine.Grid
+	series []*memoSeries // sorted by labels
+	bounds []float64     // by step
+	bytes  int64
+}
+
+type memoKey struct{ step, phase, steps int64 }
+
+type memoSeries struct {
+	labels labels.Labels
+	head   []byte // its JSON, up to the points
+	// The API lists floats and histograms apart.
+	floats, histograms track
+}
+
+// A track is points, each followed by a comma.
+type track struct {
+	text []byte
+	ends []uint32 // of each step's text; it may stop short where no point follows
+}
+
+// end returns the length of the first steps.
+func (t *track) end(steps int) uint32 {
+	if steps = min(steps, len(t.ends)); steps == 0 {
+		return 0
+	}
+	return t.ends[steps-1]
+}
+
+// add appends a step's point.
+func (t *track) add(step int, point []byte) {
+	for len(t.ends) < step {
+		t.ends = append(t.ends, uint32(len(t.text)))
+	}
+	if need := len(t.text) + len(point) + 1; need > cap(t.text) { // It slides more than it grows.
+		t.text = append(make([]byte, 0, need+need/8+len(point)), t.text...)
+	}
+	t.text = append(append(t.text, point...), ',')
+	t.ends = append(t.ends, uint32(len(t.text)))
+}
+
+// keep drops all but the steps from first up to end.
+func (t *track) keep(first, end int) {
+	from, to := t.end(first), t.end(end)
+	t.text, t.ends = t.text[:to], t.ends[:min(end, len(t.ends))]
+	if first > 0 {
+		t.text, t.ends = slices.Delete(t.text, 0, int(from)), slices.Delete(t.ends, 0, min(first, len(t.ends)))
+		for i := range t.ends {
+			t.ends[i] -= from
+		}
+	}
+}
+
+// memo returns the request's, or nil if it is not of the kind that recurs.
+func (a *attempt) memo() *memo {
+	q, g := a.query, a.req.Grid
+	if g.Step == 0 || a.req.Encode == nil || a.req.Cut != "" || a.req.Limit > 0 || q.split == nil {
+		return nil
+	}
+	key := memoKey{g.Step, g.Start % g.Step, int64(g.Len())}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for other, m := range q.memos {
+		// A range that is no multiple of the step has now one step more, now one less.
+		if other.step == key.step && other.phase == key.phase && max(other.steps-key.steps, key.steps-other.steps) <= 1 {
+			return m
+		}
+	}
+	if q.memos == nil || len(q.memos) == maxMemos {
+		q.memos = map[memoKey]*memo{}
+		q.bytes.Store(q.ownBytes)
+	}
+	q.memos[key] = new(memo)
+	return q.memos[key]
+}
+
+// refresh brings a memo to the attempt's cut and grid, and answers from it.
+func (a *attempt) refresh(ctx context.Context, m *memo) error {
+	g := a.grid
+	// One step before the start stays, for a viewer whose clock is a little behind.
+	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m)
+	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
+		m.grid, m.series, m.bounds = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil
+	} else {
+		m.keep(first, end)
+	}
+	m.shards, m.positions, m.entries = a.shards, a.cut.positions, a.entries
+	if rest := (engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}); rest.Len() > 0 {
+		r, err := a.evaluate(ctx, rest)
+		if err != nil {
+			return err
+		}
+		m.extend(rest, r)
+		if a.annotate(r.notes); len(r.notes) > 0 {
+			defer func() { m.shards = nil }() // The engine's remarks are on all steps at once, so none can be kept.
+		}
+		bytes := m.size()
+		a.query.bytes.Add(bytes - m.bytes)
+		m.bytes = bytes
+	}
+	first = int((g.Start - m.grid.Start) / g.Step)
+	a.bound(m.bounds[first : first+g.Len()])
+	blank := a.decideCoverage()
+	data, empty := m.appendData(a.req.Encode, first, first+g.Len(), &a.withheld)
+	a.answer.Data, a.evidence.Blank = data, empty && blank
+	return nil
+}
+
+// validSteps counts the memo's steps up to the first that a later record has touched.
+func (a *attempt) validSteps(m *memo) int {
+	if !slices.Equal(m.shards, a.shards) || !slices.EqualFunc(m.entries, a.entries, func(x, y plan.Entry) bool { return x.ID == y.ID }) {
+		return 0
+	}
+	stable := -batch.Never
+	for _, entry := range a.entries {
+		for i, s := range a.shards {
+			stable = min(stable, s.Stable(entry.ID, m.positions[i])) // A step inside a subquery feeds only later ones.
+		}
+	}
+	if stable <= m.grid.Start {
+		return 0
+	}
+	return int(min(int64(m.grid.Len()), (stable-m.grid.Start-1)/m.grid.Step+1))
+}
+
+func (m *memo) keep(first, end int) {
+	if first == 0 && end == m.grid.Len() {
+		return
+	}
+	m.series = slices.DeleteFunc(m.series, func(s *memoSeries) bool {
+		s.floats.keep(first, end)
+		s.histograms.keep(first, end)
+		return len(s.floats.text)+len(s.histograms.text) == 0
+	})
+	m.bounds = slices.Delete(m.bounds[:end], 0, first)
+	m.grid.Start, m.grid.End = m.grid.At(first), m.grid.At(end-1)
+}
+
+// extend appends the result of the steps that follow the memo's.
+func (m *memo) extend(g engine.Grid, r result) {
+	m.grid.End = g.End
+	if m.bounds = append(m.bounds, r.bounds...); r.bounds == nil {
+		m.bounds = append(m.bounds, make([]float64, g.Len())...)
+	}
+	step := func(t int64) int { return int((t - m.grid.Start) / g.Step) }
+	point := make([]byte, 0, 64)
+	for _, s := range r.value.(promql.Matrix) {
+		i, ok := slices.BinarySearchFunc(m.series, s.Metric, func(s *memoSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
+		if !ok {
+			head := promjson.AppendLabels([]byte(`{"metric":`), s.Metric)
+			m.series = slices.Insert(m.series, i, &memoSeries{labels: s.Metric, head: head})
+		}
+		for _, p := range s.Floats {
+			point = promjson.AppendPoint(point[:0], p.T, p.F)
+			m.series[i].floats.add(step(p.T), point)
+		}
+		for _, p := range s.Histograms {
+			point = promjson.AppendHistogramPoint(point[:0], p.T, p.H)
+			m.series[i].histograms.add(step(p.T), point)
+		}
+	}
+}
+
+func (m *memo) size() (bytes int64) {
+	for _, s := range m.series {
+		bytes += int64(256 + cap(s.floats.text) + cap(s.histograms.text) + 4*cap(s.floats.ends))
+	}
+	return bytes
+}
+
+// appendData writes the API's `data` for the steps from first up to end, less what is withheld.
+func (m *memo) appendData(dst []byte, first, end int, withheld *withholding) (_ []byte, empty bool) {
+	dst = append(dst, `{"resultType":"matrix","result":[`...)
+	start, hasBare := len(dst), false
+	var spans []batch.Span
+	for _, s := range m.series {
+		spans, hasBare = withheld.of(s.labels, spans[:0]), hasBare || s.labels.IsEmpty()
+		before := len(dst)
+		dst = append(dst, s.head...)
+		dst = m.appendTrack(dst, `,"values":[`, &s.floats, first, end, spans)
+		dst = m.appendTrack(dst, `,"histograms":[`, &s.histograms, first, end, spans)
+		if len(dst) == before+len(s.head) {
+			dst = dst[:before]
+		} else {
+			dst = append(dst, "},"...)
+		}
+	}
+	if empty = len(dst) == start; !empty {
+		dst = dst[:len(dst)-1]
+	}
+	*withheld = withheld.dropIdle(hasBare)
+	return append(dst, "]}"...), empty
+}
+
+func (m *memo) appendTrack(dst []byte, opening string, t *track, first, end int, withheld []batch.Span) []byte {
+	before := len(dst)
+	dst = append(dst, opening...)
+	if len(withheld) == 0 {
+		dst = append(dst, t.text[t.end(first):t.end(end)]...)
+	} else {
+		for i := first; i < min(end, len(t.ends)); i++ {
+			if !within(withheld, m.grid.At(i)) {
+				dst = append(dst, t.text[t.end(i):t.ends[i]]...)
+			}
+		}
+	}
+	if len(dst) == before+len(opening) {
+		return dst[:before]
+	}
+	dst[len(dst)-1] = ']'
+	return dst
+}

@@ -1,0 +1,155 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/coverage"
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/roster"
+)
+
+const (
+	cacheBytes = 2 << 30
+	// idleFor is how long a query that recurred is kept, and oneOffFor one that has not yet.
+	idleFor   = 10 * 60_000
+	oneOffFor = 3 * 60_000
+)
+
+// prepared is all that is worth keeping about an expression from one request to the next.
+type prepared struct {
+	expr        parser.Expr
+	selectors   []roster.Selector
+	split       *plan.Split // nil if unplannable says why
+	unplannable error
+	key         string
+	rule        *coverage.Rule // nil if it depends on the request
+	reach, lag  int64          // as of a definition, if split is not nil
+
+	uses, usedAt atomic.Int64
+	ownBytes     int64
+	bytes        atomic.Int64 // with its memos
+
+	mu     sync.Mutex
+	scopes []*roster.Scope // by shard
+	memos  map[memoKey]*memo
+}
+
+func prepare(text, producerLabel string) (*prepared, error) {
+	expr, err := engine.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	q := &prepared{expr: expr, ownBytes: int64(4096 + 16*len(text))}
+	q.bytes.Store(q.ownBytes)
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if s, ok := node.(*parser.VectorSelector); ok {
+			q.selectors = append(q.selectors, roster.NewSelector(s.LabelMatchers))
+		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
+			target := labels.MustNewMatcher(labels.MatchEqual, labels.MetricName, "target_info")
+			q.selectors = append(q.selectors, roster.NewSelector([]*labels.Matcher{target}))
+		}
+		return nil
+	})
+	if q.split, q.unplannable = plan.SplitQuery(expr, producerLabel); q.split == nil {
+		return q, nil
+	}
+	for _, h := range q.split.Holes {
+		q.key += string(h.Part.Key[:])
+	}
+	resolved, err := engine.Resolve(expr, engine.Grid{})
+	if err != nil {
+		return nil, err
+	}
+	q.rule = coverage.NewRule(resolved, producerLabel)
+	q.reach, q.lag = plan.Window(resolved)
+	return q, nil
+}
+
+func (q *prepared) scopesFor(shards int) []*roster.Scope {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.scopes) < shards {
+		q.scopes = append(q.scopes, roster.NewScope(q.selectors))
+	}
+	return q.scopes
+}
+
+// A cache holds prepared queries by their text.
+type cache struct {
+	mu      sync.RWMutex
+	queries map[string]*prepared
+	bytes   int64 // at the last sweep, and added since
+}
+
+func (c *cache) get(text, producerLabel string, now int64) (*prepared, error) {
+	c.mu.RLock()
+	q := c.queries[text]
+	c.mu.RUnlock()
+	if q == nil {
+		var err error
+		if q, err = prepare(text, producerLabel); err != nil {
+			return nil, err
+		}
+		q = c.put(text, q)
+	}
+	q.uses.Add(1)
+	q.usedAt.Store(now)
+	return q, nil
+}
+
+func (c *cache) put(text string, q *prepared) *prepared {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if first := c.queries[text]; first != nil {
+		return first
+	}
+	if c.queries == nil {
+		c.queries = map[string]*prepared{}
+	}
+	if c.bytes < cacheBytes {
+		c.queries[text], c.bytes = q, c.bytes+q.bytes.Load()
+	}
+	return q
+}
+
+// sweep drops idle queries, and then the least used until there is room for new ones.
+func (c *cache) sweep(now int64) {
+	c.mu.RLock()
+	queries := maps.Clone(c.queries)
+	c.mu.RUnlock()
+	var bytes int64
+	var drop []string
+	type ranked struct {
+		text string
+		uses int64
+	}
+	var kept []ranked
+	for text, q := range queries {
+		idle, uses := now-q.usedAt.Load(), q.uses.Load()
+		if idle > idleFor || uses < 2 && idle > oneOffFor {
+			drop = append(drop, text)
+		} else {
+			kept, bytes = append(kept, ranked{text, uses}), bytes+q.bytes.Load()
+		}
+	}
+	if bytes > cacheBytes*3/4 {
+		slices.SortFunc(kept, func(a, b ranked) int { return cmp.Compare(a.uses, b.uses) })
+		for ; bytes > cacheBytes*3/4 && len(kept) > 0; kept = kept[1:] {
+			drop, bytes = append(drop, kept[0].text), bytes-queries[kept[0].text].bytes.Load()
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, text := range drop {
+		delete(c.queries, text)
+	}
+	c.bytes = bytes
+}

@@ -1,0 +1,169 @@
+// Package query answers PromQL with a certificate: from summaries if they pass the seven checks,
+// else from raw samples at the same cut, or not at all.
+package query
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/exact"
+	"vouch/internal/plan"
+	"vouch/internal/shard"
+)
+
+const (
+	// attempts bounds the rereads of a query that keeps meeting a revision in mid-publication.
+	attempts   = 5
+	retryPause = 200 * time.Microsecond
+)
+
+// Config ties an engine to its server.
+type Config struct {
+	ProducerLabel string
+	// Shards returns once this node has every write that was acknowledged before the call.
+	Shards func(context.Context) ([]*shard.Shard, error)
+	Plan   func() *plan.Plan
+	// Saw hears of each query that summaries could answer. key names the slices that it needs.
+	Saw    func(key string, q plan.Query)
+	Budget *exact.Budget
+	Logger *slog.Logger
+	// Now is time.Now, unless time is simulated.
+	Now func() time.Time
+}
+
+// An Engine is a query node. It is safe for concurrent use.
+type Engine struct {
+	cfg   Config
+	cache cache
+}
+
+// New returns an engine. Its cache grows to its limit unless Run is called.
+func New(cfg Config) *Engine {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	return &Engine{cfg: cfg}
+}
+
+// Query answers a request. The answer is never nil, and has a certificate even beside an error,
+// which is a *certificate.Refusal, Invalid, or the engine's own.
+func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
+	a := e.newAttempt(req)
+	err := a.run(ctx)
+	c := &a.answer.Certificate
+	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok {
+		c.Refused = refusal.Reason
+	}
+	if err != nil {
+		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
+		return a.answer, err
+	}
+	if warning := c.Warning(); warning != "" {
+		a.answer.Warnings = append(a.answer.Warnings, warning)
+	}
+	a.answer.Infos = append(a.answer.Infos, c.Info())
+	return a.answer, nil
+}
+
+// An attempt is one request on its way to an answer.
+type attempt struct {
+	*Engine
+	req    Request
+	now    int64
+	answer *Answer
+	query  *prepared
+	plan   *plan.Plan
+	quiet  bool // it is no client's, so nothing is to be learned from it
+
+	view
+	grid     engine.Grid // the request's, up to the watermark
+	evidence certificate.Evidence
+	entries  []plan.Entry // for each hole
+	withheld withholding
+}
+
+func (e *Engine) newAttempt(req Request) *attempt {
+	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
+	a.answer.Certificate = certificate.Certificate{Plan: a.plan.Version, MaxStaleness: req.MaxStaleness.Seconds(), Error: certificate.NoError}
+	return a
+}
+
+func (a *attempt) run(ctx context.Context) (err error) {
+	if a.query, err = a.cache.get(a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
+		return Invalid{err}
+	}
+	if t := a.query.expr.Type(); a.req.Grid.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
+		return Invalid{errors.New("a range query must give a scalar or an instant vector, not a " + parser.DocumentedType(t))}
+	}
+	if len(a.query.selectors) == 0 {
+		return a.constant(ctx)
+	}
+	if a.shards, err = a.cfg.Shards(ctx); err != nil {
+		return err
+	}
+	defer a.release()
+	if a.req.Source != certificate.Exact {
+		failure, err := a.fromSummaries(ctx)
+		if a.learn(); err != nil || failure == nil {
+			return err
+		}
+		if a.req.Source == certificate.Summary {
+			return failure
+		}
+	}
+	return a.fromRaw(ctx)
+}
+
+// constant answers a query that reads no series, which is complete at any time.
+func (a *attempt) constant(ctx context.Context) error {
+	c := &a.answer.Certificate
+	if c.Source = a.req.Source; c.Source == certificate.Auto {
+		c.Source = certificate.Summary
+	}
+	c.Watermark, a.evidence.Bound = certificate.Seconds(max(a.now, a.req.Grid.End)), certificate.NoError
+	c.Checks, _ = a.evidence.Verify(nil)
+	value, notes, err := engine.Eval(ctx, a.query.expr, a.req.Grid, engine.Input{})
+	if err == nil {
+		a.annotate(notes)
+		a.deliver(value)
+	}
+	return err
+}
+
+// learn tells the planner what a client like this one will ask next.
+func (a *attempt) learn() {
+	const recent, finest = 10 * time.Minute, 5 * time.Second
+	g := a.req.Grid
+	if a.quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
+		return
+	}
+	q := plan.Query{Expr: a.req.Expr, Step: plan.BaseStep}
+	if g.Step != 0 {
+		q.Step, q.Range = millis(gcd(g.Step, g.Start)), millis(max(a.now-g.Start-g.Step, g.End-g.Start, 1))
+		if q.Step < finest && q.Step != millis(g.Step) {
+			return // Its next start will be just as arbitrary.
+		}
+	} else if a.offGrid() && g.End%finest.Milliseconds() == 0 {
+		q.Step = finest
+	}
+	a.cfg.Saw(a.query.key+q.Step.String(), q)
+}
+
+func (a *attempt) usualLookback() bool {
+	return a.req.Lookback == 0 || a.req.Lookback == engine.Lookback
+}
+
+func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return max(a, -a)
+}

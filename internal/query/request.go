@@ -1,0 +1,71 @@
+package query
+
+import (
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/exact"
+)
+
+// A Request is an instant or a range query.
+type Request struct {
+	Expr string
+	Grid engine.Grid
+	Options
+
+	// Encode, if not nil, asks for Answer.Data instead of Answer.Value, appended to this buffer.
+	Encode []byte
+}
+
+// Options are what a client may demand of an answer.
+type Options struct {
+	MaxStaleness  time.Duration
+	MaxError      float64
+	ErrorKind     certificate.ErrorKind
+	MinConfidence float64
+	MinCoverage   float64
+	Source        certificate.Source
+	Full          bool   // list every absent producer and withheld group
+	Cut           string // from an earlier certificate
+
+	Lookback time.Duration // 0 for the cluster's; any other value means exact
+	Limit    int           // the most series to return; 0 for all
+	Class    exact.Class
+}
+
+// Defaults are the options of a client that knows nothing of Vouch.
+func Defaults() Options {
+	return Options{
+		MaxStaleness: time.Minute, MaxError: 0.01, ErrorKind: certificate.Relative,
+		MinConfidence: 1, MinCoverage: 0.9, Source: certificate.Auto,
+	}
+}
+
+// An Answer is a query's result. Its certificate is filled in even beside an error.
+type Answer struct {
+	Value           parser.Value
+	Data            []byte // Request.Encode, followed by the API's `data` object
+	Warnings, Infos []string
+	Certificate     certificate.Certificate
+}
+
+// Invalid is the error for a request that is wrong in itself, such as bad PromQL.
+type Invalid struct{ error }
+
+func (e Invalid) Unwrap() error { return e.error }
+
+// An Explanation says where a query's answers will come from once it is planned.
+type Explanation struct {
+	Expr   string `json:"expr"`
+	Source string `json:"source"` // summary, exact or invalid
+	Reason string `json:"reason"`
+
+	Definitions []string `json:"definitions,omitempty"`
+	Producers   int      `json:"producers"`
+	Series      int      `json:"series"`
+	RowsPerStep int      `json:"rows_per_step"`
+	Bytes       int64    `json:"bytes"` // of summaries, on each server
+}

@@ -1,0 +1,74 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/batch"
+	"vouch/internal/roster"
+)
+
+// Raw returns every acknowledged sample, for listing series and labels.
+func (e *Engine) Raw(ctx context.Context) (storage.Queryable, error) {
+	shards, err := e.cfg.Shards(ctx)
+	var all union
+	for _, s := range shards {
+		all = append(all, s.Latest())
+	}
+	return all, err
+}
+
+// Metadata returns the distinct descriptions of metric families, sorted.
+func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
+	shards, err := e.cfg.Shards(ctx)
+	var all []batch.Metadata
+	for _, s := range shards {
+		all = append(all, s.Roster().Metadata()...)
+	}
+	slices.SortFunc(all, func(a, b batch.Metadata) int {
+		return slices.Compare([]string{a.Metric, a.Type, a.Unit, a.Help}, []string{b.Metric, b.Type, b.Unit, b.Help})
+	})
+	return slices.Compact(all), err
+}
+
+// Fleet returns every producer, sorted by ID.
+func (e *Engine) Fleet(ctx context.Context) ([]roster.Member, error) {
+	shards, err := e.cfg.Shards(ctx)
+	var all []roster.Member
+	for _, s := range shards {
+		all = s.Roster().Members(all)
+	}
+	slices.SortFunc(all, func(a, b roster.Member) int { return strings.Compare(a.ID, b.ID) })
+	return all, err
+}
+
+// Rollout is how far the newest plan has come on this server. A version is active once the shards
+// keep it. Collectors follow in their own time, and are repaired until they do.
+type Rollout struct {
+	Active           uint64  `json:"active"`
+	RollingOut       *uint64 `json:"rolling_out"`
+	Backfilling      bool    `json:"backfilling"`
+	Definitions      int     `json:"definitions"`
+	Slices           int     `json:"slices"`
+	CollectorsBehind int     `json:"collectors_behind"`
+	Bytes            int64   `json:"bytes"`
+}
+
+// Rollout reports on the plan.
+func (e *Engine) Rollout(ctx context.Context) (Rollout, error) {
+	p := e.cfg.Plan()
+	r := Rollout{Active: p.Version, Definitions: p.Definitions(), Slices: len(p.Entries)}
+	shards, err := e.cfg.Shards(ctx)
+	for _, s := range shards {
+		status := s.Status()
+		r.Active, r.Backfilling = min(r.Active, status.Plan), r.Backfilling || status.Backfilling
+		r.CollectorsBehind, r.Bytes = r.CollectorsBehind+status.CollectorsBehind, r.Bytes+status.Bytes
+	}
+	if r.Active < p.Version {
+		r.RollingOut, r.Backfilling = &p.Version, true
+	}
+	return r, err
+}

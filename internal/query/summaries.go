@@ -1,0 +1,172 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/partial"
+	"vouch/internal/plan"
+)
+
+// errCheck means that the evidence now holds a reason not to use summaries.
+var errCheck = errors.New("a check failed")
+
+// fromSummaries answers, or returns the check that failed.
+func (a *attempt) fromSummaries(ctx context.Context) (failure *certificate.Refusal, err error) {
+	m := a.memo()
+	if m != nil {
+		m.mu.Lock() // Before the cut is fixed, so that a memo's cuts only move forward.
+		defer m.mu.Unlock()
+	}
+	for range attempts {
+		a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
+		if err := a.look(ctx); err != nil {
+			return nil, err
+		}
+		a.inspect()
+		if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
+			if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
+				return nil, err
+			}
+		}
+		if failure = a.certify(certificate.Summary); failure == nil {
+			return nil, nil
+		} else if a.evidence.Blank {
+			return nil, failure // The raw store lacks the same producers.
+		} else if failure.Reason != certificate.Unavailable {
+			break
+		}
+		time.Sleep(retryPause)
+	}
+	return failure, nil
+}
+
+func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
+	if a.grid.Len() == 0 {
+		a.deliver(promql.Matrix{})
+		return nil
+	}
+	if m != nil {
+		return a.refresh(ctx, m)
+	}
+	r, err := a.evaluate(ctx, a.grid)
+	if err == nil {
+		a.annotate(r.notes)
+		a.bound(r.bounds)
+		a.finish(r.value)
+	}
+	return err
+}
+
+// inspect chooses a slice for each hole, and gathers the shards' evidence on it.
+func (a *attempt) inspect() {
+	e := &a.evidence
+	if e.Unplannable = a.query.unplannable; !a.usualLookback() {
+		e.Unplannable = errors.New("it sets its own lookback_delta")
+	}
+	if e.Unplannable != nil {
+		return
+	}
+	if a.grid.Step == 0 {
+		a.alignInstant()
+	}
+	holes := a.query.split.Holes
+	a.entries, e.Parts = make([]plan.Entry, len(holes)), make([]certificate.Part, len(holes))
+	var notes []partial.Note
+	for i, h := range holes {
+		g, entries := h.Grid(a.grid), a.plan.Lookup(h.Part)
+		e.Parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), Bound: len(entries) > 0}
+		for _, entry := range entries {
+			if step := entry.Def.Step; g.Start%step != 0 || g.Step%step != 0 {
+				continue
+			}
+			p := certificate.Part{Defined: true, Bound: true, OnGrid: true, First: g.Start, Last: g.End, From: batch.Never, Stable: -batch.Never}
+			for j, s := range a.shards {
+				notes = s.Inspect(entry.ID, g, a.cut.positions[j], &p, notes)
+			}
+			if a.entries[i], e.Parts[i] = entry, p; !p.Dropped && p.From <= p.First {
+				break
+			}
+		}
+	}
+	for _, n := range notes {
+		if n.Warning {
+			a.answer.Warnings = append(a.answer.Warnings, n.Text)
+		} else {
+			a.answer.Infos = append(a.answer.Infos, n.Text)
+		}
+	}
+}
+
+// alignInstant holds the watermark back to the newest complete step, if the time asked for lies
+// between that and the next. The answer then says that it is for that step.
+func (a *attempt) alignInstant() {
+	t, step := a.grid.End, int64(1)
+	for _, h := range a.query.split.Holes {
+		entries := a.plan.Lookup(h.Part)
+		if h.Nested() || len(entries) == 0 {
+			continue
+		}
+		on := max(0, slices.IndexFunc(entries, func(e plan.Entry) bool { return t%e.Def.Step == 0 }))
+		step = step / gcd(step, entries[on].Def.Step) * entries[on].Def.Step
+	}
+	if newest := partial.Floor(a.evidence.Watermark, step); t > newest {
+		a.setWatermark(newest)
+	}
+}
+
+func (a *attempt) offGrid() bool {
+	return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Bound && !p.OnGrid })
+}
+
+// bound declares the widest of the steps' errors.
+func (a *attempt) bound(steps []float64) {
+	if len(steps) > 0 && slices.Max(steps) != 0 {
+		a.evidence.Bound = certificate.Bound{Kind: certificate.Relative, Bound: slices.Max(steps), Confidence: 1}
+	}
+}
+
+// evaluate fills the holes from the shards' summaries, and runs the rest of the query on them.
+func (a *attempt) evaluate(ctx context.Context, g engine.Grid) (r result, err error) {
+	split := a.query.split
+	// Take all the rows first. They do not change, so the work on them races no revision.
+	gathered := make([]*rows, len(split.Holes))
+	for i, h := range split.Holes {
+		gathered[i] = a.gather(i, h.Grid(g))
+		defer gathered[i].release()
+	}
+	var sketch *filling
+	in := engine.Input{Holes: make(map[string]promql.Matrix, len(split.Holes))}
+	for i, h := range split.Holes {
+		f, err := a.fill(i, gathered[i])
+		if err != nil {
+			return r, err
+		}
+		if in.Holes[h.Name] = f.values; h.Op == parser.QUANTILE {
+			sketch = &f
+		}
+	}
+	if r.value, r.notes, err = engine.Eval(ctx, split.Expr, g, in); err != nil || sketch == nil {
+		return r, err
+	}
+	// The planner allows a sketch only under operators that keep the order of values, so the ends
+	// of its intervals give the ends of the answer's.
+	r.bounds = make([]float64, g.Len())
+	for _, end := range []promql.Matrix{sketch.lows, sketch.highs} {
+		in.Holes[sketch.name] = end
+		value, _, err := engine.Eval(ctx, split.Expr, g, in)
+		if err != nil {
+			return r, err
+		}
+		widen(r.bounds, g, engine.ToMatrix(r.value), engine.ToMatrix(value))
+	}
+	return r, nil
+}

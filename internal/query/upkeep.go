@@ -1,0 +1,70 @@
+package query
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/partial"
+	"vouch/internal/plan"
+)
+
+const (
+	upkeepEvery = 250 * time.Millisecond
+	sweepEvery  = 20 * time.Second
+)
+
+// Run keeps the cache small, and warm for newly planned queries, until ctx ends.
+func (e *Engine) Run(ctx context.Context) {
+	upkeep, sweep := time.NewTicker(upkeepEvery), time.NewTicker(sweepEvery)
+	defer upkeep.Stop()
+	defer sweep.Stop()
+	var warmed *plan.Plan
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-sweep.C:
+			e.cache.sweep(e.cfg.Now().UnixMilli())
+		case <-upkeep.C:
+			if p := e.cfg.Plan(); p != warmed {
+				if r, err := e.Rollout(ctx); err == nil && !r.Backfilling {
+					e.warm(ctx, p.QueriesSince(warmed))
+					warmed = p
+				}
+			}
+		}
+	}
+}
+
+// warm asks each query once, so that its first client finds its producers and its points ready.
+func (e *Engine) warm(ctx context.Context, queries []plan.Query) {
+	work := make(chan plan.Query)
+	var workers sync.WaitGroup
+	for range max(1, runtime.GOMAXPROCS(0)/4) {
+		workers.Go(func() {
+			for q := range work {
+				req := Request{Expr: q.Expr, Options: Defaults(), Encode: []byte{}}
+				req.Source = certificate.Summary
+				step := max(q.Step, plan.MinStep).Milliseconds()
+				end := partial.Floor(e.cfg.Now().UnixMilli(), step)
+				if req.Grid = (engine.Grid{Start: end, End: end}); q.Range > 0 {
+					req.Grid = engine.Grid{Start: partial.Floor(end-q.Range.Milliseconds(), step), End: end, Step: step}
+				}
+				a := e.newAttempt(req)
+				a.quiet = true
+				_ = a.run(ctx) // Its first client will hear of any refusal.
+			}
+		})
+	}
+	for _, q := range queries {
+		if ctx.Err() == nil {
+			work <- q
+		}
+	}
+	close(work)
+	workers.Wait()
+}

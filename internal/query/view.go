@@ -1,0 +1,160 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/roster"
+	"vouch/internal/shard"
+)
+
+const (
+	// briefList is how many absent producers and withheld groups a brief certificate lists.
+	briefList = 20
+	// cutWait is how long this node may take to reach a cut that another one gave out.
+	cutWait = 2 * time.Second
+)
+
+// A view is the shards at a cut, as far as one query is concerned.
+type view struct {
+	shards  []*shard.Shard
+	cut     cut
+	reading *roster.Reading
+}
+
+var readings = sync.Pool{New: func() any { return new(roster.Reading) }}
+
+func (v *view) release() {
+	if v.reading != nil {
+		v.reading.Reset()
+		readings.Put(v.reading)
+	}
+}
+
+// look fixes the cut, reads the roster there, and clips the request to the watermark.
+func (a *attempt) look(ctx context.Context) error {
+	if err := a.fixCut(ctx); err != nil {
+		return err
+	}
+	if a.reading == nil {
+		a.reading = readings.Get().(*roster.Reading)
+	}
+	a.reading.Reset()
+	reads := a.reads(a.req.Grid)
+	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
+	for i, scope := range a.query.scopesFor(len(a.shards)) {
+		if err := a.shards[i].Roster().Read(scope, a.cut.positions[i], reads, a.reading); err != nil {
+			return a.expired(err)
+		}
+	}
+	a.evidence = certificate.Evidence{
+		Asked: min(a.req.Grid.End, a.cut.taken), MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",
+		Bound:    certificate.NoError,
+		Accepted: certificate.Bound{Kind: a.req.ErrorKind, Bound: a.req.MaxError, Confidence: a.req.MinConfidence},
+	}
+	a.setWatermark(min(a.reading.Watermark, a.cut.ceiling))
+	return nil
+}
+
+// reads returns the times of the samples that the query reads on g.
+func (a *attempt) reads(g engine.Grid) batch.Span {
+	if a.query.split != nil && a.usualLookback() {
+		return batch.Span{From: g.Start - a.query.reach, To: g.End - a.query.lag}
+	}
+	from, to := engine.Span(a.query.expr, g, a.req.Lookback)
+	return batch.Span{From: from - 1, To: to}
+}
+
+func (a *attempt) fixCut(ctx context.Context) (err error) {
+	if a.req.Cut == "" {
+		a.cut = cut{positions: make([]uint64, len(a.shards)), taken: a.now, ceiling: -batch.Never}
+		for i, s := range a.shards {
+			a.cut.positions[i] = s.Position()
+		}
+		return nil
+	}
+	if a.cut, err = parseCut(a.req.Cut, len(a.shards)); err != nil {
+		return Invalid{err}
+	}
+	if a.now-a.cut.taken > roster.CutLife.Milliseconds() {
+		return a.expired(roster.ErrExpired)
+	}
+	for i, waited := 0, time.Duration(0); i < len(a.shards); {
+		const pause = 5 * time.Millisecond
+		if a.shards[i].Position() >= a.cut.positions[i] {
+			i++
+		} else if waited += pause; waited > cutWait || ctx.Err() != nil {
+			return certificate.Refuse(certificate.Unavailable, "this server has not reached that cut; retry, or ask another")
+		} else {
+			time.Sleep(pause)
+		}
+	}
+	return nil
+}
+
+// expired turns the roster's word that a position is gone into a refusal.
+func (a *attempt) expired(err error) error {
+	switch {
+	case !errors.Is(err, roster.ErrExpired):
+		return err
+	case a.req.Cut == "":
+		return certificate.Refuse(certificate.Unavailable, "this server is catching up; retry, or ask another")
+	}
+	return certificate.Refuse(certificate.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart; ask again without cut", roster.CutLife).ForGood()
+}
+
+// setWatermark leaves off the steps after t, or moves an instant back to it.
+func (a *attempt) setWatermark(t int64) {
+	g := a.req.Grid
+	switch {
+	case g.End <= t:
+	case g.Step == 0:
+		g.Start, g.End = t, t
+	case t < g.Start:
+		g.End = g.Start - g.Step
+	default:
+		g.End = t
+	}
+	if g.Step != 0 && g.End > g.Start {
+		g.End -= (g.End - g.Start) % g.Step
+	}
+	a.grid, a.evidence.Watermark = g, t
+}
+
+// certify fills in the certificate from the evidence, and returns the first check that failed.
+func (a *attempt) certify(source certificate.Source) *certificate.Refusal {
+	c, r := &a.answer.Certificate, a.reading
+	given := a.cut
+	given.ceiling = a.evidence.Watermark
+	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(a.evidence.Watermark), a.evidence.Bound
+	c.Producers = certificate.Producers{Required: r.Required, AbsentCount: len(r.Absent)}
+	if source == certificate.Summary {
+		c.Producers.Repaired = r.Repaired
+	}
+	slices.SortFunc(r.Absent, func(x, y roster.Absentee) int { return strings.Compare(x.ID, y.ID) })
+	for _, p := range r.Absent[:a.listed(len(r.Absent))] {
+		state := p.State.String()
+		if p.State == roster.Live {
+			state = "gap"
+		}
+		c.Producers.Absent = append(c.Producers.Absent, certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state})
+	}
+	c.WithheldCount, c.Withheld = len(a.withheld), a.withheld[:a.listed(len(a.withheld))].forCertificate()
+	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, 7))
+	c.Checks = checks
+	return failure
+}
+
+func (a *attempt) listed(n int) int {
+	if a.req.Full {
+		return n
+	}
+	return min(n, briefList)
+}

@@ -1,0 +1,130 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/coverage"
+	"vouch/internal/engine"
+	"vouch/internal/promjson"
+)
+
+// withholding is everything that an answer leaves out.
+type withholding []coverage.Withheld
+
+// decideCoverage sets what is withheld, and reports whether that is all of some operand.
+func (a *attempt) decideCoverage() (blank bool) {
+	rule := a.query.rule
+	if a.withheld = nil; rule == nil && len(a.reading.Absent) > 0 {
+		expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+		if err != nil {
+			return false // Evaluation fails likewise.
+		}
+		rule = coverage.NewRule(expr, a.cfg.ProducerLabel)
+	}
+	if rule != nil {
+		a.withheld, blank = rule.Withhold(a.reading, a.req.MinCoverage, a.grid)
+	}
+	return blank
+}
+
+// of appends the spans at which a series is withheld.
+func (w withholding) of(l labels.Labels, spans []batch.Span) []batch.Span {
+	for _, x := range w {
+		if x.Covers(l) {
+			spans = append(spans, batch.Span{From: x.From - 1, To: x.To})
+		}
+	}
+	return spans
+}
+
+func within(spans []batch.Span, t int64) bool {
+	return slices.ContainsFunc(spans, func(s batch.Span) bool { return s.From < t && t <= s.To })
+}
+
+// dropIdle keeps the zero of `or on() vector(0)` out of the certificate unless the answer had one.
+func (w withholding) dropIdle(hasBare bool) withholding {
+	return slices.DeleteFunc(w, func(x coverage.Withheld) bool { return x.Bare && !hasBare })
+}
+
+// withhold removes the withheld points from a value. empty reports whether nothing is left.
+func (a *attempt) withhold(value parser.Value) (_ parser.Value, empty bool) {
+	if len(a.withheld) == 0 {
+		return value, false
+	}
+	hasBare := false
+	hidden := func(l labels.Labels) []batch.Span {
+		hasBare = hasBare || l.IsEmpty()
+		return a.withheld.of(l, nil)
+	}
+	defer func() { a.withheld = a.withheld.dropIdle(hasBare) }()
+	switch v := value.(type) {
+	case promql.Vector:
+		v = slices.DeleteFunc(v, func(s promql.Sample) bool { return hidden(s.Metric) != nil })
+		return v, len(v) == 0
+	case promql.Matrix:
+		for i := range v {
+			spans := hidden(v[i].Metric)
+			gone := func(t int64) bool { return spans != nil && (a.grid.Step == 0 || within(spans, t)) }
+			v[i].Floats = slices.DeleteFunc(v[i].Floats, func(p promql.FPoint) bool { return gone(p.T) })
+			v[i].Histograms = slices.DeleteFunc(v[i].Histograms, func(p promql.HPoint) bool { return gone(p.T) })
+		}
+		v = slices.DeleteFunc(v, func(s promql.Series) bool { return len(s.Floats)+len(s.Histograms) == 0 })
+		return v, len(v) == 0
+	}
+	return nil, true // A scalar cannot leave a group out.
+}
+
+// finish withholds from a value, and delivers what is left unless that is a refusal.
+func (a *attempt) finish(value parser.Value) {
+	blank := a.decideCoverage()
+	value, empty := a.withhold(value)
+	if a.evidence.Blank = empty && blank || value == nil; !a.evidence.Blank {
+		a.deliver(value)
+	}
+}
+
+func (a *attempt) deliver(value parser.Value) {
+	if limit := a.req.Limit; limit > 0 {
+		cut := false
+		switch v := value.(type) {
+		case promql.Vector:
+			value, cut = v[:min(len(v), limit)], len(v) > limit
+		case promql.Matrix:
+			value, cut = v[:min(len(v), limit)], len(v) > limit
+		}
+		if cut {
+			a.answer.Warnings = append(a.answer.Warnings, "results truncated due to limit")
+		}
+	}
+	if a.req.Encode != nil {
+		a.answer.Data = promjson.AppendData(a.req.Encode, value)
+	} else {
+		a.answer.Value = value
+	}
+}
+
+func (a *attempt) annotate(notes annotations.Annotations) {
+	const most = 10 // of each kind, as in Prometheus
+	if len(notes) > 0 {
+		warnings, infos := notes.AsStrings(a.req.Expr, most, most)
+		a.answer.Warnings, a.answer.Infos = append(a.answer.Warnings, warnings...), append(a.answer.Infos, infos...)
+	}
+}
+
+func (w withholding) forCertificate() (list []certificate.Withheld) {
+	for _, x := range w {
+		names := make(map[string]string, len(x.Pattern))
+		for _, l := range x.Pattern {
+			names[l.Name] = l.Value
+		}
+		list = append(list, certificate.Withheld{Labels: names, From: certificate.Seconds(x.From), To: certificate.Seconds(x.To), Coverage: x.Coverage})
+	}
+	return list
+}
