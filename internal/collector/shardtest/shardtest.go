@@ -48,6 +48,7 @@ type Cluster struct {
 	shard    *shard.Shard
 	plan     *plan.Plan
 	fault    Fault
+	delay    time.Duration
 	admitted []Admission
 }
 
@@ -82,6 +83,13 @@ func (c *Cluster) SetFault(f Fault) {
 	c.fault = f
 }
 
+// SetDelay holds back the replies to requests from now on.
+func (c *Cluster) SetDelay(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.delay = d
+}
+
 // Declare makes a new version of the plan from instant queries with a step of 5s.
 func (c *Cluster) Declare(exprs ...string) {
 	var queries []plan.Query
@@ -98,9 +106,20 @@ func (c *Cluster) Declare(exprs ...string) {
 func (c *Cluster) ProducerLabel() string { return c.label }
 
 // Send is as for uplink.Uplink.
-func (c *Cluster) Send(_ context.Context, encoded [][]byte) ([]batch.Verdict, error) {
+func (c *Cluster) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	verdicts, err := c.receive(encoded)
+	reply := time.After(c.delay)
+	c.mu.Unlock()
+	select {
+	case <-reply:
+		return verdicts, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 	switch c.fault {
 	case Away:
 		return nil, errAway

@@ -1,10 +1,12 @@
 package stream
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +20,8 @@ import (
 	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
+	"vouch/internal/partial"
+	"vouch/internal/plan"
 	"vouch/internal/roster"
 )
 
@@ -147,6 +151,41 @@ func (h *host) expectHonestSeals() (lost int) {
 	return lost
 }
 
+// expectHonestPartials computes each partial again, from nothing but the samples of its epoch's batches.
+func (h *host) expectHonestPartials() {
+	h.Helper()
+	encoded, _ := h.cluster.Plan(h.Context(), h.name)
+	_, planned, err := plan.Decode(encoded)
+	if err != nil {
+		h.Fatal(err)
+	}
+	var (
+		evaluator  = partial.NewEvaluator(planned)
+		parcels    = []promql.Series{{Metric: h.sample("parcels_total", 0, 0).Labels}}
+		epoch, seq uint64
+	)
+	for _, a := range h.taken(batch.Sequenced) {
+		if a.Epoch != epoch {
+			epoch, seq, parcels[0].Floats = a.Epoch, 0, nil
+		}
+		if a.Seq <= seq {
+			continue // a replay
+		}
+		if seq = a.Seq; len(a.Samples.Ends) > 0 {
+			for i, to := a.Samples.Bounds(1); i < to; i++ {
+				parcels[0].Floats = append(parcels[0].Floats, promql.FPoint{T: a.Samples.Times[i], F: a.Samples.Floats[i]})
+			}
+		}
+		for _, sent := range a.Partials {
+			if !slices.ContainsFunc(evaluator.Partials(parcels, 0, batch.Never, sent.Step-1, sent.Step), func(p batch.Partial) bool {
+				return p.Slice == sent.Slice && bytes.Equal(p.Rows, sent.Rows)
+			}) {
+				h.Fatalf("batch %d of epoch %d has a partial at %d that its epoch's samples do not give", a.Seq, a.Epoch, sent.Step)
+			}
+		}
+	}
+}
+
 func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {
 	withHost(t, func(h *host) {
 		h.scrape(0)
@@ -156,14 +195,14 @@ func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {
 		batches := h.taken(batch.Sequenced)
 		for i, a := range batches {
 			if lag := a.At.Sub(time.UnixMilli(a.Seal)); a.Seal != batches[0].Seal+5000*int64(i) || a.Seal%5000 != 0 || lag > maxDelay {
-				t.Errorf("batch %d is sealed through %d, and came %s later", a.Seq, a.Seal, lag)
+				h.Errorf("batch %d is sealed through %d, and came %s later", a.Seq, a.Seal, lag)
 			}
 			if (a.Samples.Layout != nil) != (i == 0) {
-				t.Errorf("batch %d has a layout of %d bytes", a.Seq, len(a.Samples.Layout))
+				h.Errorf("batch %d has a layout of %d bytes", a.Seq, len(a.Samples.Layout))
 			}
 		}
 		if len(batches) != 12 {
-			t.Errorf("a minute took %d batches", len(batches))
+			h.Errorf("a minute took %d batches", len(batches))
 		}
 		h.scrape(0)
 		h.stop()
@@ -177,19 +216,20 @@ func TestTheShardTakesTheCollectorsPartials(t *testing.T) {
 		h.cluster.Declare(`sum(rate(parcels_total[1m]))`)
 		h.run(21 * time.Second)
 		if last := h.taken(batch.Sequenced)[3]; h.cluster.Repaired() || last.Plan != 1 || last.Since != batch.Never || len(last.Partials) != 1 {
-			t.Errorf("plan %d, since %d, %d partials, repaired: %v", last.Plan, last.Since, len(last.Partials), h.cluster.Repaired())
+			h.Errorf("plan %d, since %d, %d partials, repaired: %v", last.Plan, last.Since, len(last.Partials), h.cluster.Repaired())
 		}
 
 		h.run(15 * time.Minute)
 		h.cluster.Declare(`sum(rate(parcels_total[1m]))`, `max(max_over_time(parcels_total[20m]))`)
 		h.run(time.Minute)
-		if !h.cluster.Repaired() {
-			t.Error("the collector vouches for a window that it has trimmed")
+		if all := h.taken(batch.Sequenced); !h.cluster.Repaired() || all[len(all)-1].Since == batch.Never {
+			h.Error("the collector vouches for a window that it has trimmed")
 		}
 		h.run(15 * time.Minute)
 		if h.cluster.Repaired() {
-			t.Error("the collector's window has not grown with the plan")
+			h.Error("the collector's window has not grown with the plan")
 		}
+		h.expectHonestPartials()
 	})
 }
 
@@ -202,12 +242,12 @@ func TestAHangingScrapeHoldsBackOnlyItsOwnSeal(t *testing.T) {
 		hold := h.set.Hold([]string{h.name})
 		time.Sleep(9 * time.Second)
 		if own, others := h.cluster.Member(h.name).Seal, h.cluster.Member(other.name).Seal; own >= started || others < started+5000 {
-			t.Errorf("the seals are %d and %d ms after the scrape started", own-started, others-started)
+			h.Errorf("the seals are %d and %d ms after the scrape started", own-started, others-started)
 		}
 		h.commit(hold, h.sample("up", started, 0))
 		synctest.Wait()
 		if own, others := h.cluster.Member(h.name).Seal, h.cluster.Member(other.name).Seal; own != others {
-			t.Errorf("once the scrape has ended, its seal is still %d ms behind", others-own)
+			h.Errorf("once the scrape has ended, its seal is still %d ms behind", others-own)
 		}
 		h.expectHonestSeals()
 	})
@@ -222,7 +262,7 @@ func TestAShortOutageKeepsTheEpoch(t *testing.T) {
 			h.cluster.SetFault(shardtest.None)
 			h.run(9 * time.Second)
 			if resent := len(h.taken(batch.Resend)); h.epochs() != 1 || resent > 0 || h.set.spool.Producers() != nil {
-				t.Errorf("fault %d: epoch %d, %d batches resent, spooled for %v", fault, h.epochs(), resent, h.set.spool.Producers())
+				h.Errorf("fault %d: epoch %d, %d batches resent, spooled for %v", fault, h.epochs(), resent, h.set.spool.Producers())
 			}
 			h.stop()
 			h.expectAllSaved()
@@ -243,11 +283,55 @@ func TestARestartDuringAnOutageLosesNothing(t *testing.T) {
 		h.run(12 * time.Second)
 		h.expectState(roster.Live)
 		if signOffs := len(h.taken(batch.Retire)); h.epochs() != 2 || signOffs > 0 {
-			t.Errorf("epoch %d, after %d sign-offs", h.epochs(), signOffs)
+			h.Errorf("epoch %d, after %d sign-offs", h.epochs(), signOffs)
 		}
 		h.stop()
 		h.expectAllSaved()
 		h.expectHonestSeals()
+	})
+}
+
+func TestACrashDuringAnOutageLosesOnlyTheLastCut(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.cluster.SetFault(shardtest.Away)
+		h.run(30 * time.Second)
+		time.Sleep(period)
+		crashed := t.TempDir()
+		if err := os.CopyFS(crashed, os.DirFS(h.dir)); err != nil {
+			h.Fatal(err)
+		}
+		h.stop()
+		h.cluster.SetFault(shardtest.None)
+		h.dir = crashed
+		h.start()
+		time.Sleep(time.Second)
+		h.expectAllSaved()
+	})
+}
+
+func TestAVerdictForAnAbandonedEpochIsIgnored(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.run(12 * time.Second)
+		h.cluster.SetDelay(maxWait + time.Minute)
+		h.run(12 * time.Second)
+		h.cluster.SetDelay(0)
+		h.run(maxWait + 2*time.Minute)
+		h.stop()
+		h.expectAllSaved()
+		h.expectHonestSeals()
+	})
+}
+
+func TestOnlyASeriesNewestSamplesAreSent(t *testing.T) {
+	withHost(t, func(h *host) {
+		now := time.Now().UnixMilli()
+		for _, s := range []Sample{h.sample("x", now, 1), h.sample("x", now, 2), h.sample("x", now-1, 3), h.sample("x", now+1, 4)} {
+			h.commit(h.set.Hold([]string{h.name}), s)
+		}
+		h.stop()
+		if sent := h.taken(batch.Sequenced)[0].Samples.Floats; !slices.Equal(sent, []float64{1, 4}) {
+			h.Errorf("sent %v", sent)
+		}
 	})
 }
 
@@ -261,7 +345,7 @@ func TestTheSpoolOfAProducerThatIsGoneIsSentWithoutASeal(t *testing.T) {
 		time.Sleep(time.Minute)
 		h.expectAllSaved()
 		if all, resent := h.cluster.Admitted(), h.taken(batch.Resend); len(all) != len(resent) {
-			t.Errorf("of %d batches, %d were resent samples", len(all), len(resent))
+			h.Errorf("of %d batches, %d were resent samples", len(all), len(resent))
 		}
 	})
 }
@@ -275,10 +359,20 @@ func TestWhatAFullSpoolDropsIsReportedWithTheNextSeal(t *testing.T) {
 		h.run(10 * time.Minute)
 		h.stop()
 		h.cluster.SetFault(shardtest.None)
+
+		// This run ends while it is still resending, and so has no seal to report the loss with.
+		h.cluster.SetDelay(100 * time.Millisecond)
+		h.start()
+		h.scrape(50 * time.Millisecond)
+		h.stop()
+		if resent, signOffs := len(h.taken(batch.Resend)), len(h.taken(batch.Retire)); resent == 0 || signOffs > 0 {
+			h.Errorf("%d batches were resent, with %d sign-offs", resent, signOffs)
+		}
+
 		h.start()
 		h.run(12 * time.Second)
 		if lost := h.expectHonestSeals(); lost == 0 || lost > len(h.scraped)*3/4 {
-			t.Errorf("%d of %d samples were lost", lost, len(h.scraped))
+			h.Errorf("%d of %d samples were lost", lost, len(h.scraped))
 		}
 	})
 }
@@ -293,7 +387,7 @@ func TestTwoCollectorsForOneHostBothSaveAndSeldomReopen(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 		if epochs := h.epochs(); epochs < 4 || epochs > 25 {
-			t.Errorf("an hour took %d epochs", epochs)
+			h.Errorf("an hour took %d epochs", epochs)
 		}
 		twin.stop()
 		h.run(16 * time.Minute)
@@ -322,8 +416,8 @@ func TestAForgottenLayoutIsSentAgain(t *testing.T) {
 		for i := range knownLayouts {
 			push := batch.Batch{Producer: h.name}
 			push.Samples.Add(h.sample(fmt.Sprint("pushed", i), 0, 0).Labels, []promql.FPoint{{T: time.Now().UnixMilli()}}, nil)
-			if _, err := h.cluster.Send(t.Context(), [][]byte{push.AppendTo(nil)}); err != nil {
-				t.Fatal(err)
+			if _, err := h.cluster.Send(h.Context(), [][]byte{push.AppendTo(nil)}); err != nil {
+				h.Fatal(err)
 			}
 		}
 		h.run(15 * time.Second)
@@ -331,7 +425,7 @@ func TestAForgottenLayoutIsSentAgain(t *testing.T) {
 		h.expectAllSaved()
 		asked := slices.ContainsFunc(h.cluster.Admitted(), func(a shardtest.Admission) bool { return a.Verdict.Outcome == batch.UnknownLayout })
 		if !asked || h.epochs() != 1 {
-			t.Errorf("asked for the layout: %v; epoch %d", asked, h.epochs())
+			h.Errorf("asked for the layout: %v; epoch %d", asked, h.epochs())
 		}
 	})
 }
@@ -346,7 +440,7 @@ func TestARemovedTargetSignsOffAndMayComeBack(t *testing.T) {
 		sent := len(h.cluster.Admitted())
 		time.Sleep(time.Minute)
 		if signOffs := len(h.taken(batch.Retire)); signOffs != 1 || len(h.cluster.Admitted()) != sent {
-			t.Errorf("%d sign-offs, and %d batches after them", signOffs, len(h.cluster.Admitted())-sent)
+			h.Errorf("%d sign-offs, and %d batches after them", signOffs, len(h.cluster.Admitted())-sent)
 		}
 		h.expectState(roster.Retired)
 		h.run(9 * time.Second)
@@ -368,7 +462,7 @@ func TestAHugeScrapeIsSealedOnlyByItsLastPart(t *testing.T) {
 		parts := h.taken(batch.Sequenced)
 		for i, part := range parts {
 			if (part.Seal >= now) != (i == len(parts)-1) || len(parts) < 3 {
-				t.Errorf("part %d of %d is sealed %d ms after the scrape", i, len(parts), part.Seal-now)
+				h.Errorf("part %d of %d is sealed %d ms after the scrape", i, len(parts), part.Seal-now)
 			}
 		}
 		h.expectAllSaved()
@@ -382,7 +476,7 @@ func FuzzSealsStayHonestThroughFaultsAndRestarts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		withHost(t, func(h *host) {
-			h.cluster.Declare(`sum(rate(parcels_total[1m]))`)
+			h.cluster.Declare(`sum(sum_over_time(parcels_total[5m]))`)
 			small := rng.IntN(2) == 0
 			if small {
 				h.spoolLimit = 4000
@@ -404,6 +498,7 @@ func FuzzSealsStayHonestThroughFaultsAndRestarts(f *testing.F) {
 			h.run(15 * time.Second)
 			h.stop()
 			h.expectHonestSeals()
+			h.expectHonestPartials()
 			h.expectState(roster.Retired)
 			if !small {
 				h.expectAllSaved()
