@@ -15,7 +15,7 @@ import (
 	"vouch/internal/render"
 )
 
-// firstQuery is one of the example rules.
+// firstQuery is the one that the README and the help texts use.
 const firstQuery = "sum by (region) (rate(http_requests_total[1m]))"
 
 // tour declares the simulated fleet's queries, and shows a summary answer once there is one.
@@ -24,6 +24,7 @@ func tour(ctx context.Context, out io.Writer, c client.Client, hosts int) error 
 	if err := errors.Join(found.Add(examples.Rules, planfile.Options{}), found.Add(examples.Dashboard, planfile.Options{})); err != nil {
 		return err
 	}
+	found.Queries = append(found.Queries, api.Declared{Expr: firstQuery, Range: api.Duration(time.Hour)})
 	if _, err := c.PutSet(ctx, "tallowmere", api.Set{Queries: found.Queries}); err != nil {
 		return err
 	}
@@ -49,8 +50,7 @@ func firstAnswer(ctx context.Context, c client.Client, hosts int) (*client.Reply
 		if err == nil {
 			err = reply.Err()
 		}
-		whole := err == nil && len(reply.Data.Series) > 0 && reply.Certificate.Producers.Required >= hosts
-		if whole || time.Since(began) > 90*time.Second {
+		if err == nil && rated(ctx, c, reply.Certificate.Watermark) >= hosts || time.Since(began) > 90*time.Second {
 			return reply, err
 		}
 		select {
@@ -59,4 +59,13 @@ func firstAnswer(ctx context.Context, c client.Client, hosts int) (*client.Reply
 		case <-time.After(500 * time.Millisecond):
 		}
 	}
+}
+
+// rated counts the hosts that had been scraped twice by a time, as a rate needs.
+func rated(ctx context.Context, c client.Client, at float64) int {
+	reply, err := c.Query(ctx, url.Values{"query": {"rate(up[1m])"}, "time": {fmt.Sprintf("%.3f", at)}})
+	if err != nil {
+		return 0
+	}
+	return len(reply.Data.Series)
 }
