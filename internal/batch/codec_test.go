@@ -143,7 +143,7 @@ func TestADigestMustMatchItsLayout(t *testing.T) {
 
 func TestBombsAllocateLittle(t *testing.T) {
 	header := append([]byte{version, 0, byte(Push), 0, 0}, make([]byte, len(Digest{}))...)
-	zeros := compressor().EncodeAll(make([]byte, 8*maxInflated), nil)
+	zeros := compressor.EncodeAll(make([]byte, 8*maxInflated), nil)
 	padding := make([]byte, 50_000)
 	for name, rest := range map[string][]byte{
 		"a block that admits its size": appendBytes(appendCount(nil, 8*maxInflated), zeros),

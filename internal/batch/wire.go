@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -131,16 +130,18 @@ const (
 	maxInflated = 2 * MaxBytes
 )
 
-// The small window and low concurrency keep a host's collector small.
 var (
-	compressor = sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(2)))
-	})
-	decompressor = sync.OnceValue(func() *zstd.Decoder {
-		return must(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxInflated)))
-	})
+	compressor   = newCompressor()
+	decompressor = must(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxInflated)))
 )
+
+// newCompressor has a small window and low concurrency, to keep a host's collector small.
+func newCompressor() *zstd.Encoder {
+	e := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(2)))
+	e.EncodeAll([]byte{0}, nil) // Its first use makes a channel, which must not belong to a test's synctest bubble.
+	return e
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -153,7 +154,7 @@ func appendBlock(dst, block []byte) []byte {
 	if len(block) < minCompressed || len(block) > maxInflated {
 		return appendBytes(append(dst, 0), block)
 	}
-	return appendBytes(appendCount(dst, len(block)), compressor().EncodeAll(block, nil))
+	return appendBytes(appendCount(dst, len(block)), compressor.EncodeAll(block, nil))
 }
 
 func (r *reader) block() []byte {
@@ -162,7 +163,7 @@ func (r *reader) block() []byte {
 		return stored
 	}
 	if size <= maxInflated {
-		block, err := decompressor().DecodeAll(stored, make([]byte, 0, size))
+		block, err := decompressor.DecodeAll(stored, make([]byte, 0, size))
 		if err == nil && len(block) == int(size) {
 			return block
 		}
