@@ -115,8 +115,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 			in.revision = true
 		}
 	}
-	// Whether a sample under its series' newest is a replay depends on the raw store, which after
-	// a restart is ahead of the log. So only the others count as news.
+	// A replay, or a sample that fills a hole, does not show that the producer is there now.
 	if in.news || b.Kind == batch.Sequenced {
 		in.revision = in.revision || p.state != Live
 		r.welcome(p)

@@ -57,7 +57,7 @@ func (r *Roster) Checkpoint() []byte {
 }
 
 func (p *Producer) encode(e *encoding.Encbuf) {
-	for _, n := range []uint64{p.epoch, p.seq, p.nonce} {
+	for _, n := range []uint64{p.epoch, p.seq, p.nonce, p.revisedAt} {
 		e.PutUvarint64(n)
 	}
 	e.PutByte(byte(p.state))
@@ -121,7 +121,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 
 func (r *Roster) decodeProducer(p *Producer, d *decoder) error {
 	names, err := batch.Layout(d.bytes()).Decode()
-	p.epoch, p.seq, p.nonce = d.Uvarint64(), d.Uvarint64(), d.Uvarint64()
+	p.epoch, p.seq, p.nonce, p.revisedAt = d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), d.Uvarint64()
 	state := State(d.Byte())
 	if err != nil || d.Err() != nil || state > Retired {
 		return errDamaged

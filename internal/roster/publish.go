@@ -112,17 +112,6 @@ func (r *Roster) Publish() {
 	}
 }
 
-// ExpireCuts makes every position before the current one unreadable. A restarted shard needs it:
-// while it replayed, its raw store already held later samples, which nothing here can mask.
-func (r *Roster) ExpireCuts() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.oldest = r.position
-	for _, p := range r.producers {
-		p.revisedAt = r.position // Late samples looked like replays then.
-	}
-}
-
 func (r *Roster) at(position uint64) (moment, bool) {
 	i, ok := len(r.moments)-1, true
 	if i < 0 || r.moments[i].position != position {

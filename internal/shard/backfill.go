@@ -35,13 +35,8 @@ func (s *Shard) since(t *table, w *worker) int64 {
 }
 
 // SetPlan starts to keep the plan's slices, and drops all others. Those that it already keeps are
-// not disturbed. It must follow Publish, and the first call must wait until the log has been
-// replayed past everything in the raw store.
+// not disturbed. It must follow Publish.
 func (s *Shard) SetPlan(p *plan.Plan) {
-	if !s.caughtUp {
-		s.caughtUp = true
-		s.roster.ExpireCuts()
-	}
 	tables := make(map[plan.ID]*table, len(p.Entries))
 	for _, e := range p.Entries {
 		t := s.tables[e.ID]

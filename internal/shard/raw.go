@@ -18,8 +18,6 @@ import (
 const (
 	// unwanted, as the time after which a series is wanted, leaves it unread.
 	unwanted = -batch.Never
-	// inOrderAge is an age under which the TSDB takes a series' newest sample in order.
-	inOrderAge = 30 * 60_000
 	// keptPoints bounds the memory that reads keep for the next one.
 	keptPoints = 1 << 20
 )
@@ -36,34 +34,15 @@ type rawSamples struct {
 	iterator chunkenc.Iterator
 }
 
-// replayAfter returns the time after which a new sample that the raw store finds out of order
-// must be one that it kept from before a restart: its log of in-order samples has no holes.
-func (s *Shard) replayAfter() int64 {
-	if s.caughtUp {
-		return unwanted
-	}
-	return s.roster.Clock() - inOrderAge
-}
-
-func (r *rawSamples) putter(replayAfter int64) func(storage.SeriesRef, labels.Labels, *roster.Sample) (storage.SeriesRef, error) {
+// put adds a sample, which readers see after the next flush.
+func (r *rawSamples) put(ref storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
 	if r.appender == nil {
 		r.appender = r.store.Appender(context.Background())
 	}
-	return func(ref storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
-		if s.H != nil {
-			return r.appender.AppendHistogram(ref, l, s.T, nil, s.H.Copy())
-		}
-		if s.Doubtful || s.T <= replayAfter {
-			return r.appender.Append(ref, l, s.T, s.F)
-		}
-		r.appender.SetOptions(&storage.AppendOptions{DiscardOutOfOrder: true})
-		defer r.appender.SetOptions(nil)
-		got, err := r.appender.Append(ref, l, s.T, s.F)
-		if errors.Is(err, storage.ErrOutOfOrderSample) {
-			return ref, nil
-		}
-		return got, err
+	if s.H != nil {
+		return r.appender.AppendHistogram(ref, l, s.T, nil, s.H.Copy())
 	}
+	return r.appender.Append(ref, l, s.T, s.F)
 }
 
 func (r *rawSamples) flush() error {

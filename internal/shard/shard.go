@@ -41,7 +41,6 @@ type Shard struct {
 	err      error
 
 	unpublished bool
-	caughtUp    bool // the raw store holds nothing from beyond the current position
 	intake      roster.Intake
 	workers     []*worker // by producer
 	evaluator   evaluator
@@ -67,8 +66,8 @@ func New(producerLabel string, raw Raw) *Shard {
 	return open(producerLabel, raw, roster.New(producerLabel))
 }
 
-// Restore returns a shard at the position of a checkpoint. raw must hold every sample up to that
-// position, and may hold later ones.
+// Restore returns a shard at the position of a checkpoint. raw must hold exactly the samples up
+// to that position.
 func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 	r, err := roster.Restore(producerLabel, checkpoint)
 	if err != nil {
@@ -123,9 +122,6 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 			v.PlanTag = s.plan.Version<<32 + generation
 		}
 	}
-	if !s.caughtUp {
-		after = s.roster.Position() // Until then, a revision can look like a replay.
-	}
 	return v, after, s.err
 }
 
@@ -134,7 +130,7 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	if err := s.settleDoubts(in); err != nil {
 		return v, 0, err
 	}
-	save := func() { s.roster.Save(in, s.raw.putter(s.replayAfter())) }
+	save := func() { s.roster.Save(in, s.raw.put) }
 	if span := in.Span(func(*roster.Sample) bool { return true }); span.From >= w.summarized {
 		save()
 	} else if err := s.revise(w, in.Samples, span, save); err != nil {
