@@ -1,0 +1,215 @@
+// Package querytest runs the whole query path in one goroutine, on a simulated clock: real shards
+// over real TSDBs, a real plan and a real query engine. Only the log is left out: a Rig hands its
+// records to the shards itself.
+package querytest
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/exact"
+	"vouch/internal/plan"
+	"vouch/internal/query"
+	"vouch/internal/rawstore"
+	"vouch/internal/roster"
+	"vouch/internal/shard"
+)
+
+const (
+	// Label is the producer label.
+	Label = "instance"
+	// Epoch is a convenient time to start at: a whole number of days.
+	Epoch int64 = 20_000 * 24 * 3600_000
+
+	tickEvery = 2 * time.Second
+)
+
+// A Rig is one server. One goroutine drives it; any may query it.
+type Rig struct {
+	Engine *query.Engine
+	Shards []*shard.Shard
+	Rules  shard.Rules // take effect at the next tick
+
+	t          testing.TB
+	now        atomic.Int64
+	plan       atomic.Pointer[plan.Plan]
+	stores     []*rawstore.DB
+	collectors map[string]*collector
+}
+
+// New returns a rig with an empty plan, whose clock stands at start.
+func New(t testing.TB, shards int, start int64) *Rig {
+	t.Helper()
+	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}}
+	logger := slog.New(slog.DiscardHandler)
+	for range shards {
+		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), Logger: logger})
+		r.must(err)
+		r.stores, r.Shards = append(r.stores, db), append(r.Shards, shard.New(Label, db))
+	}
+	t.Cleanup(r.Close)
+	r.Engine = query.New(query.Config{
+		ProducerLabel: Label,
+		Shards:        func(context.Context) ([]*shard.Shard, error) { return r.Shards, nil },
+		Plan:          r.plan.Load,
+		Saw:           func(string, plan.Query) {},
+		Budget:        exact.NewBudget(exact.Config{}),
+		Logger:        logger,
+		Now:           func() time.Time { return time.UnixMilli(r.Now()) },
+	})
+	r.plan.Store(plan.Build(0, nil, Label, nil))
+	r.Jump(start)
+	r.SetPlan()
+	return r
+}
+
+// Close frees the TSDBs before the test ends.
+func (r *Rig) Close() {
+	for _, db := range r.stores {
+		r.must(db.Close())
+	}
+	r.stores = nil
+}
+
+func (r *Rig) must(err error) {
+	if err != nil {
+		r.t.Helper()
+		r.t.Fatal(err)
+	}
+}
+
+// Now is the simulated time.
+func (r *Rig) Now() int64 { return r.now.Load() }
+
+// Jump sets the clock and ticks once. The shards take a long jump for their own deafness, so nobody
+// becomes absent through it.
+func (r *Rig) Jump(to int64) {
+	r.now.Store(to)
+	for _, s := range r.Shards {
+		s.Begin(s.Position()+1, to)
+		s.Tick(r.Rules, false)
+		r.must(s.Publish())
+	}
+}
+
+// Advance lets time pass, with ticks all along, so that silent producers become absent.
+func (r *Rig) Advance(d time.Duration) {
+	for ; d > 0; d -= tickEvery {
+		r.Jump(r.Now() + min(d, tickEvery).Milliseconds())
+	}
+}
+
+// Send gives a batch a record of its own.
+func (r *Rig) Send(b *batch.Batch) batch.Verdict {
+	r.t.Helper()
+	s := r.ShardOf(b.Producer)
+	s.Begin(s.Position()+1, r.Now())
+	v, _, err := s.Admit(b)
+	r.must(err)
+	r.must(s.Publish())
+	return v
+}
+
+// ShardOf returns a producer's shard.
+func (r *Rig) ShardOf(producer string) *shard.Shard {
+	return r.Shards[batch.ShardOf(producer, len(r.Shards))]
+}
+
+// save sends series in a batch that must be taken whole.
+func (r *Rig) save(b *batch.Batch, series []promql.Series) batch.Verdict {
+	r.t.Helper()
+	for _, s := range series {
+		if len(s.Floats)+len(s.Histograms) > 0 {
+			b.Samples.Add(s.Metric, s.Floats, s.Histograms)
+		}
+	}
+	v := r.Send(b)
+	if v.Outcome != batch.Saved || v.Refused > 0 {
+		r.t.Fatalf("the batch of producer %q was not saved: %+v", b.Producer, v)
+	}
+	return v
+}
+
+// Push saves series as a gateway would, in one batch for each producer.
+func (r *Rig) Push(series ...promql.Series) {
+	r.t.Helper()
+	all := byProducer(series)
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		r.save(&batch.Batch{Producer: id, Kind: batch.Push}, all[id])
+	}
+}
+
+func byProducer(series []promql.Series) map[string][]promql.Series {
+	all := map[string][]promql.Series{}
+	for _, s := range series {
+		id := s.Metric.Get(Label)
+		all[id] = append(all[id], s)
+	}
+	return all
+}
+
+// Retire takes a producer off the roster, as an operator would.
+func (r *Rig) Retire(producer string) {
+	r.t.Helper()
+	r.save(&batch.Batch{Producer: producer, Kind: batch.Retire}, nil)
+}
+
+// SetPlan replaces the plan with one of these queries, and leaves their history to Backfill.
+func (r *Rig) SetPlan(queries ...plan.Query) {
+	old := r.plan.Load()
+	p := plan.Build(old.Version+1, queries, Label, old)
+	for _, s := range r.Shards {
+		s.SetPlan(p)
+	}
+	r.plan.Store(p)
+}
+
+// Backfill runs until the summaries cover every declared range.
+func (r *Rig) Backfill() {
+	r.t.Helper()
+	for _, s := range r.Shards {
+		for more := true; more; {
+			var err error
+			more, err = s.Backfill()
+			r.must(err)
+		}
+	}
+}
+
+// Declare is SetPlan and Backfill.
+func (r *Rig) Declare(queries ...plan.Query) {
+	r.t.Helper()
+	r.SetPlan(queries...)
+	r.Backfill()
+}
+
+// An Option changes a request from the defaults.
+type Option func(*query.Request)
+
+// From asks for one source.
+func From(source certificate.Source) Option { return func(r *query.Request) { r.Source = source } }
+
+// MinCoverage sets the request's min_coverage.
+func MinCoverage(share float64) Option { return func(r *query.Request) { r.MinCoverage = share } }
+
+// Ask puts a query to the engine.
+func (r *Rig) Ask(expr string, g engine.Grid, options ...Option) (*query.Answer, error) {
+	req := query.Request{Expr: expr, Grid: g, Options: query.Defaults()}
+	for _, o := range options {
+		o(&req)
+	}
+	return r.Engine.Query(r.t.Context(), req)
+}
+
+// At is the grid of an instant query.
+func At(t int64) engine.Grid { return engine.Grid{Start: t, End: t} }
