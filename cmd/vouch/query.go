@@ -20,6 +20,7 @@ type question struct {
 	at         string
 	span, step time.Duration
 	full       bool
+	onStep     bool               // round now down to a step even for an instant
 	demands    map[string]*string // by the API's name; the server checks them
 }
 
@@ -60,7 +61,7 @@ func (q *question) params(expr string) (url.Values, error) {
 			return nil, fmt.Errorf("--time: %w", err)
 		}
 		end = model.Time(ms)
-	case q.span > 0:
+	case q.span > 0 || q.onStep:
 		end -= end % model.Time(q.step.Milliseconds())
 	}
 	if q.span == 0 {
@@ -113,6 +114,7 @@ shows where they differ. It fails if they do so by more than the certificate's b
 		Example: `  vouch verify --range 5m 'sum by (region) (rate(http_requests_total[1m]))'`,
 	}
 	r, q := newRemote(cmd), newQuestion(cmd.Flags())
+	q.onStep = true // Summaries exist only there.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		params, err := q.params(args[0])
 		if err != nil {

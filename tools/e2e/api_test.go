@@ -16,6 +16,7 @@ import (
 )
 
 func TestHTTPAPI(t *testing.T) {
+	t.Parallel()
 	c, ctx := harness.Up(t, "--nodes", "1", "--max-staleness", "45s"), t.Context()
 	at := time.Now().Add(-2 * time.Minute).Truncate(time.Minute)
 	var samples []harness.Sample
@@ -103,6 +104,7 @@ func TestHTTPAPI(t *testing.T) {
 }
 
 func TestAServerWithoutItsPeersRefuses(t *testing.T) {
+	t.Parallel()
 	c := harness.Up(t, "--gateways", "0")
 	_, err := c.Ask(0, "up")
 	harness.Must(t, err)

@@ -28,6 +28,7 @@ func promClient(t *testing.T, url string) promv1.API {
 }
 
 func TestNodeExporterIsScrapedAndReadBack(t *testing.T) {
+	t.Parallel()
 	exporter, promtool := harness.Installed(t, "prometheus-node-exporter"), harness.Installed(t, "promtool")
 	c, ctx := harness.Up(t, "--gateways", "0"), t.Context()
 	const cpus = `count(node_cpu_seconds_total{mode="idle"})`
@@ -73,6 +74,7 @@ scrape_configs:
 var idleCPU = regexp.MustCompile(`(?m)^node_cpu_seconds_total\{.*mode="idle"`)
 
 func TestPrometheusWritesAndBothAnswerAlike(t *testing.T) {
+	t.Parallel()
 	prometheus := harness.Installed(t, "prometheus")
 	c, ctx := harness.Up(t), t.Context()
 	address := harness.Address(harness.Ports(t))
@@ -103,6 +105,7 @@ remote_write:
 }
 
 func TestOpenTelemetryPushesAndClientGolangReads(t *testing.T) {
+	t.Parallel()
 	c, ctx := harness.Up(t), t.Context()
 	exporter, err := otlpmetrichttp.New(ctx, otlpmetrichttp.WithEndpointURL(c.Push[0]+"/v1/metrics"), otlpmetrichttp.WithCompression(otlpmetrichttp.GzipCompression))
 	harness.Must(t, err)

@@ -118,6 +118,7 @@ func (tr *traffic) audit(t *testing.T, server int) {
 func (tr *traffic) auditAll(t *testing.T) {
 	t.Helper()
 	for server := range tr.c.Query {
+		tr.audit(t, server)
 		harness.Eventually(t, func() error {
 			reply, err := tr.c.Ask(server, beltSum, "min_coverage", "0", "source", "summary")
 			if err != nil {
@@ -134,12 +135,12 @@ func (tr *traffic) auditAll(t *testing.T) {
 			}
 			return nil
 		})
-		tr.audit(t, server)
 	}
 	succeeds(t, tr.c, []string{"verify", "--min-coverage=0", beltSum}, "1 identical")
 }
 
 func TestKillingEverythingLosesAndDoublesNothing(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []string{"1", "3"} {
 		t.Run(nodes, func(t *testing.T) {
 			c := harness.Up(t, "--nodes", nodes)
@@ -171,6 +172,7 @@ func TestKillingEverythingLosesAndDoublesNothing(t *testing.T) {
 }
 
 func TestAServerComesBackWithAnEmptiedFolder(t *testing.T) {
+	t.Parallel()
 	c := harness.Up(t)
 	tr := newTraffic(t, c)
 	stop := tr.run(t)

@@ -15,6 +15,7 @@ import (
 
 // TestFirstFiveMinutes does what the README says to.
 func TestFirstFiveMinutes(t *testing.T) {
+	t.Parallel()
 	const expr = "sum by (region) (rate(http_requests_total[1m]))"
 	c := harness.Up(t, "--hosts", "4")
 	harness.Eventually(t, func() error { return lacks(c.Up.Output(), "In another terminal") })
@@ -49,6 +50,7 @@ func TestFirstFiveMinutes(t *testing.T) {
 }
 
 func TestBadCommandsSayWhatToDo(t *testing.T) {
+	t.Parallel()
 	refused := func(want string, args ...string) {
 		t.Helper()
 		output, err := harness.Run(t, append([]string{harness.Vouch()}, args...)...)
