@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -89,7 +90,7 @@ func (c *compiler) call(call *parser.Call) kernel {
 
 func (c *compiler) noteNonCounters(series []int32) {
 	for _, i := range series {
-		name := c.all[i].Get(labels.MetricName)
+		name := c.all[i].Get(model.MetricNameLabel)
 		switch name[strings.LastIndexByte(name, '_')+1:] {
 		case "total", "sum", "count", "bucket", "":
 			continue

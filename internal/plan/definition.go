@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -203,7 +204,7 @@ func lift(selectors []*parser.VectorSelector) (names, values []string) {
 	for _, m := range candidates {
 		same := func(o *labels.Matcher) bool { return o.Type == m.Type && o.Name == m.Name && o.Value == m.Value }
 		lacks := func(s *parser.VectorSelector) bool { return !slices.ContainsFunc(s.LabelMatchers, same) }
-		if m.Type != labels.MatchEqual || m.Name == labels.MetricName || slices.ContainsFunc(selectors, lacks) {
+		if m.Type != labels.MatchEqual || m.Name == model.MetricNameLabel || slices.ContainsFunc(selectors, lacks) {
 			continue
 		}
 		names, values = append(names, m.Name), append(values, m.Value)

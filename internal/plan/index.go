@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/engine"
@@ -82,7 +83,7 @@ func (ix *Index) Match(series []labels.Labels) (matches []Match) {
 		}
 	}
 	for i, l := range series {
-		if name := l.Get(labels.MetricName); name != "" {
+		if name := l.Get(model.MetricNameLabel); name != "" {
 			try(int32(i), ix.byName[name])
 		}
 		try(int32(i), ix.byName[""])

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -53,7 +54,7 @@ func prepare(text, producerLabel string) (*prepared, error) {
 		if s, ok := node.(*parser.VectorSelector); ok {
 			q.selectors = append(q.selectors, roster.NewSelector(s.LabelMatchers))
 		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
-			target := labels.MustNewMatcher(labels.MatchEqual, labels.MetricName, "target_info")
+			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")
 			q.selectors = append(q.selectors, roster.NewSelector([]*labels.Matcher{target}))
 		}
 		return nil

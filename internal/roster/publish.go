@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/batch"
@@ -54,7 +55,7 @@ func (p *Producer) catalog() *Catalog {
 	var common []labels.Label
 	for i, l := range p.names {
 		s := &p.series[i]
-		c.entries[i] = catalogEntry{s.added, metricHash(l.Get(labels.MetricName)), s.flags&(stale|lapsed) == 0}
+		c.entries[i] = catalogEntry{s.added, metricHash(l.Get(model.MetricNameLabel)), s.flags&(stale|lapsed) == 0}
 		if i == 0 {
 			l.Range(func(l labels.Label) { common = append(common, l) })
 		}
