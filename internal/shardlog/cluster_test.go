@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -24,6 +25,7 @@ import (
 type process struct {
 	t      testing.TB
 	cfg    Config
+	socket string
 	cmd    *exec.Cmd
 	output *lockedBuffer // The whole cluster's.
 }
@@ -46,9 +48,14 @@ func (b *lockedBuffer) String() string {
 }
 
 func (p *process) start() {
-	settings, err := json.Marshal(p.cfg)
+	settings, err := json.Marshal(struct {
+		Name, Dir string
+		Members   []Member
+		Streams   []string
+		ForceJoin bool
+	}{p.cfg.Name, p.cfg.Dir, p.cfg.Members, p.cfg.Streams, p.cfg.ForceJoin})
 	must(p.t, err)
-	must(p.t, os.RemoveAll(socketPath(p.cfg)))
+	must(p.t, os.RemoveAll(p.socket))
 	p.cmd = exec.Command(os.Args[0])
 	p.cmd.Env = append(os.Environ(), memberEnv+"="+string(settings))
 	p.cmd.Stderr = p.output
@@ -84,7 +91,11 @@ func start(processes ...*process) {
 
 func (p *process) call(method string, req Request, reply any) error {
 	req.Timeout = cmp.Or(req.Timeout, patience)
-	client, err := rpc.Dial("unix", socketPath(p.cfg))
+	return p.invoke(method, req, reply)
+}
+
+func (p *process) invoke(method string, req, reply any) error {
+	client, err := rpc.Dial("unix", p.socket)
 	if err != nil {
 		return err
 	}
@@ -137,7 +148,7 @@ func newCluster(t testing.TB, n int, streams ...string) *cluster {
 	}
 	for _, cfg := range testConfigs(t, n, streams...) {
 		cfg.Dir = filepath.Join(root, cfg.Name)
-		c.members = append(c.members, &process{t: t, cfg: cfg, output: c.output})
+		c.members = append(c.members, &process{t: t, cfg: cfg, socket: socketPath(cfg), output: c.output})
 	}
 	t.Cleanup(func() {
 		kill(slices.DeleteFunc(slices.Clone(c.members), func(p *process) bool { return p.cmd == nil })...)
@@ -168,7 +179,9 @@ func (c *cluster) startLoad() {
 }
 
 func (c *cluster) append(p *process, stream string, size int, timeout time.Duration) error {
-	data := bytes.Repeat(fmt.Appendf(nil, "%15d ", c.nextEntry.Add(1)), size/16)
+	data := make([]byte, size)
+	rand.Read(data) // Or NATS would compress it, and its Raft logs never fill.
+	copy(data, fmt.Sprintf("%16d", c.nextEntry.Add(1)))
 	var position uint64
 	if err := p.call("Append", Request{Stream: stream, Data: data, Timeout: timeout}, &position); err != nil {
 		return err

@@ -120,6 +120,9 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 			start(a, b, c)
 			cl.progress(30, a, b, c)
 		}
+		if strings.Contains(cl.output.String(), "damaged") {
+			cl.t.Error("a crash was taken for damage")
+		}
 	},
 	"all are killed and one stays dead": func(cl *cluster, a, b, c *process) {
 		kill(a, b, c)
@@ -211,6 +214,18 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		kill(a, b, c)
 		a.damage(streamBlock, flipBit)
 		b.damage(streamBlock, flipBit)
+		start(a, b, c)
+	},
+	"bits flip in the entries of two and the third lags": func(cl *cluster, a, b, c *process) {
+		a.snapshot()
+		b.snapshot()
+		cl.progress(2, c)
+		kill(c)
+		cl.progress(2, a, b)
+		kill(a, b)
+		for _, p := range []*process{a, b} {
+			p.damage(streamBlock, func(f *os.File, _ int64) error { return flipBit(f, 6000) })
+		}
 		start(a, b, c)
 	},
 	"a bit flips in the entries of one that runs": func(cl *cluster, a, b, c *process) {

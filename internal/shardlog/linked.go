@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"github.com/nats-io/nats-server/v2/server"
+
+	"vouch/internal/shardlog/natsdisk"
 )
 
 // This file holds all that reaches past the exported API of NATS. The compiler
@@ -34,6 +36,15 @@ func lookupStream(account *server.Account, name string) (stream unsafe.Pointer, 
 
 //go:linkname streamStore github.com/nats-io/nats-server/v2/server.(*stream).Store
 func streamStore(stream unsafe.Pointer) server.StreamStore
+
+//go:linkname serverJetStream github.com/nats-io/nats-server/v2/server.(*Server).getJetStream
+func serverJetStream(s *server.Server) (js unsafe.Pointer)
+
+//go:linkname metaGroup github.com/nats-io/nats-server/v2/server.(*jetStream).getMetaGroup
+func metaGroup(js unsafe.Pointer) server.RaftNode
+
+//go:linkname metaSnapshot github.com/nats-io/nats-server/v2/server.(*jetStream).metaSnapshot
+func metaSnapshot(js unsafe.Pointer) (snapshot []byte, streams, consumers int, err error)
 
 // tuneRaft shortens failover from about 7 s to about 2 s. The timers belong to
 // the process, so it must run before the first server starts.
@@ -72,6 +83,32 @@ func replica(s *server.Server, name string) server.StreamStore {
 	return streamStore(stream)
 }
 
+// snapshotMetadata compacts the server's metadata log once it knows all the
+// streams, and says whether it did. NATS exports this for the leader only, and
+// gets to it by itself after a minute. Until then, members with empty disks that
+// replay the log take the streams for new, and may elect one of themselves.
+func snapshotMetadata(s *server.Server, streams int) bool {
+	js := serverJetStream(s)
+	if js == nil {
+		return false
+	}
+	group := metaGroup(js)
+	if group == nil {
+		return false
+	}
+	checkpoint, err := group.CreateSnapshotCheckpoint(false)
+	if err != nil {
+		return false
+	}
+	snapshot, known, _, err := metaSnapshot(js)
+	if err != nil || known < streams {
+		checkpoint.Abort()
+		return false
+	}
+	_, err = checkpoint.InstallSnapshot(snapshot)
+	return err == nil
+}
+
 // storedMessage has the layout of server.StoreMsg, whose fields are unexported.
 type storedMessage struct {
 	subject           string
@@ -92,6 +129,9 @@ func loadEntry(store server.StreamStore, position uint64) (Entry, error) {
 	m := (*storedMessage)(unsafe.Pointer(loaded))
 	if m.sequence != position {
 		return Entry{}, fmt.Errorf("found entry %d in place of %d", m.sequence, position)
+	}
+	if len(m.header) != natsdisk.HeaderLength(m.buf) {
+		return Entry{}, fmt.Errorf("the header of entry %d has the wrong length", position)
 	}
 	return Entry{Position: position, Time: time.Unix(0, m.unixNano).UnixMilli(), Data: m.data}, nil
 }

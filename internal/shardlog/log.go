@@ -97,7 +97,7 @@ func (l *Log) join(ctx context.Context) (err error) {
 	if err := l.createStreams(ctx); err != nil {
 		return err
 	}
-	return l.guard.Formed(ctx)
+	return l.guard.Formed(ctx, l.marks(raftGroups(l.broker.running.Load())))
 }
 
 // Close leaves the cluster. It may be called more than once.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -29,21 +30,22 @@ func must(t testing.TB, err error) {
 	}
 }
 
-var takenPorts sync.Map
-
 // freeAddr returns an address whose port, and the guard's above it, are free.
 // They lie below the ephemeral range, so no connection takes them while a member is down.
-func freeAddr() string {
-	free := func(port int) bool {
-		if _, taken := takenPorts.LoadOrStore(port, true); taken {
+func freeAddr(t testing.TB) string {
+	reserve := func(addr string) bool {
+		claim, err := net.ListenPacket("udp", addr) // Tells other tests, in any process, to keep off.
+		if err != nil {
 			return false
 		}
-		ln, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		t.Cleanup(func() { claim.Close() })
+		ln, err := net.Listen("tcp", addr)
 		return err == nil && ln.Close() == nil
 	}
 	for {
-		if port := 21000 + rand.N(8000); free(port) && free(port+50) {
-			return "127.0.0.1:" + strconv.Itoa(port)
+		addr := "127.0.0.1:" + strconv.Itoa(21000+rand.N(8000))
+		if guard, _ := guardAddr(addr); reserve(addr) && reserve(guard) {
+			return addr
 		}
 	}
 }
@@ -51,7 +53,7 @@ func freeAddr() string {
 func testConfigs(t testing.TB, n int, streams ...string) []Config {
 	var members []Member
 	for i := range n {
-		members = append(members, Member{Name: string(rune('a' + i)), Addr: freeAddr()})
+		members = append(members, Member{Name: string(rune('a' + i)), Addr: freeAddr(t)})
 	}
 	var configs []Config
 	for _, m := range members {
@@ -123,4 +125,108 @@ func TestEveryMemberReadsWhatAnyAppended(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFirstBootWaitsForTheLastMember(t *testing.T) {
+	t.Parallel()
+	cl := newCluster(t, 3, "x")
+	a, b, c := cl.members[0], cl.members[1], cl.members[2]
+	start(c, a)
+	holdsBack(cl, c) // For all they know, b holds a log that they have lost.
+	kill(a)
+	start(b, a)
+	cl.startLoad()
+	cl.progress(3, a, b, c)
+	cl.check("ReadOwn", a, b, c)
+}
+
+func TestOneOfTwoOrFiveRejoinsWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{2, 5} {
+		t.Run(strconv.Itoa(n), func(t *testing.T) {
+			t.Parallel()
+			cl := newCluster(t, n, faultStreams...)
+			start(cl.members...)
+			cl.startLoad()
+			cl.progress(3, cl.members...)
+			kill(cl.members[0])
+			cl.members[0].wipe()
+			cl.members[0].start()
+			cl.progress(3, cl.members...)
+			cl.check("Read", cl.members...)
+		})
+	}
+}
+
+func TestTheLargestEntryIsReplicatedAndFetched(t *testing.T) {
+	t.Parallel()
+	ctx, logs := testContext(t), openAll(t, testConfigs(t, 3, "s"))
+	data := bytes.Repeat([]byte{7}, MaxEntry+1)
+	if _, err := logs[0].Append(ctx, "s", data); err == nil {
+		t.Error("an entry over the limit was taken")
+	}
+	_, err := logs[0].Append(ctx, "s", data[1:])
+	must(t, err)
+	for _, l := range logs {
+		entries, err := l.Read(ctx, "s", 1)
+		must(t, err)
+		var fetched page
+		await(t, "a peer serves it", func() bool {
+			fetched = l.fetch(ctx, l.streams["s"], 1)
+			return len(fetched.entries) > 0
+		})
+		if !bytes.Equal(entries[0].Data, data[1:]) || !bytes.Equal(fetched.entries[0].Data, data[1:]) {
+			t.Errorf("%s read something else", l.cfg.Name)
+		}
+	}
+}
+
+func TestTrimNeverSkipsOrReusesAPosition(t *testing.T) {
+	ctx, configs := testContext(t), testConfigs(t, 1, "s")
+	l := openAll(t, configs)[0]
+	for range 5 {
+		_, err := l.Append(ctx, "s", []byte("entry"))
+		must(t, err)
+	}
+	for _, step := range []struct{ before, first uint64 }{{0, 1}, {1, 1}, {3, 3}, {2, 3}, {100, 6}} {
+		must(t, l.Trim(ctx, "s", step.before))
+		if first, err := l.First(ctx, "s"); err != nil || first != step.first {
+			t.Fatalf("after a trim before %d, the first is %d (%v), want %d", step.before, first, err, step.first)
+		}
+	}
+	l.Close()
+	l = openAll(t, configs)[0]
+	if _, err := l.Read(ctx, "s", 5); !errors.Is(err, ErrTrimmed) {
+		t.Errorf("reading a trimmed entry: %v", err)
+	}
+	if position, err := l.Append(ctx, "s", nil); err != nil || position != 6 {
+		t.Errorf("the next position is %d (%v), want 6", position, err)
+	}
+}
+
+func TestCloseEndsAWaitingRead(t *testing.T) {
+	l := openAll(t, testConfigs(t, 1, "s"))[0]
+	time.AfterFunc(50*time.Millisecond, func() { l.Close() })
+	if _, err := l.Read(testContext(t), "s", 1); !errors.Is(err, ErrClosed) {
+		t.Errorf("Read: %v", err)
+	}
+}
+
+func TestALoneMemberRefusesADiskItCannotTrust(t *testing.T) {
+	ctx, configs := testContext(t), testConfigs(t, 1, "x")
+	l := openAll(t, configs)[0]
+	_, err := l.Append(ctx, "x", make([]byte, 1000))
+	must(t, err)
+	l.Close()
+	refuses := func(cfg Config, want string) {
+		t.Helper()
+		if _, err := Open(ctx, cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("Open: %v, want %q", err, want)
+		}
+	}
+	grown := testConfigs(t, 3, "x")[0]
+	grown.Dir = configs[0].Dir
+	refuses(grown, "belongs to")
+	(&process{t: t, cfg: configs[0]}).damage(streamBlock, flipBit)
+	refuses(configs[0], "no other copy")
 }

@@ -1,93 +1,36 @@
 package shardlog
 
 import (
-	"context"
-	"fmt"
-	"net"
-	"strconv"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
-	"github.com/nats-io/nats.go/jetstream"
-	"github.com/nats-io/nuid"
 
 	"vouch/internal/shardlog/guard"
 	"vouch/internal/shardlog/natsdisk"
 )
 
 const (
-	guardPortOffset = 50
-	tickInterval    = time.Second
+	tickInterval = time.Second
 	// holeTicks is how long a hole must last. A trim during catch-up leaves one for a moment.
 	holeTicks = 3
-	// haltTicks is how long a Raft group may be missing. It is for a moment when it is new.
+	// haltTicks is how long a Raft group may be missing or leaderless before we step in.
 	haltTicks = 5
 	// rebuildInterval keeps a failing disk from taking its member out again and again.
 	rebuildInterval = 10 * time.Minute
 )
 
-func (l *Log) openGuard() (err error) {
-	cfg := guard.Config{
-		Name: l.cfg.Name, Dir: l.cfg.Dir, Peers: map[string]string{}, TLS: l.cfg.TLS,
-		Logger: l.cfg.Logger, Barrier: l.barrier, Force: l.cfg.ForceJoin,
-	}
-	for _, m := range l.cfg.peers() {
-		if cfg.Peers[m.Name], err = guardAddr(m.Addr); err != nil {
-			return err
-		}
-	}
-	if !l.cfg.alone() {
-		if cfg.Listen, err = guardAddr(l.cfg.Listen); err != nil {
-			return err
-		}
-	}
-	l.guard, err = guard.Open(cfg)
-	return err
-}
-
-func guardAddr(route string) (string, error) {
-	host, port, err := splitAddr(route)
-	return net.JoinHostPort(host, strconv.Itoa(port+guardPortOffset)), err
-}
-
-func splitAddr(addr string) (host string, port int, err error) {
-	host, text, err := net.SplitHostPort(addr)
-	port, _ = strconv.Atoi(text)
-	if err != nil || port <= 0 || port > 65535-guardPortOffset {
-		return "", 0, fmt.Errorf("%q is no address for the log; give host:port, with a port up to %d", addr, 65535-guardPortOffset)
-	}
-	return host, port, nil
-}
-
-// barrier commits, in every Raft group, something that readers do not see: in
-// a stream a purge that matches nothing, in the metadata a new description.
-func (l *Log) barrier(ctx context.Context) error {
-	return l.forEachStream(func(s *stream) error {
-		return l.retry(ctx, adminTimeout, func(ctx context.Context) error {
-			handle, err := l.js.Stream(ctx, s.name)
-			if err != nil {
-				return err
-			}
-			if err := handle.Purge(ctx, jetstream.WithPurgeSubject("barrier")); err != nil || s.name != l.cfg.Streams[0] {
-				return err
-			}
-			settings := handle.CachedInfo().Config
-			settings.Description = "barrier " + nuid.Next()
-			_, err = l.js.UpdateStream(ctx, settings)
-			return err
-		})
-	})
-}
-
 // watch keeps the guard informed, and restarts the server when it needs it.
 func (l *Log) watch() {
-	var holedFor, haltedFor int
+	var holedFor, haltedFor, leaderlessFor int
 	var rebuilt time.Time
+	var snapshotted bool
 	for l.pause(l.life, tickInterval) == nil {
 		running := l.broker.running.Load()
+		snapshotted = snapshotted || snapshotMetadata(running, len(l.streams))
 		groups := raftGroups(running)
 		holedFor = streak(holedFor, l.hasHole(running))
 		haltedFor = streak(haltedFor, l.isHalted(running, len(groups)))
+		leaderlessFor = streak(leaderlessFor, anyLeaderless(groups))
 		if holedFor == holeTicks {
 			l.cfg.Logger.Error("a replica of the log has a hole; reading those entries from peers")
 		}
@@ -104,11 +47,50 @@ func (l *Log) watch() {
 			l.cfg.Logger.Error("the log's server has halted; restarting it")
 			l.restart()
 			haltedFor = 0
-		case advice.Rebuild && time.Since(rebuilt) > rebuildInterval:
+		case advice.StepDown && leaderlessFor >= haltTicks && l.mend(running):
+			l.restart()
+			leaderlessFor = 0
+		case advice.Rebuild && leaderlessFor == 0 && time.Since(rebuilt) > rebuildInterval:
 			l.restart()
 			holedFor, rebuilt = 0, time.Now()
 		}
 	}
+}
+
+func anyLeaderless(groups map[string]server.RaftzGroup) bool {
+	for _, group := range groups {
+		if group.Leader == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// mend extends the local replicas with committed entries from peers, and says
+// whether it added any; the server must then restart to notice. NATS cuts a
+// replica off at a damaged entry and waits for a leader to refill it, but if the
+// only whole member has the shortest Raft log, there can be no leader.
+func (l *Log) mend(running *server.Server) (mended bool) {
+	for _, s := range l.streams {
+		store := replica(running, s.name)
+		for store != nil {
+			var state server.StreamState
+			store.FastState(&state)
+			entries := l.fetch(l.life, s, state.LastSeq+1).entries
+			if len(entries) == 0 || running.JetStreamIsStreamCurrent(server.DEFAULT_GLOBAL_ACCOUNT, s.name) {
+				break
+			}
+			for _, e := range entries {
+				const noHeaders = "NATS/1.0\r\n\r\n"
+				if store.StoreRawMsg(s.subject, []byte(noHeaders), e.Data, e.Position, time.UnixMilli(e.Time).UnixNano(), 0, false) != nil {
+					return mended // A leader is refilling it after all, or the disk fails.
+				}
+				mended = true
+			}
+			l.cfg.Logger.Warn("mended a replica of the log from a peer", "stream", s.name, "from", entries[0].Position, "entries", len(entries))
+		}
+	}
+	return mended
 }
 
 func streak(n int, goesOn bool) int {
@@ -182,6 +164,9 @@ func (l *Log) hasHole(running *server.Server) bool {
 // raftGroups returns the Raft groups that are at work on a server, by name.
 func raftGroups(running *server.Server) map[string]server.RaftzGroup {
 	groups := map[string]server.RaftzGroup{}
+	if running == nil {
+		return groups
+	}
 	for _, account := range []string{server.DEFAULT_SYSTEM_ACCOUNT, server.DEFAULT_GLOBAL_ACCOUNT} {
 		for name, group := range (*running.Raftz(&server.RaftzOptions{AccountFilter: account}))[account] {
 			if group.WALError == nil && group.State != server.Closed.String() {

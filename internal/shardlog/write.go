@@ -104,6 +104,8 @@ func (l *Log) createStreams(ctx context.Context) error {
 					Storage:    jetstream.FileStorage,
 					Replicas:   l.Copies(),
 					Duplicates: dedupWindow,
+					// No real limit. Having one halves the blocks that NATS caches, to 4 MB.
+					MaxMsgsPerSubject: 1 << 62,
 				})
 			}
 			if err != nil {

@@ -41,7 +41,10 @@ func (g *Guard) Admit(ctx context.Context) error {
 		}
 	}
 	err = g.save(func(l *ledger) {
-		l.Disk, l.Count, l.Marks = sound, max(l.Count, l.Seen[l.Name])+1, nil
+		if rebuild || l.Disk != sound {
+			l.Marks = nil
+		}
+		l.Disk, l.Count = sound, max(l.Count, l.Seen[l.Name])+1
 	})
 	if err != nil {
 		return err

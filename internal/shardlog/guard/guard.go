@@ -99,22 +99,24 @@ func (g *Guard) Close() {
 	g.client.CloseIdleConnections()
 }
 
+// inspect checks the files of the stopped server.
 func (g *Guard) inspect() {
+	g.saving.Lock() // Or a write under way would bring the former condition back.
+	defer g.saving.Unlock()
 	data := DataDir(g.cfg.Dir)
+	isCut, raftErr := natsdisk.CheckRaft(data, g.ledger.Marks)
+	streamErr := natsdisk.CheckStreams(data)
+
 	g.mu.Lock()
-	marks := g.ledger.Marks
-	g.mu.Unlock()
-	if err := natsdisk.CheckRaft(data, marks); err != nil {
-		g.cfg.Logger.Error("the log's disk is damaged", "err", err)
-		g.saving.Lock() // Or a write under way would bring the former condition back.
-		defer g.saving.Unlock()
-		g.mu.Lock()
-		defer g.mu.Unlock()
+	defer g.mu.Unlock()
+	if raftErr != nil {
+		g.cfg.Logger.Error("the log's disk is damaged", "err", raftErr)
 		g.ledger.Disk = damaged
-	} else if err := natsdisk.CheckStreams(data); err != nil {
-		g.cfg.Logger.Error("a replica of the log is damaged", "err", err)
-		g.mu.Lock()
-		defer g.mu.Unlock()
+	} else if isCut && g.ledger.Disk == sound {
+		g.ledger.Disk = cut
+	}
+	if streamErr != nil {
+		g.cfg.Logger.Error("a replica of the log is damaged", "err", streamErr)
 		g.holed = true
 	}
 }
@@ -128,8 +130,8 @@ func (g *Guard) Started() {
 
 // Formed must return before the member's first append. From then on, empty disks
 // are no longer taken for a first boot.
-func (g *Guard) Formed(ctx context.Context) error {
-	if err := g.save(func(l *ledger) { l.Formed = true }); err != nil {
+func (g *Guard) Formed(ctx context.Context, marks natsdisk.Marks) error {
+	if err := g.save(func(l *ledger) { l.Formed, l.Marks = true, marks }); err != nil {
 		return err
 	}
 	return g.announce(ctx)

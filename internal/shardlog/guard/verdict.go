@@ -9,6 +9,7 @@ const (
 	sound   condition = "sound"   // Nothing speaks against it.
 	empty   condition = "empty"   // No log has been kept on it.
 	copied  condition = "copied"  // Its files are not the ones the member wrote, so it may be old.
+	cut     condition = "cut"     // A Raft log ends in mid-record, so it may lack its last second.
 	old     condition = "old"     // A peer has seen this member at a later count.
 	damaged condition = "damaged" // Its ledger or a Raft log is corrupt or cut short.
 )
@@ -44,9 +45,10 @@ func (v view) countPeers(f func(report) bool) (n int) {
 	return n
 }
 
-func isRunning(r report) bool { return r.Running }
-func isSound(r report) bool   { return r.Disk == sound }
-func isWhole(r report) bool   { return r.Disk == sound || r.Disk == copied }
+func isRunning(r report) bool  { return r.Running }
+func isSound(r report) bool    { return r.Disk == sound }
+func isWhole(r report) bool    { return isSound(r) || isDoubtful(r) }
+func isDoubtful(r report) bool { return r.Disk == copied || r.Disk == cut }
 
 // barrierPossible says whether the peers could commit without this member.
 func (v view) barrierPossible() bool { return v.countPeers(isRunning) >= v.majority() }
@@ -62,8 +64,8 @@ func (v view) mayJoin(tired bool) bool {
 	case v.self.Disk == sound:
 		// A peer that lost its own disk is no witness: it has forgotten our counts.
 		return v.complete() || tired && 1+v.countPeers(isWhole) >= v.majority()
-	case v.self.Disk == copied:
-		// The cluster was moved as a whole, and too few originals are left for a barrier.
+	case isDoubtful(v.self):
+		// Too few are beyond doubt for a barrier ever to pass, as when the cluster was moved.
 		return v.complete() && v.countPeers(isWhole) == len(v.peers) && v.countPeers(isSound) < v.majority()
 	default:
 		return false

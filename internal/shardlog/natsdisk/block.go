@@ -15,7 +15,8 @@ import (
 //	length (4), sequence (8), time (8), subject length (2), subject,
 //	header length (4, if the length's top bit is set), header and data, checksum (8)
 //
-// The checksum covers all but the lengths.
+// The checksum covers all but the lengths. So we also check that the header ends
+// where it says, and that the subject, of which our stores have one, keeps its length.
 const (
 	recordHeader = 22
 	hasHeaderBit = 1 << 31
@@ -23,10 +24,18 @@ const (
 	tombstoneBit = 1 << 62 // The record deletes an earlier one.
 )
 
+// sectorSize divides every place at which a kill, a power loss or a full disk can stop a write.
+const sectorSize = 512
+
 var errTorn = errors.New("a record is cut short")
 
 // span is a run of consecutive sequences, all zero when empty.
-type span struct{ first, last uint64 }
+type span struct {
+	first, last   uint64
+	hasSubject    bool
+	subjectLength int
+	cut           bool // The last record is incomplete, and not in the way that a crash leaves it.
+}
 
 // checkBlocks verifies the blocks of a store, in order.
 func checkBlocks(dir string) (held span, err error) {
@@ -51,18 +60,20 @@ func checkBlocks(dir string) (held span, err error) {
 		if err != nil && (!errors.Is(err, errTorn) || i < len(numbers)-1) {
 			return span{}, fmt.Errorf("block %d, after sequence %d: %w", n, held.last, err)
 		}
+		held.cut = err != nil && len(block)%sectorSize != 0
 	}
 	return held, nil
 }
 
 func (s *span) extend(block []byte, h hash.Hash) error {
 	for len(block) > 0 {
-		sequence, length, err := checkRecord(block, h)
+		r, err := checkRecord(block, h)
 		if err != nil {
 			return err
 		}
-		block = block[length:]
-		if sequence &^= erasedBit; sequence == 0 || sequence&tombstoneBit != 0 {
+		block = block[r.length:]
+		sequence := r.sequence &^ erasedBit
+		if sequence == 0 || sequence&tombstoneBit != 0 {
 			continue
 		}
 		if s.last == 0 {
@@ -71,27 +82,49 @@ func (s *span) extend(block []byte, h hash.Hash) error {
 			return fmt.Errorf("the next is %d", sequence)
 		}
 		s.last = sequence
+		if r.sequence&erasedBit != 0 {
+			continue // It has no subject.
+		}
+		if s.hasSubject && r.subjectLength != s.subjectLength {
+			return errors.New("a record has another subject")
+		}
+		s.hasSubject, s.subjectLength = true, r.subjectLength
 	}
 	return nil
 }
 
+type record struct {
+	sequence              uint64
+	length, subjectLength int
+}
+
 // checkRecord verifies the record at the start of block.
-func checkRecord(block []byte, h hash.Hash) (sequence uint64, length int, err error) {
+func checkRecord(block []byte, h hash.Hash) (record, error) {
 	if len(block) < recordHeader {
-		return 0, 0, errTorn
+		return record{}, errTorn
 	}
 	word := le.Uint32(block)
-	length = int(word &^ hasHeaderBit)
-	if length > len(block) || length == 0 && len(bytes.TrimLeft(block, "\x00")) == 0 {
-		return 0, 0, errTorn
+	r := record{le.Uint64(block[4:]), int(word &^ hasHeaderBit), int(le.Uint16(block[20:]))}
+	if r.length > len(block) || r.length == 0 && len(bytes.TrimLeft(block, "\x00")) == 0 {
+		return record{}, errTorn
 	}
-	subjectEnd := recordHeader + int(le.Uint16(block[20:]))
-	body, end := subjectEnd, length-checksumSize
+	subjectEnd := recordHeader + r.subjectLength
+	body, end := subjectEnd, r.length-checksumSize
 	if word&hasHeaderBit != 0 {
 		body += 4
 	}
-	if body > end || !bytes.Equal(checksum(h, block[4:20], block[recordHeader:subjectEnd], block[body:end]), block[end:length]) {
-		return 0, 0, errors.New("a record fails its checksum")
+	if body > end || !bytes.Equal(checksum(h, block[4:20], block[recordHeader:subjectEnd], block[body:end]), block[end:r.length]) {
+		return record{}, errors.New("a record fails its checksum")
 	}
-	return le.Uint64(block[4:]), length, nil
+	if body > subjectEnd && int(le.Uint32(block[subjectEnd:])) != HeaderLength(block[body:end]) {
+		return record{}, errors.New("a record's header has the wrong length")
+	}
+	return r, nil
+}
+
+// HeaderLength finds the end of a message's header from its text. The length
+// that NATS stores is under no checksum, and a wrong one shifts the data.
+func HeaderLength(message []byte) int {
+	const end = "\r\n\r\n"
+	return bytes.Index(message, []byte(end)) + len(end)
 }

@@ -27,25 +27,28 @@ import (
 type Marks map[string]uint64
 
 // CheckRaft fails if a Raft log or snapshot under dir is damaged or falls short
-// of its mark. A write that a crash tore off the end of a log is no damage.
-func CheckRaft(dir string, marks Marks) error {
+// of its mark. An incomplete last record is no damage, since a crash can leave
+// one. But if it ends where no crash would, cut says that more may be missing.
+func CheckRaft(dir string, marks Marks) (cut bool, err error) {
 	root := filepath.Join(dir, "jetstream", "$SYS", "_js_")
 	groups, err := list(root)
 	if err != nil {
-		return err
+		return false, err
 	}
 	reached := Marks{}
 	for _, group := range groups {
-		if reached[group], err = checkGroup(filepath.Join(root, group)); err != nil {
-			return fmt.Errorf("raft group %s: %w", group, err)
+		held, err := checkGroup(filepath.Join(root, group))
+		if err != nil {
+			return false, fmt.Errorf("raft group %s: %w", group, err)
 		}
+		reached[group], cut = held.last, cut || held.cut
 	}
 	for group, mark := range marks {
 		if reached[group] < mark {
-			return fmt.Errorf("raft group %s ends at %d, but had reached %d", group, reached[group], mark)
+			return false, fmt.Errorf("raft group %s ends at %d, but had reached %d", group, reached[group], mark)
 		}
 	}
-	return nil
+	return cut, nil
 }
 
 // CheckStreams fails if a stream under dir has damaged settings or entries, or a gap.
@@ -68,20 +71,21 @@ func CheckStreams(dir string) error {
 	return nil
 }
 
-// checkGroup returns the last index of a Raft log.
-func checkGroup(dir string) (uint64, error) {
+// checkGroup verifies a Raft log. The span's end takes the snapshot into account.
+func checkGroup(dir string) (span, error) {
 	compacted, err := checkSnapshot(dir)
 	if err != nil {
-		return 0, err
+		return span{}, err
 	}
 	held, err := checkBlocks(dir)
 	if err != nil {
-		return 0, err
+		return span{}, err
 	}
 	if held.first > compacted+1 {
-		return 0, fmt.Errorf("its log starts at %d, but its snapshot ends at %d", held.first, compacted)
+		return span{}, fmt.Errorf("its log starts at %d, but its snapshot ends at %d", held.first, compacted)
 	}
-	return max(compacted, held.last), nil
+	held.last = max(held.last, compacted)
+	return held, nil
 }
 
 // checkSnapshot returns the last index in a group's newest snapshot, or 0.

@@ -1,0 +1,67 @@
+package guard
+
+import "testing"
+
+func TestWhoMayJoinWithoutABarrier(t *testing.T) {
+	const never, atOnce, whenTired = "never", "at once", "when tired"
+	f := func(want string, members int, formed bool, own condition, peers ...condition) {
+		t.Helper()
+		v := view{self: report{Members: make([]string, members), Formed: formed, Disk: own}}
+		for _, disk := range peers {
+			v.peers = append(v.peers, report{Disk: disk})
+		}
+		got := never
+		if v.mayJoin(false) {
+			got = atOnce
+		} else if v.mayJoin(true) {
+			got = whenTired
+		}
+		if got != want {
+			t.Errorf("%s among %v of %d: joins %s, want %s", own, peers, members, got, want)
+		}
+	}
+	// First boot.
+	f(atOnce, 3, false, empty, empty, empty)
+	f(atOnce, 3, false, empty, sound, empty)
+	f(never, 3, false, empty, empty)
+	// All are restarting.
+	f(atOnce, 3, true, sound, sound, empty)
+	for _, bad := range []condition{empty, old, damaged, copied, cut} {
+		f(never, 3, true, bad, sound, sound)
+		f(never, 3, true, bad, sound)
+	}
+	// Some are missing.
+	f(whenTired, 3, true, sound, sound)
+	f(never, 3, true, sound, empty)
+	f(never, 3, true, sound)
+	f(whenTired, 5, true, sound, sound, sound)
+	f(never, 5, true, sound, sound)
+	// The cluster was moved.
+	f(atOnce, 3, true, copied, copied, copied)
+	f(atOnce, 3, true, copied, sound, copied)
+	f(never, 3, true, copied, copied)
+	f(never, 3, true, copied, sound, empty)
+	f(never, 3, true, copied, copied, old)
+	// Two members.
+	f(atOnce, 2, true, empty, sound)
+	f(never, 2, true, empty, damaged)
+	f(never, 2, true, sound)
+}
+
+func TestMembersWithHolesRebuildOneAtATime(t *testing.T) {
+	f := func(want bool, peers ...report) {
+		t.Helper()
+		v := view{self: report{Name: "b", Members: []string{"a", "b", "c"}, Holed: true}, peers: peers}
+		if got := v.mayRebuild(); got != want {
+			t.Errorf("among %+v: %t, want %t", peers, got, want)
+		}
+	}
+	whole := func(name string) report { return report{Name: name, Running: true} }
+	holed := func(name string) report { return report{Name: name, Running: true, Holed: true} }
+	f(true, whole("a"), whole("c"))
+	f(true, whole("a"), holed("c"))
+	f(false, holed("a"), whole("c"))
+	f(false, holed("a"), holed("c"))
+	f(false, whole("a"), report{Name: "c"})
+	f(false, whole("a"))
+}
