@@ -52,7 +52,7 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 		}
 		t.Rename()
 		r := e.frame.Evaluate(t, g)
-		if r.Err != nil || len(r.rows) > maxRowBytes || slices.ContainsFunc(r.Notes, func(n Note) bool { return n.Warning }) {
+		if r.Err != nil || len(r.rows) > maxRowBytes || slices.Contains(r.Notes, Unusual) {
 			continue // The shard meets the same trouble when it repairs, and can record it.
 		}
 		groups := slices.Clone(r.Groups)

@@ -95,7 +95,7 @@ func (c *compiler) noteNonCounters(series []int32) {
 		case "total", "sum", "count", "bucket", "":
 			continue
 		}
-		if note := (Note{Text: annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()}); !slices.Contains(c.notes, note) {
+		if note := Note(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()); !slices.Contains(c.notes, note) {
 			c.notes = append(c.notes, note)
 		}
 	}

@@ -2,11 +2,13 @@ package partial
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/engine"
 	"vouch/internal/plan"
@@ -34,10 +36,11 @@ type taskGroup struct {
 }
 
 // A Note is one of the engine's annotations.
-type Note struct {
-	Text    string
-	Warning bool
-}
+type Note string
+
+// Unusual stands for every annotation but the everyday one on a counter's name. The others speak of
+// places in the client's own text and of the steps that it asked for, so they need the exact path.
+const Unusual Note = ""
 
 // Bind settles everything that depends on labels only, so that a step costs just arithmetic.
 func Bind(m plan.Match, series []labels.Labels) Task {
@@ -174,9 +177,12 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 	if err != nil {
 		return err
 	}
-	warnings, infos := notes.AsStrings("", 0, 0)
-	for i, text := range append(warnings, infos...) {
-		r.Notes = append(r.Notes, Note{text, i < len(warnings)})
+	for _, note := range notes {
+		if errors.Is(note, annotations.PossibleNonCounterInfo) {
+			r.Notes = append(r.Notes, Note(note.Error()))
+		} else {
+			r.Notes = append(r.Notes, Unusual)
+		}
 	}
 	matrix := value.(promql.Matrix)
 	groups := make([]uint64, len(matrix))

@@ -1,7 +1,10 @@
 package plan
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -88,6 +91,23 @@ func (p locality) is(e parser.Expr) bool {
 
 // constant reports whether e reads no series.
 func constant(e parser.Expr) bool { return e == nil || len(selectorsOf(e)) == 0 }
+
+// faultless says what the engine finds wrong with e even where it has no series to read, such as a
+// bad regular expression. No producer would evaluate it there, so nobody would say so.
+func faultless(e parser.Expr) error {
+	e = engine.Clone(e)
+	parser.Inspect(e, func(n parser.Node, _ []parser.Node) error {
+		if sq, ok := n.(*parser.SubqueryExpr); ok {
+			sq.Range = cmp.Or(sq.Step, engine.SubqueryStep) // One step shows as much as a million.
+		}
+		return nil
+	})
+	_, notes, err := engine.Eval(context.Background(), e, engine.Grid{}, engine.Input{})
+	if err == nil && len(notes) > 0 {
+		err = notes[slices.Min(slices.Collect(maps.Keys(notes)))]
+	}
+	return err
+}
 
 // summarizable says why a query has no steady answer for each step, if it has none.
 func summarizable(expr parser.Expr) (why error) {

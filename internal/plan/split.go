@@ -24,6 +24,9 @@ type Hole struct {
 	Part *Part
 	Op   parser.ItemType // the aggregation to finish, or 0 for unaggregated series
 	Rank float64         // of a quantile
+	// StatsOnly means that the part is a bare selector under a function such as histogram_count. The
+	// engine then looks for resets, and warns of adding histograms that have one to those that do not.
+	StatsOnly bool
 
 	subqueries []*parser.SubqueryExpr // around the hole, outermost first
 }
@@ -56,6 +59,11 @@ func SplitQuery(expr parser.Expr, producerLabel string) (*Split, error) {
 	if s.needsSamples {
 		return nil, errors.New("a function over a range takes an argument that depends on other producers")
 	}
+	for _, h := range s.holes {
+		if err := faultless(h.Part.expr); err != nil {
+			return nil, err
+		}
+	}
 	return &Split{Expr: expr, Holes: s.holes}, nil
 }
 
@@ -73,6 +81,7 @@ type splitter struct {
 	holes      []*Hole
 	subqueries []*parser.SubqueryExpr
 
+	statsOnly    bool
 	needsSamples bool // a range selector is left that no part could take
 }
 
@@ -134,6 +143,9 @@ func (s *splitter) call(c *parser.Call, t tolerance) parser.Expr {
 			return s.absent(arg)
 		}
 		t = noBound
+	case "histogram_count", "histogram_sum", "histogram_avg":
+		defer func(was bool) { s.statsOnly = was }(s.statsOnly)
+		s.statsOnly, t = true, noBound
 	case "sort", "sort_desc":
 	default:
 		t = noBound
@@ -213,7 +225,8 @@ func (s *splitter) rows(e parser.Expr) parser.Expr {
 }
 
 func (s *splitter) hole(part *Part, op parser.ItemType, rank float64, keep ...*labels.Matcher) parser.Expr {
-	h := &Hole{Name: strconv.Itoa(len(s.holes)), Part: part, Op: op, Rank: rank, subqueries: slices.Clone(s.subqueries)}
+	_, bare := part.expr.(*parser.VectorSelector)
+	h := &Hole{Name: strconv.Itoa(len(s.holes)), Part: part, Op: op, Rank: rank, StatsOnly: s.statsOnly && bare, subqueries: slices.Clone(s.subqueries)}
 	s.holes = append(s.holes, h)
 	return engine.Hole(h.Name, keep...)
 }

@@ -125,9 +125,7 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 	case h.Op == parser.COUNT || h.Op == parser.GROUP:
 		v, ok = partial.Finish(h.Op, s), true
 	case !ok && (h.Op == parser.SUM || h.Op == parser.AVG):
-		if hist, ok = s.HistogramSum(); ok && h.Op == parser.AVG {
-			hist = hist.Div(float64(s.Count()))
-		}
+		hist, ok = finishHistogram(h, s)
 	case !ok:
 	case h.Op == parser.STDVAR || h.Op == parser.STDDEV:
 		if v, ok = s.Variance(); h.Op == parser.STDDEV {
@@ -147,6 +145,19 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 		out.Floats = append(out.Floats, promql.FPoint{T: t, F: v})
 	}
 	return ok
+}
+
+func finishHistogram(h *plan.Hole, s *summary.State) (_ *histogram.FloatHistogram, ok bool) {
+	sum, ok := s.HistogramSum()
+	if !ok || h.StatsOnly && s.Count() > 1 {
+		return nil, false
+	}
+	if h.Op == parser.SUM {
+		return sum, true
+	}
+	// The engine's mean stays finite where the sum does not.
+	fields := slices.Concat([]float64{sum.Count, sum.Sum, sum.ZeroCount}, sum.PositiveBuckets, sum.NegativeBuckets)
+	return sum.Div(float64(s.Count())), !slices.ContainsFunc(fields, func(v float64) bool { return math.IsInf(v, 0) })
 }
 
 // widen raises each step's bound to cover the chance that the truth is other rather than answer.

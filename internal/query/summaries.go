@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -34,6 +35,7 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *certificate.Refus
 		a.inspect()
 		if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
 			if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
+				a.certify(certificate.Summary) // The cut lets a client see the same error again.
 				return nil, err
 			}
 		}
@@ -98,12 +100,27 @@ func (a *attempt) inspect() {
 		}
 	}
 	for _, n := range notes {
-		if n.Warning {
-			a.answer.Warnings = append(a.answer.Warnings, n.Text)
+		if n == partial.Unusual {
+			e.Inexact = "the engine has remarks on some producer's samples"
 		} else {
-			a.answer.Infos = append(a.answer.Infos, n.Text)
+			a.answer.Infos = append(a.answer.Infos, a.placed(string(n)))
 		}
 	}
+}
+
+// placed ends a note on a metric with the place where the query takes its rate, as the engine does.
+func (a *attempt) placed(note string) string {
+	parser.Inspect(a.query.expr, func(n parser.Node, _ []parser.Node) error {
+		if c, ok := n.(*parser.Call); ok && (c.Func.Name == "rate" || c.Func.Name == "increase") {
+			for _, matchers := range parser.ExtractSelectors(c) {
+				if strings.HasSuffix(note, `"`+engine.MetricName(matchers)+`"`) {
+					note += " (" + c.Args[0].PositionRange().StartPosInput(a.req.Expr, 0) + ")"
+				}
+			}
+		}
+		return nil
+	})
+	return note
 }
 
 // alignInstant holds the watermark back to the newest complete step, if the time asked for lies

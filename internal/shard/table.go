@@ -296,7 +296,7 @@ func (s *Shard) note(t *table, notes []partial.Note, g engine.Grid) {
 			span = nowhere
 		}
 		wider := widen(span, g.Start, g.End)
-		if wider != span && (ok || len(t.notes) < maxNotes) {
+		if wider != span && (ok || len(t.notes) < maxNotes || n == partial.Unusual) {
 			s.mu.Lock()
 			if t.notes == nil {
 				t.notes = map[partial.Note]batch.Span{}
