@@ -124,7 +124,16 @@ func TestOpenTelemetryPushesAndClientGolangReads(t *testing.T) {
 	weight.Record(ctx, 1.5)
 	weight.Record(ctx, 6)
 	harness.Must(t, provider.ForceFlush(ctx))
+	flushed := model.Now().Add(time.Millisecond)
 
+	// An instant query moves back to its server's watermark, which may still lie before the samples.
+	harness.Eventually(t, func() error {
+		reply, err := c.Ask(2, "parcel_weight")
+		if err == nil && reply.Certificate.Watermark*1000 < float64(flushed) {
+			err = fmt.Errorf("the watermark is still before %v: %s", flushed, reply.JSON)
+		}
+		return err
+	})
 	awaitValue(t, c, 0, 42, `sum(parcels_sorted_total{job="sorter",instance="belt-1"})`)
 	prom := promClient(t, c.Query[2])
 	value, _, _, err := prom.Query(ctx, "parcel_weight", time.Time{})
