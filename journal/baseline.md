@@ -1,0 +1,25 @@
+# Baseline
+
+Commit `86b719d`, tagged `baseline`: the first version that ran end to end. Later versions are measured against it.
+
+The judge's `fleet.yaml --scale 0.125 --declare` against `vouch up --nodes 3`: 5,000 hosts, 187,500 samples/s,
+667 queries/s, an hour of history. One run, on a 32-core machine that other work kept at a load average of 40 to 165,
+so the times are pessimistic. [performance.md](../docs/performance.md) has the same commit on a quiet one.
+
+| | |
+| --- | --- |
+| cores, all processes | 7.05 |
+| peak RSS, all processes | 20.0 GiB |
+| whole dashboard, p50 / p99 | 2.5 / 26 ms |
+| push ack, p50 / p99 | 37 / 324 ms |
+| watermark age, p50 / p99 | 0.6 / 20 s |
+| recurring answers from summaries | 99.9% |
+| refusals | 164 of 80,114, all `incomplete`, in a run that cuts off a depot |
+| history loaded in | 166 s, 22 times the live rate |
+| plan active and backfilled in | 37 s |
+| checked answers | 400 of 400 right; no sample lost or doubled |
+
+It held this scale with room to spare. Twice the scale was not tried on the shared machine.
+
+Where a server's 2.0 cores went: 52% reading each producer's last minutes back out of the TSDB at every step, 9% the
+log, 8% appending, 7% garbage collection, 7% evaluating, 4% answering queries.
