@@ -1,0 +1,168 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/workload"
+)
+
+// certificate checks what an answer says of itself against what was asked.
+func (c *checker) certificate(a *answer, reply record.Reply) {
+	require := func(ok bool, what string) {
+		if !ok {
+			c.broke(Certificate, a.Sent, "%s: %s", a, what)
+		}
+	}
+	source := a.Params.Get("source")
+	require(slices.Contains([]string{"summary", "exact", "mixed"}, a.Source), "no source")
+	require(source == "" || source == "auto" || source == a.Source, "not the source asked for")
+	require(a.Cut != "" && a.Plan > 0, "no cut or no plan")
+	require(a.Error.Bound <= a.param("max_error", 0.01) && a.Error.Confidence == 1, "more error than was allowed")
+	require(a.Producers.AbsentCount == len(a.through), "not all of the absent are listed")
+	require(len(reply.Infos) > 0, "no infos")
+	require(len(reply.Warnings) > 0 || len(a.through)+len(a.Withheld) == 0, "absence without a warning")
+	for _, check := range a.Checks {
+		require(check.OK || a.Source != "summary", "from summaries, although the check "+check.Name+" failed")
+	}
+	if a.Repeats != 0 && a.Plan != c.answered[a.Repeats].Reply().Certificate.Plan {
+		c.broke(Cut, a.Sent, "%s: another plan, %d", a, a.Plan)
+	}
+
+	wanted := min(gridOf(a.Query).end, a.asked.UnixMilli())
+	if lag := wanted - a.watermark; lag > record.Millis(a.param("max_staleness", 60)) {
+		c.broke(Fresh, a.Sent, "%s: %d ms stale", a, lag)
+	}
+}
+
+// refusal requires that a query that is not answered says so, and why.
+func (c *checker) refusal(q record.Query, reply record.Reply) {
+	if q.Class == record.Audit {
+		c.broke(Recovers, q.Sent, "question %d to %s: %d %s", q.Question, q.URL, q.Status, q.Body)
+	}
+	if q.Status == 0 && q.Class != record.Burst {
+		return
+	}
+	if reply.Data != nil || reply.Error == "" || reply.ErrorType == "" || reply.Certificate == nil || reply.Certificate.Refused == "" ||
+		!slices.Contains([]int{422, 429, 503}, q.Status) || q.Status == 429 && q.RetryAfter == "" {
+		c.broke(Explicit, q.Sent, "question %d to %s: %d %s", q.Question, q.URL, q.Status, q.Body)
+		return
+	}
+	if reply.Certificate.Refused == "cut_expired" && !c.serversMayHaveDied(q.Done) {
+		c.broke(Cut, q.Sent, "question %d to %s: %s", q.Question, q.URL, reply.Error)
+	}
+}
+
+// serversMayHaveDied is true also if the servers ran elsewhere. Cuts are not promised across a restart.
+func (c *checker) serversMayHaveDied(by time.Time) bool {
+	return !c.happened(record.Started, "server-0", time.Time{}, c.begin) || slices.ContainsFunc(c.Events, func(e record.Event) bool {
+		return strings.HasPrefix(e.Subject, "server") && (e.Kind == record.Killed || e.Kind == record.DiskFull) && e.At.Before(by)
+	})
+}
+
+// named requires that nobody is counted complete who had not sent, and that what is said of the absent is true.
+func (c *checker) named(a *answer) {
+	for _, p := range a.feeders {
+		through, absent := a.through[p.ID]
+		acked, sent := c.newest(p, a.asked, a.returned)
+		switch {
+		case absent && (through < acked || through > sent):
+			c.broke(Named, a.Sent, "%s: %s is absent after %d, but had sent up to %d and had acks up to %d", a, p.ID, through, sent, acked)
+		case !absent && a.watermark >= c.firstUnsent(p, sent, a.returned):
+			c.broke(Named, a.Sent, "%s: %s is counted complete, but had sent only up to %d", a, p.ID, sent)
+		}
+		if absent && c.Header.Demands.NobodyAbsent {
+			c.broke(Blameless, a.Sent, "%s: %s is absent after %d", a, p.ID, through)
+		}
+	}
+}
+
+// newest returns the timestamps of a producer's last write acknowledged by one time, and sent by another.
+func (c *checker) newest(p *history, ackedBy, sentBy time.Time) (acked, sent int64) {
+	for _, w := range p.writes {
+		if w.ackedBy(ackedBy) {
+			acked = w.t
+		}
+		if p.Pushes && w.sent.Before(sentBy) {
+			sent = w.t
+		}
+	}
+	if !p.Pushes {
+		sent = sentBy.UnixMilli()
+	}
+	return acked, sent
+}
+
+// firstUnsent is a time through which a producer cannot have been complete, as of at. A collector may
+// rightly promise that it has nothing more until its next scrape.
+func (c *checker) firstUnsent(p *history, sent int64, at time.Time) int64 {
+	if !p.Pushes && !c.happened(record.Contested, p.ID, c.begin, at) {
+		for _, silence := range [][2]string{{record.Killed, record.Started}, {record.Paused, record.Resumed}} {
+			if since, silent := c.since(silence[0], silence[1], p.ID, at); silent {
+				sent = min(sent, since.UnixMilli())
+			}
+		}
+	}
+	return sent + workload.Interval
+}
+
+// withholds reports whether the certificate says that a series' group is withheld at t.
+func (a *answer) withholds(series labels.Labels, t int64) bool {
+	for _, w := range a.Withheld {
+		agrees := record.Millis(w.From) <= t && t <= record.Millis(w.To)
+		series.Range(func(l labels.Label) {
+			v, has := w.Labels[l.Name]
+			agrees = agrees && (!has || v == l.Value)
+		})
+		if agrees {
+			return true
+		}
+	}
+	return false
+}
+
+// withheld requires that groups under min_coverage are withheld, and no others. An absent producer is
+// complete up to its last sample, and perhaps until its next was due: between those, either is right.
+func (c *checker) withheld(a *answer) {
+	for key, s := range a.got {
+		for t := range s.points {
+			if a.underCovered(s.labels, t-workload.Interval) || a.withholds(s.labels, t) {
+				c.broke(Withheld, a.Sent, "%s: %s is shown at %d, though %v are absent", a, key, t, a.through)
+				return
+			}
+		}
+	}
+	for _, w := range a.Withheld {
+		if !a.underCovered(labels.FromMap(w.Labels), record.Millis(w.From)+workload.Interval) {
+			c.broke(Withheld, a.Sent, "%s: %v is withheld from %.0f, with only %v absent", a, w.Labels, w.From, a.through)
+			return
+		}
+	}
+}
+
+// underCovered applies the rule of min_coverage to a group, counting as incomplete whoever is absent
+// with no sample at or after t.
+func (a *answer) underCovered(group labels.Labels, t int64) bool {
+	var all, lacking float64
+	for _, p := range a.feeders {
+		if id, depot := group.Get("instance"), group.Get("depot"); id != "" && id != p.ID || depot != "" && depot != p.Depot {
+			continue
+		}
+		all++
+		if through, absent := a.through[p.ID]; absent && through < t {
+			lacking++
+		}
+	}
+	switch coverage := a.param("min_coverage", 0.9); {
+	case lacking == 0 || coverage == 0 || strings.Contains(a.expr.String(), "(up{"):
+		return false
+	case lacking == all || coverage == 1:
+		return true
+	default:
+		return lacking > 1 && (all-lacking)/all < coverage
+	}
+}

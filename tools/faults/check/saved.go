@@ -1,0 +1,194 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/workload"
+)
+
+// A write is samples of one producer and time that are saved together or not at all.
+type write struct {
+	producer    *history
+	t           int64
+	readings    []workload.Reading
+	sent, acked time.Time // first of each; zero if never, or for a scrape, whose ack we cannot see
+	late        bool
+	collector   string // of a scrape
+}
+
+func (w *write) ackedBy(t time.Time) bool { return !w.acked.IsZero() && w.acked.Before(t) }
+
+func (w *write) note(e record.Exchange) {
+	if w.sent.IsZero() {
+		w.sent = e.Sent
+	}
+	if e.OK() && !w.ackedBy(e.Done) {
+		w.acked = e.Done
+	}
+}
+
+// A history is a producer's writes in the order of their timestamps, without the late ones.
+type history struct {
+	workload.Producer
+	writes []*write
+}
+
+// pushes finds when each write was sent and acknowledged, and checks the verdicts.
+func (c *checker) pushes() {
+	for _, push := range c.Pushes {
+		p := c.producers[push.Producer]
+		switch push.Kind {
+		case record.Scrapes:
+			for half := len(p.writes); half < push.To; half++ {
+				p.writes = append(p.writes, &write{producer: p, t: p.Time(half / 2), readings: p.Scrape(half / 2)[half%2]})
+			}
+			for _, w := range p.writes[push.From:push.To] {
+				w.note(push.Exchange)
+			}
+		case record.Late:
+			if n := len(c.late); n == 0 || c.late[n-1].readings[0].V != push.V {
+				c.late = append(c.late, &write{producer: p, t: push.T, readings: []workload.Reading{{Labels: p.Gauge(), V: push.V}}, late: true})
+			}
+			c.late[len(c.late)-1].note(push.Exchange)
+		}
+		valid := push.Kind == record.Scrapes || push.Kind == record.Late
+		if !push.Retryable() && (push.OK() != valid || !valid && push.Body == "") {
+			c.broke(Verdicts, push.Done, "a push (%s) of %s got %d %q", push.Kind, p.ID, push.Status, push.Body)
+		}
+	}
+}
+
+// A sample is a series, as text, and a time.
+type sample struct {
+	series string
+	t      int64
+}
+
+// dumps compares each server's raw samples with what was sent, and fills the oracle. Hosts' timestamps
+// can be learned only from a dump, so without one it returns false.
+func (c *checker) dumps() (ok bool) {
+	for _, q := range c.Queries {
+		if q.Class != record.Dump {
+			continue
+		}
+		reply := q.Reply()
+		if !q.OK() || reply.Data == nil {
+			c.broke(Recovers, q.Sent, "%s gives no raw samples: %d %s", q.URL, q.Status, q.Body)
+			continue
+		}
+		if !ok {
+			ok = true
+			for _, p := range c.Header.Fleet {
+				c.scrapes(c.producers[p.ID], reply.Data.Result)
+				c.oracle.add(c.producers[p.ID].writes)
+			}
+			c.oracle.add(c.late)
+			c.figure("sent: %d scrapes, %d pushes, %d late samples", len(c.Scrapes), len(c.Pushes), len(c.late))
+		}
+		c.compareDump(q, reply.Data.Result)
+	}
+	if !ok {
+		c.broke(Recovers, c.end, "no server gave its raw samples, so no answer could be checked")
+	}
+	return ok
+}
+
+// scrapes learns from a dump when a host's scrapes were stamped. Each must be there once, stamped at
+// about the time it was served, unless its collector had an excuse.
+func (c *checker) scrapes(p *history, dump []record.Series) {
+	if p.Pushes {
+		return
+	}
+	points := func(name string) []record.Point {
+		i := slices.IndexFunc(dump, func(s record.Series) bool { return labels.Equal(labels.FromMap(s.Metric), p.Series(name)) })
+		if i < 0 {
+			return nil
+		}
+		return dump[i].Values
+	}
+	stamps := map[int]int64{}
+	for _, point := range points(workload.Ordinal) {
+		stamps[int(point.V)] = point.T // A second copy is left over when the dump is compared.
+	}
+	var failed []time.Time
+	for _, up := range points("up") {
+		w := &write{producer: p, t: up.T, readings: []workload.Reading{{Labels: p.Series("up"), V: up.V}}}
+		if up.V == 0 {
+			failed = append(failed, time.UnixMilli(up.T))
+			for _, r := range whole(p.Scrape(0)) {
+				w.readings = append(w.readings, workload.Reading{Labels: r.Labels, V: math.Float64frombits(value.StaleNaN)})
+			}
+			p.writes = append(p.writes, w)
+		}
+	}
+	for _, s := range c.Scrapes {
+		if s.Producer != p.ID {
+			continue
+		}
+		t, saved := stamps[s.N]
+		switch ago := s.At.Sub(time.UnixMilli(t)); {
+		case saved && (ago < -interval/2 || ago > 2*interval && !c.happened(record.Paused, s.Collector, time.UnixMilli(t), s.At)):
+			c.broke(Saved, s.At, "scrape %d of %s is stamped %v before it was served", s.N, p.ID, ago)
+		case saved:
+			readings := append(whole(p.Scrape(s.N)), workload.Reading{Labels: p.Series("up"), V: 1})
+			p.writes = append(p.writes, &write{producer: p, t: t, readings: readings, sent: s.At, collector: s.Collector})
+		case s.At.Before(c.end) && !c.mayBeLost(s, failed):
+			c.broke(Saved, s.At, "scrape %d of %s by %s is lost", s.N, p.ID, s.Collector)
+		}
+	}
+	slices.SortFunc(p.writes, func(a, b *write) int { return cmp.Compare(a.t, b.t) })
+}
+
+func whole(halves [2][]workload.Reading) []workload.Reading {
+	return slices.Concat(halves[0], halves[1])
+}
+
+// mayBeLost reports whether a scrape was never promised: its collector died with it in hand or lost its
+// spool, the host had another collector, or the scrape is on record as failed.
+func (c *checker) mayBeLost(s record.Scrape, failed []time.Time) bool {
+	_, atRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At.Add(interval))
+	_, wasAtRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At)
+	return atRisk || wasAtRisk || c.happened(record.Killed, s.Collector, s.At.Add(-interval), s.At.Add(interval)) ||
+		c.happened(record.Contested, s.Producer, c.begin, s.At.Add(interval)) ||
+		slices.ContainsFunc(failed, func(t time.Time) bool { return t.Sub(s.At).Abs() < interval })
+}
+
+// compareDump requires a server to hold every acknowledged sample, and none that nobody sent.
+func (c *checker) compareDump(q record.Query, dump []record.Series) {
+	got := map[sample]float64{}
+	for _, s := range dump {
+		name, series := s.Metric["__name__"], labels.FromMap(s.Metric).String()
+		if c.producers[s.Metric["instance"]] == nil || slices.Contains(scrapeReports, name) {
+			continue
+		}
+		for _, point := range s.Values {
+			if _, twice := got[sample{series, point.T}]; twice {
+				c.broke(Saved, q.Sent, "%s has %s at %d twice", q.URL, series, point.T)
+			}
+			got[sample{series, point.T}] = point.V
+		}
+	}
+	for series, stored := range c.oracle.series {
+		for _, s := range stored.samples {
+			v, found := got[sample{series, s.t}]
+			delete(got, sample{series, s.t})
+			due := s.t <= c.end.UnixMilli() && !value.IsStaleNaN(s.v) && (!s.producer.Pushes || s.ackedBy(q.Sent))
+			if found && v != s.v || !found && due {
+				c.broke(Saved, q.Sent, "%s has %v (found: %t) for %s at %d, not %v", q.URL, v, found, series, s.t, s.v)
+			}
+		}
+	}
+	for s := range got {
+		c.broke(Saved, q.Sent, "%s has %s at %d, which nobody sent", q.URL, s.series, s.t)
+	}
+}
+
+// scrapeReports are what a collector adds to a scrape, besides up.
+var scrapeReports = []string{"scrape_duration_seconds", "scrape_samples_scraped", "scrape_samples_post_metric_relabeling", "scrape_series_added"}

@@ -1,0 +1,74 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/workload"
+)
+
+// warmUp declares the recurring queries, and waits until they are answered for the whole fleet.
+func (l *Load) warmUp(ctx context.Context) error {
+	err := await(ctx, func() error {
+		if e := l.declare(ctx, 0, "recurring", workload.Declared); !e.OK() {
+			return failure(e)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return await(ctx, func() error { return l.settled(ctx, time.Time{}) })
+}
+
+// settled is nil if every server is ready and answers every declared query from summaries, complete up
+// to since, with nobody absent whose clock is right.
+func (l *Load) settled(ctx context.Context, since time.Time) error {
+	for server, address := range l.servers {
+		if e := l.Get(ctx, address+"/-/ready"); !e.OK() {
+			return failure(e)
+		}
+		for _, q := range workload.Declared {
+			e := l.send(ctx, l.question(record.Other, q, time.Now(), "source", "summary"), server, queryTimeout)
+			c := e.Reply().Certificate
+			if !e.OK() || c == nil {
+				return failure(e)
+			}
+			if record.Millis(c.Watermark) < since.UnixMilli() {
+				return fmt.Errorf("%s: the watermark of %s stays at %.0f", address, q.Expr, c.Watermark)
+			}
+			if q == workload.ReadBack && c.Producers.Required+c.Producers.AbsentCount < len(l.fleet) {
+				return fmt.Errorf("%s knows only %d producers", address, c.Producers.Required+c.Producers.AbsentCount)
+			}
+			for _, absent := range c.Producers.Absent {
+				if slices.ContainsFunc(l.fleet, func(p workload.Producer) bool { return p.ID == absent.ID && p.Skew == 0 }) {
+					return fmt.Errorf("%s: %s stays absent", address, absent.ID)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// audit reads from every server all raw samples, each declared query from both sources, and the plan.
+func (l *Load) audit(ctx context.Context, end time.Time) {
+	whole := time.Duration(end.UnixMilli()-l.pushers[0].Origin)*time.Millisecond + History
+	dump := workload.Query{Expr: fmt.Sprintf(`{job=~"host|push"}[%ds]`, int(whole.Seconds()))}
+	for server := range l.servers {
+		l.askOne(ctx, l.question(record.Dump, dump, end, "min_coverage", "0"), server, patience)
+		for _, q := range workload.Declared {
+			l.askOne(ctx, l.question(record.Audit, q, end), server, patience)
+			q.Step, q.Range = 5*time.Second, whole
+			l.askOne(ctx, l.question(record.Audit, q, end, "source", "exact"), server, patience)
+		}
+		e := l.Get(ctx, l.set(server, "recurring"))
+		var set struct{ Queries []any }
+		_ = json.Unmarshal([]byte(e.Body), &set) // An unreadable set is an empty one.
+		want := float64(len(workload.Declared))
+		l.record.Add(record.Probe{Exchange: e, Kind: "the declared set", Required: true, Got: float64(len(set.Queries)), Min: want, Max: want})
+	}
+}

@@ -1,0 +1,131 @@
+// Package record is the file in which a run notes what clients sent and got back, and what was done to
+// the cluster meanwhile. It is all that the checker sees. Each line is a JSON object with one key.
+package record
+
+import (
+	"net/url"
+	"time"
+
+	"vouch/tools/faults/workload"
+)
+
+// A Record is a whole run.
+type Record struct {
+	Header  Header
+	Events  []Event
+	Scrapes []Scrape
+	Pushes  []Push
+	Queries []Query
+	Plans   []Plan
+	Probes  []Probe
+}
+
+// A Header says who took part, and what is demanded besides right answers.
+type Header struct {
+	Servers []string
+	Fleet   []workload.Producer
+	Demands Demands
+}
+
+// Demands are the promises of progress that apply to a run. A zero demands nothing.
+type Demands struct {
+	Outage       time.Duration // the longest wait for an ack, or for a recurring query to be answered again
+	SummaryShare float64       // of recurring questions, refused ones included
+	WatermarkAge time.Duration // at p99
+	NobodyAbsent bool          // the producers stay healthy, whatever happens to the cluster
+}
+
+// An Event is a fault, its repair or a milestone.
+type Event struct {
+	At      time.Time
+	Kind    string
+	Subject string `json:",omitempty"`
+	Detail  string `json:",omitempty"`
+	Bytes   int64  `json:",omitempty"`
+}
+
+// The kinds of event that the checker reads. Others are there for people.
+const (
+	Begin     = "begin"     // the cluster is warm, and questions start
+	End       = "end"       // they stop, and all faults are over
+	Unsettled = "unsettled" // the cluster did not recover
+	Started   = "start"     // a process
+	Killed    = "kill"      // a process
+	Paused    = "pause"     // a process
+	Resumed   = "resume"    // a process
+	Crashed   = "crash"     // a process ended unasked
+	Memory    = "memory"    // a process's peak
+	AtRisk    = "at risk"   // a collector's scrapes from now until its next start may be lost with its spool
+	Contested = "contested" // a host has two collectors from now on
+	DiskFull  = "fill disk" // a server
+)
+
+// A Scrape is one reply of a target to a collector.
+type Scrape struct {
+	At                  time.Time
+	Producer, Collector string
+	N                   int
+}
+
+// An Exchange is one HTTP request. Its status is 0 if no reply came, and then its body is the error.
+type Exchange struct {
+	URL        string
+	Sent, Done time.Time
+	Status     int
+	Body       string `json:",omitempty"`
+	RetryAfter string `json:",omitempty"`
+}
+
+// OK reports whether the request succeeded.
+func (e Exchange) OK() bool { return e.Status/100 == 2 }
+
+// Retryable reports whether the request's fate is unknown, so that it should be sent again.
+func (e Exchange) Retryable() bool { return e.Status == 0 || e.Status == 429 || e.Status >= 500 }
+
+// A Push is one remote write.
+type Push struct {
+	Exchange
+	Producer string
+	Kind     string
+	From, To int     // of Scrapes: the halves [From, To), of which scrape n is 2n and 2n+1
+	T        int64   `json:",omitempty"` // of other kinds: one sample of the producer's gauge
+	V        float64 `json:",omitempty"`
+}
+
+// The kinds of push.
+const (
+	Scrapes  = "scrapes"
+	Late     = "late"
+	Conflict = "conflict" // another value for a saved sample
+	Future   = "future"   // too far ahead to be taken
+)
+
+// A Query is one attempt to have a question answered.
+type Query struct {
+	Exchange
+	Question int64 // shared by attempts on different servers
+	Class    string
+	Params   url.Values
+	Repeats  int64 `json:",omitempty"` // the question whose cut is asked for
+}
+
+// The classes of query.
+const (
+	Recurring = "recurring"
+	Other     = "other"
+	Burst     = "burst" // must be answered, or refused explicitly
+	Audit     = "audit" // after the run: must be answered
+	Dump      = "dump"  // after the run: every raw sample
+)
+
+// A Plan is one change of a set of queries.
+type Plan struct{ Exchange }
+
+// A Probe is a request about something other than the fleet, most often part of a flood. It must get an
+// explicit reply. If that is a success, Got must lie in [Min, Max].
+type Probe struct {
+	Exchange
+	Kind          string
+	Required      bool `json:",omitempty"` // no reply but a success will do
+	Got, Min, Max float64
+}

@@ -1,0 +1,85 @@
+package rig
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"vouch/tools/faults/record"
+)
+
+// Wipe empties a stopped process's folder.
+func (r *Rig) Wipe(p *Process) {
+	r.record.Note("wipe", p.Name, "")
+	r.try(os.RemoveAll(p.dir))
+}
+
+// BackUp copies a stopped or paused process's folder, for Restore.
+func (r *Rig) BackUp(p *Process) {
+	r.record.Note("back up", p.Name, "")
+	r.command("", "cp", "-a", p.dir, p.dir+".old")
+}
+
+// Restore puts the copy in place of a stopped process's folder.
+func (r *Rig) Restore(p *Process) {
+	r.record.Note("restore", p.Name, "")
+	r.try(os.RemoveAll(p.dir))
+	r.try(os.Rename(p.dir+".old", p.dir))
+}
+
+// FlipBits flips one bit in each of a stopped process's data files.
+func (r *Rig) FlipBits(p *Process, seed uint64) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	r.damage(p, "flip bits", func(content []byte) []byte {
+		content[rng.IntN(len(content))] ^= 1 << rng.IntN(8)
+		return content
+	})
+}
+
+// CutShort takes the last third off each of a stopped process's data files.
+func (r *Rig) CutShort(p *Process) {
+	r.damage(p, "cut short", func(content []byte) []byte { return content[:len(content)*2/3] })
+}
+
+// damage rewrites each file of over 1 KiB, which spares those that only say whose folder it is.
+func (r *Rig) damage(p *Process, how string, change func([]byte) []byte) {
+	damaged := 0
+	r.try(filepath.WalkDir(p.dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) <= 1024 {
+			return err
+		}
+		damaged++
+		return os.WriteFile(path, change(content), 0o644)
+	}))
+	r.record.Note(how, p.Name, "")
+	if damaged == 0 {
+		r.try(errors.New(p.Name + " has no file to damage"))
+	}
+}
+
+// LimitDisk gives a process that has not yet started a small file system of its own.
+func (r *Rig) LimitDisk(p *Process) {
+	r.try(os.MkdirAll(p.dir, 0o755))
+	r.command("", "mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", p.dir)
+}
+
+// FillDisk takes all the room on a limited disk.
+func (r *Rig) FillDisk(p *Process) {
+	r.record.Note(record.DiskFull, p.Name, "")
+	if err := os.WriteFile(filepath.Join(p.dir, "filler"), make([]byte, 256<<20), 0o644); !errors.Is(err, syscall.ENOSPC) {
+		r.try(errors.Join(errors.New("the disk of "+p.Name+" did not fill"), err))
+	}
+}
+
+// FreeDisk undoes FillDisk.
+func (r *Rig) FreeDisk(p *Process) {
+	r.record.Note("free disk", p.Name, "")
+	r.try(os.Remove(filepath.Join(p.dir, "filler")))
+}

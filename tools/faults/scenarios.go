@@ -1,0 +1,348 @@
+package main
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/rig"
+	"vouch/tools/faults/workload"
+)
+
+// A scenario is what is done to a cluster while it is under the load that all scenarios share: scrapes,
+// pushes with replays and lost acks, late samples, counter resets, queries and plan changes.
+type scenario struct {
+	name, about string
+	script      func(*stage)
+	cast        func([]workload.Producer) // changes the fleet beforehand
+	demands     record.Demands
+	short       bool
+	needsRoot   bool
+	smallDisks  bool
+}
+
+var (
+	oneServerLost  = record.Demands{Outage: 10 * time.Second, SummaryShare: 0.95, NobodyAbsent: true}
+	stragglersOnly = record.Demands{SummaryShare: 0.99, WatermarkAge: 30 * time.Second}
+	overloaded     = record.Demands{SummaryShare: 0.95, NobodyAbsent: true}
+	healthyFleet   = record.Demands{NobodyAbsent: true}
+)
+
+var scenarios = []scenario{
+	{name: "wipe-trimmed", about: "a server loses its disk after the log was trimmed; then another dies", script: wipeTrimmed, demands: oneServerLost},
+	{name: "old-disk", about: "a server comes back with an old copy of its disk, twice", script: oldDisk, demands: oneServerLost},
+	{name: "partition", about: "each server in turn is cut off from all but the clients", script: partition, demands: oneServerLost, needsRoot: true, short: true},
+	{name: "one-way", about: "a server cannot send, then one cannot hear, then one link fails", script: oneWay, demands: oneServerLost, needsRoot: true},
+	{name: "kill", about: "each server in turn is killed; the last loses its disk", script: kill, demands: oneServerLost, short: true},
+	{name: "collectors", about: "collectors die with their spools intact, cut short, old and gone", script: collectors, demands: stragglersOnly, short: true},
+	{name: "kill-all", about: "all servers are killed at once, then every process", script: killAll, short: true},
+	{name: "pause", about: "each server in turn is frozen", script: pause, demands: oneServerLost},
+	{name: "flip", about: "bits flip in every file of a server, then of another", script: flip, demands: oneServerLost},
+	{name: "second-failure", about: "servers die while another catches up", script: secondFailure, demands: healthyFleet},
+	{name: "full-disk", about: "one server's disk fills up, and later all do", script: fullDisk, needsRoot: true, smallDisks: true},
+	{name: "gateways", about: "gateways are killed, one at a time and together", script: gateways, demands: oneServerLost},
+	{name: "stragglers", about: "somebody is late in every window", script: stragglers, demands: stragglersOnly},
+	{name: "twins", about: "a host has two collectors", script: twins, demands: stragglersOnly},
+	{name: "depot", about: "a depot is cut off, and backfills", script: depot, needsRoot: true},
+	{name: "clocks", about: "a pusher is three minutes slow and one half a minute fast", script: clocks, cast: skew, demands: stragglersOnly},
+	{name: "query-flood", about: "one-off queries at 20 times the budget, and every series for a day", script: queryFlood, demands: overloaded},
+	{name: "dashboards", about: "1,600 dashboards open at once", script: dashboards, demands: overloaded},
+	{name: "cardinality", about: "a pusher and a host each emit a million new series", script: cardinality, demands: overloaded},
+	{name: "write-flood", about: "1,000 senders push as fast as they can", script: writeFlood, demands: overloaded},
+}
+
+func kill(s *stage) {
+	for i, server := range s.Servers {
+		s.Kill(server)
+		if i == 2 {
+			s.Wipe(server)
+		}
+		s.wait(13)
+		s.revive(i)
+		s.wait(3)
+	}
+}
+
+func pause(s *stage) {
+	for _, server := range s.Servers {
+		s.Pause(server)
+		s.wait(15)
+		s.Resume(server)
+		s.wait(8)
+	}
+}
+
+// lean kills a server for a while, so that the cluster depends on one that was harmed before.
+func (s *stage) lean(victim int) {
+	s.wait(3)
+	s.Kill(s.Servers[victim])
+	s.wait(13)
+	s.revive(victim)
+}
+
+// trim restarts each server cleanly, which has it write checkpoints, and waits until every shard's log
+// has lost its start.
+func (s *stage) trim() {
+	for i, server := range s.Servers {
+		s.Stop(server)
+		s.revive(i)
+		s.wait(3)
+	}
+	s.await("the log is trimmed", func() bool {
+		type stream struct {
+			Name  string
+			First uint64
+		}
+		var status struct {
+			Data struct{ Log struct{ Streams []stream } }
+		}
+		err := json.Unmarshal([]byte(s.load.Get(s.ctx, s.servers[0]+"/api/v1/status/cluster").Body), &status)
+		streams := status.Data.Log.Streams
+		return err == nil && len(streams) > 0 &&
+			!slices.ContainsFunc(streams, func(s stream) bool { return strings.HasPrefix(s.Name, "shard-") && s.First <= 1 })
+	})
+}
+
+func wipeTrimmed(s *stage) {
+	s.trim()
+	s.Kill(s.Servers[1])
+	s.Wipe(s.Servers[1])
+	s.wait(5)
+	s.revive(1)
+	s.lean(0)
+}
+
+func oldDisk(s *stage) {
+	for i, between := range []func(){func() { s.wait(15) }, s.trim} {
+		server := s.Servers[i]
+		s.Kill(server)
+		s.BackUp(server)
+		s.revive(i)
+		between()
+		s.Kill(server)
+		s.Restore(server)
+		s.revive(i)
+		s.lean(2)
+	}
+}
+
+func flip(s *stage) {
+	s.Kill(s.Servers[0])
+	s.FlipBits(s.Servers[0], 1)
+	s.revive(0)
+	s.trim()
+	s.Kill(s.Servers[1])
+	s.FlipBits(s.Servers[1], 2)
+	s.revive(1)
+	s.lean(2)
+}
+
+func killAll(s *stage) {
+	s.Kill(s.Servers...)
+	s.wait(12)
+	s.StartAll()
+	s.wait(20)
+	s.Kill(slices.Concat(s.Servers, s.Gateways, s.Hosts)...)
+	s.wait(2)
+	s.StartAll()
+	s.wait(15)
+}
+
+// secondFailure first leaves a server that is behind as the only one up. Then it lets an empty server
+// meet one that is behind, while the only complete copy is away.
+func secondFailure(s *stage) {
+	a, b, c := s.Servers[0], s.Servers[1], s.Servers[2]
+	s.Kill(a)
+	s.wait(12)
+	s.Start(a)
+	s.wait(0.5)
+	s.Kill(b)
+	s.wait(10)
+	s.revive(1)
+	s.revive(0)
+
+	s.Kill(c)
+	s.wait(12)
+	s.Kill(a, b)
+	s.Wipe(a)
+	s.Start(a, c)
+	s.wait(15)
+	s.Start(b)
+	s.wait(1)
+	s.Kill(a)
+	s.revive(0)
+	s.wait(5)
+}
+
+// rest is every process but one server.
+func (s *stage) rest(server int) []*rig.Process {
+	return slices.Concat(s.Servers[:server], s.Servers[server+1:], s.Gateways, s.Hosts)
+}
+
+func (s *stage) healAfter(seconds float64) {
+	s.wait(seconds)
+	s.Heal()
+	s.wait(10)
+}
+
+func partition(s *stage) {
+	for i := range s.Servers {
+		s.Separate(s.Servers[i:i+1], s.rest(i))
+		s.healAfter(15)
+	}
+}
+
+func oneWay(s *stage) {
+	s.Block(s.Servers[:1], s.Servers[1:])
+	s.healAfter(15)
+	s.Block(s.rest(1), s.Servers[1:2])
+	s.healAfter(15)
+	s.Separate(s.Servers[:1], s.Servers[2:])
+	s.healAfter(20)
+}
+
+// fullDisk lets servers exit when their disks are full. They are restarted once there is room.
+func fullDisk(s *stage) {
+	for _, full := range [][]*rig.Process{s.Servers[:1], s.Servers} {
+		for _, server := range full {
+			server.Excuse()
+			s.FillDisk(server)
+		}
+		s.wait(20)
+		for _, server := range full {
+			s.FreeDisk(server)
+		}
+		s.StartAll()
+		for i := range s.Servers {
+			s.revive(i)
+		}
+		s.lean(1)
+	}
+}
+
+func gateways(s *stage) {
+	for i := range 6 {
+		s.Kill(s.Gateways[i%2])
+		s.wait(3.3)
+		s.StartAll()
+		s.wait(2)
+	}
+	s.Kill(s.Gateways...)
+	s.Wipe(s.Gateways[0])
+	s.StartAll()
+	s.wait(15)
+}
+
+// collectors keeps the servers frozen for the last seconds of four collectors' lives, so that their spools
+// hold scrapes that were never acknowledged. Another comes straight back, and one stays dead for long.
+func collectors(s *stage) {
+	intact, short, old, gone, dead, quick := s.Hosts[0], s.Hosts[1], s.Hosts[2], s.Hosts[3], s.Hosts[4], s.Hosts[5]
+	s.Pause(old)
+	s.BackUp(old)
+	s.Resume(old)
+	s.Kill(dead)
+	for range 4 {
+		s.Kill(quick)
+		s.Start(quick)
+		s.wait(4.3)
+	}
+	for _, p := range []*rig.Process{short, old, gone} {
+		s.record.Note(record.AtRisk, p.Name, "")
+	}
+	s.Pause(s.Servers...)
+	s.wait(4.5)
+	s.Kill(intact, short, old, gone)
+	s.Resume(s.Servers...)
+	s.CutShort(short)
+	s.Restore(old)
+	s.Wipe(gone)
+	s.wait(22)
+	s.StartAll()
+	s.wait(15)
+}
+
+func stragglers(s *stage) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 7 {
+		host, pusher := s.Hosts[rng.IntN(len(s.Hosts))], s.fleet[len(s.Hosts)+rng.IntN(len(s.fleet)-len(s.Hosts))]
+		s.Pause(host)
+		s.load.Hold(pusher.ID, true)
+		s.wait(3 + 14*rng.Float64())
+		s.Resume(host)
+		s.load.Hold(pusher.ID, false)
+	}
+}
+
+// twins starts a second collector beside a running one, and another beside one that is frozen.
+func twins(s *stage) {
+	s.Pause(s.Hosts[2])
+	var seconds []*rig.Process
+	for _, host := range s.fleet[1:3] {
+		s.record.Note(record.Contested, host.ID, "")
+		seconds = append(seconds, s.AddCollector(host.ID+"-twin", host, s.targets, s.servers))
+	}
+	s.Start(seconds...)
+	s.Hosts[1].Excuse()
+	s.Hosts[2].Excuse()
+	s.wait(12)
+	s.Resume(s.Hosts[2])
+	s.wait(25)
+	s.Kill(seconds...)
+	s.StartAll()
+	s.wait(20)
+}
+
+func depot(s *stage) {
+	hold := func(held bool) {
+		for i, p := range s.fleet {
+			if p.Depot == "d1" && p.Pushes {
+				s.load.Hold(p.ID, held)
+			} else if p.Depot == "d1" && held {
+				s.Separate(s.Hosts[i:i+1], s.Servers)
+			}
+		}
+	}
+	hold(true)
+	if s.wait(60); s.long {
+		s.wait(540)
+	}
+	s.Heal()
+	hold(false)
+	s.wait(25)
+}
+
+func skew(fleet []workload.Producer) {
+	fleet[len(fleet)-1].Skew, fleet[len(fleet)-2].Skew = -180_000, 30_000
+}
+
+// clocks stops the fast pusher for longer than its clock is ahead.
+func clocks(s *stage) {
+	fast := s.fleet[len(s.fleet)-2].ID
+	s.wait(5)
+	s.load.Hold(fast, true)
+	s.wait(50)
+	s.load.Hold(fast, false)
+	s.wait(5)
+}
+
+func queryFlood(s *stage) { s.load.FloodQueries(s.ctx, 24*time.Second) }
+
+func dashboards(s *stage) {
+	for range 2 {
+		s.load.OpenDashboards(s.ctx, 1600)
+		s.wait(10)
+	}
+}
+
+func cardinality(s *stage) {
+	wild := s.AddCollector("wild", workload.Producer{ID: "wild", Depot: "nowhere"}, s.targets, s.servers)
+	s.Start(wild)
+	s.load.PushWild(s.ctx)
+	s.wait(15)
+	s.Kill(wild)
+}
+
+func writeFlood(s *stage) { s.load.FloodWrites(s.ctx, 1000, 20*time.Second) }

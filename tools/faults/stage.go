@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"vouch/tools/faults/load"
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/rig"
+	"vouch/tools/faults/workload"
+)
+
+// playCommand is how the suite has its children run one scenario.
+const playCommand = "play"
+
+// A stage is one cluster under load: what a scenario's script acts on.
+type stage struct {
+	*rig.Rig
+	ctx    context.Context
+	load   *load.Load
+	record *record.Writer
+
+	vouch, dir        string
+	port              int // of the cluster to start; 0 if it runs elsewhere
+	long, isolated    bool
+	servers, gateways []string
+	fleet             []workload.Producer
+	targets           string
+	err               error // why the script did not test what it is meant to
+}
+
+func newFleet(hosts, pushers int) []workload.Producer {
+	return workload.Fleet(hosts, pushers, time.Now().Add(-load.History).UnixMilli())
+}
+
+func play(ctx context.Context, args []string) error {
+	s := &stage{ctx: ctx, fleet: newFleet(9, 6)}
+	flags := flag.NewFlagSet(playCommand, flag.ExitOnError)
+	flags.StringVar(&s.vouch, "vouch", "", "")
+	flags.StringVar(&s.dir, "dir", "", "")
+	flags.IntVar(&s.port, "port", 0, "")
+	flags.BoolVar(&s.long, "long", false, "")
+	flags.BoolVar(&s.isolated, "isolated", false, "")
+	_ = flags.Parse(args) // It exits on an error.
+	chosen, err := choose(flags.Args(), false)
+	if err != nil {
+		return err
+	}
+	s.servers, s.gateways = rig.Addresses(s.port)
+	return s.perform(chosen[0])
+}
+
+// drive loads a cluster that somebody else runs and harms.
+func drive(ctx context.Context, args []string) error {
+	s := &stage{ctx: ctx}
+	flags := flag.NewFlagSet("drive", flag.ExitOnError)
+	servers := flags.String("servers", "", "the `URLs` of all servers, with commas; they must hold no samples yet")
+	gateways := flags.String("gateways", "", "the `URLs` of the gateways")
+	lasting := flags.Duration("for", 2*time.Minute, "how long to keep the load on; all faults must be over by then")
+	oneLost := flags.Bool("one-lost", false, "demand the progress that is promised with one server of three lost")
+	hosts := flags.Int("hosts", 9, "collectors to run on this machine")
+	pushers := flags.Int("pushers", 6, "producers that push")
+	flags.StringVar(&s.vouch, "vouch", "bin/vouch", "the `binary` for those collectors")
+	flags.StringVar(&s.dir, "dir", "faults", "new `folder` for the record and the collectors")
+	_ = flags.Parse(args) // It exits on an error.
+	if *servers == "" || *gateways == "" || *pushers < 1 {
+		return errors.New("drive needs -servers, -gateways and at least one pusher")
+	}
+	s.servers, s.gateways, s.fleet = strings.Split(*servers, ","), strings.Split(*gateways, ","), newFleet(*hosts, *pushers)
+	outside := scenario{script: func(s *stage) {
+		fmt.Printf("The cluster is warm. The load stays on until %s.\n", time.Now().Add(*lasting).Format(time.TimeOnly))
+		s.wait(lasting.Seconds())
+	}}
+	if *oneLost {
+		outside.demands = oneServerLost
+	}
+	return s.perform(outside)
+}
+
+// perform runs a scenario, and checks its record.
+func (s *stage) perform(scenario scenario) error {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(s.dir), 0o755), os.Mkdir(s.dir, 0o755)); err != nil {
+		return err
+	}
+	if scenario.cast != nil {
+		scenario.cast(s.fleet)
+	}
+	path := filepath.Join(s.dir, "record.jsonl")
+	var err error
+	if s.record, err = record.Create(path, record.Header{Servers: s.servers, Fleet: s.fleet, Demands: scenario.demands}); err != nil {
+		return err
+	}
+	s.Rig, s.load = rig.New(s.vouch, s.dir, s.isolated, s.record), load.New(s.servers, s.gateways, s.fleet, s.record)
+	if err := errors.Join(s.run(scenario), s.record.Close()); err != nil {
+		return err
+	}
+	return errors.Join(judge(path), s.err)
+}
+
+func (s *stage) run(scenario scenario) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	s.targets = listener.Addr().String()
+	targets := &http.Server{Handler: s.load.Targets()}
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer targets.Close()
+	serving.Go(func() { _ = targets.Serve(listener) }) // It ends with Close.
+
+	if s.port != 0 {
+		s.AddCluster(s.port)
+	}
+	for _, p := range s.fleet {
+		if !p.Pushes {
+			s.Hosts = append(s.Hosts, s.AddCollector(p.ID, p, s.targets, s.servers))
+		}
+	}
+	if scenario.smallDisks {
+		for _, server := range s.Servers {
+			s.LimitDisk(server)
+		}
+	}
+	s.StartAll()
+	err = s.load.Run(s.ctx, func() {
+		s.wait(5)
+		scenario.script(s)
+	})
+	return errors.Join(err, s.Close())
+}
+
+func (s *stage) wait(seconds float64) {
+	select {
+	case <-s.ctx.Done():
+	case <-time.After(time.Duration(seconds * float64(time.Second))):
+	}
+}
+
+// await waits until something is so, and fails the run if that takes more than five minutes.
+func (s *stage) await(what string, so func() bool) {
+	for deadline := time.Now().Add(5 * time.Minute); !so() && s.ctx.Err() == nil; s.wait(0.1) {
+		if time.Now().After(deadline) {
+			s.err = errors.Join(s.err, fmt.Errorf("gave up waiting until %s", what))
+			return
+		}
+	}
+	s.record.Note("seen", "", what)
+}
+
+// revive starts a server, and waits until it says that it has caught up.
+func (s *stage) revive(server int) {
+	s.Start(s.Servers[server])
+	s.await(s.Servers[server].Name+" is ready", func() bool { return s.load.Get(s.ctx, s.servers[server]+"/-/ready").OK() })
+}
