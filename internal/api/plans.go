@@ -27,6 +27,27 @@ type Declared struct {
 	Expr  string   `json:"expr"`
 	Step  Duration `json:"step,omitzero"`
 	Range Duration `json:"range,omitzero"` // none for an instant query
+
+	// What its clients will ask for. Only the sketch that these call for is kept, so a set may read
+	// back with other figures that call for the same.
+	ErrorKind     certificate.ErrorKind `json:"error_kind,omitempty"`
+	MaxError      *float64              `json:"max_error,omitempty"`
+	MinConfidence *float64              `json:"min_confidence,omitempty"`
+}
+
+func (d Declared) variant() (_ plan.Variant, valid bool) {
+	b := plan.Variant{}.Accepted()
+	b = certificate.Bound{Kind: cmp.Or(d.ErrorKind, b.Kind), Bound: *cmp.Or(d.MaxError, &b.Bound), Confidence: *cmp.Or(d.MinConfidence, &b.Confidence)}
+	known := b.Kind == certificate.Relative || b.Kind == certificate.Rank
+	return plan.VariantFor(b), known && b.Bound >= 0 && b.Confidence >= 0 && b.Confidence <= 1
+}
+
+func declared(q plan.Query) Declared {
+	d := Declared{Expr: q.Expr, Step: Duration(q.Step), Range: Duration(q.Range)}
+	if b := q.Variant.Accepted(); q.Variant != (plan.Variant{}) {
+		d.ErrorKind, d.MaxError, d.MinConfidence = b.Kind, &b.Bound, &b.Confidence
+	}
+	return d
 }
 
 // A Duration is written as Prometheus does, and read as that or as seconds.
@@ -81,6 +102,10 @@ func readQueries(c *call) ([]plan.Query, error) {
 		if queries[i].Step < time.Millisecond {
 			return nil, badRequest("query %d: the step must be at least 1ms", i+1)
 		}
+		var valid bool
+		if queries[i].Variant, valid = d.variant(); !valid {
+			return nil, badRequest("query %d: error_kind must be relative or rank, max_error at least 0, and min_confidence from 0 to 1", i+1)
+		}
 	}
 	return queries, nil
 }
@@ -134,7 +159,7 @@ func getSet(_ context.Context, c *call, b *Backend) error {
 	}
 	set := Set{Queries: make([]Declared, len(queries))}
 	for i, q := range queries {
-		set.Queries[i] = Declared{q.Expr, Duration(q.Step), Duration(q.Range)}
+		set.Queries[i] = declared(q)
 	}
 	return c.sendJSON(set)
 }

@@ -10,6 +10,7 @@ import (
 type Evidence struct {
 	Unplannable error  // why no plan could hold the query
 	Parts       []Part // one for each piece of the query that producers evaluate
+	Unlisted    bool   // the parts are for every value of a label, and the query lists only some
 
 	Asked        int64 // the requested time, or the cut's if that is earlier
 	Watermark    int64
@@ -88,6 +89,9 @@ func checkPlan(e *Evidence) *Refusal {
 }
 
 func checkLabels(e *Evidence) *Refusal {
+	if e.Unlisted {
+		return Refuse(Unplanned, "the query's long list of label values leaves some out; refresh the list, or keep asking until it is learned")
+	}
 	for _, p := range e.Parts {
 		switch {
 		case p.Defined && !p.Bound:

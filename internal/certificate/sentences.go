@@ -47,5 +47,8 @@ func (c *Certificate) Info() string {
 	if c.Error.Kind != None {
 		within = fmt.Sprintf(" with a %s error of at most %.2g%%", c.Error.Kind, 100*c.Error.Bound)
 	}
+	if c.Error.Confidence < 1 {
+		within += fmt.Sprintf(" (confidence %.6g)", c.Error.Confidence)
+	}
 	return "Vouch: answered from " + source + within + ", complete up to the watermark " + clock(int64(math.Round(c.Watermark*1000))) + "."
 }

@@ -1,10 +1,8 @@
 package control
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"vouch/internal/plan"
@@ -180,9 +178,7 @@ func (s *state) hold(delta int, queries ...plan.Query) {
 
 // queries returns the plan's content, in the same order on every node.
 func (s *state) queries() []plan.Query {
-	return slices.SortedFunc(maps.Keys(s.holders), func(a, b plan.Query) int {
-		return cmp.Or(strings.Compare(a.Expr, b.Expr), cmp.Compare(a.Step, b.Step), cmp.Compare(a.Range, b.Range))
-	})
+	return slices.SortedFunc(maps.Keys(s.holders), plan.Query.Compare)
 }
 
 // review sorts out the queries that a node has seen recur. It leaves in seen those that are to be

@@ -116,6 +116,31 @@ func (m *Merger) Add(rows Rows) error {
 	return nil
 }
 
+// AddAs merges each row into the group that regroup gives for its own, or leaves it out.
+func (m *Merger) AddAs(rows Rows, regroup func(group uint64) (uint64, bool)) error {
+	for len(rows) > 0 {
+		group, state, rest, err := rows.cut()
+		if err != nil {
+			return err
+		}
+		if group, ok := regroup(group); ok {
+			if err := m.state(group).Merge(state); err != nil {
+				return err
+			}
+		}
+		rows = rest
+	}
+	return nil
+}
+
+// Thin thins each group's ranks, and reports whether any has lost something.
+func (m *Merger) Thin() (lost bool) {
+	for i := range m.groups {
+		lost = m.states[i].Thin() || lost
+	}
+	return lost
+}
+
 // Retract takes back rows that were added. If it reports false, the merger's content is spoiled.
 func (m *Merger) Retract(rows Rows) bool {
 	for m.last = -1; len(rows) > 0; {

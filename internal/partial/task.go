@@ -22,10 +22,11 @@ const maxSamples = 20_000_000
 type Task struct {
 	plan.Match
 
-	kernel  kernel  // nil if only the engine can evaluate it
-	groupOf []int32 // for each of the kernel's outputs
+	kernel  kernel   // nil if only the engine can evaluate it
+	groupOf []int32  // for each of the kernel's outputs
+	items   []uint64 // likewise, in a distinct count
 	groups  []taskGroup
-	// Notes are the annotations that follow from the labels alone, which a kernel does not repeat.
+	// Notes are the annotations that follow from the labels alone, if the samples are floats.
 	Notes []Note
 }
 
@@ -38,8 +39,8 @@ type taskGroup struct {
 // A Note is one of the engine's annotations.
 type Note string
 
-// Unusual stands for every annotation but the everyday one on a counter's name. The others speak of
-// places in the client's own text and of the steps that it asked for, so they need the exact path.
+// Unusual stands for every annotation but the everyday ones, on a counter's name and on buckets out
+// of order. The others mean that samples were dropped or misread, which only the exact path can tell in full.
 const Unusual Note = ""
 
 // Bind settles everything that depends on labels only, so that a step costs just arithmetic.
@@ -60,6 +61,9 @@ func Bind(m plan.Match, series []labels.Labels) Task {
 			t.groups = append(t.groups, taskGroup{hash: hash, output: int32(i)})
 		}
 		t.groupOf[i] = at
+		if merge := m.Slice.Def.Merge; merge.Kind == summary.Distinct {
+			t.items = append(t.items, merge.Item(k.labels(i, series)))
+		}
 	}
 	t.groups = slices.Clone(t.groups)
 	return t
@@ -143,7 +147,9 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 		}
 		f.cells = f.cells[:0]
 		for i, c := range t.kernel.eval(f, at) {
-			if c.ok && keeps(t.Slice.Filter, c.v) {
+			if c.ok && t.items != nil {
+				f.states[t.groupOf[i]].AddItem(t.items[i])
+			} else if c.ok && keeps(t.Slice.Filter, c.v) {
 				f.states[t.groupOf[i]].Add(c.v)
 			}
 		}
@@ -160,6 +166,9 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 			}
 		}
 		r.ends = append(r.ends, len(r.rows))
+	}
+	if len(t.Notes) > 0 && slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Floats) > 1 }) {
+		r.Notes = t.Notes
 	}
 	return true
 }
@@ -178,14 +187,14 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 		return err
 	}
 	for _, note := range notes {
-		if errors.Is(note, annotations.PossibleNonCounterInfo) {
+		if errors.Is(note, annotations.PossibleNonCounterInfo) || errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
 			r.Notes = append(r.Notes, Note(note.Error()))
 		} else {
 			r.Notes = append(r.Notes, Unusual)
 		}
 	}
 	matrix := value.(promql.Matrix)
-	groups := make([]uint64, len(matrix))
+	groups, distinct := make([]uint64, len(matrix)), def.Merge.Kind == summary.Distinct
 	f.merger.Reset(def.Merge.Kind)
 	for at := g.Start; at <= g.End; at += g.Step {
 		f.merger.Clear()
@@ -202,12 +211,18 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 				return f.merger.state(groups[i])
 			}
 			if len(s.Floats) > 0 && s.Floats[0].T == at {
-				if keeps(t.Slice.Filter, s.Floats[0].F) {
+				if distinct {
+					state().AddItem(def.Merge.Item(s.Metric))
+				} else if keeps(t.Slice.Filter, s.Floats[0].F) {
 					state().Add(s.Floats[0].F)
 				}
 				s.Floats = s.Floats[1:]
 			} else if len(s.Histograms) > 0 && s.Histograms[0].T == at {
-				state().AddHistogram(s.Histograms[0].H)
+				if distinct {
+					state().AddItem(def.Merge.Item(s.Metric))
+				} else {
+					state().AddHistogram(s.Histograms[0].H)
+				}
 				r.Fragile = r.Fragile || s.Histograms[0].H.CounterResetHint != histogram.GaugeType
 				s.Histograms = s.Histograms[1:]
 			}

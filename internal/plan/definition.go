@@ -38,6 +38,7 @@ type Merge struct {
 	Kind     summary.Kind
 	Grouping []string `json:",omitempty"` // sorted
 	Without  bool     `json:",omitempty"`
+	Items    []string `json:",omitempty"` // the labels that tell apart what a Distinct counts
 }
 
 // Group returns the labels of the group that a result falls in.
@@ -50,6 +51,9 @@ func (m Merge) Group(l labels.Labels) labels.Labels {
 	}
 	return l.MatchLabels(true, m.Grouping...)
 }
+
+// Item names what a result stands for in a distinct count.
+func (m Merge) Item(l labels.Labels) uint64 { return l.MatchLabels(true, m.Items...).Hash() }
 
 // A Filter drops the results that an alert's threshold would drop anyway, before they are shipped.
 type Filter struct {
@@ -77,8 +81,8 @@ func newPart(expr parser.Expr, merge Merge, filter Filter) *Part {
 	}
 	p := &Part{Text: expr.String(), Merge: merge, Filter: filter, expr: expr}
 	p.lifted, p.values = lift(selectors)
-	p.Key = hash("%q %d %q %t %v", p.Text, merge.Kind, merge.Grouping, merge.Without, filter)
-	p.Shape = hash("%q %d %q %t %q", expr, merge.Kind, merge.Grouping, merge.Without, p.lifted)
+	p.Key = hash("%q %d %q %t %q %v", p.Text, merge.Kind, merge.Grouping, merge.Without, merge.Items, filter)
+	p.Shape = hash("%q %d %q %t %q %q", expr, merge.Kind, merge.Grouping, merge.Without, merge.Items, p.lifted)
 	return p
 }
 
@@ -100,7 +104,8 @@ func (p *Part) String() string {
 }
 
 var kindNames = map[summary.Kind]string{summary.Sum: "exact sum", summary.Count: "count", summary.Min: "minimum",
-	summary.Max: "maximum", summary.Moments: "exact moments", summary.Quantile: "quantile sketch"}
+	summary.Max: "maximum", summary.Moments: "exact moments", summary.Quantile: "quantile sketch",
+	summary.Ranks: "rank sketch", summary.Distinct: "HyperLogLog"}
 
 // A Definition is what the slices of one panel or rule have in common.
 type Definition struct {
@@ -202,7 +207,7 @@ func lift(selectors []*parser.VectorSelector) (names, values []string) {
 		return strings.Compare(a.Name, b.Name)
 	})
 	for _, m := range candidates {
-		same := func(o *labels.Matcher) bool { return o.Type == m.Type && o.Name == m.Name && o.Value == m.Value }
+		same := sameAs(m)
 		lacks := func(s *parser.VectorSelector) bool { return !slices.ContainsFunc(s.LabelMatchers, same) }
 		if m.Type != labels.MatchEqual || m.Name == model.MetricNameLabel || slices.ContainsFunc(selectors, lacks) {
 			continue

@@ -23,6 +23,7 @@ const (
 type Query struct {
 	Expr        string
 	Step, Range time.Duration
+	Variant     Variant `json:",omitzero"`
 }
 
 // An Entry is a slice with the history that is kept of it.
@@ -98,11 +99,14 @@ func (p *Plan) add(n need) {
 }
 
 func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []need) {
+	if len(q.Expr) > MaxLiteral {
+		q.Expr = ReplaceLists(q.Expr, func(string) string { return AnyValue })
+	}
 	expr, err := engine.Parse(q.Expr)
 	if err != nil {
 		return nil
 	}
-	split, err := SplitQuery(expr, producerLabel)
+	split, err := SplitVariant(expr, producerLabel, q.Variant)
 	if err != nil {
 		return nil
 	}

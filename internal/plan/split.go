@@ -16,6 +16,9 @@ import (
 type Split struct {
 	Expr  parser.Expr
 	Holes []*Hole
+	// Sketchable is the aggregation that a sketch answers in some variant: QUANTILE, COUNT or none.
+	Sketchable parser.ItemType
+	Boolean    bool // a sketch's value may meet a comparison with bool
 }
 
 // A Hole says how to turn a part's merged summaries into the vector that the query needs there.
@@ -27,6 +30,11 @@ type Hole struct {
 	// StatsOnly means that the part is a bare selector under a function such as histogram_count. The
 	// engine then looks for resets, and warns of adding histograms that have one to those that do not.
 	StatsOnly bool
+	// Sibling means that it has the name of the hole before, and that their summaries merge.
+	Sibling bool
+	// Apart are labels by which the part's groups are to be picked, and then merged as Regroup says.
+	Apart   []string
+	Regroup Merge
 
 	subqueries []*parser.SubqueryExpr // around the hole, outermost first
 }
@@ -45,6 +53,11 @@ func (h *Hole) Nested() bool { return len(h.subqueries) > 0 }
 // SplitQuery finds the largest parts of expr that producers can evaluate alone. Its error says
 // why the query must always be answered from exact data.
 func SplitQuery(expr parser.Expr, producerLabel string) (*Split, error) {
+	return SplitVariant(expr, producerLabel, Variant{})
+}
+
+// SplitVariant is SplitQuery for any variant.
+func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (*Split, error) {
 	if !engine.DependsOnGrid(expr) {
 		var err error
 		if expr, err = engine.Resolve(expr, engine.Grid{}); err != nil {
@@ -54,17 +67,17 @@ func SplitQuery(expr parser.Expr, producerLabel string) (*Split, error) {
 	if err := summarizable(expr); err != nil {
 		return nil, err
 	}
-	s := splitter{locality: locality(producerLabel)}
+	s := splitter{locality: locality(producerLabel), variant: v}
 	expr = s.split(expr, anyBound)
-	if s.needsSamples {
-		return nil, errors.New("a function over a range takes an argument that depends on other producers")
+	if s.err != nil {
+		return nil, s.err
 	}
 	for _, h := range s.holes {
 		if err := faultless(h.Part.expr); err != nil {
 			return nil, err
 		}
 	}
-	return &Split{Expr: expr, Holes: s.holes}, nil
+	return &Split{Expr: expr, Holes: s.holes, Sketchable: s.sketchable, Boolean: s.boolean}, nil
 }
 
 // tolerance says what the rest of the query would do to a sketch's interval.
@@ -78,11 +91,14 @@ const (
 
 type splitter struct {
 	locality
+	variant    Variant
 	holes      []*Hole
 	subqueries []*parser.SubqueryExpr
 
-	statsOnly    bool
-	needsSamples bool // a range selector is left that no part could take
+	statsOnly  bool
+	sketchable parser.ItemType
+	boolean    bool
+	err        error
 }
 
 // split rewrites e in place.
@@ -103,14 +119,14 @@ func (s *splitter) split(e parser.Expr, t tolerance) parser.Expr {
 		n.Expr = s.split(n.Expr, noBound)
 		s.subqueries = s.subqueries[:len(s.subqueries)-1]
 	case *parser.BinaryExpr:
-		t = through(n, t)
+		t, s.boolean = through(n, t), s.boolean || n.ReturnBool
 		n.LHS, n.RHS = s.split(n.LHS, t), s.split(n.RHS, t)
 	case *parser.Call:
 		return s.call(n, t)
 	case *parser.AggregateExpr:
 		return s.aggregate(n, t)
 	case *parser.MatrixSelector:
-		s.needsSamples = true
+		s.err = errors.New("a function over a range takes an argument that depends on other producers")
 	}
 	return e
 }
@@ -166,7 +182,7 @@ func (s *splitter) absent(arg parser.Expr) parser.Expr {
 	if arg.Type() == parser.ValueTypeMatrix {
 		arg = call("present_over_time", arg)
 	}
-	return call("absent", s.hole(newPart(arg, Merge{Kind: summary.Count}, Filter{}), parser.COUNT, 0, matchers...))
+	return call("absent", s.hole(arg, Merge{Kind: summary.Count}, Filter{}, parser.COUNT, 0, matchers...))
 }
 
 func call(name string, arg parser.Expr) *parser.Call {
@@ -184,13 +200,23 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 			return s.merged(a, kind, 0)
 		}
 		if rank, ok := engine.Unwrap(a.Param).(*parser.NumberLiteral); ok && a.Op == parser.QUANTILE && t != noBound {
-			return s.merged(a, summary.Quantile, rank.Val)
+			if s.sketchable = a.Op; s.variant.Ranks {
+				return s.merged(a, summary.Ranks, rank.Val)
+			} else if !s.variant.Exact {
+				return s.merged(a, summary.Quantile, rank.Val)
+			}
 		}
 		if l, ok := engine.Unwrap(a.Param).(*parser.StringLiteral); ok && !a.Without && !s.is(l) {
 			// count_values is a sum of each producer's own.
 			sum := &parser.AggregateExpr{Op: parser.SUM, Expr: a, Grouping: append(slices.Clone(a.Grouping), l.Val)}
 			a.Grouping = append(slices.Clip(a.Grouping), string(s.locality))
 			return s.merged(sum, summary.Sum, 0)
+		}
+	}
+	if inner := s.distinct(a); inner != nil && t != noBound {
+		if s.sketchable = a.Op; s.variant.Estimates {
+			merge := Merge{Kind: summary.Distinct, Grouping: sortedSet(a.Grouping), Items: sortedSet(inner.Grouping)}
+			return s.hole(engine.Unwrap(inner.Expr), merge, Filter{}, a.Op, 0)
 		}
 	}
 	switch a.Op {
@@ -207,8 +233,8 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 }
 
 func (s *splitter) merged(a *parser.AggregateExpr, kind summary.Kind, rank float64) parser.Expr {
-	merge := Merge{Kind: kind, Grouping: slices.Compact(slices.Sorted(slices.Values(a.Grouping))), Without: a.Without}
-	return s.hole(newPart(engine.Unwrap(a.Expr), merge, Filter{}), a.Op, rank)
+	merge := Merge{Kind: kind, Grouping: sortedSet(a.Grouping), Without: a.Without}
+	return s.hole(engine.Unwrap(a.Expr), merge, Filter{}, a.Op, rank)
 }
 
 // rows makes a part of unaggregated series. A threshold on top becomes the slice's filter, so
@@ -217,16 +243,24 @@ func (s *splitter) rows(e parser.Expr) parser.Expr {
 	e = engine.Unwrap(e)
 	if b, ok := e.(*parser.BinaryExpr); ok && b.Op.IsComparisonOperator() && !b.ReturnBool {
 		if limit, ok := engine.Unwrap(b.RHS).(*parser.NumberLiteral); ok {
-			b.LHS = s.hole(newPart(engine.Unwrap(b.LHS), Merge{Kind: summary.Value}, Filter{b.Op, limit.Val}), 0, 0)
+			b.LHS = s.hole(engine.Unwrap(b.LHS), Merge{Kind: summary.Value}, Filter{b.Op, limit.Val}, 0, 0)
 			return b
 		}
 	}
-	return s.hole(newPart(e, Merge{Kind: summary.Value}, Filter{}), 0, 0)
+	return s.hole(e, Merge{Kind: summary.Value}, Filter{}, 0, 0)
 }
 
-func (s *splitter) hole(part *Part, op parser.ItemType, rank float64, keep ...*labels.Matcher) parser.Expr {
-	_, bare := part.expr.(*parser.VectorSelector)
-	h := &Hole{Name: strconv.Itoa(len(s.holes)), Part: part, Op: op, Rank: rank, StatsOnly: s.statsOnly && bare, subqueries: slices.Clone(s.subqueries)}
-	s.holes = append(s.holes, h)
+func (s *splitter) hole(e parser.Expr, merge Merge, filter Filter, op parser.ItemType, rank float64, keep ...*labels.Matcher) parser.Expr {
+	_, bare := e.(*parser.VectorSelector)
+	h := Hole{Name: strconv.Itoa(len(s.holes)), Op: op, Regroup: merge, Rank: rank, StatsOnly: s.statsOnly && bare, subqueries: slices.Clone(s.subqueries)}
+	merge, h.Apart = s.keepApart(e, merge)
+	all := []parser.Expr{e}
+	if s.variant.Each {
+		all = pieces(e)
+	}
+	for i, piece := range all {
+		h.Part, h.Sibling = newPart(piece, merge, filter), i > 0
+		s.holes = append(s.holes, new(h))
+	}
 	return engine.Hole(h.Name, keep...)
 }

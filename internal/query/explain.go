@@ -19,7 +19,7 @@ import (
 // fleet as it is now.
 func (e *Engine) Explain(ctx context.Context, q plan.Query) Explanation {
 	x := Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
-	p, err := prepare(q.Expr, e.cfg.ProducerLabel)
+	p, err := e.cache.prepare(q.Expr, e.cfg.ProducerLabel)
 	switch {
 	case err != nil:
 		x.Source, x.Reason = "invalid", err.Error()
@@ -32,7 +32,11 @@ func (e *Engine) Explain(ctx context.Context, q plan.Query) Explanation {
 		return x
 	}
 	shards, unavailable := e.cfg.Shards(ctx)
-	for i, h := range p.split.Holes {
+	f := p.families[0]
+	if p.lists != nil && p.lists.literal != nil {
+		f = p.lists.literal
+	}
+	for i, h := range f.choose(q.Variant).Holes {
 		entry := h.Entry(q, map[plan.ID]*plan.Definition{})
 		x.Definitions = append(x.Definitions, entry.Def.Name())
 		if i > 0 {
@@ -64,7 +68,7 @@ type cost struct {
 
 // estimate takes each series to keep its labels, and to pass no threshold.
 func estimate(s *shard.Shard, entry plan.Entry) (c cost) {
-	const rowBytes, binBytes = 20, 2
+	const rowBytes, binBytes, itemBytes = 20, 2, 9
 	var selectors []roster.Selector
 	for _, matchers := range entry.Selectors() {
 		selectors = append(selectors, roster.NewSelector(matchers))
@@ -92,8 +96,13 @@ func estimate(s *shard.Shard, entry plan.Entry) (c cost) {
 		}
 	}
 	c.rows, c.bytes = len(groups), int64(len(groups))*rowBytes
-	if entry.Def.Merge.Kind == summary.Quantile {
+	switch entry.Def.Merge.Kind {
+	case summary.Quantile:
 		c.bytes += int64(min(c.series, 1000*c.rows)) * binBytes
+	case summary.Ranks:
+		c.bytes += int64(min(c.series, 200*c.rows)) * itemBytes
+	case summary.Distinct:
+		c.bytes += int64(min(c.series, 30_000*c.rows)) * itemBytes
 	}
 	c.bytes *= entry.History / entry.Def.Step
 	var actual certificate.Part

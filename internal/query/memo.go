@@ -15,8 +15,8 @@ import (
 	"vouch/internal/shard"
 )
 
-// maxMemos is the number of grids on which one expression's points are kept.
-const maxMemos = 4
+// maxMemos is the number of grids and ways in which one expression's points are kept.
+const maxMemos = 8
 
 // A memo keeps a range query's finished points as JSON, so that a refresh computes one new step
 // and copies the rest. It holds the answer over all saved samples: what is withheld depends on the
@@ -29,11 +29,14 @@ type memo struct {
 
 	grid   engine.Grid
 	series []*memoSeries // sorted by labels
-	bounds []float64     // by step
+	bounds []stepBound   // by step, if there is a sketch
 	bytes  int64
 }
 
-type memoKey struct{ step, phase, steps int64 }
+type memoKey struct {
+	way                *way
+	step, phase, steps int64
+}
 
 type memoSeries struct {
 	labels labels.Labels
@@ -86,12 +89,12 @@ func (a *attempt) memo() *memo {
 	if g.Step == 0 || a.req.Encode == nil || a.req.Cut != "" || a.req.Limit > 0 || q.split == nil {
 		return nil
 	}
-	key := memoKey{g.Step, g.Start % g.Step, int64(g.Len())}
+	key := memoKey{a.way, g.Step, g.Start % g.Step, int64(g.Len())}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for other, m := range q.memos {
 		// A range that is no multiple of the step has now one step more, now one less.
-		if other.step == key.step && other.phase == key.phase && max(other.steps-key.steps, key.steps-other.steps) <= 1 {
+		if other.way == key.way && other.step == key.step && other.phase == key.phase && max(other.steps-key.steps, key.steps-other.steps) <= 1 {
 			return m
 		}
 	}
@@ -128,7 +131,9 @@ func (a *attempt) refresh(ctx context.Context, m *memo) error {
 		m.bytes = bytes
 	}
 	first = int((g.Start - m.grid.Start) / g.Step)
-	a.bound(m.bounds[first : first+g.Len()])
+	if m.bounds != nil {
+		a.bound(m.bounds[first : first+g.Len()])
+	}
 	blank := a.decideCoverage()
 	data, empty := m.appendData(a.req.Encode, first, first+g.Len(), &a.withheld)
 	a.answer.Data, a.evidence.Blank = data, empty && blank
@@ -161,16 +166,16 @@ func (m *memo) keep(first, end int) {
 		s.histograms.keep(first, end)
 		return len(s.floats.text)+len(s.histograms.text) == 0
 	})
-	m.bounds = slices.Delete(m.bounds[:end], 0, first)
+	if m.bounds != nil {
+		m.bounds = slices.Delete(m.bounds[:end], 0, first)
+	}
 	m.grid.Start, m.grid.End = m.grid.At(first), m.grid.At(end-1)
 }
 
 // extend appends the result of the steps that follow the memo's.
 func (m *memo) extend(g engine.Grid, r result) {
 	m.grid.End = g.End
-	if m.bounds = append(m.bounds, r.bounds...); r.bounds == nil {
-		m.bounds = append(m.bounds, make([]float64, g.Len())...)
-	}
+	m.bounds = append(m.bounds, r.bounds...)
 	step := func(t int64) int { return int((t - m.grid.Start) / g.Step) }
 	point := make([]byte, 0, 64)
 	for _, s := range r.value.(promql.Matrix) {

@@ -19,6 +19,7 @@ import (
 
 const (
 	cacheBytes = 2 << 30
+	longText   = 2 << 10
 	// idleFor is how long a query that recurred is kept, and oneOffFor one that has not yet.
 	idleFor   = 10 * 60_000
 	oneOffFor = 3 * 60_000
@@ -28,9 +29,11 @@ const (
 type prepared struct {
 	expr        parser.Expr
 	selectors   []roster.Selector
+	builtins    int         // of the selectors
 	split       *plan.Split // nil if unplannable says why
 	unplannable error
-	key         string
+	families    []*family      // in the order to try
+	lists       *lists         // nil if it has no long ones
 	rule        *coverage.Rule // nil if it depends on the request
 	reach, lag  int64          // as of a definition, if split is not nil
 
@@ -43,12 +46,15 @@ type prepared struct {
 	memos  map[memoKey]*memo
 }
 
-func prepare(text, producerLabel string) (*prepared, error) {
-	expr, err := engine.Parse(text)
+func (c *cache) prepare(text, producerLabel string) (*prepared, error) {
+	expr, general, lists, listBytes, err := c.lists.parse(text)
 	if err != nil {
 		return nil, err
 	}
-	q := &prepared{expr: expr, ownBytes: int64(4096 + 16*len(text))}
+	q := &prepared{expr: expr, lists: lists, ownBytes: int64(4096 + 16*len(text))}
+	if lists != nil {
+		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + listBytes
+	}
 	q.bytes.Store(q.ownBytes)
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if s, ok := node.(*parser.VectorSelector); ok {
@@ -59,12 +65,15 @@ func prepare(text, producerLabel string) (*prepared, error) {
 		}
 		return nil
 	})
-	if q.split, q.unplannable = plan.SplitQuery(expr, producerLabel); q.split == nil {
+	if lists != nil {
+		q.families, q.unplannable = lists.split(text, general, expr, producerLabel)
+	} else {
+		q.families, q.unplannable = familiesOf(text, expr, producerLabel)
+	}
+	if q.unplannable != nil {
 		return q, nil
 	}
-	for _, h := range q.split.Holes {
-		q.key += string(h.Part.Key[:])
-	}
+	q.split = q.families[0].usual.Split
 	resolved, err := engine.Resolve(expr, engine.Grid{})
 	if err != nil {
 		return nil, err
@@ -83,23 +92,29 @@ func (q *prepared) scopesFor(shards int) []*roster.Scope {
 	return q.scopes
 }
 
-// A cache holds prepared queries by their text.
+// A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {
+	lists listCache
+
 	mu      sync.RWMutex
 	queries map[string]*prepared
 	bytes   int64 // at the last sweep, and added since
 }
 
 func (c *cache) get(text, producerLabel string, now int64) (*prepared, error) {
+	key := text
+	if len(text) > longText {
+		key = digest(text)
+	}
 	c.mu.RLock()
-	q := c.queries[text]
+	q := c.queries[key]
 	c.mu.RUnlock()
 	if q == nil {
 		var err error
-		if q, err = prepare(text, producerLabel); err != nil {
+		if q, err = c.prepare(text, producerLabel); err != nil {
 			return nil, err
 		}
-		q = c.put(text, q)
+		q = c.put(key, q)
 	}
 	q.uses.Add(1)
 	q.usedAt.Store(now)

@@ -39,8 +39,9 @@ type Config struct {
 
 // An Engine is a query node. It is safe for concurrent use.
 type Engine struct {
-	cfg   Config
-	cache cache
+	cfg     Config
+	cache   cache
+	derived Derived // nil if there are none
 }
 
 // New returns an engine. Its cache grows to its limit unless Run is called.
@@ -64,6 +65,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
+	a.answer.Withheld = a.withheld
 	if warning := c.Warning(); warning != "" {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
@@ -79,7 +81,10 @@ type attempt struct {
 	answer *Answer
 	query  *prepared
 	plan   *plan.Plan
-	quiet  bool // it is no client's, so nothing is to be learned from it
+
+	way            *way   // the one being tried; nil if the query has none
+	inaccurate     []*way // those that failed the accuracy check
+	listsFallShort bool
 
 	view
 	grid     engine.Grid // the request's, up to the watermark
@@ -95,6 +100,9 @@ func (e *Engine) newAttempt(req Request) *attempt {
 }
 
 func (a *attempt) run(ctx context.Context) (err error) {
+	if a.req.Expr, err = a.expand(a.req.Expr); err != nil {
+		return err
+	}
 	if a.query, err = a.cache.get(a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
 		return Invalid{err}
 	}
@@ -110,7 +118,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	defer a.release()
 	if a.req.Source != certificate.Exact {
 		failure, err := a.fromSummaries(ctx)
-		if a.learn(); err != nil || failure == nil {
+		if a.learn(failure != nil); err != nil || failure == nil {
 			return err
 		}
 		if a.req.Source == certificate.Summary {
@@ -137,13 +145,13 @@ func (a *attempt) constant(ctx context.Context) error {
 }
 
 // learn tells the planner what a client like this one will ask next.
-func (a *attempt) learn() {
+func (a *attempt) learn(failed bool) {
 	const recent, finest = 10 * time.Minute, 5 * time.Second
 	g := a.req.Grid
-	if a.quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
+	if a.req.Quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
 		return
 	}
-	q := plan.Query{Expr: a.req.Expr, Step: plan.BaseStep}
+	q := plan.Query{Step: plan.BaseStep}
 	if g.Step != 0 {
 		q.Step, q.Range = millis(gcd(g.Step, g.Start)), millis(max(a.now-g.Start-g.Step, g.End-g.Start, 1))
 		if q.Step < finest && q.Step != millis(g.Step) {
@@ -152,7 +160,14 @@ func (a *attempt) learn() {
 	} else if a.offGrid() && g.End%finest.Milliseconds() == 0 {
 		q.Step = finest
 	}
-	a.cfg.Saw(a.query.key+q.Step.String(), q)
+	ways := []*way{a.way}
+	if failed {
+		ways = a.wanted(ways[:0])
+	}
+	for _, w := range ways {
+		q.Expr, q.Variant = w.query.Expr, w.query.Variant
+		a.cfg.Saw(w.key+q.Step.String(), q)
+	}
 }
 
 func (a *attempt) usualLookback() bool {

@@ -22,6 +22,18 @@ var errCheck = errors.New("a check failed")
 
 // fromSummaries answers, or returns the check that failed.
 func (a *attempt) fromSummaries(ctx context.Context) (failure *certificate.Refusal, err error) {
+	for _, a.way = range a.ways(make([]*way, 0, 4)) {
+		if failure, err = a.try(ctx); failure == nil {
+			break
+		} else if failure.Reason == certificate.Accuracy {
+			a.inaccurate = append(a.inaccurate, a.way)
+		}
+	}
+	return failure, err
+}
+
+// try is fromSummaries in one way.
+func (a *attempt) try(ctx context.Context) (failure *certificate.Refusal, err error) {
 	m := a.memo()
 	if m != nil {
 		m.mu.Lock() // Before the cut is fixed, so that a memo's cuts only move forward.
@@ -32,7 +44,7 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *certificate.Refus
 		if err := a.look(ctx); err != nil {
 			return nil, err
 		}
-		a.inspect()
+		a.inspect(ctx)
 		if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
 			if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
 				a.certify(certificate.Summary) // The cut lets a client see the same error again.
@@ -69,7 +81,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
 }
 
 // inspect chooses a slice for each hole, and gathers the shards' evidence on it.
-func (a *attempt) inspect() {
+func (a *attempt) inspect(ctx context.Context) {
 	e := &a.evidence
 	if e.Unplannable = a.query.unplannable; !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
@@ -80,7 +92,11 @@ func (a *attempt) inspect() {
 	if a.grid.Step == 0 {
 		a.alignInstant()
 	}
-	holes := a.query.split.Holes
+	if l := a.query.lists; l != nil {
+		a.listsFallShort = a.unlisted(ctx)
+		e.Unlisted = a.listsFallShort && l.all.has(a.way)
+	}
+	holes := a.way.Holes
 	a.entries, e.Parts = make([]plan.Entry, len(holes)), make([]certificate.Part, len(holes))
 	var notes []partial.Note
 	for i, h := range holes {
@@ -127,7 +143,7 @@ func (a *attempt) placed(note string) string {
 // between that and the next. The answer then says that it is for that step.
 func (a *attempt) alignInstant() {
 	t, step := a.grid.End, int64(1)
-	for _, h := range a.query.split.Holes {
+	for _, h := range a.way.Holes {
 		entries := a.plan.Lookup(h.Part)
 		if h.Nested() || len(entries) == 0 {
 			continue
@@ -144,30 +160,27 @@ func (a *attempt) offGrid() bool {
 	return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Bound && !p.OnGrid })
 }
 
-// bound declares the widest of the steps' errors.
-func (a *attempt) bound(steps []float64) {
-	if len(steps) > 0 && slices.Max(steps) != 0 {
-		a.evidence.Bound = certificate.Bound{Kind: certificate.Relative, Bound: slices.Max(steps), Confidence: 1}
-	}
-}
-
 // evaluate fills the holes from the shards' summaries, and runs the rest of the query on them.
 func (a *attempt) evaluate(ctx context.Context, g engine.Grid) (r result, err error) {
-	split := a.query.split
+	split := a.way.Split
 	// Take all the rows first. They do not change, so the work on them races no revision.
-	gathered := make([]*rows, len(split.Holes))
+	gathered := make([]*rows, 0, len(split.Holes))
 	for i, h := range split.Holes {
-		gathered[i] = a.gather(i, h.Grid(g))
-		defer gathered[i].release()
+		if !h.Sibling {
+			r := newRows(i, h.Grid(g))
+			defer r.release()
+			gathered = append(gathered, r)
+		}
+		a.gather(gathered[len(gathered)-1])
 	}
 	var sketch *filling
 	in := engine.Input{Holes: make(map[string]promql.Matrix, len(split.Holes))}
-	for i, h := range split.Holes {
-		f, err := a.fill(i, gathered[i])
+	for _, rows := range gathered {
+		f, err := a.fill(rows)
 		if err != nil {
 			return r, err
 		}
-		if in.Holes[h.Name] = f.values; h.Op == parser.QUANTILE {
+		if in.Holes[f.name] = f.values; f.bounds != nil {
 			sketch = &f
 		}
 	}
@@ -176,14 +189,14 @@ func (a *attempt) evaluate(ctx context.Context, g engine.Grid) (r result, err er
 	}
 	// The planner allows a sketch only under operators that keep the order of values, so the ends
 	// of its intervals give the ends of the answer's.
-	r.bounds = make([]float64, g.Len())
+	r.bounds = sketch.bounds
 	for _, end := range []promql.Matrix{sketch.lows, sketch.highs} {
 		in.Holes[sketch.name] = end
 		value, _, err := engine.Eval(ctx, split.Expr, g, in)
 		if err != nil {
 			return r, err
 		}
-		widen(r.bounds, g, engine.ToMatrix(r.value), engine.ToMatrix(value))
+		widen(r.bounds, g, engine.ToMatrix(r.value), engine.ToMatrix(value), split.Boolean)
 	}
 	return r, nil
 }

@@ -57,7 +57,7 @@ func (a *attempt) look(ctx context.Context) error {
 	a.evidence = certificate.Evidence{
 		Asked: min(a.req.Grid.End, a.cut.taken), MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",
 		Bound:    certificate.NoError,
-		Accepted: certificate.Bound{Kind: a.req.ErrorKind, Bound: a.req.MaxError, Confidence: a.req.MinConfidence},
+		Accepted: a.req.accepted(),
 	}
 	a.setWatermark(min(a.reading.Watermark, a.cut.ceiling))
 	return nil

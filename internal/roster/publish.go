@@ -99,7 +99,7 @@ func (r *Roster) Publish() {
 		if now.earliest = p.earliest; catalogs[i] != nil {
 			now.catalog, r.changes.producers = catalogs[i], append(r.changes.producers, int32(p.Index))
 		}
-		p.touched, p.recatalog = false, false
+		p.touched, p.recatalog, r.forgotten = false, false, max(r.forgotten, p.forgotten)
 		for len(p.history) > 1 && p.history[1].position <= r.oldest {
 			p.history = p.history[1:]
 		}

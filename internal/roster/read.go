@@ -2,6 +2,7 @@ package roster
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -82,6 +83,19 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) e
 		g.Absent = append(g.Absent, a)
 	}
 	return nil
+}
+
+// Overlaps reports whether, at a position, a producer in the scope had samples in a span, retired
+// or not. Up to the time forgotten, there may be others in series that the roster has dropped.
+func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps bool, forgotten int64) {
+	members := s.refresh(r)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.ContainsFunc(members, func(m member) bool {
+		p := &r.published[m.producer]
+		standing, ok := p.at(position)
+		return ok && m.since <= position && standing.Through > span.From && p.earliest <= span.To
+	}), r.forgotten
 }
 
 // Catalog returns a producer's newest published catalog, or nil.

@@ -73,6 +73,7 @@ type Roster struct {
 	metadata  map[string]batch.Metadata
 	published []published // by producer
 	changes   changeLog
+	forgotten int64 // the newest sample of any series that is in no catalog any more
 	moments   []moment
 	oldest    uint64 // the first position that can still be read
 }

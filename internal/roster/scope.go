@@ -26,13 +26,16 @@ func NewSelector(matchers []*labels.Matcher) Selector {
 
 // each visits the series that the selector selects. Most producers fail on their common labels.
 func (s Selector) each(c *Catalog, visit func(i int)) {
+	rest := make([]*labels.Matcher, 0, 8)
 	for _, m := range s.matchers {
-		if v := c.Common.Get(m.Name); v != "" && !m.Matches(v) {
+		if v := c.Common.Get(m.Name); v == "" {
+			rest = append(rest, m)
+		} else if !m.Matches(v) {
 			return
 		}
 	}
 	for i, e := range c.entries {
-		if (!s.named || e.metric == s.metric) && engine.Matches(s.matchers, c.names[i]) {
+		if (!s.named || e.metric == s.metric) && engine.Matches(rest, c.names[i]) {
 			visit(i)
 		}
 	}

@@ -155,6 +155,7 @@ func (s *Shard) tidy() {
 			s.expire(t, s.wanted(t))
 			s.mu.Unlock()
 			s.prune(t)
+			s.thin(t)
 		}
 	}
 	s.report()

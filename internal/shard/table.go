@@ -46,10 +46,11 @@ type table struct {
 
 type cell struct {
 	// rows is only ever appended to or replaced, so a reader's copy of the slice stays as it was.
-	rows    partial.Rows
-	merged  uint32 // the length of rows when each group last had one row
-	changed bool   // a draft says something new, and is not just merged down
-	loose   bool   // it is in Shard.loose
+	rows     partial.Rows
+	merged   uint32 // the length of rows when each group last had one row
+	changed  bool   // a draft says something new, and is not just merged down
+	loose    bool   // it is in Shard.loose
+	thinning thinning
 }
 
 // A change says that, at a position, cells changed from a step on.
@@ -177,7 +178,7 @@ func (s *Shard) charge(t *table, bytes int) {
 // set gives a cell rows in which no group is repeated.
 func (s *Shard) set(t *table, c *cell, rows partial.Rows) {
 	s.charge(t, len(rows)-len(c.rows))
-	c.rows, c.merged = append(partial.Rows(nil), rows...), uint32(len(rows))
+	c.rows, c.merged, c.thinning = append(partial.Rows(nil), rows...), uint32(len(rows)), whole
 }
 
 // add merges a partial into a cell. It only piles it on, and merges the pile down whenever that
@@ -188,13 +189,15 @@ func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 	}
 	c := s.edit(t, step)
 	switch {
+	case c.thinning == thinned:
+		s.markRebuild(t, step)
 	case len(c.rows) == 0:
 		s.set(t, c, rows)
 	case len(c.rows)+len(rows) >= 2*int(c.merged):
 		s.merge(t, c, rows)
 	default:
 		s.charge(t, len(rows))
-		c.rows = append(c.rows, rows...)
+		c.rows, c.thinning = append(c.rows, rows...), whole
 		if !c.loose && step >= t.from {
 			c.loose, s.loose = true, append(s.loose, cellKey{t, step})
 		}
@@ -222,7 +225,7 @@ func (s *Shard) replace(t *table, step int64, old, rows partial.Rows) {
 	c, m := s.edit(t, step), &s.merger
 	start := func() bool {
 		m.Reset(t.slice.Def.Merge.Kind)
-		return m.Add(c.rows) == nil
+		return c.thinning != thinned && m.Add(c.rows) == nil
 	}
 	// A maximum can be taken back once a larger one is in, and a lone value only before another is.
 	if start() && m.Retract(old) && m.Add(rows) == nil || start() && m.Add(rows) == nil && m.Retract(old) {
@@ -243,7 +246,9 @@ func (s *Shard) mergeDown(n int) {
 			changed := draft != nil && draft.changed
 			c := s.edit(t, key.step)
 			c.loose, c.changed = false, changed
-			s.merge(t, c, nil)
+			if c.thinning == whole {
+				s.merge(t, c, nil)
+			}
 		}
 	}
 }

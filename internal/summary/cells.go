@@ -2,6 +2,7 @@ package summary
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -21,10 +22,11 @@ func (c cells[T]) search(from int, key uint64) (i int, found bool) {
 	if from < len(c) && c[from].key == key {
 		return from, true // Histograms of one layout tend to have the same buckets.
 	}
-	// Keys are below 2^63, so a difference's sign can stand in for a branch that no CPU predicts.
+	// A subtraction's borrow can stand in for a branch that no CPU predicts.
 	for n := len(c) - from; n > 0; n >>= 1 {
 		half := (n + 1) >> 1
-		from += half & int(int64(c[from+half-1].key-key)>>63)
+		_, below := bits.Sub64(c[from+half-1].key, key, 0)
+		from += half & -int(below)
 	}
 	return from, from < len(c) && c[from].key == key
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 )
 
 const hasHistograms = 0x80
@@ -39,6 +40,10 @@ func (s *State) appendFloats(dst []byte) []byte {
 		return s.bulk.squares.appendTo(s.sum.appendTo(dst))
 	case Quantile:
 		return appendBins(dst, s.bulk.bins)
+	case Ranks:
+		return binary.AppendUvarint(appendBins(dst, s.bulk.bins), s.word)
+	case Distinct:
+		return s.bulk.appendDistinct(dst)
 	default:
 		return dst
 	}
@@ -84,7 +89,14 @@ func (s *State) readFloats(r *reader) {
 		s.bulk.squares.read(r, 0)
 	case Quantile:
 		s.bulk = borrowBulk()
-		s.bulk.bins = readBins(s.bulk.bins, r, s.floats)
+		s.bulk.bins = readBins(s.bulk.bins, r, maxBin, s.floats)
+	case Ranks:
+		s.bulk = borrowBulk()
+		s.bulk.bins = readBins(s.bulk.bins, r, math.MaxUint64, s.floats)
+		s.word = r.upTo(s.floats / thinness)
+	case Distinct:
+		s.bulk = borrowBulk()
+		s.bulk.readDistinct(r, s.floats)
 	}
 }
 

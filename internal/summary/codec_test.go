@@ -20,6 +20,8 @@ func readAll(s *State) {
 	s.HistogramSum()
 	s.Quantile(0.7)
 	s.Quantile(1)
+	s.RankBound(0.7)
+	s.Distinct()
 }
 
 // checkHostile requires bytes to be either refused with no effect, or merged and retractable.
@@ -32,9 +34,9 @@ func checkHostile(t *testing.T, base, encoded []byte) {
 	before := s.AppendTo(nil)
 	err := s.Merge(encoded)
 	readAll(&s)
-	if err == nil && !s.Retract(encoded) && s.kind != Min && s.kind != Max {
+	if err == nil && !s.Retract(encoded) && s.kind != Min && s.kind != Max && !s.lossy() {
 		t.Fatalf("cannot retract %x from %x", encoded, before)
-	} else if after := s.AppendTo(nil); (err != nil || s.kind != Min && s.kind != Max) && !bytes.Equal(after, before) {
+	} else if after := s.AppendTo(nil); (err != nil || s.kind != Min && s.kind != Max && !s.lossy()) && !bytes.Equal(after, before) {
 		t.Fatalf("%x (%v) changed %x into %x", encoded, err, before, after)
 	}
 	s.Retract(encoded) // Never merged, or not any more.

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 )
 
-var allKinds = []Kind{Sum, Count, Min, Max, Value, Moments, Quantile}
+var allKinds = []Kind{Sum, Count, Min, Max, Value, Moments, Quantile, Ranks, Distinct}
 
 // fromSeeds checks a law on many seeds in a plain test run, and on more under -fuzz.
 func fromSeeds(f *testing.F, seeds uint64, law func(*testing.T, *rand.Rand)) {
@@ -119,6 +119,8 @@ func stateOf(kind Kind, samples []promql.Sample) *State {
 	for _, sample := range samples {
 		if sample.H != nil {
 			s.AddHistogram(sample.H)
+		} else if kind == Distinct {
+			s.AddItem(math.Float64bits(sample.F))
 		} else {
 			s.Add(sample.F)
 		}

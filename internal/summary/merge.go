@@ -42,7 +42,8 @@ func (s *State) Merge(encoded []byte) error {
 
 // Retract undoes an earlier Merge of the same bytes. If it cannot, it returns
 // false and leaves s unchanged, and the caller must rebuild s. That happens when
-// a Min or Max loses the last copy of its extreme while other floats remain.
+// a Min or Max loses the last copy of its extreme while other floats remain,
+// and after a Ranks is thinned or a Distinct has become an estimate.
 func (s *State) Retract(encoded []byte) (ok bool) {
 	in := State{kind: s.kind}
 	ok = in.decode(encoded) == nil && s.canRetract(&in)
@@ -61,7 +62,7 @@ func (s *State) merge(in *State) {
 		s.sum.merge(&in.sum, false)
 	case Min, Max:
 		s.mergeExtreme(in.word, in.copies)
-	case Value:
+	case Value, Ranks:
 		s.word += in.word
 	}
 	if in.bulk != nil {
@@ -69,6 +70,9 @@ func (s *State) merge(in *State) {
 		b.squares.merge(&in.bulk.squares, false)
 		b.bins.merge(in.bulk.bins, nil)
 		b.layouts.merge(in.bulk.layouts)
+		if s.kind == Distinct {
+			b.mergeRegisters(in.bulk)
+		}
 	}
 }
 
@@ -78,12 +82,18 @@ func (s *State) canRetract(in *State) bool {
 		return false
 	case s.kind == Min || s.kind == Max:
 		return s.keepsExtremeWithout(in)
+	case s.lossy() || in.lossy():
+		return false
 	case in.bulk == nil:
 		return s.sum.contains(&in.sum)
 	default:
 		return s.sum.contains(&in.sum) && s.bulk != nil &&
 			s.bulk.bins.contains(in.bulk.bins) && s.bulk.layouts.contains(in.bulk.layouts)
 	}
+}
+
+func (s *State) lossy() bool {
+	return s.kind == Ranks && s.word > 0 || s.Estimated()
 }
 
 func (s *State) retract(in *State) {

@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// BinError is the relative error of a bin's estimate.
+	BinError = 0.00542
+
 	binsPerOctave = 64
 	minOctave     = -1074
 	maxOctave     = 1023
@@ -89,13 +92,13 @@ func binValues(key uint64) (v, lo, hi float64) {
 	return math.Ldexp(v, octave), math.Ldexp(lo, octave), min(math.Ldexp(hi, octave), math.MaxFloat64)
 }
 
-// Quantile estimates PromQL's quantile of the floats in a Quantile. The true
+// Quantile estimates PromQL's quantile of the floats in a Quantile or Ranks. The true
 // answer is in [lo, hi]; if it is known exactly, all three are equal or NaN.
-// The estimate is within 0.542% unless it lies between floats of opposite signs
+// A Quantile's estimate is within BinError unless it lies between floats of opposite signs
 // or is subnormal, so callers should take the error from the interval.
 func (s *State) Quantile(q float64) (v, lo, hi float64) {
 	switch {
-	case s.kind != Quantile || s.floats == 0 || math.IsNaN(q):
+	case s.kind != Quantile && s.kind != Ranks || s.floats == 0 || math.IsNaN(q):
 		return binValues(nanBin)
 	case q < 0:
 		return math.Inf(-1), math.Inf(-1), math.Inf(-1)
@@ -105,23 +108,34 @@ func (s *State) Quantile(q float64) (v, lo, hi float64) {
 	position := float64(q * float64(s.floats-1)) // The conversion forbids fusing with the subtraction below.
 	below := math.Floor(position)
 	weight := position - below
-	v, lo, hi = binValues(s.binAt(uint64(below)))
+	v, lo, hi = s.valueAt(uint64(below))
 	if weight == 0 {
 		return v, lo, hi
 	}
 	// Rounding is monotonic, so the same formula on the edges bounds the answer.
 	between := func(a, b float64) float64 { return float64(a*(1-weight)) + float64(b*weight) }
-	v2, lo2, hi2 := binValues(s.binAt(uint64(below) + 1))
+	v2, lo2, hi2 := s.valueAt(uint64(below) + 1)
 	return between(v, v2), between(lo, lo2), between(hi, hi2)
 }
 
-// binAt returns the bin of the float at an index in sorted order.
-func (s *State) binAt(index uint64) uint64 {
-	bins := s.bulk.bins
-	for index >= bins[0].count {
-		index, bins = index-bins[0].count, bins[1:]
+// valueAt estimates and bounds the float at an index in sorted order.
+func (s *State) valueAt(index uint64) (v, lo, hi float64) {
+	key, _, _ := s.binAt(index)
+	if s.kind == Quantile {
+		return binValues(key)
 	}
-	return bins[0].key
+	below, _, _ := s.binAt(index - min(index, s.word))
+	above, _, _ := s.binAt(min(index+s.word, s.floats-1))
+	return keyValue(key), keyValue(below), keyValue(above)
+}
+
+// binAt returns the bin of the float at an index, and the indexes of the bin's first and last.
+func (s *State) binAt(index uint64) (key, first, last uint64) {
+	bins := s.bulk.bins
+	for index >= first+bins[0].count {
+		first, bins = first+bins[0].count, bins[1:]
+	}
+	return bins[0].key, first, first + bins[0].count - 1
 }
 
 func appendBins(dst []byte, bins cells[struct{}]) []byte {
@@ -133,9 +147,9 @@ func appendBins(dst []byte, bins cells[struct{}]) []byte {
 }
 
 // readBins reads bins whose counts must add up to floats.
-func readBins(bins cells[struct{}], r *reader, floats uint64) cells[struct{}] {
+func readBins(bins cells[struct{}], r *reader, maxKey, floats uint64) cells[struct{}] {
 	for n := r.count(r.left()); n > 0 && !r.failed; n-- {
-		floats -= bins.readCell(r, maxBin, floats).count
+		floats -= bins.readCell(r, maxKey, floats).count
 	}
 	r.require(floats == 0)
 	return bins

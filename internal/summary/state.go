@@ -1,5 +1,5 @@
 // Package summary holds the mergeable states of PromQL's aggregations: exact
-// sums, counts, extremes, moments and quantile sketches.
+// sums, counts, extremes, moments, and sketches of quantiles and distinct counts.
 //
 // A state depends only on the multiset of samples in it. Neither the order of
 // additions nor the grouping into merges changes a bit of its answers or of its
@@ -16,10 +16,13 @@
 //	Value      8 bytes                      layouts
 //	Moments    total, total of squares      -
 //	Quantile   cells                        -
+//	Ranks      cells, slack                 -
+//	Distinct   cells, [registers if none]   -
 //
 //	total   = length<<2|negative<<1|special, [varint exponent of 256, magnitude], [NaNs, +Infs, -Infs]
 //	cells   = length, then for each: key less the previous key, count, [total]
 //	layouts = length, then for each: size, schema and bounds, cells with totals
+//	registers = for each that is set: registers skipped<<5|level, then 0
 package summary
 
 import (
@@ -39,6 +42,8 @@ const (
 	Value                // The sample of an unaggregated series. A Count above 1 marks a duplicate.
 	Moments              // The exact sums of floats and of their squares, for stddev and stdvar.
 	Quantile             // Counts of floats in bins of base 2^(1/64).
+	Ranks                // Counts of the floats themselves, until Thin bounds their ranks instead.
+	Distinct             // The items that AddItem is given, and a HyperLogLog once they are many.
 )
 
 // State accumulates samples. The zero value is an empty Sum. A State may be
@@ -48,22 +53,24 @@ type State struct {
 	floats     uint64
 	histograms uint64
 	sum        total  // Sum and Moments.
-	word       uint64 // Min and Max: the extreme's rank. Value: the wrapping sum of the floats' bits.
+	word       uint64 // Min and Max: the extreme's rank. Value: the wrapping sum of the floats' bits. Ranks: the slack.
 	copies     uint64 // Min and Max: how many floats equal the extreme.
 	bulk       *bulk  // Nil until needed.
 }
 
 // bulk holds what most states do without, to keep them small.
 type bulk struct {
-	squares total
-	bins    cells[struct{}]
-	layouts layouts
+	squares   total
+	bins      cells[struct{}]
+	layouts   layouts
+	registers []uint8
 }
 
 func (b *bulk) reset() {
 	b.squares.reset()
 	b.bins = b.bins[:0]
 	b.layouts = b.layouts[:0]
+	b.registers = b.registers[:0]
 }
 
 func (s *State) needBulk() *bulk {
@@ -82,7 +89,7 @@ func (s *State) Reset(kind Kind) {
 	}
 }
 
-// Add adds a float sample.
+// Add adds a float sample to any kind but Distinct.
 func (s *State) Add(f float64) {
 	s.floats++
 	switch s.kind {
@@ -97,6 +104,8 @@ func (s *State) Add(f float64) {
 		s.needBulk().squares.addSquare(f)
 	case Quantile:
 		s.needBulk().bins.at(binOf(f)).count++
+	case Ranks:
+		s.needBulk().bins.at(valueKey(f)).count++
 	}
 }
 

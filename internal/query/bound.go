@@ -1,0 +1,93 @@
+package query
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/summary"
+)
+
+// A stepBound is what a sketch's error comes to at one step, for any request.
+type stepBound struct {
+	relative, rank float64
+	risk           float64 // the chance that they do not hold
+}
+
+// include takes in what only a group's own state can tell.
+func (b *stepBound) include(h *plan.Hole, s *summary.State) {
+	if h.Op == parser.QUANTILE {
+		b.rank = max(b.rank, s.RankBound(h.Rank))
+	} else if s.Estimated() {
+		b.risk += summary.DistinctRisk
+	}
+}
+
+// bound declares the widest of the steps' errors. Their risks add up, since the certificate speaks
+// of every value at once.
+func (a *attempt) bound(steps []stepBound) {
+	var all stepBound
+	for _, s := range steps {
+		if all.risk += s.risk; s.relative > 0 {
+			all.relative, all.rank = max(all.relative, s.relative), max(all.rank, s.rank)
+		}
+	}
+	if all == (stepBound{}) {
+		return
+	}
+	b := certificate.Bound{Kind: certificate.Relative, Bound: all.relative, Confidence: max(0, 1-all.risk)}
+	if a.req.ErrorKind == certificate.Rank && all.rank > 0 {
+		b.Kind, b.Bound = certificate.Rank, all.rank
+	}
+	a.evidence.Bound = b
+}
+
+// widen raises each step's bounds to cover the chance that the truth is other rather than answer.
+// A point that only one of them has fell on both sides of a threshold, and has no bound of either
+// kind. Nor has one that differs after a comparison with bool.
+func widen(bounds []stepBound, g engine.Grid, answer, other promql.Matrix, boolean bool) {
+	type key struct {
+		series uint64
+		t      int64
+	}
+	step := func(t int64) *stepBound { return &bounds[(t-g.Start)/max(g.Step, 1)] }
+	lose := func(t int64) { step(t).relative, step(t).rank = math.Inf(1), math.Inf(1) }
+	left := map[key]float64{}
+	for _, s := range answer {
+		hash := s.Metric.Hash()
+		for _, p := range s.Floats {
+			left[key{hash, p.T}] = p.F
+		}
+	}
+	for _, s := range other {
+		hash := s.Metric.Hash()
+		for _, p := range s.Floats {
+			v, ok := left[key{hash, p.T}]
+			delete(left, key{hash, p.T})
+			off, gap := relativeError(v, p.F), v-p.F
+			if !ok || off > 0 && (boolean || math.IsNaN(gap) || math.IsInf(gap, 0)) {
+				lose(p.T)
+			}
+			step(p.T).relative = max(step(p.T).relative, off)
+		}
+	}
+	for k := range left {
+		lose(k.t)
+	}
+}
+
+// relativeError bounds |v-x|/|x| for every x between v and end.
+func relativeError(v, end float64) float64 {
+	const rounding = 1 + 1e-9
+	if v == end || math.IsNaN(v) && math.IsNaN(end) {
+		return 0
+	}
+	if ratio := v / end; ratio > 0 && !math.IsInf(end, 0) {
+		return math.Abs(ratio-1)*rounding + 0x1p-52
+	}
+	return math.Inf(1)
+}

@@ -1,0 +1,245 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"weak"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"vouch/internal/batch"
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/roster"
+)
+
+// compiledBytes is the memory that a byte of a list can take once it is compiled.
+const compiledBytes = 40
+
+// lists is what is known of a query with long lists of label values. They change whenever a host
+// comes or goes, so it is the general query, with `.+` in their place, that is planned.
+type lists struct {
+	// all answers while the lists leave nothing out. apart, if not nil, answers for any lists, at
+	// the price of a row for each value. literal is nil if the text is too long for collectors.
+	all, apart, literal *family
+
+	byLabel map[string]*labels.Matcher
+	strays  [][]*labels.Matcher // select what the general query does and this one does not
+	held    []*list
+
+	mu      sync.Mutex
+	scopes  []*roster.Scope // of the strays, by shard
+	cleared []batch.Span    // in which none of a shard's forgotten series is a stray
+}
+
+// A list is compiled once for all the panels that send it.
+type list struct {
+	once    sync.Once
+	matcher *labels.Matcher // nil if the list is not valid, or takes series that lack the label
+}
+
+// listCache finds the lists that some prepared query still holds.
+type listCache struct {
+	mu       sync.Mutex
+	byDigest map[string]weak.Pointer[list]
+}
+
+// The seeds are secret, so no client can make two texts collide.
+var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+// digest stands for a long text. It is no valid query, and as a regular expression it is a literal.
+func digest(text string) string {
+	return fmt.Sprintf("#%016x%016x", maphash.String(seeds[0], text), maphash.String(seeds[1], text))
+}
+
+// get returns a list, and the memory that it took if it is new.
+func (c *listCache) get(key, quoted string) (l *list, bytes int64) {
+	c.mu.Lock()
+	if l = c.byDigest[key].Value(); l == nil {
+		maps.DeleteFunc(c.byDigest, func(_ string, p weak.Pointer[list]) bool { return p.Value() == nil })
+		if l = new(list); c.byDigest == nil {
+			c.byDigest = map[string]weak.Pointer[list]{}
+		}
+		c.byDigest[key] = weak.Make(l)
+	}
+	c.mu.Unlock()
+	l.once.Do(func() { l.matcher, bytes = compileList(quoted), int64(compiledBytes*len(quoted)) })
+	return l, bytes
+}
+
+func compileList(quoted string) *labels.Matcher {
+	regex, err := strutil.Unquote(quoted)
+	if err != nil {
+		return nil
+	}
+	// Without its parentheses, a list of plain words becomes a map.
+	if inner := regex[1 : len(regex)-1]; regex[0] == '(' && regex[len(regex)-1] == ')' && !strings.ContainsAny(inner, `()\[?*+{`) {
+		regex = inner
+	}
+	m, err := labels.NewMatcher(labels.MatchRegexp, "", regex)
+	if err != nil || m.Matches("") {
+		return nil
+	}
+	return m
+}
+
+// parse is engine.Parse with the lists taken from the cache. general is "" if there are none.
+func (c *listCache) parse(text string) (expr parser.Expr, general string, l *lists, bytes int64, err error) {
+	found := map[string]*list{}
+	general = plan.ReplaceLists(text, func(quoted string) string {
+		key := digest(quoted)
+		one, size := c.get(key, quoted)
+		if bytes += size; one.matcher == nil {
+			return ""
+		}
+		found[key] = one
+		return key
+	})
+	if expr, err = engine.Parse(general); err != nil || len(found) == 0 {
+		return expr, "", nil, bytes, err
+	}
+	for key := range found {
+		general = strings.ReplaceAll(general, key, plan.AnyValue)
+	}
+	l = &lists{byLabel: map[string]*labels.Matcher{}, held: slices.Collect(maps.Values(found))}
+	l.restore(parser.ExtractSelectors(expr), found)
+	return expr, general, l, bytes, nil
+}
+
+// restore puts the lists back in place of their digests.
+func (l *lists) restore(selectors [][]*labels.Matcher, found map[string]*list) {
+	meaning := map[string]string{} // of `.+` on each label in the general query
+	ambiguous := false
+	for _, matchers := range selectors {
+		general := slices.Clone(matchers)
+		var negated []*labels.Matcher
+		for i, m := range matchers {
+			if m.Type != labels.MatchRegexp || found[m.Value] == nil && m.Value != plan.AnyValue {
+				continue
+			}
+			ambiguous = ambiguous || meaning[m.Name] != "" && meaning[m.Name] != m.Value || strings.Contains(m.Name, ",")
+			if meaning[m.Name] = m.Value; found[m.Value] != nil {
+				in, out := *found[m.Value].matcher, *found[m.Value].matcher
+				in.Name, out.Name, out.Type = m.Name, m.Name, labels.MatchNotRegexp
+				matchers[i], general[i] = &in, labels.MustNewMatcher(labels.MatchRegexp, m.Name, plan.AnyValue)
+				l.byLabel[m.Name], negated = &in, append(negated, &out)
+			}
+		}
+		for _, m := range negated {
+			l.strays = append(l.strays, append(slices.Clone(general), m))
+		}
+	}
+	if ambiguous {
+		l.byLabel = nil
+	}
+}
+
+// split makes the families of a query with lists, and returns them in the order to try.
+func (l *lists) split(text, general string, expr parser.Expr, producerLabel string) (families []*family, err error) {
+	generalExpr, err := engine.Parse(general)
+	if err != nil {
+		return nil, err
+	}
+	if l.all, err = newFamily(plan.Query{Expr: general}, generalExpr, producerLabel); err != nil {
+		return nil, err
+	}
+	if len(text) <= plan.MaxLiteral {
+		l.literal, _ = newFamily(plan.Query{Expr: text}, expr, producerLabel)
+	}
+	if l.byLabel != nil {
+		v := plan.Variant{Apart: strings.Join(slices.Sorted(maps.Keys(l.byLabel)), ",")}
+		l.apart, _ = newFamily(plan.Query{Expr: general, Variant: v}, generalExpr, producerLabel)
+	}
+	return slices.DeleteFunc([]*family{l.all, l.literal, l.apart}, func(f *family) bool { return f == nil }), nil
+}
+
+// picks reports whether a group that was kept apart by some labels is in their lists.
+func (l *lists) picks(group labels.Labels, apart []string) bool {
+	return !slices.ContainsFunc(apart, func(name string) bool { return !l.byLabel[name].Matches(group.Get(name)) })
+}
+
+func (l *lists) scopesFor(shards int) []*roster.Scope {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.scopes) < shards {
+		var selectors []roster.Selector
+		for _, matchers := range l.strays {
+			selectors = append(selectors, roster.NewSelector(matchers))
+		}
+		l.scopes, l.cleared = append(l.scopes, roster.NewScope(selectors)), append(l.cleared, batch.Span{})
+	}
+	return l.scopes
+}
+
+// unlisted reports whether, at the cut, the general query may read a sample that this one does not.
+func (a *attempt) unlisted(ctx context.Context) bool {
+	l, reads := a.query.lists, a.reads(a.grid)
+	for i, scope := range l.scopesFor(len(a.shards)) {
+		stray, forgotten := a.shards[i].Roster().Overlaps(scope, a.cut.positions[i], reads)
+		if stray || !l.clear(ctx, i, a.shards[i].Latest(), batch.Span{From: reads.From, To: min(reads.To, forgotten)}) {
+			return true
+		}
+	}
+	return false
+}
+
+// clear reports whether a shard's index has no stray in a span that is too old for its roster. No
+// sample is added there any more, so no time is looked at twice.
+func (l *lists) clear(ctx context.Context, shard int, raw storage.Queryable, span batch.Span) bool {
+	if span.From >= span.To {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	known, rest := l.cleared[shard], span
+	if known.From <= span.From && span.From <= known.To {
+		if rest.From, span.From = known.To, known.From; rest.From >= rest.To {
+			return true
+		}
+	}
+	querier, err := raw.Querier(rest.From+1, rest.To)
+	if err != nil {
+		return false
+	}
+	defer querier.Close()
+	for _, matchers := range l.strays {
+		hints := &storage.SelectHints{Start: rest.From + 1, End: rest.To, Func: "series"}
+		if set := querier.Select(ctx, false, hints, slices.Clone(matchers)...); set.Next() || set.Err() != nil {
+			return false
+		}
+	}
+	l.cleared[shard] = span
+	return true
+}
+
+// listFamilies returns what is worth planning for the query's lists as they are now.
+func (a *attempt) listFamilies() (families []*family) {
+	l := a.query.lists
+	if !a.listsFallShort {
+		return []*family{l.all}
+	}
+	balance := 0 // of listed series over the others
+	listed, strays := a.query.scopesFor(len(a.shards)), l.scopesFor(len(a.shards))
+	for i, s := range a.shards {
+		balance += listed[i].Size(s.Roster()).Series - strays[i].Size(s.Roster()).Series
+	}
+	// A small share is somebody's choice, and will stay. A large one is an "All" that is out of date.
+	if l.literal != nil && (balance < 0 || l.apart == nil) {
+		return []*family{l.literal}
+	}
+	if l.apart != nil {
+		families = append(families, l.apart)
+	}
+	if balance >= 0 {
+		families = append(families, l.all) // For when the dashboard is reloaded.
+	}
+	return families
+}
