@@ -37,7 +37,7 @@ var scenarios = []scenario{
 	{name: "partition", about: "each server in turn is cut off from all but the clients", script: partition, demands: oneServerLost, needsRoot: true, short: true},
 	{name: "one-way", about: "a server cannot send, then one cannot hear, then one link fails", script: oneWay, demands: oneServerLost, needsRoot: true},
 	{name: "kill", about: "each server in turn is killed; the last loses its disk", script: kill, demands: oneServerLost, short: true},
-	{name: "collectors", about: "collectors die with their spools intact, cut short, old and gone", script: collectors, demands: stragglersOnly, short: true},
+	{name: "collectors", about: "collectors die with their spools intact, cut short, old and gone", script: collectors, demands: stragglersOnly, needsRoot: true, short: true},
 	{name: "kill-all", about: "all servers are killed at once, then every process", script: killAll, short: true},
 	{name: "pause", about: "each server in turn is frozen", script: pause, demands: oneServerLost},
 	{name: "flip", about: "bits flip in every file of a server, then of another", script: flip, demands: oneServerLost},
@@ -236,30 +236,33 @@ func gateways(s *stage) {
 	s.wait(15)
 }
 
-// collectors keeps the servers frozen for the last seconds of four collectors' lives, so that their spools
-// hold scrapes that were never acknowledged. Another comes straight back, and one stays dead for long.
+// collectors cuts four collectors off for the last seconds of their lives, so that their spools hold
+// scrapes that were never acknowledged. Another comes straight back, and one stays dead for long.
 func collectors(s *stage) {
 	intact, short, old, gone, dead, quick := s.Hosts[0], s.Hosts[1], s.Hosts[2], s.Hosts[3], s.Hosts[4], s.Hosts[5]
-	s.Pause(old)
-	s.BackUp(old)
-	s.Resume(old)
 	s.Kill(dead)
-	for range 4 {
+	s.Separate([]*rig.Process{old}, s.Servers)
+	for i := range 4 {
 		s.Kill(quick)
 		s.Start(quick)
-		s.wait(4.3)
+		if s.wait(4.3); i == 1 { // Its copy holds scrapes that will have been acknowledged.
+			s.Pause(old)
+			s.BackUp(old)
+			s.Resume(old)
+			s.Heal()
+		}
 	}
 	for _, p := range []*rig.Process{short, old, gone} {
 		s.record.Note(record.AtRisk, p.Name, "")
 	}
-	s.Pause(s.Servers...)
-	s.wait(4.5)
+	s.Separate([]*rig.Process{intact, short, old, gone}, s.Servers)
+	s.wait(12)
 	s.Kill(intact, short, old, gone)
-	s.Resume(s.Servers...)
+	s.Heal()
 	s.CutShort(short)
 	s.Restore(old)
 	s.Wipe(gone)
-	s.wait(22)
+	s.wait(15)
 	s.StartAll()
 	s.wait(15)
 }

@@ -29,8 +29,11 @@ func (c *checker) certificate(a *answer, reply record.Reply) {
 	for _, check := range a.Checks {
 		require(check.OK || a.Source != "summary", "from summaries, although the check "+check.Name+" failed")
 	}
-	if a.Repeats != 0 && a.Plan != c.answered[a.Repeats].Reply().Certificate.Plan {
-		c.broke(Cut, a.Sent, "%s: another plan, %d", a, a.Plan)
+	if a.Repeats != 0 {
+		first := c.answered[a.Repeats].Reply().Certificate.Producers
+		if first.Required != a.Producers.Required || !slices.Equal(first.Absent, a.Producers.Absent) {
+			c.broke(Cut, a.Sent, "%s: the producers stand at %v, not %v", a, a.Producers, first)
+		}
 	}
 
 	wanted := min(gridOf(a.Query).end, a.asked.UnixMilli())

@@ -33,7 +33,7 @@ func (r *Rig) Restore(p *Process) {
 // FlipBits flips one bit in each of a stopped process's data files.
 func (r *Rig) FlipBits(p *Process, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	r.damage(p, "flip bits", func(content []byte) []byte {
+	r.damage(p, "flip bits", 1024, func(content []byte) []byte {
 		content[rng.IntN(len(content))] ^= 1 << rng.IntN(8)
 		return content
 	})
@@ -41,18 +41,18 @@ func (r *Rig) FlipBits(p *Process, seed uint64) {
 
 // CutShort takes the last third off each of a stopped process's data files.
 func (r *Rig) CutShort(p *Process) {
-	r.damage(p, "cut short", func(content []byte) []byte { return content[:len(content)*2/3] })
+	r.damage(p, "cut short", 32, func(content []byte) []byte { return content[:len(content)*2/3] })
 }
 
-// damage rewrites each file of over 1 KiB, which spares those that only say whose folder it is.
-func (r *Rig) damage(p *Process, how string, change func([]byte) []byte) {
+// damage rewrites each file of over so many bytes, which spares those that only say whose folder it is.
+func (r *Rig) damage(p *Process, how string, over int, change func([]byte) []byte) {
 	damaged := 0
 	r.try(filepath.WalkDir(p.dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
 		content, err := os.ReadFile(path)
-		if err != nil || len(content) <= 1024 {
+		if err != nil || len(content) <= over {
 			return err
 		}
 		damaged++
