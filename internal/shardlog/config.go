@@ -31,6 +31,7 @@ type Config struct {
 	UnsafeNoSync bool
 	// ForceJoin starts this member without the guard's consent. It is for an
 	// operator who has lost most disks and accepts losing what only they held.
+	// Set it for one start only, with the surviving members running.
 	ForceJoin bool
 }
 
