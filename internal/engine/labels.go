@@ -28,6 +28,8 @@ func MetricName(selector []*labels.Matcher) string {
 	for _, m := range selector {
 		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
 			return m.Value
+		} else if m.Name == model.MetricNameLabel && m.Type == labels.MatchRegexp && len(m.SetMatches()) == 1 {
+			return m.SetMatches()[0]
 		}
 	}
 	return ""

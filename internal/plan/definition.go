@@ -14,6 +14,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -79,11 +80,22 @@ func newPart(expr parser.Expr, merge Merge, filter Filter) *Part {
 	for _, s := range selectors {
 		s.LabelMatchers, s.Offset = simplify(s.LabelMatchers), s.OriginalOffset
 	}
+	parser.Inspect(expr, shieldInfinity)
 	p := &Part{Text: expr.String(), Merge: merge, Filter: filter, expr: expr}
 	p.lifted, p.values = lift(selectors)
 	p.Key = hash("%q %d %q %t %q %v", p.Text, merge.Kind, merge.Grouping, merge.Without, merge.Items, filter)
 	p.Shape = hash("%q %d %q %t %q %q", expr, merge.Kind, merge.Grouping, merge.Without, merge.Items, p.lifted)
 	return p
+}
+
+// shieldInfinity keeps `Inf ^ x` from being printed as `+Inf ^ x`, which reads as `+(Inf ^ x)`.
+func shieldInfinity(node parser.Node, _ []parser.Node) error {
+	if b, ok := node.(*parser.BinaryExpr); ok && b.Op == parser.POW {
+		if n, ok := b.LHS.(*parser.NumberLiteral); ok && math.IsInf(n.Val, 0) {
+			b.LHS = &parser.ParenExpr{Expr: n}
+		}
+	}
+	return nil
 }
 
 // String says what producers do for the part.

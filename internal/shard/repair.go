@@ -72,12 +72,16 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 		return false
 	}
 	s.name(t.table, part.Groups)
+	floats := false
 	for i := range s.merger.Len() {
-		if group, _ := s.merger.At(i); !t.table.knows(group) {
+		group, state := s.merger.At(i)
+		if floats = floats || state.Floats() > 0; !t.table.knows(group) {
 			return false
 		}
 	}
-	s.note(t.table, t.Notes, engine.Grid{Start: part.Step, End: part.Step})
+	if floats {
+		s.note(t.table, t.Notes, engine.Grid{Start: part.Step, End: part.Step})
+	}
 	s.add(t.table, part.Step, part.Rows)
 	w.trusted = max(w.trusted, part.Step)
 	return true

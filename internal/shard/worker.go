@@ -172,7 +172,6 @@ func (s *Shard) run(t *task, g engine.Grid) *partial.Result {
 	}
 	r := s.evaluator.frame.Evaluate(&t.Task, g)
 	s.name(t.table, r.Groups)
-	s.note(t.table, t.Notes, g)
 	s.note(t.table, r.Notes, g)
 	if r.Err != nil {
 		s.fail(t.table, g.Start, g.End)

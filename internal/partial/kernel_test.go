@@ -1,0 +1,89 @@
+package partial_test
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/partial"
+	"vouch/internal/plan"
+	"vouch/internal/query/querytest"
+	"vouch/internal/summary"
+)
+
+// A collector may take one way and repair the other, so they must give the very same rows.
+func TestKernelsAgreeWithTheEngine(t *testing.T) {
+	const epoch = querytest.Epoch
+	compared := 0
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		series := querytest.RandomHost(rng, "h1", epoch, epoch+10*60_000)
+		var names []labels.Labels
+		for _, s := range series {
+			names = append(names, s.Metric)
+		}
+		var queries []plan.Query
+		for range 200 {
+			queries = append(queries, plan.Query{Expr: querytest.RandomExpr(rng, 1+rng.IntN(3)), Step: 15 * time.Second})
+		}
+		var kernels, engine partial.Frame
+		kernels.Load(names, series)
+		engine.Load(names, series)
+		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
+			task := partial.Bind(m, names)
+			plain, differs := partial.WithoutKernel(task)
+			if !differs {
+				continue
+			}
+			compared++
+			g := partial.Steps(epoch, epoch+16*60_000, m.Slice.Def.Step)
+			got, want := kernels.Evaluate(&task, g), engine.Evaluate(&plain, g)
+			if (got.Err == nil) != (want.Err == nil) || slices.Contains(got.Notes, partial.Unusual) != slices.Contains(want.Notes, partial.Unusual) {
+				t.Fatalf("seed %d: %s: got %v and %q, want %v and %q", seed, m.Slice.Text, got.Err, got.Notes, want.Err, want.Notes)
+			}
+			if got, want := sorted(got.Groups), sorted(want.Groups); !slices.Equal(got, want) {
+				t.Fatalf("seed %d: %s has the groups %v, want %v", seed, m.Slice.Text, got, want)
+			}
+			for i := range g.Len() {
+				if got, want := states(t, m.Slice, got.Rows(i)), states(t, m.Slice, want.Rows(i)); !maps.Equal(got, want) {
+					t.Fatalf("seed %d: %s at step %d: %x, want %x", seed, m.Slice.Text, i, got, want)
+				}
+			}
+		}
+	}
+	if t.Logf("%d slices had a kernel", compared); compared < 1000 {
+		t.Error("that is too few to show anything")
+	}
+}
+
+func sorted(groups []labels.Labels) (texts []string) {
+	for _, l := range groups {
+		texts = append(texts, l.String())
+	}
+	slices.Sort(texts)
+	return texts
+}
+
+func states(t *testing.T, s *plan.Slice, rows partial.Rows) map[uint64]string {
+	var m partial.Merger
+	m.Reset(s.Def.Merge.Kind)
+	if err := m.Add(rows); err != nil {
+		t.Fatal(err)
+	}
+	all := map[uint64]string{}
+	for i := range m.Len() {
+		group, state := m.At(i)
+		all[group] = string(state.AppendTo(nil))
+		if s.Def.Merge.Kind == summary.Value {
+			if v, _ := state.Value(); math.IsNaN(v) {
+				all[group] = "NaN" // No answer shows which.
+			}
+		}
+	}
+	return all
+}

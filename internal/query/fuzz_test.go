@@ -1,0 +1,185 @@
+package query_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	oldrand "math/rand"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cortexproject/promqlsmith"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed of the random tests")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds the random tests run")
+)
+
+const exprsPerSeed = 100
+
+// eachSeed runs a test for each seed, and then logs what they have counted.
+func eachSeed(t *testing.T, test func(*testing.T, *rand.Rand, tally)) tally {
+	var mu sync.Mutex
+	total := tally{}
+	t.Run("seed", func(t *testing.T) {
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				counts := tally{}
+				test(t, rand.New(rand.NewPCG(seed, 0)), counts)
+				mu.Lock()
+				defer mu.Unlock()
+				for what, n := range counts {
+					total[what] += n
+				}
+			})
+		}
+	})
+	total.log(t)
+	return total
+}
+
+type tally map[string]int
+
+func (c tally) log(t *testing.T) {
+	for _, what := range slices.Sorted(maps.Keys(c)) {
+		t.Logf("%7d %s", c[what], what)
+	}
+}
+
+// Half of the queries are declared from the start, and half midway, so that each answer has steps
+// that were backfilled, steps that were added as they came, and steps that late samples revised.
+func TestRandomQueriesAgreeWithTheEngine(t *testing.T) {
+	t.Parallel()
+	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts tally) {
+		w := newWorld(t, rng, 2*time.Minute)
+		queries := randomQueries(w)
+		w.Declare(queries[:len(queries)/2]...)
+		for range 3 {
+			w.step()
+		}
+		w.SetPlan(queries...)
+		w.backfillSlowly(t)
+		for range 3 {
+			w.step()
+		}
+		for _, q := range queries {
+			counts["expressions"]++
+			every := q.Step.Milliseconds()
+			start := (epoch - minute) / every * every
+			for _, g := range []engine.Grid{{Start: start, End: w.Now(), Step: every}, querytest.At(w.Now() - rng.Int64N(2)*3*step)} {
+				outcome, difference := w.compare(t, q.Expr, g)
+				if counts[outcome]++; difference != "" {
+					t.Errorf("%s on %+v, %s: %s", q.Expr, g, outcome, difference)
+				}
+			}
+		}
+	})
+	if total[fromSummaries] < total["expressions"]/2 {
+		t.Error("too few answers came from summaries to show anything")
+	}
+}
+
+// randomQueries takes half from promqlsmith, which knows all of PromQL's functions, and half from a
+// grammar that knows where our planner has to think.
+func randomQueries(w *world) (queries []plan.Query) {
+	var functions []*parser.Function
+	for _, name := range slices.Sorted(maps.Keys(parser.Functions)) { // Its own list is in random order.
+		if f := parser.Functions[name]; !f.Experimental && name != "holt_winters" {
+			functions = append(functions, f)
+		}
+	}
+	smith := promqlsmith.New(oldrand.New(oldrand.NewSource(w.rng.Int64())), w.names(), promqlsmith.WithEnabledFunctions(functions),
+		promqlsmith.WithEnableVectorMatching(true), promqlsmith.WithEnableOffset(w.rng.IntN(4) == 0), promqlsmith.WithMaxDepth(4))
+	for len(queries) < exprsPerSeed {
+		expr := querytest.RandomExpr(w.rng, 1+w.rng.IntN(3))
+		if len(queries)%2 == 0 {
+			expr = smith.WalkRangeQuery().String()
+		}
+		if strings.Contains(expr, "count_values") && rounded.MatchString(expr) {
+			continue // It would make a label of the last bit.
+		}
+		if parsed, err := engine.Parse(expr); err == nil && len(parser.ExtractSelectors(parsed)) > 0 {
+			queries = append(queries, plan.Query{Expr: expr, Step: millis(step), Range: 4 * time.Minute})
+		}
+	}
+	return queries
+}
+
+const fromSummaries = "from summaries, not empty"
+
+func lenient(r *query.Request) { r.MinCoverage, r.MaxStaleness, r.MaxError = 0, time.Hour, 0.05 }
+
+// compare holds an answer against the engine's over all saved samples.
+func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, difference string) {
+	a, err := w.Ask(text, g, lenient)
+	watermark := int64(math.Round(a.Certificate.Watermark * 1000))
+	if g.End = min(g.End, watermark); g.Step == 0 {
+		g.Start = g.End
+	}
+	expr, _ := engine.Parse(text)
+	saved := w.saved(watermark)
+	evaluate := func() (querytest.Numbers, error) {
+		v, _, err := engine.Eval(t.Context(), expr, g, engine.Input{Raw: engine.Memory(saved)})
+		return querytest.Flatten(v), err
+	}
+	want, wantErr := evaluate()
+	got, tolerance := querytest.Flatten(a.Value), a.Certificate.Error.Bound
+	if rounded.MatchString(text) {
+		tolerance += 1e-9
+	}
+	switch {
+	case err != nil && wantErr != nil:
+		return "errors on both sides", ""
+	case err == nil && wantErr != nil && strings.Contains(wantErr.Error(), "found duplicate series for the match group"):
+		// The engine minds duplicates on the one side of a join even if they match nothing, but only
+		// if the other side has some series. A producer looks at its own other side.
+		return "answered where the engine minds duplicates that match nothing", ""
+	case err != nil || wantErr != nil:
+		outcome, difference = "one error", fmt.Sprintf("got %v, want %v", err, wantErr)
+	case a.Certificate.Source == certificate.Exact:
+		outcome = "from raw samples"
+	case len(want) == 0:
+		outcome = "from summaries, empty"
+	default:
+		outcome = fromSummaries
+	}
+	places := got.Differences(want, tolerance)
+	if len(places) == 0 && difference == "" {
+		return outcome, ""
+	}
+	// Ties in topk, and the rounding of stddev and of histograms, depend on the order of series.
+	shuffler := rand.New(rand.NewPCG(0, 0))
+	for i := 0; i < 200 && ordered.MatchString(text); i++ {
+		shuffler.Shuffle(len(saved), func(i, j int) { saved[i], saved[j] = saved[j], saved[i] })
+		other, otherErr := evaluate()
+		unsteady := other.Differences(want, 0)
+		if places = slices.DeleteFunc(places, func(p querytest.Place) bool { return slices.Contains(unsteady, p) }); len(places) == 0 && difference == "" || (otherErr == nil) != (wantErr == nil) {
+			return "differs only where the engine differs from itself", ""
+		}
+	}
+	if difference == "" {
+		difference = got.Describe(want, places[0])
+	}
+	return outcome, difference
+}
+
+var (
+	// Summaries add these up exactly, and the engine rounds along the way.
+	rounded = regexp.MustCompile(`std(dev|var)[ (]|latency|__name__(=~|!)`)
+	ordered = regexp.MustCompile(`topk|bottomk|count_values|` + rounded.String())
+)

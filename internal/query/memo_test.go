@@ -1,0 +1,89 @@
+package query_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"regexp"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/plan"
+	"vouch/internal/promjson"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+)
+
+// Which of two tied series wins, and how a sum of histograms rounds, can depend on which steps are
+// evaluated together.
+var dependsOnOrder = regexp.MustCompile(`topk|bottomk|std(dev|var)[ (]|latency.*latency|(sum|avg).*(sum|avg).*latency`)
+
+// A refresh copies most of its points from the last one. Whatever has happened in between, it must
+// give the bytes and the certificate of a request that starts afresh.
+func TestRefreshesEqualFreshAnswers(t *testing.T) {
+	t.Parallel()
+	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts tally) {
+		const refreshes = 12
+		w := newWorld(t, rng, refreshes*15*time.Second)
+		var queries []plan.Query
+		for len(queries) < 30 {
+			if expr := querytest.RandomExpr(rng, 1+rng.IntN(2)); !dependsOnOrder.MatchString(expr) {
+				queries = append(queries, plan.Query{Expr: expr, Step: millis(step << rng.IntN(2)), Range: 4 * time.Minute})
+			}
+		}
+		w.Declare(queries...)
+		for range refreshes {
+			w.step()
+			if rng.IntN(6) == 0 { // Some slices go, and come back as new ones.
+				w.Declare(queries[:len(queries)/2]...)
+				w.sendLate(w.hosts[0])
+				w.Declare(queries...)
+			}
+			for _, q := range queries {
+				every := q.Step.Milliseconds()
+				end := (w.Now()/every - rng.Int64N(5)/3) * every // Some viewers' clocks are behind.
+				g := engine.Grid{Start: end - 3*minute, End: end, Step: every}
+				counts[w.compareRefresh(t, q.Expr, g, []float64{0, 0.5, 0.9, 1}[rng.IntN(4)])]++
+			}
+		}
+	})
+	if total["refreshes from summaries"] == 0 || total["refreshes from summaries, with groups withheld"] == 0 {
+		t.Error("the refreshes were too dull to show anything")
+	}
+}
+
+func (w *world) compareRefresh(t *testing.T, expr string, g engine.Grid, coverage float64) (outcome string) {
+	options := []querytest.Option{lenient, querytest.MinCoverage(coverage), querytest.From(certificate.Summary)}
+	got, err := w.Ask(expr, g, append(options, func(r *query.Request) { r.Encode = []byte{} })...)
+	want, wantErr := w.Ask(expr, g, options...)
+	about := fmt.Sprintf("%s on %+v with min_coverage %g", expr, g, coverage)
+	if err != nil || wantErr != nil {
+		if (err == nil) != (wantErr == nil) || got.Certificate.Refused != want.Certificate.Refused {
+			t.Errorf("%s: got %v, want %v", about, err, wantErr)
+		}
+		return "refusals and errors"
+	}
+	if data := promjson.AppendData(nil, want.Value); string(got.Data) != string(data) {
+		t.Errorf("%s:\n%s\nwant:\n%s", about, got.Data, data)
+	}
+	if !reflect.DeepEqual(got.Certificate, want.Certificate) {
+		t.Errorf("%s:\n%+v\nwant:\n%+v", about, got.Certificate, want.Certificate)
+	}
+	// The same rules hold for exact answers.
+	exact, err := w.Ask(expr, g, append(options, querytest.From(certificate.Exact), func(r *query.Request) { r.Cut = want.Certificate.Cut })...)
+	if want.Certificate.Error.Kind == certificate.None && err == nil {
+		from, to := querytest.Flatten(want.Value), querytest.Flatten(exact.Value)
+		if places := from.Differences(to, 1e-9); len(places) > 0 && !ordered.MatchString(expr) {
+			t.Errorf("%s, against exact data at its cut: %s", about, from.Describe(to, places[0]))
+		}
+		if !reflect.DeepEqual(want.Certificate.Withheld, exact.Certificate.Withheld) {
+			t.Errorf("%s withholds %v, and from exact data %v", about, want.Certificate.Withheld, exact.Certificate.Withheld)
+		}
+	}
+	if want.Certificate.WithheldCount > 0 {
+		return "refreshes from summaries, with groups withheld"
+	}
+	return "refreshes from summaries"
+}
