@@ -39,9 +39,8 @@ type Config struct {
 
 // An Engine is a query node. It is safe for concurrent use.
 type Engine struct {
-	cfg     Config
-	cache   cache
-	derived Derived // nil if there are none
+	cfg   Config
+	cache cache
 }
 
 // New returns an engine. Its cache grows to its limit unless Run is called.
@@ -65,7 +64,6 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
-	a.answer.Withheld = a.withheld
 	if warning := c.Warning(); warning != "" {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
@@ -81,6 +79,7 @@ type attempt struct {
 	answer *Answer
 	query  *prepared
 	plan   *plan.Plan
+	quiet  bool // it is no client's, so nothing is to be learned from it
 
 	way            *way   // the one being tried; nil if the query has none
 	inaccurate     []*way // those that failed the accuracy check
@@ -100,9 +99,6 @@ func (e *Engine) newAttempt(req Request) *attempt {
 }
 
 func (a *attempt) run(ctx context.Context) (err error) {
-	if a.req.Expr, err = a.expand(a.req.Expr); err != nil {
-		return err
-	}
 	if a.query, err = a.cache.get(a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
 		return Invalid{err}
 	}
@@ -148,7 +144,7 @@ func (a *attempt) constant(ctx context.Context) error {
 func (a *attempt) learn(failed bool) {
 	const recent, finest = 10 * time.Minute, 5 * time.Second
 	g := a.req.Grid
-	if a.req.Quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
+	if a.quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
 		return
 	}
 	q := plan.Query{Step: plan.BaseStep}
