@@ -29,6 +29,7 @@ type operand struct {
 type source struct {
 	selector roster.Selector
 	group    transform // from its series to the operand's results
+	by       Pattern   // stands for group where that only picks labels: those with a value here, and "" for the rest
 	lag      int64     // at step t, it reads up to t-lag,
 	pinned   bool      // or, under @, always up to -lag
 }
@@ -36,7 +37,8 @@ type source struct {
 func newOperand(e parser.Expr, producerLabel string) *operand {
 	o := &operand{producerLabel: producerLabel}
 	var by []string
-	if a, ok := e.(*parser.AggregateExpr); ok && !a.Without {
+	a, grouped := e.(*parser.AggregateExpr)
+	if grouped = grouped && !a.Without; grouped {
 		by = slices.DeleteFunc(slices.Clone(a.Grouping), schema.IsMetadataLabel)
 	}
 	var descend func(parser.Expr, source, bool)
@@ -49,8 +51,8 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 				return
 			}
 			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-			if s.selector = roster.NewSelector(n.LabelMatchers); plain {
-				s.group = lacking(s.group, by)
+			if s.selector = roster.NewSelector(n.LabelMatchers); plain && grouped {
+				s.by = picks(s.group, by)
 			}
 			o.sources = append(o.sources, s)
 		}
@@ -71,17 +73,34 @@ func (s *source) shift(offset int64, at *int64) {
 	}
 }
 
-// lacking tells the group of series that lack a label from all groups.
-func lacking(group transform, by []string) transform {
-	return func(p Pattern) Pattern {
-		p = group(p)
-		for _, name := range by {
-			if _, ok := p.find(name); !ok {
-				p = p.with(name, "")
-			}
-		}
-		return p
+// picks works out which of an aggregation's labels come through from the series. The group of
+// series that lack a label has it as "", which tells that group from all groups.
+func picks(group transform, by []string) Pattern {
+	all := Pattern{}
+	for _, name := range by {
+		all = all.with(name, "kept")
 	}
+	kept := group(all)
+	for _, name := range by {
+		if _, ok := kept.find(name); !ok {
+			all = all.with(name, "")
+		}
+	}
+	return all
+}
+
+// groupOf may return scratch.
+func (s *source) groupOf(l labels.Labels, scratch Pattern) Pattern {
+	if s.by == nil {
+		return s.group(patternOf(l))
+	}
+	for _, by := range s.by {
+		if by.Value != "" {
+			by.Value = l.Get(by.Name)
+		}
+		scratch = append(scratch, by)
+	}
+	return scratch
 }
 
 // steps returns the positions in g at which the operand reads up to a time in the span.
@@ -103,11 +122,11 @@ func (o *operand) steps(g engine.Grid, span batch.Span) (first, last int) {
 
 // feeds returns the groups that a producer feeds.
 func (o *operand) feeds(c *roster.Catalog) (groups []uint64, patterns []Pattern) {
-	seen := map[uint64]bool{}
+	seen, scratch := map[uint64]bool{}, make(Pattern, 0, 8)
 	for _, s := range o.sources {
 		s.selector.Active(c, func(l labels.Labels) {
-			if p := s.group(patternOf(l)); !seen[p.hash()] {
-				seen[p.hash()], patterns = true, append(patterns, p)
+			if p := s.groupOf(l, scratch); !seen[p.hash()] {
+				seen[p.hash()], patterns = true, append(patterns, slices.Clone(p))
 			}
 		})
 	}

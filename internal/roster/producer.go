@@ -41,6 +41,7 @@ type Producer struct {
 	byHash     map[uint64]int32
 	revisedAt  uint64 // the position of its last revision
 	generation uint64 // counts changes to names
+	renumbered uint64 // counts the times that names lost some
 	touched    bool
 	recatalog  bool
 	repaired   bool
@@ -80,6 +81,9 @@ func newProducer(id string, index int) *Producer {
 
 // Names returns the labels of the producer's series, and a number that changes when they do.
 func (p *Producer) Names() (names []labels.Labels, generation uint64) { return p.names, p.generation }
+
+// Renumbered changes when series move to other positions in Names. Otherwise they are only added.
+func (p *Producer) Renumbered() uint64 { return p.renumbered }
 
 // Find returns a series' position in Names.
 func (p *Producer) Find(l labels.Labels) (int32, bool) {
@@ -237,6 +241,7 @@ func (r *Roster) forget(p *Producer) {
 	}
 	p.gaps = slices.DeleteFunc(slices.Clone(p.gaps), func(g batch.Span) bool { return g.To < horizon })
 	p.generation++
+	p.renumbered++
 	p.recatalog = true
 	r.touch(p)
 }

@@ -158,5 +158,10 @@ func (s *Shard) tidy() {
 			s.thin(t)
 		}
 	}
+	for _, w := range s.workers {
+		if w.Saved().To < s.tidied-windowReach-windowIdle {
+			w.recent = nil
+		}
+	}
 	s.report()
 }

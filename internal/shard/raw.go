@@ -87,14 +87,26 @@ func (r *rawSamples) each(producer string, span batch.Span, hints *storage.Selec
 	return nil
 }
 
-// read returns the wanted samples, indexed as find says. They last until the next read.
-func (r *rawSamples) read(producer string, find func(labels.Labels) (int32, bool), span batch.Span) ([]promql.Series, error) {
+// blank returns an empty series for each that could be wanted. They last until the next call.
+func (r *rawSamples) blank() []promql.Series {
 	clear(r.series)
 	r.series = slices.Grow(r.series[:0], len(r.wanted))[:len(r.wanted)]
 	if r.points = r.points[:0]; cap(r.points) > keptPoints {
 		r.points = nil
 	}
-	return r.series, r.each(producer, span, nil, func(s storage.Series) error {
+	return r.series
+}
+
+// hold returns the points that fill appends, in memory that lasts like the series.
+func (r *rawSamples) hold(fill func([]promql.FPoint) []promql.FPoint) []promql.FPoint {
+	start := len(r.points)
+	r.points = fill(r.points)
+	return slices.Clip(r.points[start:])
+}
+
+// read fills in the wanted samples of the blank series, indexed as find says.
+func (r *rawSamples) read(producer string, find func(labels.Labels) (int32, bool), span batch.Span) error {
+	return r.each(producer, span, nil, func(s storage.Series) error {
 		i, ok := find(s.Labels())
 		if !ok || r.wanted[i] == unwanted {
 			return nil

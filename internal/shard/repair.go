@@ -145,7 +145,8 @@ func (s *Shard) rebuild() error {
 			s.set(t, s.edit(t, g.At(i)), nil)
 		}
 	}
-	for _, w := range s.workers {
+	for _, p := range s.roster.Producers() {
+		w := s.worker(p)
 		if err := s.evaluate(w, func(t *task) batch.Span {
 			if span, ok := s.rebuilds[t.table]; ok {
 				return batch.Span{From: span.From, To: min(span.To, w.summarized)}

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/batch"
@@ -130,7 +131,15 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	if err := s.settleDoubts(in); err != nil {
 		return v, 0, err
 	}
-	save := func() { s.roster.Save(in, s.raw.put) }
+	save := func() {
+		s.roster.Save(in, func(ref storage.SeriesRef, l labels.Labels, sample *roster.Sample) (storage.SeriesRef, error) {
+			ref, err := s.raw.put(ref, l, sample)
+			if err == nil {
+				w.keep(sample)
+			}
+			return ref, err
+		})
+	}
 	if span := in.Span(func(*roster.Sample) bool { return true }); span.From >= w.summarized {
 		save()
 	} else if err := s.revise(w, in.Samples, span, save); err != nil {
@@ -157,7 +166,8 @@ func (s *Shard) settleDoubts(in *roster.Intake) error {
 			want[sample.Series] = span.From
 		}
 	}
-	saved, err := s.raw.read(in.Producer.ID, in.Producer.Find, span)
+	saved := s.raw.blank()
+	err := s.raw.read(in.Producer.ID, in.Producer.Find, span)
 	if err == nil {
 		in.Settle(saved)
 	}

@@ -32,6 +32,9 @@ type worker struct {
 	names      []labels.Labels  // the roster's, then any that it has forgotten but the plan still reads
 	recalled   map[string]int32 // those others
 	tasks      []task
+
+	recent     []recent // by series
+	renumbered uint64   // the roster's count, when recent was last checked against it
 }
 
 type task struct {
@@ -46,7 +49,11 @@ func (s *Shard) worker(p *roster.Producer) *worker {
 		p := s.roster.Producers()[len(s.workers)]
 		s.workers = append(s.workers, &worker{Producer: p, summarized: max(s.roster.Clock(), p.Settled(0)), trusted: batch.Never})
 	}
-	return s.workers[p.Index]
+	w := s.workers[p.Index]
+	if n := w.Renumbered(); n != w.renumbered {
+		w.recent, w.renumbered = nil, n
+	}
+	return w
 }
 
 func (w *worker) find(l labels.Labels) (int32, bool) {
@@ -102,8 +109,9 @@ func (s *Shard) addTasks(w *worker, ix *plan.Index) {
 
 // An evaluator is the memory that evaluations share.
 type evaluator struct {
-	frame partial.Frame
-	runs  []run
+	frame    partial.Frame
+	runs     []run
+	windowed []int32 // the series that load takes from windows
 }
 
 type run struct {
@@ -146,22 +154,6 @@ func (s *Shard) evaluate(w *worker, choose func(*task) batch.Span, visit func(*t
 		rest = rest[n:]
 	}
 	return nil
-}
-
-// load reads what the runs need, once.
-func (s *Shard) load(w *worker, runs []run) error {
-	want, all := s.raw.want(len(w.names)), batch.Span{From: unwanted, To: batch.Never}
-	for _, r := range runs {
-		def := r.task.Slice.Def
-		from := r.grid.Start - def.Reach
-		all = batch.Span{From: min(all.From, from), To: max(all.To, r.grid.End-def.Lag)}
-		for _, i := range r.task.Series {
-			want[i] = min(want[i], from)
-		}
-	}
-	series, err := s.raw.read(w.ID, w.find, all)
-	s.evaluator.frame.Load(w.names, series)
-	return err
 }
 
 // run evaluates one task, and gives its table all that came of it but the rows.
