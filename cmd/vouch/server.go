@@ -66,6 +66,8 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	durationVar(f, &t.QueryTimeout, "query-timeout", "the longest that a query may take")
 	f.BoolVar(&t.BarrierReads, "barrier-reads", false, "confirm each query through the log, in place of holding a lease")
 
+	alertingFlags(f, &t.Alerting)
+
 	f.IntVar(&t.Exact.Slots, "exact-slots", 0, "exact queries that run at once (default: a quarter of the cores)")
 	f.Int64Var(&t.Exact.Samples, "exact-samples", 0, "samples that they may read between them (default: by the slots)")
 	f.IntVar(&t.Exact.Queue, "exact-queue", 0, "exact queries of each kind that may wait (default 1024)")

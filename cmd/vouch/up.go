@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -44,7 +45,7 @@ them all, and up on the same DIR resumes with its data.`,
 		if cfg.Binary, err = os.Executable(); err != nil {
 			return err
 		}
-		if err := settings.Check(); err != nil {
+		if err := errors.Join(settings.Check(), settings.Alerting.Check()); err != nil {
 			return err
 		}
 		if n := cluster.Nodes(cfg.Dir); n > 0 && !f.Changed("nodes") {

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/control"
 	"vouch/internal/query"
+	"vouch/internal/ruler"
 	"vouch/internal/shardlog"
 	"vouch/internal/store"
 )
@@ -38,6 +39,7 @@ type Backend struct {
 	Control *control.Control
 	Store   *store.Store
 	Log     *shardlog.Log
+	Ruler   *ruler.Ruler
 }
 
 // Config is what an API needs.
@@ -73,8 +75,6 @@ func New(cfg Config) *API {
 		mux.Handle("POST /api/v1/"+path, h)
 	}
 	mux.Handle("GET /api/v1/metadata", a.anywhere(metadata))
-	mux.Handle("GET /api/v1/rules", handle(constant(map[string][]any{"groups": {}})))
-	mux.Handle("GET /api/v1/alerts", handle(constant(map[string][]any{"alerts": {}})))
 	mux.Handle("GET /api/v1/status/buildinfo", handle(buildInfo))
 
 	mux.Handle("GET /api/v1/plan", a.anywhere(rollout))
@@ -83,6 +83,14 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/plan/sets/{name}", a.anywhere(getSet))
 	mux.Handle("PUT /api/v1/plan/sets/{name}", a.once(putSet))
 	mux.Handle("DELETE /api/v1/plan/sets/{name}", a.once(deleteSet))
+
+	mux.Handle("GET /api/v1/rules", a.anywhere(withLedger(listRules)))
+	mux.Handle("GET /api/v1/alerts", a.anywhere(withLedger(listAlerts)))
+	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
+	mux.Handle("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
+	mux.Handle("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
+	mux.Handle("DELETE /api/v1/rules/files/{name}", a.once(deleteRuleFile))
+	mux.Handle("POST /-/reload", handle(a.reloadRules))
 
 	mux.Handle("GET /api/v1/fleet", a.anywhere(fleet))
 	mux.Handle("POST /api/v1/producers/retire", a.once(retire))

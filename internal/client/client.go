@@ -73,7 +73,11 @@ func call[Reply any](ctx context.Context, c Client, method, path string, request
 			return reply, err
 		}
 	}
-	status, body, err := c.send(ctx, method, path, "application/json", body)
+	return exchange[Reply](ctx, c, method, path, "application/json", body)
+}
+
+func exchange[Reply any](ctx context.Context, c Client, method, path, contentType string, body []byte) (reply Reply, err error) {
+	status, body, err := c.send(ctx, method, path, contentType, body)
 	if err != nil {
 		return reply, err
 	}

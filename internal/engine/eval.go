@@ -145,7 +145,7 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 	case *parser.StepInvariantExpr:
 		g.End = min(g.End, g.Start) // The engine evaluates the first step and copies it to the rest.
 	}
-	eachChild(*expr, func(child *parser.Expr) {
+	EachChild(*expr, func(child *parser.Expr) {
 		if err == nil {
 			err = ev.substitute(child, g)
 		}

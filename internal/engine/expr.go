@@ -22,7 +22,7 @@ func Parse(text string) (parser.Expr, error) { return language.ParseExpr(text) }
 // function, timestamp and duration expression.
 func Clone(expr parser.Expr) parser.Expr {
 	expr = copyNode(expr)
-	eachChild(expr, func(child *parser.Expr) { *child = Clone(*child) })
+	EachChild(expr, func(child *parser.Expr) { *child = Clone(*child) })
 	return expr
 }
 
@@ -66,8 +66,8 @@ func copyNode(expr parser.Expr) parser.Expr {
 	return expr
 }
 
-// eachChild passes visit the place of each of expr's operands, so that it can replace them.
-func eachChild(expr parser.Expr, visit func(*parser.Expr)) {
+// EachChild passes visit the place of each of expr's operands, so that it can replace them.
+func EachChild(expr parser.Expr, visit func(*parser.Expr)) {
 	switch n := expr.(type) {
 	case *parser.AggregateExpr:
 		if n.Param != nil {
@@ -113,7 +113,7 @@ func Resolve(expr parser.Expr, g Grid) (parser.Expr, error) {
 
 // settle removes from a prepared expression its execution hints, and what it was resolved from.
 func settle(expr *parser.Expr) {
-	eachChild(*expr, settle)
+	EachChild(*expr, settle)
 	switch n := (*expr).(type) {
 	case *parser.StepInvariantExpr:
 		*expr = n.Expr
@@ -140,7 +140,7 @@ func DependsOnGrid(expr parser.Expr) bool {
 		depends = n.StartOrEnd != 0 ||
 			durationVaries(n.OriginalOffsetExpr) || durationVaries(n.RangeExpr) || durationVaries(n.StepExpr)
 	}
-	eachChild(expr, func(child *parser.Expr) { depends = depends || DependsOnGrid(*child) })
+	EachChild(expr, func(child *parser.Expr) { depends = depends || DependsOnGrid(*child) })
 	return depends
 }
 
@@ -176,6 +176,6 @@ func dropHoles(expr *parser.Expr) (reads bool) {
 	case *parser.Call:
 		reads = isInfo(n)
 	}
-	eachChild(*expr, func(child *parser.Expr) { reads = dropHoles(child) || reads })
+	EachChild(*expr, func(child *parser.Expr) { reads = dropHoles(child) || reads })
 	return reads
 }

@@ -19,7 +19,11 @@ import (
 // fleet as it is now.
 func (e *Engine) Explain(ctx context.Context, q plan.Query) Explanation {
 	x := Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
-	p, err := e.cache.prepare(q.Expr, e.cfg.ProducerLabel)
+	var p *prepared
+	text, err := e.expand(q.Expr)
+	if err == nil {
+		p, err = e.cache.prepare(text, e.cfg.ProducerLabel)
+	}
 	switch {
 	case err != nil:
 		x.Source, x.Reason = "invalid", err.Error()

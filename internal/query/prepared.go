@@ -65,7 +65,9 @@ func (c *cache) prepare(text, producerLabel string) (*prepared, error) {
 		}
 		return nil
 	})
-	if lists != nil {
+	if q.builtins = builtins(expr); q.builtins > 0 {
+		q.unplannable = errBuiltin
+	} else if lists != nil {
 		q.families, q.unplannable = lists.split(text, general, expr, producerLabel)
 	} else {
 		q.families, q.unplannable = familiesOf(text, expr, producerLabel)

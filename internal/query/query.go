@@ -39,8 +39,9 @@ type Config struct {
 
 // An Engine is a query node. It is safe for concurrent use.
 type Engine struct {
-	cfg   Config
-	cache cache
+	cfg     Config
+	cache   cache
+	derived Derived // nil if there are none
 }
 
 // New returns an engine. Its cache grows to its limit unless Run is called.
@@ -64,6 +65,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
+	a.answer.Withheld = a.withheld
 	if warning := c.Warning(); warning != "" {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
@@ -79,7 +81,6 @@ type attempt struct {
 	answer *Answer
 	query  *prepared
 	plan   *plan.Plan
-	quiet  bool // it is no client's, so nothing is to be learned from it
 
 	way            *way   // the one being tried; nil if the query has none
 	inaccurate     []*way // those that failed the accuracy check
@@ -99,6 +100,9 @@ func (e *Engine) newAttempt(req Request) *attempt {
 }
 
 func (a *attempt) run(ctx context.Context) (err error) {
+	if a.req.Expr, err = a.expand(a.req.Expr); err != nil {
+		return err
+	}
 	if a.query, err = a.cache.get(a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
 		return Invalid{err}
 	}
@@ -111,6 +115,8 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if a.shards, err = a.cfg.Shards(ctx); err != nil {
 		return err
 	}
+	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
+	a.answer.Certificate.Plan = a.plan.Version
 	defer a.release()
 	if a.req.Source != certificate.Exact {
 		failure, err := a.fromSummaries(ctx)
@@ -144,7 +150,7 @@ func (a *attempt) constant(ctx context.Context) error {
 func (a *attempt) learn(failed bool) {
 	const recent, finest = 10 * time.Minute, 5 * time.Second
 	g := a.req.Grid
-	if a.quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
+	if a.req.Quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
 		return
 	}
 	q := plan.Query{Step: plan.BaseStep}

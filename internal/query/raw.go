@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
+	"vouch/internal/exact"
 )
 
 // maxExactSamples bounds the points that one exact query holds at once, at 16 bytes each.
@@ -50,11 +51,13 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			return err
 		}
 		from, to := engine.Span(expr, a.grid, a.req.Lookback)
-		release, err := a.cfg.Budget.Acquire(ctx, a.req.Class, a.query.uses.Load() < 2, a.cost(from, to))
-		if err != nil {
-			return err
+		if a.req.Class != exact.Alert || !a.query.onlyBuiltin() { // A dead host's page waits for nobody's slot.
+			release, err := a.cfg.Budget.Acquire(ctx, a.req.Class, a.query.uses.Load() < 2, a.cost(from, to))
+			if err != nil {
+				return err
+			}
+			defer release()
 		}
-		defer release()
 		var notes annotations.Annotations
 		in := engine.Input{Raw: a.rawAtCut(), Lookback: a.req.Lookback, MaxSamples: maxExactSamples}
 		if value, notes, err = engine.Eval(ctx, expr, a.grid, in); err != nil {
@@ -72,7 +75,7 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 func (a *attempt) cost(from, to int64) (samples int64) {
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
 		size := scope.Size(a.shards[i].Roster())
-		minutes := float64(max(0, min(to, a.evidence.Watermark)-max(from, size.Earliest))) / 60_000
+		minutes := float64(max(0, min(to, a.evidence.Watermark, size.Latest)-max(from, size.Earliest))) / 60_000
 		samples += int64(float64(size.PerMinute)*minutes) + int64(size.Series)*int64(a.grid.Len())
 	}
 	return samples
@@ -82,6 +85,9 @@ func (a *attempt) rawAtCut() storage.Queryable {
 	all := make(union, len(a.shards))
 	for i, s := range a.shards {
 		all[i] = s.At(a.cut.positions[i], a.evidence.Watermark)
+	}
+	if a.query.builtins > 0 && a.derived != nil {
+		all = append(all, a.derived.Builtin())
 	}
 	return all
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
+	"vouch/internal/coverage"
 	"vouch/internal/engine"
 	"vouch/internal/exact"
 )
@@ -18,6 +19,8 @@ type Request struct {
 
 	// Encode, if not nil, asks for Answer.Data instead of Answer.Value, appended to this buffer.
 	Encode []byte
+	// Quiet marks a request that is no client's, so that nothing is learned from it.
+	Quiet bool
 }
 
 // Options are what a client may demand of an answer.
@@ -50,6 +53,7 @@ type Answer struct {
 	Data            []byte // Request.Encode, followed by the API's `data` object
 	Warnings, Infos []string
 	Certificate     certificate.Certificate
+	Withheld        []coverage.Withheld // all of it, however brief the certificate
 }
 
 // Invalid is the error for a request that is wrong in itself, such as bad PromQL.

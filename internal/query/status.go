@@ -18,6 +18,9 @@ func (e *Engine) Raw(ctx context.Context) (storage.Queryable, error) {
 	for _, s := range shards {
 		all = append(all, s.Latest())
 	}
+	if e.derived != nil {
+		all = append(all, e.derived.Listing())
+	}
 	return all, err
 }
 

@@ -47,7 +47,7 @@ func (e *Engine) warm(ctx context.Context, queries []plan.Query) {
 	for range max(1, runtime.GOMAXPROCS(0)/4) {
 		workers.Go(func() {
 			for q := range work {
-				req := Request{Expr: q.Expr, Options: Defaults(), Encode: []byte{}}
+				req := Request{Expr: q.Expr, Options: Defaults(), Encode: []byte{}, Quiet: true}
 				b := q.Variant.Accepted()
 				req.Source, req.ErrorKind, req.MaxError, req.MinConfidence = certificate.Summary, b.Kind, b.Bound, b.Confidence
 				step := max(q.Step, plan.MinStep).Milliseconds()
@@ -55,9 +55,7 @@ func (e *Engine) warm(ctx context.Context, queries []plan.Query) {
 				if req.Grid = (engine.Grid{Start: end, End: end}); q.Range > 0 {
 					req.Grid = engine.Grid{Start: partial.Floor(end-q.Range.Milliseconds(), step), End: end, Step: step}
 				}
-				a := e.newAttempt(req)
-				a.quiet = true
-				_ = a.run(ctx) // Its first client will hear of any refusal.
+				_ = e.newAttempt(req).run(ctx) // Its first client will hear of any refusal.
 			}
 		})
 	}

@@ -127,17 +127,19 @@ type Size struct {
 	Series    int
 	PerMinute int64 // samples
 	Earliest  int64 // no sample is older
+	Latest    int64 // nor newer
 }
 
 // Size measures the scope at the newest published position.
 func (s *Scope) Size(r *Roster) Size {
 	const assumedInterval = 15_000
-	members, size := s.refresh(r), Size{Earliest: -batch.Never}
+	members, size := s.refresh(r), Size{Earliest: -batch.Never, Latest: batch.Never}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, m := range members {
 		p := &r.published[m.producer]
 		size.Series, size.Earliest = size.Series+int(m.series), min(size.Earliest, p.earliest)
+		size.Latest = max(size.Latest, p.Through)
 		size.PerMinute += max(1, int64(m.series)*60_000/int64(cmp.Or(p.interval, assumedInterval)))
 	}
 	return size

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/exact"
 	"vouch/internal/query"
 	"vouch/internal/roster"
+	"vouch/internal/ruler"
 )
 
 const (
@@ -47,6 +48,7 @@ type Tuning struct {
 	RetentionBytes int64
 	Exact          exact.Config
 	BarrierReads   bool
+	Alerting       ruler.Settings
 }
 
 // Defaults are those of the public interface.
@@ -136,6 +138,9 @@ func (c Config) complete() (Config, error) {
 	}
 	if c.Listen == "" {
 		c.Listen = c.Members[self].Addr
+	}
+	if c.Alerting.ExternalURL == "" {
+		c.Alerting.ExternalURL = c.Members[self].url()
 	}
 	return c, c.Check()
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"vouch/internal/api"
+	"vouch/internal/certificate"
+	"vouch/internal/shard"
 )
 
 // firstBackfill bounds how long a restarted server leaves its queries to its peers while it
@@ -22,12 +24,23 @@ func (s *server) state() api.State {
 	switch b := s.Backend(); {
 	case b == nil:
 		return api.Starting
-	case !b.Store.Ready() || !b.Control.Ready():
+	case !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.Ready():
 		return api.CatchingUp
 	case !s.backfilled.Load():
 		return api.Backfilling
 	default:
 		return api.Ready
+	}
+}
+
+// shardsOf also refuses while the plan is unread, or a declared query would be turned away as unplanned.
+func shardsOf(b *api.Backend) func(context.Context) ([]*shard.Shard, error) {
+	return func(ctx context.Context) ([]*shard.Shard, error) {
+		shards, err := b.Store.Shards(ctx)
+		if err == nil && !b.Control.Ready() {
+			return nil, certificate.Refuse(certificate.Unavailable, "this server is still reading the plan; retry, or ask another")
+		}
+		return shards, err
 	}
 }
 

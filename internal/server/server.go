@@ -12,9 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,7 @@ import (
 	"vouch/internal/control"
 	"vouch/internal/exact"
 	"vouch/internal/query"
+	"vouch/internal/ruler"
 	"vouch/internal/shardlog"
 	"vouch/internal/store"
 )
@@ -35,9 +38,10 @@ import (
 const drain = 3 * time.Second
 
 type server struct {
-	cfg   Config
-	log   *slog.Logger
-	peers map[string]*peer
+	cfg      Config
+	log      *slog.Logger
+	peers    map[string]*peer
+	registry *prometheus.Registry
 
 	backend    atomic.Pointer[api.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
@@ -55,7 +59,7 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Release()
-	s := &server{cfg: cfg, log: log, peers: map[string]*peer{}}
+	s := &server{cfg: cfg, log: log, peers: map[string]*peer{}, registry: prometheus.NewRegistry()}
 	if err := s.meetPeers(ctx); err != nil {
 		return err
 	}
@@ -103,10 +107,9 @@ func (s *server) meetPeers(ctx context.Context) error {
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	port := &http.Server{
-		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: registry}),
+		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry}),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
@@ -153,9 +156,16 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return err
 	}
 	b.Engine = query.New(query.Config{
-		ProducerLabel: cfg.ProducerLabel, Shards: b.Store.Shards, Plan: b.Control.Plan, Saw: b.Control.Saw,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Plan: b.Control.Plan, Saw: b.Control.Saw,
 		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
 	})
+	b.Ruler, err = ruler.Open(ctx, ruler.Config{
+		Settings: cfg.Alerting, Name: cfg.Name, Members: slices.Sorted(maps.Keys(urls)), Log: b.Log, Control: b.Control,
+		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Rules.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
+	})
+	if err != nil {
+		return err
+	}
 	s.backend.Store(b)
 
 	var running sync.WaitGroup
@@ -164,13 +174,15 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer stop()
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx) })
+	running.Go(func() { fitHeap(ctx) })
+	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { s.warmUp(ctx, b) })
 	return b.Store.Run(ctx)
 }
 
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
-		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: append(store.Streams(s.cfg.Shards), control.Stream),
+		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: append(store.Streams(s.cfg.Shards), control.Stream, ruler.Stream),
 		ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
 	}
 	if len(s.peers) == 0 {

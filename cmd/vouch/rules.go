@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"vouch/internal/render"
+	"vouch/internal/ruler"
+)
+
+func rulesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "rules", Args: arguments(0, 0),
+		Short: "Load Prometheus rule files, and see their alerts",
+	}
+	r := newRemote(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		groups, err := r.Rules(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return show(cmd, r, groups, render.Rules)
+	}
+	cmd.AddCommand(&cobra.Command{
+		Use: "apply FILE...", Args: arguments(1, -1),
+		Short:   "Load each file under its base name; rules that stay keep their alerts",
+		Example: "  vouch rules apply examples/rules/*.yml",
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			for _, path := range paths {
+				content, err := os.ReadFile(path)
+				if err == nil {
+					err = r.PutRules(cmd.Context(), filepath.Base(path), content)
+				}
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "Loaded %s.\n", filepath.Base(path))
+			}
+			return nil
+		},
+	}, &cobra.Command{
+		Use: "delete NAME", Args: arguments(1, 1),
+		Short: "Remove a file's rules, and resolve their alerts",
+		RunE:  func(cmd *cobra.Command, args []string) error { return r.DeleteRules(cmd.Context(), args[0]) },
+	}, &cobra.Command{
+		Use: "corrections", Args: arguments(0, 0),
+		Short: "List the decisions that late samples have contradicted",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			corrections, err := r.Corrections(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return show(cmd, r, corrections, render.Corrections)
+		},
+	})
+	return cmd
+}
+
+func alertingFlags(f *pflag.FlagSet, s *ruler.Settings) {
+	f.Var(listFlag{&s.Files, filepath.Abs}, "rules", "Prometheus rule `files`, as patterns; they are reloaded when they change")
+	f.Var(listFlag{&s.Alertmanagers, func(url string) (string, error) { return url, nil }}, "alertmanager", "`URLs` of the Alertmanagers to notify")
+	f.Var(pathFlag{&s.ConfigFile}, "alerting-config", "a Prometheus configuration `file`, for its external_labels and alerting section")
+	f.StringVar(&s.ExternalURL, "external-url", "", "the `URL` that notifications link to (default: the sending server's)")
+}
+
+// A listFlag may be repeated or have commas, and that `up` can pass on as it prints.
+type listFlag struct {
+	items   *[]string
+	resolve func(string) (string, error)
+}
+
+func (l listFlag) String() string { return strings.Join(*l.items, ",") }
+func (listFlag) Type() string     { return "list" }
+
+func (l listFlag) Set(text string) error {
+	for item := range strings.SplitSeq(text, ",") {
+		item, err := l.resolve(item)
+		if err != nil {
+			return err
+		}
+		*l.items = append(*l.items, item)
+	}
+	return nil
+}
+
+// A pathFlag means the same file from any folder.
+type pathFlag struct{ value *string }
+
+func (p pathFlag) String() string { return *p.value }
+func (pathFlag) Type() string     { return "path" }
+
+func (p pathFlag) Set(text string) (err error) {
+	*p.value, err = filepath.Abs(text)
+	return err
+}

@@ -1,0 +1,25 @@
+# prometheus-alertmanager --config.file examples/alertmanager.yml
+# vouch up --dir data --hosts 20 --rules 'examples/rules/*.yml' --alertmanager http://127.0.0.1:9093
+route:
+  receiver: pager
+  group_by: [alertname, depot]
+  group_wait: 10s
+  group_interval: 1m
+  routes:
+    - matchers: [severity = none]
+      receiver: nobody
+
+receivers:
+  - name: nobody
+  - name: pager
+    webhook_configs:
+      - url: http://127.0.0.1:5001/
+
+inhibit_rules:
+  # A dark depot is one page, not one for each of its hosts,
+  - source_matchers: [alertname = DepotDark]
+    target_matchers: [alertname = HostDead]
+    equal: [depot]
+  # nor another for the rules that cannot see them.
+  - source_matchers: [alertname =~ DepotDark|HostDead]
+    target_matchers: [alertname = VouchBlind, cause = withheld]

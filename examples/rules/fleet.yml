@@ -1,0 +1,22 @@
+# Dead hosts and dark depots. With the inhibitions of ../alertmanager.yml, a dark depot is one page.
+# Replace `depot` with the label that says which of your hosts fail together.
+groups:
+  - name: fleet
+    interval: 5s
+    rules:
+      - alert: DepotDark
+        expr: max by (depot) (vouch_producer_up{depot!=""}) == 0
+        # Hosts come back one by one, and the stragglers are not news.
+        keep_firing_for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No host of {{ $labels.depot }} is heard from."
+
+      - alert: HostDead
+        expr: vouch_producer_absent
+        # A depot's hosts fall silent within one scrape interval of each other. This and
+        # Alertmanager's group_wait must add up to more than that, so that DepotDark is first.
+        for: 5s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is not heard from. If it is gone for good, retire it."

@@ -1,0 +1,65 @@
+package query
+
+import (
+	"context"
+
+	"vouch/internal/batch"
+	"vouch/internal/roster"
+	"vouch/internal/shard"
+)
+
+// A Watch follows the producers of one query, far more cheaply than asking it would.
+type Watch struct {
+	query *prepared
+
+	// Everyone before this place in this shard's scope was complete up to step.
+	step         int64
+	shard, place int
+}
+
+// Watch finds the producers of a query that has no recorded name in it.
+func (e *Engine) Watch(shards []*shard.Shard, expr string) (*Watch, error) {
+	q, err := e.cache.get(expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli())
+	if err != nil {
+		return nil, Invalid{err}
+	}
+	for i, scope := range q.scopesFor(len(shards)) {
+		scope.Size(shards[i].Roster())
+	}
+	return &Watch{query: q}, nil
+}
+
+// Shards returns the shards for watches to look at, as Config.Shards does.
+func (e *Engine) Shards(ctx context.Context) ([]*shard.Shard, error) { return e.cfg.Shards(ctx) }
+
+// Complete reports whether the query's watermark has reached a step. It is a hint: a producer that
+// joins can take the watermark back, and only an answer's certificate is proof. One goroutine at a
+// time may call it.
+func (w *Watch) Complete(shards []*shard.Shard, step int64) bool {
+	if w.step != step {
+		w.step, w.shard, w.place = step, 0, 0
+	}
+	for scopes := w.query.scopesFor(len(shards)); w.shard < len(shards); w.shard, w.place = w.shard+1, 0 {
+		var complete bool
+		if w.place, complete = shards[w.shard].Roster().Await(scopes[w.shard], step, w.place); !complete {
+			return false
+		}
+	}
+	w.shard = 0
+	return true
+}
+
+// FirstRevised returns the first time that the revisions, by shard, can have changed the query's
+// answer for, or -batch.Never.
+func (w *Watch) FirstRevised(shards []*shard.Shard, revisions [][]roster.Revision) int64 {
+	first := -batch.Never
+	for i, scope := range w.query.scopesFor(len(shards)) {
+		if len(revisions[i]) > 0 {
+			first = min(first, shards[i].Roster().FirstRevised(scope, revisions[i]))
+		}
+	}
+	return first
+}
+
+// Builtin reports whether any, and whether all, of what the query reads is the cluster's own state.
+func (w *Watch) Builtin() (any, all bool) { return w.query.builtins > 0, w.query.onlyBuiltin() }

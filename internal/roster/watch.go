@@ -1,0 +1,138 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"vouch/internal/batch"
+)
+
+// What is here serves rules, which wait for each step and look back on it. It reads the newest
+// published position, from any goroutine.
+
+// Await returns the place in the scope of the first producer from a place on that is not complete
+// up to t. A caller that passes it back in scans the scope once, however often it has to ask.
+func (r *Roster) Await(s *Scope, t int64, from int) (place int, complete bool) {
+	members := s.refresh(r)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.moments) == 0 || r.moments[len(r.moments)-1].clock < t {
+		return from, false
+	}
+	for ; from < len(members); from++ {
+		if p := &r.published[members[from].producer]; p.State == Live && p.Seal < t {
+			return from, false
+		}
+	}
+	return from, true
+}
+
+// A Revision says that a producer has gained samples, none before From, that answers may have lacked.
+type Revision struct {
+	producer int32
+	From     int64
+}
+
+// Revisions returns those after a position, and the position to ask with next time.
+func (r *Roster) Revisions(after uint64) (all []Revision, through uint64) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i := range r.published {
+		if p := &r.published[i]; p.position > after {
+			if from := p.revisedFrom(after); from != -batch.Never {
+				all = append(all, Revision{int32(i), from})
+			}
+		}
+	}
+	if len(r.moments) > 0 {
+		through = r.moments[len(r.moments)-1].position
+	}
+	return all, through
+}
+
+func (p *published) revisedFrom(after uint64) int64 {
+	from, late := -batch.Never, p.producer.late
+	for i := len(late) - 1; i >= 0 && late[i].position > after; i-- {
+		from = min(from, max(late[i].span.From+1, p.earliest))
+	}
+	newer := p.Standing
+	for _, s := range slices.Backward(p.producer.history) {
+		// A live pusher's seal is a guess, which its next sample may come under.
+		if newer.Through > s.Through && (s.State != Live || newer.Through <= s.Seal) {
+			from = min(from, max(s.Through+1, p.earliest))
+		}
+		if newer = s; s.position <= after {
+			return from
+		}
+	}
+	return p.earliest
+}
+
+// FirstRevised returns the earliest time of the revisions that are in the scope, or -batch.Never.
+func (r *Roster) FirstRevised(s *Scope, revisions []Revision) int64 {
+	first, members := -batch.Never, s.refresh(r)
+	for _, v := range revisions {
+		if _, in := slices.BinarySearchFunc(members, v.producer, func(m member, p int32) int { return cmp.Compare(m.producer, p) }); in {
+			first = min(first, v.From)
+		}
+	}
+	return first
+}
+
+// A Change is a producer entering a state, at a time of the log.
+type Change struct {
+	At    int64
+	State State
+}
+
+// Presence visits each producer with its changes in order, from the last one at or before since.
+// The roster knows CutLife of them. overdue is that of the Rules. visit must not keep the changes, or call the roster.
+func (r *Roster) Presence(since, overdue int64, visit func(*Catalog, []Change)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.moments) == 0 {
+		return
+	}
+	first := r.moments[max(0, sort.Search(len(r.moments), func(i int) bool { return r.moments[i].clock > since })-1)]
+	var changes []Change
+	for i := range r.published {
+		if p := &r.published[i]; len(p.catalog.names) > 0 {
+			changes = r.appendChanges(changes[:0], p, first.position, overdue)
+			slices.Reverse(changes)
+			visit(p.catalog, changes)
+		}
+	}
+}
+
+// appendChanges goes back from the newest to the one that held at a position.
+func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64) []Change {
+	oldest := p.Standing
+	for _, s := range slices.Backward(p.producer.history) {
+		if oldest.position <= position || s.Through == batch.Never {
+			break
+		}
+		if s.State != oldest.State {
+			changes = append(changes, r.changeTo(oldest, overdue))
+		}
+		oldest = s
+	}
+	return append(changes, r.changeTo(oldest, overdue))
+}
+
+func (r *Roster) changeTo(s Standing, overdue int64) Change {
+	c := Change{r.clockAt(s.position), s.State}
+	if s.State == Absent {
+		// A newcomer is absent until it has caught up, which is no news unless it is overdue too.
+		due := min(s.Through, c.At) + overdue
+		if c.At < due || s.position <= r.moments[0].position { // The latter was before all that is kept.
+			c.At = due
+		}
+	}
+	return c
+}
+
+// clockAt returns the time of a position, or of the oldest that is kept.
+func (r *Roster) clockAt(position uint64) int64 {
+	return r.moments[sort.Search(len(r.moments)-1, func(i int) bool { return r.moments[i].position >= position })].clock
+}

@@ -1,0 +1,194 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"vouch/internal/alert"
+	"vouch/internal/query"
+	"vouch/internal/rule"
+	"vouch/internal/shardlog"
+)
+
+const (
+	maxFileName = 256
+	maxAlerting = 200_000 // rules, and so the length of the queues that they wait in
+	filesEvery  = 2 * time.Second
+	editTimeout = 30 * time.Second
+)
+
+// Invalid is the error for an edit that is wrong in itself, and has changed nothing.
+type Invalid struct{ error }
+
+func (e Invalid) Unwrap() error { return e.error }
+
+// Put adds a rule file, or replaces the one of that name. Rules that stay keep their alerts. After
+// an error other than Invalid, it may or may not take effect, but never over a later edit.
+func (r *Ruler) Put(ctx context.Context, name string, content []byte) error {
+	if name == "" || len(name) > maxFileName || !utf8.ValidString(name) {
+		return Invalid{fmt.Errorf("a rule file's name must be 1 to %d bytes of UTF-8", maxFileName)}
+	}
+	file, err := rule.Parse(content)
+	if err != nil {
+		return Invalid{fmt.Errorf("%s: %w", name, err)}
+	}
+	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: map[string]rule.File{name: file}} })
+}
+
+// Delete removes a rule file, if there is one, and resolves its alerts. It returns as Put does.
+func (r *Ruler) Delete(ctx context.Context, name string) error {
+	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Remove: []string{name}} })
+}
+
+// Reload makes the cluster's local files those that this server finds on its disk: all or none.
+func (r *Ruler) Reload(ctx context.Context) error {
+	if len(r.cfg.Files) == 0 {
+		return Invalid{errors.New("this server was started without --rules; use PUT /api/v1/rules/files/<name>")}
+	}
+	files, err := readFiles(r.cfg.Files)
+	if err == nil {
+		err = r.edit(ctx, func(old *rule.Set) alert.Edit { return difference(old.Files, files) })
+	}
+	r.metrics.filesRefused.Set(0)
+	if _, refused := errors.AsType[Invalid](err); refused {
+		r.metrics.filesRefused.Set(1)
+	}
+	return err
+}
+
+func difference(old, files map[string]rule.File) alert.Edit {
+	e := alert.Edit{Put: map[string]rule.File{}}
+	for name, f := range files {
+		if !reflect.DeepEqual(f, old[name]) {
+			e.Put[name] = f
+		}
+	}
+	for name, f := range old {
+		if _, stays := files[name]; f.Local && !stays {
+			e.Remove = append(e.Remove, name)
+		}
+	}
+	return e
+}
+
+// edit tries until its record is the first edit after the rules that it was checked against.
+func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) error {
+	for {
+		if _, err := r.write(ctx, alert.Record{}); err != nil {
+			return fmt.Errorf("the rules were not changed; send the change again: %w", err)
+		}
+		before := r.Ledger()
+		e := change(before.Rules())
+		if e.Basis = before.Edited(); len(e.Put)+len(e.Remove) == 0 {
+			return nil
+		}
+		if err := check(before.Rules().With(e.Put, e.Remove)); err != nil {
+			return err
+		}
+		if size := len(encode(&entry{Record: alert.Record{Edit: &e}})); size > shardlog.MaxEntry {
+			return Invalid{fmt.Errorf("the change takes %d MiB when compressed, and the limit is %d MiB; split it", size>>20, shardlog.MaxEntry>>20)}
+		}
+		position, err := r.write(ctx, alert.Record{Edit: &e})
+		if err != nil {
+			return fmt.Errorf("the change may not have been saved; send it again: %w", err)
+		}
+		if slices.Contains(r.Ledger().Edits, position) {
+			r.cfg.Logger.Info("changed the rules", "files", len(e.Put)+len(e.Remove))
+			return r.declare(ctx)
+		}
+	}
+}
+
+func check(s *rule.Set) error {
+	if len(s.Alerting) > maxAlerting {
+		return Invalid{fmt.Errorf("that would make %d alerting rules, and the limit is %d", len(s.Alerting), maxAlerting)}
+	}
+	for _, r := range s.Rules {
+		if r.Records && query.IsBuiltin(r.Name) {
+			return Invalid{fmt.Errorf("%s: group %q: %s is one of Vouch's own metrics; record under another name", r.File, r.Group.Name, r.Name)}
+		}
+	}
+	if err := s.Check(); err != nil {
+		return Invalid{err}
+	}
+	return nil
+}
+
+// find takes a pattern that matches nothing for a mistake, so that a missing mount deletes no rules.
+func find(patterns []string) (paths []string, err error) {
+	for _, pattern := range patterns {
+		matches, _ := filepath.Glob(pattern) // A bad pattern matches nothing.
+		if paths = append(paths, matches...); len(matches) == 0 {
+			return nil, Invalid{fmt.Errorf("--rules %s matches no file", pattern)}
+		}
+	}
+	return paths, nil
+}
+
+// readFiles names each file by its base name, so that servers may keep them in different folders.
+func readFiles(patterns []string) (map[string]rule.File, error) {
+	paths, err := find(patterns)
+	if err != nil {
+		return nil, err
+	}
+	files := map[string]rule.File{}
+	for _, path := range paths {
+		var f rule.File
+		content, err := os.ReadFile(path)
+		if err == nil {
+			f, err = rule.Parse(content)
+		}
+		if _, taken := files[filepath.Base(path)]; taken {
+			err = errors.New("another rule file has the same name; rename one")
+		}
+		if err != nil {
+			return nil, Invalid{fmt.Errorf("%s: %w", path, err)}
+		}
+		f.Local = true
+		files[filepath.Base(path)] = f
+	}
+	return files, nil
+}
+
+// watchFiles reloads at the start, and whenever the files have changed and then stood still: one
+// that is being written may be valid and lack half its rules.
+func (r *Ruler) watchFiles(ctx context.Context) {
+	if len(r.cfg.Files) == 0 {
+		return
+	}
+	loaded, previous := "never", fingerprint(r.cfg.Files)
+	for now := previous; ; previous, now = now, fingerprint(r.cfg.Files) {
+		if now != loaded && now == previous {
+			attempt, cancel := context.WithTimeout(ctx, editTimeout)
+			err := r.Reload(attempt)
+			cancel()
+			if _, refused := errors.AsType[Invalid](err); refused {
+				loaded = now
+				r.cfg.Logger.Error("refusing the rule files; the old rules keep running", "err", err)
+			} else if err == nil {
+				loaded = now
+			}
+		}
+		if !sleep(ctx, filesEvery, nil) {
+			return
+		}
+	}
+}
+
+func fingerprint(patterns []string) string {
+	var text []byte
+	paths, _ := find(patterns) // Reload reports it.
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			text = fmt.Appendln(text, path, info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return string(text)
+}

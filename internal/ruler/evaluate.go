@@ -1,0 +1,185 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/template"
+
+	"vouch/internal/alert"
+	"vouch/internal/certificate"
+	"vouch/internal/coverage"
+	"vouch/internal/engine"
+	"vouch/internal/exact"
+	"vouch/internal/query"
+	"vouch/internal/rule"
+)
+
+const (
+	// maxInstances is the limit of a group that sets none. It keeps a decision within one record.
+	maxInstances = 50_000
+	// An overloaded server is asked again until the step is this old.
+	overloadPatience = 60_000
+	// maxCatchUp is the age of the oldest step that is still evaluated after an outage.
+	maxCatchUp = 6 * 3600_000
+)
+
+var (
+	errNotYet     = errors.New("the step cannot be decided yet")
+	errNeedsExact = errors.New("summaries cannot decide the step")
+)
+
+// An evaluator turns certified answers into decisions.
+type evaluator struct {
+	engine         *query.Engine
+	options        query.Options
+	externalLabels map[string]string
+	externalURL    *url.URL
+}
+
+func newEvaluator(e *query.Engine, options query.Options, external labels.Labels, externalURL string) evaluator {
+	options.Class = exact.Alert
+	parsed, _ := url.Parse(externalURL) // The settings have been checked.
+	return evaluator{e, options, external.Map(), parsed}
+}
+
+func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source) (*query.Answer, error) {
+	req := query.Request{Expr: expr, Grid: g, Options: e.options, Quiet: true}
+	req.Source = source
+	return e.engine.Query(ctx, req)
+}
+
+// decide evaluates the step that follows a rule's state. Its only errors are errNotYet and, if the
+// source is Summary, errNeedsExact: whatever else goes wrong is a decision that all is unknown.
+func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, source certificate.Source, now int64) (alert.Decision, error) {
+	began := time.Now()
+	d := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
+	if oldest := now - r.Group.Offset - maxCatchUp; r.Next(d.Step) < oldest {
+		d.Step, d.Refused = r.Next(oldest), fmt.Sprintf("steps more than %s old are not caught up", millis(maxCatchUp))
+		return d, nil
+	}
+	answer, err := e.ask(ctx, r.Expr, engine.Grid{Start: d.Step, End: d.Step}, source)
+	refusal, refused := errors.AsType[*certificate.Refusal](err)
+	// An instant query that is too early is answered, or withheld, for an earlier time.
+	early := answer.Certificate.Watermark < certificate.Seconds(d.Step)
+	switch {
+	case errors.Is(err, context.Canceled), err == nil && early:
+		return d, errNotYet
+	case err == nil:
+		err = e.observe(ctx, r, s, answer, &d)
+	case !refused:
+	case refusal.Reason == certificate.Incomplete && !refusal.Final:
+		if d.Withheld = true; early {
+			return d, errNotYet
+		}
+	case refusal.Reason == certificate.Stale:
+		return d, errNotYet
+	case source == certificate.Summary:
+		return d, errNeedsExact
+	case refusal.Reason == certificate.Unavailable, !refusal.Final && now-r.Group.Offset-d.Step < overloadPatience:
+		return d, errNotYet
+	}
+	if err != nil {
+		d.Refused, d.True, d.Unknown, d.Evidence = err.Error(), nil, nil, nil
+	}
+	d.Took = time.Since(began).Microseconds()
+	return d, nil
+}
+
+// observe fills in a decision from its answer.
+func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, answer *query.Answer, d *alert.Decision) error {
+	results := vectorOf(answer)
+	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(results) > limit {
+		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(results), limit)
+	}
+	seen := make(map[uint64]bool, len(results))
+	for _, result := range results {
+		instance := e.instance(ctx, r, result, d.Step)
+		if seen[instance.Key()] {
+			return fmt.Errorf("two results become the same alert, %s; keep a label that tells them apart", instance.Labels)
+		}
+		d.True, seen[instance.Key()] = append(d.True, instance), true
+	}
+	if d.Withheld = len(answer.Withheld) > 0; d.Withheld {
+		for _, a := range s.Alerts {
+			if slices.ContainsFunc(answer.Withheld, func(w coverage.Withheld) bool { return w.Covers(a.Series) }) {
+				d.Unknown = append(d.Unknown, a.Key())
+			}
+		}
+		slices.Sort(d.Unknown)
+	}
+	if c := &answer.Certificate; len(d.True)+len(s.Alerts) > 0 {
+		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount}
+		for _, p := range c.Producers.Absent {
+			d.Evidence.Absent = append(d.Evidence.Absent, p.ID)
+		}
+	}
+	return nil
+}
+
+func vectorOf(answer *query.Answer) promql.Vector {
+	if s, ok := answer.Value.(promql.Scalar); ok {
+		return promql.Vector{{T: s.T, F: s.V}}
+	}
+	v, _ := answer.Value.(promql.Vector)
+	return v
+}
+
+// variables are those that Prometheus gives a rule's templates.
+const variables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
+
+func (e *evaluator) instance(ctx context.Context, r *rule.Rule, result promql.Sample, step int64) alert.Instance {
+	expand := func(text string) string {
+		if !strings.Contains(text, "{{") {
+			return text
+		}
+		data := template.AlertTemplateData(result.Metric.Map(), e.externalLabels, e.externalURL.String(), result)
+		text, err := template.NewTemplateExpander(ctx, variables+text, r.Name, data, model.Time(step), e.templateQuery, e.externalURL, nil).Expand()
+		if err != nil {
+			return fmt.Sprintf("<error expanding template: %s>", err)
+		}
+		return strings.ToValidUTF8(text, "\uFFFD") // As the record's JSON would, and the key must not change on the way.
+	}
+	names, notes := labels.NewBuilder(result.Metric).Del(labels.MetricName), labels.NewScratchBuilder(r.Annotations.Len())
+	r.Labels.Range(func(l labels.Label) { names.Set(l.Name, expand(l.Value)) })
+	r.Annotations.Range(func(l labels.Label) { notes.Add(l.Name, expand(l.Value)) })
+	return alert.Instance{
+		Series: result.Metric, Labels: names.Set(labels.AlertName, r.Name).Labels(), Annotations: notes.Labels(),
+		Value: strconv.FormatFloat(result.F, 'e', -1, 64),
+	}
+}
+
+func (e *evaluator) templateQuery(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
+	answer, err := e.ask(ctx, expr, engine.Grid{Start: at.UnixMilli(), End: at.UnixMilli()}, certificate.Auto)
+	return vectorOf(answer), err
+}
+
+// review evaluates again the decided steps from a time on, as far as they are remembered.
+func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, from int64) ([]alert.Correction, error) {
+	g := engine.Grid{Start: r.Next(max(from-1, s.Since, s.Last-alert.RecheckFor)), End: s.Last, Step: r.Group.Interval}
+	if g.Len() == 0 {
+		return nil, nil
+	}
+	patient := *e
+	patient.options.Class = exact.Person // The present comes first.
+	answer, err := patient.ask(ctx, r.Expr, g, certificate.Auto)
+	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok && !refusal.Final && refusal.Reason != certificate.Incomplete {
+		return nil, err
+	} else if err != nil {
+		return nil, nil // There is no answer to compare with.
+	}
+	if answer.Certificate.Watermark < certificate.Seconds(g.End) {
+		return nil, errNotYet
+	}
+	return s.Review(r, g, engine.ToMatrix(answer.Value), answer.Withheld), nil
+}

@@ -1,0 +1,33 @@
+package ruler
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	delay                         prometheus.Histogram
+	decided, skipped, corrections prometheus.Counter
+	filesRefused                  prometheus.Gauge
+}
+
+func newMetrics(r *Ruler) metrics {
+	with := promauto.With(r.cfg.Registry)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rules_owned", Help: "Alerting rules that this server evaluates."},
+		func() float64 { return float64(len(*r.share.Load())) })
+	return metrics{
+		delay: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "vouch_rule_decision_seconds", Help: "Time from a step being complete until this server's decision on it is committed.",
+			Buckets: []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 5, 15, 60, 300},
+		}),
+		decided:     counter("vouch_rule_steps_decided_total", "Steps that any server has decided."),
+		skipped:     counter("vouch_rule_steps_skipped_total", "Steps that were too old to be caught up."),
+		corrections: counter("vouch_rule_corrections_total", "Times that late samples have contradicted decisions."),
+		filesRefused: with.NewGauge(prometheus.GaugeOpts{
+			Name: "vouch_rule_files_refused", Help: "1 while the files of --rules have a mistake, and the old rules run.",
+		}),
+	}
+}

@@ -1,0 +1,109 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+
+	promconfig "github.com/prometheus/common/config"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/discovery/targetgroup"
+	"github.com/prometheus/prometheus/notifier"
+)
+
+// alertingConfig joins the configuration file and the URLs.
+func (s Settings) alertingConfig() (cfg *config.Config, err error) {
+	quiet := slog.New(slog.DiscardHandler)
+	if s.ConfigFile == "" {
+		cfg, err = config.Load("", quiet)
+	} else {
+		cfg, err = config.LoadFile(s.ConfigFile, false, quiet)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot use --alerting-config: %w", err)
+	}
+	for _, am := range cfg.AlertingConfig.AlertmanagerConfigs {
+		for _, found := range am.ServiceDiscoveryConfigs {
+			if _, static := found.(discovery.StaticConfig); !static {
+				return nil, fmt.Errorf("--alerting-config finds Alertmanagers by %s; list them under static_configs", found.Name())
+			}
+		}
+	}
+	if _, err := httpURL(s.ExternalURL); err != nil && s.ExternalURL != "" {
+		return nil, fmt.Errorf("--external-url %w", err)
+	}
+	for _, text := range s.Alertmanagers {
+		u, err := httpURL(text)
+		if err != nil {
+			return nil, fmt.Errorf("--alertmanager %w", err)
+		}
+		cfg.AlertingConfig.AlertmanagerConfigs = append(cfg.AlertingConfig.AlertmanagerConfigs, alertmanagerAt(u))
+	}
+	return cfg, nil
+}
+
+func httpURL(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return nil, fmt.Errorf("%q is not a URL such as http://127.0.0.1:9093", text)
+	}
+	return u, nil
+}
+
+func alertmanagerAt(u *url.URL) *config.AlertmanagerConfig {
+	am := config.DefaultAlertmanagerConfig
+	am.Scheme, am.PathPrefix = u.Scheme, u.Path
+	am.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{{Targets: []model.LabelSet{{model.AddressLabel: model.LabelValue(u.Host)}}}}}
+	if password, ok := u.User.Password(); ok {
+		am.HTTPClientConfig.BasicAuth = &promconfig.BasicAuth{Username: u.User.Username(), Password: promconfig.Secret(password)}
+	}
+	return &am
+}
+
+func (r *Ruler) notifies() bool { return len(r.alerting.AlertingConfig.AlertmanagerConfigs) > 0 }
+
+// A sender is Prometheus's notifier, which drops what it fails to deliver, with a note of that.
+type sender struct {
+	*notifier.Manager
+	failed  atomic.Bool
+	running sync.WaitGroup
+}
+
+func (r *Ruler) startSender() (*sender, error) {
+	s := &sender{}
+	options := &notifier.Options{QueueCapacity: maxOutbox, Registerer: r.cfg.Registry, Do: s.do}
+	s.Manager = notifier.NewManager(options, model.UTF8Validation, r.cfg.Logger)
+	if err := s.ApplyConfig(r.alerting); err != nil {
+		return nil, err
+	}
+	targets := map[string][]*targetgroup.Group{}
+	for name, am := range r.alerting.AlertingConfig.AlertmanagerConfigs.ToMap() {
+		for _, found := range am.ServiceDiscoveryConfigs {
+			targets[name] = append(targets[name], found.(discovery.StaticConfig)...)
+		}
+	}
+	updates := make(chan map[string][]*targetgroup.Group)
+	s.running.Go(func() { s.Run(updates) })
+	updates <- targets
+	updates <- nil // Once this is taken, the targets are in place.
+	return s, nil
+}
+
+func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
+	resp, err := client.Do(req.WithContext(ctx))
+	if err != nil || resp.StatusCode >= http.StatusInternalServerError {
+		s.failed.Store(true)
+	}
+	return resp, err
+}
+
+func (s *sender) close() {
+	s.Stop()
+	s.running.Wait()
+}

@@ -1,0 +1,89 @@
+package ruler
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/alert"
+	"vouch/internal/batch"
+	"vouch/internal/roster"
+	"vouch/internal/shard"
+)
+
+const (
+	recheckEvery = 5 * time.Second
+	// roundCorrections bounds one round's record. The rest wait for the next.
+	roundCorrections = 1000
+	settled          = -batch.Never
+)
+
+// A rechecker remembers which of this server's rules late samples may have touched.
+type rechecker struct {
+	*Ruler
+	positions []uint64        // by shard: revisions up to here have been noted
+	suspect   map[*slot]int64 // the first time that is, or settled
+}
+
+func (r *Ruler) recheck(ctx context.Context) {
+	c := rechecker{Ruler: r}
+	for r.awaitAlerting(ctx) && sleep(ctx, recheckEvery, nil) {
+		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
+			// In this order, a decision that was on its way when a revision came has landed by its review.
+			c.review(ctx)
+			c.note(shards)
+		}
+	}
+}
+
+func (c *rechecker) note(shards []*shard.Shard) {
+	if c.positions == nil {
+		c.positions = make([]uint64, len(shards))
+	}
+	revisions := make([][]roster.Revision, len(shards))
+	for i, s := range shards {
+		revisions[i], c.positions[i] = s.Roster().Revisions(c.positions[i])
+	}
+	suspect := make(map[*slot]int64, len(c.suspect))
+	for _, s := range *c.share.Load() {
+		watch := s.watch.Load()
+		if watch == nil {
+			continue
+		}
+		if builtin, _ := watch.Builtin(); builtin { // Servers do not remember their own state alike.
+			continue
+		}
+		from, known := c.suspect[s]
+		if !known {
+			from = 0 // Its last owner may have died before a review.
+		}
+		suspect[s] = min(from, watch.FirstRevised(shards, revisions))
+	}
+	c.suspect = suspect
+}
+
+func (c *rechecker) review(ctx context.Context) {
+	round, cancel := context.WithTimeout(ctx, evalTimeout)
+	defer cancel()
+	var found []alert.Correction
+	var reviewed []*slot
+	for s, from := range c.suspect {
+		if from == settled || len(found) >= roundCorrections || round.Err() != nil {
+			continue
+		}
+		if state := c.state(s.rule.ID); state != nil {
+			if more, err := c.evaluator.review(round, s.rule, state, from); err == nil && round.Err() == nil {
+				found, reviewed = append(found, more[:min(len(more), roundCorrections)]...), append(reviewed, s)
+			}
+		}
+	}
+	if len(found) > 0 {
+		attempt, cancel := context.WithTimeout(ctx, commitTimeout)
+		defer cancel()
+		if _, err := c.write(attempt, alert.Record{Corrections: found}); err != nil {
+			return // They are found again.
+		}
+	}
+	for _, s := range reviewed {
+		c.suspect[s] = settled
+	}
+}

@@ -1,0 +1,226 @@
+// Package ruler runs a cluster's rules on one of its servers.
+//
+//	schedule   waits until each of this server's rules is complete up to its next step
+//	evaluate   asks the query engine, from summaries if it can
+//	commit     appends the decisions to the stream, with this server's heartbeat
+//	follow     applies everybody's records to the ledger
+//	speak      on one server, tells Alertmanager what the ledger says
+//	recheck    compares recent decisions with late samples
+//
+// While there are no rules, all of them sleep.
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/config"
+
+	"vouch/internal/alert"
+	"vouch/internal/certificate"
+	"vouch/internal/control"
+	"vouch/internal/query"
+	"vouch/internal/rule"
+)
+
+// Stream is the name of the log's stream that this package keeps to itself.
+const Stream = "alerts"
+
+// readWait is enough for the log to hold an election.
+const readWait = 3 * time.Second
+
+// Settings are what an operator gives all of a cluster's servers alike.
+type Settings struct {
+	Files         []string // patterns
+	Alertmanagers []string // URLs
+	ConfigFile    string   // a Prometheus configuration, for its external labels and `alerting`
+	ExternalURL   string
+}
+
+// Config ties a ruler to its server. All of it is required.
+type Config struct {
+	Settings
+	Name    string
+	Members []string // all servers' names
+	Log     control.Log
+	Control *control.Control
+	Engine  *query.Engine
+	Options query.Options // the cluster's defaults
+	Overdue time.Duration // of a producer
+	// Able is false while the server had better leave its share of the rules to others.
+	Able     func() bool
+	Registry prometheus.Registerer
+	Logger   *slog.Logger
+}
+
+// A Ruler is safe for concurrent use.
+type Ruler struct {
+	cfg       Config
+	alerting  *config.Config
+	evaluator evaluator
+	metrics   metrics
+	opened    time.Time
+	barrier   uint64 // the ruler is ready once it has applied this position
+
+	rules     atomic.Pointer[rule.Set] // nil until it is ready
+	confirmed atomic.Int64             // since opened: when the last record of its own that it has applied was sent
+	share     atomic.Pointer[[]*slot]  // the rules that it owns
+
+	fast, slow chan *slot
+	decided    chan *slot
+	freed      chan struct{} // a slot may have another step to take
+	news       chan struct{} // there is something in the outbox
+
+	mu      sync.RWMutex // guards the rest; only the follower changes the ledger
+	ledger  *alert.Ledger
+	applied chan struct{} // closed and replaced whenever the ledger moves
+	backlog int           // decisions and records since the last snapshot
+	outbox  []*alert.Episode
+}
+
+// Open appends the barrier that the ruler must catch up with, and shows the engine its series.
+// Nothing else happens until Run.
+func Open(ctx context.Context, cfg Config) (*Ruler, error) {
+	alerting, err := cfg.alertingConfig()
+	if err != nil {
+		return nil, err
+	}
+	r := &Ruler{
+		cfg: cfg, alerting: alerting, opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
+		evaluator: newEvaluator(cfg.Engine, cfg.Options, alerting.GlobalConfig.ExternalLabels, cfg.ExternalURL),
+		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), decided: make(chan *slot, maxAlerting),
+		freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
+	}
+	r.share.Store(new([]*slot))
+	r.metrics = newMetrics(r)
+	if r.barrier, err = r.append(ctx, &entry{}); err != nil {
+		return nil, err
+	}
+	cfg.Engine.Derive(r)
+	return r, nil
+}
+
+// Check reports what is wrong with the settings, or with the files that they name.
+func (s Settings) Check() error {
+	if _, err := s.alertingConfig(); err != nil {
+		return err
+	}
+	files, err := readFiles(s.Files)
+	if err != nil {
+		return err
+	}
+	return check(rule.NewSet(files))
+}
+
+// Run works until ctx ends. It outlasts failures of the log.
+func (r *Ruler) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.speak, r.upkeep} {
+		wg.Go(func() { loop(ctx) })
+	}
+}
+
+// Ready reports whether the ruler has everything that was done before Open.
+func (r *Ruler) Ready() bool { return r.rules.Load() != nil }
+
+// Current returns a copy of the state of all rules, with everything that was committed before the call.
+// Its error is a *certificate.Refusal.
+func (r *Ruler) Current(ctx context.Context) (*alert.Ledger, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	if _, err := r.write(ctx, alert.Record{}); err != nil {
+		return nil, certificate.Refuse(certificate.Unavailable, "%s cannot confirm that its alerts are current (%v); retry, or ask another server", r.cfg.Name, err)
+	}
+	return r.Ledger(), nil
+}
+
+// Ledger is like Current, but asks nobody, and so may be behind.
+func (r *Ruler) Ledger() *alert.Ledger {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.ledger.Clone()
+}
+
+func (r *Ruler) state(id rule.ID) *alert.State {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.ledger.States[id]
+}
+
+// await returns once ok, which is called with the lock held, is true of the ledger.
+func (r *Ruler) await(ctx context.Context, ok func(*alert.Ledger) bool) error {
+	for {
+		r.mu.RLock()
+		done, applied := r.Ready() && ok(r.ledger), r.applied
+		r.mu.RUnlock()
+		if done {
+			return ctx.Err()
+		}
+		select {
+		case <-applied:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// awaitAlerting is where a loop sleeps while there is nothing to alert on. It reports false once ctx has ended.
+func (r *Ruler) awaitAlerting(ctx context.Context) bool {
+	return r.await(ctx, func(l *alert.Ledger) bool { return len(l.States) > 0 }) == nil
+}
+
+func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
+	position, err := r.cfg.Log.Append(ctx, Stream, encode(e))
+	if err != nil {
+		return 0, fmt.Errorf("cannot write to the alerts stream: %w", err)
+	}
+	return position, nil
+}
+
+// write returns once the ledger has applied a record, and so everything committed before it.
+func (r *Ruler) write(ctx context.Context, record alert.Record) (position uint64, err error) {
+	sent := time.Since(r.opened)
+	if position, err = r.append(ctx, &entry{Record: record}); err != nil {
+		return 0, err
+	}
+	if err = r.await(ctx, func(l *alert.Ledger) bool { return l.Position >= position }); err == nil {
+		r.confirmed.Store(int64(sent))
+	}
+	return position, err
+}
+
+// unconfirmed is how far the ledger may lie behind the stream.
+func (r *Ruler) unconfirmed() time.Duration {
+	return time.Since(r.opened) - time.Duration(r.confirmed.Load())
+}
+
+// speaking reports whether this server is the speaker, by a ledger that is known to be current.
+func (r *Ruler) speaking() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	live, _ := r.ledger.Live()
+	return r.confirmed.Load() != 0 && r.unconfirmed() < alert.Silence*time.Millisecond && len(live) > 0 && live[0] == r.cfg.Name
+}
+
+// sleep waits for d or a signal, which may be nil. It reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration, signal <-chan struct{}) bool {
+	select {
+	case <-time.After(d):
+	case <-signal:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func nudge(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

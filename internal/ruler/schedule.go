@@ -1,0 +1,198 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/alert"
+	"vouch/internal/certificate"
+	"vouch/internal/query"
+	"vouch/internal/rule"
+	"vouch/internal/shard"
+)
+
+const (
+	// pollEvery is how often a step that is due is looked at until it is complete.
+	pollEvery = 25 * time.Millisecond
+	// idleFor bounds the scheduler's sleep, and so the time to notice that a server has gone.
+	idleFor     = 250 * time.Millisecond
+	evalTimeout = 2 * time.Minute
+	// exactWorkers wait in the exact path's budget, which decides how many of them run.
+	exactWorkers = 16
+)
+
+// A slot is a rule that this server owns. It goes from the scheduler to a worker to the committer,
+// and whoever set busy or was last handed it may use the fields after that.
+type slot struct {
+	rule  *rule.Rule
+	expr  string                      // expanded
+	watch atomic.Pointer[query.Watch] // nil until a worker has found its producers
+	busy  atomic.Bool
+
+	due        int64 // there is no need to look before this
+	incomplete int64 // the last time at which its step was seen not to be complete
+	decision   alert.Decision
+}
+
+// schedule hands out each step once it is complete.
+func (r *Ruler) schedule(ctx context.Context) {
+	var rules *rule.Set
+	var owners []string
+	for {
+		r.mu.RLock()
+		_, able := r.ledger.Live()
+		r.mu.RUnlock()
+		if newest := r.rules.Load(); newest != nil && (newest != rules || !slices.Equal(able, owners)) {
+			rules, owners = newest, able
+			r.reshare(rules, owners)
+		}
+		if rules == nil || len(rules.Alerting) == 0 {
+			if !r.awaitAlerting(ctx) {
+				return
+			}
+			continue
+		}
+		wait := idleFor
+		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
+			wait = r.dispatch(shards)
+		}
+		if !sleep(ctx, wait, r.freed) {
+			return
+		}
+	}
+}
+
+// reshare keeps the slots of the rules that have not changed. One that is dropped may still deliver
+// a decision, which the ledger takes if it is the first.
+func (r *Ruler) reshare(rules *rule.Set, owners []string) {
+	old := map[rule.ID]*slot{}
+	for _, s := range *r.share.Load() {
+		old[s.rule.ID] = s
+	}
+	var share []*slot
+	for _, each := range rules.Rules {
+		if each.Records || alert.Owner(each.ID, owners) != r.cfg.Name {
+			continue
+		}
+		expr, _ := rules.Views.Expand(each.Expr) // Edits are checked.
+		s := old[each.ID]
+		if s == nil || s.rule.Spec != each.Spec || s.expr != expr {
+			s = &slot{rule: each, expr: expr}
+		}
+		share = append(share, s)
+	}
+	r.share.Store(&share)
+}
+
+// dispatch queues the slots that are ready, and returns how long it will be until more may be.
+func (r *Ruler) dispatch(shards []*shard.Shard) time.Duration {
+	now := time.Now().UnixMilli()
+	next := now + idleFor.Milliseconds()
+	for _, s := range *r.share.Load() {
+		if s.busy.Load() {
+			continue
+		}
+		if s.due <= now && (s.watch.Load() == nil || r.ready(s, shards, now)) {
+			s.busy.Store(true)
+			r.hand(r.fast, s)
+		} else {
+			next = min(next, s.due)
+		}
+	}
+	return max(millis(next-now), pollEvery)
+}
+
+func (r *Ruler) ready(s *slot, shards []*shard.Shard, now int64) bool {
+	state := r.state(s.rule.ID)
+	if state == nil {
+		return false
+	}
+	step := s.rule.Next(state.Last)
+	if s.due = step + s.rule.Group.Offset; s.due > now {
+		return false
+	}
+	complete := s.watch.Load().Complete(shards, step)
+	if !complete {
+		s.incomplete = now
+	}
+	return complete
+}
+
+// hand never waits. A queue has room for every rule, so it is full only of slots that were dropped.
+func (r *Ruler) hand(queue chan<- *slot, s *slot) {
+	select {
+	case queue <- s:
+	default:
+		s.release(retryAfter)
+	}
+}
+
+func (s *slot) release(rest time.Duration) {
+	s.due = time.Now().Add(rest).UnixMilli()
+	s.busy.Store(false)
+}
+
+// work has two pools, so that rules which wait for the exact path hold up none that summaries decide.
+func (r *Ruler) work(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	pool := func(workers int, queue <-chan *slot, source certificate.Source) {
+		for range workers {
+			wg.Go(func() {
+				for {
+					select {
+					case s := <-queue:
+						r.evaluate(ctx, s, source)
+					case <-ctx.Done():
+						return
+					}
+				}
+			})
+		}
+	}
+	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, certificate.Summary)
+	pool(exactWorkers, r.slow, certificate.Auto)
+}
+
+func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {
+	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
+	defer cancel()
+	watch, state := s.watch.Load(), r.state(s.rule.ID)
+	if watch == nil || state == nil {
+		r.prepare(ctx, s)
+		return
+	}
+	if _, builtin := watch.Builtin(); builtin {
+		source = certificate.Auto // It reads no raw samples.
+	}
+	var err error
+	s.decision, err = r.evaluator.decide(ctx, s.rule, state, source, time.Now().UnixMilli())
+	switch {
+	case err == nil:
+		r.hand(r.decided, s)
+	case errors.Is(err, errNeedsExact):
+		r.hand(r.slow, s)
+	default:
+		s.release(retryAfter)
+	}
+}
+
+// prepare is a worker's job, since finding a rule's producers can take milliseconds.
+func (r *Ruler) prepare(ctx context.Context, s *slot) {
+	shards, err := r.cfg.Engine.Shards(ctx)
+	var watch *query.Watch
+	if err == nil {
+		watch, err = r.cfg.Engine.Watch(shards, s.expr)
+	}
+	if err != nil {
+		s.release(retryAfter)
+		return
+	}
+	s.watch.Store(watch)
+	s.release(0)
+}

@@ -1,0 +1,163 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/alert"
+	"vouch/internal/engine"
+	"vouch/internal/query"
+	"vouch/internal/roster"
+)
+
+const (
+	// presenceEvery is the spacing of the samples of presence. There is one at each change too.
+	presenceEvery = 15_000
+	ongoing       = math.MaxInt64
+)
+
+// A timeline is a series whose samples are made up when they are read.
+type timeline struct {
+	labels labels.Labels
+	spells []spell // in order, and not overlapping
+}
+
+// A spell is one value from a time until before another, sampled at its start and at multiples of every.
+type spell struct {
+	from, until, every int64
+	value              float64
+}
+
+// points returns the samples from mint to maxt, with a stale marker wherever the series stops.
+func (t timeline) points(mint, maxt int64) (points []promql.FPoint) {
+	for i, s := range t.spells {
+		for at := max(s.from, (mint+s.every-1)/s.every*s.every); at < s.until && at <= maxt; at += s.every - at%s.every {
+			if at >= mint {
+				points = append(points, promql.FPoint{T: at, F: s.value})
+			}
+		}
+		if stops := i+1 == len(t.spells) || t.spells[i+1].from > s.until; stops && mint <= s.until && s.until <= maxt {
+			points = append(points, promql.FPoint{T: s.until, F: math.Float64frombits(value.StaleNaN)})
+		}
+	}
+	return points
+}
+
+// add drops what an earlier spell already covers, such as a twin rule's alert.
+func (t *timeline) add(s spell) {
+	if len(t.spells) > 0 {
+		s.from = max(s.from, t.spells[len(t.spells)-1].until)
+	}
+	if s.from < s.until {
+		t.spells = append(t.spells, s)
+	}
+}
+
+// timelines returns the series of one of the cluster's own metrics, as far as they matter from mint on.
+func (r *Ruler) timelines(ctx context.Context, name string, mint int64) ([]timeline, error) {
+	switch name {
+	case query.Alerts:
+		return alertTimelines(r.Ledger(), mint), nil
+	case query.ServerUp:
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		return serverTimelines(r.ledger, r.cfg.Members), nil
+	}
+	shards, err := r.cfg.Engine.Shards(ctx)
+	var all []timeline
+	for _, s := range shards {
+		s.Roster().Presence(mint, r.cfg.Overdue.Milliseconds(), func(c *roster.Catalog, changes []roster.Change) {
+			if t := presenceTimeline(name, changes); len(t.spells) > 0 {
+				t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(labels.MetricName, name).Labels()
+				all = append(all, t)
+			}
+		})
+	}
+	return all, err
+}
+
+func presenceTimeline(name string, changes []roster.Change) (t timeline) {
+	for i, c := range changes {
+		s := spell{from: c.At, until: ongoing, every: presenceEvery}
+		if i+1 < len(changes) {
+			s.until = changes[i+1].At
+		}
+		if (name == query.ProducerUp) == (c.State == roster.Live) {
+			s.value = 1
+		}
+		if c.State == roster.Absent || c.State == roster.Live && name == query.ProducerUp {
+			t.add(s)
+		}
+	}
+	return t
+}
+
+func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
+	if len(l.States) == 0 {
+		return nil // There are no heartbeats.
+	}
+	for _, name := range members {
+		t := timeline{labels: labels.FromStrings(labels.MetricName, query.ServerUp, "server", name)}
+		until := func(end int64, up float64) { t.add(spell{l.Began, end, presenceEvery, up}) }
+		until(l.Began+alert.Silence, 1)
+		if s, heard := l.Servers[name]; heard {
+			until(s.First, 0)
+			for _, gap := range s.Gaps {
+				until(gap.From, 1)
+				until(gap.To, 0)
+			}
+			until(s.Heard+alert.Silence, 1)
+		}
+		until(ongoing, 0)
+		all = append(all, t)
+	}
+	return all
+}
+
+func alertTimelines(l *alert.Ledger, mint int64) []timeline {
+	type phase struct {
+		labels labels.Labels
+		spell
+	}
+	var phases []phase
+	add := func(e *alert.Episode, name string, from, until int64) {
+		b := labels.NewBuilder(e.Labels).Set(labels.MetricName, query.Alerts).Set("alertstate", name)
+		phases = append(phases, phase{b.Labels(), spell{from, until, e.Interval, 1}})
+	}
+	episode := func(e *alert.Episode, until int64) {
+		if e.FiredAt != 0 {
+			add(e, "firing", e.FiredAt, until)
+			until = e.FiredAt
+		}
+		if e.ActiveAt < until {
+			add(e, "pending", e.ActiveAt, until)
+		}
+	}
+	for _, e := range l.Ended {
+		if e.EndedAt >= mint {
+			episode(e, e.EndedAt)
+		}
+	}
+	for id, s := range l.States {
+		for _, a := range s.Alerts {
+			episode(alert.EpisodeOf(l.Rules().Alerting[id], a), ongoing)
+		}
+	}
+	slices.SortFunc(phases, func(a, b phase) int {
+		return cmp.Or(labels.Compare(a.labels, b.labels), cmp.Compare(a.from, b.from))
+	})
+	var all []timeline
+	for _, p := range phases {
+		if len(all) == 0 || !labels.Equal(all[len(all)-1].labels, p.labels) {
+			all = append(all, timeline{labels: p.labels})
+		}
+		all[len(all)-1].add(p.spell)
+	}
+	return all
+}

@@ -1,0 +1,152 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/notifier"
+
+	"vouch/internal/alert"
+	"vouch/internal/certificate"
+)
+
+const (
+	speakEvery  = 500 * time.Millisecond
+	resendEvery = 30 * time.Second
+	retryEvery  = 3 * time.Second // while an Alertmanager does not take what it is sent
+	// validFor is how long Alertmanager keeps an alert firing with no word from us. Prometheus's four
+	// minutes would let an outage of Vouch resolve everything.
+	validFor = time.Hour
+	// The blind alert may come from a server that nobody can take over from, so it lapses sooner.
+	blindValidFor = 4 * resendEvery
+)
+
+// A speaker sends what the ledger says, and nothing that has not been committed.
+type speaker struct {
+	*Ruler
+	sender   *sender
+	resentAt time.Time // zero while another server speaks
+	blind    *notifier.Alert
+	blindAt  time.Time // when that was sent
+}
+
+func (r *Ruler) speak(ctx context.Context) {
+	if !r.notifies() {
+		return
+	}
+	sender, err := r.startSender()
+	if err != nil {
+		r.cfg.Logger.Error("cannot notify Alertmanager; correct --alerting-config", "err", err)
+		return
+	}
+	defer sender.close()
+	s := speaker{Ruler: r, sender: sender}
+	busy := func(l *alert.Ledger) bool { return len(l.States)+len(r.outbox) > 0 || s.blind != nil }
+	for r.await(ctx, busy) == nil && sleep(ctx, speakEvery, r.news) {
+		s.round(time.Now())
+	}
+}
+
+func (s *speaker) round(now time.Time) {
+	speaking := s.speaking()
+	s.mu.Lock()
+	episodes := s.outbox
+	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
+	speaking, s.outbox = speaking || len(s.ledger.States) == 0, nil
+	if since := now.Sub(s.resentAt); speaking && (since > resendEvery || since > retryEvery && s.sender.failed.Swap(false)) {
+		episodes, s.resentAt = standing(s.ledger, now), now
+	}
+	blindness := s.ledger.Blindness(now.UnixMilli())
+	s.mu.Unlock()
+
+	// A server that is cut off cannot tell whether anybody else is deciding.
+	s.reportBlindness(blindness, speaking || s.unconfirmed() > millis(alert.BlindAfter), now)
+	if !speaking {
+		s.resentAt = time.Time{}
+		return
+	}
+	// Alertmanager orders an alert's updates by when they arrive, so a batch must have only the last.
+	newest := map[uint64]*notifier.Alert{}
+	for _, e := range episodes {
+		newest[e.Key()] = s.notification(e, now)
+	}
+	batch := make([]*notifier.Alert, 0, len(newest))
+	for _, a := range newest {
+		batch = append(batch, a)
+	}
+	s.sender.Send(batch...)
+}
+
+// standing returns the alerts whose end Alertmanager may not have heard of, and then all that fire.
+func standing(l *alert.Ledger, now time.Time) (all []*alert.Episode) {
+	for _, e := range l.Ended {
+		if e.FiredAt != 0 && now.Sub(time.UnixMilli(e.EndedAt)) < validFor {
+			all = append(all, e)
+		}
+	}
+	for id, s := range l.States {
+		for _, a := range s.Alerts {
+			if a.FiredAt != 0 {
+				all = append(all, alert.EpisodeOf(l.Rules().Alerting[id], a))
+			}
+		}
+	}
+	return all
+}
+
+func (s *speaker) notification(e *alert.Episode, now time.Time) *notifier.Alert {
+	v, notes := e.Evidence, labels.NewBuilder(e.Annotations)
+	absent := strings.Join(v.Absent, ", ")
+	if more := v.AbsentCount - len(v.Absent); more > 0 {
+		absent += fmt.Sprintf(" and %d more", more)
+	}
+	ask := url.Values{"query": {e.Expr}, "time": {strconv.FormatFloat(certificate.Seconds(v.Step), 'f', -1, 64)}}
+	link := s.link("query?" + ask.Encode())
+	notes.Set("vouch_source", string(v.Source)).Set("vouch_watermark", clock(int64(v.Watermark*1000))).
+		Set("vouch_absent", cmp.Or(absent, "none")).Set("vouch_answer", link+"&cut="+v.Cut)
+	if e.UnknownSince != 0 {
+		notes.Set("vouch_unknown_since", clock(e.UnknownSince))
+	}
+	a := &notifier.Alert{Labels: e.Labels, Annotations: notes.Labels(), StartsAt: time.UnixMilli(e.FiredAt), EndsAt: now.Add(validFor), GeneratorURL: link}
+	if e.EndedAt != 0 {
+		a.EndsAt = time.UnixMilli(e.EndedAt)
+	}
+	return a
+}
+
+// reportBlindness goes past the log, which may be the trouble. Every server works it out alike, so
+// the next speaker carries on.
+func (s *speaker) reportBlindness(b alert.Blindness, send bool, now time.Time) {
+	if s.blind != nil && s.blind.Labels.Get("cause") != string(b.Cause) {
+		ended := *s.blind
+		if ended.EndsAt = now; send || !s.blindAt.IsZero() {
+			s.sender.Send(&ended)
+		}
+		s.blind, s.blindAt = nil, time.Time{}
+	}
+	if b.Cause == "" {
+		return
+	}
+	a := b.Alert()
+	notes := labels.NewBuilder(a.Annotations).Set("vouch_reported_by", s.cfg.Name)
+	s.blind = &notifier.Alert{
+		Labels: a.Labels, Annotations: notes.Labels(),
+		StartsAt: time.UnixMilli(a.FiredAt), EndsAt: now.Add(blindValidFor), GeneratorURL: s.link("rules"),
+	}
+	if send && (now.Sub(s.blindAt) > resendEvery || s.resentAt.Equal(now)) {
+		s.sender.Send(s.blind)
+		s.blindAt = now
+	}
+}
+
+func (s *speaker) link(path string) string {
+	return strings.TrimSuffix(s.cfg.ExternalURL, "/") + "/api/v1/" + path
+}
+
+func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -1,0 +1,114 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"vouch/internal/alert"
+	"vouch/internal/plan"
+	"vouch/internal/rule"
+)
+
+const (
+	// PlanSet is the plan's set that the ruler keeps to itself.
+	PlanSet = "vouch-rules"
+
+	// Summaries reach back this far, to catch up and recheck. Older steps come from exact data.
+	alertingHistory  = 10 * time.Minute
+	recordingHistory = time.Hour
+
+	upkeepEvery = time.Second
+	trimDelay   = 10 * time.Second // after a snapshot, so that servers a little behind need not load it
+)
+
+// upkeep keeps the plan in step with the rules, and the stream short. That is the speaker's job. With
+// only recording rules there is no speaker, and every server does it.
+func (r *Ruler) upkeep(ctx context.Context) {
+	var declaredRules *rule.Set
+	var declaredPlan *plan.Plan
+	due := func(l *alert.Ledger) bool {
+		return len(l.Files) > 0 || l.Rules() != declaredRules || r.backlog >= snapshotBacklog
+	}
+	for r.await(ctx, due) == nil && sleep(ctx, upkeepEvery, nil) {
+		rules, p := r.rules.Load(), r.cfg.Control.Plan()
+		if !r.cfg.Control.Ready() || len(rules.Alerting) > 0 && !r.speaking() {
+			continue
+		}
+		round, cancel := context.WithTimeout(ctx, editTimeout)
+		err := r.compact(round)
+		if err == nil && (rules != declaredRules || p != declaredPlan) {
+			if err = r.declare(round); err == nil {
+				declaredRules, declaredPlan = rules, p
+			}
+		}
+		if cancel(); err != nil && ctx.Err() == nil {
+			r.cfg.Logger.Warn("cannot keep up the rules; retrying", "err", err)
+		}
+	}
+}
+
+// declare makes PlanSet what the rules need.
+func (r *Ruler) declare(ctx context.Context) (err error) {
+	sets := r.cfg.Control.Sets()
+	switch queries := planned(r.rules.Load(), sets); {
+	case slices.Equal(queries, sets[PlanSet]):
+	case len(queries) == 0:
+		_, err = r.cfg.Control.Delete(ctx, PlanSet)
+	default:
+		_, err = r.cfg.Control.Put(ctx, PlanSet, queries)
+	}
+	if err != nil {
+		return fmt.Errorf("the rules are saved, but not planned yet: %w", err)
+	}
+	return nil
+}
+
+// planned returns the rules' queries, and those of other sets that use recorded names, expanded.
+// The planner knows nothing of views, so that a plan depends on the control stream alone.
+func planned(rules *rule.Set, sets map[string][]plan.Query) (queries []plan.Query) {
+	seen := map[plan.Query]bool{}
+	add := func(q plan.Query, always bool) {
+		expanded, err := rules.Views.Expand(q.Expr)
+		if err == nil && (always || expanded != q.Expr) {
+			if q.Expr = expanded; !seen[q] {
+				queries, seen[q] = append(queries, q), true
+			}
+		}
+	}
+	for _, r := range rules.Rules {
+		q := plan.Query{Expr: r.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + millis(r.Group.Offset)}
+		if r.Records {
+			q.Expr, q.Range = fmt.Sprintf("{%q}", r.Name), recordingHistory
+		}
+		add(q, true)
+	}
+	for _, name := range slices.Sorted(maps.Keys(sets)) {
+		if name != PlanSet {
+			for _, q := range sets[name] {
+				add(q, false)
+			}
+		}
+	}
+	return queries
+}
+
+// compact takes a snapshot when one is due, and trims the stream behind it. Several servers may do
+// so at once: a trim spares every snapshot newer than its own.
+func (r *Ruler) compact(ctx context.Context) error {
+	r.mu.RLock()
+	due := r.backlog >= snapshotBacklog
+	r.mu.RUnlock()
+	if !due {
+		return nil
+	}
+	position, err := r.snapshot(ctx)
+	if err != nil || !sleep(ctx, trimDelay, nil) {
+		return err
+	}
+	return r.cfg.Log.Trim(ctx, Stream, position+1)
+}
+
+func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
