@@ -33,6 +33,7 @@ const (
 type outbox struct {
 	producer string
 	spool    *spool.Queue
+	random   *rand.Rand
 	logger   *slog.Logger
 
 	// scraping is set by the stream while more batches are to come.
@@ -59,19 +60,20 @@ type queued struct {
 	spooled bool
 }
 
-// A request is batches of one kind, to be sent together.
-type request struct {
+// A Request is batches of one kind, to be sent together.
+type Request struct {
+	Encoded [][]byte
+
 	kind    batch.Kind
-	encoded [][]byte
 	era     uint64
 	segment uint64 // of the spool, for a Resend
 }
 
-func newOutbox(producer string, q *spool.Queue, logger *slog.Logger) *outbox {
-	return &outbox{producer: producer, spool: q, logger: logger, nonce: newNonce(), backlog: !q.Empty()}
+func newOutbox(producer string, q *spool.Queue, random *rand.Rand, logger *slog.Logger) *outbox {
+	return &outbox{producer: producer, spool: q, random: random, logger: logger, nonce: newNonce(random), backlog: !q.Empty()}
 }
 
-func newNonce() uint64 { return rand.Uint64() | 1 }
+func newNonce(random *rand.Rand) uint64 { return random.Uint64() | 1 }
 
 // diverting reports whether new batches go to the backlog, where partials are of no use.
 func (o *outbox) diverting(now time.Time) bool { return o.backlog || now.Before(o.reopenAt) }
@@ -118,19 +120,19 @@ func (o *outbox) divert() {
 func (o *outbox) abandon() {
 	o.divert()
 	if o.epoch != 0 {
-		o.nonce = newNonce()
+		o.nonce = newNonce(o.random)
 	}
 	o.epoch, o.seq, o.layouts = 0, 0, nil
 }
 
 // next returns the request to send, or nil if there is none for now.
-func (o *outbox) next(now time.Time) *request {
+func (o *outbox) next(now time.Time) *Request {
 	if o.epoch == 0 && (o.scraping || len(o.queue) > 0) && !now.Before(o.reopenAt) {
 		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce})
 	}
 	if o.backlog {
 		if id, encoded, ok := o.spool.Oldest(); ok {
-			return &request{kind: batch.Resend, encoded: encoded, segment: id}
+			return &Request{kind: batch.Resend, Encoded: encoded, segment: id}
 		}
 		o.backlog = false
 	}
@@ -145,13 +147,13 @@ func (o *outbox) next(now time.Time) *request {
 	return nil
 }
 
-func (o *outbox) single(b batch.Batch) *request {
+func (o *outbox) single(b batch.Batch) *Request {
 	b.Producer = o.producer
-	return &request{kind: b.Kind, encoded: [][]byte{b.AppendTo(nil)}, era: o.era}
+	return &Request{kind: b.Kind, Encoded: [][]byte{b.AppendTo(nil)}, era: o.era}
 }
 
-func (o *outbox) sequenced() *request {
-	req := &request{kind: batch.Sequenced, era: o.era}
+func (o *outbox) sequenced() *Request {
+	req := &Request{kind: batch.Sequenced, era: o.era}
 	known := slices.Clone(o.layouts)
 	for i, size := 0, 0; i < len(o.queue) && size < maxRequestBytes; i++ {
 		b := o.queue[i].batch
@@ -160,8 +162,8 @@ func (o *outbox) sequenced() *request {
 			b.Samples.Layout = nil
 		}
 		known = withLayout(known, b.Samples.Digest)
-		req.encoded = append(req.encoded, b.AppendTo(nil))
-		size += len(req.encoded[i])
+		req.Encoded = append(req.Encoded, b.AppendTo(nil))
+		size += len(req.Encoded[i])
 	}
 	return req
 }

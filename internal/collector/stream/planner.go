@@ -1,12 +1,9 @@
 package stream
 
 import (
-	"context"
-	"log/slog"
 	"time"
 
 	"vouch/internal/batch"
-	"vouch/internal/collector/uplink"
 	"vouch/internal/partial"
 	"vouch/internal/plan"
 )
@@ -28,44 +25,14 @@ type planner struct {
 	evaluator *partial.Evaluator // nil if there is no plan
 	reach     int64
 
-	tag      uint64
-	expires  time.Time
-	fetching bool
-	fetched  chan fetchedPlan
-}
-
-type fetchedPlan struct {
 	tag     uint64
-	encoded []byte
-	err     error
+	expires time.Time
 }
 
-// due reports whether to fetch the plan, given a verdict's tag. If so, the caller must send the result to fetched.
-func (p *planner) due(tag uint64) bool {
-	if p.fetching || tag == p.tag && time.Now().Before(p.expires) {
-		return false
-	}
-	p.fetching = true
-	return true
-}
-
-func fetchPlan(ctx context.Context, cluster Cluster, producer string, tag uint64) fetchedPlan {
-	uplink.Sleep(ctx, uplink.Jitter(fetchDelay))
-	encoded, err := cluster.Plan(ctx, producer)
-	return fetchedPlan{tag, encoded, err}
-}
-
-func (p *planner) adopt(f fetchedPlan, logger *slog.Logger) {
-	p.fetching = false
-	if f.err != nil {
-		logger.Debug("cannot fetch the plan", "err", f.err) // the next verdict prompts another try
-		return
-	}
-	p.tag, p.expires = f.tag, time.Now().Add(uplink.Jitter(refetchEvery))
-	version, slices, err := plan.Decode(f.encoded)
+func (p *planner) load(encoded []byte) error {
+	version, slices, err := plan.Decode(encoded)
 	if err != nil {
-		logger.Warn("cannot run the plan; the cluster will summarize this producer's samples itself", "err", err)
-		return
+		return err
 	}
 	p.version, p.evaluator, p.reach = version, partial.NewEvaluator(slices), 0
 	for _, s := range slices {
@@ -73,6 +40,7 @@ func (p *planner) adopt(f fetchedPlan, logger *slog.Logger) {
 			p.reach = max(p.reach, s.Def.Reach)
 		}
 	}
+	return nil
 }
 
 // keep is how far back from the seal the window has to reach, in milliseconds.

@@ -2,8 +2,7 @@ package stream
 
 import (
 	"context"
-	"log/slog"
-	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -11,58 +10,38 @@ import (
 	"vouch/internal/collector/uplink"
 )
 
-const (
-	// period is how often a batch is cut. Steps are mostly multiples of it, so a seal on one of its
-	// boundaries completes a step as early as can be.
-	period = 5 * time.Second
-	// A cut comes between minDelay and maxDelay after its boundary.
-	minDelay, maxDelay = 50 * time.Millisecond, 350 * time.Millisecond
-	// holdMargin allows for a scrape's timestamp being taken a little before its Hold.
-	holdMargin = 20 * time.Millisecond
-	// patience is how long a cut waits for a scrape that started before its boundary.
-	patience = time.Second
-)
-
-// A stream belongs to the goroutine that runs it.
+// A stream gives a sequencer its clock and its network. It belongs to the goroutine that runs it.
 type stream struct {
-	set      *Set
-	producer string
-	inbox    *inbox
-	logger   *slog.Logger
+	*Sequencer
+	set   *Set
+	inbox *inbox
 
-	window  *window
-	outbox  *outbox
-	planner planner
-
-	era      uint64 // the outbox's, when the window last cut a batch
-	seal     int64
-	boundary time.Time // the latest that a batch was cut for
-	finished bool      // the last batch has been cut
-
-	calls   sync.WaitGroup
-	replies chan reply
-	busy    bool // a request is in flight, or a failed one is being waited out
-	backoff uplink.Backoff
+	calls    sync.WaitGroup
+	replies  chan reply
+	busy     bool // a request is in flight, or a failed one is being waited out
+	backoff  uplink.Backoff
+	plans    chan fetchedPlan
+	fetching bool
 }
 
 type reply struct {
-	request  *request
+	request  *Request
 	verdicts []batch.Verdict
 	err      error
 }
 
+type fetchedPlan struct {
+	tag     uint64
+	encoded []byte
+	err     error
+}
+
 func newStream(set *Set, producer string, in *inbox) *stream {
-	logger := set.logger.With("producer", producer)
-	boundary := time.Now().Add(-set.delay).Truncate(period)
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	sequencer := NewSequencer(producer, set.spool.Queue(producer), set.delay, time.Now(), random, set.logger.With("producer", producer))
 	return &stream{
-		set: set, producer: producer, inbox: in, logger: logger,
-		window:   newWindow(),
-		outbox:   newOutbox(producer, set.spool.Queue(producer), logger),
-		planner:  planner{fetched: make(chan fetchedPlan, 1)},
-		seal:     boundary.UnixMilli(),
-		boundary: boundary,
-		replies:  make(chan reply, 1),
-		backoff:  uplink.Backoff{Limit: 2 * time.Second},
+		Sequencer: sequencer, set: set, inbox: in,
+		replies: make(chan reply, 1), plans: make(chan fetchedPlan, 1), backoff: uplink.Backoff{Limit: 2 * time.Second},
 	}
 }
 
@@ -77,7 +56,9 @@ func (s *stream) run() {
 	)
 	defer timer.Stop()
 	for {
-		timer.Reset(s.advance(time.Now()))
+		now, last := time.Now(), s.set.stopped()
+		scrapes, limit := s.set.collect(s.inbox)
+		timer.Reset(s.Advance(now, scrapes, limit, last))
 		if ctx.Err() != nil && s.finished {
 			s.outbox.persist()
 			return
@@ -95,69 +76,21 @@ func (s *stream) run() {
 			retry = s.settle(ctx, r)
 		case <-retry:
 			s.busy = false
-		case p := <-s.planner.fetched:
-			s.planner.adopt(p, s.logger)
+		case p := <-s.plans:
+			s.adopt(p)
 		}
 	}
 }
 
-// advance takes in what has been scraped, cuts a batch if one is due, and says when to look again.
-func (s *stream) advance(now time.Time) time.Duration {
-	if s.finished {
-		return period
-	}
-	s.finished = s.set.stopped()
-	scrapes, limit := s.set.collect(s.inbox)
-	for _, scrape := range scrapes {
-		s.window.add(scrape, now)
-	}
-	inFlight := limit < math.MaxInt64
-	s.outbox.scraping = s.outbox.scraping || inFlight || len(scrapes) > 0
-
-	boundary := now.Add(-s.set.delay).Truncate(period)
-	late := now.Sub(boundary) - s.set.delay
-	target := boundary.UnixMilli()
-	switch {
-	case !s.outbox.scraping:
-	case s.finished:
-		s.cut(now, now.UnixMilli())
-		s.outbox.scraping = false
-	case boundary.After(s.boundary) && limit < target && late < patience:
-		return patience - late
-	case boundary.After(s.boundary), s.seal < target && limit > s.seal:
-		// The second case is a slow scrape ending: the seal that it held back moves at once.
-		s.cut(now, min(target, limit))
-		s.outbox.scraping = inFlight || s.window.live(now)
-	}
-	s.boundary = boundary
-	return period - late
-}
-
-func (s *stream) cut(now time.Time, seal int64) {
-	if s.era != s.outbox.era {
-		s.era = s.outbox.era
-		s.window.forget()
-	}
-	previous := s.seal
-	s.seal = max(s.seal, seal) // the clock may have been set back
-	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Plan: s.planner.version, Since: s.window.since}
-	b.Samples, b.Metadata = s.window.cut(now)
-	if !s.outbox.diverting(now) {
-		b.Partials = s.planner.partials(s.window, previous, s.seal)
-	}
-	s.window.trim(s.seal-s.planner.keep(), now)
-	s.outbox.add(fit(b, previous), now)
-}
-
 // sendNext reports false if there is nothing to send.
 func (s *stream) sendNext(ctx context.Context) bool {
-	req := s.outbox.next(time.Now())
+	req := s.Next(time.Now())
 	if req == nil {
 		return false
 	}
 	s.busy = true
 	s.calls.Go(func() {
-		verdicts, err := s.set.cluster.Send(ctx, req.encoded)
+		verdicts, err := s.set.cluster.Send(ctx, req.Encoded)
 		s.replies <- reply{req, verdicts, err}
 	})
 	return true
@@ -166,7 +99,7 @@ func (s *stream) sendNext(ctx context.Context) bool {
 // settle acts on a reply. After a failure, it returns when to try again.
 func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 	if r.err == nil {
-		r.err = s.outbox.settle(r.request, r.verdicts, time.Now())
+		r.err = s.Settle(r.request, r.verdicts, time.Now())
 	}
 	if r.err != nil {
 		if !s.backoff.Failing() && ctx.Err() == nil {
@@ -179,8 +112,23 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 	}
 	s.backoff.Reset()
 	s.busy = false
-	if last := r.verdicts[len(r.verdicts)-1]; last.Outcome == batch.Saved && s.outbox.scraping && s.planner.due(last.PlanTag) {
-		s.calls.Go(func() { s.planner.fetched <- fetchPlan(ctx, s.set.cluster, s.producer, last.PlanTag) })
+	if last := r.verdicts[len(r.verdicts)-1]; !s.fetching && s.WantsPlan(last, time.Now()) {
+		s.fetching = true
+		s.calls.Go(func() { s.fetchPlan(ctx, last.PlanTag) })
 	}
 	return nil
+}
+
+func (s *stream) fetchPlan(ctx context.Context, tag uint64) {
+	uplink.Sleep(ctx, uplink.Jitter(fetchDelay))
+	encoded, err := s.set.cluster.Plan(ctx, s.producer)
+	s.plans <- fetchedPlan{tag, encoded, err}
+}
+
+func (s *stream) adopt(p fetchedPlan) {
+	if s.fetching = false; p.err != nil {
+		s.logger.Debug("cannot fetch the plan", "err", p.err) // the next verdict prompts another try
+		return
+	}
+	s.Adopt(p.tag, p.encoded, time.Now())
 }

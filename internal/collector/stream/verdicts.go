@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vouch/internal/batch"
-	"vouch/internal/collector/uplink"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 var errUndecided = errors.New("the cluster gave no verdict in time")
 
 // settle acts on the verdicts for a request. After an error, the next request should wait.
-func (o *outbox) settle(req *request, verdicts []batch.Verdict, now time.Time) error {
+func (o *outbox) settle(req *Request, verdicts []batch.Verdict, now time.Time) error {
 	first := verdicts[0]
 	switch {
 	case first.Outcome == batch.Unknown:
@@ -43,7 +42,7 @@ func (o *outbox) settle(req *request, verdicts []batch.Verdict, now time.Time) e
 	return nil
 }
 
-func (o *outbox) settleResend(req *request, verdicts []batch.Verdict, now time.Time) error {
+func (o *outbox) settleResend(req *Request, verdicts []batch.Verdict, now time.Time) error {
 	saved := true
 	for _, v := range verdicts {
 		if v.Outcome != batch.Saved && v.Outcome != batch.Invalid {
@@ -95,7 +94,7 @@ func (o *outbox) yield(now time.Time) {
 		o.fenceWait = 0
 	}
 	o.fenceWait = min(max(2*o.fenceWait, minFenceWait), maxFenceWait)
-	o.reopenAt = now.Add(uplink.Jitter(o.fenceWait))
+	o.reopenAt = now.Add(jitter(o.random, o.fenceWait))
 	o.logger.Error("another collector has taken over this producer; samples are still saved, "+
 		"but give each collector its own value of the producer label", "reopen_at", o.reopenAt)
 	o.abandon()

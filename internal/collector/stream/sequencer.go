@@ -1,0 +1,126 @@
+package stream
+
+import (
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"vouch/internal/batch"
+	"vouch/internal/collector/spool"
+)
+
+const (
+	// period is how often a batch is cut. Steps are mostly multiples of it, so a seal on one of its
+	// boundaries completes a step as early as can be.
+	period = 5 * time.Second
+	// A cut comes between minDelay and maxDelay after its boundary.
+	minDelay, maxDelay = 50 * time.Millisecond, 350 * time.Millisecond
+	// holdMargin allows for a scrape's timestamp being taken a little before its Hold.
+	holdMargin = 20 * time.Millisecond
+	// patience is how long a cut waits for a scrape that started before its boundary.
+	patience = time.Second
+)
+
+// A Sequencer makes all the decisions of one producer's stream. It has no clock, network or
+// goroutine, and takes its randomness from the caller, so a simulation can replay it from a seed.
+type Sequencer struct {
+	producer string
+	delay    time.Duration // from each boundary to its cut
+	random   *rand.Rand
+	logger   *slog.Logger
+
+	window  *window
+	outbox  *outbox
+	planner planner
+
+	era      uint64 // the outbox's, when the window last cut a batch
+	seal     int64
+	boundary time.Time // the latest that a batch was cut for
+	finished bool      // the last batch has been cut
+}
+
+// NewSequencer starts with whatever an earlier run left in the producer's queue.
+func NewSequencer(producer string, q *spool.Queue, delay time.Duration, now time.Time, random *rand.Rand, logger *slog.Logger) *Sequencer {
+	boundary := now.Add(-delay).Truncate(period)
+	return &Sequencer{
+		producer: producer, delay: delay, random: random, logger: logger,
+		window: newWindow(), outbox: newOutbox(producer, q, random, logger),
+		seal: boundary.UnixMilli(), boundary: boundary,
+	}
+}
+
+// Advance takes in what has been scraped, cuts a batch if one is due, and says when to look again.
+// Every sample still to come is after limit, which is less than math.MaxInt64 only while a scrape
+// is in flight. With last, it cuts the last batch, after which the producer signs off.
+func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last bool) time.Duration {
+	if s.finished {
+		return period
+	}
+	s.finished = last
+	for _, scrape := range scrapes {
+		s.window.add(scrape, now)
+	}
+	inFlight := limit < math.MaxInt64
+	s.outbox.scraping = s.outbox.scraping || inFlight || len(scrapes) > 0
+
+	boundary := now.Add(-s.delay).Truncate(period)
+	late := now.Sub(boundary) - s.delay
+	target := boundary.UnixMilli()
+	switch {
+	case !s.outbox.scraping:
+	case s.finished:
+		s.cut(now, now.UnixMilli())
+		s.outbox.scraping = false
+	case boundary.After(s.boundary) && limit < target && late < patience:
+		return patience - late
+	case boundary.After(s.boundary), s.seal < target && limit > s.seal:
+		// The second case is a slow scrape ending: the seal that it held back moves at once.
+		s.cut(now, min(target, limit))
+		s.outbox.scraping = inFlight || s.window.live(now)
+	}
+	s.boundary = boundary
+	return period - late
+}
+
+func (s *Sequencer) cut(now time.Time, seal int64) {
+	if s.era != s.outbox.era {
+		s.era = s.outbox.era
+		s.window.forget()
+	}
+	previous := s.seal
+	s.seal = max(s.seal, seal) // the clock may have been set back
+	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Plan: s.planner.version, Since: s.window.since}
+	b.Samples, b.Metadata = s.window.cut(now)
+	if !s.outbox.diverting(now) {
+		b.Partials = s.planner.partials(s.window, previous, s.seal)
+	}
+	s.window.trim(s.seal-s.planner.keep(), now)
+	s.outbox.add(fit(b, previous), now)
+}
+
+// Next returns the request to send, or nil if there is none for now. One may be in flight at a time.
+func (s *Sequencer) Next(now time.Time) *Request { return s.outbox.next(now) }
+
+// Settle acts on the verdicts for a request. After an error, the next request should wait.
+func (s *Sequencer) Settle(req *Request, verdicts []batch.Verdict, now time.Time) error {
+	return s.outbox.settle(req, verdicts, now)
+}
+
+// WantsPlan reports whether to fetch the plan, given the last verdict of a settled request.
+func (s *Sequencer) WantsPlan(v batch.Verdict, now time.Time) bool {
+	return v.Outcome == batch.Saved && s.outbox.scraping && (v.PlanTag != s.planner.tag || !now.Before(s.planner.expires))
+}
+
+// Adopt takes up a plan that was fetched on seeing a verdict with this tag.
+func (s *Sequencer) Adopt(tag uint64, encoded []byte, now time.Time) {
+	s.planner.tag, s.planner.expires = tag, now.Add(jitter(s.random, refetchEvery))
+	if err := s.planner.load(encoded); err != nil {
+		s.logger.Warn("cannot run the plan; the cluster will summarize this producer's samples itself", "err", err)
+	}
+}
+
+// jitter returns between a half and one and a half times d.
+func jitter(random *rand.Rand, d time.Duration) time.Duration {
+	return d/2 + time.Duration(random.Int64N(int64(d)))
+}
