@@ -89,7 +89,8 @@ func (a *attempt) inspect(ctx context.Context) {
 	if e.Unplannable != nil {
 		return
 	}
-	if a.grid.Step == 0 {
+	// A cut fixes the watermark too, so that the same request gives the same answer from either source.
+	if a.grid.Step == 0 && (a.req.Cut == "" || a.req.Source == certificate.Summary) {
 		a.alignInstant()
 	}
 	if l := a.query.lists; l != nil {

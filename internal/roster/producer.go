@@ -46,7 +46,8 @@ type Producer struct {
 	recatalog  bool
 	repaired   bool
 
-	history   []Standing // published, guarded by the roster's lock, like late
+	history   []Standing // published, guarded by the roster's lock, like the next two
+	editions  []edition
 	late      []lateRun
 	lateCount atomic.Uint64 // of all runs ever added
 }

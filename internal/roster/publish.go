@@ -15,6 +15,7 @@ import (
 type Standing struct {
 	position      uint64
 	Seal, Through int64
+	forgotten     int64
 	interval      int32
 	State         State
 	repaired      bool
@@ -34,9 +35,10 @@ type Catalog struct {
 	// Common holds the labels that all the series share, which say what kind of host this is.
 	Common labels.Labels
 
-	names   []labels.Labels
-	entries []catalogEntry
-	gaps    []batch.Span
+	names      []labels.Labels
+	entries    []catalogEntry
+	gaps       []batch.Span
+	renumbered uint64
 }
 
 type catalogEntry struct {
@@ -51,7 +53,7 @@ func metricHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 func (c *Catalog) Names() []labels.Labels { return c.names }
 
 func (p *Producer) catalog() *Catalog {
-	c := &Catalog{ID: p.ID, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)), gaps: p.gaps}
+	c := &Catalog{ID: p.ID, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)), gaps: p.gaps, renumbered: p.renumbered}
 	var common []labels.Label
 	for i, l := range p.names {
 		s := &p.series[i]
@@ -95,21 +97,35 @@ func (r *Roster) Publish() {
 		if now.producer != nil {
 			p.history = append(p.history, now.Standing)
 		}
-		now.producer, now.Standing = p, Standing{r.position, p.seal, p.through, int32(p.interval), p.state, p.repaired}
+		now.producer, now.Standing = p, Standing{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}
 		if now.earliest = p.earliest; catalogs[i] != nil {
+			if now.catalog != nil {
+				p.editions = append(p.editions, newEdition(r.position, now.catalog, catalogs[i]))
+				if now.catalog.renumbered != p.renumbered {
+					r.forgotAt = r.position
+				}
+			}
 			now.catalog, r.changes.producers = catalogs[i], append(r.changes.producers, int32(p.Index))
 		}
 		p.touched, p.recatalog, r.forgotten = false, false, max(r.forgotten, p.forgotten)
-		for len(p.history) > 1 && p.history[1].position <= r.oldest {
-			p.history = p.history[1:]
-		}
-		for len(p.late) > 0 && p.late[0].position <= r.oldest {
-			p.late = p.late[1:]
-		}
+		p.expire(r.oldest)
 	}
 	r.touched = r.touched[:0]
 	if extra := len(r.changes.producers) - len(r.producers); extra > len(r.producers) { // By then a full scan is no slower.
 		r.changes = changeLog{r.changes.dropped + extra, slices.Clone(r.changes.producers[extra:])}
+	}
+}
+
+// expire drops what only positions before oldest would need.
+func (p *Producer) expire(oldest uint64) {
+	for len(p.history) > 1 && p.history[1].position <= oldest {
+		p.history = p.history[1:]
+	}
+	for len(p.editions) > 0 && p.editions[0].replaced <= oldest {
+		p.editions[0], p.editions = edition{}, p.editions[1:]
+	}
+	for len(p.late) > 0 && p.late[0].position <= oldest {
+		p.late = p.late[1:]
 	}
 }
 

@@ -44,7 +44,7 @@ func (g *Reading) Reset() {
 // Read adds the scope's producers, as they were at a position, to a reading. reads is the span of
 // samples that the query covers.
 func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) error {
-	members := s.refresh(r)
+	members := s.membersAt(r, position)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	now, ok := r.at(position)
@@ -52,14 +52,15 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) e
 		return ErrExpired
 	}
 	g.Watermark, g.Clock = min(g.Watermark, now.clock), max(g.Clock, now.clock)
+	g.Watermark = min(g.Watermark, r.forgottenSeal(position, reads.From))
 	for _, m := range members {
 		p := &r.published[m.producer]
 		standing, ok := p.at(position)
 		if !ok || m.since > position || standing.State == Retired {
 			continue
 		}
-		a := Absentee{Catalog: p.catalog, State: standing.State, Through: standing.Through, Gone: -batch.Never}
-		for _, gap := range p.catalog.gaps {
+		a := Absentee{Catalog: p.catalogAt(position), State: standing.State, Through: standing.Through, Gone: -batch.Never}
+		for _, gap := range a.gaps {
 			if gap.From < reads.To && gap.To > reads.From {
 				a.Missing = append(a.Missing, gap)
 			}
@@ -70,7 +71,7 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) e
 				g.Repaired++
 			}
 			if a.Missing == nil {
-				g.Complete = append(g.Complete, p.catalog)
+				g.Complete = append(g.Complete, a.Catalog)
 				continue
 			}
 		} else {
@@ -96,6 +97,19 @@ func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps 
 		standing, ok := p.at(position)
 		return ok && m.since <= position && standing.Through > span.From && p.earliest <= span.To
 	}), r.forgotten
+}
+
+// forgottenSeal returns the lowest seal among the live producers that have forgotten series with
+// samples after a time. No scope can tell whether those match, and summaries hold a live producer
+// only up to its seal, so a query that reaches that far back must wait for all of them.
+func (r *Roster) forgottenSeal(position uint64, after int64) int64 {
+	seal := -batch.Never
+	for i := 0; r.forgotten > after && i < len(r.published); i++ {
+		if s, ok := r.published[i].at(position); ok && s.State == Live && s.forgotten > after {
+			seal = min(seal, s.Seal)
+		}
+	}
+	return seal
 }
 
 // Catalog returns a producer's newest published catalog, or nil.

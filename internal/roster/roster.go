@@ -76,6 +76,7 @@ type Roster struct {
 	forgotten int64 // the newest sample of any series that is in no catalog any more
 	moments   []moment
 	oldest    uint64 // the first position that can still be read
+	forgotAt  uint64 // the last at which series were forgotten
 }
 
 // A moment is the shard at a published position.
@@ -87,7 +88,7 @@ type moment struct {
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
-	return &Roster{label: label, rules: DefaultRules(), away: map[*Producer]struct{}{},
+	return &Roster{label: label, rules: DefaultRules(), forgotten: batch.Never, away: map[*Producer]struct{}{},
 		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}}
 }
 
