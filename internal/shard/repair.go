@@ -40,9 +40,13 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 		w.next = min(w.next, partial.Floor(span.To, step)+step)
 		for at := partial.Floor(span.From, step) + step; at <= span.To && len(sent) > 0; at += step {
 			part := sent[sentKey{t.Slice.ID, at}]
-			if part == nil || !s.accept(w, t, part, b.Since) {
+			if part == nil {
+				break
+			} else if !s.accept(w, t, part, b.Since) {
+				s.work.rejected.Add(1)
 				break
 			}
+			s.work.accepted.Add(1)
 			rest.From, vouched = at, true
 		}
 		return rest
@@ -50,6 +54,9 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 		repaired = true
 		s.addAll(t, g, r)
 	})
+	if repaired {
+		s.work.repairs.Add(1)
+	}
 	if repaired || vouched {
 		p.SetRepaired(repaired)
 	}
@@ -90,6 +97,7 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 // revise calls save, which adds samples under steps that are already summarized, and replaces the
 // producer's partials there. The old ones are not kept, but computed again before the samples land.
 func (s *Shard) revise(w *worker, samples []roster.Sample, span batch.Span, save func()) error {
+	s.work.revisions.Add(1)
 	changed := func(series int32) bool {
 		_, ok := slices.BinarySearchFunc(samples, series, func(s roster.Sample, i int32) int { return int(s.Series - i) })
 		return ok
@@ -140,6 +148,7 @@ func (s *Shard) rebuild() error {
 		return nil
 	}
 	defer clear(s.rebuilds)
+	s.work.rebuilds.Add(uint64(len(s.rebuilds)))
 	for t, span := range s.rebuilds {
 		for g, i := partial.Steps(span.From, span.To, t.slice.Def.Step), 0; i < g.Len() && !t.closed; i++ {
 			s.set(t, s.edit(t, g.At(i)), nil)

@@ -52,6 +52,7 @@ type Shard struct {
 	job         *job
 	bytes       int64
 	tidied      int64
+	work        workCounters
 	merger      partial.Merger
 	scratch     partial.Rows
 

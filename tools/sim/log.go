@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"cmp"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/batch"
+	"vouch/internal/shard"
+)
+
+// verdictWait is how long a sender waits before it takes a batch's fate as unknown.
+const verdictWait = 8 * second
+
+// A log is one shard's records, which the real log is trusted to keep in one order.
+type log struct {
+	*world
+	shard   int
+	records []*record
+	down    bool
+	digests map[uint64]uint64 // of the checkpoint that the first replica had at a position
+}
+
+type record struct {
+	time    int64
+	writer  *replica
+	call    *call // nil in a tick
+	decided []batch.Verdict
+}
+
+// A call is batches of one producer, on their way to a verdict.
+type call struct {
+	encoded [][]byte
+	batches []*batch.Batch
+	reply   func([]batch.Verdict) // with nil if none came
+	lossy   bool                  // the verdicts do not reach the sender
+	done    bool
+}
+
+func (l *log) append(r *record) {
+	if !l.down {
+		r.time, l.records = l.now, append(l.records, r)
+		l.oracle.Record(l.shard, l.now)
+	}
+}
+
+// send takes batches to any server, and calls reply once. They may still arrive after that.
+func (w *world) send(encoded [][]byte, over link, reply func([]batch.Verdict)) {
+	c := &call{encoded: encoded, reply: reply, lossy: w.chance(over.lostAcks)}
+	for _, e := range encoded {
+		b := new(batch.Batch)
+		w.must(b.Decode(e))
+		w.must(w.oracle.Sent(b))
+		c.batches = append(c.batches, b)
+	}
+	if over.cut {
+		w.after(second, func() { c.finish(nil) })
+		return
+	}
+	deliver := func() {
+		r := cmp.Or(over.to, w.entry()).replicas[batch.ShardOf(c.batches[0].Producer, w.shards)]
+		if r == nil || r.log.down {
+			c.finish(nil)
+		} else {
+			r.log.append(&record{writer: r, call: c})
+		}
+	}
+	w.after(over.delay+w.between(1, 40), deliver)
+	if w.chance(over.echoes) {
+		w.after(w.between(50, 40*second), deliver)
+	}
+	w.after(over.delay+verdictWait, func() { c.finish(nil) })
+}
+
+// entry chooses a server for a request. Senders learn to avoid one that is not keeping up.
+func (w *world) entry() *server {
+	s := pick(w, w.servers...)
+	for _, other := range w.servers {
+		if !s.leased() && other.leased() {
+			s = other
+		}
+	}
+	return s
+}
+
+// A link is a sender's network.
+type link struct {
+	to               *server // nil for any
+	cut              bool
+	delay            int64
+	lostAcks, echoes float64 // chances; an echo is a request that arrives again, much later
+}
+
+func (c *call) finish(verdicts []batch.Verdict) {
+	if !c.done {
+		c.done = true
+		c.reply(verdicts)
+	}
+}
+
+// acknowledge gives a call its verdicts.
+func (w *world) acknowledge(c *call, verdicts []batch.Verdict) {
+	for i, v := range verdicts {
+		if v.Outcome == batch.Saved {
+			w.oracle.Acknowledged(c.batches[i])
+		}
+	}
+	if c.lossy {
+		verdicts = nil
+	}
+	w.after(1, func() { c.finish(verdicts) })
+}
+
+// agree shows the oracle the first verdicts on a record, and holds other replicas' to those.
+func (l *log) agree(position uint64, verdicts []batch.Verdict) {
+	r := l.records[position-1]
+	for i, v := range verdicts {
+		if v.PlanTag = 0; i == len(r.decided) {
+			r.decided = append(r.decided, v)
+			l.must(l.oracle.Decided(r.call.batches[i], position, v))
+			l.reached[outcomes[v.Outcome]]++
+		} else if v != r.decided[i] {
+			l.fail("replicas of shard %d disagree at position %d: %+v and %+v", l.shard, position, r.decided[i], v)
+		}
+	}
+}
+
+var outcomes = map[batch.Outcome]string{batch.Saved: "saved", batch.UnknownLayout: "unknown layout", batch.Gap: "gap", batch.Fenced: "fenced"}
+
+// compare holds a replica's checkpoint to the one that another had at the same position.
+func (l *log) compare(core *shard.Shard) {
+	digest := xxhash.Sum64(core.Checkpoint())
+	if first, ok := l.digests[core.Position()]; ok && first != digest {
+		l.fail("replicas of shard %d have different checkpoints at position %d", l.shard, core.Position())
+	} else if ok {
+		l.reached["checkpoints compared"]++
+	}
+	l.digests[core.Position()] = digest
+}

@@ -1,0 +1,271 @@
+package oracle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+)
+
+// Judged says, in place of an analysis of the query, what its coverage is judged on.
+type Judged uint8
+
+// The ways.
+const (
+	Groups   Judged = iota // a result is fed by the series that have its labels
+	Presence               // nothing is ever withheld
+	Loosely                // what is withheld need only be declared
+)
+
+// A Query is what a client asked.
+type Query struct {
+	Expr             string
+	Judged           Judged
+	Start, End, Step int64
+	Now              int64
+	Grain            int64 // the coarsest step that an instant may be moved back to
+	MaxStaleness     int64
+	MinCoverage      float64
+}
+
+// An Answer is what the client got.
+type Answer struct {
+	Positions []uint64 // of each shard on the server that answered
+	Values    Values
+	certificate.Certificate
+}
+
+// A check is of one answer. Its Query has the times that the answer should cover.
+type check struct {
+	Query
+	Answer
+	selectors [][]*labels.Matcher
+	views     []*view
+	watermark int64
+	named     map[string]certificate.Absent
+}
+
+// Check holds an answer, or a refusal as stale or incomplete, to the promises.
+func (o *Oracle) Check(q Query, a Answer) error {
+	expr, err := language.ParseExpr(q.Expr)
+	if err != nil {
+		return err
+	}
+	c := &check{Query: q, Answer: a, selectors: parser.ExtractSelectors(expr), watermark: millis(a.Watermark), named: map[string]certificate.Absent{}}
+	c.views = o.views(a.Positions, c.selectors)
+	for _, p := range a.Producers.Absent {
+		c.named[p.ID] = p
+	}
+	if err := errors.Join(c.checkFresh(o), c.checkProducers()); err != nil || a.Refused == certificate.Stale {
+		return err
+	}
+	if c.End = min(c.End, c.watermark); c.Step == 0 {
+		c.Start = c.End
+	} else if c.End < c.Start {
+		return nil
+	}
+	return errors.Join(c.checkAcknowledged(), c.checkWatermark(), c.checkValues())
+}
+
+func millis(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }
+
+// checkFresh bounds the watermark by the request, and by the time for which anyone may be waited for.
+func (c *check) checkFresh(o *Oracle) error {
+	if stale := min(c.End, c.Now)-c.watermark > c.Query.MaxStaleness; stale != (c.Refused == certificate.Stale) {
+		return fmt.Errorf("the watermark is %d, and the refusal %q", c.watermark, c.Refused)
+	}
+	least := int64(math.MaxInt64)
+	for shard, position := range c.Positions {
+		now := o.logs[shard][position]
+		if c.watermark > now.clock {
+			return fmt.Errorf("the watermark %d is ahead of the log's time %d", c.watermark, now.clock)
+		}
+		if least = min(least, now.clock-o.limits.Overdue-2000); now.clock-now.since < o.limits.Overdue+2000 {
+			least = batch.Never
+		}
+	}
+	if c.Step == 0 {
+		least -= c.Grain
+	}
+	if c.watermark < least {
+		return fmt.Errorf("the watermark %d is held back by more than anyone may be overdue", c.watermark)
+	}
+	return nil
+}
+
+func (c *check) checkProducers() error {
+	least, most := 0, 0
+	for _, v := range c.views {
+		a, named := c.named[v.id]
+		away := named && a.State != "gap"
+		switch {
+		case len(v.matching) == 0 || v.mustBeRetired():
+			if named {
+				return fmt.Errorf("%s is named, but is retired or cannot match", v.id)
+			}
+			continue
+		case named && millis(a.Through) != v.through:
+			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.through)
+		case away && v.punctual():
+			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
+		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down):
+			return fmt.Errorf("%s is called %s, %d ms after its last sample", v.id, a.State, v.now().clock-v.through)
+		case !away && v.known() && v.overdue():
+			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
+		case named && !away && !slices.ContainsFunc(v.heard, func(a arrival) bool { return len(a.lost) > 0 }):
+			return fmt.Errorf("%s is said to have a gap, but has reported none", v.id)
+		}
+		if !away {
+			if most++; v.known() {
+				least++
+			}
+		}
+	}
+	if n := c.Producers.Required; n < least || n > most || c.Producers.AbsentCount != len(c.named) {
+		return fmt.Errorf("%d to %d producers should be required", least, most)
+	}
+	return nil
+}
+
+// checkAcknowledged looks for acknowledged samples that the answering server had not yet seen.
+func (c *check) checkAcknowledged() error {
+	for _, v := range c.views {
+		for _, s := range v.series {
+			missed := func(x sample) bool { return x.acked && x.position > v.position() && x.t <= c.End }
+			if i := slices.IndexFunc(s.samples, missed); i >= 0 && selected(c.selectors, s.labels) {
+				return fmt.Errorf("%s at %d was acknowledged, but is at position %d, after the cut", s.labels, s.samples[i].t, s.samples[i].position)
+			}
+		}
+	}
+	return nil
+}
+
+// checkWatermark looks for producers that pass for complete and are not.
+func (c *check) checkWatermark() error {
+	for _, v := range c.views {
+		a, named := c.named[v.id]
+		if named && a.State != "gap" || !v.known() {
+			continue
+		}
+		if c.watermark > max(v.sealed, v.through+v.rhythm) {
+			return fmt.Errorf("%s is required, but has sealed only %d, with samples up to %d", v.id, v.sealed, v.through)
+		}
+		for _, d := range v.owed {
+			if d.t >= c.Start && d.t <= c.End && !named && c.readsPresent() && selected(c.selectors, d.labels) && v.lacks(d) {
+				return fmt.Errorf("%s passes for complete without its sample of %s at %d", v.id, d.labels, d.t)
+			}
+		}
+	}
+	return nil
+}
+
+// readsPresent reports false for queries that may be shifted in time.
+func (c *check) readsPresent() bool { return c.Judged != Loosely }
+
+func (c *check) declaredWithheld(l labels.Labels, t int64) bool {
+	return slices.ContainsFunc(c.Withheld, func(w certificate.Withheld) bool {
+		for name, value := range w.Labels {
+			if l.Get(name) != value {
+				return false
+			}
+		}
+		return millis(w.From) <= t && t <= millis(w.To)
+	})
+}
+
+// checkCoverage applies the interface's rule for withholding, wherever the record leaves no doubt.
+func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
+	if c.Judged == Presence || c.MinCoverage == 0 {
+		if !shown {
+			return errors.New("it must never be withheld")
+		}
+		return nil
+	} else if c.Judged == Loosely {
+		return nil
+	}
+	var complete, missing [2]int // the least and the most
+	for _, v := range c.views {
+		feeds, sure := v.feeds(group)
+		if !feeds {
+			continue
+		}
+		a, named := c.named[v.id]
+		isComplete, isMissing := v.standing(t, named && a.State != "gap")
+		sure = sure && v.known()
+		count(&complete, isComplete, sure && !isMissing && (!named || t <= v.through+v.limits.Down))
+		count(&missing, isMissing, sure && !isComplete)
+	}
+	covered := func(complete, missing int) bool {
+		return missing == 0 || complete > 0 && (missing == 1 && c.MinCoverage < 1 || float64(complete)/float64(complete+missing) >= c.MinCoverage)
+	}
+	if shown && !covered(complete[1], missing[0]) || !shown && covered(complete[0], missing[1]) {
+		return fmt.Errorf("shown is %t with %v complete and %v missing producers", shown, complete, missing)
+	}
+	return nil
+}
+
+func count(bounds *[2]int, possible, sure bool) {
+	if possible {
+		if bounds[1]++; sure {
+			bounds[0]++
+		}
+	}
+}
+
+// feeds reports whether the producer has had series in a group, and whether it surely still has.
+func (v *view) feeds(group labels.Labels) (ever, still bool) {
+	for _, s := range v.matching {
+		inGroup := true
+		group.Range(func(l labels.Label) {
+			inGroup = inGroup && (l.Name == model.MetricNameLabel || s.labels.Get(l.Name) == l.Value)
+		})
+		ever = ever || inGroup
+		still = still || inGroup && !s.last().marker() && s.last().t == v.through && v.remembers(s)
+	}
+	return ever, still
+}
+
+// standing reports whether the producer may be complete at t, and whether it may count as missing.
+func (v *view) standing(t int64, away bool) (complete, missing bool) {
+	var lost *batch.Span
+	for _, a := range v.heard {
+		for _, span := range a.lost {
+			lost = cmp.Or(lost, &span)
+			lost.From, lost.To = min(lost.From, span.From), max(lost.To, span.To)
+		}
+	}
+	if missing = lost != nil && lost.From < t && t <= lost.To; !away {
+		return true, missing
+	}
+	if t > v.through+v.limits.Down {
+		return false, missing
+	}
+	return t <= max(v.sealed, v.through+v.rhythm), missing || t > v.surelyComplete()
+}
+
+// surelyComplete is a time up to which the producer has sealed or pushed every series.
+func (v *view) surelyComplete() int64 {
+	sealed := batch.Never
+	for _, a := range v.heard {
+		if a.kind == batch.Sequenced && a.seal <= v.log[a.position].clock+v.limits.Ahead {
+			sealed = max(sealed, a.seal)
+		}
+	}
+	t := v.through
+	for _, s := range v.saved {
+		if last := s.last(); last.pushed && !last.marker() {
+			t = min(t, last.t)
+		} else if !last.pushed {
+			t = min(t, sealed)
+		}
+	}
+	return t
+}

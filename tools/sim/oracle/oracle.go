@@ -1,0 +1,232 @@
+// Package oracle says what Vouch may answer, given only what was sent and acknowledged.
+//
+// It is written from the public interface, and shares no code with the core but the types of a
+// batch and a certificate. It keeps everything, and works each answer out from the start.
+//
+// All times are Unix milliseconds.
+package oracle
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/batch"
+)
+
+// outage is a silence of a whole log that is the cluster's fault, not the producers'.
+const outage = 2500
+
+// Limits are the configured times of the public interface.
+type Limits struct{ Overdue, Down, Retire, Late, Ahead int64 }
+
+// An Oracle is the history of one cluster.
+type Oracle struct {
+	limits    Limits
+	logs      [][]moment // by shard, then position
+	producers map[string]*producer
+	layouts   map[batch.Digest][]labels.Labels
+}
+
+// A moment is a position of a log.
+type moment struct {
+	clock    int64
+	listened int64 // for how long the log has worked, in all
+	since    int64 // when its last outage ended
+}
+
+type producer struct {
+	id       string
+	shard    int
+	series   []*series
+	arrivals []arrival
+	admitted map[[2]uint64]string // the samples of each epoch and sequence number
+	owed     []debt
+	promised int64 // the highest seal that it has sent
+}
+
+type series struct {
+	labels  labels.Labels
+	samples []sample // by time
+}
+
+type sample struct {
+	t        int64
+	f        float64
+	h        *histogram.FloatHistogram
+	position uint64
+	pushed   bool
+	acked    bool
+}
+
+func (s sample) marker() bool { return s.h == nil && value.IsStaleNaN(s.f) }
+
+// An arrival is a batch that was answered with Saved.
+type arrival struct {
+	position uint64
+	kind     batch.Kind
+	replay   bool
+	news     bool // it had a seal, or a series' newest sample
+	seal     int64
+	lost     []batch.Span
+}
+
+// A debt is a sample that has been taken, so that its producer is not complete without it.
+type debt struct {
+	labels labels.Labels
+	t      int64
+	every  int64 // a pusher's interval; 0 for a collector
+}
+
+// New returns the oracle of an empty cluster.
+func New(shards int, limits Limits) *Oracle {
+	o := &Oracle{limits: limits, producers: map[string]*producer{}, layouts: map[batch.Digest][]labels.Labels{}}
+	for range shards {
+		o.logs = append(o.logs, []moment{{}})
+	}
+	return o
+}
+
+func (o *Oracle) producer(id string) *producer {
+	if o.producers[id] == nil {
+		o.producers[id] = &producer{id: id, shard: batch.ShardOf(id, len(o.logs)), admitted: map[[2]uint64]string{}, promised: batch.Never}
+	}
+	return o.producers[id]
+}
+
+// Record notes the time of a log's next record.
+func (o *Oracle) Record(shard int, clock int64) {
+	m := o.logs[shard][len(o.logs[shard])-1]
+	if clock-m.clock > outage {
+		m.since = clock
+	} else {
+		m.listened += clock - m.clock
+	}
+	m.clock = clock
+	o.logs[shard] = append(o.logs[shard], m)
+}
+
+// Sent notes a batch as it leaves its sender.
+func (o *Oracle) Sent(b *batch.Batch) (err error) {
+	if p := o.producer(b.Producer); b.Kind == batch.Sequenced {
+		p.promised = max(p.promised, b.Seal)
+	}
+	if len(b.Samples.Layout) > 0 {
+		o.layouts[b.Samples.Digest], err = b.Samples.Layout.Decode()
+	}
+	return err
+}
+
+func (o *Oracle) each(b *batch.Batch, visit func(labels.Labels, sample)) {
+	for i, l := range o.layouts[b.Samples.Digest] {
+		for j, end := b.Samples.Bounds(i); j < end; j++ {
+			s := sample{t: b.Samples.Times[j], f: b.Samples.Floats[j], pushed: b.Kind == batch.Push}
+			if b.Samples.Histograms != nil {
+				s.h = b.Samples.Histograms[j]
+			}
+			visit(l, s)
+		}
+	}
+}
+
+// Decided takes the verdict on a batch in the log, in the log's order, and checks its count of refusals.
+func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error {
+	if v.Outcome == batch.Invalid || v.Outcome != batch.Saved && b.Kind == batch.Push {
+		return fmt.Errorf("a sound batch of %s got %+v", b.Producer, v)
+	} else if v.Outcome != batch.Saved {
+		return nil
+	}
+	p := o.producer(b.Producer)
+	a := arrival{position: position, kind: b.Kind, seal: b.Seal, lost: b.Lost}
+	if b.Kind == batch.Sequenced {
+		key, content := [2]uint64{b.Epoch, b.Seq}, fmt.Sprint(b.Samples.Digest, b.Samples.Times)
+		if first, ok := p.admitted[key]; ok && first != content {
+			return fmt.Errorf("%s had two different batches acknowledged as %v", p.id, key)
+		}
+		_, a.replay = p.admitted[key]
+		p.admitted[key], a.news = content, !a.replay
+	}
+	refused, clock := 0, o.logs[p.shard][position].clock
+	o.each(b, func(l labels.Labels, s sample) {
+		switch s.position = position; {
+		case a.replay:
+		case s.t < clock-o.limits.Late || s.t > clock+o.limits.Ahead:
+			refused++
+			p.owed = slices.DeleteFunc(p.owed, func(d debt) bool { return d.t == s.t })
+		case !p.save(l, s, &a):
+			refused++
+		}
+	})
+	if b.Kind == batch.Push && a.news && !o.collected(p, clock) {
+		// It is a pusher now, for all that the cluster can tell, and a pusher may skip samples.
+		p.owed, p.promised = slices.DeleteFunc(p.owed, func(d debt) bool { return d.every == 0 }), max(p.promised, clock+longestRhythm)
+	}
+	if p.arrivals = append(p.arrivals, a); refused != v.Refused {
+		return fmt.Errorf("%d samples of %s should be refused at position %d, but the verdict is %+v", refused, p.id, position, v)
+	}
+	return nil
+}
+
+// collected reports whether the producer's collector is keeping up.
+func (o *Oracle) collected(p *producer, clock int64) bool {
+	return slices.ContainsFunc(p.arrivals, func(a arrival) bool { return a.kind == batch.Sequenced && a.seal > clock-o.limits.Overdue })
+}
+
+// save keeps the first value for a time, and reports false for a different one.
+func (p *producer) save(l labels.Labels, s sample, a *arrival) bool {
+	in := p.find(l)
+	if in == nil {
+		in = &series{labels: l}
+		p.series = append(p.series, in)
+	}
+	i, had := in.search(s.t)
+	if !had {
+		a.news = a.news || i == len(in.samples)
+		in.samples = slices.Insert(in.samples, i, s)
+		return true
+	}
+	if first := in.samples[i]; first.h != nil || s.h != nil {
+		return first.h != nil && first.h.Equals(s.h)
+	}
+	return math.Float64bits(in.samples[i].f) == math.Float64bits(s.f)
+}
+
+func (p *producer) find(l labels.Labels) *series {
+	if i := slices.IndexFunc(p.series, func(s *series) bool { return labels.Equal(s.labels, l) }); i >= 0 {
+		return p.series[i]
+	}
+	return nil
+}
+
+func (s *series) search(t int64) (int, bool) {
+	return slices.BinarySearchFunc(s.samples, t, func(s sample, t int64) int { return cmp.Compare(s.t, t) })
+}
+
+// Acknowledged notes that a batch's sender has been told that it is saved.
+func (o *Oracle) Acknowledged(b *batch.Batch) {
+	o.each(b, func(l labels.Labels, s sample) {
+		if in := o.producer(b.Producer).find(l); in != nil {
+			if i, ok := in.search(s.t); ok {
+				in.samples[i].acked = true
+			}
+		}
+	})
+}
+
+// Took notes a sample that a producer has taken and is yet to send. every is its interval, if it pushes.
+func (o *Oracle) Took(id string, l labels.Labels, t, every int64) {
+	if p := o.producer(id); every > 0 || t > p.promised { // Else a clock was set back, and the promise is already broken.
+		p.owed = append(p.owed, debt{l, t, every})
+	}
+}
+
+// Forgive drops a producer's debts after a time: the samples are gone, and nobody can know of them.
+func (o *Oracle) Forgive(id string, after int64) {
+	p := o.producer(id)
+	p.owed = slices.DeleteFunc(p.owed, func(d debt) bool { return d.t > after })
+}

@@ -1,0 +1,186 @@
+package oracle
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/batch"
+)
+
+// longestRhythm is the most that a pusher is waited for beyond Limits.Overdue.
+const longestRhythm = 300_000
+
+// A view is one producer at a cut, as far as one query is concerned.
+type view struct {
+	*producer
+	limits   Limits
+	log      []moment // up to the cut
+	saved    []series
+	matching []series
+	heard    []arrival
+
+	through int64 // its newest sample
+	sealed  int64 // its highest seal
+	rhythm  int64 // the longest that it may be thought to take between pushes
+}
+
+func (o *Oracle) views(cut []uint64, selectors [][]*labels.Matcher) (all []*view) {
+	for _, id := range slices.Sorted(maps.Keys(o.producers)) {
+		p := o.producers[id]
+		v := &view{producer: p, limits: o.limits, log: o.logs[p.shard][:cut[p.shard]+1], through: batch.Never, sealed: batch.Never}
+		for _, s := range p.series {
+			v.add(s, selectors)
+		}
+		for _, a := range p.arrivals {
+			if a.position <= v.position() {
+				if v.heard = append(v.heard, a); a.kind == batch.Sequenced {
+					v.sealed = max(v.sealed, a.seal)
+				}
+			}
+		}
+		all = append(all, v)
+	}
+	return all
+}
+
+func (v *view) add(s *series, selectors [][]*labels.Matcher) {
+	at := series{s.labels, make([]sample, 0, len(s.samples))}
+	for _, x := range s.samples {
+		if x.position > v.position() {
+			continue
+		}
+		if n := len(at.samples); n > 0 && x.pushed {
+			v.rhythm = max(v.rhythm, min(v.gapBefore(at.samples, x), longestRhythm))
+		}
+		at.samples, v.through = append(at.samples, x), max(v.through, x.t)
+	}
+	if len(at.samples) == 0 {
+		return
+	}
+	if v.saved = append(v.saved, at); selected(selectors, s.labels) {
+		v.matching = append(v.matching, at)
+	}
+}
+
+// gapBefore is the longest of the two gaps that led up to x when it arrived.
+func (v *view) gapBefore(earlier []sample, x sample) (gap int64) {
+	seen := 0
+	for _, e := range slices.Backward(earlier) {
+		if e.position <= x.position {
+			if gap, x, seen = max(gap, x.t-e.t), e, seen+1; seen == 2 {
+				break
+			}
+		}
+	}
+	return gap
+}
+
+func selected(selectors [][]*labels.Matcher, l labels.Labels) bool {
+	return slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool {
+		return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(l.Get(m.Name)) })
+	})
+}
+
+func (v *view) position() uint64 { return uint64(len(v.log) - 1) }
+func (v *view) now() moment      { return v.log[len(v.log)-1] }
+func (s series) last() sample    { return s.samples[len(s.samples)-1] }
+
+func (v *view) lastNews() (arrival, bool) {
+	for _, a := range slices.Backward(v.heard) {
+		if a.news {
+			return a, true
+		}
+	}
+	return arrival{}, false
+}
+
+// mayBeRetired allows for every ground that the interface gives.
+func (v *view) mayBeRetired() bool {
+	news, ok := v.lastNews()
+	signedOff := slices.ContainsFunc(v.heard, func(a arrival) bool { return a.kind == batch.Retire && a.position >= news.position })
+	ended := !slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && v.remembers(s) })
+	return !ok || signedOff || ended || v.now().clock-v.log[news.position].clock > v.limits.Retire
+}
+
+// remembers reports whether a series is recent enough that its producer must still be linked with it.
+func (v *view) remembers(s series) bool {
+	return s.last().t >= v.now().clock-max(v.limits.Retire, v.limits.Late)
+}
+
+// known reports whether the producer must be either required or named.
+func (v *view) known() bool { return slices.ContainsFunc(v.matching, v.remembers) && !v.mayBeRetired() }
+
+// silence is for how long nothing has come from the producer, with the log working all the while.
+func (v *view) silence() int64 {
+	last := v.log[v.heard[len(v.heard)-1].position]
+	return v.now().clock - max(last.clock, v.now().since)
+}
+
+func (v *view) overdue() bool { return v.silence() > v.limits.Overdue+v.rhythm+1000 }
+
+func (v *view) mustBeRetired() bool {
+	last := v.heard[len(v.heard)-1]
+	return last.kind == batch.Retire || v.overdue() && v.silence() > v.limits.Retire+1000
+}
+
+// punctual reports whether the producer's last news was on time and, but for outages, is recent.
+func (v *view) punctual() bool {
+	news, ok := v.lastNews()
+	if !ok {
+		return false
+	}
+	then, grace := v.log[news.position], v.limits.Overdue*4/10
+	fresh := func(t int64) bool { return t >= then.clock-grace && t <= then.clock+v.limits.Ahead }
+	for _, s := range v.saved {
+		if last := s.last(); !last.marker() && (last.pushed && !fresh(last.t) || !last.pushed && (news.kind != batch.Sequenced || !fresh(news.seal))) {
+			return false
+		}
+	}
+	return (v.now().listened-then.listened <= grace || v.now().clock-then.clock <= grace+v.steadyRhythm()) && !v.mayBeRetired()
+}
+
+// steadyRhythm is the interval at which all of its series have lately been pushed, or 0.
+func (v *view) steadyRhythm() (every int64) {
+	for _, s := range v.saved {
+		if s.last().marker() {
+			continue
+		}
+		gap := s.steadyUpTo(len(s.samples) - 1)
+		if gap == 0 || every != 0 && gap != every {
+			return 0
+		}
+		every = gap
+	}
+	return every
+}
+
+// steadyUpTo returns the gap between the three samples up to the i-th, if they were pushed evenly and in order.
+func (s series) steadyUpTo(i int) int64 {
+	if i < 2 {
+		return 0
+	}
+	a, b, c := s.samples[i-2], s.samples[i-1], s.samples[i]
+	if !c.pushed || c.marker() || c.t-b.t != b.t-a.t || a.position > b.position || b.position > c.position {
+		return 0
+	}
+	return min(c.t-b.t, longestRhythm)
+}
+
+// lacks reports whether a debt is unpaid, and is one that the cluster is bound to wait for.
+func (v *view) lacks(d debt) bool {
+	i := slices.IndexFunc(v.saved, func(s series) bool { return labels.Equal(s.labels, d.labels) })
+	if i < 0 {
+		return d.every == 0
+	}
+	s := v.saved[i]
+	at, paid := s.search(d.t)
+	if paid || d.every == 0 {
+		return !paid
+	}
+	// A pusher promises nothing: only its rhythm tells of a sample, and only until that is overdue.
+	last := s.last()
+	return at == len(s.samples) && s.steadyUpTo(at-1) == d.every && last.t+d.every == d.t && v.log[last.position].clock <= last.t+v.limits.Overdue &&
+		v.rhythm == d.every && max(v.now().clock, v.through) <= d.t+v.limits.Overdue
+}

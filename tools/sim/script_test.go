@@ -1,0 +1,264 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/collector/stream"
+	"vouch/internal/plan"
+	"vouch/internal/roster"
+	"vouch/tools/sim/oracle"
+)
+
+var rewrite = flag.Bool("rewrite", false, "replace what the scripts expect with what happens")
+
+// TestScripts runs the stories in testdata, whose README lists the commands.
+func TestScripts(t *testing.T) {
+	files, _ := filepath.Glob("testdata/*.txt")
+	if len(files) == 0 {
+		t.Fatal("there are no scripts")
+	}
+	for _, file := range files {
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			t.Parallel()
+			want, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := &script{world: newWorld(setup{shards: 2, servers: 2, rules: roster.DefaultRules(), tsdb: true, dir: t.TempDir()}),
+				answers: map[string]exchange{}, folders: map[string]string{}}
+			if err := s.play(func() { s.perform(string(want)) }); err != nil {
+				t.Fatalf("%s\n%v", &s.output, err)
+			}
+			if got := s.output.String(); *rewrite {
+				err = os.WriteFile(file, []byte(got), 0o644)
+			} else if got != string(want) {
+				err = fmt.Errorf("it went otherwise; if this is right, use -rewrite:\n%s", got)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+type script struct {
+	*world
+	output  strings.Builder
+	panels  []panel
+	answers map[string]exchange
+	folders map[string]string // the spools of killed collectors
+	acks    []string
+}
+
+// A command is a line: a verb, words, options such as a=b, and after " : " some PromQL.
+type command struct {
+	verb, text string
+	words      []string
+	options    map[string]string
+}
+
+func parseCommand(line string) command {
+	head, text, _ := strings.Cut(line, " : ")
+	fields := strings.Fields(head)
+	c := command{verb: fields[0], text: text, options: map[string]string{}}
+	for _, f := range fields[1:] {
+		if name, value, ok := strings.Cut(f, "="); ok {
+			c.options[name] = value
+		} else {
+			c.words = append(c.words, f)
+		}
+	}
+	return c
+}
+
+// perform copies the script to the output, with what happens in place of what is expected.
+func (s *script) perform(text string) {
+	expected := false
+	for line := range strings.Lines(text) {
+		if expected = line == "----\n" || expected && line != "\n"; expected {
+			continue
+		}
+		if s.output.WriteString(line); line == "\n" || line[0] == '#' {
+			continue
+		}
+		if result := s.do(parseCommand(strings.TrimSpace(line))); result != "" {
+			s.output.WriteString("----\n" + result + "\n")
+		}
+	}
+}
+
+func (s *script) do(c command) string {
+	switch c.verb {
+	case "collector", "pusher":
+		for _, id := range c.words {
+			s.addHost(&host{id: id, depot: cmp.Or(c.options["depot"], "d0"), pushes: c.verb == "pusher", load: 10,
+				interval: s.span(cmp.Or(c.options["every"], "5s")), troubles: troubles{spoolBytes: int64(s.number(c.options["spool"]))}}, second)
+		}
+	case "plan":
+		s.panels = append(s.panels, s.panel(c))
+		s.declare(s.panels, 0)
+	case "until":
+		s.run(s.instant(c.words[0]) - s.now)
+	case "suspend":
+		s.freeze(s.instant(c.options["until"]) - s.now)
+	case "send":
+		s.sendSample(c)
+	case "acks":
+		acks := cmp.Or(strings.Join(s.acks, "\n"), "none")
+		s.acks = nil
+		return acks
+	case "query", "again":
+		return s.query(c)
+	case "log":
+		for _, l := range s.logs {
+			l.down = c.words[0] == "down"
+		}
+	default:
+		for _, name := range c.words {
+			if strings.HasPrefix(name, "server-") {
+				s.change(s.server(name), c)
+			} else {
+				s.alter(s.host(name), c)
+			}
+		}
+	}
+	return ""
+}
+
+func (s *script) change(server *server, c command) {
+	switch c.verb {
+	case "cut-off", "reconnect":
+		server.paused = c.verb == "cut-off"
+	case "checkpoint":
+		server.checkpoint()
+	case "restart":
+		server.stop()
+		server.start()
+	default:
+		s.fail("a server cannot %s", c.verb)
+	}
+}
+
+func (s *script) alter(h *host, c command) {
+	switch c.verb {
+	case "cut-off", "reconnect":
+		h.link.cut = c.verb == "cut-off"
+	case "churn":
+		h.churned = true
+	case "kill":
+		if h.dead = true; !h.pushes {
+			s.folders[h.id] = h.collectors[0].dir
+			h.collectors[0].kill(s.now - unspooled)
+		}
+	case "restart":
+		if c.options["spool"] == "cut-short" {
+			s.must(cutShort(s.folders[h.id], 5))
+		}
+		h.restart(s.folders[h.id])
+	case "set":
+		s.set(h, c.options)
+	default:
+		s.fail("a host cannot %s", c.verb)
+	}
+}
+
+func (s *script) set(h *host, options map[string]string) {
+	for name, value := range options {
+		switch name {
+		case "clock":
+			h.skew = s.span(value)
+		case "split":
+			h.split = s.span(value)
+		case "plan-delay":
+			h.planDelay = s.span(value)
+		case "lost-acks":
+			h.link.lostAcks = s.number(value)
+		case "load":
+			h.load = s.number(value)
+		default:
+			s.fail("a host has no %s", name)
+		}
+	}
+}
+
+func (s *script) sendSample(c command) {
+	l, err := parser.NewParser(parser.Options{}).ParseMetric(c.text)
+	s.must(err)
+	sample := stream.Sample{Labels: l, T: s.instant(c.options["at"]), F: s.number(c.options["value"])}
+	s.send(encode(l.Get(producerLabel), batch.Push, []stream.Sample{sample}), link{to: s.servers[0]}, func(verdicts []batch.Verdict) {
+		ack := "no verdict"
+		if verdicts != nil {
+			ack = cmp.Or(verdicts[0].Detail, "saved")
+		}
+		s.acks = append(s.acks, ack)
+	})
+}
+
+func (s *script) panel(c command) panel {
+	p := panel{plan.Query{Expr: c.text, Step: 15 * time.Second, Range: duration(s.span(cmp.Or(c.options["range"], "0s")))}, oracle.Loosely}
+	if !strings.Contains(c.text, "/") && !strings.Contains(c.text, "offset") && !strings.Contains(c.text, " or ") && !strings.Contains(c.text, "up") {
+		p.judged = oracle.Groups
+	}
+	return p
+}
+
+func (s *script) query(c command) string {
+	var x exchange
+	server, source := s.server(cmp.Or(c.options["on"], "server-0")), certificate.Source(cmp.Or(c.options["source"], "auto"))
+	if c.verb == "again" {
+		x = server.again(s.answers[c.words[0]], source)
+	} else {
+		req := s.request(s.panel(c))
+		req.Source, req.MinCoverage = source, s.number(cmp.Or(c.options["min_coverage"], "0.9"))
+		x = server.ask(s.panel(c), req)
+		s.answers[c.options["as"]] = x
+	}
+	points := slices.SortedFunc(maps.Keys(x.Values), func(a, b oracle.Point) int { return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.T, b.T)) })
+	text := ""
+	for i, p := range points {
+		if i == 0 || p.Series != points[i-1].Series {
+			text += "\n" + p.Series
+		}
+		text += fmt.Sprintf(" %.6g@%s", x.Values[p], clock(p.T))
+	}
+	return strings.TrimSpace(text + "\n" + x.summary())
+}
+
+func (s *script) host(id string) *host {
+	return s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.id == id })]
+}
+
+func (s *script) server(name string) *server {
+	return s.servers[slices.IndexFunc(s.servers, func(s *server) bool { return s.name == name })]
+}
+
+func (s *script) span(text string) int64 {
+	d, err := time.ParseDuration(text)
+	s.must(err)
+	return d.Milliseconds()
+}
+
+// instant reads what clock writes.
+func (s *script) instant(text string) int64 {
+	return origin + s.span(strings.Replace(text, ":", "m", 1)+"s")
+}
+
+func (s *script) number(text string) float64 {
+	f, err := strconv.ParseFloat(cmp.Or(text, "0"), 64)
+	s.must(err)
+	return f
+}

@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/exact"
+	"vouch/internal/lease"
+	"vouch/internal/plan"
+	"vouch/internal/query"
+	"vouch/internal/shard"
+)
+
+const (
+	turnEvery    = 100 // how often a server looks at its logs
+	compareEvery = 64  // positions
+)
+
+// A server does for its shards what a store does, without goroutines or a real clock.
+type server struct {
+	*world
+	name     string
+	disks    []disk
+	replicas []*replica // by shard; nil while it is down
+	engine   *query.Engine
+
+	lag      int64 // how old a record is when it gets to see it
+	paused   bool  // it neither reads nor writes the log, but does answer
+	unheard  bool  // its reports of progress are lost
+	plan     *plan.Plan
+	queries  []plan.Query // of that plan
+	complete []plan.Query // those of them that it has once reported as backfilled
+}
+
+// A replica is one opening of a server's copy of a shard.
+type replica struct {
+	server *server
+	log    *log
+	disk   disk
+	core   *shard.Shard
+
+	plan      *plan.Plan
+	caughtUp  bool
+	opened    uint64 // the position of the checkpoint that it started from
+	ticked    int64  // when it sent its last tick
+	ticking   bool   // it has yet to see that tick
+	confirmed int64  // when it sent the last one that it has seen
+	holders   lease.Holders
+	held      []held
+}
+
+// held is verdicts that wait for other servers to publish a position.
+type held struct {
+	call     *call
+	verdicts []batch.Verdict
+	hold     lease.Hold
+	after    uint64
+}
+
+func newServer(w *world, index int) *server {
+	s := &server{world: w, name: fmt.Sprint("server-", index), plan: w.plan, replicas: make([]*replica, w.shards)}
+	for i := range w.shards {
+		if w.tsdb && index == w.setup.servers-1 {
+			s.disks = append(s.disks, &tsdbDisk{dir: filepath.Join(w.dir, fmt.Sprint("shard-", i))})
+		} else {
+			s.disks = append(s.disks, new(memoryDisk))
+		}
+	}
+	s.start()
+	w.every(int64(index)*7, turnEvery, s.turn)
+	return s
+}
+
+// start opens the shards from their checkpoints.
+func (s *server) start() {
+	for i, d := range s.disks {
+		raw, checkpoint, err := d.open()
+		s.must(err)
+		r := &replica{server: s, log: s.logs[i], disk: d, core: shard.New(producerLabel, raw)}
+		if checkpoint != nil {
+			r.core, err = shard.Restore(producerLabel, raw, checkpoint)
+			s.must(err)
+			r.opened = r.core.Position()
+			s.reached["restored"]++
+		}
+		for other := range s.setup.servers { // A tick that the checkpoint covers may have given a lease.
+			if name := fmt.Sprint("server-", other); name != s.name {
+				r.holders.Ticked(name, s.monotonic())
+			}
+		}
+		s.replicas[i] = r
+	}
+	s.complete = nil
+	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards, Plan: func() *plan.Plan { return s.plan },
+		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}), Logger: discard,
+		Now: func() time.Time { return time.UnixMilli(s.now) }})
+}
+
+func (s *server) stop() {
+	for i, r := range s.replicas {
+		if s.replicas[i] = nil; r != nil {
+			s.count(r.core.Work())
+			s.must(r.disk.close())
+		}
+	}
+}
+
+func (s *server) count(w shard.Work) {
+	for name, n := range map[string]uint64{"partials accepted": w.Accepted, "partials rejected": w.Rejected,
+		"repairs": w.Repairs, "revisions": w.Revisions, "rebuilds": w.Rebuilds} {
+		s.reached[name] += int(n)
+	}
+}
+
+func (s *server) up() bool                 { return s.replicas[0] != nil }
+func (s *server) monotonic() time.Duration { return duration(s.now - origin) }
+
+func (s *server) leased() bool {
+	return !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r == nil || s.now >= r.confirmed+lease.Term.Milliseconds() })
+}
+
+func (s *server) shards(context.Context) (cores []*shard.Shard, err error) {
+	if !s.leased() {
+		return nil, certificate.Refuse(certificate.Unavailable, "%s holds no lease", s.name)
+	}
+	for _, r := range s.replicas {
+		cores = append(cores, r.core)
+	}
+	return cores, nil
+}
+
+func (s *server) positions() (all []uint64) {
+	for _, r := range s.replicas {
+		all = append(all, r.core.Position())
+	}
+	return all
+}
+
+// adopt takes up the newest plan. The shards follow at their next turn.
+func (s *server) adopt() {
+	s.plan, s.queries = s.world.plan, s.planned
+	s.complete = slices.DeleteFunc(slices.Clone(s.complete), func(q plan.Query) bool { return !slices.Contains(s.queries, q) })
+}
+
+func (s *server) turn() bool {
+	if !s.up() || s.paused {
+		return true
+	}
+	filled := true
+	for _, r := range s.replicas {
+		r.tick()
+		r.follow()
+		r.release()
+		r.summarize()
+		filled = filled && r.plan == s.plan && !r.core.Status().Backfilling
+	}
+	if filled {
+		s.complete = s.queries
+	}
+	return true
+}
+
+func (r *replica) tick() {
+	if now := r.server.now; now >= r.ticked+second && !r.ticking && !r.log.down {
+		r.ticked, r.ticking = now, true
+		r.log.append(&record{writer: r})
+	}
+}
+
+// follow reads what the server's lag lets it see of the log.
+func (r *replica) follow() {
+	s, from := r.server, r.core.Position()
+	var ours []held
+	for i, rec := range r.log.records[from:] {
+		if rec.time > s.now-s.lag {
+			break
+		}
+		position := from + uint64(i) + 1
+		if h := r.apply(position, rec); rec.writer == r {
+			ours = append(ours, h)
+		}
+		if position%compareEvery == 0 {
+			s.must(r.core.Publish())
+			r.log.compare(r.core)
+		}
+	}
+	s.must(r.core.Publish())
+	for _, other := range s.world.servers {
+		if peer := other.replicas[r.log.shard]; peer != nil && other != s && !s.unheard {
+			peer.holders.Published(s.name, r.core.Position())
+		}
+	}
+	for _, h := range ours {
+		if h.hold = r.holders.Hold(); h.call != nil {
+			r.held = append(r.held, h)
+		} else {
+			r.confirmed, r.ticking, r.caughtUp = r.ticked, false, true
+		}
+	}
+}
+
+func (r *replica) apply(position uint64, rec *record) held {
+	s, h := r.server, held{call: rec.call}
+	if r.core.Begin(position, rec.time); rec.call == nil {
+		if r.core.Tick(s.rules, false); rec.writer.server != s {
+			r.holders.Ticked(rec.writer.server.name, s.monotonic())
+		}
+		return h
+	}
+	var b batch.Batch
+	for _, encoded := range rec.call.encoded {
+		s.must(b.Decode(encoded))
+		v, after, err := r.core.Admit(&b)
+		s.must(err)
+		h.verdicts, h.after = append(h.verdicts, v), max(h.after, after)
+	}
+	r.log.agree(position, h.verdicts)
+	return h
+}
+
+func (r *replica) release() {
+	s := r.server
+	r.held = slices.DeleteFunc(r.held, func(h held) bool {
+		at := r.holders.ReleaseTime(h.hold, h.after)
+		if at > s.monotonic() {
+			return false
+		}
+		if at > 0 && at > s.monotonic()-duration(turnEvery) {
+			s.reached["leases waited out"]++
+		}
+		s.acknowledge(h.call, h.verdicts)
+		return true
+	})
+}
+
+// summarize hands the shard its plan, and does a little of its backfill between reads of the log.
+func (r *replica) summarize() {
+	s := r.server
+	if r.caughtUp && r.plan != s.plan {
+		r.plan = s.plan
+		r.core.SetPlan(r.plan)
+	}
+	if r.plan != nil && r.core.Status().Backfilling && s.chance(0.15) {
+		_, err := r.core.Backfill()
+		s.must(err)
+	}
+}
+
+func (s *server) checkpoint() {
+	for _, r := range s.replicas {
+		if r != nil && r.core.Position() > 0 {
+			s.must(r.disk.save(r.core.Position(), r.core.Checkpoint()))
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	first = flag.Uint64("first", 0, "the first seed")
+)
+
+// rare lists what a run must have reached for its passing to mean anything.
+var rare = []string{
+	"partials accepted", "partials rejected", "repairs", "revisions", "rebuilds", "fenced", "restored", "checkpoints compared",
+	"leases waited out", "summary answers", "exact answers", "stale answers", "incomplete answers", "groups withheld",
+	"named as absent", "named as down", "named as gap", "cuts repeated from summary", "cuts repeated from exact", "cuts expired",
+}
+
+func runSeed(t *testing.T, seed uint64) (*scenario, error) {
+	dir, err := os.MkdirTemp("", "vouch-sim")
+	if err != nil {
+		t.Error(err)
+	}
+	defer os.RemoveAll(dir)
+	s := newScenario(seed, dir)
+	return s, s.play(s.happen)
+}
+
+func TestSeeds(t *testing.T) {
+	var (
+		next    atomic.Uint64
+		workers sync.WaitGroup
+		mu      sync.Mutex
+		reached = map[string]int{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1); n <= *seeds; n = next.Add(1) {
+				seed := *first + n - 1
+				s, err := runSeed(t, seed)
+				if *seeds == 1 {
+					t.Log("\n" + strings.Join(s.story, "\n"))
+				}
+				if err != nil {
+					t.Errorf("seed %d %v\nReplay it with: go test ./tools/sim -run Seeds -v -seeds 1 -first %d", seed, err, seed)
+				}
+				mu.Lock()
+				for name, n := range s.reached {
+					reached[name] += n
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(reached)) {
+		t.Logf("%9d %s", reached[name], name)
+	}
+	for _, name := range rare {
+		if reached[name] == 0 && *seeds >= defaultSeeds {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(3) {
+		var runs [2]string
+		for i := range runs {
+			s, err := runSeed(t, seed+2)
+			runs[i] = fmt.Sprint(err, s.story, s.reached, s.events.count, s.logs[0].digests)
+		}
+		if runs[0] != runs[1] {
+			t.Errorf("seed %d ran in two ways:\n%s\n%s", seed+2, runs[0], runs[1])
+		}
+	}
+}
