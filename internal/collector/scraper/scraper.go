@@ -3,6 +3,7 @@
 package scraper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	reloadEvery = time.Second
 	// lastScrapeGrace is how long stopping waits for the scrapes in flight.
 	lastScrapeGrace = time.Second
+	// sampleLimit is the default sample_limit: as many series as a cluster lets a producer have by default.
+	sampleLimit = 200_000
 )
 
 // Load reads a configuration in the format of prometheus.yml.
@@ -35,6 +38,11 @@ func Load(file string, logger *slog.Logger) (*config.Config, error) {
 	}
 	if len(cfg.RemoteWriteConfigs)+len(cfg.RemoteReadConfigs)+len(cfg.RuleFiles)+len(cfg.AlertingConfig.AlertmanagerConfigs) > 0 {
 		logger.Warn("a collector uses only global and scrape_configs; the rest is ignored", "file", file)
+	}
+	// Prometheus's default is no limit, which lets one target take all of its host's memory.
+	cfg.GlobalConfig.SampleLimit = cmp.Or(cfg.GlobalConfig.SampleLimit, sampleLimit)
+	for _, job := range cfg.ScrapeConfigs {
+		job.SampleLimit = cmp.Or(job.SampleLimit, sampleLimit)
 	}
 	return cfg, nil
 }
