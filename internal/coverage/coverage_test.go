@@ -270,6 +270,19 @@ func TestAPusherIsOverdueOnlyBeyondItsUsualInterval(t *testing.T) {
 	}
 }
 
+func TestACutWithholdsWhatItDidWhenItWasTaken(t *testing.T) {
+	const expr = `{depot="pair", __name__="x"}`
+	f := newFleet(t)
+	want, a := f.ask(expr, querytest.At(f.Now()))
+	marker := f.series("pair0", epoch+1)[0]
+	marker.Floats[0].F = math.Float64frombits(value.StaleNaN)
+	f.Push(marker)
+	got := describe(f.Ask(expr, querytest.At(f.Now()), func(r *query.Request) { r.Cut = a.Certificate.Cut }))
+	if got != want || want != "pair1=1 -pair0" {
+		t.Errorf("it was %s, and at its cut is %s", want, got)
+	}
+}
+
 func TestABriefCertificateListsTwenty(t *testing.T) {
 	f := newFleet(t)
 	for host, depot := range f.depots {

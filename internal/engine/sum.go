@@ -26,7 +26,8 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 
 	sums := make(promql.Matrix, 0)
 	block := make([]summary.State, min(g.Len(), blockSteps))
-	for _, group := range groupsOf(agg, operand) {
+	groups := groupsOf(agg, operand)
+	for _, group := range groups {
 		if err := ev.ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -38,7 +39,7 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 		hole := Hole("")
 		fill(hole, operand, g)
 		agg.Expr = standIn(hole, position)
-		return ev.withHistograms(agg, sums, g)
+		return ev.withHistograms(agg, sums, groups, g)
 	}
 	return sums, nil
 }
@@ -80,8 +81,8 @@ func addFloats(op parser.ItemType, members [][]promql.FPoint, g Grid, block []su
 }
 
 // withHistograms lets the stock engine aggregate an operand that has histograms, and decide what to
-// drop and what to warn of. Wherever its answer is a float, the exact one from sums replaces it.
-func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matrix, g Grid) (promql.Matrix, error) {
+// drop and what to warn of. Its floats are then replaced from sums, and its histograms added up anew.
+func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matrix, groups []group, g Grid) (promql.Matrix, error) {
 	v, _, err := ev.run(agg, g)
 	if err != nil {
 		return nil, err
@@ -90,8 +91,13 @@ func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matr
 	for _, s := range sums {
 		exact[string(s.Metric.Bytes(nil))] = s.Floats
 	}
+	histograms := make(map[string][][]promql.HPoint, len(groups))
+	for _, group := range groups {
+		histograms[string(group.labels.Bytes(nil))] = group.histograms
+	}
 	m := ToMatrix(v)
 	for _, s := range m {
+		addHistograms(agg.Op, histograms[string(s.Metric.Bytes(nil))], s.Histograms)
 		points := exact[string(s.Metric.Bytes(nil))]
 		for i, p := range s.Floats {
 			if at := slices.IndexFunc(points, func(e promql.FPoint) bool { return e.T == p.T }); at >= 0 {
@@ -102,9 +108,34 @@ func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matr
 	return m, nil
 }
 
+// addHistograms replaces each result with the one that summaries give, where they give one. It uses
+// members up.
+func addHistograms(op parser.ItemType, members [][]promql.HPoint, results []promql.HPoint) {
+	var state summary.State
+	finish := state.HistogramSum
+	if op == parser.AVG {
+		finish = state.HistogramAvg
+	}
+	for i, result := range results {
+		state.Reset(summary.Sum)
+		for m, points := range members {
+			for ; len(points) > 0 && points[0].T <= result.T; points = points[1:] {
+				if points[0].T == result.T {
+					state.AddHistogram(points[0].H)
+				}
+			}
+			members[m] = points
+		}
+		if h, _ := finish(); h != nil {
+			results[i].H = h
+		}
+	}
+}
+
 type group struct {
-	labels  labels.Labels
-	members [][]promql.FPoint
+	labels     labels.Labels
+	members    [][]promql.FPoint
+	histograms [][]promql.HPoint
 }
 
 // groupsOf returns an aggregation's groups in the order of their first members.
@@ -140,6 +171,9 @@ func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
 			groups = append(groups, group{labels: builder.Labels()})
 		}
 		groups[i].members = append(groups[i].members, s.Floats)
+		if len(s.Histograms) > 0 {
+			groups[i].histograms = append(groups[i].histograms, s.Histograms)
+		}
 	}
 	return groups
 }

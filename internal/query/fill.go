@@ -112,6 +112,7 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 		if v, ok = s.Variance(); h.Op == parser.STDDEV {
 			v = math.Sqrt(v)
 		}
+		ok = ok && !math.IsInf(v, 0) // How the engine overflows depends on the order of series.
 	case h.Op == parser.QUANTILE:
 		var lo, hi float64
 		v, lo, hi = s.Quantile(h.Rank)
@@ -128,14 +129,11 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 }
 
 func finishHistogram(h *plan.Hole, s *summary.State) (_ *histogram.FloatHistogram, ok bool) {
-	sum, ok := s.HistogramSum()
-	if !ok || h.StatsOnly && s.Count() > 1 {
+	switch {
+	case h.StatsOnly && s.Count() > 1:
 		return nil, false
+	case h.Op == parser.AVG:
+		return s.HistogramAvg()
 	}
-	if h.Op == parser.SUM {
-		return sum, true
-	}
-	// The engine's mean stays finite where the sum does not.
-	fields := slices.Concat([]float64{sum.Count, sum.Sum, sum.ZeroCount}, sum.PositiveBuckets, sum.NegativeBuckets)
-	return sum.Div(float64(s.Count())), !slices.ContainsFunc(fields, func(v float64) bool { return math.IsInf(v, 0) })
+	return s.HistogramSum()
 }

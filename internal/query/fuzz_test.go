@@ -19,6 +19,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
+	"vouch/internal/engine/enginetest"
 	"vouch/internal/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
@@ -61,18 +62,25 @@ func (c tally) log(t *testing.T) {
 	}
 }
 
-// Half of the queries are declared from the start, and half midway, so that each answer has steps
+// Half of the queries are declared or learned at the start, and half midway, so that each answer has steps
 // that were backfilled, steps that were added as they came, and steps that late samples revised.
 func TestRandomQueriesAgreeWithTheEngine(t *testing.T) {
 	t.Parallel()
 	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts tally) {
 		w := newWorld(t, rng, 2*time.Minute)
 		queries := randomQueries(w)
-		w.Declare(queries[:len(queries)/2]...)
+		first, rest := queries[:len(queries)/2], queries[len(queries)/2:]
+		if rng.IntN(2) == 0 {
+			first = w.learn(first)
+		}
+		w.Declare(first...)
 		for range 3 {
 			w.step()
 		}
-		w.SetPlan(queries...)
+		if rng.IntN(4) == 0 {
+			w.Restart()
+		}
+		w.SetPlan(slices.Concat(first, rest)...)
 		w.backfillSlowly(t)
 		for range 3 {
 			w.step()
@@ -92,6 +100,15 @@ func TestRandomQueriesAgreeWithTheEngine(t *testing.T) {
 	if total[fromSummaries] < total["expressions"]/2 {
 		t.Error("too few answers came from summaries to show anything")
 	}
+}
+
+// learn returns what the engine would have planned for these queries, which is not always their text.
+func (w *world) learn(queries []plan.Query) []plan.Query {
+	for _, q := range queries {
+		g := engine.Grid{Start: w.Now() - q.Range.Milliseconds(), End: w.Now(), Step: q.Step.Milliseconds()}
+		_, _ = w.Ask(q.Expr, g, lenient, querytest.From(certificate.Summary))
+	}
+	return w.Seen()
 }
 
 // randomQueries takes half from promqlsmith, which knows all of PromQL's functions, and half from a
@@ -133,11 +150,8 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 	}
 	expr, _ := engine.Parse(text)
 	saved := w.saved(watermark)
-	evaluate := func() (querytest.Numbers, error) {
-		v, _, err := engine.Eval(t.Context(), expr, g, engine.Input{Raw: engine.Memory(saved)})
-		return querytest.Flatten(v), err
-	}
-	want, wantErr := evaluate()
+	v, _, wantErr := engine.Eval(t.Context(), expr, g, engine.Input{Raw: engine.Memory(saved)})
+	want := querytest.Flatten(v)
 	got, tolerance := querytest.Flatten(a.Value), a.Certificate.Error.Bound
 	if rounded.MatchString(text) {
 		tolerance += 1e-9
@@ -162,12 +176,12 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 	if len(places) == 0 && difference == "" {
 		return outcome, ""
 	}
-	// Ties in topk, and the rounding of stddev and of histograms, depend on the order of series.
-	shuffler := rand.New(rand.NewPCG(0, 0))
+	// Where Prometheus's own answer depends on the order of series, as on a tie in topk, any will do.
+	shuffler, stock := rand.New(rand.NewPCG(0, 0)), enginetest.Stock(t)
 	for i := 0; i < 200 && ordered.MatchString(text); i++ {
 		shuffler.Shuffle(len(saved), func(i, j int) { saved[i], saved[j] = saved[j], saved[i] })
-		other, otherErr := evaluate()
-		unsteady := other.Differences(want, 0)
+		other, _, otherErr := stock(t.Context(), engine.Memory(saved), text, g)
+		unsteady := querytest.Flatten(other).Differences(want, 0)
 		if places = slices.DeleteFunc(places, func(p querytest.Place) bool { return slices.Contains(unsteady, p) }); len(places) == 0 && difference == "" || (otherErr == nil) != (wantErr == nil) {
 			return "differs only where the engine differs from itself", ""
 		}
@@ -179,7 +193,8 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 }
 
 var (
-	// Summaries add these up exactly, and the engine rounds along the way.
-	rounded = regexp.MustCompile(`std(dev|var)[ (]|latency|__name__(=~|!)`)
-	ordered = regexp.MustCompile(`topk|bottomk|count_values|` + rounded.String())
+	// Summaries work these out exactly, and the engine rounds along the way.
+	rounded = regexp.MustCompile(`std(dev|var)[ (]`)
+	// Of 0 and -0, the engine's min and max take whichever comes first.
+	ordered = regexp.MustCompile(`topk|bottomk|(min|max|quantile)[ (]|` + rounded.String())
 )

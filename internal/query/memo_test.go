@@ -16,9 +16,8 @@ import (
 	"vouch/internal/query/querytest"
 )
 
-// Which of two tied series wins, and how a sum of histograms rounds, can depend on which steps are
-// evaluated together.
-var dependsOnOrder = regexp.MustCompile(`topk|bottomk|std(dev|var)[ (]|latency.*latency|(sum|avg).*(sum|avg).*latency`)
+// Which of two tied series wins, and how a deviation rounds, can depend on which steps are evaluated together.
+var dependsOnOrder = regexp.MustCompile(`topk|bottomk|std(dev|var)[ (]`)
 
 // A refresh copies most of its points from the last one. Whatever has happened in between, it must
 // give the bytes and the certificate of a request that starts afresh.
@@ -51,6 +50,20 @@ func TestRefreshesEqualFreshAnswers(t *testing.T) {
 	})
 	if total["refreshes from summaries"] == 0 || total["refreshes from summaries, with groups withheld"] == 0 {
 		t.Error("the refreshes were too dull to show anything")
+	}
+}
+
+// A refresh asks a shard what has changed. A slice may have left the plan and come back just then.
+func TestASliceThatHasComeBackVouchesForNoOldStep(t *testing.T) {
+	r := twoHosts(t, `sum(x)`)
+	queries := []plan.Query{{Expr: `sum(x)`}}
+	id, s := plan.Build(1, queries, querytest.Label, nil).Entries[0].ID, r.ShardOf("a")
+	before := s.Position()
+	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a",late="1"} 10`)...)
+	r.SetPlan()
+	r.SetPlan(queries...)
+	if stable := s.Stable(id, before); stable > epoch {
+		t.Errorf("the steps before %d are said to be unchanged", stable)
 	}
 }
 

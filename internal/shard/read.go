@@ -41,7 +41,7 @@ func (s *Shard) Inspect(id plan.ID, g engine.Grid, position uint64, e *certifica
 func (s *Shard) Stable(id plan.ID, position uint64) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if t := s.tables[id]; t != nil && !t.closed {
+	if t := s.tables[id]; t != nil && !t.closed && t.from != unwanted { // A new table knows nothing of what went before.
 		return t.stable(position)
 	}
 	return batch.Never

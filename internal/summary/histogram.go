@@ -3,6 +3,7 @@ package summary
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -37,6 +38,19 @@ func (s *State) HistogramSum() (h *histogram.FloatHistogram, plain bool) {
 		}
 	}
 	return terms[0].Compact(0), true
+}
+
+// HistogramAvg is like HistogramSum. It also gives up on a sum that is infinite, since the mean may not be.
+func (s *State) HistogramAvg() (h *histogram.FloatHistogram, plain bool) {
+	if h, plain = s.HistogramSum(); h == nil {
+		return nil, plain
+	}
+	for _, fields := range [][]float64{{h.Count, h.Sum, h.ZeroCount}, h.PositiveBuckets, h.NegativeBuckets} {
+		if slices.ContainsFunc(fields, func(v float64) bool { return math.IsInf(v, 0) }) {
+			return nil, false
+		}
+	}
+	return h.Div(float64(s.Count())), true
 }
 
 // addUpInAnyOrder reports whether histograms of different layouts have one sum.

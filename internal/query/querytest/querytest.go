@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,12 +46,15 @@ type Rig struct {
 	plan       atomic.Pointer[plan.Plan]
 	stores     []*rawstore.DB
 	collectors map[string]*collector
+
+	mu   sync.Mutex
+	seen map[string]plan.Query
 }
 
 // New returns a rig with an empty plan, whose clock stands at start.
 func New(t testing.TB, shards int, start int64) *Rig {
 	t.Helper()
-	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}}
+	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}, seen: map[string]plan.Query{}}
 	logger := slog.New(slog.DiscardHandler)
 	for range shards {
 		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), Logger: logger})
@@ -62,7 +66,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 		ProducerLabel: Label,
 		Shards:        func(context.Context) ([]*shard.Shard, error) { return r.Shards, nil },
 		Plan:          r.plan.Load,
-		Saw:           func(string, plan.Query) {},
+		Saw:           r.saw,
 		Budget:        exact.NewBudget(exact.Config{}),
 		Logger:        logger,
 		Now:           func() time.Time { return time.UnixMilli(r.Now()) },
@@ -191,6 +195,32 @@ func (r *Rig) Declare(queries ...plan.Query) {
 	r.t.Helper()
 	r.SetPlan(queries...)
 	r.Backfill()
+}
+
+func (r *Rig) saw(key string, q plan.Query) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seen[key] = q
+}
+
+// Seen returns what the engine has proposed for learning since the last call.
+func (r *Rig) Seen() []plan.Query {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer clear(r.seen)
+	return slices.SortedFunc(maps.Values(r.seen), plan.Query.Compare)
+}
+
+// Restart restores every shard from a checkpoint, and leaves its summaries to Backfill. No query may be running.
+func (r *Rig) Restart() {
+	r.t.Helper()
+	r.Shards = slices.Clone(r.Shards)
+	for i, old := range r.Shards {
+		s, err := shard.Restore(Label, r.stores[i], old.Checkpoint())
+		r.must(err)
+		s.SetPlan(r.plan.Load())
+		r.Shards[i] = s
+	}
 }
 
 // An Option changes a request from the defaults.
