@@ -52,6 +52,7 @@ var scenarios = []scenario{
 	{name: "dashboards", about: "1,600 dashboards open at once", script: dashboards, demands: overloaded},
 	{name: "cardinality", about: "a pusher and a host each emit a million new series", script: cardinality, demands: overloaded},
 	{name: "write-flood", about: "1,000 senders push as fast as they can", script: writeFlood, demands: overloaded},
+	{name: "write-storm", about: "3,000 senders keep 60 million samples in flight", script: writeStorm, demands: overloaded},
 }
 
 func kill(s *stage) {
@@ -341,11 +342,13 @@ func dashboards(s *stage) {
 }
 
 func cardinality(s *stage) {
-	wild := s.AddCollector("wild", workload.Producer{ID: "wild", Depot: "nowhere"}, s.targets, s.servers)
+	wild := s.AddCollector("wild", workload.Producer{ID: "wild", Job: "wild", Depot: "nowhere"}, s.targets, s.servers)
 	s.Start(wild)
 	s.load.PushWild(s.ctx)
 	s.wait(15)
 	s.Kill(wild)
 }
 
-func writeFlood(s *stage) { s.load.FloodWrites(s.ctx, 1000, 20*time.Second) }
+func writeFlood(s *stage) { s.load.FloodWrites(s.ctx, 1000, 100, 50, 20*time.Second) }
+
+func writeStorm(s *stage) { s.load.FloodWrites(s.ctx, 3000, 10, 2000, 20*time.Second) }

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/tools/faults/record"
 	"vouch/tools/faults/workload"
 )
@@ -69,6 +67,11 @@ func (c *checker) serversMayHaveDied(by time.Time) bool {
 
 // named requires that nobody is counted complete who had not sent, and that what is said of the absent is true.
 func (c *checker) named(a *answer) {
+	for _, p := range a.Producers.Absent {
+		if p.State == record.Gap && !c.happened(record.AtRisk, p.ID, c.begin, a.returned) {
+			c.broke(Named, a.Sent, "%s: %s has a gap, though its spool was never harmed", a, p.ID)
+		}
+	}
 	for _, p := range a.feeders {
 		through, absent := a.through[p.ID]
 		acked, sent := c.newest(p, a.asked, a.returned)
@@ -111,61 +114,4 @@ func (c *checker) firstUnsent(p *history, sent int64, at time.Time) int64 {
 		}
 	}
 	return sent + workload.Interval
-}
-
-// withholds reports whether the certificate says that a series' group is withheld at t.
-func (a *answer) withholds(series labels.Labels, t int64) bool {
-	for _, w := range a.Withheld {
-		agrees := record.Millis(w.From) <= t && t <= record.Millis(w.To)
-		series.Range(func(l labels.Label) {
-			v, has := w.Labels[l.Name]
-			agrees = agrees && (!has || v == l.Value)
-		})
-		if agrees {
-			return true
-		}
-	}
-	return false
-}
-
-// withheld requires that groups under min_coverage are withheld, and no others. An absent producer is
-// complete up to its last sample, and perhaps until its next was due: between those, either is right.
-func (c *checker) withheld(a *answer) {
-	for key, s := range a.got {
-		for t := range s.points {
-			if a.underCovered(s.labels, t-workload.Interval) || a.withholds(s.labels, t) {
-				c.broke(Withheld, a.Sent, "%s: %s is shown at %d, though %v are absent", a, key, t, a.through)
-				return
-			}
-		}
-	}
-	for _, w := range a.Withheld {
-		if !a.underCovered(labels.FromMap(w.Labels), record.Millis(w.From)+workload.Interval) {
-			c.broke(Withheld, a.Sent, "%s: %v is withheld from %.0f, with only %v absent", a, w.Labels, w.From, a.through)
-			return
-		}
-	}
-}
-
-// underCovered applies the rule of min_coverage to a group, counting as incomplete whoever is absent
-// with no sample at or after t.
-func (a *answer) underCovered(group labels.Labels, t int64) bool {
-	var all, lacking float64
-	for _, p := range a.feeders {
-		if id, depot := group.Get("instance"), group.Get("depot"); id != "" && id != p.ID || depot != "" && depot != p.Depot {
-			continue
-		}
-		all++
-		if through, absent := a.through[p.ID]; absent && through < t {
-			lacking++
-		}
-	}
-	switch coverage := a.param("min_coverage", 0.9); {
-	case lacking == 0 || coverage == 0 || strings.Contains(a.expr.String(), "(up{"):
-		return false
-	case lacking == all || coverage == 1:
-		return true
-	default:
-		return lacking > 1 && (all-lacking)/all < coverage
-	}
 }

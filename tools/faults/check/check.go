@@ -77,7 +77,7 @@ func Run(r *record.Record) Report {
 	slices.SortStableFunc(r.Pushes, func(a, b record.Push) int { return a.Sent.Compare(b.Sent) })
 	slices.SortFunc(r.Scrapes, func(a, b record.Scrape) int { return cmp.Compare(a.N, b.N) })
 	for _, p := range r.Header.Fleet {
-		c.producers[p.ID] = &history{Producer: p}
+		c.producers[p.ID] = &history{Producer: p, named: map[int64]time.Time{}}
 	}
 	for _, q := range r.Queries {
 		if q.OK() {

@@ -38,6 +38,7 @@ func (w *write) note(e record.Exchange) {
 type history struct {
 	workload.Producer
 	writes []*write
+	named  map[int64]time.Time // of a host: each through that it was named absent with, and when last
 }
 
 // pushes finds when each write was sent and acknowledged, and checks the verdicts.
@@ -150,14 +151,32 @@ func whole(halves [2][]workload.Reading) []workload.Reading {
 	return slices.Concat(halves[0], halves[1])
 }
 
-// mayBeLost reports whether a scrape was never promised: its collector died with it in hand or lost its
-// spool, the host had another collector, or the scrape is on record as failed.
+// inHand is how long a collector may keep a scrape in memory alone: it sends a batch every five seconds.
+const inHand = 5500 * time.Millisecond
+
+// mayBeLost reports whether a scrape was never promised: it is on record as failed, the host had another
+// collector, or its collector died with it in hand or lost its spool before it was acknowledged.
 func (c *checker) mayBeLost(s record.Scrape, failed []time.Time) bool {
-	_, atRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At.Add(interval))
+	if c.happened(record.Contested, s.Producer, c.begin, s.At.Add(inHand)) ||
+		slices.ContainsFunc(failed, func(t time.Time) bool { return t.Sub(s.At).Abs() < interval }) {
+		return true
+	}
+	_, atRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At.Add(inHand))
 	_, wasAtRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At)
-	return atRisk || wasAtRisk || c.happened(record.Killed, s.Collector, s.At.Add(-interval), s.At.Add(interval)) ||
-		c.happened(record.Contested, s.Producer, c.begin, s.At.Add(interval)) ||
-		slices.ContainsFunc(failed, func(t time.Time) bool { return t.Sub(s.At).Abs() < interval })
+	return (atRisk || wasAtRisk || c.happened(record.Killed, s.Collector, s.At.Add(-interval), s.At.Add(inHand))) && !c.vouchedFor(s)
+}
+
+// vouchedFor reports whether an answer counted the host complete past a scrape while the collector that
+// made it had not been restarted. We cannot see a collector's acks, but that implies one.
+func (c *checker) vouchedFor(s record.Scrape) bool {
+	return slices.ContainsFunc(c.Queries, func(q record.Query) bool {
+		if !q.OK() || q.Done.Before(s.At) || q.Params.Get("query") != workload.ReadBack.Expr || c.happened(record.Started, s.Collector, s.At, q.Done) {
+			return false
+		}
+		certificate := q.Reply().Certificate
+		return certificate != nil && record.Millis(certificate.Watermark) >= s.At.UnixMilli() &&
+			!slices.ContainsFunc(certificate.Producers.Absent, func(a record.Absent) bool { return a.ID == s.Producer })
+	})
 }
 
 // compareDump requires a server to hold every acknowledged sample, and none that nobody sent.

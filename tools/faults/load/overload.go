@@ -116,10 +116,9 @@ func (l *Load) PushWild(ctx context.Context) {
 	l.count(ctx, record.Probe{Kind: "new series saved", Required: true, Min: float64(acked), Max: seriesLimit}, 0, "count(sprawl)", at)
 }
 
-// FloodWrites has so many senders push as fast as they are answered, each 5,000 samples at a time.
+// FloodWrites has so many senders push as fast as they are answered, each depth samples of its series at a time.
 // Afterwards every server must hold those that were acknowledged, once.
-func (l *Load) FloodWrites(ctx context.Context, senders int, lasting time.Duration) {
-	const series, depth = 100, 50
+func (l *Load) FloodWrites(ctx context.Context, senders, series, depth int, lasting time.Duration) {
 	l.record.Note("flood", "", fmt.Sprint(senders, " senders"))
 	end := time.Now().Add(lasting)
 	var acked atomic.Int64
@@ -133,8 +132,8 @@ func (l *Load) FloodWrites(ctx context.Context, senders int, lasting time.Durati
 				}
 				e := l.write(ctx, patience, sender, block("torrent", fmt.Sprint("sender-", sender), 0, series, times...))
 				if l.probe("bulk write", e); e.OK() {
-					acked.Add(series * depth)
-					next += depth
+					acked.Add(int64(series * depth))
+					next += int64(depth)
 				} else {
 					sleep(ctx, time.Second)
 				}

@@ -35,10 +35,7 @@ type Certificate struct {
 	Producers struct {
 		Required    int
 		AbsentCount int `json:"absent_count"`
-		Absent      []struct {
-			ID      string
-			Through float64
-		}
+		Absent      []Absent
 	}
 	Withheld []struct {
 		Labels   map[string]string
@@ -49,6 +46,15 @@ type Certificate struct {
 		OK   bool
 	}
 }
+
+// An Absent is a producer that an answer does not wait for.
+type Absent struct {
+	ID, State string
+	Through   float64
+}
+
+// Gap is the state of a producer that is back, but lost samples that the query would have read.
+const Gap = "gap"
 
 // Reply decodes the body. One that is not JSON gives an empty reply.
 func (e Exchange) Reply() Reply {

@@ -70,13 +70,13 @@ func (r *Rig) AddCluster(port int) {
 func (r *Rig) AddCollector(name string, host workload.Producer, targets string, servers []string) *Process {
 	config := filepath.Join(r.dir, name+".yml")
 	r.try(os.WriteFile(config, fmt.Appendf(nil, `scrape_configs:
-- job_name: host
+- job_name: %s
   scrape_interval: %dms
   metrics_path: /%s/%s
   static_configs:
   - targets: [%q]
     labels: {instance: %s, depot: %s}
-`, workload.Interval, host.ID, name, targets, host.ID, host.Depot), 0o644))
+`, host.Job, workload.Interval, host.ID, name, targets, host.ID, host.Depot), 0o644))
 	return r.add(name, "collector", "--config", config, "--servers", strings.Join(servers, ","))
 }
 

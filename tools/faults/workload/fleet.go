@@ -23,11 +23,11 @@ const Ordinal = "scrape_ordinal"
 
 // A Producer is a host that a collector scrapes, or a pusher that writes to the gateways.
 type Producer struct {
-	ID, Depot string
-	Pushes    bool
-	Origin    int64 // the timestamp of a pusher's scrape 0
-	Skew      int64 // how far a pusher's clock is ahead, in milliseconds
-	Splits    bool  // the pusher sends each scrape as two requests
+	ID, Job, Depot string
+	Pushes         bool
+	Origin         int64 // the timestamp of a pusher's scrape 0
+	Skew           int64 // how far a pusher's clock is ahead, in milliseconds
+	Splits         bool  // the pusher sends each scrape as two requests
 }
 
 // A Reading is one series' value in one scrape.
@@ -41,11 +41,11 @@ func Fleet(hosts, pushers int, origin int64) []Producer {
 	var fleet []Producer
 	depot := func(i int) string { return "d" + strconv.Itoa(i%Depots) }
 	for i := range hosts {
-		fleet = append(fleet, Producer{ID: "host-" + strconv.Itoa(i), Depot: depot(i)})
+		fleet = append(fleet, Producer{ID: "host-" + strconv.Itoa(i), Job: "host", Depot: depot(i)})
 	}
 	for i := range pushers {
 		fleet = append(fleet, Producer{
-			ID: "pusher-" + strconv.Itoa(i), Depot: depot(i),
+			ID: "pusher-" + strconv.Itoa(i), Job: "push", Depot: depot(i),
 			Pushes: true, Origin: origin + int64(i*317%Interval), Splits: i == 0,
 		})
 	}
@@ -57,11 +57,7 @@ func (p Producer) Time(n int) int64 { return p.Origin + int64(n)*Interval }
 
 // Series returns the labels of one of the producer's series.
 func (p Producer) Series(name string, more ...string) labels.Labels {
-	job := "host"
-	if p.Pushes {
-		job = "push"
-	}
-	return labels.FromStrings(append([]string{"__name__", name, "job", job, "instance", p.ID, "depot", p.Depot}, more...)...)
+	return labels.FromStrings(append([]string{"__name__", name, "job", p.Job, "instance", p.ID, "depot", p.Depot}, more...)...)
 }
 
 // Gauge is the series to which late and conflicting samples are written.

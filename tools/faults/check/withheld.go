@@ -1,0 +1,94 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/workload"
+)
+
+// withholds reports whether the certificate says that a series' group is withheld at t.
+func (a *answer) withholds(series labels.Labels, t int64) bool {
+	for _, w := range a.Withheld {
+		agrees := record.Millis(w.From) <= t && t <= record.Millis(w.To)
+		series.Range(func(l labels.Label) {
+			v, has := w.Labels[l.Name]
+			agrees = agrees && (!has || v == l.Value)
+		})
+		if agrees {
+			return true
+		}
+	}
+	return false
+}
+
+// withheld requires that groups under min_coverage are withheld, and no others. Within an interval of an
+// absent producer's last sample, either is right.
+func (c *checker) withheld(a *answer) {
+	for _, p := range a.feeders {
+		if through, absent := a.through[p.ID]; absent && !p.Pushes && !a.hasGap(p.ID) {
+			p.named[through] = a.Sent
+		}
+	}
+	for key, s := range a.got {
+		for t := range s.points {
+			surelyLacks := func(p *history) bool { return a.through[p.ID] < t-workload.Interval }
+			if a.underCovered(s.labels, surelyLacks) || a.withholds(s.labels, t) {
+				c.broke(Withheld, a.Sent, "%s: %s is shown at %d, though %v are absent", a, key, t, a.through)
+				return
+			}
+		}
+	}
+	for _, w := range a.Withheld {
+		for _, t := range []int64{record.Millis(w.From), record.Millis(w.To)} {
+			if !a.underCovered(labels.FromMap(w.Labels), func(p *history) bool { return c.mayLack(a, p, t) }) {
+				c.broke(Withheld, a.Sent, "%s: %v is withheld at %d, with only %v absent", a, w.Labels, t, a.through)
+				return
+			}
+		}
+	}
+}
+
+// mayLack reports whether an absent producer may be held incomplete at t. A collector that is resending its
+// spool is complete only to where it stopped, and one that lost part of its spool not for that time.
+func (c *checker) mayLack(a *answer, p *history, t int64) bool {
+	complete := a.through[p.ID]
+	for through, when := range p.named {
+		if a.asked.Sub(when) < overdue {
+			complete = min(complete, through)
+		}
+	}
+	_, soonAtRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(inHand))
+	_, atRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(-interval))
+	return complete < t+workload.Interval || soonAtRisk || atRisk
+}
+
+// underCovered applies the rule of min_coverage to a group, given which of the absent are incomplete.
+func (a *answer) underCovered(group labels.Labels, lacks func(*history) bool) bool {
+	var all, lacking float64
+	for _, p := range a.feeders {
+		if id, depot := group.Get("instance"), group.Get("depot"); id != "" && id != p.ID || depot != "" && depot != p.Depot {
+			continue
+		}
+		all++
+		if _, absent := a.through[p.ID]; absent && lacks(p) {
+			lacking++
+		}
+	}
+	switch coverage := a.param("min_coverage", 0.9); {
+	case lacking == 0 || coverage == 0 || strings.Contains(a.expr.String(), "(up{"):
+		return false
+	case lacking == all || coverage == 1:
+		return true
+	default:
+		return lacking > 1 && (all-lacking)/all < coverage
+	}
+}
+
+func (a *answer) hasGap(id string) bool {
+	return slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.ID == id && p.State == record.Gap })
+}
