@@ -54,7 +54,10 @@ func newWindow() *window {
 // that: a target's own timestamps repeat, and a replaced target's stale markers come late.
 func (w *window) add(scrape Scrape, now time.Time) {
 	for _, sample := range scrape.Samples {
-		i := w.find(sample)
+		i, ok := w.find(sample)
+		if !ok {
+			continue
+		}
 		series, state := &w.series[i], &w.states[i]
 		if state.seen = now; sample.T <= state.newest {
 			continue
@@ -73,16 +76,20 @@ func (w *window) add(scrape Scrape, now time.Time) {
 	}
 }
 
-func (w *window) find(sample Sample) int {
+// find adds a series that is new, unless all it has is a stale marker. A scrape that breaks its
+// sample_limit is discarded, but leaves a marker for each series that it had come to.
+func (w *window) find(sample Sample) (i int, ok bool) {
 	w.key = sample.Labels.Bytes(w.key)
-	i, ok := w.index[string(w.key)]
-	if !ok {
+	if i, ok = w.index[string(w.key)]; !ok {
+		if sample.H == nil && value.IsStaleNaN(sample.F) {
+			return 0, false
+		}
 		i, w.index[string(w.key)] = len(w.series), len(w.series)
 		w.series = append(w.series, promql.Series{Metric: sample.Labels})
 		w.states = append(w.states, seriesState{newest: batch.Never, cut: batch.Never, isUp: sample.Labels.Get(model.MetricNameLabel) == "up"})
 		w.generation++
 	}
-	return i
+	return i, true
 }
 
 // cut returns what has been added since the last cut.
