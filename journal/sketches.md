@@ -51,4 +51,5 @@ Two million fuzzed inputs to the decoder gave no panic, and none that it refused
 ## Limits
 
 A group of one ordinary value still gets a bin's interval, not the value. Subnormal estimates can be off by more than 0.542%,
-though their interval holds. There is no HyperLogLog: a series has one producer, so `count` is an exact sum.
+though their interval holds. A series has one producer, so `count` is an exact sum. For the other sketches, see
+[rank-sketch.md](rank-sketch.md) and [distinct-counts.md](distinct-counts.md).

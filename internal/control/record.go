@@ -52,6 +52,9 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecoded))
 )
 
+// The compressor makes a channel at its first use, which must not be in a test's synctest bubble.
+func init() { compressor.EncodeAll([]byte{0}, nil) }
+
 func encode[T record | state](v *T) []byte {
 	text, err := json.Marshal(v)
 	if err != nil {
