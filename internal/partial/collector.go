@@ -69,6 +69,6 @@ func (e *Evaluator) bind(series []promql.Series, generation uint64) {
 		e.names[i] = s.Metric
 	}
 	for _, m := range e.index.Match(e.names) {
-		e.tasks = append(e.tasks, Bind(m, e.names))
+		e.tasks = append(e.tasks, Bind(m, e.names, nil))
 	}
 }

@@ -1,7 +1,9 @@
 package partial
 
 import (
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -65,7 +67,13 @@ func (c *compiler) selected(s *parser.VectorSelector) (series []int32, ok bool) 
 }
 
 func (c *compiler) call(call *parser.Call) kernel {
-	k := &rangeKernel{call: call, function: promql.FunctionCalls[call.Func.Name]}
+	switch {
+	case slices.Contains(pointFunctions, call.Func.Name):
+		return c.point(call)
+	case call.Func.Name == "histogram_quantile":
+		return c.buckets(call)
+	}
+	k := &rangeKernel{call: call}
 	for _, arg := range call.Args {
 		if m, ok := arg.(*parser.MatrixSelector); ok {
 			s := m.VectorSelector.(*parser.VectorSelector)
@@ -79,13 +87,58 @@ func (c *compiler) call(call *parser.Call) kernel {
 			return nil
 		}
 	}
-	if k.span == 0 || k.function == nil {
+	if k.span == 0 || promql.FunctionCalls[call.Func.Name] == nil {
 		return nil
 	}
 	if call.Func.Name == "rate" || call.Func.Name == "increase" {
 		c.noteNonCounters(k.series)
 	}
 	return k
+}
+
+func (c *compiler) point(call *parser.Call) kernel {
+	k := &pointKernel{in: c.compile(call.Args[0]), call: call}
+	for _, arg := range call.Args[1:] {
+		v, ok := number(arg)
+		if !ok {
+			return nil
+		}
+		k.scalars = append(k.scalars, promql.Vector{{F: v}})
+	}
+	if k.in == nil {
+		return nil
+	}
+	return k
+}
+
+func (c *compiler) buckets(call *parser.Call) kernel {
+	rank, ok := number(call.Args[0])
+	k := &bucketKernel{in: c.compile(call.Args[1]), rank: rank}
+	if !ok || !(rank >= 0 && rank <= 1) || k.in == nil {
+		return nil
+	}
+	for i := range k.in.width() {
+		bound, err := strconv.ParseFloat(k.in.labels(i, c.all).Get(labels.BucketLabel), 64)
+		if err != nil || math.IsNaN(bound) {
+			return nil
+		}
+		k.bounds = append(k.bounds, bound)
+	}
+	k.members = c.partition(k.in, func(l labels.Labels) labels.Labels { return labels.NewBuilder(l).Del(labels.BucketLabel).Labels() })
+	return k
+}
+
+// partition lists the outputs of a kernel that fall in each group.
+func (c *compiler) partition(k kernel, group func(labels.Labels) labels.Labels) (members [][]int32) {
+	positions := map[uint64]int{}
+	for i := range k.width() {
+		hash := group(k.labels(i, c.all)).Hash()
+		if _, ok := positions[hash]; !ok {
+			positions[hash], members = len(members), append(members, nil)
+		}
+		members[positions[hash]] = append(members[positions[hash]], int32(i))
+	}
+	return members
 }
 
 func (c *compiler) noteNonCounters(series []int32) {
@@ -159,13 +212,6 @@ func (c *compiler) aggregate(a *parser.AggregateExpr) kernel {
 		return nil
 	}
 	k := &groupKernel{in: in, op: a, kind: kind}
-	positions := map[uint64]int{}
-	for i := range in.width() {
-		hash := k.group(in.labels(i, c.all)).Hash()
-		if _, ok := positions[hash]; !ok {
-			positions[hash], k.members = len(k.members), append(k.members, nil)
-		}
-		k.members[positions[hash]] = append(k.members[positions[hash]], int32(i))
-	}
+	k.members = c.partition(in, k.group)
 	return k
 }

@@ -2,5 +2,5 @@ package partial
 
 // WithoutKernel returns a task that only the engine evaluates, and whether that is a change.
 func WithoutKernel(t Task) (_ Task, hadOne bool) {
-	return Task{Match: t.Match}, t.kernel != nil
+	return Task{Slice: t.Slice, Program: &Program{Series: t.Series}}, t.kernel != nil
 }

@@ -73,7 +73,6 @@ func (k *instantKernel) eval(f *Frame, t int64) []cell {
 type rangeKernel struct {
 	series       []int32
 	call         *parser.Call
-	function     promql.FunctionCall
 	scalars      []promql.Vector
 	span, offset int64
 }
@@ -97,6 +96,7 @@ func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
 
 func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 	out, c := f.take(len(k.series)), &f.call
+	function := promql.FunctionCalls[k.call.Func.Name]
 	c.helper.Ts, c.helper.LookbackDelta = t, engine.Lookback
 	for i, s := range k.series {
 		points := f.withoutMarkers(s)
@@ -105,7 +105,7 @@ func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 			continue
 		}
 		c.window[0].Metric, c.window[0].Floats, c.helper.Out = f.names[s], points, c.out[:0]
-		result, notes := k.function(k.scalars, c.window[:], k.call.Args, &c.helper)
+		result, notes := function(k.scalars, c.window[:], k.call.Args, &c.helper)
 		if len(result) > 0 {
 			out[i] = cell{result[0].F, true}
 		}
@@ -123,6 +123,67 @@ func (f *Frame) withoutMarkers(series int32) []promql.FPoint {
 		f.live[series] = points
 	}
 	return f.live[series]
+}
+
+// pointKernel hands each value to one of Prometheus's functions of a number, such as abs.
+type pointKernel struct {
+	in      kernel
+	call    *parser.Call
+	scalars []promql.Vector // the arguments after the first
+}
+
+var pointFunctions = []string{"abs", "ceil", "floor", "round", "sqrt", "exp", "ln", "log2", "log10", "sgn", "clamp", "clamp_min", "clamp_max"}
+
+func (k *pointKernel) width() int { return k.in.width() }
+
+func (k *pointKernel) labels(i int, series []labels.Labels) labels.Labels {
+	return engine.DropName(k.in.labels(i, series))
+}
+
+func (k *pointKernel) eval(f *Frame, t int64) []cell {
+	cells, c := k.in.eval(f, t), &f.call
+	function, args := promql.FunctionCalls[k.call.Func.Name], append([]promql.Vector{{{}}}, k.scalars...)
+	for i := range cells {
+		if args[0][0].F, c.helper.Out = cells[i].v, c.out[:0]; cells[i].ok {
+			result, _ := function(args, nil, k.call.Args, &c.helper)
+			if cells[i].ok = len(result) > 0; cells[i].ok {
+				cells[i].v = result[0].F
+			}
+		}
+	}
+	return cells
+}
+
+// bucketKernel is histogram_quantile over classic histograms.
+type bucketKernel struct {
+	in      kernel
+	rank    float64
+	bounds  []float64 // of each input
+	members [][]int32
+}
+
+func (k *bucketKernel) width() int { return len(k.members) }
+
+func (k *bucketKernel) labels(i int, series []labels.Labels) labels.Labels {
+	return k.in.labels(int(k.members[i][0]), series).MatchLabels(false, labels.BucketLabel)
+}
+
+func (k *bucketKernel) eval(f *Frame, t int64) []cell {
+	in := k.in.eval(f, t)
+	out := f.take(len(k.members))
+	for i, members := range k.members {
+		f.buckets = f.buckets[:0]
+		for _, m := range members {
+			if in[m].ok {
+				f.buckets = append(f.buckets, promql.Bucket{UpperBound: k.bounds[m], Count: in[m].v})
+			}
+		}
+		if len(f.buckets) > 0 {
+			v, forcedMonotonic, _, _, _, _ := promql.BucketQuantile(k.rank, f.buckets)
+			out[i], f.call.remarked = cell{v, true}, f.call.remarked || forcedMonotonic
+		}
+	}
+	return out
 }
 
 // scalarKernel is an operator between a vector and a number.

@@ -35,7 +35,7 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 		kernels.Load(names, series)
 		engine.Load(names, series)
 		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
-			task := partial.Bind(m, names)
+			task := partial.Bind(m, names, nil)
 			plain, differs := partial.WithoutKernel(task)
 			if !differs {
 				continue

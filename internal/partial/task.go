@@ -3,6 +3,7 @@ package partial
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -20,20 +21,29 @@ const maxSamples = 20_000_000
 
 // A Task is a slice bound to the series of one producer that feed it.
 type Task struct {
-	plan.Match
+	Slice *plan.Slice
+	*Program
+
+	// The groups whose labels a Result has carried. There are many tasks, and few have many groups.
+	named       uint64
+	namedBeyond map[int]bool
+}
+
+// A Program is the part of a task that hosts of one kind have in common. It never changes.
+type Program struct {
+	Series []int32 // as in plan.Match
+	// Notes are the annotations that follow from the labels alone, if the samples are floats.
+	Notes []Note
 
 	kernel  kernel   // nil if only the engine can evaluate it
 	groupOf []int32  // for each of the kernel's outputs
 	items   []uint64 // likewise, in a distinct count
 	groups  []taskGroup
-	// Notes are the annotations that follow from the labels alone, if the samples are floats.
-	Notes []Note
 }
 
 type taskGroup struct {
 	hash   uint64
 	output int32 // one that falls in the group, from which its labels can be worked out again
-	named  bool  // a Result has carried its labels
 }
 
 // A Note is one of the engine's annotations.
@@ -43,9 +53,18 @@ type Note string
 // of order. The others mean that samples were dropped or misread, which only the exact path can tell in full.
 const Unusual Note = ""
 
-// Bind settles everything that depends on labels only, so that a step costs just arithmetic.
-func Bind(m plan.Match, series []labels.Labels) Task {
-	t := Task{Match: m}
+// Bind settles everything that depends on labels only, so that a step costs just arithmetic. The
+// task shares like, which may be nil, if its program turns out to be the same.
+func Bind(m plan.Match, series []labels.Labels, like *Program) Task {
+	p := newProgram(m, series)
+	if reflect.DeepEqual(p, like) {
+		p = like
+	}
+	return Task{Slice: m.Slice, Program: p}
+}
+
+func newProgram(m plan.Match, series []labels.Labels) *Program {
+	t := &Program{Series: m.Series}
 	c := compiler{all: series, fed: m.Series}
 	k := c.compile(m.Slice.Def.Expr)
 	if k == nil {
@@ -70,10 +89,19 @@ func Bind(m plan.Match, series []labels.Labels) Task {
 }
 
 // Rename makes the next results carry the labels of their groups again.
-func (t *Task) Rename() {
-	for i := range t.groups {
-		t.groups[i].named = false
+func (t *Task) Rename() { t.named, t.namedBeyond = 0, nil }
+
+// name marks a group as named, and reports whether it was not yet.
+func (t *Task) name(group int) (isNew bool) {
+	if group < 64 {
+		isNew, t.named = t.named>>group&1 == 0, t.named|1<<group
+		return isNew
 	}
+	if t.namedBeyond == nil {
+		t.namedBeyond = map[int]bool{}
+	}
+	isNew, t.namedBeyond[group] = !t.namedBeyond[group], true
+	return isNew
 }
 
 // A Result is a task's partials for a run of steps. It is valid until the frame's next Evaluate.
@@ -103,11 +131,12 @@ type Frame struct {
 	series []promql.Series
 	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for
 
-	cells  []cell
-	call   rangeCall
-	states []summary.State
-	merger Merger
-	result Result
+	cells   []cell
+	call    rangeCall
+	buckets promql.Buckets
+	states  []summary.State
+	merger  Merger
+	result  Result
 }
 
 // Load points the frame at samples, which are in time order and include stale markers.
@@ -160,8 +189,8 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 		for i := range t.groups {
 			if group := &t.groups[i]; !f.states[i].Empty() {
 				r.rows = r.rows.append(group.hash, &f.states[i])
-				if !group.named {
-					r.Groups, group.named = append(r.Groups, merge.Group(t.kernel.labels(int(group.output), f.names))), true
+				if t.name(i) {
+					r.Groups = append(r.Groups, merge.Group(t.kernel.labels(int(group.output), f.names)))
 				}
 			}
 		}

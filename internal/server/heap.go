@@ -8,32 +8,31 @@ import (
 	"time"
 )
 
-// Nearly all of a server's heap is series and summaries, which stay. Go's default would keep as
-// much again free for garbage that a server takes minutes to make.
+// Nearly all of a server's heap is series and summaries, which stay, and a collection costs over a
+// core-second for each gigabyte of them. Go's default would keep as much again free for garbage
+// that a quiet server takes minutes to make. So the room follows the rate at which garbage comes.
 const (
-	spareHeapPercent = 15
-	leastSpareHeap   = 192 << 20
+	collectEvery   = 25 * time.Second
+	leastSpareHeap = 128 << 20
+	mostSpareShare = 0.6 // of the live heap
 )
 
-// fitHeap keeps the room for garbage small but steady until ctx ends, unless GOGC says otherwise.
+// fitHeap sizes the room for garbage until ctx ends, unless GOGC says otherwise.
 func fitHeap(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
-	for current := 100; ; {
-		metrics.Read(live)
-		percent := int(min(400, max(spareHeapPercent, 100*leastSpareHeap/max(1, live[0].Value.Uint64()))))
-		if percent != current { // Setting it stops the world.
+	const period, smoothing = 2 * time.Second, 0.25
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocated, rate float64
+	for current := 100; sleep(ctx, period); {
+		metrics.Read(heap)
+		live, total := float64(max(1, heap[0].Value.Uint64())), float64(heap[1].Value.Uint64())
+		rate, allocated = rate+smoothing*((total-allocated)/period.Seconds()-rate), total
+		spare := max(leastSpareHeap, min(rate*collectEvery.Seconds(), live*mostSpareShare))
+		if percent := int(min(400, 100*spare/live)); percent > current+2 || percent < current-2 { // Setting it stops the world.
 			debug.SetGCPercent(percent)
 			current = percent
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
 		}
 	}
 }

@@ -96,6 +96,12 @@ func (s *Shard) startJob() {
 		earliest = min(earliest, p.Saved().From)
 	}
 	for _, t := range s.job.tables {
+		if len(t.cold) > 0 { // The oldest block may hold expired steps, which are about to be filled afresh.
+			s.thaw(t, batch.Never)
+			s.mu.Lock()
+			s.expire(t, t.from)
+			s.mu.Unlock()
+		}
 		step := t.slice.Def.Step
 		t.filling = max(s.wanted(t), partial.Floor(min(t.from, s.roster.Clock())-max(jobSpan, step), step))
 		if t.filling <= earliest {
@@ -156,6 +162,7 @@ func (s *Shard) tidy() {
 			s.mu.Unlock()
 			s.prune(t)
 			s.thin(t)
+			s.freeze(t)
 		}
 	}
 	for _, w := range s.workers {

@@ -51,17 +51,31 @@ func (s *Shard) Stable(id plan.ID, position uint64) int64 {
 // false if any of them may not be as it was at the position.
 func (s *Shard) Rows(id plan.ID, g engine.Grid, position uint64, rows []partial.Rows) bool {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
 	t := s.tables[id]
 	if t == nil || t.closed || g.Start < t.from || t.stable(position) <= g.End {
+		s.mu.RUnlock()
 		return false
 	}
 	for i := range rows {
-		if c := t.at(g.At(i)); c != nil {
-			rows[i] = c.rows
-		} else {
-			rows[i] = nil
+		if rows[i] = nil; t.at(g.At(i)) != nil {
+			rows[i] = t.at(g.At(i)).rows
 		}
+	}
+	cold, first := t.cold, t.coldFirst()
+	s.mu.RUnlock()
+
+	var steps []partial.Rows
+	for i, unpacked := 0, -1; i < len(rows); i++ {
+		at := int((g.At(i) - first) / t.slice.Def.Step)
+		if at >= len(cold)*blockSteps {
+			break
+		} else if at < 0 {
+			continue
+		}
+		if at/blockSteps != unpacked {
+			unpacked, steps = at/blockSteps, cold[at/blockSteps].Unpack(steps[:0])
+		}
+		rows[i] = steps[at%blockSteps]
 	}
 	return true
 }

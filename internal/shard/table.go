@@ -28,8 +28,9 @@ type table struct {
 	filling int64 // the first step of the running job, if that includes this table
 	queued  bool  // it is waiting for history, or in the job
 	bytes   int64
-	renamed uint32 // counts the times that names was pruned
-	pruneAt int    // the size of names that calls for pruning
+	renamed uint32           // counts the times that names was pruned
+	program *partial.Program // the last producer's, which the next one mostly shares
+	pruneAt int              // the size of names that calls for pruning
 
 	// Published. Cells before from are never read, so they are written without the lock.
 	from     int64      // every producer is in the cells from this step on
@@ -37,6 +38,7 @@ type table struct {
 	failed   batch.Span // around the steps at which some producer's evaluation failed
 	first    int64      // the step of cells[0]; steps with no cell are empty
 	cells    []cell
+	cold     []partial.Packed // the steps just before first
 	names    map[uint64]labels.Labels
 	notes    map[partial.Note]batch.Span
 	closed   bool
@@ -125,6 +127,7 @@ func (s *Shard) reserve(t *table, step int64) *cell {
 
 // edit returns a cell to change. If readers can see that step, it is a copy until commit.
 func (s *Shard) edit(t *table, step int64) *cell {
+	s.thaw(t, step)
 	c := t.at(step)
 	if step < t.from {
 		if c == nil {
@@ -279,8 +282,12 @@ func (s *Shard) prune(t *table) {
 		return
 	}
 	used := map[uint64]labels.Labels{}
+	use := func(group uint64) { used[group] = t.names[group] }
+	for _, block := range t.cold {
+		block.Groups(use)
+	}
 	for _, c := range t.cells {
-		c.rows.Groups(func(group uint64) { used[group] = t.names[group] })
+		c.rows.Groups(use)
 	}
 	for group, l := range t.names {
 		if _, ok := used[group]; !ok {
@@ -315,6 +322,10 @@ func (s *Shard) note(t *table, notes []partial.Note, g engine.Grid) {
 // expire drops the steps before from. The caller holds the lock.
 func (s *Shard) expire(t *table, from int64) {
 	t.from = max(t.from, from)
+	for len(t.cold) > 0 && t.coldFirst()+blockSteps*t.slice.Def.Step <= t.from {
+		s.charge(t, -len(t.cold[0]))
+		t.cold = t.cold[1:]
+	}
 	n := int(min(max(0, (t.from-t.first)/t.slice.Def.Step), int64(len(t.cells))))
 	for _, c := range t.cells[:n] {
 		s.charge(t, -cellBytes-len(c.rows))
@@ -329,5 +340,5 @@ func (s *Shard) close(t *table, why string) {
 	s.charge(t, -int(t.bytes))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.closed, t.closedAt, t.why, t.cells, t.names = true, s.roster.Clock(), why, nil, nil
+	t.closed, t.closedAt, t.why, t.cells, t.cold, t.names = true, s.roster.Clock(), why, nil, nil, nil
 }

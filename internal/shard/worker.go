@@ -100,7 +100,8 @@ func (s *Shard) addTasks(w *worker, ix *plan.Index) {
 			s.close(t, why)
 			continue
 		}
-		w.tasks, w.next = append(w.tasks, task{Task: partial.Bind(m, w.names), table: t, namedAt: t.renamed}), batch.Never
+		bound := partial.Bind(m, w.names, t.program)
+		w.tasks, w.next, t.program = append(w.tasks, task{Task: bound, table: t, namedAt: t.renamed}), batch.Never, bound.Program
 	}
 	if len(w.tasks) > len(had) {
 		w.tasks = slices.Clone(w.tasks) // There are many, and they stay for long.
