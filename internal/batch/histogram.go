@@ -1,7 +1,9 @@
 package batch
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/prometheus/prometheus/model/histogram"
 )
@@ -98,7 +100,16 @@ func Storable(h *histogram.Histogram, fh *histogram.FloatHistogram) (*histogram.
 			return nil, err
 		}
 	} else if h != nil {
-		return fh, h.Validate() // stricter: whole counts have to add up
+		return fh, cmp.Or(h.Validate(), CheckHistogram(fh)) // stricter: whole counts have to add up
 	}
-	return fh, fh.Validate()
+	return fh, CheckHistogram(fh)
+}
+
+// CheckHistogram says why a histogram cannot be saved, if it cannot. It is stricter than
+// Prometheus, whose arithmetic never ends on a zero threshold that is not a number.
+func CheckHistogram(h *histogram.FloatHistogram) error {
+	if !(h.ZeroThreshold >= 0) {
+		return fmt.Errorf("the histogram's zero threshold is %v, and must be zero or more", h.ZeroThreshold)
+	}
+	return h.Validate()
 }

@@ -88,8 +88,8 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 				why = fmt.Sprintf("more than %s old", r.rules.Late)
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.rules.Ahead)
-			case s.H != nil && s.H.Validate() != nil:
-				why = s.H.Validate().Error()
+			case s.H != nil && batch.CheckHistogram(s.H) != nil:
+				why = batch.CheckHistogram(s.H).Error()
 			case series[i] < 0 && !r.enroll(in, &series[i], names[i]):
 				why = fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", len(p.names))
 			}
