@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
 	"vouch/internal/batch"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
@@ -26,6 +29,7 @@ type collector struct {
 	busy, fetching   bool
 	holds            []int64 // the times of scrapes in flight
 	newest           int64   // of its scrapes
+	previous         []stream.Sample
 	wakeAt           int64
 }
 
@@ -73,11 +77,11 @@ func (c *collector) beginScrape() bool {
 	samples := c.scrape()
 	t := samples[0].T
 	for _, s := range samples {
-		if len(c.collectors) == 1 && t > c.newest { // Of two collectors, neither can speak for the other.
+		if len(c.collectors) == 1 && t > c.newest && !c.endsNothing(s) { // Of two collectors, neither can speak for the other.
 			c.oracle.Took(c.id, s.Labels, t, 0)
 		}
 	}
-	c.holds, c.newest = append(c.holds, t-1), max(c.newest, t)
+	c.holds, c.newest, c.previous = append(c.holds, t-1), max(c.newest, t), samples
 	c.after(min(c.scrapeTakes, c.interval-1), func() {
 		if c.stopping {
 			c.oracle.Forgive(c.id, t-1)
@@ -87,6 +91,14 @@ func (c *collector) beginScrape() bool {
 		}
 	})
 	return true
+}
+
+// endsNothing reports whether a sample is a stale marker for a series that the collector has not
+// seen lately, which it is free to drop.
+func (c *collector) endsNothing(s stream.Sample) bool {
+	return value.IsStaleNaN(s.F) && !slices.ContainsFunc(c.previous, func(p stream.Sample) bool {
+		return labels.Equal(p.Labels, s.Labels) && p.T < s.T && s.T-p.T < 5*minute
+	})
 }
 
 func (c *collector) advance(scrapes []stream.Scrape) {

@@ -13,7 +13,7 @@ type fault func(*scenario)
 var faults = []fault{
 	straggle, slowScrapes, cutOffDepot, loseAcks, splitScrapes, skewClock, killHost, killHost, signOff, doubleCollector,
 	resetCounters, churn, replay, replay, sendLate, sendLate, delayPlans, (*scenario).replan, (*scenario).replan,
-	stopLog, crashServer, crashServer, pauseServer, loseReports, suspend,
+	stopLog, overload, crashServer, crashServer, pauseServer, loseReports, suspend,
 }
 
 // awhile changes a setting, and sets it back to zero within a time.
@@ -200,6 +200,10 @@ func stopLog(s *scenario) {
 			awhile(s, "a log is down", &l.down, true, most)
 		}
 	}
+}
+
+func overload(s *scenario) {
+	awhile(s, "a log takes only ticks", &pick(s.world, s.logs...).full, true, 40*second)
 }
 
 func crashServer(s *scenario) {

@@ -18,12 +18,14 @@ type log struct {
 	shard   int
 	records []*record
 	down    bool
+	full    bool              // servers turn batches away, and say so in their ticks
 	digests map[uint64]uint64 // of the checkpoint that the first replica had at a position
 }
 
 type record struct {
 	time    int64
 	writer  *replica
+	deaf    bool
 	call    *call // nil in a tick
 	decided []batch.Verdict
 }
@@ -39,8 +41,8 @@ type call struct {
 
 func (l *log) append(r *record) {
 	if !l.down {
-		r.time, l.records = l.now, append(l.records, r)
-		l.oracle.Record(l.shard, l.now)
+		r.time, r.deaf, l.records = l.now, l.full, append(l.records, r)
+		l.oracle.Record(l.shard, l.now, r.deaf)
 	}
 }
 
@@ -59,7 +61,7 @@ func (w *world) send(encoded [][]byte, over link, reply func([]batch.Verdict)) {
 	}
 	deliver := func() {
 		r := cmp.Or(over.to, w.entry()).replicas[batch.ShardOf(c.batches[0].Producer, w.shards)]
-		if r == nil || r.log.down {
+		if r == nil || r.log.down || r.log.full {
 			c.finish(nil)
 		} else {
 			r.log.append(&record{writer: r, call: c})

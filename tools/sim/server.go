@@ -207,7 +207,7 @@ func (r *replica) follow() {
 func (r *replica) apply(position uint64, rec *record) held {
 	s, h := r.server, held{call: rec.call}
 	if r.core.Begin(position, rec.time); rec.call == nil {
-		if r.core.Tick(s.rules, false); rec.writer.server != s {
+		if r.core.Tick(s.rules, rec.deaf); rec.writer.server != s {
 			r.holders.Ticked(rec.writer.server.name, s.monotonic())
 		}
 		return h

@@ -99,10 +99,10 @@ func (o *Oracle) producer(id string) *producer {
 	return o.producers[id]
 }
 
-// Record notes the time of a log's next record.
-func (o *Oracle) Record(shard int, clock int64) {
+// Record notes the time of a log's next record, and whether producers were being turned away.
+func (o *Oracle) Record(shard int, clock int64, deaf bool) {
 	m := o.logs[shard][len(o.logs[shard])-1]
-	if clock-m.clock > outage {
+	if deaf || clock-m.clock > outage {
 		m.since = clock
 	} else {
 		m.listened += clock - m.clock
