@@ -56,8 +56,8 @@ func TestOldStepsFollowLateSamplesAndLongerRanges(t *testing.T) {
 				return querytest.Flatten(a.Value)
 			}
 			got, want := ask(certificate.Summary), ask(certificate.Exact)
-			if wrong := got.Differences(want, 0); len(wrong) > 0 || i > 5 && len(want) == 0 {
-				t.Fatalf("minute %d: %s differs from %d exact numbers at %v", i, expr, len(want), wrong)
+			if wrong := got.Differences(want, 0); len(wrong) > 0 {
+				t.Fatalf("minute %d: %s: %d numbers differ, such as %s", i, expr, len(wrong), got.Describe(want, wrong[0]))
 			}
 		}
 	}

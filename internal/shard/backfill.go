@@ -96,12 +96,7 @@ func (s *Shard) startJob() {
 		earliest = min(earliest, p.Saved().From)
 	}
 	for _, t := range s.job.tables {
-		if len(t.cold) > 0 { // The oldest block may hold expired steps, which are about to be filled afresh.
-			s.thaw(t, batch.Never)
-			s.mu.Lock()
-			s.expire(t, t.from)
-			s.mu.Unlock()
-		}
+		s.thaw(t, batch.Never)
 		step := t.slice.Def.Step
 		t.filling = max(s.wanted(t), partial.Floor(min(t.from, s.roster.Clock())-max(jobSpan, step), step))
 		if t.filling <= earliest {

@@ -45,7 +45,8 @@ func (s *Shard) freeze(t *table) {
 	t.cold, t.first, t.cells = cold, t.first+int64(n)*step, slices.Clone(t.cells[n:])
 }
 
-// thaw makes cells again of the blocks from a step on.
+// thaw makes cells again of the blocks from a step on. The oldest block may hold expired steps,
+// which must go: a longer range would fill them again.
 func (s *Shard) thaw(t *table, step int64) {
 	if len(t.cold) == 0 || step >= t.first {
 		return
@@ -62,4 +63,5 @@ func (s *Shard) thaw(t *table, step int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t.cold, t.first, t.cells = t.cold[:kept], t.first-int64(len(cells))*t.slice.Def.Step, append(cells, t.cells...)
+	s.expire(t, t.from)
 }
