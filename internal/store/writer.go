@@ -21,11 +21,11 @@ const (
 	appendWait    = 5 * time.Second
 	appendBackoff = 100 * time.Millisecond
 
-	recordBytes   = 1 << 20 // a record is closed at this size, unless one batch is larger
+	recordBytes   = 256 << 10 // a record is closed at this size, unless one batch is larger
 	maxBatchBytes = shardlog.MaxEntry - headerRoom - binary.MaxVarintLen32
 
 	maxQueuedBytes = 16 << 20        // submitted and not yet applied; one call may overshoot it
-	maxLag         = 2 * time.Second // from a record's append to its publication here
+	maxLag         = 2 * time.Second // from a record's append to its publication here, and in the queue before
 	deafFor        = 3 * time.Second // after turning a producer away
 )
 
@@ -34,6 +34,7 @@ type parcel struct {
 	body    []byte // the batches, until they are sent
 	size    int
 	batches int
+	queued  time.Duration
 
 	header   record
 	sent     time.Duration
@@ -86,7 +87,7 @@ func newWriter(cfg *Config, stream string, logger *slog.Logger) *writer {
 func (w *writer) enqueue(batches [][]byte, chosen []int, tickets []ticket) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.active || w.bytes >= maxQueuedBytes || w.lagging() {
+	if !w.active || w.bytes >= maxQueuedBytes || w.lagging() || w.backedUp() {
 		w.turnedAway = now()
 		return false
 	}
@@ -95,7 +96,7 @@ func (w *writer) enqueue(batches [][]byte, chosen []int, tickets []ticket) bool 
 	}
 	for _, i := range chosen {
 		if len(w.queue) == 0 || len(w.queue[len(w.queue)-1].body)+len(batches[i]) > recordBytes {
-			w.queue = append(w.queue, &parcel{done: make(chan struct{})})
+			w.queue = append(w.queue, &parcel{queued: now(), done: make(chan struct{})})
 		}
 		p := w.queue[len(w.queue)-1]
 		tickets[i] = ticket{parcel: p, slot: p.batches}
@@ -109,6 +110,21 @@ func (w *writer) enqueue(batches [][]byte, chosen []int, tickets []ticket) bool 
 
 func (w *writer) lagging() bool {
 	return len(w.flights) > 0 && w.flights[0].appended != 0 && now()-w.flights[0].appended > maxLag
+}
+
+func (w *writer) backedUp() bool { return len(w.queue) > 0 && now()-w.queue[0].queued > maxLag }
+
+// sendable counts the parcels that may go into the log: none while a full record of ours is still to be
+// applied. A backlog must wait here, since in the log it would hold up the ticks that every lease needs.
+func (w *writer) sendable() int {
+	unapplied := 0
+	for _, p := range w.flights {
+		unapplied += p.size
+	}
+	if unapplied >= recordBytes {
+		return 0
+	}
+	return len(w.queue)
 }
 
 // wantBarrier asks for some record to be sent after the given time.
@@ -151,7 +167,7 @@ func (w *writer) next() (p *parcel, wait time.Duration) {
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	if len(w.queue) > 0 {
+	if w.sendable() > 0 {
 		p, w.lastData = w.queue[0], t
 		w.queue = slices.Delete(w.queue, 0, 1)
 	} else {
@@ -171,9 +187,9 @@ func (w *writer) due(t time.Duration) time.Duration {
 	switch {
 	case !w.active:
 		return due
-	case len(w.queue) > 1, w.barrierAfter >= w.lastSent && !w.lagging():
+	case w.sendable() > 1, w.barrierAfter >= w.lastSent && !w.lagging():
 		return t
-	case len(w.queue) == 1:
+	case w.sendable() == 1:
 		due = w.lastData + recordSpacing
 	}
 	// A node that is far behind must not keep ticking: each tick holds up everyone's revisions.
@@ -189,7 +205,7 @@ func (w *writer) tickInFlight() bool {
 
 func (w *writer) tickFlags(t time.Duration) recordFlags {
 	flags := isTick
-	if t < w.turnedAway+deafFor {
+	if t < w.turnedAway+deafFor || w.backedUp() {
 		flags |= isDeaf
 	}
 	if !w.cfg.BarrierReads {
@@ -277,7 +293,7 @@ func (w *writer) settle(nonce uint64, decisions []decision, hold lease.Hold) *pa
 	w.bytes -= p.size
 	p.decisions, p.hold = decisions, hold
 	close(p.done)
-	if p.header.has(isTick) {
+	if p.header.has(isTick) || len(w.queue) > 0 {
 		nudge(w.wake)
 	}
 	return p

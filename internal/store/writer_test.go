@@ -145,3 +145,20 @@ func TestBarrierIsSharedOnlyByThoseWhoCameBeforeIt(t *testing.T) {
 		wantSent(t, w, 0, 0)
 	})
 }
+
+func TestBacklogWaitsInTheQueueAndTicksPassIt(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		large := make([]byte, recordBytes)
+		offer(w, large, large, large)
+		first := wantSent(t, w, 0, 1)
+		wantQuiet(t, w, tickEvery)
+		time.Sleep(maxLag + 1)
+		w.settle(wantSent(t, w, isTick|claimsLease|isDeaf, 0).header.nonce, nil, nil)
+
+		w.settle(first.header.nonce, nil, nil)
+		wantSent(t, w, 0, 1)
+		if _, taken := offer(w, []byte("1")); taken {
+			t.Fatal("took a batch behind one that had waited too long")
+		}
+	})
+}
