@@ -122,6 +122,9 @@ func (r *Rule) Withhold(reading *roster.Reading, least float64, g engine.Grid) (
 		return found
 	}
 	withheld = walk(r.expr, g)
+	blank = blank || slices.ContainsFunc(withheld, func(w Withheld) bool {
+		return len(w.Pattern) == 0 && !w.Bare && w.From == g.Start && w.To == g.At(g.Len()-1)
+	})
 	slices.SortFunc(withheld, func(a, b Withheld) int {
 		return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Coverage, b.Coverage))
 	})

@@ -172,6 +172,16 @@ func TestWhatIsComputedFromAWithheldGroupIsWithheld(t *testing.T) {
 	f.want(`label_replace(sum by (depot) (x), "depot", "<$1>", "depot", "(.*)")`, 0.9, "<big>=20 <pair>=2 <well>=2 -<dark> -<thin>")
 }
 
+func TestAGroupIsJudgedOverAllTheProducersThatFeedIt(t *testing.T) {
+	const hosts = `x{depot=~"pair|well"}`
+	f := newFleet(t)
+	f.want(`sum by (depot) (`+hosts+` / scalar(sum(`+hosts+`)))`, 1, "refused: incomplete")
+	f.want(`sum by (depot) (`+hosts+` / scalar(sum(`+hosts+`)))`, 0.9, "pair=0.5 well=0.5")
+	// A join within each producer spreads nothing, even where one side lacks the group's label.
+	f.want(`sum by (depot) (sum by (instance) (`+hosts+`) * on (instance) group_left (depot) `+hosts+`)`, 1, "well=2 -pair")
+	f.want(`sum by (depot) (`+hosts+` and on (instance) `+hosts+`)`, 1, "well=2 -pair")
+}
+
 func TestQuestionsAboutPresenceAreNeverWithheld(t *testing.T) {
 	f := newFleet(t)
 	f.want(`absent_over_time(x{depot="dark"}[30s])`, 1, "dark=1")

@@ -32,6 +32,9 @@ type source struct {
 	by       Pattern   // stands for group where that only picks labels: those with a value here, and "" for the rest
 	lag      int64     // at step t, it reads up to t-lag,
 	pinned   bool      // or, under @, always up to -lag
+	// vague means that it is one side of a join within the producer, and may not know the groups
+	// that it feeds when the other side does.
+	vague bool
 }
 
 func newOperand(e parser.Expr, producerLabel string) *operand {
@@ -41,8 +44,9 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 	if grouped = grouped && !a.Without; grouped {
 		by = slices.DeleteFunc(slices.Clone(a.Grouping), schema.IsMetadataLabel)
 	}
-	var descend func(parser.Expr, source, bool)
-	descend = func(e parser.Expr, s source, plain bool) {
+	root := e
+	var descend func(e parser.Expr, s source, plain, joined bool)
+	descend = func(e parser.Expr, s source, plain, joined bool) {
 		switch n := e.(type) {
 		case *parser.SubqueryExpr:
 			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
@@ -54,17 +58,30 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 			if s.selector = roster.NewSelector(n.LabelMatchers); plain && grouped {
 				s.by = picks(s.group, by)
 			}
+			s.vague = joined && !plain
 			o.sources = append(o.sources, s)
 		}
 		for _, child := range children(e) {
 			below := s
 			up, stillPlain := upward(e, child)
 			below.group = func(p Pattern) Pattern { return s.group(up(p)) }
-			descend(child, below, plain && stillPlain)
+			descend(child, below, plain && stillPlain, joined && (e == root || staysWithin(e, up, producerLabel)))
 		}
 	}
-	descend(e, source{group: same}, true)
+	descend(e, source{group: same}, true, true)
 	return o
+}
+
+// staysWithin reports whether an operand of e, whose labels pass through up, bears only on its own
+// producer's results, and gives none unless e's other operands do.
+func staysWithin(e parser.Expr, up transform, producerLabel string) bool {
+	if b, ok := e.(*parser.BinaryExpr); ok && b.VectorMatching != nil {
+		if fill := b.VectorMatching.FillValues; b.Op == parser.LOR || fill.LHS != nil || fill.RHS != nil {
+			return false
+		}
+	}
+	_, kept := up(Pattern{{Name: producerLabel}}).find(producerLabel)
+	return kept
 }
 
 func (s *source) shift(offset int64, at *int64) {
@@ -122,21 +139,25 @@ func (o *operand) steps(g engine.Grid, span batch.Span) (first, last int) {
 
 // feeds returns the groups that a producer feeds.
 func (o *operand) feeds(c *roster.Catalog) (groups []uint64, patterns []Pattern) {
-	seen, scratch := map[uint64]bool{}, make(Pattern, 0, 8)
-	for _, s := range o.sources {
+	bySource, seen, scratch := make([][]Pattern, len(o.sources)), map[uint64]bool{}, make(Pattern, 0, 8)
+	for i, s := range o.sources {
 		s.selector.Active(c, func(l labels.Labels) {
 			if p := s.groupOf(l, scratch); !seen[p.hash()] {
-				seen[p.hash()], patterns = true, append(patterns, slices.Clone(p))
+				seen[p.hash()], bySource[i] = true, append(bySource[i], slices.Clone(p))
 			}
 		})
+		clear(seen)
 	}
-	if len(o.sources) > 1 && len(patterns) < 1000 {
-		// One side of a join may not know the groups that it feeds, when the other does.
-		all := slices.Clone(patterns)
-		patterns = slices.DeleteFunc(patterns, func(p Pattern) bool { return slices.ContainsFunc(all, p.within) })
-	}
-	for _, p := range patterns {
-		groups = append(groups, p.hash())
+	for i, own := range bySource {
+		var others []Pattern
+		if o.sources[i].vague && len(own) < 1000 {
+			others = slices.Concat(slices.Concat(bySource[:i], bySource[i+1:])...)
+		}
+		for _, p := range own {
+			if group := p.hash(); !seen[group] && !slices.ContainsFunc(others, p.within) {
+				seen[group], groups, patterns = true, append(groups, group), append(patterns, p)
+			}
+		}
 	}
 	return groups, patterns
 }

@@ -141,7 +141,7 @@ func upwardBinary(b *parser.BinaryExpr, left bool) (transform, bool) {
 	case b.Op == parser.LOR && !left, b.Op.IsSetOperator() && b.Op != parser.LOR && left:
 		return same, true
 	case b.Op.IsSetOperator():
-		return matched, false
+		return matched, !m.On && len(m.MatchingLabels) == 0
 	case m.Card == parser.CardOneToOne:
 		return matched, true
 	case left == (m.Card == parser.CardManyToOne):

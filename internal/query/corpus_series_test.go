@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -79,7 +80,7 @@ func (s *sower) sow(selector *parser.VectorSelector, path []parser.Node) (all []
 	for host := range 3 {
 		for copy := range copies {
 			l, next := s.labels(selector.LabelMatchers, host, copy), s.values()
-			name := l.Get(labels.MetricName)
+			name := l.Get(model.MetricNameLabel)
 			switch pinned := slices.ContainsFunc(selector.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == labels.BucketLabel }); {
 			case !pinned && strings.Contains(name, "_bucket"):
 				for i, le := range []string{"0.1", "1", "100", "1e+06", "+Inf"} {
@@ -101,7 +102,7 @@ func (s *sower) sow(selector *parser.VectorSelector, path []parser.Node) (all []
 
 func (s *sower) labels(own []*labels.Matcher, host, copy int) labels.Labels {
 	b := labels.NewBuilder(labels.EmptyLabels())
-	names := append(slices.Clone(s.names), querytest.Label, labels.MetricName)
+	names := append(slices.Clone(s.names), querytest.Label, model.MetricNameLabel)
 	for _, m := range s.matchers {
 		if s.shared || slices.Contains(own, m) {
 			names = append(names, m.Name)
@@ -112,7 +113,7 @@ func (s *sower) labels(own []*labels.Matcher, host, copy int) labels.Labels {
 	}
 	for _, name := range names {
 		variant := 0
-		if name == querytest.Label || s.spread && name != labels.MetricName {
+		if name == querytest.Label || s.spread && name != model.MetricNameLabel {
 			variant = host
 		}
 		on := func(matchers []*labels.Matcher) []*labels.Matcher {
@@ -122,7 +123,7 @@ func (s *sower) labels(own []*labels.Matcher, host, copy int) labels.Labels {
 			continue
 		}
 		value, ok := satisfy(on(s.matchers), variant)
-		if !ok || name == labels.MetricName {
+		if !ok || name == model.MetricNameLabel {
 			value, _ = satisfy(on(own), variant)
 		}
 		b.Set(name, value)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -116,7 +117,7 @@ func readAll(ctx context.Context, t *testing.T, raw storage.Queryable) (all []pr
 		t.Fatal(err)
 	}
 	defer q.Close()
-	for set := q.Select(ctx, true, nil, labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, ".*")); set.Next(); {
+	for set := q.Select(ctx, true, nil, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".*")); set.Next(); {
 		s, it := promql.Series{Metric: set.At().Labels()}, set.At().Iterator(nil)
 		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 			if newest = max(newest, it.AtT()); kind == chunkenc.ValFloat {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -19,7 +20,7 @@ var hostile = []float64{0, math.Copysign(0, -1), 1, -1, math.NaN(), math.Inf(1),
 func RandomHost(rng *rand.Rand, id string, after, through int64) (all []promql.Series) {
 	depot, job, phase := pick(rng, "d1", "d2"), pick(rng, "api", "db"), pick(rng, 0, rng.Int64N(15_000))
 	add := func(next func() (float64, *histogram.FloatHistogram), name string, more ...string) {
-		l := labels.FromStrings(append(more, labels.MetricName, name, Label, id, "depot", depot, "job", job)...)
+		l := labels.FromStrings(append(more, model.MetricNameLabel, name, Label, id, "depot", depot, "job", job)...)
 		s, present := promql.Series{Metric: labels.NewBuilder(l).Labels()}, rng.IntN(8) > 0
 		for t := after + 15_000 - phase; t <= through; t += 15_000 {
 			switch f, h := next(); {
