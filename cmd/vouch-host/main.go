@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 
+	"vouch/internal/access"
 	"vouch/tools/fleet"
 )
 
@@ -19,13 +20,18 @@ func main() {
 	index := flag.Int("index", 0, "which host this is; it decides the name, depot and service")
 	dir := flag.String("dir", "", "folder for the collector's spool (required)")
 	servers := flag.String("servers", "http://127.0.0.1:9090", "the cluster's URLs, separated by commas")
+	var credentials *access.Credentials
+	flag.Func("credentials", "this host's `folder` from vouch certs", func(folder string) (err error) {
+		credentials, err = access.Load(folder)
+		return err
+	})
 	flag.Parse()
 	if *dir == "" || *index < 0 || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := fleet.NewHost(*index).Run(ctx, *dir, strings.Split(*servers, ","), slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	err := fleet.NewHost(*index).Run(ctx, *dir, strings.Split(*servers, ","), credentials, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "vouch-host:", err)

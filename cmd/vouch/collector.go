@@ -14,8 +14,9 @@ func collectorCommand() *cobra.Command {
 		Short: "Scrape targets, take pushes, or both",
 		Long: `A collector scrapes the targets of a Prometheus configuration and summarizes them for the plan.
 With --listen it is a gateway, which takes remote write at /api/v1/write and OTLP at /v1/metrics.`,
-		Example: `  vouch collector --servers http://10.0.0.1:9090 --config prometheus.yml --dir /var/lib/vouch
-  vouch collector --servers http://10.0.0.1:9090 --listen 127.0.0.1:9190`,
+		Example: `  vouch collector --servers https://10.0.0.1:9090 --credentials certs/hosts/host-17 --config prometheus.yml --dir /var/lib/vouch
+  vouch collector --servers https://10.0.0.1:9090 --credentials certs/gateways/edge --listen :9190
+  vouch collector --listen 127.0.0.1:9190`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg.Logger, cfg.SpoolLimit = logger(cmd), spoolMiB<<20
 			return collector.Run(cmd.Context(), cfg)
@@ -27,5 +28,6 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml")
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away")
 	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait there")
+	portFlags(f, &cfg.Port)
 	return cmd
 }

@@ -11,10 +11,23 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"vouch/internal/access"
 	"vouch/internal/client"
 )
 
-const defaultServer = "http://127.0.0.1:9090"
+const (
+	defaultAddress = "127.0.0.1:9090"
+	defaultServer  = "http://" + defaultAddress
+)
+
+// portFlags defines the flags that say how a node is reached.
+func portFlags(f *pflag.FlagSet, port *access.Port) {
+	f.Func("credentials", "this node's `folder` from vouch certs", func(dir string) (err error) {
+		port.Credentials, err = access.Load(dir)
+		return err
+	})
+	f.BoolVar(&port.Open, "open", false, "listen beyond loopback without credentials, for whoever can reach the port")
+}
 
 // durationVar defines a flag in Prometheus's units, which include days, with *d as its default.
 func durationVar(f *pflag.FlagSet, d *time.Duration, name, usage string) {
@@ -30,8 +43,15 @@ type remote struct {
 func newRemote(cmd *cobra.Command) *remote {
 	r := &remote{}
 	cmd.GroupID = "ask"
-	cmd.PersistentFlags().StringVar(&r.URL, "server", cmp.Or(os.Getenv("VOUCH_SERVER"), defaultServer), "`URL` of any server; also $VOUCH_SERVER")
-	cmd.PersistentFlags().BoolVar(&r.json, "json", false, "print JSON")
+	f := cmd.PersistentFlags()
+	server := f.String("server", cmp.Or(os.Getenv("VOUCH_SERVER"), defaultAddress), "`URL` of any server; also $VOUCH_SERVER")
+	folder := f.String("credentials", os.Getenv("VOUCH_CREDENTIALS"), "the read or admin `folder` from vouch certs; also $VOUCH_CREDENTIALS")
+	f.BoolVar(&r.json, "json", false, "print JSON")
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
+		credentials, err := access.Load(*folder)
+		r.Client = client.New(*server, credentials)
+		return err
+	}
 	return r
 }
 

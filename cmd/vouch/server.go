@@ -14,10 +14,10 @@ func serverCommand() *cobra.Command {
 		Use: "server --dir DIR", GroupID: "run", Args: arguments(0, 0),
 		Short: "Run one server: its part of the log, its store and the query API",
 		Long: `A server answers queries and takes collectors' batches on one HTTP port. With --members it also
-replicates the log, on the ports 200 and 250 above that one. No port checks credentials, so keep
-them on a network that you trust. Give all servers the same flags but for --name, --dir and --listen.`,
+replicates the log, on the ports 200 and 250 above that one. It listens beyond loopback only with
+--credentials or --open. Give all servers the same flags but for --name, --dir, --listen and --credentials.`,
 		Example: `  vouch server --dir /var/lib/vouch
-  vouch server --dir /var/lib/vouch --name a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090`,
+  vouch server --dir /var/lib/vouch --name a --credentials certs/servers/a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, text := range members {
 				m, err := server.ParseMember(text)
@@ -35,6 +35,7 @@ them on a network that you trust. Give all servers the same flags but for --name
 	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
 	f.StringSliceVar(&members, "members", nil, "every server, as `name=host:port`; none for a single server with one copy")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
+	portFlags(f, &cfg.Port)
 	f.BoolVar(&cfg.ForceJoin, "force-join", false, "after losing most disks: start anyway, without what only they held")
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")
@@ -72,5 +73,12 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.Int64Var(&t.Exact.Samples, "exact-samples", 0, "samples that they may read between them (default: by the slots)")
 	f.IntVar(&t.Exact.Queue, "exact-queue", 0, "exact queries of each kind that may wait (default 1024)")
 	durationVar(f, &t.Exact.Wait, "exact-wait", "how long they may wait; 0 means 10s")
+
+	b := &t.PlanBudget
+	f.IntVar(&b.ProducerSeries, "plan-producer-series", b.ProducerSeries, "series that a planned query may read from one producer; beyond any --plan limit it is answered exactly")
+	f.Int64Var(&b.ProducerSamples, "plan-producer-samples", b.ProducerSamples, "samples that it may read from one producer at each step")
+	f.IntVar(&b.CollectorSeries, "plan-collector-series", b.CollectorSeries, "series that a collector summarizes for the whole plan; servers do the rest")
+	f.Int64Var(&b.SliceBytes, "plan-slice-bytes", b.SliceBytes, "memory for one query's summaries in one shard")
+	f.Int64Var(&b.ShardBytes, "plan-shard-bytes", b.ShardBytes, "memory for all summaries in one shard")
 	return f
 }

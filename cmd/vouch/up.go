@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"vouch/internal/access"
 	"vouch/internal/client"
 	"vouch/internal/cluster"
 	"vouch/internal/render"
@@ -26,6 +27,7 @@ func upCommand() *cobra.Command {
 DIR/cluster.json once they answer. A process that dies is reported, not restarted. Ctrl-C stops
 them all, and up on the same DIR resumes with its data.`,
 		Example: `  vouch up --dir data --hosts 20
+  vouch up --dir data --secure
   vouch up --dir data --nodes 1 --port 19090 --retention 2d`,
 	}
 	var cfg cluster.Config
@@ -36,6 +38,7 @@ them all, and up on the same DIR resumes with its data.`,
 	f.IntVar(&cfg.Gateways, "gateways", 1, "collectors that take remote write and OTLP")
 	f.IntVar(&cfg.Hosts, "hosts", 0, "simulated hosts of Tallowmere Logistics")
 	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 and 250 above")
+	f.BoolVar(&cfg.Secure, "secure", false, "use TLS and tokens everywhere, made under DIR/credentials; an existing DIR stays secure")
 	cmd.MarkFlagRequired("dir")
 	settings := server.Defaults()
 	passedOn := tuningFlags(&settings)
@@ -50,6 +53,9 @@ them all, and up on the same DIR resumes with its data.`,
 		}
 		if n := cluster.Nodes(cfg.Dir); n > 0 && !f.Changed("nodes") {
 			cfg.Nodes = n
+		}
+		if !f.Changed("secure") {
+			cfg.Secure = cluster.IsSecure(cfg.Dir)
 		}
 		passedOn.VisitAll(func(flag *pflag.Flag) {
 			if flag.Changed {
@@ -70,7 +76,11 @@ func up(cmd *cobra.Command, cfg cluster.Config) error {
 		return unlessStopped(ctx, err)
 	}
 	defer c.Stop()
-	first := client.Client{URL: c.Query[0]}
+	admin, err := access.Load(c.FolderOf(access.ForRole(access.Admin)))
+	if err != nil {
+		return err
+	}
+	first := client.New(c.Query[0], admin)
 	status, err := first.Status(ctx)
 	if err != nil {
 		return unlessStopped(ctx, err)
@@ -95,6 +105,10 @@ func welcome(out io.Writer, m cluster.Manifest, copies int) {
 	fmt.Fprintf(out, "\n  query  %s\n", strings.Join(m.Query, "  "))
 	for _, url := range m.Push {
 		fmt.Fprintf(out, "  push   %s/api/v1/write (remote write)  %s/v1/metrics (OTLP)\n", url, url)
+	}
+	if m.Credentials != "" {
+		fmt.Fprintf(out, "\nThe tokens for read, write and admin are under %s. For the command line:\n  export VOUCH_CREDENTIALS=%s\n",
+			m.Credentials, m.FolderOf(access.ForRole(access.Admin)))
 	}
 	fmt.Fprintf(out, "\n%s\nThe cluster is ready. Ctrl-C stops it.\n", render.Copies(copies))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"vouch/internal/access"
 	"vouch/internal/certificate"
 	"vouch/internal/control"
 	"vouch/internal/query"
@@ -48,6 +49,7 @@ type Config struct {
 	Defaults query.Options
 	Timeout  time.Duration // of any read; a request may ask for less
 	Registry *prometheus.Registry
+	Port     access.Port
 }
 
 // An API is an http.Handler.
@@ -55,13 +57,13 @@ type API struct {
 	Config
 	http.Handler
 	metrics metrics
-	peers   *http.Transport
+	peers   http.RoundTripper
 }
 
 // New routes every endpoint.
 func New(cfg Config) *API {
 	mux := http.NewServeMux()
-	a := &API{Config: cfg, Handler: mux, metrics: newMetrics(cfg.Registry), peers: newPeerTransport()}
+	a := &API{Config: cfg, Handler: guard(cfg.Port, mux), metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
 	for path, h := range map[string]http.HandlerFunc{
 		"query":               a.queries(instantGrid),
 		"query_range":         a.queries(rangeGrid),

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"time"
 
+	"vouch/internal/access"
 	"vouch/internal/batch"
 	"vouch/internal/certificate"
 	"vouch/internal/plan"
@@ -21,13 +23,40 @@ func (a *API) batches(c *call) error {
 	if err != nil {
 		return badRequest("cannot read the batches: %v", err)
 	}
-	verdicts, err := b.Store.Submit(c.r.Context(), encoded)
+	verdicts, err := submitPermitted(c.r.Context(), b, encoded)
 	if err != nil {
-		return submitFailed(err, b)
+		return err
 	}
 	c.send(http.StatusOK, binaryType, batch.AppendVerdicts(nil, verdicts))
 	a.metrics.batches.Observe(time.Since(began).Seconds())
 	return nil
+}
+
+// submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
+// with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.
+func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte) ([]batch.Verdict, error) {
+	grant, permitted, refused := access.GrantOf(ctx), make([][]byte, 0, len(encoded)), make([]error, len(encoded))
+	for i, one := range encoded {
+		if refused[i] = maySubmit(grant, one); refused[i] == nil {
+			permitted = append(permitted, one)
+		}
+	}
+	if len(permitted) == 0 && len(encoded) > 0 {
+		return nil, denied(http.StatusForbidden, refused[0])
+	}
+	decided, err := b.Store.Submit(ctx, permitted)
+	if err != nil {
+		return nil, submitFailed(err, b)
+	}
+	verdicts := make([]batch.Verdict, len(encoded))
+	for i, why := range refused {
+		if why != nil {
+			verdicts[i] = batch.Verdict{Outcome: batch.Invalid, Detail: why.Error()}
+		} else {
+			verdicts[i], decided = decided[0], decided[1:]
+		}
+	}
+	return verdicts, nil
 }
 
 func submitFailed(err error, b *Backend) error {
@@ -43,6 +72,10 @@ func (a *API) producerPlan(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
+	producer := p.Get("producer")
+	if err := access.GrantOf(c.r.Context()).MayWrite(producer); err != nil {
+		return denied(http.StatusForbidden, err)
+	}
 	if b == nil || !b.Control.Ready() {
 		return errStarting
 	}
@@ -50,7 +83,6 @@ func (a *API) producerPlan(c *call) error {
 	if err != nil {
 		return err
 	}
-	producer := p.Get("producer")
 	c.send(http.StatusOK, binaryType, plan.Encode(shards[batch.ShardOf(producer, len(shards))].Slices(producer)))
 	return nil
 }

@@ -18,15 +18,19 @@ import (
 	"vouch/internal/engine"
 )
 
-// maxSeries bounds the memory of one reply from /series.
-const maxSeries = 500_000
+// Limits on one lookup.
+const (
+	maxListed    = 500_000 // series, names or values
+	maxSelectors = 100
+)
 
 // A lookup is a question about which series there are.
 type lookup struct {
 	storage.Querier
 	selectors  [][]*labels.Matcher
 	start, end int64
-	limit      int // 0 for none
+	limit      int
+	release    func() // gives back its turn in the exact budget; may be called again
 }
 
 // openLookup returns a lookup for the caller to close.
@@ -36,6 +40,12 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 		start: param(&p, "start", -farthest, ParseTime),
 		end:   param(&p, "end", farthest, ParseTime),
 		limit: param(&p, "limit", 0, parseLimit),
+	}
+	if l.limit == 0 || l.limit > maxListed {
+		l.limit = maxListed
+	}
+	if len(p.Values["match[]"]) > maxSelectors {
+		return nil, badRequest("give at most %d match[] parameters; join them with a regular expression", maxSelectors)
 	}
 	for _, text := range p.Values["match[]"] {
 		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
@@ -49,12 +59,20 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
-	raw, err := b.Engine.Raw(ctx)
+	raw, release, err := b.Engine.Lookup(ctx, l.selectors)
 	if err != nil {
 		return nil, err
 	}
-	l.Querier, err = raw.Querier(l.start, l.end)
+	l.release = release
+	if l.Querier, err = raw.Querier(l.start, l.end); err != nil {
+		release()
+	}
 	return l, err
+}
+
+func (l *lookup) Close() error {
+	l.release()
+	return l.Querier.Close()
 }
 
 func series(ctx context.Context, c *call, b *Backend) error {
@@ -65,9 +83,6 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	defer l.Close()
 	if len(l.selectors) == 0 {
 		return badRequest("give at least one match[] parameter")
-	}
-	if l.limit == 0 || l.limit > maxSeries {
-		l.limit = maxSeries
 	}
 	var sets []storage.SeriesSet
 	for _, matchers := range l.selectors {
@@ -80,12 +95,12 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	if err := all.Err(); err != nil {
 		return err
 	}
-	return sendAtMost(c, found, l.limit)
+	return sendListed(c, l, found)
 }
 
 func labelNames(ctx context.Context, c *call, b *Backend) error {
 	return sendUnion(ctx, c, b, func(q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
-		return q.LabelNames(ctx, nil, matchers...)
+		return q.LabelNames(ctx, &storage.LabelHints{Limit: maxListed + 1}, matchers...)
 	})
 }
 
@@ -98,7 +113,7 @@ func labelValues(ctx context.Context, c *call, b *Backend) error {
 		return badRequest("%q is not a label name", name)
 	}
 	return sendUnion(ctx, c, b, func(q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
-		return q.LabelValues(ctx, name, nil, matchers...)
+		return q.LabelValues(ctx, name, &storage.LabelHints{Limit: maxListed + 1}, matchers...)
 	})
 }
 
@@ -119,14 +134,17 @@ func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Queri
 			return err
 		}
 		all = append(all, some...)
+		slices.Sort(all)
+		all = slices.Compact(all)
+		all = all[:min(len(all), l.limit+1)]
 	}
-	slices.Sort(all)
-	return sendAtMost(c, slices.Compact(all), l.limit)
+	return sendListed(c, l, all)
 }
 
-func sendAtMost[T any](c *call, items []T, limit int) error {
-	if limit > 0 && len(items) > limit {
-		return c.sendData(items[:limit], "results truncated due to limit")
+func sendListed[T any](c *call, l *lookup, items []T) error {
+	l.release() // A client that reads slowly must not keep the turn.
+	if len(items) > l.limit {
+		return c.sendData(items[:l.limit], "results truncated due to limit")
 	}
 	return c.sendData(items)
 }

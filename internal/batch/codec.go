@@ -40,12 +40,8 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 // to agree with each other, but not with the layout, and histograms are not validated.
 func (b *Batch) Decode(src []byte) error {
 	r := reader{rest: src}
-	r.version()
-	b.Producer = r.string()
-	if b.Kind = Kind(r.byte()); b.Kind > Retire {
-		r.fail(fmt.Errorf("kind %d is unknown", b.Kind))
-	}
-	b.Epoch, b.Seq = r.uvarint(), r.uvarint()
+	h := r.header()
+	b.Producer, b.Kind, b.Epoch, b.Seq = h.Producer, h.Kind, h.Epoch, r.uvarint()
 	b.Samples.decode(&r)
 	b.Metadata = r.metadata(b.Metadata[:0])
 	b.Seal, b.Lost = r.varint(), b.Lost[:0]
@@ -69,6 +65,29 @@ func ProducerOf(encoded []byte) (string, error) {
 		return "", fmt.Errorf("cannot decode batch: %w", r.err)
 	}
 	return producer, nil
+}
+
+// A Header is the start of a batch: enough to tell who may send it.
+type Header struct {
+	Producer string
+	Kind     Kind
+	Epoch    uint64
+}
+
+// HeaderOf reads an encoded batch's header. It succeeds for any batch that Decode takes.
+func HeaderOf(encoded []byte) (Header, error) {
+	r := reader{rest: encoded}
+	h := r.header()
+	return h, r.err
+}
+
+func (r *reader) header() Header {
+	r.version()
+	h := Header{Producer: r.string(), Kind: Kind(r.byte()), Epoch: r.uvarint()}
+	if h.Kind > Retire {
+		r.fail(fmt.Errorf("kind %d is unknown", h.Kind))
+	}
+	return h
 }
 
 func (r *reader) version() {

@@ -3,6 +3,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,12 +14,22 @@ import (
 	"strconv"
 	"strings"
 
+	"vouch/internal/access"
 	"vouch/internal/api"
 	"vouch/internal/query"
 )
 
 // A Client talks to the server at one URL.
-type Client struct{ URL string }
+type Client struct {
+	URL    string
+	scheme string // for a URL that has none
+	http   *http.Client
+}
+
+// New returns a client that shows the credentials, unless they are nil.
+func New(url string, credentials *access.Credentials) Client {
+	return Client{url, credentials.Scheme(), credentials.Client()}
+}
 
 // Status asks the server how it sees the cluster.
 func (c Client) Status(ctx context.Context) (api.Status, error) {
@@ -94,16 +105,16 @@ func exchange[Reply any](ctx context.Context, c Client, method, path, contentTyp
 func (c Client) send(ctx context.Context, method, path, contentType string, body []byte) (status int, reply []byte, err error) {
 	base := strings.TrimSuffix(c.URL, "/")
 	if !strings.Contains(base, "://") {
-		base = "http://" + base
+		base = cmp.Or(c.scheme, "http://") + base
 	}
 	req, err := http.NewRequestWithContext(ctx, method, base+"/api/v1/"+path, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, err
 	}
 	req.Header.Set("Content-Type", contentType)
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := cmp.Or(c.http, http.DefaultClient).Do(req)
 	if err != nil {
-		return 0, nil, fmt.Errorf("cannot reach a server at %s (%w); start one with `vouch up`, or give --server", c.URL, errors.Unwrap(err))
+		return 0, nil, fmt.Errorf("cannot reach a server at %s (%w); start one with `vouch up`, or give --server, and --credentials if it is secure", c.URL, errors.Unwrap(err))
 	}
 	defer resp.Body.Close()
 	reply, err = io.ReadAll(resp.Body)
@@ -111,5 +122,5 @@ func (c Client) send(ctx context.Context, method, path, contentType string, body
 }
 
 func (c Client) unreadable(status int, body []byte) error {
-	return fmt.Errorf("%s replied with HTTP %d and %.200q; is it a Vouch server's query port?", c.URL, status, body)
+	return fmt.Errorf("%s replied with HTTP %d and %.200q; is it a Vouch server's query port, and does it need https:// and --credentials?", c.URL, status, body)
 }

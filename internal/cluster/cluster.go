@@ -64,6 +64,10 @@ func (c *Cluster) start(ctx context.Context, cfg Config) error {
 	if err := cfg.claim(); err != nil {
 		return err
 	}
+	client, err := c.secure()
+	if err != nil {
+		return err
+	}
 	for _, stage := range []struct {
 		role string
 		urls []string
@@ -72,7 +76,7 @@ func (c *Cluster) start(ctx context.Context, cfg Config) error {
 			return err
 		}
 		for _, url := range stage.urls {
-			if err := c.await(ctx, url); err != nil {
+			if err := c.await(ctx, client, url); err != nil {
 				return err
 			}
 		}
@@ -121,11 +125,11 @@ func (c *Cluster) spawnAll(role string) error {
 
 // await returns once the process at url is ready. Replaying a long log takes as long as it takes,
 // so there is no limit, only a word now and then.
-func (c *Cluster) await(ctx context.Context, url string) error {
+func (c *Cluster) await(ctx context.Context, client *http.Client, url string) error {
 	poll, remind := time.NewTicker(50*time.Millisecond), time.NewTicker(15*time.Second)
 	defer poll.Stop()
 	defer remind.Stop()
-	for !ready(ctx, url) {
+	for !ready(ctx, client, url) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -140,14 +144,14 @@ func (c *Cluster) await(ctx context.Context, url string) error {
 	return nil
 }
 
-func ready(ctx context.Context, url string) bool {
+func ready(ctx context.Context, client *http.Client, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/-/ready", nil)
 	if err != nil {
 		return false
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := client.Do(req)
 	if err != nil {
 		return false
 	}

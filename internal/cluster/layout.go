@@ -4,6 +4,7 @@
 //
 //	cluster.json   the Manifest, written once the cluster answers
 //	servers        how many servers share the data
+//	credentials/   of a secure cluster, as `vouch certs` makes them
 //	NAME/          one process's state, and nothing else: it may be emptied
 //	NAME.log       that process's output
 package cluster
@@ -37,14 +38,16 @@ type Config struct {
 	Gateways   int
 	Hosts      int
 	Port       int      // the first server's; all others are counted up from it
+	Secure     bool     // TLS and credentials on every port
 	ServerArgs []string // further flags for every server
 }
 
 // A Manifest is the content of cluster.json.
 type Manifest struct {
-	Query     []string  `json:"query"`
-	Push      []string  `json:"push"`
-	Processes []Process `json:"processes"`
+	Query       []string  `json:"query"`
+	Push        []string  `json:"push"`
+	Processes   []Process `json:"processes"`
+	Credentials string    `json:"credentials,omitempty"` // their folder, if the cluster is secure
 }
 
 // A Process is one node. Running its Argv, from any folder, brings it back.
@@ -94,14 +97,21 @@ func (c Config) hostBinary() string { return filepath.Join(filepath.Dir(c.Binary
 // layout is the manifest without pids, its processes in the order to start them in.
 func (c Config) layout() Manifest {
 	m := Manifest{Push: []string{}}
+	scheme := "http://"
+	if c.Secure {
+		scheme, m.Credentials = "https://", filepath.Join(c.Dir, credentialsFolder)
+	}
 	add := func(role string, i int, argv ...string) {
+		if c.Secure {
+			argv = append(argv, "--credentials", m.FolderOf(holder(role, nameOf(role, i))))
+		}
 		dir := filepath.Join(c.Dir, nameOf(role, i))
 		m.Processes = append(m.Processes, Process{Name: nameOf(role, i), Role: role, Dir: dir, Argv: append(argv, "--dir", dir)})
 	}
 	var members []string
 	for i := range c.Nodes {
 		members = append(members, nameOf(Server, i)+"="+loopback(c.Port+i))
-		m.Query = append(m.Query, "http://"+loopback(c.Port+i))
+		m.Query = append(m.Query, scheme+loopback(c.Port+i))
 	}
 	for i := range c.Nodes {
 		argv := []string{c.Binary, "server", "--name", nameOf(Server, i), "--members", strings.Join(members, ",")}
@@ -110,7 +120,7 @@ func (c Config) layout() Manifest {
 	servers := strings.Join(m.Query, ",")
 	for i := range c.Gateways {
 		listen := loopback(c.Port + pushPorts + i)
-		m.Push = append(m.Push, "http://"+listen)
+		m.Push = append(m.Push, scheme+listen)
 		add(Gateway, i, c.Binary, "collector", "--listen", listen, "--servers", servers)
 	}
 	for i := range c.Hosts {

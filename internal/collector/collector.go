@@ -11,25 +11,26 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/access"
 	"vouch/internal/collector/receive"
 	"vouch/internal/collector/uplink"
 )
 
 // Config says what a collector does. It needs Listen, ConfigFile or both.
 type Config struct {
-	Servers    []string     // URLs of some of the cluster's servers; the rest are learned
-	Listen     string       // where to take pushes
-	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
-	Dir        string       // for the spool; needed for scraping only
-	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
-	Client     *http.Client // optional, for TLS and tokens; should keep 64 idle connections per host
+	Servers    []string    // URLs of some of the cluster's servers; the rest are learned
+	Listen     string      // where to take pushes
+	ConfigFile string      // what to scrape: global and scrape_configs, as in prometheus.yml
+	Dir        string      // for the spool; needed for scraping only
+	SpoolLimit int64       // in bytes; 0 means DefaultSpoolLimit
+	Port       access.Port // its credentials are also those for the servers
 	Logger     *slog.Logger
 }
 
@@ -47,7 +48,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	link, err := uplink.New(cfg.Servers, cfg.Client, cfg.Logger)
+	if err := cfg.checkAccess(); err != nil {
+		return err
+	}
+	link, err := uplink.New(cfg.Servers, cfg.Port.Credentials.Client(), cfg.Logger)
 	if err != nil {
 		return err
 	}
@@ -68,13 +72,30 @@ func Run(ctx context.Context, cfg Config) error {
 	return group.Wait()
 }
 
+// checkAccess catches at once what the servers would refuse for ever.
+func (c Config) checkAccess() error {
+	credentials := c.Port.Credentials
+	if credentials == nil {
+		return nil
+	}
+	if !credentials.Grant().Has(access.Host) {
+		return errors.New("a collector needs a token that writes; give it a host's or a gateway's folder from `vouch certs`")
+	}
+	for _, url := range c.Servers {
+		if !strings.HasPrefix(url, credentials.Scheme()) {
+			return fmt.Errorf("credentials are never sent in the clear; give %s as an https:// URL", url)
+		}
+	}
+	return nil
+}
+
 func servePushes(ctx context.Context, cfg Config, link *uplink.Uplink) error {
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := cfg.Port.Listen(cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("cannot take pushes: %w", err)
 	}
 	server := &http.Server{
-		Handler:           receive.Handler(link),
+		Handler:           receive.Guard(cfg.Port, receive.Handler(link)),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),

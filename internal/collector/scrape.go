@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/batch"
 	"vouch/internal/collector/scraper"
@@ -37,6 +38,11 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink) error {
 	if err != nil {
 		return err
 	}
+	lock, err := lockFolder(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
 	remembered, _ := os.ReadFile(filepath.Join(cfg.Dir, labelFile)) // missing at the first start
 	if len(remembered) == 0 {
 		select {
@@ -56,6 +62,18 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink) error {
 		return fmt.Errorf("cannot empty the spool: %w", err)
 	}
 	return scrapeBy(ctx, cfg, targets, labelled{link, link.ProducerLabel()})
+}
+
+// lockFolder keeps two collectors from sending, and deleting, each other's spooled samples.
+func lockFolder(dir string) (fileutil.Releaser, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, fmt.Errorf("cannot use the collector's folder: %w", err)
+	}
+	lock, _, err := fileutil.Flock(filepath.Join(dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s (%w); stop the collector that uses it, or choose another folder", dir, err)
+	}
+	return lock, nil
 }
 
 // scrapeBy scrapes until ctx ends or the cluster turns out to have another label.

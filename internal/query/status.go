@@ -5,24 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/prometheus/storage"
-
 	"vouch/internal/batch"
 	"vouch/internal/roster"
 )
-
-// Raw returns every acknowledged sample, for listing series and labels.
-func (e *Engine) Raw(ctx context.Context) (storage.Queryable, error) {
-	shards, err := e.cfg.Shards(ctx)
-	var all union
-	for _, s := range shards {
-		all = append(all, s.Latest())
-	}
-	if e.derived != nil {
-		all = append(all, e.derived.Listing())
-	}
-	return all, err
-}
 
 // Metadata returns the distinct descriptions of metric families, sorted.
 func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {

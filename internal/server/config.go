@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -11,11 +12,13 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"vouch/internal/access"
 	"vouch/internal/api"
 	"vouch/internal/exact"
 	"vouch/internal/query"
 	"vouch/internal/roster"
 	"vouch/internal/ruler"
+	"vouch/internal/shard"
 )
 
 const (
@@ -31,6 +34,7 @@ type Config struct {
 	Dir     string
 	Listen  string   // host:port; by default this member's address
 	Members []Member // all servers, this one included; none if it is alone
+	Port    access.Port
 	// ForceJoin starts the log even though too few peers can vouch for this server's disk.
 	ForceJoin bool
 	// UnsafeNoSync is the control of power-loss tests. It loses data.
@@ -47,6 +51,7 @@ type Tuning struct {
 	Retention      time.Duration
 	RetentionBytes int64
 	Exact          exact.Config
+	PlanBudget     shard.Budget
 	BarrierReads   bool
 	Alerting       ruler.Settings
 }
@@ -55,13 +60,14 @@ type Tuning struct {
 func Defaults() Tuning {
 	return Tuning{
 		Settings: api.Settings{ProducerLabel: "instance", Shards: 8},
-		Rules:    roster.DefaultRules(), Defaults: query.Defaults(),
+		Rules:    roster.DefaultRules(), Defaults: query.Defaults(), PlanBudget: shard.DefaultBudget(),
 		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour,
 	}
 }
 
 // Check names the first flag whose value makes no sense.
 func (t Tuning) Check() error {
+	b := t.PlanBudget
 	share := func(v float64) bool { return v >= 0 && v <= 1 }
 	for _, rule := range []struct {
 		ok   bool
@@ -82,6 +88,8 @@ func (t Tuning) Check() error {
 		{share(t.Defaults.MinCoverage), "--min-coverage must be from 0 to 1"},
 		{t.QueryTimeout > 0, "--query-timeout must be more than 0"},
 		{t.Exact.Slots >= 0 && t.Exact.Samples >= 0 && t.Exact.Queue >= 0, "the --exact flags must be 0 or more"},
+		{min(int64(b.ProducerSeries), b.ProducerSamples, int64(b.CollectorSeries), b.SliceBytes) > 0, "the --plan flags must be more than 0"},
+		{b.ShardBytes >= b.SliceBytes, "--plan-shard-bytes must be at least --plan-slice-bytes"},
 	} {
 		if !rule.ok {
 			return errors.New(rule.text)
@@ -105,7 +113,7 @@ func ParseMember(text string) (Member, error) {
 	return Member{name, addr}, nil
 }
 
-func (m Member) url() string { return "http://" + m.Addr }
+func (c Config) urlOf(m Member) string { return c.Port.Credentials.Scheme() + m.Addr }
 
 func logAddr(addr string) (string, error) {
 	host, text, err := net.SplitHostPort(addr)
@@ -140,7 +148,12 @@ func (c Config) complete() (Config, error) {
 		c.Listen = c.Members[self].Addr
 	}
 	if c.Alerting.ExternalURL == "" {
-		c.Alerting.ExternalURL = c.Members[self].url()
+		c.Alerting.ExternalURL = c.urlOf(c.Members[self])
 	}
-	return c, c.Check()
+	host, _, _ := net.SplitHostPort(c.Members[self].Addr)
+	if len(c.Members) == 1 {
+		host = "" // No other server has to reach it, and it may listen on every address.
+	}
+	// The log's ports are on the same host, so this check is theirs too.
+	return c, cmp.Or(c.Check(), c.Port.Credentials.CheckMember(host), c.Port.Check(c.Listen))
 }

@@ -58,7 +58,7 @@ func (s *server) peerIn(state api.State) (picked api.Peer, ok bool) {
 	for _, p := range s.peers {
 		if seen := p.seen.Load(); seen.state == state {
 			if n++; rand.IntN(n) == 0 {
-				picked = api.Peer{URL: p.url(), Alive: seen.alive}
+				picked = api.Peer{URL: p.url, Alive: seen.alive}
 			}
 		}
 	}
@@ -73,7 +73,7 @@ func (s *server) Status() api.Status {
 		if p, ok := s.peers[m.Name]; ok {
 			state = p.seen.Load().state
 		}
-		status.Servers = append(status.Servers, api.ServerStatus{Name: m.Name, URL: m.url(), State: state})
+		status.Servers = append(status.Servers, api.ServerStatus{Name: m.Name, URL: s.cfg.urlOf(m), State: state})
 	}
 	return status
 }

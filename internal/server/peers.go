@@ -20,6 +20,7 @@ const (
 // A peer is another server, as this one last saw it. One goroutine at a time probes it.
 type peer struct {
 	Member
+	url    string
 	client *http.Client
 	seen   atomic.Pointer[sighting]
 }
@@ -31,8 +32,8 @@ type sighting struct {
 	lose  context.CancelFunc
 }
 
-func newPeer(m Member) *peer {
-	p := &peer{Member: m, client: &http.Client{Transport: &http.Transport{}, Timeout: probeTimeout}}
+func (c Config) newPeer(m Member) *peer {
+	p := &peer{Member: m, url: c.urlOf(m), client: &http.Client{Transport: c.Port.Credentials.Transport(&http.Transport{}), Timeout: probeTimeout}}
 	p.seen.Store(unreachable())
 	return p
 }
@@ -57,7 +58,7 @@ func (p *peer) probe(ctx context.Context, ours api.Settings) (err error) {
 }
 
 func (p *peer) directory(ctx context.Context) (d api.Directory, ok bool) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url()+"/internal/v1/cluster", nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url+"/internal/v1/cluster", nil)
 	if err != nil {
 		return d, false
 	}

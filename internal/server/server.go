@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	if err := s.meetPeers(ctx); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := cfg.Port.Listen(cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; stop what uses the address, or choose another --listen", err)
 	}
@@ -72,6 +72,9 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return fmt.Errorf("cannot write to --dir: %w", err)
 	}
 	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(cfg.Members), "shards", cfg.Shards)
+	if cfg.Port.Open && cfg.Port.Credentials == nil {
+		log.Warn("this server is open: whoever reaches its ports can read, write and administer")
+	}
 	if len(s.peers) == 0 {
 		log.Warn("this server is alone and keeps one copy: losing its disk loses the data")
 	}
@@ -98,7 +101,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 	var probes errgroup.Group
 	for _, m := range s.cfg.Members {
 		if m.Name != s.cfg.Name {
-			p := newPeer(m)
+			p := s.cfg.newPeer(m)
 			s.peers[m.Name] = p
 			probes.Go(func() error { return p.probe(ctx, s.cfg.Settings) })
 		}
@@ -109,7 +112,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	port := &http.Server{
-		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry}),
+		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port}),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
@@ -139,11 +142,11 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 
 	urls := map[string]string{}
 	for _, m := range cfg.Members {
-		urls[m.Name] = m.url()
+		urls[m.Name] = cfg.urlOf(m)
 	}
 	b.Store, err = store.Open(ctx, store.Config{
-		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: urls,
-		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules,
+		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: urls, Client: cfg.Port.Credentials.Client(),
+		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, BarrierReads: cfg.BarrierReads, Logger: s.log,
 	})
 	if err != nil {
@@ -183,7 +186,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
 		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: append(store.Streams(s.cfg.Shards), control.Stream, ruler.Stream),
-		ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
+		TLS: s.cfg.Port.Credentials.WithMembers(), ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
 	}
 	if len(s.peers) == 0 {
 		return shardlog.Open(ctx, cfg)

@@ -145,7 +145,9 @@ func (r *replica) open(suspect bool) (*rawstore.DB, *shard.Shard, error) {
 		return nil, nil, err
 	}
 	if saved.Position == 0 {
-		return db, shard.New(cfg.ProducerLabel, db), nil
+		core := shard.New(cfg.ProducerLabel, db)
+		core.SetBudget(cfg.Budget)
+		return db, core, nil
 	}
 	core, err := shard.Restore(cfg.ProducerLabel, db, saved.Data)
 	if err != nil {
@@ -153,6 +155,7 @@ func (r *replica) open(suspect bool) (*rawstore.DB, *shard.Shard, error) {
 		err = fmt.Errorf("cannot restore the roster; delete %s to fetch it from a peer: %w", r.dir, err)
 		return nil, nil, errors.Join(err, db.Close())
 	}
+	core.SetBudget(cfg.Budget)
 	return db, core, nil
 }
 

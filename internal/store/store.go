@@ -42,6 +42,7 @@ type Config struct {
 	Shards        int
 	ProducerLabel string
 	Rules         shard.Rules
+	Budget        shard.Budget // of the plan, in each shard; zero for the default
 
 	Peers  map[string]string // each store's base URL by name; this node may be among them
 	Client *http.Client      // for fetching from peers; nil for the default
@@ -89,6 +90,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, errors.New("a store needs a name and at least one shard")
 	}
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
+	cfg.Budget = cmp.Or(cfg.Budget, shard.DefaultBudget())
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
 		return nil, fmt.Errorf("cannot create the store's folder: %w", err)

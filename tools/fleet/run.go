@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"vouch/internal/access"
 	"vouch/internal/collector"
 )
 
@@ -29,7 +30,7 @@ scrape_configs:
 
 // Run serves the host's metrics and collects them into the cluster, until ctx ends. Its
 // counters start from zero each time, as a real host's do.
-func (h Host) Run(ctx context.Context, dir string, servers []string, log *slog.Logger) error {
+func (h Host) Run(ctx context.Context, dir string, servers []string, credentials *access.Credentials, log *slog.Logger) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -48,7 +49,7 @@ func (h Host) Run(ctx context.Context, dir string, servers []string, log *slog.L
 	if err := os.WriteFile(file, config, 0o644); err != nil {
 		return err
 	}
-	return collector.Run(ctx, collector.Config{Servers: servers, ConfigFile: file, Dir: dir, Logger: log})
+	return collector.Run(ctx, collector.Config{Servers: servers, ConfigFile: file, Dir: dir, Port: access.Port{Credentials: credentials}, Logger: log})
 }
 
 // exporter runs the workload up to the moment of each scrape, so an idle host costs nothing.

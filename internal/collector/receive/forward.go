@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"vouch/internal/access"
 	"vouch/internal/batch"
 )
 
@@ -15,8 +16,9 @@ type counts struct{ floats, histograms int }
 
 // refusals collects the reasons why parts of a push were not taken.
 type refusals struct {
-	reasons []string
-	more    int
+	reasons   []string
+	more      int
+	forbidden bool // one of them is that the sender may not write a producer
 }
 
 const maxReasons = 20
@@ -37,7 +39,11 @@ func (r *refusals) err() error {
 	if r.more > 0 {
 		text += fmt.Sprintf("\nand %d more", r.more)
 	}
-	return errorf(http.StatusBadRequest, "these were not taken, and the rest is saved:\n%s", text)
+	status := http.StatusBadRequest
+	if r.forbidden {
+		status = http.StatusForbidden
+	}
+	return errorf(status, "these were not taken, and the rest is saved:\n%s", text)
 }
 
 // forward saves a push. While it waits it holds only the compressed body and the batches: on the
@@ -87,6 +93,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		}
 		return nil, err
 	}
+	p.confine(access.GrantOf(ctx))
 	out := &outgoing{refusals: p.refusals}
 	for i := range p.groups {
 		switch g := &p.groups[i]; {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"vouch/internal/access"
 	"vouch/internal/batch"
 )
 
@@ -121,6 +122,28 @@ func (p *push) groupOf(producer []byte) *group {
 	}
 	p.current = &p.groups[i]
 	return p.current
+}
+
+// confine drops the producers that the sender may not write. Nothing may be added afterwards.
+func (p *push) confine(sender access.Grant) {
+	if sender.Has(access.Write) {
+		return
+	}
+	kept := 0
+	for i := range p.groups {
+		g := &p.groups[i]
+		if len(g.series) == 0 {
+			g.producer = sender.Producer // Remote write 1.0 sends metadata for no producer in particular.
+		}
+		if err := sender.MayWrite(g.producer); err != nil {
+			p.refusals.add("%d series: %v", len(g.series), err)
+			p.refusals.forbidden = true
+			continue
+		}
+		p.groups[kept], p.groups[i] = p.groups[i], p.groups[kept] // Each keeps memory of its own, to be reused.
+		kept++
+	}
+	p.groups = p.groups[:kept]
 }
 
 // describe records the first description of each metric family.

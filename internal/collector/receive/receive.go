@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"vouch/internal/access"
 	"vouch/internal/batch"
 	"vouch/internal/collector/uplink"
 )
@@ -76,6 +77,19 @@ type receiver struct {
 // Handler serves POST /api/v1/write, POST /v1/metrics and GET /-/ready.
 func Handler(cluster Cluster) http.Handler {
 	return newReceiver(cluster, memoryBudget).routes()
+}
+
+// Guard has a port check the tokens of those who push to a Handler.
+func Guard(port access.Port, handler http.Handler) http.Handler {
+	needs := func(r *http.Request) access.Role {
+		if r.Method == http.MethodGet && r.URL.Path == "/-/ready" {
+			return access.Anyone
+		}
+		return access.Host
+	}
+	return port.Guard(handler, needs, func(w http.ResponseWriter, _ *http.Request, status int, why error) {
+		fail(w, errorf(status, "nothing was taken: %w", why))
+	})
 }
 
 func newReceiver(cluster Cluster, memory int64) *receiver {

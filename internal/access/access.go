@@ -1,0 +1,64 @@
+// Package access decides who may do what. One authority per cluster signs everything:
+//
+//	a server's certificate   makes it a member, at both ends of a connection
+//	a gateway's certificate  lets it serve TLS, and nothing else
+//	a token                  states a role and, for a host, its one producer
+//
+// So a node checks any credential with the authority's public certificate alone, and no node can
+// make one. Each holder gets a folder, which Load reads and an Authority writes.
+package access
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+)
+
+// A Role is what a credential is for.
+type Role string
+
+// The roles.
+const (
+	Anyone Role = ""       // has shown nothing
+	Read   Role = "read"   // asks queries, and sees plans, rules and status
+	Write  Role = "write"  // sends samples for any producer
+	Host   Role = "host"   // sends samples for one producer
+	Admin  Role = "admin"  // reads, and changes plans, rules and the roster
+	Member Role = "member" // is a server of the cluster; no token has this role
+)
+
+// A Grant is what the sender of a request has proved.
+type Grant struct {
+	Role     Role
+	Producer string // a Host's
+}
+
+// Has reports whether the grant will do where a role is needed.
+func (g Grant) Has(need Role) bool {
+	return need == Anyone || g.Role == need || g.Role == Member ||
+		g.Role == Admin && need == Read || g.Role == Write && need == Host
+}
+
+// MayWrite explains why the grant does not cover a producer's samples, if it does not.
+func (g Grant) MayWrite(producer string) error {
+	if g.Has(Write) || g.Role == Host && g.Producer == producer {
+		return nil
+	}
+	return fmt.Errorf("this token writes only producer %.200q, not %.200q; correct the producer label, or use that producer's token", g.Producer, producer)
+}
+
+type grantKey struct{}
+
+// WithGrant returns the request as from a sender with that grant.
+func WithGrant(r *http.Request, g Grant) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), grantKey{}, g))
+}
+
+// GrantOf returns the grant of the request that ctx belongs to. On a port that checks nothing,
+// everyone may do everything.
+func GrantOf(ctx context.Context) Grant {
+	if g, ok := ctx.Value(grantKey{}).(Grant); ok {
+		return g
+	}
+	return Grant{Role: Member}
+}

@@ -1,0 +1,49 @@
+package query
+
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/exact"
+	"vouch/internal/roster"
+)
+
+const (
+	// seriesCost is what listing a series takes, in the exact budget's unit of one sample.
+	seriesCost = 30
+	// smallLookup is the cost up to which a lookup is not worth queueing for again.
+	smallLookup = 1_000_000
+)
+
+// Lookup returns every acknowledged sample, for listing the series and labels that the selectors
+// match, once the exact budget has room for that. The caller calls release when it has its list.
+func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (_ storage.Queryable, release func(), err error) {
+	shards, err := e.cfg.Shards(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	// Counting the matches can take as long as a small lookup, so it needs a turn of its own.
+	if release, err = e.cfg.Budget.Acquire(ctx, exact.Person, true, smallLookup); err != nil {
+		return nil, nil, err
+	}
+	var ready []roster.Selector
+	for _, matchers := range selectors {
+		ready = append(ready, roster.NewSelector(matchers))
+	}
+	var all union
+	var cost int64
+	for _, s := range shards {
+		all = append(all, s.Latest())
+		cost += seriesCost * int64(roster.NewScope(ready).Size(s.Roster()).Series)
+	}
+	if e.derived != nil {
+		all = append(all, e.derived.Listing())
+	}
+	if cost > smallLookup {
+		release()
+		release, err = e.cfg.Budget.Acquire(ctx, exact.Person, true, cost)
+	}
+	return all, release, err
+}
