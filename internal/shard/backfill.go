@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"vouch/internal/batch"
 	"vouch/internal/partial"
 	"vouch/internal/plan"
@@ -90,6 +92,8 @@ func (s *Shard) Backfill() (more bool, err error) {
 }
 
 func (s *Shard) startJob() {
+	// A slice that left the plan and came back waits as two tables. Indexed twice, it would be added twice.
+	s.waiting = slices.DeleteFunc(s.waiting, func(t *table) bool { return t.closed })
 	s.job, s.waiting = &job{tables: s.waiting, index: plan.NewIndex()}, nil
 	earliest := unwanted
 	for _, p := range s.roster.Producers() {

@@ -1,0 +1,16 @@
+package query_test
+
+import (
+	"testing"
+
+	"vouch/internal/plan"
+)
+
+func TestASliceThatComesBackBeforeItsBackfillIsCountedOnce(t *testing.T) {
+	r := twoHosts(t, `max(x)`)
+	r.SetPlan(plan.Query{Expr: `sum(x)`})
+	r.SetPlan()
+	r.SetPlan(plan.Query{Expr: `sum(x)`})
+	r.Backfill()
+	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 3")
+}
