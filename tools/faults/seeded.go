@@ -61,11 +61,11 @@ func (s *suite) catch(ctx context.Context, name, patch string, port int) error {
 		return err
 	}
 	report, _ := s.play(ctx, filepath.Join(dir, "vouch"), filepath.Join(dir, scenario), scenario, port) // It is meant to fail.
-	caught := regexp.MustCompile(`BROKEN ` + check + `: .*`).FindString(report)
+	caught := regexp.MustCompile(`BROKEN ` + check + `: .*\n.*`).FindString(report)
 	if caught == "" {
 		return fmt.Errorf("not caught by %s; see %s\n%s", check, dir, report)
 	}
-	fmt.Printf("caught %-22s in %-14s %s\n", name, scenario, caught)
+	fmt.Printf("caught %-22s in %-12s %.300s\n", name, scenario, caught)
 	return os.RemoveAll(dir)
 }
 

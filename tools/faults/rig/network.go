@@ -14,14 +14,14 @@ const (
 
 func (r *Rig) prepareNetwork() {
 	r.command("", "ip", "link", "set", "lo", "up")
-	rules := `add table ip faults
+	rules := []byte(`add table ip faults
 add chain ip faults marks { type filter hook output priority 0; }
 add chain ip faults drops { type filter hook input priority 0; }
-`
+`)
 	for group := firstGroup; group < firstGroup+maxGroups; group++ {
-		rules += fmt.Sprintf("add rule ip faults marks ct state new meta skgid %d ct mark set %d\n", group, group)
+		rules = fmt.Appendf(rules, "add rule ip faults marks ct state new meta skgid %d ct mark set %d\n", group, group)
 	}
-	r.command(rules, "nft", "-f", "-")
+	r.command(string(rules), "nft", "-f", "-")
 }
 
 // Block silently drops every packet that one of from sends to one of to. Clients still reach them all.
