@@ -12,7 +12,8 @@ type fault func(*scenario)
 
 var faults = []fault{
 	straggle, slowScrapes, cutOffDepot, loseAcks, splitScrapes, skewClock, killHost, killHost, signOff, doubleCollector,
-	resetCounters, churn, replay, replay, sendLate, sendLate, delayPlans, (*scenario).replan, (*scenario).replan,
+	resetCounters, churn, replay, replay, sendLate, sendLate, moveExtremes, outlastEpoch,
+	delayPlans, (*scenario).replan, (*scenario).replan,
 	stopLog, overload, crashServer, crashServer, pauseServer, loseReports, suspend,
 }
 
@@ -38,10 +39,21 @@ func slowScrapes(s *scenario) {
 }
 
 func cutOffDepot(s *scenario) {
-	depot, most := s.anyHost().depot, pick(s.world, 30*second, 4*minute)
+	depot, most := s.anyHost().depot, pick(s.world, 30*second, 4*minute, 10*minute)
 	for _, h := range s.hosts {
 		if h.depot == depot {
 			awhile(s, h.id+" is cut off", &h.link.cut, true, most)
+		}
+	}
+}
+
+// outlastEpoch cuts hosts off for so long that their spools, which may be too small, are all they have.
+func outlastEpoch(s *scenario) {
+	for _, h := range s.hosts {
+		if h.spoolBytes > 0 {
+			s.tell("%s is cut off for 2m10s", h.id)
+			h.link.cut = true
+			s.after(130*second, func() { h.link.cut = false })
 		}
 	}
 }
@@ -179,6 +191,15 @@ func sendLate(s *scenario) {
 	l := pick(s.world, h.series("load"), h.series("load"), h.series("requests_total", "code", "200"), h.series("queue", "job", "late"))
 	s.tell("%s gets a late sample at %s", l, clock(t))
 	s.interject(h, []stream.Sample{{Labels: l, T: t, F: pick(s.world, 0.5, 50, 500)}})
+}
+
+// moveExtremes gives every host another load at a recent step, so that the maximum there must go.
+func moveExtremes(s *scenario) {
+	t := s.now - s.now%(15*second) - 15*second*s.between(1, 3)
+	s.tell("every load is revised at %s", clock(t))
+	for _, h := range s.hosts {
+		s.interject(h, []stream.Sample{{Labels: h.series("load"), T: t, F: float64(s.between(1, 9))}})
+	}
 }
 
 // interject pushes samples behind the host's back.

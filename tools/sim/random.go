@@ -23,6 +23,7 @@ var expressions = []struct {
 	{`sum(count_over_time(load[45s]))`, oracle.Groups},
 	{`sum(sum_over_time(queue[30m]))`, oracle.Groups},
 	{`max by (depot) (load)`, oracle.Groups},
+	{`max(load)`, oracle.Groups},
 	{`min(min_over_time(queue[1m]))`, oracle.Groups},
 	{`avg(load)`, oracle.Groups},
 	{`count by (job) (queue)`, oracle.Groups},
@@ -69,7 +70,11 @@ func (s *scenario) happen() {
 		}
 	}
 	s.run(30 * second)
-	for range 16 {
+	rounds := 16
+	if s.chance(0.04) {
+		rounds = 70 // long enough for a cut to expire, and a depot to return, with no suspension
+	}
+	for range rounds {
 		if len(s.faults) > 0 {
 			pick(s.world, s.faults...)(s)
 		}
