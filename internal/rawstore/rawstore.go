@@ -92,6 +92,9 @@ func open(cfg Config) (*DB, State, error) {
 	if err := saved.verify(cfg.Thorough); err != nil {
 		return nil, State{}, err
 	}
+	if err := needRoom(cfg.Dir, saved.replayRoom()); err != nil {
+		return nil, State{}, err
+	}
 	if err := saved.restore(live); err != nil {
 		return nil, State{}, fmt.Errorf("cannot restore %s: %w", saved.dir, err)
 	}
@@ -121,6 +124,7 @@ func options(ctx context.Context, cfg Config) *tsdb.Options {
 	o.OutOfOrderTimeWindow = century.Milliseconds() // The shard decides what is too late.
 	o.IsolationDisabled = true                      // The shard masks by cut.
 	o.NoLockfile = true                             // The store locks the folder above.
+	o.BlockReloadInterval = century                 // Compact does that timer's work.
 	o.WALCompression = compression.Snappy
 
 	// The defaults suit one TSDB to a process, and we have one to a shard.
@@ -188,6 +192,9 @@ func (db *DB) Compact(ctx context.Context) error {
 	defer db.files.Unlock()
 	defer context.AfterFunc(ctx, db.stopCompaction)()
 
+	if err := db.moveChunks(); err != nil {
+		return err
+	}
 	// A compaction that stops half way can leave markers in the out-of-order log which make a
 	// replay discard samples that never reached a block.
 	if err := db.tsdb.Compact(ctx); err != nil {
@@ -207,7 +214,7 @@ func (db *DB) Close() error {
 	db.mu.Unlock()
 	db.stopCompaction()
 	db.readers.Wait()
-	return errors.Join(db.tsdb.Close(), os.RemoveAll(filepath.Join(db.dir, liveDir)))
+	return errors.Join(db.closeTSDB(), os.RemoveAll(filepath.Join(db.dir, liveDir)))
 }
 
 // warningsOnly drops the TSDB's running commentary, which every shard would repeat.
