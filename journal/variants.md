@@ -4,7 +4,7 @@
 
 Which summary suits a query depends on the client as well as on the text. Bins cannot answer `max_error=0`, a median near zero, or
 a threshold that sits on the value. Such a query passed six checks, failed the seventh, and read raw samples at every refresh, for
-good: 5 of the 3,200 rule evaluations in a run of 800 hosts were exact, though all were declared.
+as long as it was asked.
 
 ## Options
 
