@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -110,15 +111,15 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 	}
 	for _, m := range matchers {
 		switch {
-		case m.Name == labels.MetricName && !m.Matches(r.Name), r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name)):
+		case m.Name == model.MetricNameLabel && !m.Matches(r.Name), r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name)):
 			return nil
-		case m.Name != labels.MetricName && !r.Labels.Has(m.Name):
+		case m.Name != model.MetricNameLabel && !r.Labels.Has(m.Name):
 			expr = filter(expr, m)
 		}
 	}
 	x.expand(&expr)
 	r.Labels.Range(func(l labels.Label) { expr = setLabel(expr, l.Name, l.Value) })
-	return setLabel(expr, labels.MetricName, r.Name)
+	return setLabel(expr, model.MetricNameLabel, r.Name)
 }
 
 // withAbsentLabels gives absent() the labels that it would have taken from s, which may be nil.
@@ -128,7 +129,7 @@ func withAbsentLabels(e parser.Expr, s *parser.VectorSelector) parser.Expr {
 	}
 	for _, m := range s.LabelMatchers {
 		rival := func(o *labels.Matcher) bool { return o != m && o.Name == m.Name }
-		if m.Type == labels.MatchEqual && m.Name != labels.MetricName && !slices.ContainsFunc(s.LabelMatchers, rival) {
+		if m.Type == labels.MatchEqual && m.Name != model.MetricNameLabel && !slices.ContainsFunc(s.LabelMatchers, rival) {
 			e = setLabel(e, m.Name, m.Value)
 		}
 	}

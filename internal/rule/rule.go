@@ -8,18 +8,15 @@ package rule
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"regexp"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
-	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/engine"
 	"vouch/internal/plan"
@@ -56,7 +53,7 @@ type Spec struct {
 func Parse(content []byte) (File, error) {
 	parsed, errs := rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{}, slog.New(slog.DiscardHandler))
 	if len(errs) > 0 {
-		return File{}, locate(errs, content)
+		return File{}, outlineOf(content).locate(errs)
 	}
 	var f File
 	for i, g := range parsed.Groups {
@@ -65,7 +62,7 @@ func Parse(content []byte) (File, error) {
 			group.Offset = millis(*g.QueryOffset)
 		}
 		if group.Interval < plan.MinStep.Milliseconds() {
-			return File{}, fmt.Errorf("%sgroup %q: the interval must be at least %s", outlineOf(content).at(i+1, 0), g.Name, plan.MinStep)
+			return File{}, fmt.Errorf("%sgroup %q: the interval must be at least %s", at(outlineOf(content).Groups[i].Name), g.Name, plan.MinStep)
 		}
 		for _, r := range g.Rules {
 			all := map[string]string{}
@@ -93,47 +90,4 @@ func (vectorParser) ParseExpr(text string) (parser.Expr, error) {
 		err = fmt.Errorf("a rule must give an instant vector or a scalar, not a %s", parser.DocumentedType(expr.Type()))
 	}
 	return expr, err
-}
-
-var positioned = regexp.MustCompile(`^[1-9]\d*:\d+: `)
-
-// locate gives their rule's line to the errors that Prometheus reports without one, such as a bad template.
-func locate(errs []error, content []byte) error {
-	const most = 20
-	errs, o := errs[:min(len(errs), most)], outlineOf(content)
-	for i, err := range errs {
-		if in, ok := errors.AsType[*rulefmt.Error](err); ok && !positioned.MatchString(err.Error()) {
-			for g, group := range o.Groups {
-				if group.Name.Value == in.Group {
-					errs[i] = fmt.Errorf("%s%w", o.at(g+1, in.Rule), err)
-				}
-			}
-		}
-	}
-	return errors.Join(errs...)
-}
-
-// An outline is where a file's groups and rules start.
-type outline struct {
-	Groups []struct {
-		Name  yaml.Node
-		Rules []yaml.Node
-	}
-}
-
-func outlineOf(content []byte) (o outline) {
-	_ = yaml.Unmarshal(content, &o) // What cannot be read has no position.
-	return o
-}
-
-// at counts from 1. Rule 0 is the group's name.
-func (o outline) at(group, rule int) string {
-	if group > len(o.Groups) || rule > len(o.Groups[group-1].Rules) {
-		return ""
-	}
-	node := o.Groups[group-1].Name
-	if rule > 0 {
-		node = o.Groups[group-1].Rules[rule-1]
-	}
-	return fmt.Sprintf("%d:%d: ", node.Line, node.Column)
 }

@@ -19,7 +19,7 @@ const (
 func (r *Ruler) commit(ctx context.Context) {
 	var batch []*slot
 	for failing := false; r.awaitAlerting(ctx); {
-		record := alert.Record{Server: r.cfg.Name, Able: r.cfg.Able()}
+		record := alert.Record{Server: r.cfg.Name, Able: r.cfg.Able() && !r.sightless.Load()}
 		for _, s := range batch {
 			record.Decisions = append(record.Decisions, s.decision)
 		}

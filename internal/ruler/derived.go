@@ -2,18 +2,20 @@ package ruler
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
+	"vouch/internal/exact"
 	"vouch/internal/query"
 )
 
@@ -93,7 +95,7 @@ func (r *Ruler) Listing() storage.Queryable {
 
 type listing struct{ *Ruler }
 
-// series evaluates a selector on a derived name. For any other it returns just the names.
+// series has those of the derived name that a selector asks for. For any other selector it has just the names.
 func (l listing) series(ctx context.Context, matchers []*labels.Matcher) storage.Querier {
 	var found []promql.Series
 	add := func(metric labels.Labels) {
@@ -102,16 +104,19 @@ func (l listing) series(ctx context.Context, matchers []*labels.Matcher) storage
 	switch rules, name := l.rules.Load(), engine.MetricName(matchers); {
 	case rules == nil:
 	case query.IsBuiltin(name) || rules.Views.Has(name):
-		now, selector := time.Now().UnixMilli(), parser.VectorSelector{LabelMatchers: matchers}
-		req := query.Request{Expr: selector.String(), Grid: engine.Grid{Start: now, End: now}, Options: l.cfg.Options, Quiet: true}
-		req.MinCoverage = 0
+		now := time.Now().UnixMilli()
+		req := query.Request{Expr: fmt.Sprintf("{%q}", name), Grid: engine.Grid{Start: now, End: now}, Options: l.cfg.Options, Quiet: true}
+		// A lookup already holds a slot of the exact path, and must not wait for a second.
+		if req.MinCoverage, req.Class = 0, exact.Alert; !query.IsBuiltin(name) {
+			req.Source = certificate.Summary
+		}
 		answer, _ := l.cfg.Engine.Query(ctx, req) // Completion can do without.
 		for _, s := range vectorOf(answer) {
 			add(s.Metric)
 		}
 	case len(rules.Rules) > 0:
 		for _, name := range append(rules.Views.Names(), query.Alerts, query.ProducerAbsent, query.ProducerUp, query.ServerUp) {
-			add(labels.FromStrings(labels.MetricName, name))
+			add(labels.FromStrings(model.MetricNameLabel, name))
 		}
 	}
 	q, _ := engine.Memory(found).Querier(0, 0) // It cannot fail.

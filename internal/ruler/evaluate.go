@@ -150,7 +150,7 @@ func (e *evaluator) instance(ctx context.Context, r *rule.Rule, result promql.Sa
 		}
 		return strings.ToValidUTF8(text, "\uFFFD") // As the record's JSON would, and the key must not change on the way.
 	}
-	names, notes := labels.NewBuilder(result.Metric).Del(labels.MetricName), labels.NewScratchBuilder(r.Annotations.Len())
+	names, notes := labels.NewBuilder(result.Metric).Del(model.MetricNameLabel), labels.NewScratchBuilder(r.Annotations.Len())
 	r.Labels.Range(func(l labels.Label) { names.Set(l.Name, expand(l.Value)) })
 	r.Annotations.Range(func(l labels.Label) { notes.Add(l.Name, expand(l.Value)) })
 	return alert.Instance{

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	delay                         prometheus.Histogram
-	decided, skipped, corrections prometheus.Counter
-	filesRefused                  prometheus.Gauge
+	delay                                prometheus.Histogram
+	decided, skipped, exact, corrections prometheus.Counter
+	filesRefused                         prometheus.Gauge
 }
 
 func newMetrics(r *Ruler) metrics {
@@ -25,6 +25,7 @@ func newMetrics(r *Ruler) metrics {
 		}),
 		decided:     counter("vouch_rule_steps_decided_total", "Steps that any server has decided."),
 		skipped:     counter("vouch_rule_steps_skipped_total", "Steps that were too old to be caught up."),
+		exact:       counter("vouch_rule_exact_evaluations_total", "Times that summaries could not decide a step on this server."),
 		corrections: counter("vouch_rule_corrections_total", "Times that late samples have contradicted decisions."),
 		filesRefused: with.NewGauge(prometheus.GaugeOpts{
 			Name: "vouch_rule_files_refused", Help: "1 while the files of --rules have a mistake, and the old rules run.",

@@ -69,6 +69,7 @@ type Ruler struct {
 
 	rules     atomic.Pointer[rule.Set] // nil until it is ready
 	confirmed atomic.Int64             // since opened: when the last record of its own that it has applied was sent
+	sightless atomic.Bool              // the shards could not be read at the last try
 	share     atomic.Pointer[[]*slot]  // the rules that it owns
 
 	fast, slow chan *slot

@@ -58,7 +58,8 @@ func (r *Ruler) schedule(ctx context.Context) {
 			continue
 		}
 		wait := idleFor
-		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
+		shards, err := r.cfg.Engine.Shards(ctx)
+		if r.sightless.Store(err != nil); err == nil {
 			wait = r.dispatch(shards)
 		}
 		if !sleep(ctx, wait, r.freed) {
@@ -176,6 +177,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	case err == nil:
 		r.hand(r.decided, s)
 	case errors.Is(err, errNeedsExact):
+		r.metrics.exact.Inc()
 		r.hand(r.slow, s)
 	default:
 		s.release(retryAfter)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -74,7 +75,7 @@ func (r *Ruler) timelines(ctx context.Context, name string, mint int64) ([]timel
 	for _, s := range shards {
 		s.Roster().Presence(mint, r.cfg.Overdue.Milliseconds(), func(c *roster.Catalog, changes []roster.Change) {
 			if t := presenceTimeline(name, changes); len(t.spells) > 0 {
-				t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(labels.MetricName, name).Labels()
+				t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels()
 				all = append(all, t)
 			}
 		})
@@ -103,7 +104,7 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 		return nil // There are no heartbeats.
 	}
 	for _, name := range members {
-		t := timeline{labels: labels.FromStrings(labels.MetricName, query.ServerUp, "server", name)}
+		t := timeline{labels: labels.FromStrings(model.MetricNameLabel, query.ServerUp, "server", name)}
 		until := func(end int64, up float64) { t.add(spell{l.Began, end, presenceEvery, up}) }
 		until(l.Began+alert.Silence, 1)
 		if s, heard := l.Servers[name]; heard {
@@ -127,7 +128,7 @@ func alertTimelines(l *alert.Ledger, mint int64) []timeline {
 	}
 	var phases []phase
 	add := func(e *alert.Episode, name string, from, until int64) {
-		b := labels.NewBuilder(e.Labels).Set(labels.MetricName, query.Alerts).Set("alertstate", name)
+		b := labels.NewBuilder(e.Labels).Set(model.MetricNameLabel, query.Alerts).Set("alertstate", name)
 		phases = append(phases, phase{b.Labels(), spell{from, until, e.Interval, 1}})
 	}
 	episode := func(e *alert.Episode, until int64) {

@@ -19,7 +19,8 @@ import (
 const (
 	speakEvery  = 500 * time.Millisecond
 	resendEvery = 30 * time.Second
-	retryEvery  = 3 * time.Second // while an Alertmanager does not take what it is sent
+	resendEnded = 15 * time.Minute // as in Prometheus
+	retryEvery  = 3 * time.Second  // while an Alertmanager does not take what it is sent
 	// validFor is how long Alertmanager keeps an alert firing with no word from us. Prometheus's four
 	// minutes would let an outage of Vouch resolve everything.
 	validFor = time.Hour
@@ -59,8 +60,11 @@ func (s *speaker) round(now time.Time) {
 	episodes := s.outbox
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
 	speaking, s.outbox = speaking || len(s.ledger.States) == 0, nil
-	if since := now.Sub(s.resentAt); speaking && (since > resendEvery || since > retryEvery && s.sender.failed.Swap(false)) {
-		episodes, s.resentAt = standing(s.ledger, now), now
+	switch since := now.Sub(s.resentAt); {
+	case speaking && since > retryEvery && s.sender.failed.Swap(false):
+		episodes, s.resentAt = append(episodes, standing(s.ledger, now.Add(-validFor))...), now
+	case speaking && since > resendEvery:
+		episodes, s.resentAt = append(episodes, standing(s.ledger, now.Add(-resendEnded))...), now
 	}
 	blindness := s.ledger.Blindness(now.UnixMilli())
 	s.mu.Unlock()
@@ -83,10 +87,10 @@ func (s *speaker) round(now time.Time) {
 	s.sender.Send(batch...)
 }
 
-// standing returns the alerts whose end Alertmanager may not have heard of, and then all that fire.
-func standing(l *alert.Ledger, now time.Time) (all []*alert.Episode) {
+// standing returns the alerts that have resolved since a time, and then all that fire.
+func standing(l *alert.Ledger, since time.Time) (all []*alert.Episode) {
 	for _, e := range l.Ended {
-		if e.FiredAt != 0 && now.Sub(time.UnixMilli(e.EndedAt)) < validFor {
+		if e.FiredAt != 0 && e.EndedAt > since.UnixMilli() {
 			all = append(all, e)
 		}
 	}

@@ -51,6 +51,10 @@ var scenarios = []scenario{
 	{name: "query-flood", about: "one-off queries at 20 times the budget, and every series for a day", script: queryFlood, demands: overloaded},
 	{name: "dashboards", about: "1,600 dashboards open at once", script: dashboards, demands: overloaded},
 	{name: "cardinality", about: "a pusher and a host each emit a million new series", script: cardinality, demands: overloaded},
+	{name: "alerts-kill", about: "kill, with alerts pending and firing", script: withAlerts(kill), demands: oneServerLost},
+	{name: "alerts-kill-all", about: "kill-all, likewise", script: withAlerts(killAll)},
+	{name: "alerts-pause", about: "pause, likewise", script: withAlerts(pause), demands: oneServerLost},
+	{name: "alerts-partition", about: "partition, likewise", script: withAlerts(partition), demands: oneServerLost, needsRoot: true},
 	{name: "write-flood", about: "1,000 senders push as fast as they can", script: writeFlood, demands: overloaded},
 	{name: "write-storm", about: "3,000 senders keep 60 million samples in flight", script: writeStorm, demands: overloaded},
 }

@@ -117,6 +117,11 @@ func (l *Load) Get(ctx context.Context, url string) record.Exchange {
 	return l.exchange(ctx, queryTimeout, http.MethodGet, url, nil)
 }
 
+// Put makes a request that is not recorded.
+func (l *Load) Put(ctx context.Context, url string, body []byte) record.Exchange {
+	return l.exchange(ctx, pushTimeout, http.MethodPut, url, body)
+}
+
 // sleep reports whether ctx is still going after d.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {

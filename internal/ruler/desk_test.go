@@ -1,0 +1,201 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/util/teststorage"
+
+	"vouch/internal/alert"
+	"vouch/internal/certificate"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/rule"
+	"vouch/internal/shardlog"
+)
+
+const epoch = querytest.Epoch
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A desk is a ruler on real shards, worked by hand on a simulated clock.
+type desk struct {
+	*querytest.Rig
+	*Ruler
+	t       *testing.T
+	watches map[rule.ID]*query.Watch
+	exact   int      // steps that summaries could not decide
+	told    []string // what fired and resolved
+}
+
+func newDesk(t *testing.T, start int64) *desk {
+	rig := querytest.New(t, 2, start)
+	r := &Ruler{
+		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Rules.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet},
+		ledger: alert.NewLedger(), applied: make(chan struct{}), evaluator: newEvaluator(rig.Engine, query.Defaults(), labels.EmptyLabels(), ""),
+	}
+	r.alerting, r.metrics = must(Settings{Alertmanagers: []string{"http://nobody"}}.alertingConfig()), newMetrics(r)
+	rig.Engine.Derive(r)
+	d := &desk{Rig: rig, Ruler: r, t: t, watches: map[rule.ID]*query.Watch{}}
+	d.record(alert.Record{})
+	return d
+}
+
+func (d *desk) record(r alert.Record) {
+	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Time: d.Now(), Data: encode(&entry{Record: r})})
+	for _, e := range d.outbox {
+		d.told = append(d.told, news(e.EndedAt != 0, e.Labels))
+	}
+	d.outbox = nil
+}
+
+func news(resolved bool, l labels.Labels) string {
+	return map[bool]string{false: "firing ", true: "resolved "}[resolved] + l.Get("alertname") + " " + l.Get("depot") + l.Get("instance")
+}
+
+func (d *desk) load(name, content string) {
+	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: map[string]rule.File{name: must(rule.Parse([]byte(content)))}}})
+	d.Declare(planned(d.rules.Load(), nil)...)
+}
+
+func (d *desk) watch(r *rule.Rule) *query.Watch {
+	if d.watches[r.ID] == nil {
+		d.watches[r.ID] = must(d.Engine.Watch(d.Shards, must(d.Expand(r.Expr))))
+	}
+	return d.watches[r.ID]
+}
+
+// catchUp decides every step that is complete.
+func (d *desk) catchUp() {
+	for _, r := range d.rules.Load().Rules {
+		for !r.Records && d.watch(r).Complete(d.Shards, r.Next(d.state(r.ID).Last)) {
+			decision, err := d.evaluator.decide(d.t.Context(), r, d.state(r.ID), certificate.Summary, d.Now())
+			if errors.Is(err, errNeedsExact) {
+				d.exact++
+				decision, err = d.evaluator.decide(d.t.Context(), r, d.state(r.ID), certificate.Auto, d.Now())
+			}
+			if err != nil {
+				d.t.Fatalf("%s is complete at %d, but: %v", r.Name, decision.Step, err)
+			}
+			d.record(alert.Record{Decisions: []alert.Decision{decision}})
+		}
+	}
+}
+
+func (d *desk) named(name string) (*rule.Rule, *alert.State) {
+	all := d.rules.Load().Rules
+	r := all[slices.IndexFunc(all, func(r *rule.Rule) bool { return r.Name == name })]
+	return r, d.state(r.ID)
+}
+
+// A reference is Prometheus's own rule engine, over its own TSDB.
+type reference struct {
+	t      *testing.T
+	db     *teststorage.TestStorage
+	engine *promql.Engine
+	groups []*rules.Group
+	firing map[uint64]bool
+	told   []string
+}
+
+func newReference(t *testing.T) *reference {
+	return &reference{
+		t: t, db: teststorage.New(t, func(o *tsdb.Options) { o.OutOfOrderTimeWindow = time.Hour.Milliseconds() }), firing: map[uint64]bool{},
+		engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e7, Timeout: time.Minute, EnableAtModifier: true, EnableNegativeOffset: true}),
+	}
+}
+
+func (p *reference) load(content string) {
+	path := filepath.Join(p.t.TempDir(), "rules.yml")
+	must(0, os.WriteFile(path, []byte(content), 0o644))
+	groups, errs := rules.NewManager(&rules.ManagerOptions{
+		QueryFunc: rules.EngineQueryFunc(p.engine, p.db), AppendableV2: p.db, Queryable: p.db, NotifyFunc: p.notify,
+		Context: p.t.Context(), Logger: quiet, NameValidationScheme: model.UTF8Validation,
+	}).LoadGroups(15*time.Second, labels.EmptyLabels(), "", nil, false, path)
+	must(0, errors.Join(errs...))
+	for _, g := range groups {
+		for _, r := range g.AlertingRules() {
+			r.SetRestored(true)
+		}
+		p.groups = append(p.groups, g)
+	}
+}
+
+func (p *reference) notify(_ context.Context, _ string, alerts ...*rules.Alert) {
+	for _, a := range alerts {
+		if firing := a.ResolvedAt.IsZero(); firing != p.firing[a.Labels.Hash()] {
+			p.firing[a.Labels.Hash()], p.told = firing, append(p.told, news(!firing, a.Labels))
+		}
+	}
+}
+
+func (p *reference) push(series ...promql.Series) {
+	app := p.db.Appender(p.t.Context())
+	for _, s := range series {
+		for _, point := range s.Floats {
+			must(app.Append(0, s.Metric, point.T, point.F))
+		}
+	}
+	must(0, app.Commit())
+}
+
+// tick evaluates the groups that have a step now.
+func (p *reference) tick(now int64) {
+	for _, g := range p.groups {
+		if now%g.Interval().Milliseconds() == 0 {
+			g.Eval(p.t.Context(), time.UnixMilli(now))
+		}
+	}
+}
+
+// A host scrapes itself every 15 s, at a second of its own.
+type host struct {
+	id, depot       string
+	phase           int64
+	good, bad, load float64
+}
+
+func newHosts(depots, each int) (all []*host) {
+	for i := range depots * each {
+		depot := fmt.Sprint("d", i/each)
+		all = append(all, &host{id: fmt.Sprint("/", i%each, depot), depot: depot, phase: int64(i*4%15) * 1000})
+	}
+	return all
+}
+
+// scrape returns nothing unless it is time. Since the last one, the host has served so many requests.
+func (h *host) scrape(now int64, good, bad float64) (all []promql.Series) {
+	if now%15_000 != h.phase {
+		return nil
+	}
+	add := func(v float64, pairs ...string) {
+		l := labels.FromStrings(append(pairs, "instance", h.id, "depot", h.depot)...)
+		all = append(all, promql.Series{Metric: l, Floats: []promql.FPoint{{T: now, F: v}}})
+	}
+	h.good, h.bad = h.good+good, h.bad+bad
+	add(1, "__name__", "up")
+	add(h.good, "__name__", "requests_total", "code", "200")
+	add(h.bad, "__name__", "requests_total", "code", "500")
+	add(h.load, "__name__", "load")
+	return all
+}

@@ -1,0 +1,139 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vouch/internal/control"
+	"vouch/internal/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/shardlog"
+)
+
+// eventually detects a hang, not slowness.
+func eventually(t *testing.T, what string, ok func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !ok(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+func openLog(t *testing.T) *shardlog.Log {
+	t.Parallel()
+	log := must(shardlog.Open(t.Context(), shardlog.Config{Name: "test", Dir: t.TempDir(), Streams: []string{control.Stream, Stream}, Logger: quiet}))
+	t.Cleanup(func() { log.Close() })
+	return log
+}
+
+// start runs a ruler on a real log, over an empty shard that is complete for the next hour.
+func start(t *testing.T, log *shardlog.Log, name string, files ...string) (_ *Ruler, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	c := must(control.Open(ctx, control.Config{Log: log, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: quiet}))
+	r := must(Open(ctx, Config{
+		Settings: Settings{Files: files}, Name: name, Members: []string{"a", "b"}, Log: log, Control: c,
+		Engine: querytest.New(t, 1, time.Now().Add(time.Hour).UnixMilli()).Engine, Options: query.Defaults(),
+		Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: quiet,
+	}))
+	var wg sync.WaitGroup
+	wg.Go(func() { c.Run(ctx) })
+	wg.Go(func() { r.Run(ctx) })
+	stop = func() { cancel(); wg.Wait() }
+	t.Cleanup(stop)
+	eventually(t, "it is ready", func() bool { return r.Ready() && c.Ready() })
+	return r, stop
+}
+
+const always = "groups: [{name: g, interval: 1s, rules: [{alert: Always, expr: vector(1), annotations: {a: b}}]}]"
+
+func firedAt(r *Ruler) int64 {
+	for _, s := range r.Ledger().States {
+		for _, a := range s.Alerts {
+			return a.FiredAt
+		}
+	}
+	return 0
+}
+
+func TestANewServerTakesOverFromASnapshot(t *testing.T) {
+	log, ctx := openLog(t), t.Context()
+	a, stop := start(t, log, "a")
+	must(0, a.Put(ctx, "f", []byte(always)))
+	must(log.Append(ctx, Stream, []byte("not a record")))
+	eventually(t, "it fires", func() bool { return firedAt(a) != 0 })
+	must(0, log.Trim(ctx, Stream, must(a.snapshot(ctx))+1))
+	stop()
+
+	b, _ := start(t, log, "b")
+	id, now := b.rules.Load().Rules[0].ID, time.Now().UnixMilli()
+	eventually(t, "it has caught up, and speaks", func() bool { return b.state(id).Last > now && b.speaking() })
+	if l := b.Ledger(); firedAt(b) != firedAt(a) || len(l.Ended) > 0 || !reflect.DeepEqual(l.Files, a.Ledger().Files) {
+		t.Errorf("it fired at %d, and now the ledger is %+v", firedAt(a), l)
+	}
+	up := serverTimelines(b.Ledger(), b.cfg.Members)
+	if at := b.Ledger().Now + 1; up[0].points(at, at+presenceEvery)[0].F != 0 || !slices.ContainsFunc(up[1].spells, func(s spell) bool { return s.value == 1 && s.until > at }) {
+		t.Errorf("servers: %+v", up)
+	}
+}
+
+func TestFilesAreReloadedAndBadOnesRefused(t *testing.T) {
+	log, dir := openLog(t), t.TempDir()
+	write := func(name, content string) { must(0, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644)) }
+	has := func(r *Ruler, want int) func() bool { return func() bool { return len(r.Ledger().Files) == want } }
+	write("a.yml", always)
+	r, _ := start(t, log, "a", filepath.Join(dir, "*.yml"))
+	must(0, r.Put(t.Context(), "by-api", []byte("groups: [{name: g, rules: [{record: r, expr: sum(x)}]}]")))
+	eventually(t, "it fires", func() bool { return firedAt(r) != 0 })
+	fired := firedAt(r)
+
+	for content, want := range map[string]string{
+		"groups: [{name: g, rules: [{alert: A, expr: 'sum('}]}]":      "b.yml: 1:45: ",
+		"groups: [{name: g, rules: [{record: x, expr: r}]}]":          "cycle",
+		"groups: [{name: g, rules: [{record: ALERTS, expr: other}]}]": "own metrics",
+	} {
+		write("b.yml", content)
+		err := r.Reload(t.Context())
+		if _, refused := errors.AsType[Invalid](err); !refused || !strings.Contains(err.Error(), want) || !has(r, 2)() {
+			t.Errorf("%s: got %v, want %q", content, err, want)
+		}
+	}
+	write("b.yml", "groups: []")
+	eventually(t, "the new file is loaded", has(r, 3))
+	must(0, os.Remove(filepath.Join(dir, "b.yml")))
+	eventually(t, "it is dropped", has(r, 2))
+	if firedAt(r) != fired {
+		t.Errorf("the alert of %d now dates from %d", fired, firedAt(r))
+	}
+}
+
+func TestDashboardsOnRecordedNamesArePlanned(t *testing.T) {
+	r, _ := start(t, openLog(t), "a")
+	must(0, r.Put(t.Context(), "f", []byte("groups: [{name: g, rules: [{record: r, expr: sum by (depot) (x)}]}]")))
+	must(r.cfg.Control.Put(t.Context(), "dashboard", []plan.Query{{Expr: `r{depot="d7"}`, Step: time.Minute, Range: 6 * time.Hour}}))
+	eventually(t, "the expansion is planned", func() bool {
+		return r.cfg.Control.Plan().Covers(plan.Query{Expr: `sum by (depot) (x{depot="d7"})`, Step: time.Minute, Range: 6 * time.Hour})
+	})
+	must(0, r.Delete(t.Context(), "f"))
+	eventually(t, "it is dropped", func() bool { return r.cfg.Control.Sets()[PlanSet] == nil })
+}
+
+func TestWithNoRulesNothingIsWritten(t *testing.T) {
+	log := openLog(t)
+	r, _ := start(t, log, "a")
+	time.Sleep(3 * heartbeatEvery)
+	if l := r.Ledger(); l.Position != r.barrier || r.cfg.Control.Plan().Version != 0 {
+		t.Errorf("the stream is at %d, and the plan at %d", l.Position, r.cfg.Control.Plan().Version)
+	}
+}

@@ -1,0 +1,68 @@
+package ruler
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/notifier"
+
+	"vouch/internal/alert"
+)
+
+func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
+	var down atomic.Bool
+	posted := make(chan notifier.Alert, 100)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var alerts []notifier.Alert
+		if must(0, json.NewDecoder(r.Body).Decode(&alerts)); down.Swap(false) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		for _, a := range alerts {
+			posted <- a
+		}
+	}))
+	defer endpoint.Close()
+	d := newDesk(t, epoch)
+	d.cfg.Name, d.opened, d.alerting = "b", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
+	s := speaker{Ruler: d.Ruler, sender: must(d.startSender())}
+	defer s.sender.close()
+	round := func(after time.Duration, live ...string) {
+		d.Advance(after)
+		for _, name := range live {
+			d.record(alert.Record{Server: name})
+		}
+		d.confirmed.Store(int64(time.Since(d.opened) + time.Hour)) // However slow this machine is.
+		s.round(time.UnixMilli(d.Now()))
+	}
+	expect := func(name string, resolved bool) {
+		t.Helper()
+		eventually(t, name+" is posted", func() bool { return len(posted) > 0 })
+		if a := <-posted; a.Name() != name || a.ResolvedAt(time.UnixMilli(d.Now())) != resolved {
+			t.Fatalf("got %+v, want %s", a, name)
+		}
+	}
+	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
+	d.Advance(15 * time.Second)
+	d.catchUp()
+	if round(0, "a", "b"); !s.resentAt.IsZero() {
+		t.Error("it speaks out of turn")
+	}
+
+	down.Store(true)
+	round(4*time.Second, "b") // It takes over.
+	eventually(t, "the post has failed", s.sender.failed.Load)
+	round(4*time.Second, "b")
+	expect("Always", false)
+
+	round(3*time.Minute, "b")
+	expect("VouchBlind", false)
+	expect("Always", false)
+	d.catchUp()
+	round(time.Second, "b")
+	expect("VouchBlind", true)
+}
