@@ -29,6 +29,7 @@ type sower struct {
 	matchers []*labels.Matcher // of all its selectors
 	shared   bool              // every series takes its labels from all of those, so that joins match
 	twice    bool              // each host has two series for a selector
+	ranked   bool              // it has topk or bottomk, in which any of several ties may win
 	spread   bool              // hosts differ in more than the producer label
 }
 
@@ -54,7 +55,7 @@ func (s *sower) study(node parser.Node, _ []parser.Node) error {
 	case *parser.NumberLiteral:
 		s.numbers = append(s.numbers, n.Val, n.Val)
 	case *parser.AggregateExpr:
-		s.names = append(s.names, n.Grouping...)
+		s.names, s.ranked = append(s.names, n.Grouping...), s.ranked || n.Op == parser.TOPK || n.Op == parser.BOTTOMK
 	case *parser.BinaryExpr:
 		if m := n.VectorMatching; m != nil {
 			s.names = slices.Concat(s.names, m.MatchingLabels, m.Include)
@@ -70,6 +71,16 @@ func under(path []parser.Node, prefix string) bool {
 		c, ok := n.(*parser.Call)
 		return ok && strings.HasPrefix(c.Func.Name, prefix)
 	})
+}
+
+// lendsLabels reports whether path leads to the right side of a group_left.
+func lendsLabels(path []parser.Node) bool {
+	for i, n := range path {
+		if b, ok := n.(*parser.BinaryExpr); ok && b.VectorMatching != nil && b.VectorMatching.Card == parser.CardManyToOne && i+1 < len(path) && path[i+1] == b.RHS {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *sower) sow(selector *parser.VectorSelector, path []parser.Node) (all []promql.Series) {
@@ -90,7 +101,7 @@ func (s *sower) sow(selector *parser.VectorSelector, path []parser.Node) (all []
 					}
 					all = append(all, one)
 				}
-			case !pinned && under(path, "histogram_"):
+			case !pinned && under(path, "histogram_") && !lendsLabels(path):
 				all = append(all, native(s.series(l, next)))
 			default:
 				all = append(all, s.series(l, next))
@@ -170,7 +181,7 @@ func example(re *syntax.Regexp, variant int) (text string) {
 // values returns a constant, a counter or a wandering gauge, of a size near one of the query's numbers.
 func (s *sower) values() func(seconds float64) float64 {
 	size := s.numbers[s.rng.IntN(len(s.numbers))]
-	if s.rng.IntN(3) == 0 {
+	if s.rng.IntN(3) == 0 && !s.ranked {
 		return func(float64) float64 { return size }
 	}
 	size = cmp.Or(size, 1) * math.Exp(s.rng.NormFloat64())

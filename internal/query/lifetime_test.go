@@ -107,6 +107,24 @@ func TestSummariesOutliveTheirSeries(t *testing.T) {
 	wantExact(t, r, queries)
 }
 
+// A producer whose series do not change names each group once, but the table forgets idle ones.
+func TestAGroupComesBackAfterItsLabelsWerePruned(t *testing.T) {
+	t.Parallel()
+	r := querytest.New(t, 1, epoch)
+	queries := []plan.Query{{Expr: `x > 0`, Range: 30 * time.Second}}
+	r.Declare(queries...)
+	for i := range 90 {
+		r.Advance(15 * time.Second)
+		r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprint(`x{instance="steady"} `, max(0, 1-i%80/2)))...)
+		for pod := range 10 {
+			r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprintf(`x{instance="churning",pod="%d-%d"} 1`, i, pod))...)
+		}
+		if i >= 80 {
+			wantExact(t, r, queries)
+		}
+	}
+}
+
 func rollout(t *testing.T, r *querytest.Rig) query.Rollout {
 	status, err := r.Engine.Rollout(t.Context())
 	if err != nil || status.Backfilling {
