@@ -29,9 +29,10 @@ exact variant to be learned, but did not trace them.
 with `host-685` for tenth place. The checker allows either, but then expects ten results. The one explanation that we found in its
 code is that we chose the other host *and* withheld one of the first nine. We did not have the reply to confirm it.
 
-Prometheus settles ties by the order in which it meets series, and we met them in the order of their labels, with `host-10` before
-`host-9`. Under `topk` and `bottomk`, summaries now put shorter label sets first, which is the order in which numbered hosts join,
-and the checker's. That is a better guess and no more: the exact path, or several series for each host, can still fall otherwise.
+Prometheus settles ties by the order in which it meets series, and we met them in the order of their labels from summaries, and by
+shard from raw samples. So our own two sources could disagree, which is a fault of ours. Now `engine` lines the candidates up for both,
+shorter labels first, so that `host-9` precedes `host-10`. That is also the checker's order when each host has one candidate. With
+several, a tie at the last place beside a withheld group can still be reported as wrong, though the answer is one that PromQL allows.
 
 Choosing among only the groups that are not withheld would always satisfy the checker. We did not do it, since an answer is promised
 to be the one over all saved samples, less what is withheld, and memos rely on that.

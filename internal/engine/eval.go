@@ -19,6 +19,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
@@ -135,6 +136,9 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 		*expr = standIn(ref.hole(m, g), position)
 		return err
 	}
+	if agg, ok := (*expr).(*parser.AggregateExpr); ok && (agg.Op == parser.TOPK || agg.Op == parser.BOTTOMK) && ev.infoDepth == 0 {
+		return ev.lineUp(agg, g)
+	}
 	if isInfo(*expr) {
 		ev.infoDepth++
 		defer func() { ev.infoDepth-- }()
@@ -151,6 +155,24 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 		}
 	})
 	return err
+}
+
+// lineUp orders the candidates of topk or bottomk, whose ties go to the first. Prometheus leaves
+// that to its storage, but ours must fall alike from either source and on every server. Shorter
+// labels come first, so that host-9 precedes host-10.
+func (ev *evaluation) lineUp(agg *parser.AggregateExpr, g Grid) error {
+	position := agg.Expr.PositionRange()
+	m, _, err := ev.matrix(agg.Expr, g)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(m, func(a, b promql.Series) int {
+		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
+	})
+	hole := Hole("")
+	fill(hole, m, g)
+	agg.Expr = standIn(hole, position)
+	return ev.substitute(&agg.Param, g)
 }
 
 // standIn puts a hole in parentheses. They keep the position of what it replaces, for annotations,

@@ -30,8 +30,6 @@ type Hole struct {
 	// StatsOnly means that the part is a bare selector under a function such as histogram_count. The
 	// engine then looks for resets, and warns of adding histograms that have one to those that do not.
 	StatsOnly bool
-	// Competes means that topk or bottomk is above, where the order of series settles ties.
-	Competes bool
 	// Sibling means that it has the name of the hole before, and that their summaries merge.
 	Sibling bool
 	// Apart are labels by which the part's groups are to be picked, and then merged as Regroup says.
@@ -227,11 +225,7 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 	default:
 		t = noBound
 	}
-	before := len(s.holes)
 	a.Expr = s.split(a.Expr, t)
-	for _, h := range s.holes[before:] {
-		h.Competes = h.Competes || a.Op == parser.TOPK || a.Op == parser.BOTTOMK
-	}
 	if a.Param != nil {
 		a.Param = s.split(a.Param, noBound)
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -72,20 +71,10 @@ func (a *attempt) fill(r *rows) (filling, error) {
 			}
 		}
 	}
-	compare := labels.Compare
-	if h.Competes {
-		compare = compareCounting
-	}
-	for _, m := range []promql.Matrix{f.values, f.lows, f.highs} { // Ties must fall alike on every server.
-		slices.SortFunc(m, func(x, y promql.Series) int { return compare(x.Metric, y.Metric) })
+	for _, m := range []promql.Matrix{f.values, f.lows, f.highs} { // Every server must list them alike.
+		slices.SortFunc(m, func(x, y promql.Series) int { return labels.Compare(x.Metric, y.Metric) })
 	}
 	return f, nil
-}
-
-// compareCounting puts host-9 before host-10. Prometheus meets series in the order that they were
-// created, which summaries do not know; for hosts that are numbered, this is the best guess.
-func compareCounting(x, y labels.Labels) int {
-	return cmp.Or(cmp.Compare(x.ByteSize(), y.ByteSize()), labels.Compare(x, y))
 }
 
 func (f *filling) addSeries(l labels.Labels, steps int) {

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
+	"vouch/internal/engine/enginetest"
 	"vouch/internal/plan"
 	"vouch/internal/query/querytest"
 )
@@ -24,10 +25,11 @@ func TestTiesFallAsIfHostsHadJoinedInTheOrderOfTheirNumbers(t *testing.T) {
 	r.Push(series...)
 	for _, expr := range []string{"topk(15, max by (instance) (used))", "bottomk(4, used)"} {
 		r.Declare(plan.Query{Expr: expr})
-		parsed, _ := engine.Parse(expr)
-		want, _, err := engine.Eval(t.Context(), parsed, g, engine.Input{Raw: engine.Memory(series)})
-		if got, _ := answerFrom(t, r, certificate.Summary, expr, g); err != nil || !maps.Equal(got, querytest.Flatten(want)) {
-			t.Errorf("%s is %v, want %v (%v)", expr, got, want, err)
+		want, _, err := enginetest.Stock(t)(t.Context(), engine.Memory(series), expr, g)
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			if got, _ := answerFrom(t, r, source, expr, g); err != nil || !maps.Equal(got, querytest.Flatten(want)) {
+				t.Errorf("%s from %s is %v, want %v (%v)", expr, source, got, want, err)
+			}
 		}
 	}
 }
