@@ -118,23 +118,32 @@ func (r *Roster) enroll(in *Intake, at *int32, l labels.Labels) bool {
 	return *at >= 0
 }
 
-// order sorts the samples, keeps the first of each series and time, and marks the doubtful ones.
+// order sorts the samples, and marks the doubtful ones.
 func (in *Intake) order() {
 	p := in.Producer
 	bySeriesThenTime := func(a, b Sample) int { return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.T, b.T)) }
 	if !slices.IsSortedFunc(in.Samples, bySeriesThenTime) {
 		slices.SortStableFunc(in.Samples, bySeriesThenTime)
 	}
-	kept := in.Samples[:0]
-	for _, s := range in.Samples {
-		if n := len(kept); n > 0 && kept[n-1].Series == s.Series && kept[n-1].T == s.T {
-			in.compare(kept[n-1], s)
-			continue
-		}
-		s.Doubtful = s.T <= max(p.series[s.Series].last, p.forgotten)
-		kept, p.earliest = append(kept, s), min(p.earliest, s.T)
+	for i := range in.Samples {
+		s := &in.Samples[i]
+		s.Doubtful, p.earliest = s.T <= max(p.series[s.Series].last, p.forgotten), min(p.earliest, s.T)
 		if in.batch.Kind != batch.Sequenced || s.Doubtful {
 			p.foreign = max(p.foreign, s.T)
+		}
+	}
+	in.dropRepeats(false)
+}
+
+// dropRepeats keeps the first of each series and time. Among doubtful samples that must wait
+// until Settle, since the first of all may be in the raw store.
+func (in *Intake) dropRepeats(doubtful bool) {
+	kept := in.Samples[:0]
+	for _, s := range in.Samples {
+		if n := len(kept); n > 0 && s.Doubtful == doubtful && kept[n-1].Series == s.Series && kept[n-1].T == s.T {
+			in.compare(kept[n-1], s)
+		} else {
+			kept = append(kept, s)
 		}
 	}
 	in.Samples = kept
@@ -191,6 +200,7 @@ func (in *Intake) Settle(saved []promql.Series) {
 		}
 		return false
 	})
+	in.dropRepeats(true)
 }
 
 // Save passes each sample to put, which must not show it to readers before Save returns. An error

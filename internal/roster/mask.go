@@ -34,7 +34,8 @@ func (r *Roster) noteLate(in *Intake) {
 			continue
 		}
 		span := batch.Span{From: s.T - 1, To: s.T}
-		if last := p.series[s.Series].last; s.T > last {
+		// A series that was forgotten and has come back has older samples than its last says.
+		if last := max(p.series[s.Series].last, p.forgotten); s.T > last {
 			span = batch.Span{From: last, To: -batch.Never} // A scrape's series share this span.
 		}
 		if runs == nil {

@@ -13,6 +13,8 @@ import (
 const (
 	// maxInterval caps a pusher's usual interval: a longer gap is a pause, not a rhythm.
 	maxInterval = 5 * 60_000
+	// oneRound is how far apart a pusher may stamp the samples that it takes together.
+	oneRound = 1000
 	maxLayouts  = 4
 	maxGaps     = 64
 )
@@ -165,7 +167,8 @@ func (r *Roster) reseal(p *Producer, now int64) {
 		if s.flags&pushed != 0 {
 			next = s.last + usual
 			mark = next - min(usual/10, 1000)
-			stopped = p.through > mark && now > next+overdue
+			passedOver := p.through > mark && (usual > 0 || p.through > s.last+oneRound)
+			stopped = passedOver && now > next+overdue
 		}
 		if stopped && s.flags&lapsed == 0 {
 			s.flags |= lapsed
@@ -185,7 +188,10 @@ func (r *Roster) reseal(p *Producer, now int64) {
 	if interval != none {
 		p.interval = interval
 	}
-	p.seal, p.due = max(p.seal, seal), max(p.seal, due)
+	// No answer has covered the future, so that part of a seal can be taken back when a pusher
+	// turns out to be quicker than its first gap suggested.
+	kept := min(p.seal, r.clock)
+	p.seal, p.due = max(kept, seal), max(kept, due)
 	r.touch(p)
 	if ended {
 		p.seal = max(p.seal, p.through)

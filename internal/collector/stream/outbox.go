@@ -76,7 +76,10 @@ func newOutbox(producer string, q *spool.Queue, random *rand.Rand, logger *slog.
 func newNonce(random *rand.Rand) uint64 { return random.Uint64() | 1 }
 
 // diverting reports whether new batches go to the backlog, where partials are of no use.
-func (o *outbox) diverting(now time.Time) bool { return o.backlog || now.Before(o.reopenAt) }
+// An epoch that is in use is never diverted from, even if the clock goes back to before reopenAt.
+func (o *outbox) diverting(now time.Time) bool {
+	return o.backlog || o.epoch == 0 && now.Before(o.reopenAt)
+}
 
 func (o *outbox) add(batches []batch.Batch, now time.Time) {
 	waiting := 0

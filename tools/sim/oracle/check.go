@@ -159,7 +159,7 @@ func (c *check) checkWatermark() error {
 			return fmt.Errorf("%s is required, but has sealed only %d, with samples up to %d", v.id, v.sealed, v.through)
 		}
 		for _, d := range v.owed {
-			if d.t >= c.Start && d.t <= c.End && !named && c.readsPresent() && selected(c.selectors, d.labels) && v.lacks(d) {
+			if d.t >= max(c.Start, v.horizon()) && d.t <= c.End && !named && c.readsPresent() && selected(c.selectors, d.labels) && v.lacks(d) {
 				return fmt.Errorf("%s passes for complete without its sample of %s at %d", v.id, d.labels, d.t)
 			}
 		}

@@ -106,8 +106,11 @@ func (v *view) mayBeRetired() bool {
 
 // remembers reports whether a series is recent enough that its producer must still be linked with it.
 func (v *view) remembers(s series) bool {
-	return s.last().t >= v.now().clock-max(v.limits.Retire, v.limits.Late)
+	return s.last().t >= v.horizon()
 }
+
+// horizon is the time before which the cluster need know nothing of a producer but its samples.
+func (v *view) horizon() int64 { return v.now().clock - max(v.limits.Retire, v.limits.Late) }
 
 // known reports whether the producer must be either required or named.
 func (v *view) known() bool { return slices.ContainsFunc(v.matching, v.remembers) && !v.mayBeRetired() }
@@ -162,10 +165,10 @@ func (s series) steadyUpTo(i int) int64 {
 		return 0
 	}
 	a, b, c := s.samples[i-2], s.samples[i-1], s.samples[i]
-	if !c.pushed || c.marker() || c.t-b.t != b.t-a.t || a.position > b.position || b.position > c.position {
+	if !c.pushed || c.marker() || c.t-b.t != b.t-a.t || c.t-b.t > longestRhythm || a.position > b.position || b.position > c.position {
 		return 0
 	}
-	return min(c.t-b.t, longestRhythm)
+	return c.t - b.t
 }
 
 // lacks reports whether a debt is unpaid, and is one that the cluster is bound to wait for.
