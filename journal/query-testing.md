@@ -18,7 +18,7 @@ Two allowances: cases that need features which a default Prometheus has off are 
 ([engine.md](engine.md)), and the figures that Prometheus appends to its remark on non-monotonic buckets are taken
 from the exact path, since summaries carry the remark without them.
 
-The first run failed 64 subtests, nearly all over annotations. We could have mapped each annotation's position from the
+The first run failed nearly sixty cases, nearly all over annotations. We could have mapped each annotation's position from the
 shared definition back to the client's text, but a table knows only a span of steps around a remark, so it would still
 have warned on steps that were fine. Now any remark but the two everyday ones (a counter's name, buckets out of order)
 sends the query to the exact path. We first sent the second of those there too, and took it back: a restarted
