@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -48,7 +47,7 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 		return nil, badRequest("give at most %d match[] parameters; join them with a regular expression", maxSelectors)
 	}
 	for _, text := range p.Values["match[]"] {
-		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
+		matchers, err := engine.ParseSelector(text)
 		if err != nil {
 			p.reject("match[]", "%v", err)
 		} else if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {

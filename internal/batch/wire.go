@@ -128,6 +128,9 @@ const (
 	// maxInflated bounds what a block can make a reader allocate. A longer one is left
 	// uncompressed, so that its batch exceeds MaxBytes and the sender splits it.
 	maxInflated = 2 * MaxBytes
+	// maxRatio keeps the work of decoding in proportion to the bytes that queues and the log count.
+	// Every server decodes a batch, again on each replay. A block that shrinks more is left uncompressed.
+	maxRatio = 256
 )
 
 var (
@@ -151,10 +154,12 @@ func must[T any](v T, err error) T {
 }
 
 func appendBlock(dst, block []byte) []byte {
-	if len(block) < minCompressed || len(block) > maxInflated {
-		return appendBytes(append(dst, 0), block)
+	if len(block) >= minCompressed && len(block) <= maxInflated {
+		if compressed := compressor.EncodeAll(block, nil); len(block) <= maxRatio*len(compressed) {
+			return appendBytes(appendCount(dst, len(block)), compressed)
+		}
 	}
-	return appendBytes(appendCount(dst, len(block)), compressor.EncodeAll(block, nil))
+	return appendBytes(append(dst, 0), block)
 }
 
 func (r *reader) block() []byte {
@@ -162,7 +167,7 @@ func (r *reader) block() []byte {
 	if size == 0 {
 		return stored
 	}
-	if size <= maxInflated {
+	if size <= uint64(min(maxInflated, maxRatio*len(stored))) {
 		block, err := decompressor.DecodeAll(stored, make([]byte, 0, size))
 		if err == nil && len(block) == int(size) {
 			return block

@@ -37,6 +37,9 @@ func splitLabel(wire []byte) (name, value []byte, err error) {
 
 func appendLabel[T string | []byte](dst []byte, name, value T) []byte {
 	size := 2 + protowire.SizeBytes(len(name)) + protowire.SizeBytes(len(value))
+	if cap(dst)-len(dst) < size {
+		dst = slices.Grow(dst, len(dst)+size) // Series keep every outgrown array alive, so have few.
+	}
 	dst = protowire.AppendVarint(append(dst, byte(seriesLabel)), uint64(size))
 	dst = append(protowire.AppendVarint(append(dst, byte(labelName)), uint64(len(name))), name...)
 	return append(protowire.AppendVarint(append(dst, byte(labelValue)), uint64(len(value))), value...)

@@ -3,7 +3,6 @@ package receive
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"mime"
 	"net/http"
@@ -36,20 +35,21 @@ func otlp(header http.Header) (protocol, error) {
 		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is compressed with gzip or not at all, not with %q", encoding)
 	}
 	var (
+		measure     func([]byte) error
 		unmarshaler pmetric.Unmarshaler
 		emptyReply  string
 	)
 	media, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
 	switch media {
 	case "application/x-protobuf":
-		unmarshaler = &pmetric.ProtoUnmarshaler{}
+		measure, unmarshaler = measureProto, &pmetric.ProtoUnmarshaler{}
 	case "application/json":
-		unmarshaler, emptyReply = &pmetric.JSONUnmarshaler{}, "{}"
+		measure, unmarshaler, emptyReply = measureJSON, &pmetric.JSONUnmarshaler{}, "{}"
 	default:
 		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is application/x-protobuf or application/json, not %q", media)
 	}
 	return protocol{
-		decode: func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", unmarshaler) },
+		decode: func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", measure, unmarshaler) },
 		acknowledge: func(w http.ResponseWriter) {
 			w.Header().Set("Content-Type", media)
 			_, _ = io.WriteString(w, emptyReply)
@@ -57,7 +57,7 @@ func otlp(header http.Header) (protocol, error) {
 	}, nil
 }
 
-func (p *push) decodeOTLP(body []byte, gzipped bool, unmarshaler pmetric.Unmarshaler) error {
+func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error, unmarshaler pmetric.Unmarshaler) error {
 	if gzipped {
 		inflater, err := gzip.NewReader(bytes.NewReader(body))
 		if err != nil {
@@ -73,20 +73,37 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, unmarshaler pmetric.Unmarsh
 	if len(body) > maxOTLPBytes {
 		return errTooLarge
 	}
+	if err := measure(body); err != nil {
+		return err
+	}
 	metrics, err := unmarshaler.UnmarshalMetrics(body)
 	if err != nil {
 		return err
 	}
 	p.refuseDeltas(metrics)
-	// The translator carries on past what it cannot translate.
-	_, err = translator.NewPrometheusConverter(otlpAppender{p}).FromMetrics(context.Background(), metrics, translation)
-	if errors.Is(err, errTooLarge) {
-		return errTooLarge
+	// The translator carries on past any error, unless it is cancelled.
+	ctx, stop := context.WithCancelCause(context.Background())
+	defer stop(nil)
+	_, err = translator.NewPrometheusConverter(otlpAppender{p, stop}).FromMetrics(ctx, metrics, translation)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	if err != nil {
-		p.refusals.add("%.2000v", err)
-	}
+	p.refuseEach(err)
 	return nil
+}
+
+// refuseEach takes the translator's errors apart. It joins each onto all before it, so printing
+// the whole takes time by the square of their number.
+func (p *push) refuseEach(err error) {
+	for rest := []error{err}; err != nil && len(rest) > 0; {
+		next := rest[len(rest)-1]
+		rest = rest[:len(rest)-1]
+		if joined, ok := next.(interface{ Unwrap() []error }); ok {
+			rest = append(rest, joined.Unwrap()...)
+		} else {
+			p.refusals.add("%.500v", next)
+		}
+	}
 }
 
 // refuseDeltas removes the metrics of delta temporality. Adding them up would take state, and
@@ -120,11 +137,19 @@ func temporality(m pmetric.Metric) pmetric.AggregationTemporality {
 }
 
 // An otlpAppender adds the translator's samples to a push.
-type otlpAppender struct{ p *push }
+type otlpAppender struct {
+	p    *push
+	stop context.CancelCauseFunc
+}
 
 func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
+	defer func() {
+		if err != nil {
+			a.stop(err)
+		}
+	}()
 	p := a.p
 	if len(p.arena) > 2*maxInflatedBytes {
 		return 0, errTooLarge

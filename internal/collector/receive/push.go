@@ -13,11 +13,13 @@ import (
 // Limits on one push. An empty series or histogram takes two bytes on the wire and far more in
 // memory, so the limit on bytes is not enough.
 const (
-	maxSeries        = 500_000
-	maxProducers     = 100_000
-	maxSamples       = 4_000_000
-	maxHistograms    = 200_000
-	maxMetadataBytes = 1 << 20 // for each producer; metadata beyond it is left out
+	maxSeries         = 500_000
+	maxProducers      = 100_000
+	maxSamples        = 4_000_000
+	maxHistograms     = 200_000
+	maxBuckets        = 4_000_000 // and spans, of all histograms
+	maxHistogramBytes = 1 << 20   // of one, on the wire
+	maxMetadataBytes  = 1 << 20   // for each producer; metadata beyond it is left out
 )
 
 // A push is one request, decoded and grouped by producer. Its memory is reused for the next.
@@ -32,6 +34,7 @@ type push struct {
 
 	samples    batch.Samples // the columns only
 	histograms int
+	buckets    int
 	series     int
 	groups     []group
 	byProducer map[string]int // index in groups
@@ -65,7 +68,7 @@ func newPush() *push { return &push{byProducer: map[string]int{}} }
 func (p *push) reset(label string) {
 	p.label, p.arena, p.refusals = label, p.arena[:0], refusals{}
 	p.samples.Reset()
-	p.histograms, p.series, p.groups, p.current = 0, 0, p.groups[:0], nil
+	p.histograms, p.buckets, p.series, p.groups, p.current = 0, 0, 0, p.groups[:0], nil
 	clear(p.byProducer)
 }
 
@@ -82,7 +85,12 @@ func (p *push) addFloat(t int64, v float64) error {
 
 // addHistogram takes either kind of histogram, or refuses it if it is invalid.
 func (p *push) addHistogram(labels []byte, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) error {
-	if p.histograms++; p.histograms > maxHistograms || len(p.samples.Times) == maxSamples {
+	if h != nil {
+		p.buckets += len(h.PositiveSpans) + len(h.NegativeSpans) + len(h.PositiveBuckets) + len(h.NegativeBuckets) + len(h.CustomValues)
+	} else {
+		p.buckets += len(fh.PositiveSpans) + len(fh.NegativeSpans) + len(fh.PositiveBuckets) + len(fh.NegativeBuckets) + len(fh.CustomValues)
+	}
+	if p.histograms++; p.histograms > maxHistograms || p.buckets > maxBuckets || len(p.samples.Times) == maxSamples {
 		return errTooLarge
 	}
 	fh, err := batch.Storable(h, fh)

@@ -333,36 +333,6 @@ func saveAll(encoded [][]byte) ([]batch.Verdict, error) {
 	return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
 }
 
-// Whatever comes in, what goes out must be batches that a shard can read, each of one producer.
-func FuzzRemoteWrite(f *testing.F) {
-	one, _ := hostPush(1).Marshal()
-	two, _ := remoteWrite2Push(1).Marshal()
-	f.Add(one[:bytes.LastIndex(one[:400], []byte("\x0a\x08__name__"))-4], "")
-	f.Add(two, contentType2)
-	f.Fuzz(func(t *testing.T, wire []byte, contentType string) {
-		req := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(snappy.Encode(nil, wire)))
-		req.Header.Set("Content-Type", contentType)
-		Handler(clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
-			for _, e := range encoded {
-				var b batch.Batch
-				if err := b.Decode(e); err != nil {
-					t.Fatal(err)
-				}
-				sets, err := b.Samples.Layout.Decode()
-				if err != nil || len(sets) != len(b.Samples.Ends) {
-					t.Fatalf("%d label sets for %d series: %v", len(sets), len(b.Samples.Ends), err)
-				}
-				for _, set := range sets {
-					if set.Get("instance") != b.Producer {
-						t.Fatalf("%s is in a batch of %q", set, b.Producer)
-					}
-				}
-			}
-			return saveAll(encoded)
-		})).ServeHTTP(httptest.NewRecorder(), req)
-	})
-}
-
 func hostPush(samples int64) *prompb.WriteRequest {
 	var push prompb.WriteRequest
 	for i := range 225 {

@@ -121,6 +121,9 @@ func (p *push) decodeSample(wire []byte) error {
 }
 
 func (p *push) decodeHistogram(labels, wire []byte) error {
+	if len(wire) > maxHistogramBytes {
+		return errTooLarge
+	}
 	var h prompb.Histogram
 	if err := h.Unmarshal(wire); err != nil {
 		return err

@@ -1,0 +1,50 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/exact"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/shard"
+)
+
+func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	series := make([]promql.Series, 40_000)
+	for i := range series {
+		series[i] = promql.Series{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprint(i), "instance", fmt.Sprint(i%10)), Floats: []promql.FPoint{{T: epoch}}}
+	}
+	r.Push(series...)
+	e := query.New(query.Config{
+		Shards: func(context.Context) ([]*shard.Shard, error) { return r.Shards, nil },
+		Budget: exact.NewBudget(exact.Config{Slots: 1, Samples: 1_100_000, Wait: 10 * time.Millisecond}),
+	})
+	lookup := func(instance string) (func(), *certificate.Refusal) {
+		_, release, err := e.Lookup(t.Context(), [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "instance", instance)}})
+		refusal, _ := errors.AsType[*certificate.Refusal](err)
+		return release, refusal
+	}
+	if _, refusal := lookup(".+"); refusal == nil || !refusal.Final {
+		t.Fatalf("a lookup larger than the whole budget: %v", refusal)
+	}
+	release, refusal := lookup("1")
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	if _, refusal := lookup("1"); refusal == nil || refusal.Reason != certificate.Overloaded || refusal.Final {
+		t.Fatalf("a lookup with no slot free: %v", refusal)
+	}
+	release()
+	if _, refusal := lookup("1"); refusal != nil {
+		t.Fatal(refusal)
+	}
+}
