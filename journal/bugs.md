@@ -44,3 +44,59 @@ queries now go to the exact path. And `rate` of a native histogram drew "might n
 - `{__name__=~"up"}` was withheld, though it selects only `up` (a table test).
 - `Inf ^ x` is printed as `+Inf ^ x`, which a collector read as `+(Inf ^ x)`; its partials matched nothing, and were repaired (random plans over the wire).
 - A slice that left the plan and came back in the middle of a refresh told the memo that nothing had changed (found by reading).
+
+## A slice that left the plan and came back was counted twice
+
+If a slice was dropped and planned again before its backfill had started, it waited as two tables, one of them closed.
+The job indexed both, so each producer got two tasks for the live one, and `sum(x)` was 6 for 3 with all seven checks
+passed. It stayed wrong, for new steps too. The fault suite's `write-storm` found it: only with ingest far behind did a
+backfill wait through two plan changes. A job now drops closed tables
+(`TestASliceThatComesBackBeforeItsBackfillIsCountedOnce`).
+
+## A backlog of writes took every server's lease away
+
+The writer bounded its queue, but emptied it into the log as fast as the log took it. Ticks then sat behind that
+backlog for longer than a lease, and in `write-storm` no server answered for 11.9 s. Now a writer holds data back while a full
+record of its own (256 KiB, was 1 MiB) is unapplied, lets ticks pass, and turns producers away once its queue is 2 s old. The
+longest wait for an answer fell to 3.1 s and 1.0 s in two runs (`TestBacklogWaitsInTheQueueAndTicksPassIt`).
+
+## One target could take all of its host's memory
+
+A target with a million new series at each scrape took its collector to 4.5 GiB in 38 s (`cardinality`). A default
+`sample_limit` of 200,000 left 2.8 GiB: Prometheus discards such a scrape, but then writes a stale marker for each
+series that it had come to, and the collector made a series of each. A marker alone now makes none. The largest process
+in that scenario is now a server, at 414 MiB.
+
+## A starting server answered under plan 0
+
+After every process was killed (`kill-all`), one answer had the right values and `"plan": 0`: the query had taken the plan
+before waiting for its lease. A declared query would have been refused as unplanned. The plan is now taken after the
+wait, and a server that has not yet read it refuses as unavailable.
+
+## A query was refused for samples that did not exist
+
+The cost of an exact query was the producers' rate times the time from their first sample to the query's end. For
+producers that had sent a burst and stopped (`write-flood`), 140 million samples were estimated as 180 billion. The span
+now ends at their last sample.
+
+## Open: a full disk panics the server
+
+Prometheus's TSDB panics when it cannot write `chunks_head`. In both runs of `full-disk`, two servers died so: in
+`Close`, and in the TSDB's own goroutine, where we cannot recover. Its replay and its out-of-order appends can do the same.
+No sample was lost and no answer was wrong, and the servers recovered when restarted with room. The scenario still fails.
+
+## A host's partials could speak for another producer
+
+Found by reading, while limiting a host's token to its own producer. A shard checked the labels of samples but not of partials, so a summary
+answer could show a series that its producer never sent. Such a partial is now repaired; `TestAHostsPartialsCannotSpeakForAnother` fails without that.
+
+## Small requests that took gigabytes
+
+Found by writing the worst input that each limit allowed: OTLP, histograms, a batch's zstd blocks and nested PromQL. See [bad-input.md](bad-input.md).
+
+## A series of a first push had "stopped" for being stamped a millisecond early
+
+Found while reviewing why the OpenTelemetry test once read an empty histogram. That answer was right: the SDK stamps each instrument apart, a producer with
+no known rhythm is sealed at its oldest stamp, and the query moved back there. But the same push left the earlier series looking passed over, so once the
+producer was absent they were answered while its later ones were withheld. Stamps within a second now count as one round.
+The test had been changed to wait for the watermark, which takes a second push that would hide the loss of the first; it now also reads at the first one's time.

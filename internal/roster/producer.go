@@ -14,9 +14,9 @@ const (
 	// maxInterval caps a pusher's usual interval: a longer gap is a pause, not a rhythm.
 	maxInterval = 5 * 60_000
 	// oneRound is how far apart a pusher may stamp the samples that it takes together.
-	oneRound = 1000
-	maxLayouts  = 4
-	maxGaps     = 64
+	oneRound   = 1000
+	maxLayouts = 4
+	maxGaps    = 64
 )
 
 // A Producer is one value of the producer label.

@@ -82,7 +82,7 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 	floats := false
 	for i := range s.merger.Len() {
 		group, state := s.merger.At(i)
-		if floats = floats || state.Floats() > 0; !t.table.knows(group) {
+		if floats = floats || state.Floats() > 0; !s.mayReport(w, t.table, group) {
 			return false
 		}
 	}
@@ -92,6 +92,14 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 	s.add(t.table, part.Step, part.Rows)
 	w.trusted = max(w.trusted, part.Step)
 	return true
+}
+
+// mayReport keeps a collector from speaking for another producer. A query that does rewrite the
+// producer label loses nothing but the collector's help.
+func (s *Shard) mayReport(w *worker, t *table, group uint64) bool {
+	name, known := t.names[group]
+	producer := name.Get(s.label)
+	return known && (producer == "" || producer == w.ID)
 }
 
 // revise calls save, which adds samples under steps that are already summarized, and replaces the

@@ -136,9 +136,11 @@ func TestOpenTelemetryPushesAndClientGolangReads(t *testing.T) {
 	})
 	awaitValue(t, c, 0, 42, `sum(parcels_sorted_total{job="sorter",instance="belt-1"})`)
 	prom := promClient(t, c.Query[2])
-	value, _, _, err := prom.Query(ctx, "parcel_weight", time.Time{})
-	if v, _ := value.(model.Vector); err != nil || len(v) != 1 || v[0].Histogram == nil || v[0].Histogram.Count != 2 || v[0].Histogram.Sum != 7.5 {
-		t.Errorf("parcel_weight = %v, %v", value, err)
+	for _, at := range []time.Time{flushed.Time(), {}} { // Later pushes repeat the first, and would hide its loss.
+		value, _, _, err := prom.Query(ctx, "parcel_weight", at)
+		if v, _ := value.(model.Vector); err != nil || len(v) != 1 || v[0].Histogram == nil || v[0].Histogram.Count != 2 || v[0].Histogram.Sum != 7.5 {
+			t.Errorf("parcel_weight at %v = %v, %v", at, value, err)
+		}
 	}
 	lanes, _, _, err := prom.LabelValues(ctx, "lane", []string{"parcels_sorted_total"}, time.Time{}, time.Time{})
 	if err != nil || !slices.Equal(lanes, model.LabelValues{"east", "west"}) {

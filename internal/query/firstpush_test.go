@@ -1,0 +1,21 @@
+package query_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
+)
+
+// OpenTelemetry stamps each instrument as it collects it, so one push has several timestamps.
+func TestNoSeriesOfAFirstPushHasStoppedForBeingStampedEarlier(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	r.Push(slices.Concat(querytest.Series(t, epoch-5, time.Second, `early{instance="a"} 1`), querytest.Series(t, epoch-4, time.Second, `late{instance="a"} 1`))...)
+	r.Advance(30 * time.Second)
+	for _, expr := range []string{"early", "late"} {
+		if a, err := r.Ask(expr, querytest.At(r.Now())); err == nil || a.Certificate.WithheldCount != 1 {
+			t.Errorf("%s is %v, though its only producer is absent (%v)", expr, a.Value, err)
+		}
+	}
+}
