@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
+	"vouch/internal/access"
 	"vouch/internal/client"
 	"vouch/internal/cluster"
 )
@@ -30,8 +31,9 @@ type Cluster struct {
 	Port int
 	Up   *Program
 
-	t     testing.TB
-	flags []string
+	t       testing.TB
+	flags   []string
+	servers []client.Client
 }
 
 // Up starts a cluster in a new folder, and returns once it answers.
@@ -60,13 +62,19 @@ func (c *Cluster) Resume() {
 		c.Manifest, err = cluster.ReadManifest(c.Dir)
 		return err
 	})
+	admin, err := access.Load(c.FolderOf(access.ForRole(access.Admin)))
+	Must(c.t, err)
+	c.servers = nil
+	for _, url := range c.Query {
+		c.servers = append(c.servers, client.New(url, admin))
+	}
 }
 
 // File is the path of cluster.json.
 func (c *Cluster) File() string { return filepath.Join(c.Dir, "cluster.json") }
 
-// Server is a client of one server.
-func (c *Cluster) Server(i int) client.Client { return client.Client{URL: c.Query[i]} }
+// Server is a client of one server, and its administrator if the cluster is secure.
+func (c *Cluster) Server(i int) client.Client { return c.servers[i] }
 
 // Process finds a process by its name.
 func (c *Cluster) Process(name string) *cluster.Process {
