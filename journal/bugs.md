@@ -100,3 +100,10 @@ Found while reviewing why the OpenTelemetry test once read an empty histogram. T
 no known rhythm is sealed at its oldest stamp, and the query moved back there. But the same push left the earlier series looking passed over, so once the
 producer was absent they were answered while its later ones were withheld. Stamps within a second now count as one round.
 The test had been changed to wait for the watermark, which takes a second push that would hide the loss of the first; it now also reads at the first one's time.
+
+## A new host paged as a dark depot
+
+A producer is absent until it has caught up, and a collector registers before its first scrape. The first version of
+`vouch_producer_up` took that at its word, so `DepotDark` fired for all three depots of a healthy fleet as it started.
+Found on the first run of the shipped rules. A producer now shows as absent only once it is also overdue
+(`TestANewcomerIsNotAbsent`).

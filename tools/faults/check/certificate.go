@@ -79,7 +79,7 @@ func (c *checker) named(a *answer) {
 		case absent && (through < acked || through > sent):
 			c.broke(Named, a.Sent, "%s: %s is absent after %d, but had sent up to %d and had acks up to %d", a, p.ID, through, sent, acked)
 		case !absent && a.watermark >= c.firstUnsent(p, sent, a.returned):
-			c.broke(Named, a.Sent, "%s: %s is counted complete, but had sent only up to %d", a, p.ID, sent)
+			c.broke(Named, a.Sent, "%s: %s is counted complete, but had sent nothing from %d on", a, p.ID, c.firstUnsent(p, sent, a.returned))
 		}
 		if absent && c.Header.Demands.NobodyAbsent {
 			c.broke(Blameless, a.Sent, "%s: %s is absent after %d", a, p.ID, through)
