@@ -150,6 +150,9 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		}
 		_, a.replay = p.admitted[key]
 		p.admitted[key], a.news = content, !a.replay
+		if _, later := p.admitted[[2]uint64{b.Epoch, v.Seq + 1}]; later || v.Seq < b.Seq {
+			return fmt.Errorf("the sequence of %s has gone back to %d", p.id, v.Seq)
+		}
 	}
 	refused, clock := 0, o.logs[p.shard][position].clock
 	o.each(b, func(l labels.Labels, s sample) {
