@@ -1,0 +1,25 @@
+# Recording rules are views
+
+**The problem.** A recording rule must come from summaries, have history the moment it is loaded, and be corrected
+by late samples. Prometheus's way, writing each result back as a sample, gives none of the three.
+
+**Options.** Only the last was built; the others were turned down on paper.
+
+- *Write results back, as a producer.* It needs a backfill job, a way to overwrite samples (the first value stays,
+  by design), and a watermark for each link of a chain. The certificate would name the ruler, not the absent hosts,
+  so a dark depot would become a certified zero one rule further on.
+- *Keep results as a second kind of summary.* The same invalidation problem that the planner has already solved once.
+- *Expand the name into the expression before planning.* No new state at all.
+
+**Matchers were the hard part.** PromQL cannot filter a result by label. It can be done with `label_replace` and a
+join on a marker, but then `ratio{depot="d7"}` waits for every depot, names every absent host, and is blind when any
+depot is dark. So a matcher is pushed down to the selectors wherever the label passes through unchanged, and the
+join is only the fallback (`topk`, a label made by `label_replace`, `or on (...)`).
+
+**The planner knows nothing of views.** A plan version must be a function of the control stream alone, and rules
+live in another stream. The ruler therefore declares the expansions, of rules and of other sets' queries that use
+recorded names, as one ordinary set.
+
+**Checked** against what Prometheus's `rules` package really records: 24 queries over 41 steps agree to 1e-9, with
+chains, two rules of one name, offsets, ranges and `absent`. Pushing a matcher through every aggregation, tried as a
+seeded bug, fails that test. The price is in [docs/alerts.md](../docs/alerts.md): above all, an edit changes the past.
