@@ -79,11 +79,13 @@ The cost of an exact query was the producers' rate times the time from their fir
 producers that had sent a burst and stopped (`write-flood`), 140 million samples were estimated as 180 billion. The span
 now ends at their last sample.
 
-## Open: a full disk panics the server
+## A full disk panicked the server
 
 Prometheus's TSDB panics when it cannot write `chunks_head`. In both runs of `full-disk`, two servers died so: in
 `Close`, and in the TSDB's own goroutine, where we cannot recover. Its replay and its out-of-order appends can do the same.
-No sample was lost and no answer was wrong, and the servers recovered when restarted with room. The scenario still fails.
+No sample was lost and no answer was wrong, and the servers recovered when restarted with room. The TSDB's timer is now off: we move
+chunks ourselves, after checking for room, as we do before a replay, and `Close` recovers. The scenario passes. An out-of-order
+append on a full disk can still stop the process.
 
 ## A host's partials could speak for another producer
 
@@ -107,3 +109,49 @@ A producer is absent until it has caught up, and a collector registers before it
 `vouch_producer_up` took that at its word, so `DepotDark` fired for all three depots of a healthy fleet as it started.
 Found on the first run of the shipped rules. A producer now shows as absent only once it is also overdue
 (`TestANewcomerIsNotAbsent`).
+
+## One histogram hung its shard, on every replica and at every replay
+
+Prometheus's validation lets a zero threshold of NaN through, and its subtraction of two histograms then never ends. With
+`rate` in the plan, that ran inside `Admit`. Found by `FuzzAnyLogReplaysAlike` in about 1,500 runs. Collectors and shards
+now refuse such a histogram (`batch.CheckHistogram`).
+
+## A long range left out a host that had stopped sending its series
+
+The roster forgets a series after a day. Its producer then left the query's scope and no longer held the watermark, but
+summaries hold a live producer only up to its seal. So `count_over_time(x[2d])` could silently lack it at the newest step.
+Found by the [simulation](simulation.md), in 14 of 2,000 seeds; `forgotten_series.txt` tells it. A query that reaches back to
+forgotten samples now waits for every live producer that has some.
+
+## A cut meant an earlier time when it was asked again
+
+An exact instant is at the watermark. Asked again with its cut, summaries moved it back to their last step, and gave another
+value. Found by the simulation's first 100 seeds; see `cut_keeps_time.txt`. A cut now fixes the time too, unless the request
+says `source=summary`.
+
+## A cut changed whom it named
+
+Beside the withheld groups above, a gap reported later appeared in an old cut's certificate (simulation), and a producer whose
+series had been forgotten since vanished from it. Editions of catalogs cover both; see `cut_keeps_roster.txt`.
+
+## An old cut lost the samples of a series that came back
+
+A forgotten series that returned looked new, so the mask of its late samples reached back for ever and hid the old ones too.
+Seed 4950 of 10,000. The mask now starts after the producer's forgotten samples.
+
+## One long gap made a pusher complete five minutes ahead
+
+A series whose first gap was long sealed its producer that far ahead, and seals never went back. The producer then passed for
+complete while it was behind. Seeds 1520, 6267, 7222 and 9169. The part of a seal that lies after the log's time has been in no
+answer, and can now be taken back.
+
+## A clock set back made a collector's partials incomplete
+
+After being fenced, a collector diverts batches to its spool until some time. With the clock set back to before that, it
+diverted from an epoch in use and emptied its window, and the shard trusted partials that lacked samples. Seeds 3046 and 3288.
+Go's monotonic clock would have hidden it in a real process. An epoch in use is now never diverted from.
+
+## A saved sample was counted as refused
+
+Two values for one time in one batch were compared with each other before the raw store was asked, so the one that was already
+saved could be reported as refused. Seeds 5484 and 7420. The saved value is now consulted first.

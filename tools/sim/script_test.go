@@ -228,14 +228,14 @@ func (s *script) query(c command) string {
 		s.answers[c.options["as"]] = x
 	}
 	points := slices.SortedFunc(maps.Keys(x.Values), func(a, b oracle.Point) int { return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.T, b.T)) })
-	text := ""
+	var text strings.Builder
 	for i, p := range points {
 		if i == 0 || p.Series != points[i-1].Series {
-			text += "\n" + p.Series
+			text.WriteString("\n" + p.Series)
 		}
-		text += fmt.Sprintf(" %.6g@%s", x.Values[p], clock(p.T))
+		fmt.Fprintf(&text, " %.6g@%s", x.Values[p], clock(p.T))
 	}
-	return strings.TrimSpace(text + "\n" + x.summary())
+	return strings.TrimSpace(text.String() + "\n" + x.summary())
 }
 
 func (s *script) host(id string) *host {

@@ -1,0 +1,82 @@
+# A simulation of the core, and what it found
+
+Tests on real processes meet a rare interleaving once, and cannot repeat it. `tools/sim` runs the collector's sequencer and
+spool, the shards, the lease rule and the query engine in one goroutine, and a seed decides everything else.
+
+## What is real, and what is not
+
+The collector's stream mixed its decisions with a goroutine, `time.Now` and global randomness. `synctest` would fake the
+time but not the scheduling, so a seed would not replay. The decisions moved into `stream.Sequencer`, and the stream's own tests
+passed unchanged.
+
+The log, the network and the store's loop (tick, read, hold acks, checkpoint) are models. So nothing here tests JetStream, the
+store's goroutines, the gateway or the control stream. One seed in 16, and every script, keeps one server's samples in the real TSDB.
+The others use memory in which a second value replaces the first, so that a missed duplicate shows.
+
+A seed has 4 to 7 hosts, 1 or 2 shards, 2 or 3 servers, 5 panels out of 21 expressions, and about a third of the kinds of fault.
+It mostly lasts five or six minutes. To reach the roster's horizon, a third of the seeds have short limits, and one fault
+suspends every machine for up to a day.
+
+Not simulated: summaries over budget, rank and distinct sketches, learning, an operator's retirement, and queries that run
+during a write. `TestQueriesDuringAdmitPublishAndBackfill` has the last, under the race detector.
+
+## The oracle
+
+`tools/sim/oracle` sees batches, verdicts and acks, and computes values with Prometheus's stock engine. It does not copy the
+roster's timers, which would copy their bugs. It knows what *must* and what *must not* happen, with a few seconds in between where
+either is allowed. It is also told of each sample when a host takes it, which is how it knows that a watermark is a lie.
+
+Some failures were the checks' own. These corrections make them allow more, and **have not yet had a second reader**:
+
+| the check demanded | why that was wrong |
+| --- | --- |
+| `stddev` equal to the last bit on both paths | only sums are promised that; now within 1e-12 |
+| an instant at most 15 s behind the watermark | an unplanned one may be served by another panel's 1 m grid |
+| summaries for every planned instant | with `max_staleness=20s`, their newest step can be too old when raw samples are not |
+| a pusher's whole interval again after an outage | only the 10 s start afresh |
+| a rhythm from gaps of over 5 m | that is a pause |
+| waiting for a pushed series whose last sample was overdue | it has lapsed, and its samples are revisions |
+| completeness of a cut-off collector's host that someone else pushes for | the cluster can only see a pusher |
+| delivery of a stale marker for a series that the collector has not lately scraped | it drops those on purpose |
+| naming a gap older than the roster's horizon | it is forgotten with the series |
+
+## Results
+
+The first 100 seeds found two bugs, 2,000 another, and 10,000 four more, in 9 of the 12 seeds that failed. The
+fuzzer of batches found the worst. All are in [bugs.md](bugs.md).
+
+After the fixes, 10,000 seeds passed in 193 s on five cores; the usual 300 take 7 s. They checked 739,551 answers and asked 324,241
+cuts again. On the way, 2.5 million partials were accepted and 1.3 million rejected, with 580,428 revisions, 73,203 rebuilds,
+15,327 restores and 16,877 leases waited out. A run fails if any such count is zero.
+
+## It can fail
+
+Each bug was put in alone, and met 150 seeds and the scripts.
+
+| seeded bug | seeds that failed | scripts |
+| --- | --- | --- |
+| a replayed sequence number is applied | 41 | 1 |
+| pushes are not looked up for duplicates | 95 | 1 |
+| a revision is acknowledged at once | 10 | 1 |
+| every partial is trusted | 82 | 2 |
+| a dead host is not repaired | 139 | 3 |
+| kept points ignore revisions | 83 | 2 |
+| late samples are not masked | 40 | 1 |
+| a maximum is not rebuilt | 23 | 1 |
+| timers run through an outage | 25 | 1 |
+| the checkpoint omits a field | 3 | 0 |
+| half a scrape seals | 8 | 1 |
+| lost spans are not reported | 7 | 2 |
+| steps under backfill are not revised | 28 | 0 |
+| a group may not lack one producer | 127 | 0 |
+| an old cut reads the newest catalog | 12 | 1 |
+| forgotten series do not hold the watermark | 0 | 1 |
+
+Two rows were weak at first. A replayed sequence number failed 1 seed, and then none, because samples are also deduplicated one by
+one; the oracle now checks the sequence in each verdict. No seed cut a small spool off for long enough to lose anything, until a
+fault did just that.
+
+## Left open
+
+A gap withholds only the steps that fall inside it. A later step whose window overlaps the gap is shown even at
+`min_coverage=1`, with the producer named: see 2:45 in `full_spool.txt`.
