@@ -76,9 +76,8 @@ in sums of histograms and in variances that overflow ([bugs.md](bugs.md)). Three
   1,720 differed, which was a real fault.
 - **Kernels give the engine's rows** on 4,794 random slices, but for which NaN.
 - **What `min_coverage=1` shows is final**: it may not change when an absent host's backlog comes. This found the worst fault, in 83 of
-  80,000 expressions, after every example that we had written from the interface had passed. One is left (`-seeds 400`
-  in `internal/coverage`, seed 132): under an aggregation, the absent host's own series that had already ended is still inside a range,
-  and is joined to one that has not. Coverage looks only at series that were being sent.
+  80,000 expressions, after every example that we had written from the interface had passed. The last (seed 132): under an aggregation, the
+  absent host's series that had ended was still inside a range, and was joined to one that had not. Such joins now count ended series too.
 
 ## Can these tests fail?
 

@@ -140,8 +140,13 @@ func (o *operand) steps(g engine.Grid, span batch.Span) (first, last int) {
 // feeds returns the groups that a producer feeds.
 func (o *operand) feeds(c *roster.Catalog) (groups []uint64, patterns []Pattern) {
 	bySource, seen, scratch := make([][]Pattern, len(o.sources)), map[uint64]bool{}, make(Pattern, 0, 8)
+	// A series that has ended is final, unless it is still in a range and joined to one that has not.
+	each := roster.Selector.Active
+	if slices.ContainsFunc(o.sources, func(s source) bool { return s.vague }) {
+		each = roster.Selector.All
+	}
 	for i, s := range o.sources {
-		s.selector.Active(c, func(l labels.Labels) {
+		each(s.selector, c, func(l labels.Labels) {
 			if p := s.groupOf(l, scratch); !seen[p.hash()] {
 				seen[p.hash()], bySource[i] = true, append(bySource[i], slices.Clone(p))
 			}

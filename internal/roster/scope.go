@@ -41,6 +41,11 @@ func (s Selector) each(c *Catalog, visit func(i int)) {
 	}
 }
 
+// All visits the selected series, ended or not.
+func (s Selector) All(c *Catalog, visit func(labels.Labels)) {
+	s.each(c, func(i int) { visit(c.names[i]) })
+}
+
 // Active visits the selected series that the producer was still sending when last heard from.
 func (s Selector) Active(c *Catalog, visit func(labels.Labels)) {
 	s.each(c, func(i int) {
