@@ -14,7 +14,11 @@ type Packed []byte
 
 // Pack takes rows that are well formed.
 func Pack(steps []Rows) Packed {
-	var hashes, body []byte
+	size := 0
+	for _, rows := range steps {
+		size += len(rows) + 2
+	}
+	hashes, body := make([]byte, 0, 256), make([]byte, 0, size)
 	positions := map[uint64]uint64{}
 	for _, rows := range steps {
 		n := 0

@@ -133,8 +133,11 @@ func (s *Shard) fill(p *roster.Producer) (worked bool, err error) {
 func (s *Shard) finishJob() {
 	for _, t := range s.job.tables {
 		for i := range t.cells {
-			if c := &t.cells[i]; t.first+int64(i)*t.slice.Def.Step < t.from && len(c.rows) > int(c.merged) {
-				s.merge(t, c, nil)
+			if c := &t.cells[i]; c.unseen {
+				if len(c.rows) > int(c.merged) {
+					s.merge(t, c, nil)
+				}
+				c.unseen = false
 			}
 		}
 		s.mu.Lock()
@@ -142,7 +145,9 @@ func (s *Shard) finishJob() {
 		t.change(s.roster.Position(), t.from)
 		s.mu.Unlock()
 		t.filling, t.queued = unwanted, false
-		s.enqueue(t)
+		if s.enqueue(t); !t.queued {
+			s.freeze(t)
+		}
 	}
 	s.job = nil
 	s.report()

@@ -52,6 +52,7 @@ type cell struct {
 	merged   uint32 // the length of rows when each group last had one row
 	changed  bool   // a draft says something new, and is not just merged down
 	loose    bool   // it is in Shard.loose
+	unseen   bool   // it is being backfilled, so no reader has its rows and they may be overwritten
 	thinning thinning
 }
 
@@ -135,6 +136,7 @@ func (s *Shard) edit(t *table, step int64) *cell {
 			defer s.mu.Unlock()
 			c = s.reserve(t, step)
 		}
+		c.unseen = true
 		return c
 	}
 	key := cellKey{t, step}
@@ -181,7 +183,10 @@ func (s *Shard) charge(t *table, bytes int) {
 // set gives a cell rows in which no group is repeated.
 func (s *Shard) set(t *table, c *cell, rows partial.Rows) {
 	s.charge(t, len(rows)-len(c.rows))
-	c.rows, c.merged, c.thinning = append(partial.Rows(nil), rows...), uint32(len(rows)), whole
+	if !c.unseen {
+		c.rows = nil
+	}
+	c.rows, c.merged, c.thinning = append(c.rows[:0], rows...), uint32(len(rows)), whole
 }
 
 // add merges a partial into a cell. It only piles it on, and merges the pile down whenever that
