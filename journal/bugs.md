@@ -107,7 +107,9 @@ The test had been changed to wait for the watermark, which takes a second push t
 
 A producer is absent until it has caught up, and a collector registers before its first scrape. The first version of
 `vouch_producer_up` took that at its word, so `DepotDark` fired for all three depots of a healthy fleet as it started.
-Found on the first run of the shipped rules. A producer now shows as absent only once it is also overdue
+Found on the first run of the shipped rules. The first fix, to wait until its newest sample is overdue, was not enough:
+under the race detector on two cores, the end-to-end test paged for a depot that was still pushing its first minute of
+history. A producer that has never been live now shows as absent only once it has been silent for that long
 (`TestANewcomerIsNotAbsent`).
 
 ## One histogram hung its shard, on every replica and at every replay

@@ -107,27 +107,30 @@ func (r *Roster) Presence(since, overdue int64, visit func(*Catalog, []Change)) 
 
 // appendChanges goes back from the newest to the one that held at a position.
 func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64) []Change {
-	oldest := p.Standing
+	first, last := p.Standing, p.Standing // of the spell in one state that is being traced back
 	for _, s := range slices.Backward(p.producer.history) {
-		if oldest.position <= position || s.Through == batch.Never {
+		if s.Through == batch.Never || first.position <= position && first.State != Absent {
 			break
 		}
-		if s.State != oldest.State {
-			changes = append(changes, r.changeTo(oldest, overdue))
+		if s.State != first.State {
+			changes = append(changes, r.changeTo(first, last, s.State == Live, overdue))
+			if last = s; first.position <= position {
+				return changes
+			}
 		}
-		oldest = s
+		first = s
 	}
-	return append(changes, r.changeTo(oldest, overdue))
+	return append(changes, r.changeTo(first, last, false, overdue))
 }
 
-func (r *Roster) changeTo(s Standing, overdue int64) Change {
-	c := Change{r.clockAt(s.position), s.State}
-	if s.State == Absent {
-		// A newcomer is absent until it has caught up, which is no news unless it is overdue too.
-		due := min(s.Through, c.At) + overdue
-		if c.At < due || s.position <= r.moments[0].position { // The latter was before all that is kept.
-			c.At = due
-		}
+func (r *Roster) changeTo(first, last Standing, wasLive bool, overdue int64) Change {
+	c := Change{r.clockAt(first.position), first.State}
+	switch {
+	case c.State != Absent:
+	case first.position <= r.moments[0].position: // It began before all that is kept.
+		c.At = min(c.At, first.Through+overdue)
+	case !wasLive: // A newcomer is absent until it has caught up, which is no news unless it falls silent.
+		c.At = r.clockAt(last.position) + overdue
 	}
 	return c
 }

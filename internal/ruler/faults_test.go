@@ -182,14 +182,20 @@ func TestADarkDepotPagesInSecondsAndBlindsOnce(t *testing.T) {
 
 func TestANewcomerIsNotAbsent(t *testing.T) {
 	d := newDesk(t, epoch)
-	d.Push(querytest.Series(t, epoch-8000, time.Second, `x{instance="a"} 1`)...)
 	expect := func(want int) {
 		t.Helper()
 		if got := must(d.Ask("vouch_producer_absent", querytest.At(d.Now()))).Value.(promql.Vector); len(got) != want {
 			t.Errorf("at %d: %v", d.Now()-epoch, got)
 		}
 	}
-	expect(0)
+	for minute := range int64(10) { // It takes its time over its history.
+		d.Push(querytest.Series(t, epoch-(10-minute)*60_000, 15*time.Second, `x{instance="a"} 1x3`)...)
+		expect(0)
+		d.Advance(4 * time.Second)
+		expect(0)
+	}
+	d.Advance(10 * time.Second) // It stops before it has caught up.
+	expect(1)
 	d.Advance(20 * time.Minute)
 	expect(1)
 	d.Retire("a")

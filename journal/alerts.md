@@ -1,0 +1,81 @@
+# Alerts: decisions in a log
+
+**The problem.** A rule engine takes "no series" for "resolved" and a partial sum for a low one, and keeps its
+state in one process. We need a third outcome, each step decided once, and state that outlives a server.
+
+## Choices
+
+The alternatives were turned down on paper, not built.
+
+**Observations go in the log, and every server runs the state machine.** A decision names the step that it follows,
+and is void unless that is still the rule's last. Ownership (rendezvous hashing over the servers heard in the last
+3 s) then only saves work, and needs no lease. Evaluating everything everywhere, as a Prometheus pair does, costs three
+times as much, and replicas that see an absence at different moments would disagree on `for`.
+
+**Prometheus's `rules` package is the oracle, not the engine.** Its `Eval` has no way to say "unknown" for one
+instance. Its file format, templates and notifier are used as they are.
+
+**One server notifies, and alerts are valid for an hour.** If all sent, one that lags could repeat "firing" after
+another's "resolved". With Prometheus's four minutes, our own outage would resolve everything, unless servers that
+are cut off kept repeating what may be stale. The price: a resolve that is lost for good leaves an alert up to an hour.
+
+**Waiting costs one lookup.** A rule remembers the first producer that held its step back, and looks at only that one
+every 25 ms. In a 15 s profile of a server with 6,700 rules, waiting took 0.16 s of CPU and evaluating 0.45 s.
+
+## The same faults against Prometheus
+
+Simulated time, real shards, and Prometheus 3.16's `rules` package on its own TSDB, both getting the same samples at
+the same moments (`TestFaultsPageNobodyFalsely`). 18 hosts in 3 depots, an error-ratio rule and two "traffic dropped"
+rules. Pages are counted as they leave the rule engine.
+
+| fault | Prometheus: false | missed | Vouch: false | missed |
+| --- | --- | --- | --- | --- |
+| error spike; real drop; counter resets; replay storm; a depot 8 s slow | 0 | 0 | 0 | 0 |
+| a depot cut off for 50 s | 1 | 0 | 0 | 0 |
+| for 4 minutes | 2 | 0 | 0 | 0 |
+| while its alert is pending | 2 | 0 | 0 | 0 |
+| while its alert is firing | 3, and a false resolve | 0 | 0 | 0 |
+| for the whole of its error spike | 2 | 1 | 0 | 1, with a correction |
+| no rule is evaluated for 2 minutes of a spike | 0 | 1 | 0 | 0 |
+| **in all** | **10** | **2** | **0** | **1** |
+
+A wrong guess: the slow depot was meant to fool Prometheus, and did not; `rate` extrapolates over 8 s. In the last row
+Vouch fires late, on catching up, so near the spike's end that Alertmanager's `group_wait` might swallow the page.
+
+With real processes (`tools/alerts`: three servers, Prometheus 2.42, an Alertmanager and a webhook for each):
+
+| fault | Prometheus | Vouch |
+| --- | --- | --- |
+| a spike, amid a replay storm, counter resets, and for Vouch a plan rollout and two reloads | right | right |
+| a depot cut off | 3 false pages, 1 false resolve | one page, `DepotDark`, after 16 s |
+| killed with one alert pending and two firing (Prometheus is back in 8 s) | 1 missed | right, to the millisecond of `startsAt` |
+
+The last sets one Prometheus against three servers; a pair of them would have paged.
+
+On a fleet with no faults, 8 rules agree with the `rules` package at each of 77 steps on 3 seeds: 3,525 alert states,
+with their labels, annotations and start times. The exception is by design: a range over a new recording rule has history
+at once here, so that rule is compared only from its third minute.
+
+## 20,000 rules
+
+`BenchmarkRules`: three servers with GOMAXPROCS=4, 1,000 pushing hosts of 60 series, 20,000 distinct rules at 15 s
+(100 of them over the whole fleet), about 400 alerts active. The machine was shared, at a load of 17 to 64 on 32 cores.
+The time is from the last moment that a step was seen incomplete until its decision is committed and applied, by the
+servers' own histogram, so these are bucket bounds.
+
+| 6 steps each | decided | mean | p99 | servers' cores |
+| --- | --- | --- | --- | --- |
+| at rest | 120,000 of 120,000 | 0.14 s | under 0.5 s | 0.9, ingest included |
+| 64 clients sending one-off queries | 120,000 | 0.22 s | under 0.75 s | 8.7 |
+| a server killed 0.5 s before a step | 120,000 | 0.30 s | 2 to 5 s | 0.7 |
+
+An earlier run of 4 steps, at a load of 60 to 90, had p99 under 0.75 s at rest and under 1 s in the flood. Pushers seal
+ahead, so all rules become complete together, and the time is mostly that burst being worked off. Not measured: the
+target's 40,000 hosts, where a fleet-wide rule costs more, or rules that need exact data.
+
+## Failing servers
+
+`FuzzFaultsChangeNoNotification` runs three ledgers through lag, freezes, crashes, snapshots, and lost, late and repeated
+records, against an oracle that strikes out the unknown steps and counts. The fault suite's `alerts-` scenarios run 24
+rules whose state is known by arithmetic, and compare every step of `ALERTS` on every server after kills, a wiped disk,
+pauses, partitions and the loss of all servers. Eight bugs seeded by hand were each caught by the packages' tests.
