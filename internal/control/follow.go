@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"vouch/internal/pause"
 	"vouch/internal/plan"
 	"vouch/internal/shardlog"
 )
@@ -27,7 +28,7 @@ func (c *Control) follow(ctx context.Context) {
 		if err != nil && !failing {
 			c.cfg.Logger.Warn("cannot follow the control stream; retrying", "err", err)
 		}
-		if failing = err != nil; failing && !sleep(ctx, retryAfter) {
+		if failing = err != nil; failing && !pause.For(ctx, retryAfter) {
 			return
 		}
 	}
@@ -82,15 +83,5 @@ func (c *Control) publish() {
 	c.watcher.known.Store(&known)
 	if !wasReady {
 		close(c.ready)
-	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

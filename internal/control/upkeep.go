@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"vouch/internal/pause"
 )
 
 const (
@@ -21,7 +23,7 @@ type trim struct {
 // upkeep writes the records that nobody asked for: proposals, barriers and snapshots.
 func (c *Control) upkeep(ctx context.Context) {
 	var pending trim
-	for sleep(ctx, upkeepEvery) {
+	for pause.For(ctx, upkeepEvery) {
 		if !c.Ready() {
 			continue
 		}

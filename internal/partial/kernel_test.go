@@ -1,10 +1,12 @@
 package partial_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,4 +88,31 @@ func states(t *testing.T, s *plan.Slice, rows partial.Rows) map[uint64]string {
 		}
 	}
 	return all
+}
+
+// BenchmarkOneStep evaluates one step of a host's slices, each way.
+func BenchmarkOneStep(b *testing.B) {
+	const epoch = querytest.Epoch
+	var text strings.Builder
+	for i := range 24 {
+		fmt.Fprintf(&text, "x_total{instance=\"h1\",code=\"%d\",handler=\"%d\"} 0+%dx300\n", i%4, i/4, i)
+	}
+	series := querytest.Series(b, epoch, 6*time.Second, text.String())
+	var names []labels.Labels
+	for _, s := range series {
+		names = append(names, s.Metric)
+	}
+	for _, expr := range []string{`sum by (code) (rate(x_total[5m]))`, `rate(x_total{code="1"}[5m]) / ignoring (code) rate(x_total{code="0"}[5m]) > 2`} {
+		task := partial.Bind(plan.Build(1, []plan.Query{{Expr: expr}}, querytest.Label, nil).Index().Match(names)[0], names, nil)
+		plain, _ := partial.WithoutKernel(task)
+		for way, task := range map[string]partial.Task{"kernel": task, "engine": plain} {
+			b.Run(expr[:4]+"/"+way, func(b *testing.B) {
+				var frame partial.Frame
+				for b.ReportAllocs(); b.Loop(); {
+					frame.Load(names, series)
+					frame.Evaluate(&task, partial.Steps(epoch+1785_000, epoch+1800_000, 15_000))
+				}
+			})
+		}
+	}
 }

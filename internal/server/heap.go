@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"vouch/internal/pause"
 )
 
 // Nearly all of a server's heap is series and summaries, which stay, and a collection costs over a
@@ -25,7 +27,7 @@ func fitHeap(ctx context.Context) {
 	const period, smoothing = 2 * time.Second, 0.25
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated, rate float64
-	for current := 100; sleep(ctx, period); {
+	for current := 100; pause.For(ctx, period); {
 		metrics.Read(heap)
 		live, total := float64(max(1, heap[0].Value.Uint64())), float64(heap[1].Value.Uint64())
 		rate, allocated = rate+smoothing*((total-allocated)/period.Seconds()-rate), total

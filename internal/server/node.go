@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/api"
 	"vouch/internal/certificate"
+	"vouch/internal/pause"
 	"vouch/internal/shard"
 )
 
@@ -83,7 +84,7 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 	const poll = 50 * time.Millisecond
 	began := time.Now()
 	for s.state() != api.Backfilling {
-		if !sleep(ctx, poll) {
+		if !pause.For(ctx, poll) {
 			return
 		}
 	}
@@ -95,7 +96,7 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 		if r, err := b.Engine.Rollout(ctx); err == nil && r.Active >= version && !r.Backfilling {
 			break
 		}
-		if !sleep(ctx, 4*poll) {
+		if !pause.For(ctx, 4*poll) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vouch/internal/api"
+	"vouch/internal/pause"
 )
 
 const (
@@ -75,7 +76,7 @@ func (p *peer) directory(ctx context.Context) (d api.Directory, ok bool) {
 // gives way, so a wrong flag on a new server cannot stop a working cluster.
 func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
-	for warned := false; sleep(ctx, probeEvery); {
+	for warned := false; pause.For(ctx, probeEvery); {
 		err := p.probe(ctx, s.cfg.Settings)
 		if err != nil && !s.served.Load() {
 			return err
@@ -86,14 +87,4 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 		warned = err != nil
 	}
 	return nil
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/batch"
+	"vouch/internal/pause"
 	"vouch/internal/plan"
 	"vouch/internal/rawstore"
 	"vouch/internal/shard"
@@ -79,7 +80,7 @@ func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlo
 		switch {
 		case errors.Is(err, shardlog.ErrTrimmed):
 			return err
-		case err != nil && sleep(ctx, readBackoff):
+		case err != nil && pause.For(ctx, readBackoff):
 			f.logger.Warn("cannot read the log", "err", err)
 		case len(entries) > 0:
 			from = entries[len(entries)-1].Position + 1

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/pause"
 	"vouch/internal/rawstore"
 	"vouch/internal/shard"
 	"vouch/internal/shardlog"
@@ -93,7 +94,7 @@ func (r *replica) run(ctx context.Context) {
 		}
 		r.logger.Error("shard failed and will be reopened", "err", err, "in", backoff)
 		r.setState(Failed, err)
-		if !sleep(ctx, backoff) {
+		if !pause.For(ctx, backoff) {
 			return
 		}
 		backoff, suspect = min(2*backoff, maxReopenBackoff), true

@@ -29,6 +29,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"vouch/internal/pause"
 	"vouch/internal/plan"
 	"vouch/internal/shard"
 	"vouch/internal/shardlog"
@@ -147,7 +148,7 @@ func (s *Store) Run(ctx context.Context) error {
 // inTurn does a chore for one shard at a time, going round once in each period.
 func (s *Store) inTurn(ctx context.Context, period time.Duration, chore func(*replica, context.Context)) {
 	// Nodes start at different shards, so that they seldom work on the same one at once.
-	for i := rand.IntN(len(s.replicas)); sleep(ctx, period/time.Duration(len(s.replicas))); i++ {
+	for i := rand.IntN(len(s.replicas)); pause.For(ctx, period/time.Duration(len(s.replicas))); i++ {
 		chore(s.replicas[i%len(s.replicas)], ctx)
 	}
 }
@@ -184,16 +185,6 @@ var started = time.Now()
 
 // now reads the monotonic clock, in a form that fits an atomic.
 func now() time.Duration { return time.Since(started) }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // nudge wakes the one receiver of c, which has room for one.
 func nudge(c chan<- struct{}) {

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/batch"
 	"vouch/internal/lease"
+	"vouch/internal/pause"
 	"vouch/internal/shardlog"
 )
 
@@ -224,7 +225,7 @@ func (w *writer) send(ctx context.Context, p *parcel) {
 		if w.giveUp(p) && ctx.Err() == nil {
 			w.logger.Warn("cannot append to the log; producers will send again", "err", err)
 		}
-		sleep(ctx, appendBackoff)
+		pause.For(ctx, appendBackoff)
 		return
 	}
 	w.mu.Lock()

@@ -1,0 +1,17 @@
+// Package pause sleeps without outliving a context.
+package pause
+
+import (
+	"context"
+	"time"
+)
+
+// For reports whether d passed before ctx ended.
+func For(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
