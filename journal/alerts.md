@@ -47,7 +47,7 @@ With real processes (`tools/alerts`: three servers, Prometheus 2.42, an Alertman
 | fault | Prometheus | Vouch |
 | --- | --- | --- |
 | a spike, amid a replay storm, counter resets, and for Vouch a plan rollout and two reloads | right | right |
-| a depot cut off | 3 false pages, 1 false resolve | one page, `DepotDark`, after 16 s |
+| a depot cut off | 3 false pages, 1 false resolve | one page, `DepotDark`, after 13 and 16 s in two runs |
 | killed with one alert pending and two firing (Prometheus is back in 8 s) | 1 missed | right, to the millisecond of `startsAt` |
 
 The last sets one Prometheus against three servers; a pair of them would have paged.
@@ -59,7 +59,7 @@ at once here, so that rule is compared only from its third minute.
 ## 20,000 rules
 
 `BenchmarkRules`: three servers with GOMAXPROCS=4, 1,000 pushing hosts of 60 series, 20,000 distinct rules at 15 s
-(100 of them over the whole fleet), about 400 alerts active. The machine was shared, at a load of 17 to 64 on 32 cores.
+(100 of them over the whole fleet), about 400 alerts active. The machine was shared, at a load of 17 to 30 on 32 cores.
 The time is from the last moment that a step was seen incomplete until its decision is committed and applied, by the
 servers' own histogram, so these are bucket bounds.
 
