@@ -32,6 +32,8 @@ func newQuestion(f *pflag.FlagSet) *question {
 	f.BoolVar(&q.full, "full", false, "list every absent producer and withheld group")
 	q.demand(f, "max_staleness", "how far the watermark may lag, as a `duration`")
 	q.demand(f, "max_error", "the largest `error` accepted from a sketch")
+	q.demand(f, "error_kind", "the `kind` of error that --max-error bounds: relative or rank")
+	q.demand(f, "min_confidence", "accept bounds that hold with only this `probability`")
 	q.demand(f, "min_coverage", "the `share` of a group's producers that must be complete")
 	q.demand(f, "cut", "answer at the `cut` of an earlier certificate")
 	return q
@@ -84,8 +86,6 @@ func queryCommand() *cobra.Command {
 	}
 	r, q := newRemote(cmd), newQuestion(cmd.Flags())
 	q.demand(cmd.Flags(), "source", "use only this `source`, summary or exact, or refuse")
-	q.demand(cmd.Flags(), "error_kind", "the `kind` of error that --max-error bounds: relative or rank")
-	q.demand(cmd.Flags(), "min_confidence", "accept bounds that hold with only this `probability`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		params, err := q.params(args[0])
 		if err != nil {
@@ -110,7 +110,8 @@ func verifyCommand() *cobra.Command {
 		Use: "verify 'PROMQL'", Args: arguments(1, 1),
 		Short: "Check a summary answer against the raw samples",
 		Long: `Verify answers a query from summaries, computes it again from raw samples at the same cut, and
-shows where they differ. It fails if they do so by more than the certificate's bound.`,
+shows where they differ. It fails if they do so by more than the certificate's bound. Under a bound on
+rank, each value must lie between the exact answers for the ranks at the bound's two ends.`,
 		Example: `  vouch verify --range 5m 'sum by (region) (rate(http_requests_total[1m]))'`,
 	}
 	r, q := newRemote(cmd), newQuestion(cmd.Flags())

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -43,9 +42,6 @@ func (c Client) Verify(ctx context.Context, params url.Values) (*Verification, e
 		return nil, err
 	}
 	cert := summary.Certificate
-	if cert.Error.Kind == certificate.Rank {
-		return nil, errors.New("a bound on rank cannot be checked against one exact value; ask for a relative error")
-	}
 	params.Set("cut", cert.Cut)
 	// Raw samples may be complete for longer than summaries, which stop at a step.
 	watermark := model.Time(math.Round(cert.Watermark * 1000))
@@ -58,7 +54,13 @@ func (c Client) Verify(ctx context.Context, params url.Values) (*Verification, e
 	if err != nil {
 		return nil, err
 	}
-	return compare(cert, summary.Data.Series, exact.Data.Series), nil
+	var ends []model.Matrix
+	if cert.Error.Kind == certificate.Rank {
+		if ends, err = c.rankEnds(ctx, params, cert.Error.Bound); err != nil {
+			return nil, err
+		}
+	}
+	return compare(cert, summary.Data.Series, exact.Data.Series, ends...), nil
 }
 
 func (c Client) answer(ctx context.Context, params url.Values, source certificate.Source) (*Reply, error) {
@@ -70,41 +72,57 @@ func (c Client) answer(ctx context.Context, params url.Values, source certificat
 	return reply, err
 }
 
-// A pair is what the summary and the exact answer have at one point: a model.SampleValue, a
-// *model.SampleHistogram or nothing.
-type pair [2]fmt.Stringer
+// A point is what each answer has at one place: a model.SampleValue, a *model.SampleHistogram or nothing.
+type point struct {
+	summary, exact fmt.Stringer
+	ends           []fmt.Stringer
+}
 
-func compare(cert certificate.Certificate, summary, exact model.Matrix) *Verification {
-	points := map[string]map[model.Time]pair{}
-	for side, answer := range []model.Matrix{summary, exact} {
+// compare needs ends only for a bound on rank: they are the exact answers at the ends of the bound.
+func compare(cert certificate.Certificate, summary, exact model.Matrix, ends ...model.Matrix) *Verification {
+	points := map[string]map[model.Time][]fmt.Stringer{}
+	answers := append([]model.Matrix{summary, exact}, ends...)
+	for i, answer := range answers {
 		for _, s := range answer {
 			name := s.Metric.String()
 			if points[name] == nil {
-				points[name] = map[model.Time]pair{}
+				points[name] = map[model.Time][]fmt.Stringer{}
 			}
 			for t, v := range pointsOf(s) {
-				p := points[name][t]
-				p[side] = v
-				points[name][t] = p
+				if points[name][t] == nil {
+					points[name][t] = make([]fmt.Stringer, len(answers))
+				}
+				points[name][t][i] = v
 			}
 		}
 	}
 	v := &Verification{Certificate: cert, Differences: []Difference{}}
 	for _, name := range slices.Sorted(maps.Keys(points)) {
 		for _, t := range slices.Sorted(maps.Keys(points[name])) {
-			p := points[name][t]
+			all := points[name][t]
+			p := point{all[0], all[1], all[2:]}
+			if p.summary == nil && p.exact == nil {
+				continue
+			}
 			v.Points++
 			switch off := p.distance(); {
 			case off == 0:
 				v.Identical++
-			case off <= cert.Error.Bound+rounding:
-				v.WorstError = max(v.WorstError, off)
+			case p.holds(cert.Error):
+				v.WorstError = max(v.WorstError, min(off, math.MaxFloat64)) // JSON has no infinity.
 			default:
-				v.Differences = append(v.Differences, Difference{name, t, shown(p[0]), shown(p[1])})
+				v.Differences = append(v.Differences, Difference{name, t, shown(p.summary), shown(p.exact)})
 			}
 		}
 	}
 	return v
+}
+
+func (p point) holds(b certificate.Bound) bool {
+	if b.Kind == certificate.Rank {
+		return p.betweenEnds()
+	}
+	return p.distance() <= b.Bound+rounding
 }
 
 func pointsOf(s *model.SampleStream) map[model.Time]fmt.Stringer {
@@ -125,9 +143,9 @@ func shown(v fmt.Stringer) string {
 	return v.String()
 }
 
-// distance is the largest relative error in the pair: infinite or NaN if it is not comparable.
-func (p pair) distance() float64 {
-	got, want := numbers(p[0]), numbers(p[1])
+// distance is the largest relative error of the summary: infinite or NaN if it is not comparable.
+func (p point) distance() float64 {
+	got, want := numbers(p.summary), numbers(p.exact)
 	if len(got) != len(want) {
 		return math.Inf(1)
 	}

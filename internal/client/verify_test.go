@@ -3,7 +3,10 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
+
+	"github.com/prometheus/common/model"
 
 	"vouch/internal/certificate"
 )
@@ -44,4 +47,41 @@ func TestCompareFindsEveryKindOfDifference(t *testing.T) {
 	f(0, histogram("2"), point("x", 1, "2"), wrong)
 	f(0, point("x", 1, "5"), point("y", 1, "5"), apart)
 	f(0, point("x", 1, "5"), point("x", 2, "5"), apart)
+}
+
+func TestARankBoundHoldsBetweenItsEnds(t *testing.T) {
+	const missing = -1
+	f := func(wrong int, values ...model.SampleValue) { // summary, exact, and the two ends
+		t.Helper()
+		answers := make([]model.Matrix, len(values))
+		for i, v := range values {
+			if v != missing {
+				answers[i] = model.Matrix{{Values: []model.SamplePair{{Value: v}}}}
+			}
+		}
+		v := compare(certificate.Certificate{Error: certificate.Bound{Kind: certificate.Rank, Bound: 0.005}}, answers[0], answers[1], answers[2:]...)
+		if _, err := json.Marshal(v); err != nil || len(v.Differences) != wrong {
+			t.Errorf("%v: %+v, %v; want %d differences", values, v, err, wrong)
+		}
+	}
+	f(0, 150, 100, 90, 200)
+	f(0, 90, 100, 200, 90) // The query reverses the order.
+	f(0, 1, 0, 0, 2)
+	f(1, 100.1, 100, 90, 100)
+	f(1, 89, 100, 90, 200)
+	f(0, 80, 100, missing, 200) // A threshold cuts that end off.
+	f(1, 201, 100, missing, 200)
+	f(1, 150, missing, 90, 200)
+	f(1, missing, 100, 90, 200)
+	f(0, missing, missing, missing, 200)
+}
+
+func TestShiftRanks(t *testing.T) {
+	got, err := shiftRanks(`2 * quantile by (d) ((0.875), x)`, 0.25)
+	if want := []string{`2 * quantile by (d) ((0.625), x)`, `2 * quantile by (d) ((1), x)`}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q, %v; want %q", got, err, want)
+	}
+	if got, err := shiftRanks(`depot:weight:p90`, 0.25); err == nil {
+		t.Errorf("a query without a quantile gave %q", got)
+	}
 }

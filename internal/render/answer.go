@@ -29,7 +29,7 @@ func Count(n int, noun string) string {
 	switch stem, y := strings.CutSuffix(noun, "y"); {
 	case n == 1:
 		return "1 " + noun
-	case y:
+	case y && !strings.HasSuffix(stem, "a"):
 		return fmt.Sprintf("%d %sies", n, stem)
 	default:
 		return fmt.Sprintf("%d %ss", n, noun)
