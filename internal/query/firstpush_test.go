@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/certificate"
+	"vouch/internal/plan"
 	"vouch/internal/query/querytest"
 )
 
@@ -18,4 +20,17 @@ func TestNoSeriesOfAFirstPushHasStoppedForBeingStampedEarlier(t *testing.T) {
 			t.Errorf("%s is %v, though its only producer is absent (%v)", expr, a.Value, err)
 		}
 	}
+}
+
+func TestHistoryIsCompleteOnceItsMissingSamplesAreOverdue(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	r.Push(querytest.Series(t, epoch-2*minute, 15*time.Second, `
+		x{instance="a",s="short"} 1x3
+		x{instance="a",s="long"} 2x4`)...)
+	r.Declare(plan.Query{Expr: `sum(x)`, Range: time.Hour})
+	last := question{r, `sum(x)`, epoch - minute, nil}
+	r.Advance(r.Rules.Overdue)
+	last.failsOnly(t, "complete", certificate.Incomplete, "") // The rest of that scrape may yet come.
+	r.Advance(time.Second)
+	last.passes(t, "{} 3")
 }

@@ -211,8 +211,8 @@ func (r *Roster) welcome(p *Producer) {
 	}
 }
 
-// judge runs a producer's timers.
-func (r *Roster) judge(p *Producer) {
+// judge runs a producer's timers. before is the time of the previous record.
+func (r *Roster) judge(p *Producer, before int64) {
 	overdue := func(since int64) bool { return r.clock > max(since, r.listening)+r.rules.Overdue.Milliseconds() }
 	switch p.state {
 	case Live:
@@ -224,6 +224,11 @@ func (r *Roster) judge(p *Producer) {
 			r.setState(p, Absent)
 		}
 	case Absent:
+		// A pusher of history was never live, so this is when its missing samples become overdue.
+		quiet := (max(p.heard, r.listening) + r.rules.Overdue.Milliseconds()) / sweepEvery
+		if p.seal < p.through && before/sweepEvery <= quiet && quiet < r.clock/sweepEvery {
+			r.reseal(p, r.clock)
+		}
 		if r.clock > p.heard+r.rules.Retire.Milliseconds() {
 			r.setState(p, Retired)
 		}

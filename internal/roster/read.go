@@ -15,7 +15,6 @@ var ErrExpired = errors.New("the position is no longer kept")
 // A Reading says how complete a query's producers are. It adds up over shards.
 type Reading struct {
 	Watermark int64 // every required producer is complete up to here
-	Clock     int64 // the newest log time of any shard
 	Required  int
 	Repaired  int
 	Absent    []Absentee
@@ -38,7 +37,7 @@ type Absentee struct {
 // Reset empties the reading and keeps its memory.
 func (g *Reading) Reset() {
 	clear(g.Complete)
-	*g = Reading{Watermark: -batch.Never, Clock: batch.Never, Absent: g.Absent[:0], Complete: g.Complete[:0]}
+	*g = Reading{Watermark: -batch.Never, Absent: g.Absent[:0], Complete: g.Complete[:0]}
 }
 
 // Read adds the scope's producers, as they were at a position, to a reading. reads is the span of
@@ -51,8 +50,7 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) e
 	if !ok {
 		return ErrExpired
 	}
-	g.Watermark, g.Clock = min(g.Watermark, now.clock), max(g.Clock, now.clock)
-	g.Watermark = min(g.Watermark, r.forgottenSeal(position, reads.From))
+	g.Watermark = min(g.Watermark, now.clock, r.forgottenSeal(position, reads.From))
 	for _, m := range members {
 		p := &r.published[m.producer]
 		standing, ok := p.at(position)

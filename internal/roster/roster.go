@@ -101,7 +101,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	}
 	if r.clock/sweepEvery != before/sweepEvery {
 		for _, p := range r.producers {
-			r.judge(p)
+			r.judge(p, before)
 		}
 	}
 	if r.clock/tidyEvery != before/tidyEvery {

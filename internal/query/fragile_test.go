@@ -1,0 +1,46 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/plan"
+	"vouch/internal/query/querytest"
+)
+
+// Storage gives a histogram a reset hint that depends on how much was read with it. So a partial
+// that is computed again may not be the one in the cell, and taking it back takes another producer's.
+func TestARevisionDoesNotTakeBackAHistogramThatWasNeverAdded(t *testing.T) {
+	const now = epoch + 30*minute // Storage begins a chunk at epoch.
+	r := querytest.New(t, 1, now)
+	push := func(series string, minutesAgo ...int64) {
+		for _, ago := range minutesAgo {
+			r.Push(querytest.Series(t, now-ago*minute, time.Second, fmt.Sprintf(`h{%s} {{count:%d buckets:[%[2]d]}}`, series, 20-ago))...)
+		}
+	}
+	sum := func(source certificate.Source) *histogram.FloatHistogram {
+		t.Helper()
+		a, err := question{r, `sum(h)`, now, []querytest.Option{querytest.MinCoverage(0)}}.ask(source)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a.Value.(promql.Vector)[0].H
+	}
+	push(`instance="a",s="1"`, 10, 0, 9) // Only a read as wide as the backfill's meets the late one.
+	push(`instance="a",s="2"`, 3, 2)
+	push(`instance="b"`, 1, 0)
+	r.Declare(plan.Query{Expr: `sum(h)`, Range: 15 * time.Minute})
+	if sum(certificate.Summary).CounterResetHint == sum(certificate.Exact).CounterResetHint {
+		t.Fatal("the width of a read no longer changes this hint; find one that does, or drop Result.Fragile")
+	}
+
+	push(`instance="a",s="2"`, 1)
+	if got, want := sum(certificate.Summary), sum(certificate.Exact); got.Count != 59 || got.CounterResetHint != want.CounterResetHint {
+		t.Errorf("summaries have %v with the hint %d, and raw samples %v with %d", got, got.CounterResetHint, want, want.CounterResetHint)
+	}
+}

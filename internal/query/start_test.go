@@ -1,0 +1,32 @@
+package query_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/shard"
+)
+
+func TestAQueryUsesThePlanThatWasReadWhileItWaited(t *testing.T) {
+	r := twoHosts(t, `sum(x)`)
+	current := plan.Build(0, nil, querytest.Label, nil)
+	r.Engine = query.New(query.Config{
+		ProducerLabel: querytest.Label,
+		Shards: func(context.Context) ([]*shard.Shard, error) {
+			current = plan.Build(7, []plan.Query{{Expr: `sum(x)`}}, querytest.Label, nil)
+			return r.Shards, nil
+		},
+		Plan: func() *plan.Plan { return current },
+		Saw:  func(string, plan.Query) {},
+		Now:  func() time.Time { return time.UnixMilli(r.Now()) },
+	})
+	a, err := question{r, `sum(x)`, epoch, nil}.ask(certificate.Summary)
+	if err != nil || values(a) != "{} 3" || a.Certificate.Plan != 7 {
+		t.Errorf("got %q under plan %d, %v; want 3 under plan 7", values(a), a.Certificate.Plan, err)
+	}
+}
