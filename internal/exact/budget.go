@@ -103,3 +103,21 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		s.finish(t)
 	}), nil
 }
+
+// Borrow lends an idle slot to a query that is running, for one piece of its work. It never waits,
+// and never takes a slot that anyone is waiting for.
+func (b *Budget) Borrow() (release func(), ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := &b.scheduler
+	if s.waiting() > 0 || s.running >= s.Slots-1 {
+		return nil, false
+	}
+	t := &ticket{lane: firstTimers, cost: cheapCost + 1, decided: make(chan struct{})}
+	s.start(t)
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		s.finish(t)
+	}, true
+}

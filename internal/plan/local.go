@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -140,4 +141,24 @@ func summarizable(expr parser.Expr) (why error) {
 		return nil
 	})
 	return why
+}
+
+// Scatter puts a hole, named by its position in the result, in place of each of the largest
+// pieces of a resolved expression that can be evaluated on any group of producers at a time.
+// It stays out of subqueries, which have their own grids, and of absent, which reads its selector.
+func Scatter(expr *parser.Expr, producerLabel string) (pieces []parser.Expr) {
+	var visit func(*parser.Expr)
+	visit = func(e *parser.Expr) {
+		if c, ok := (*e).(*parser.Call); ok && c.Func.Name == "absent" || (*e).Type() == parser.ValueTypeMatrix {
+			return
+		}
+		if (*e).Type() != parser.ValueTypeVector || !locality(producerLabel).local(*e) {
+			engine.EachChild(*e, visit)
+			return
+		}
+		pieces = append(pieces, *e)
+		*e = &parser.ParenExpr{Expr: engine.Hole(strconv.Itoa(len(pieces) - 1)), PosRange: (*e).PositionRange()}
+	}
+	visit(expr)
+	return pieces
 }

@@ -42,6 +42,8 @@ type Engine struct {
 	cfg     Config
 	cache   cache
 	derived Derived // nil if there are none
+
+	scatterCost int64
 }
 
 // New returns an engine. Its cache grows to its limit unless Run is called.
@@ -49,7 +51,7 @@ func New(cfg Config) *Engine {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	return &Engine{cfg: cfg}
+	return &Engine{cfg: cfg, scatterCost: scatterCost}
 }
 
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,

@@ -51,8 +51,9 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			return err
 		}
 		from, to := engine.Span(expr, a.grid, a.req.Lookback)
+		cost := a.cost(from, to)
 		if a.req.Class != exact.Alert || !a.query.onlyBuiltin() { // A dead host's page waits for nobody's slot.
-			release, err := a.cfg.Budget.Acquire(ctx, a.req.Class, a.query.uses.Load() < 2, a.cost(from, to))
+			release, err := a.cfg.Budget.Acquire(ctx, a.req.Class, a.query.uses.Load() < 2, cost)
 			if err != nil {
 				return err
 			}
@@ -60,7 +61,12 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		}
 		var notes annotations.Annotations
 		in := engine.Input{Raw: a.rawAtCut(), Lookback: a.req.Lookback, MaxSamples: maxExactSamples}
-		if value, notes, err = engine.Eval(ctx, expr, a.grid, in); err != nil {
+		if cost >= a.scatterCost && a.query.split != nil && a.query.builtins == 0 {
+			value, notes, err = a.scatter(ctx, expr, in)
+		} else {
+			value, notes, err = engine.Eval(ctx, expr, a.grid, in)
+		}
+		if err != nil {
 			return err
 		}
 		if a.annotate(notes); to > a.evidence.Watermark {
