@@ -24,12 +24,14 @@ type Query struct {
 	Expr        string
 	Step, Range time.Duration
 	Variant     Variant `json:",omitzero"`
+	Urgent      bool    `json:",omitzero"` // a rule waits for it
 }
 
 // An Entry is a slice with the history that is kept of it.
 type Entry struct {
 	*Slice
 	History int64
+	Urgent  bool
 }
 
 // A Plan is a numbered set of slices. It never changes.
@@ -92,7 +94,7 @@ func (p *Plan) add(n need) {
 	p.Depth = max(p.Depth, n.History+n.Def.Step+n.Def.Reach)
 	entries := p.byPart[n.key]
 	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.ID == n.ID }); i >= 0 {
-		entries[i].History = max(entries[i].History, n.History)
+		entries[i].History, entries[i].Urgent = max(entries[i].History, n.History), entries[i].Urgent || n.Urgent
 	} else {
 		p.byPart[n.key] = append(entries, n.Entry)
 	}
@@ -127,7 +129,7 @@ func (h *Hole) Entry(q Query, shared map[ID]*Definition) Entry {
 		step = max(cmp.Or(sq.Step, engine.SubqueryStep), MinStep)
 		history += (sq.Range + sq.OriginalOffset + step).Milliseconds()
 	}
-	return Entry{h.Part.On(step.Milliseconds(), shared), history}
+	return Entry{h.Part.On(step.Milliseconds(), shared), history, q.Urgent}
 }
 
 // Lookup returns the grids that a part is planned on, finest first.

@@ -79,7 +79,7 @@ func planned(rules *rule.Set, sets map[string][]plan.Query) (queries []plan.Quer
 		}
 	}
 	for _, r := range rules.Rules {
-		q := plan.Query{Expr: r.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + millis(r.Group.Offset)}
+		q := plan.Query{Expr: r.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + millis(r.Group.Offset), Urgent: true}
 		if r.Records {
 			q.Expr, q.Range = fmt.Sprintf("{%q}", r.Name), recordingHistory
 		}

@@ -28,9 +28,27 @@ type job struct {
 	next   int // producer
 }
 
+// A lane runs one job at a time. Rules have their own, which goes first.
+type lane struct {
+	waiting []*table
+	job     *job
+}
+
+func (l *lane) busy() bool { return l.job != nil || len(l.waiting) > 0 }
+
+// busyLane returns the lane to work on, or nil.
+func (s *Shard) busyLane() *lane {
+	for _, l := range []*lane{&s.urgent, &s.usual} {
+		if l.busy() {
+			return l
+		}
+	}
+	return nil
+}
+
 // since returns the first step at which a table holds a producer.
 func (s *Shard) since(t *table, w *worker) int64 {
-	if s.job != nil && w.Index < s.job.next {
+	if t.job != nil && w.Index < t.job.next {
 		return min(t.from, t.filling)
 	}
 	return t.from
@@ -43,9 +61,9 @@ func (s *Shard) SetPlan(p *plan.Plan) {
 	for _, e := range p.Entries {
 		t := s.tables[e.ID]
 		if t == nil || t.closed && s.roster.Clock() > t.closedAt+retryClosed {
-			t = &table{slice: e.Slice, from: unwanted, filling: unwanted, failed: nowhere}
+			t = &table{slice: e.Slice, from: unwanted, failed: nowhere}
 		}
-		t.history, tables[e.ID] = e.History, t
+		t.history, t.urgent, tables[e.ID] = e.History, e.Urgent, t
 		s.enqueue(t)
 	}
 	for id, t := range s.tables {
@@ -66,7 +84,11 @@ func (s *Shard) wanted(t *table) int64 {
 
 func (s *Shard) enqueue(t *table) {
 	if !t.queued && !t.closed && s.wanted(t) < t.from {
-		t.queued, s.waiting = true, append(s.waiting, t)
+		l := &s.usual
+		if t.urgent {
+			l = &s.urgent
+		}
+		t.queued, l.waiting = true, append(l.waiting, t)
 	}
 }
 
@@ -75,42 +97,46 @@ func (s *Shard) horizon() int64 { return s.roster.Clock() - s.plan.Depth - jobSp
 
 // Backfill does a little of the work of giving tables their history. It must follow Publish.
 func (s *Shard) Backfill() (more bool, err error) {
-	if s.err != nil || s.job == nil && len(s.waiting) == 0 {
+	l := s.busyLane()
+	if s.err != nil || l == nil {
 		return false, s.err
 	}
-	if s.job == nil {
-		s.startJob()
+	if l.job == nil {
+		l.job, l.waiting = s.startJob(l.waiting), nil
 	}
 	producers := s.roster.Producers()
-	for visits, worked := 0, false; s.job.next < len(producers) && visits < idleVisits && !worked && s.err == nil; visits++ {
-		worked, s.err = s.fill(producers[s.job.next])
+	for visits, worked := 0, false; l.job.next < len(producers) && visits < idleVisits && !worked && s.err == nil; visits++ {
+		worked, s.err = s.fill(l.job, producers[l.job.next])
 	}
-	if s.err == nil && s.job.next == len(producers) {
-		s.finishJob()
+	if s.err == nil && l.job.next == len(producers) {
+		s.finishJob(l.job)
+		l.job = nil
+		s.report()
 	}
-	return s.job != nil || len(s.waiting) > 0, s.err
+	return s.busyLane() != nil, s.err
 }
 
-func (s *Shard) startJob() {
+func (s *Shard) startJob(tables []*table) *job {
 	// A slice that left the plan and came back waits as two tables. Indexed twice, it would be added twice.
-	s.waiting = slices.DeleteFunc(s.waiting, func(t *table) bool { return t.closed })
-	s.job, s.waiting = &job{tables: s.waiting, index: plan.NewIndex()}, nil
+	j := &job{tables: slices.DeleteFunc(tables, func(t *table) bool { return t.closed }), index: plan.NewIndex()}
 	earliest := unwanted
 	for _, p := range s.roster.Producers() {
 		earliest = min(earliest, p.Saved().From)
 	}
-	for _, t := range s.job.tables {
+	for _, t := range j.tables {
 		s.thaw(t, batch.Never)
 		step := t.slice.Def.Step
 		t.filling = max(s.wanted(t), partial.Floor(min(t.from, s.roster.Clock())-max(jobSpan, step), step))
 		if t.filling <= earliest {
 			t.filling = s.wanted(t)
 		}
-		s.job.index.Add(t.slice)
+		t.job = j
+		j.index.Add(t.slice)
 	}
+	return j
 }
 
-func (s *Shard) fill(p *roster.Producer) (worked bool, err error) {
+func (s *Shard) fill(j *job, p *roster.Producer) (worked bool, err error) {
 	w := s.worker(p)
 	if w.Forgotten() > s.horizon() {
 		w.bound = false // The new tables may reach back to series that the old ones did not.
@@ -118,10 +144,10 @@ func (s *Shard) fill(p *roster.Producer) (worked bool, err error) {
 	if err := s.bind(w); err != nil {
 		return false, err
 	}
-	s.addTasks(w, s.job.index)
-	s.job.next++
+	s.addTasks(w, j.index)
+	j.next++
 	err = s.evaluate(w, func(t *task) batch.Span {
-		if t.table.filling == unwanted {
+		if t.table.job != j {
 			return nowhere
 		}
 		worked = true
@@ -130,8 +156,8 @@ func (s *Shard) fill(p *roster.Producer) (worked bool, err error) {
 	return worked, err
 }
 
-func (s *Shard) finishJob() {
-	for _, t := range s.job.tables {
+func (s *Shard) finishJob(j *job) {
+	for _, t := range j.tables {
 		for i := range t.cells {
 			if c := &t.cells[i]; c.unseen {
 				if len(c.rows) > int(c.merged) {
@@ -144,13 +170,11 @@ func (s *Shard) finishJob() {
 		t.from = min(t.from, t.filling)
 		t.change(s.roster.Position(), t.from)
 		s.mu.Unlock()
-		t.filling, t.queued = unwanted, false
+		t.job, t.queued = nil, false
 		if s.enqueue(t); !t.queued {
 			s.freeze(t)
 		}
 	}
-	s.job = nil
-	s.report()
 }
 
 // tidy drops what has grown older than its table's history.

@@ -56,9 +56,15 @@ func (b Budget) CheckSlice(bytes int64) string {
 }
 
 // checkMemory spares the small slices at first when the shard is full, so that the query which
-// filled it is the one to go.
-func (b Budget) checkMemory(slice, shard int64) string {
-	if shard > b.ShardBytes && (slice > b.SliceBytes/16 || shard > b.ShardBytes+b.ShardBytes/8) {
+// filled it is the one to go, and spares those of rules longest.
+func (b Budget) checkMemory(slice, shard int64, urgent bool) string {
+	limit := b.ShardBytes
+	if urgent {
+		limit += b.ShardBytes / 4
+	} else if slice <= b.SliceBytes/16 {
+		limit += b.ShardBytes / 8
+	}
+	if shard > limit {
 		return fmt.Sprintf("the plan's summaries have filled a shard's budget of %d KiB; drop other queries, or raise it", b.ShardBytes>>10)
 	}
 	return b.CheckSlice(slice)

@@ -135,7 +135,7 @@ func (s *Shard) report() {
 	if s.plan == nil {
 		return
 	}
-	status := Status{Plan: s.plan.Version, Backfilling: s.job != nil || len(s.waiting) > 0, Bytes: s.bytes}
+	status := Status{Plan: s.plan.Version, Backfilling: s.busyLane() != nil, Bytes: s.bytes}
 	for _, w := range s.workers {
 		if w.hasCollector && w.collectorPlan < status.Plan && w.State() == roster.Live {
 			status.CollectorsBehind++

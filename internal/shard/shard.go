@@ -41,20 +41,19 @@ type Shard struct {
 	position atomic.Uint64
 	err      error
 
-	unpublished bool
-	intake      roster.Intake
-	workers     []*worker // by producer
-	evaluator   evaluator
-	staged      map[cellKey]*cell
-	rebuilds    map[*table]batch.Span
-	loose       []cellKey // cells to merge down once their step is over
-	waiting     []*table  // for history
-	job         *job
-	bytes       int64
-	tidied      int64
-	work        workCounters
-	merger      partial.Merger
-	scratch     partial.Rows
+	unpublished   bool
+	intake        roster.Intake
+	workers       []*worker // by producer
+	evaluator     evaluator
+	staged        map[cellKey]*cell
+	rebuilds      map[*table]batch.Span
+	loose         []cellKey // cells to merge down once their step is over
+	urgent, usual lane      // of backfill
+	bytes         int64
+	tidied        int64
+	work          workCounters
+	merger        partial.Merger
+	scratch       partial.Rows
 
 	mu     sync.RWMutex // guards what follows, and the published fields of each table
 	plan   *plan.Plan

@@ -25,7 +25,9 @@ const (
 type table struct {
 	slice   *plan.Slice
 	history int64
-	filling int64 // the first step of the running job, if that includes this table
+	urgent  bool  // a rule reads it
+	job     *job  // that is filling it
+	filling int64 // the first step of that job
 	queued  bool  // it is waiting for history, or in the job
 	bytes   int64
 	renamed uint32           // counts the times that names was pruned
@@ -210,7 +212,7 @@ func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 			c.loose, s.loose = true, append(s.loose, cellKey{t, step})
 		}
 	}
-	if why := s.budget.checkMemory(t.bytes, s.bytes); why != "" {
+	if why := s.budget.checkMemory(t.bytes, s.bytes, t.urgent); why != "" {
 		s.close(t, why)
 	}
 }
