@@ -157,3 +157,20 @@ Go's monotonic clock would have hidden it in a real process. An epoch in use is 
 
 Two values for one time in one batch were compared with each other before the raw store was asked, so the one that was already
 saved could be reported as refused. Seeds 5484 and 7420. The saved value is now consulted first.
+
+## The last step of pushed history stayed withheld for good
+
+If one series of a producer ended a scrape before the others, the producer was sealed short of its newest samples, in case the rest
+was on its way. For a live producer that wait ends when the series is overdue. A pusher of history is never live, so it never ended.
+Found by pushing ragged history by hand. The wait now ends for an absent producer too (`TestHistoryIsCompleteOnceItsMissingSamplesAreOverdue`).
+
+## A restarted server refused cuts that its peers still kept
+
+Cuts are promised for 15 minutes, but a server can read only from its last checkpoint on. Found by restarting one between
+two requests. It now passes such a request to a peer (`TestACutOutlivesOneServersRestart`).
+
+## Not fixed: a query straight after a push may not see it
+
+The watermark is never ahead of any shard's log time, and an idle shard has only its ticks. In a quiet cluster we saw it up to 0.8 s behind, so
+an instant query just after a 204 was empty, and said for which time. Holding the watermark only to the shards that have a matching producer
+cured that in a unit test, but the simulation requires the stricter rule, and it stays. A client waits for the watermark to pass its sample.

@@ -35,7 +35,10 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
 		answer, err := a.answer(ctx, req)
 		if err != nil {
-			if f := classify(err); early || f.refused != certificate.Unavailable || !a.forward(ctx, c) {
+			f := classify(err)
+			// A restart loses this server's cuts, but not its peers'.
+			local := f.refused == certificate.Unavailable || f.refused == certificate.CutExpired
+			if early || !local || !a.forward(ctx, c) {
 				a.fail(c, f, answer.Certificate)
 			}
 			return

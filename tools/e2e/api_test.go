@@ -128,3 +128,30 @@ func TestAServerWithoutItsPeersRefuses(t *testing.T) {
 		return err
 	})
 }
+
+func TestACutOutlivesOneServersRestart(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t)
+	at := time.Now().Add(-time.Minute).Unix()
+	write := func(host string) {
+		sample := harness.Sample{Labels: labels.FromStrings("__name__", "parcels", "instance", host), T: at * 1000, V: 1}
+		harness.Must(t, harness.Write(t.Context(), c.Push[0], sample))
+	}
+	write("a")
+	first, err := c.Ask(1, "sum(parcels)", "time", fmt.Sprint(at))
+	harness.Must(t, err)
+	write("b")
+
+	pid := c.Process("server-1").Pid
+	harness.Must(t, syscall.Kill(pid, syscall.SIGTERM)) // It leaves a checkpoint from after the cut.
+	harness.Eventually(t, func() error { return lacks(fmt.Sprint(syscall.Kill(pid, 0)), syscall.ESRCH.Error()) })
+	c.Restart("server-1")
+	harness.Eventually(t, func() error { // Until then it passes every query on.
+		ready, err := harness.Do(t.Context(), "GET", c.Query[1]+"/-/ready", nil)
+		if err != nil {
+			return err
+		}
+		return lacks(ready.Status, "200")
+	})
+	awaitValue(t, c, 1, 1, "sum(parcels)", "time", fmt.Sprint(at), "cut", first.Certificate.Cut)
+}
