@@ -16,7 +16,7 @@ import (
 const (
 	collectEvery   = 25 * time.Second
 	leastSpareHeap = 128 << 20
-	mostSpareShare = 0.6 // of the live heap
+	mostSpareShare = 0.35 // of the live heap
 )
 
 // fitHeap sizes the room for garbage until ctx ends, unless GOGC says otherwise.
@@ -25,8 +25,9 @@ func fitHeap(ctx context.Context) {
 		return
 	}
 	const period, smoothing = 2 * time.Second, 0.25
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
 	var allocated, rate float64
+	var freed time.Time
 	for current := 100; pause.For(ctx, period); {
 		metrics.Read(heap)
 		live, total := float64(max(1, heap[0].Value.Uint64())), float64(heap[1].Value.Uint64())
@@ -35,6 +36,11 @@ func fitHeap(ctx context.Context) {
 		if percent := int(min(400, 100*spare/live)); percent > current+2 || percent < current-2 { // Setting it stops the world.
 			debug.SetGCPercent(percent)
 			current = percent
+		}
+		// Left alone, the runtime takes a minute to give back what a backfill has used.
+		if free := float64(heap[2].Value.Uint64()); free > 2*spare && time.Since(freed) > collectEvery {
+			debug.FreeOSMemory()
+			freed = time.Now()
 		}
 	}
 }

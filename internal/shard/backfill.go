@@ -26,6 +26,21 @@ type job struct {
 	tables []*table
 	index  *plan.Index
 	next   int // producer
+	slab   partial.Rows
+}
+
+// take returns room for a cell to grow in. A job's millions of cells are packed when it ends.
+// Allocated one by one, they would leave as many holes among the things that stay.
+func (j *job) take(size int) partial.Rows {
+	const slabBytes = 64 << 10
+	if size += size/2 + 16; size > slabBytes/8 {
+		return make(partial.Rows, 0, size)
+	} else if size > len(j.slab) {
+		j.slab = make(partial.Rows, slabBytes)
+	}
+	room := j.slab[:0:size]
+	j.slab = j.slab[size:]
+	return room
 }
 
 // A lane runs one job at a time. Rules have their own, which goes first.
@@ -159,21 +174,22 @@ func (s *Shard) fill(j *job, p *roster.Producer) (worked bool, err error) {
 func (s *Shard) finishJob(j *job) {
 	for _, t := range j.tables {
 		for i := range t.cells {
-			if c := &t.cells[i]; c.unseen {
-				if len(c.rows) > int(c.merged) {
-					s.merge(t, c, nil)
-				}
-				c.unseen = false
+			if c := &t.cells[i]; c.unseen && len(c.rows) > int(c.merged) {
+				s.merge(t, c, nil)
 			}
 		}
+		s.freeze(t)
 		s.mu.Lock()
+		for i := range t.cells {
+			if c := &t.cells[i]; c.unseen {
+				c.rows, c.unseen = slices.Clone(c.rows), false
+			}
+		}
 		t.from = min(t.from, t.filling)
 		t.change(s.roster.Position(), t.from)
 		s.mu.Unlock()
 		t.job, t.queued = nil, false
-		if s.enqueue(t); !t.queued {
-			s.freeze(t)
-		}
+		s.enqueue(t)
 	}
 }
 

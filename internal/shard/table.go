@@ -185,10 +185,18 @@ func (s *Shard) charge(t *table, bytes int) {
 // set gives a cell rows in which no group is repeated.
 func (s *Shard) set(t *table, c *cell, rows partial.Rows) {
 	s.charge(t, len(rows)-len(c.rows))
-	if !c.unseen {
-		c.rows = nil
+	c.rows, c.merged, c.thinning = append(t.room(c, 0, len(rows)), rows...), uint32(len(rows)), whole
+}
+
+// room returns the first kept bytes of a cell's rows, in memory that can take more.
+func (t *table) room(c *cell, kept, more int) partial.Rows {
+	switch {
+	case c.unseen && kept+more > cap(c.rows):
+		return append(t.job.take(kept+more), c.rows[:kept]...)
+	case !c.unseen && kept == 0:
+		return nil
 	}
-	c.rows, c.merged, c.thinning = append(c.rows[:0], rows...), uint32(len(rows)), whole
+	return c.rows[:kept]
 }
 
 // add merges a partial into a cell. It only piles it on, and merges the pile down whenever that
@@ -207,7 +215,7 @@ func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 		s.merge(t, c, rows)
 	default:
 		s.charge(t, len(rows))
-		c.rows, c.thinning = append(c.rows, rows...), whole
+		c.rows, c.thinning = append(t.room(c, len(c.rows), len(rows)), rows...), whole
 		if !c.loose && step >= t.from {
 			c.loose, s.loose = true, append(s.loose, cellKey{t, step})
 		}

@@ -19,7 +19,8 @@ import (
 const (
 	minReopenBackoff = 100 * time.Millisecond
 	maxReopenBackoff = 10 * time.Second
-	compactEvery     = time.Minute
+	// compactEvery is short because full chunks leave the heap then too, and history fills them fast.
+	compactEvery = 5 * time.Second
 )
 
 // A replica is this node's copy of one shard. It lasts as long as the store, while its DB, core
