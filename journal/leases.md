@@ -33,7 +33,19 @@ later than 6 s before the query; a barrier, that it be later than the query.
 We expected the revision to be dearer under leases, by a round of reports. It did not show: the two are within this
 machine's noise, and the barrier's is the higher. The barrier's 2 ms is its best case, since a query waits for the slowest
 of eight quorum fsyncs and here none crosses a network. In an election it waits for that too (1.3-3 s in the research),
-while a lease lasts through one. So leases are the default. The two have not yet been compared under the fleet's load.
+while a lease lasts through one. So leases are the default.
+
+Under the fleet's load (one eighth of it, three servers, 6 minutes of history, 60 s measured, one run each on a busy machine):
+
+| | cores | dashboard p50 / p99, ms | ack p99, ms |
+| --- | --- | --- | --- |
+| lease | 3.6 | 2.0 / 15 | 78 |
+| barrier | 5.4 | 12.7 / 109 | 100 |
+| lease, a server killed for 30 s and restarted | 4.7 | 2.0 / 26 | 1,631 |
+| barrier, likewise | 6.6 | 11.2 / 1,141 | 961 |
+
+The trade is as expected: when a server dies, leases make writers wait and barriers make readers wait. Readers are the job.
+The barrier stays in the tree, as `--barrier-reads` (first in `de29806`).
 
 ## What leases cost
 
