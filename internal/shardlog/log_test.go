@@ -161,7 +161,8 @@ func TestOneOfTwoOrFiveRejoinsWithAnEmptyDisk(t *testing.T) {
 func TestTheLargestEntryIsReplicatedAndFetched(t *testing.T) {
 	t.Parallel()
 	ctx, logs := testContext(t), openAll(t, testConfigs(t, 3, "s"))
-	data := bytes.Repeat([]byte{7}, MaxEntry+1)
+	data := make([]byte, MaxEntry+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // Or NATS would compress it, and meet no limit.
 	if _, err := logs[0].Append(ctx, "s", data); err == nil {
 		t.Error("an entry over the limit was taken")
 	}

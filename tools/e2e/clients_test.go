@@ -141,6 +141,10 @@ func TestOpenTelemetryPushesAndClientGolangReads(t *testing.T) {
 		if v, _ := value.(model.Vector); err != nil || len(v) != 1 || v[0].Histogram == nil || v[0].Histogram.Count != 2 || v[0].Histogram.Sum != 7.5 {
 			t.Errorf("parcel_weight at %v = %v, %v", at, value, err)
 		}
+		value, _, _, err = prom.Query(ctx, "sum(parcels_sorted_total)", at)
+		if v, _ := value.(model.Vector); err != nil || len(v) != 1 || v[0].Value != 42 {
+			t.Errorf("parcels sorted at %v = %v, %v", at, value, err)
+		}
 	}
 	lanes, _, _, err := prom.LabelValues(ctx, "lane", []string{"parcels_sorted_total"}, time.Time{}, time.Time{})
 	if err != nil || !slices.Equal(lanes, model.LabelValues{"east", "west"}) {

@@ -93,9 +93,12 @@ func TestEveryFlippedBitOfAnEntryWithAHeaderIsFound(t *testing.T) {
 	if err := CheckStreams(dir); err != nil {
 		t.Fatal(err)
 	}
-	for bit := 32; bit < 8*len(block); bit++ { // A longer record length passes for a torn write.
+	for bit := range 8 * len(block) {
 		flipped := slices.Clone(block)
 		flipped[bit/8] ^= 1 << (bit % 8)
+		if int(le.Uint32(flipped)&^hasHeaderBit) > len(block) {
+			continue // A last record that runs past the end passes for a torn write.
+		}
 		if err := os.WriteFile(filepath.Join(dir, "jetstream/$G/streams/s/msgs/1.blk"), flipped, 0o600); err != nil {
 			t.Fatal(err)
 		}

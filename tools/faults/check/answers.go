@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 	"time"
@@ -62,6 +63,7 @@ func (c *checker) answers() {
 		c.named(a)
 		c.withheld(a)
 		c.values(a)
+		c.repeated(a)
 		checked++
 		repeated += min(1, int(a.Repeats))
 		withAbsent += min(1, len(a.through))
@@ -130,6 +132,29 @@ func (c *checker) values(a *answer) {
 		check = Cut
 	}
 	c.broke(check, a.Sent, "%s: %v", a, first)
+}
+
+// repeated requires an answer at an old cut to be the first answer again. The oracle alone would let the
+// two differ by a write that was in flight.
+func (c *checker) repeated(a *answer) {
+	if a.Repeats == 0 {
+		return
+	}
+	q := c.answered[a.Repeats]
+	first, err := c.decode(q, q.Reply())
+	if err != nil {
+		return // It was reported in its own turn.
+	}
+	if a.watermark != first.watermark || !reflect.DeepEqual(a.Withheld, first.Withheld) {
+		c.broke(Cut, a.Sent, "%s: withholds %v, but the first had the watermark %d and withheld %v", a, a.Withheld, first.watermark, first.Withheld)
+	}
+	exact, other := first, a
+	if exact.Error.Kind != "none" {
+		exact, other = other, exact
+	}
+	if err := other.compare(exact.got); err != nil {
+		c.broke(Cut, a.Sent, "%s: differs from the first: %v", a, err)
+	}
 }
 
 // possibleCuts lists the sets of writes that an answer may rightly lack, although they are at or before

@@ -157,20 +157,23 @@ const inHand = 5500 * time.Millisecond
 // mayBeLost reports whether a scrape was never promised: it is on record as failed, the host had another
 // collector, or its collector died with it in hand or lost its spool before it was acknowledged.
 func (c *checker) mayBeLost(s record.Scrape, failed []time.Time) bool {
-	if c.happened(record.Contested, s.Producer, c.begin, s.At.Add(inHand)) ||
+	if c.happened(record.Contested, s.Producer, c.begin, s.At) ||
 		slices.ContainsFunc(failed, func(t time.Time) bool { return t.Sub(s.At).Abs() < interval }) {
 		return true
 	}
 	_, atRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At.Add(inHand))
 	_, wasAtRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At)
-	return (atRisk || wasAtRisk || c.happened(record.Killed, s.Collector, s.At.Add(-interval), s.At.Add(inHand))) && !c.vouchedFor(s)
+	killed := c.happened(record.Killed, s.Collector, s.At.Add(-interval), s.At.Add(inHand))
+	fenced := c.happened(record.Contested, s.Producer, s.At, s.At.Add(inHand))
+	return (atRisk || wasAtRisk || killed || fenced) && !c.vouchedFor(s)
 }
 
 // vouchedFor reports whether an answer counted the host complete past a scrape while the collector that
-// made it had not been restarted. We cannot see a collector's acks, but that implies one.
+// made it had not been restarted or joined by another. We cannot see a collector's acks, but that implies one.
 func (c *checker) vouchedFor(s record.Scrape) bool {
 	return slices.ContainsFunc(c.Queries, func(q record.Query) bool {
-		if !q.OK() || q.Done.Before(s.At) || q.Params.Get("query") != workload.ReadBack.Expr || c.happened(record.Started, s.Collector, s.At, q.Done) {
+		if !q.OK() || q.Done.Before(s.At) || q.Params.Get("query") != workload.ReadBack.Expr ||
+			c.happened(record.Started, s.Collector, s.At, q.Done) || c.happened(record.Contested, s.Producer, s.At, q.Done) {
 			return false
 		}
 		certificate := q.Reply().Certificate

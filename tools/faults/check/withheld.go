@@ -44,7 +44,7 @@ func (c *checker) withheld(a *answer) {
 		}
 	}
 	for _, w := range a.Withheld {
-		for _, t := range []int64{record.Millis(w.From), record.Millis(w.To)} {
+		for t := record.Millis(w.From); t <= record.Millis(w.To); t += a.grid.step {
 			if !a.underCovered(labels.FromMap(w.Labels), func(p *history) bool { return c.mayLack(a, p, t) }) {
 				c.broke(Withheld, a.Sent, "%s: %v is withheld at %d, with only %v absent", a, w.Labels, t, a.through)
 				return
