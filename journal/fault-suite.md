@@ -27,7 +27,9 @@ All on one 32-core machine that was busy with other work (load average 25 to 107
 **First runs**, 20 scenarios: 10 passed, 4 found bugs, and 6 failed on the suite's own mistakes (below). `write-storm` was added
 because `write-flood` never made the cluster push back, and found two more bugs. All six are in [bugs.md](bugs.md).
 
-**After the fixes**, all 21 in 3 min 52 s, ten at a time: 20 passed. **`full-disk` still fails**: the TSDB panics.
+**After the fixes**, all 21 in 3 min 52 s, ten at a time: 20 passed, and `full-disk` failed: the TSDB panicked.
+That has been fixed since (`rawstore/room.go`). One run at `e736226` passed, with 3,814 answers checked, 89.5% from summaries and
+waits of up to 17.7 s for an answer and 23.1 s for an ack. [bugs.md](bugs.md) names one way in which a full disk can still stop a server.
 
 | scenario | from summaries | longest wait for an answer | for an ack | watermark's age, p99 |
 | --- | --- | --- | --- | --- |
@@ -59,8 +61,27 @@ nothing promises fairness between producers, and there is none.
 4. **Its collectors died with empty spools**, so there was nothing to cut short. They are now cut off for 12 s first.
 5. **Its million-series host had the fleet's job name**, so that host's `up` turned up in the fleet's answers.
 
-The first three change what passes. They were made by the suite's author, and have yet to be reviewed by anyone else.
+The first three change what passes. They were made by the suite's author.
 
+## Independent review
+
+Each change to a test was read against the interface by someone who wrote neither the test nor the code. No old test was
+right and replaced, but several of the new ones let more through than they had to.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| 1. the plan at an old cut | Yes: the interface's cut fixes only the producers' positions. | Not quite: each answer was held only to the oracle, so the two could differ by a write in flight, or in what they withheld. **Now** they must have the same watermark, withheld groups and values. |
+| 2. 5.5 s of scrapes | Yes: a batch goes every 5 s, and only acks are promised. | For a killed collector it is stricter. But the 5.5 s before a twin started were excused even if an answer had counted them. **Now** they are not. |
+| 3. gaps | Yes: the design has a host that lost samples absent for that time. | Nearly. A gap needs a harmed spool, but a withheld stretch was checked only at its ends. **Now** at every step. Neither old nor new demands that a gap be reported. |
+| 4. spools that hold something | Yes: 4.5 s is less than one batch. | Stricter: an intact spool must now deliver, and the hosts are away as long (27 s, was 26.5). It needs root now, which CI has. |
+| 5. the wild host's job | Yes: its `up` belonged in those answers, and the oracle did not know the host. | Yes: the same flood and demands. |
+| the log's incompressible entries | Yes: NATS compressed them, so Raft logs never filled. | Stricter. But the test of the largest entry still sent one repeated byte. **Now** it is random too. |
+| `natsdisk_test.go` | Not known: only its last form was committed. | A cut at every byte must be noticed, as must each flipped bit. But one test skipped all 32 bits of the length. **Now** it skips only those that point past the end, as a torn write does. |
+| OpenTelemetry waits for the watermark | Yes: an instant query is answered at the watermark. | The wait alone was weaker. The added read at the first push's time restores it: a gateway made to drop its first push fails there, and only there. **Now** the counter is read then too. |
+
+The tightened tests found no bug. Thirteen scenarios were run with the tightened checker and all passed: `collectors`, `twins`, `depot`
+and `stragglers` at `e736226`; and `collectors`, `kill`, `kill-all`, `pause`, `partition`, `one-way`, `second-failure`, `gateways`, `clocks`
+and `write-storm` at `cad6503`. The three seeded bugs nearest to the changes (cut ignored, spool not resent, no withholding) are still caught.
 ## It can fail
 
 `faults seeded` applies each patch in `testdata` to a copy. Each must be caught by the check that it names. All twelve were:
@@ -80,9 +101,9 @@ The first three change what passes. They were made by the suite's author, and ha
 | absent not named | `named` | 3,227 |
 | lease of 12 s | `outage` | 1 |
 
-An ack before fsync cannot be caught by killing processes: that needs `drive` and real power loss.
+An ack before fsync cannot be caught by killing processes: that needs `drive` and real power loss, as in [real-machines.md](real-machines.md).
 
 ## Not tried
 
-A slow disk; a host that churns series just under its `sample_limit`; collectors with wrong clocks (only pushers have them);
+A host that churns series just under its `sample_limit`; collectors with wrong clocks (only pushers have them);
 and stragglers among thousands of producers, since this fleet is 15.

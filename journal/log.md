@@ -39,7 +39,7 @@ The barrier is a purge that matches nothing, so readers never see it. The rules 
 - Two or three doubtful disks that all answer, none of them known to be old, are trusted.
 
 A single member has no witness: it refuses a damaged disk, but cannot know an old or empty one. The list of members is
-fixed. **Power loss and partitions were not tested here**; the research tested them without the guard.
+fixed. Power loss and partitions were tested later, with the whole system: see [real-machines.md](real-machines.md).
 
 ## Reading
 The plan was direct get. But it always prefers the local replica, so it cannot "read another" at a hole. We read the local

@@ -1,0 +1,47 @@
+# Power loss and partitions on separate machines
+
+## The problem
+
+A killed process leaves its unsynced writes with the kernel, so no test on one machine can tell whether an ack waits
+for fsync. Nor had the log's guard ever met a power cut, or TLS a real network.
+
+## What was run
+
+Commit `e736226`, on four virtual machines: three servers of 2 cores, and one of 4 for two gateways, nine collectors and
+`faults drive`. A power loss killed a machine's programs without closing their connections and dropped its unsynced
+writes. Every run began on empty folders, had the suite's whole load ([fault-suite.md](fault-suite.md)) and was made once.
+The machines' network is tunnelled and their processors vary up to twofold, so the times are rough.
+
+All links had TLS and credentials from `vouch certs`. The driver needs no flag for that: `SSL_CERT_FILE` names `ca.crt`,
+the admin and write tokens are the passwords in its URLs, and `-vouch` names a script that gives each collector its own.
+
+| run | faults | answers checked | from summaries | longest wait: answer, ack | broken |
+| --- | --- | --- | --- | --- | --- |
+| power, 185 s | one server for 10-12 s, 4 times; all three for 3 s, 4 times | 8,303 | 88.8% | 5.5 s, 5.6 s | none |
+| power in catch-up, 140 s, 30 pushers | all three while one was still rejoining, 3 times, once from an empty disk; then all again as they started | 6,015 | 84.8% | 11.0 s, 20.1 s | none |
+| partitions, 175 s | 15 s each: one from its peers; one from everyone; one cannot send; one cannot hear; a cut that moves over all three without healing. Then one link for 20 s | 8,585 | 99.7% | 1.5 s, 6.1 s | none |
+| slow disk, 120 s | each server in turn for 30 s, at 100, 20 and 300 operations a second (an fsync takes about ten) | 6,246 | 100% | 40 ms, 4.4 s | none |
+| wiped, 125 s | all 8 logs trimmed; one loses power and its disk, and installs 8 checkpoints from its peers; then another loses power for 15 s | 6,478 | 100% | 0.5 s, 5.1 s | none |
+| **control**, 50 s | `--unsafe-no-sync`; the disks are flushed once, and 10 s later all three lose power | 2,558 | 90.3% | 5.5 s, 5.4 s | **`saved` 567, `values` 883, `cut` 76, `plans` 2** |
+
+The runs with partitions, slow disks and the wiped server had `-one-lost`, so they demanded 10 s, 95% and nobody absent.
+The two with power cuts demanded no progress, since they have no majority at times. No answer in any run named a producer
+absent, and no server panicked or exited unasked. After all three lost power in the first run they were ready 2.2 to 2.5 s
+from their start, with no operator. The five clean records also pass the checker as it was tightened afterwards.
+
+## What did not go as planned
+
+- **The first power run missed the catch-up.** All three were to lose power 0.7 s after one had started, but it was ready
+  in 0.2 s. So the second run holds the returning server's link to 1 Mbit/s, and its logs show that it was never ready in time.
+- **The first control lost too much to be checked.** It had the first power run's schedule. It survived each single loss, but
+  after the first loss of all three, every stream's blocks were empty on every server, with over 500 pushes acknowledged.
+  The servers never became ready again, and NATS logged `catchup aborted, no leader` without end. With no server to read from, the
+  checker cannot name lost samples, so that run was stopped. The second flushes once, to have something to come back to.
+- **Nothing notices what the control lost.** Its cluster came back, handed out plan versions 11 and 12 again, and certified
+  answers without ten seconds of acknowledged samples. When all three forget together there is no witness: only fsync protects against that.
+
+## Not shown
+
+The load is light (15 or 39 producers) and each run is short, so no power cut met a compaction, and few can have met a
+checkpoint being written. Lost writes were whole blocks of 4 KiB, never torn ones. The gateways and collectors never lost power.
+The servers' memory was not measured.
