@@ -82,6 +82,7 @@ right and replaced, but several of the new ones let more through than they had t
 The tightened tests found no bug. Thirteen scenarios were run with the tightened checker and all passed: `collectors`, `twins`, `depot`
 and `stragglers` at `e736226`; and `collectors`, `kill`, `kill-all`, `pause`, `partition`, `one-way`, `second-failure`, `gateways`, `clocks`
 and `write-storm` at `cad6503`. The three seeded bugs nearest to the changes (cut ignored, spool not resent, no withholding) are still caught.
+
 ## It can fail
 
 `faults seeded` applies each patch in `testdata` to a copy. Each must be caught by the check that it names. All twelve were:
