@@ -84,8 +84,8 @@ now ends at their last sample.
 Prometheus's TSDB panics when it cannot write `chunks_head`. In both runs of `full-disk`, two servers died so: in
 `Close`, and in the TSDB's own goroutine, where we cannot recover. Its replay and its out-of-order appends can do the same.
 No sample was lost and no answer was wrong, and the servers recovered when restarted with room. The TSDB's timer is now off: we move
-chunks ourselves, after checking for room, as we do before a replay, and `Close` recovers. The scenario passes. An out-of-order
-append on a full disk can still stop the process.
+chunks ourselves, after checking for room, as we do before a replay, and `Close` recovers. The scenario passes. Each commit
+checks for room too, as an out-of-order sample can fill a chunk there. A disk that fills between a check and its write can still stop the process.
 
 ## A host's partials could speak for another producer
 

@@ -141,7 +141,7 @@ func options(ctx context.Context, cfg Config) *tsdb.Options {
 
 // Appender implements storage.Appendable. It must not be used once Close has been called.
 func (db *DB) Appender(ctx context.Context) storage.Appender {
-	return db.tsdb.Appender(ctx)
+	return carefulAppender{db.tsdb.Appender(ctx), db.dir}
 }
 
 // Querier implements storage.Queryable. The DB stays open until the querier is closed.

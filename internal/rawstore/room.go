@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+
+	"github.com/prometheus/prometheus/storage"
 )
 
 // The TSDB panics if it cannot write a full chunk to disk. So it is never left to do that on its
@@ -58,4 +60,17 @@ func (db *DB) closeTSDB() (err error) {
 		}
 	}()
 	return db.tsdb.Close()
+}
+
+// carefulAppender looks before it commits, as an out-of-order sample can fill a chunk there.
+type carefulAppender struct {
+	storage.Appender
+	dir string
+}
+
+func (a carefulAppender) Commit() error {
+	if err := needRoom(a.dir, 0); err != nil {
+		return errors.Join(err, a.Rollback())
+	}
+	return a.Appender.Commit()
 }
