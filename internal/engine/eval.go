@@ -136,7 +136,7 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 		*expr = standIn(ref.hole(m, g), position)
 		return err
 	}
-	if agg, ok := (*expr).(*parser.AggregateExpr); ok && (agg.Op == parser.TOPK || agg.Op == parser.BOTTOMK) && ev.infoDepth == 0 {
+	if agg, ok := (*expr).(*parser.AggregateExpr); ok && dependsOnOrder(agg.Op) && ev.infoDepth == 0 {
 		return ev.lineUp(agg, g)
 	}
 	if isInfo(*expr) {
@@ -157,9 +157,13 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 	return err
 }
 
-// lineUp orders the candidates of topk or bottomk, whose ties go to the first. Prometheus leaves
-// that to its storage, but ours must fall alike from either source and on every server. Shorter
-// labels come first, so that host-9 precedes host-10.
+// dependsOnOrder is true of topk and bottomk, whose ties go to the first, and of a variance's last bits.
+func dependsOnOrder(op parser.ItemType) bool {
+	return op == parser.TOPK || op == parser.BOTTOMK || op == parser.STDDEV || op == parser.STDVAR
+}
+
+// lineUp orders an aggregation's operand. Prometheus leaves that to its storage, but ours must come
+// out alike on every server. Shorter labels come first, so that host-9 precedes host-10.
 func (ev *evaluation) lineUp(agg *parser.AggregateExpr, g Grid) error {
 	position := agg.Expr.PositionRange()
 	m, _, err := ev.matrix(agg.Expr, g)
@@ -171,7 +175,9 @@ func (ev *evaluation) lineUp(agg *parser.AggregateExpr, g Grid) error {
 	})
 	hole := Hole("")
 	fill(hole, m, g)
-	agg.Expr = standIn(hole, position)
+	if agg.Expr = standIn(hole, position); agg.Param == nil {
+		return nil
+	}
 	return ev.substitute(&agg.Param, g)
 }
 

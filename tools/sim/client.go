@@ -98,7 +98,9 @@ func (s *server) ask(p panel, req query.Request) exchange {
 	}
 	g, grain := req.Grid, p.Step.Milliseconds()
 	if !slices.Contains(s.queries, p.Query) {
-		grain = minute // It may be served by another panel's summaries.
+		for _, other := range s.queries { // It may be served by another panel's summaries.
+			grain = max(grain, other.Step.Milliseconds())
+		}
 	}
 	if err := s.oracle.Check(oracle.Query{Expr: req.Expr, Judged: p.judged, Start: g.Start, End: g.End, Step: g.Step, Now: s.now, Grain: grain,
 		MaxStaleness: req.MaxStaleness.Milliseconds(), MinCoverage: req.MinCoverage}, x.Answer); err != nil {
@@ -107,7 +109,7 @@ func (s *server) ask(p panel, req query.Request) exchange {
 	if x.Plan != s.plan.Version {
 		s.fail("%s runs plan %d, and answered %s", s.name, s.plan.Version, x)
 	}
-	if x.Answer.Source == certificate.Exact && req.Source == certificate.Auto && slices.Contains(s.complete, p.Query) && !tooDemanding(x) {
+	if x.Answer.Source == certificate.Exact && req.Source == certificate.Auto && slices.Contains(s.complete, p.Query) && !tooDemanding(x, grain) {
 		s.fail("%s left its summaries for %s\n%+v", s.name, x, x.Checks)
 	}
 	s.reached[string(x.Answer.Source)+string(x.Refused)+" answers"]++
@@ -120,9 +122,11 @@ func (s *server) ask(p panel, req query.Request) exchange {
 
 // tooDemanding reports whether all that kept an answer from summaries was the width of a sketch's
 // interval, or an instant that had to be fresher than their newest step.
-func tooDemanding(x exchange) bool {
+func tooDemanding(x exchange, step int64) bool {
+	watermark := int64(math.Round(x.Watermark * 1000))
+	tooOld := x.Grid.Step == 0 && min(x.Grid.End, x.at)-(watermark-watermark%step) > x.Request.MaxStaleness.Milliseconds()
 	return !slices.ContainsFunc(x.Checks, func(c certificate.Check) bool {
-		return !c.OK && (c.Name != "accuracy" || !strings.HasPrefix(x.Expr, "quantile")) && (c.Name != "fresh" || x.Grid.Step != 0)
+		return !c.OK && (c.Name != "accuracy" || !strings.HasPrefix(x.Expr, "quantile")) && (c.Name != "fresh" || !tooOld)
 	})
 }
 
@@ -150,7 +154,7 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 		return y
 	}
 	tolerance := 1.02 * (x.Error.Bound + y.Error.Bound)
-	if strings.Contains(req.Expr, "stddev") {
+	if strings.Contains(req.Expr, "stddev") && x.Answer.Source != y.Answer.Source {
 		tolerance = 1e-12 // Only sums are promised to the last bit: Prometheus's variance depends on the order of series.
 	}
 	same := func(a, b float64) bool {

@@ -165,7 +165,7 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 			refused++
 		}
 	})
-	if b.Kind == batch.Push && a.news && !o.collected(p, clock) {
+	if b.Kind == batch.Push && a.news && !o.collected(p, clock) && !o.awaitsScrape(p) {
 		// It is a pusher now, for all that the cluster can tell, and a pusher may skip samples.
 		p.owed, p.promised = slices.DeleteFunc(p.owed, func(d debt) bool { return d.every == 0 }), max(p.promised, clock+longestRhythm)
 	}
@@ -178,6 +178,18 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 // collected reports whether the producer's collector is keeping up.
 func (o *Oracle) collected(p *producer, clock int64) bool {
 	return slices.ContainsFunc(p.arrivals, func(a arrival) bool { return a.kind == batch.Sequenced && a.seal > clock-o.limits.Overdue })
+}
+
+// awaitsScrape reports whether a series that has not ended was last scraped, not pushed. The cluster
+// can then tell that a collector is missing, until the series is old enough to be presumed down.
+func (o *Oracle) awaitsScrape(p *producer) bool {
+	through := batch.Never
+	for _, s := range p.series {
+		through = max(through, s.last().t)
+	}
+	return slices.ContainsFunc(p.series, func(s *series) bool {
+		return !s.last().pushed && !s.last().marker() && s.last().t+o.limits.Down >= through
+	})
 }
 
 // save keeps the first value for a time, and reports false for a different one.

@@ -141,7 +141,10 @@ func (v *view) punctual() bool {
 			return false
 		}
 	}
-	return (v.now().listened-then.listened <= grace || v.now().clock-then.clock <= grace+v.steadyRhythm()) && !v.mayBeRetired()
+	// The timer starts when its next push is due, and runs only while the log works.
+	next := then.clock + v.steadyRhythm()
+	due := slices.IndexFunc(v.log[news.position:], func(m moment) bool { return m.clock >= next })
+	return (due < 0 || v.now().listened-v.log[news.position:][due].listened <= grace) && !v.mayBeRetired()
 }
 
 // steadyRhythm is the interval at which all of its series have lately been pushed, or 0.
@@ -184,6 +187,14 @@ func (v *view) lacks(d debt) bool {
 	}
 	// A pusher promises nothing: only its rhythm tells of a sample, and only until that is overdue.
 	last := s.last()
-	return at == len(s.samples) && s.steadyUpTo(at-1) == d.every && last.t+d.every == d.t && v.log[last.position].clock <= last.t+v.limits.Overdue &&
+	return at == len(s.samples) && s.steadyUpTo(at-1) == d.every && last.t+d.every == d.t && !v.lapsed(last) &&
 		v.rhythm == d.every && max(v.now().clock, v.through) <= d.t+v.limits.Overdue
+}
+
+// lapsed reports whether a sample came overdue, after its producer had sent others as new. The
+// producer was then sealed by those alone, and a seal does not go back.
+func (v *view) lapsed(late sample) bool {
+	overtook := func(x sample) bool { return x.position < late.position && x.t >= late.t }
+	return v.log[late.position].clock > late.t+v.limits.Overdue &&
+		slices.ContainsFunc(v.saved, func(s series) bool { return slices.ContainsFunc(s.samples, overtook) })
 }
