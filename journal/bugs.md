@@ -174,3 +174,15 @@ two requests. It now passes such a request to a peer (`TestACutOutlivesOneServer
 The watermark is never ahead of any shard's log time, and an idle shard has only its ticks. In a quiet cluster we saw it up to 0.8 s behind, so
 an instant query just after a 204 was empty, and said for which time. Holding the watermark only to the shards that have a matching producer
 cured that in a unit test, but the simulation requires the stricter rule, and it stays. A client waits for the watermark to pass its sample.
+
+## A server that woke from a freeze paged `VouchBlind`
+
+A server that has not had the log for 2 minutes reports that rules are stalled, since it cannot tell whether anybody decides them.
+One that was frozen for that long did so on waking, a moment before it caught up, and the webhook heard two more notifications.
+Found by freezing the speaker while a depot was dark (`TestBlindForLackOfADepotIsOneAlert`). Blindness is now judged only from a
+current ledger, or after 30 s awake without one (`TestAThawedServerIsNotBlindUnlessItStaysCutOff`).
+
+## An exact `stddev` changed in its last bit at the same cut
+
+Prometheus's variance depends on the order of series, which was the order in which each server's storage had met them. Found by
+seed 4256, once the simulation's tolerance applied only between the two sources. The operand is now put in order, as for `topk`.

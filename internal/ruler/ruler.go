@@ -201,12 +201,17 @@ func (r *Ruler) unconfirmed() time.Duration {
 	return time.Since(r.opened) - time.Duration(r.confirmed.Load())
 }
 
+// confirmedLately reports whether the ledger is known to be current.
+func (r *Ruler) confirmedLately() bool {
+	return r.confirmed.Load() != 0 && r.unconfirmed() < alert.Silence*time.Millisecond
+}
+
 // speaking reports whether this server is the speaker, by a ledger that is known to be current.
 func (r *Ruler) speaking() bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	live, _ := r.ledger.Live()
-	return r.confirmed.Load() != 0 && r.unconfirmed() < alert.Silence*time.Millisecond && len(live) > 0 && live[0] == r.cfg.Name
+	return r.confirmedLately() && len(live) > 0 && live[0] == r.cfg.Name
 }
 
 // sleep waits for d or a signal, which may be nil. It reports false if ctx ended first.

@@ -26,6 +26,9 @@ const (
 	validFor = time.Hour
 	// The blind alert may come from a server that nobody can take over from, so it lapses sooner.
 	blindValidFor = 4 * resendEvery
+	// frozenAfter is a gap between rounds that means that the server was not running. It then has as
+	// long again to reach the others, before it takes itself for cut off.
+	frozenAfter = 30 * time.Second
 )
 
 // A speaker sends what the ledger says, and nothing that has not been committed.
@@ -35,6 +38,8 @@ type speaker struct {
 	resentAt time.Time // zero while another server speaks
 	blind    *notifier.Alert
 	blindAt  time.Time // when that was sent
+
+	lastRound, wokeAt time.Time
 }
 
 func (r *Ruler) speak(ctx context.Context) {
@@ -55,7 +60,7 @@ func (r *Ruler) speak(ctx context.Context) {
 }
 
 func (s *speaker) round(now time.Time) {
-	speaking := s.speaking()
+	current, speaking := s.confirmedLately(), s.speaking()
 	s.mu.Lock()
 	episodes := s.outbox
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
@@ -69,8 +74,11 @@ func (s *speaker) round(now time.Time) {
 	blindness := s.ledger.Blindness(now.UnixMilli())
 	s.mu.Unlock()
 
-	// A server that is cut off cannot tell whether anybody else is deciding.
-	s.reportBlindness(blindness, speaking || s.unconfirmed() > millis(alert.BlindAfter), now)
+	// A server that is cut off cannot tell whether anybody else is deciding. To one that is merely
+	// behind, every rule looks stalled.
+	if cutOff := s.cutOff(now); current || speaking || cutOff {
+		s.reportBlindness(blindness, speaking || cutOff, now)
+	}
 	if !speaking {
 		s.resentAt = time.Time{}
 		return
@@ -85,6 +93,15 @@ func (s *speaker) round(now time.Time) {
 		batch = append(batch, a)
 	}
 	s.sender.Send(batch...)
+}
+
+// cutOff reports whether the server has long been without the log, and not because it was frozen.
+func (s *speaker) cutOff(now time.Time) bool {
+	if now.Sub(s.lastRound) > frozenAfter {
+		s.wokeAt = now
+	}
+	s.lastRound = now
+	return s.unconfirmed() > millis(alert.BlindAfter) && now.Sub(s.wokeAt) > frozenAfter
 }
 
 // standing returns the alerts that have resolved since a time, and then all that fire.

@@ -66,3 +66,24 @@ func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
 	round(time.Second, "b")
 	expect("VouchBlind", true)
 }
+
+func TestAThawedServerIsNotBlindUnlessItStaysCutOff(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.cfg.Name, d.opened, d.alerting = "b", time.Now().Add(-time.Hour), must(Settings{}.alertingConfig())
+	s := speaker{Ruler: d.Ruler, sender: must(d.startSender())}
+	defer s.sender.close()
+	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
+	d.confirmed.Store(1) // An hour ago.
+	s.round(time.UnixMilli(d.Now()))
+
+	d.Advance(3 * time.Minute)
+	for awake := time.Duration(0); awake <= frozenAfter; awake += time.Second {
+		if s.round(time.UnixMilli(d.Now())); s.blind != nil {
+			t.Fatalf("%s after waking, it believes %v", awake, s.blind)
+		}
+		d.Advance(time.Second)
+	}
+	if s.round(time.UnixMilli(d.Now())); s.blindAt.IsZero() {
+		t.Error("it is cut off, and does not say so")
+	}
+}

@@ -19,7 +19,7 @@ import (
 type page struct {
 	Status              string
 	Labels, Annotations map[string]string
-	StartsAt            time.Time
+	StartsAt, EndsAt    time.Time
 	GeneratorURL        string
 
 	heard time.Time

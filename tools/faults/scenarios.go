@@ -55,6 +55,9 @@ var scenarios = []scenario{
 	{name: "alerts-kill-all", about: "kill-all, likewise", script: withAlerts(killAll)},
 	{name: "alerts-pause", about: "pause, likewise", script: withAlerts(pause), demands: oneServerLost},
 	{name: "alerts-partition", about: "partition, likewise", script: withAlerts(partition), demands: oneServerLost, needsRoot: true},
+	{name: "alerts-one-way", about: "one-way, likewise", script: withAlerts(oneWay), demands: oneServerLost, needsRoot: true},
+	{name: "alerts-old-disk", about: "old-disk, likewise", script: withAlerts(oldDisk), demands: oneServerLost},
+	{name: "alerts-flood", about: "query-flood, likewise", script: withAlerts(queryFlood), demands: overloaded},
 	{name: "write-flood", about: "1,000 senders push as fast as they can", script: writeFlood, demands: overloaded},
 	{name: "write-storm", about: "3,000 senders keep 60 million samples in flight", script: writeStorm, demands: overloaded},
 }

@@ -1,0 +1,116 @@
+package alerts_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"vouch/tools/harness"
+)
+
+var long = flag.Bool("long", false, "run the tests that take minutes")
+
+const blindAfter = 2 * time.Minute
+
+// A ward is a cluster and its pager, without the example's rules, so that nothing is inhibited.
+type ward struct {
+	*harness.Cluster
+	*pager
+	t *testing.T
+}
+
+func newWard(t *testing.T) *ward {
+	if !*long {
+		t.Skip("it takes minutes; give -long")
+	}
+	t.Parallel()
+	p := startPager(t)
+	return &ward{harness.Up(t, "--alertmanager", "http://"+p.address), p, t}
+}
+
+func (w *ward) wait(d time.Duration) { sleep(w.t.Context(), d) }
+
+func (w *ward) signal(server int, signal syscall.Signal) {
+	harness.Must(w.t, syscall.Kill(w.Process(fmt.Sprint("server-", server)).Pid, signal))
+}
+
+func (w *ward) kill(server int) { w.Kill(fmt.Sprint("server-", server)) }
+
+func (w *ward) wipe(server int) {
+	w.kill(server)
+	dir := w.Process(fmt.Sprint("server-", server)).Dir
+	harness.Must(w.t, os.RemoveAll(dir))
+	harness.Must(w.t, os.Mkdir(dir, 0o755))
+}
+
+func (w *ward) revive(servers ...int) {
+	for _, server := range servers {
+		w.Restart(fmt.Sprint("server-", server))
+	}
+	for _, server := range servers {
+		awaitReady(w.t, w.Query[server])
+	}
+}
+
+// watchDepots loads 51 rules that would all page if they took a missing depot for an idle one, and
+// returns once depot b has paged for its jam.
+func (w *ward) watchDepots() *fleet {
+	f := startFleet(w.t, w.Push[0])
+	rules := []byte(serviceRules)
+	for i := range 48 {
+		rules = fmt.Appendf(rules, "      - {alert: Low%d, expr: 'sum(rate(requests_total[20s])) < %d'}\n", i, 60+i)
+	}
+	harness.Must(w.t, w.Server(1).PutRules(w.t.Context(), "service", rules))
+	f.do(func() { f.depots[1].jammed = true })
+	w.await(w.t, "firing Jammed b")
+	return f
+}
+
+// expectOneBlindAlert holds the whole record to the jam, which must not have resolved, and one VouchBlind.
+func (w *ward) expectOneBlindAlert(cause string, began time.Time) {
+	w.await(w.t, "resolved VouchBlind")
+	w.wait(35 * time.Second) // Whatever a server still believes, it has sent again by now.
+	var record strings.Builder
+	for _, p := range w.all() {
+		fmt.Fprintf(&record, "\n%6.1f s: %s %s, by %s", p.heard.Sub(began).Seconds(), p, p.Labels["cause"], p.Annotations["vouch_reported_by"])
+	}
+	w.t.Log(record.String())
+	if wrong, missed := w.score([]string{"firing Jammed b", "firing VouchBlind", "resolved VouchBlind"}); len(wrong)+len(missed) > 0 {
+		w.t.Errorf("false %q, missed %q", wrong, missed)
+	}
+	// Blindness is counted from a step, which may be just before the fault.
+	if p := w.await(w.t, "firing VouchBlind"); p.Labels["cause"] != cause || p.heard.Sub(began) < blindAfter-2*pushEvery {
+		w.t.Errorf("%s after the fault, it paged as %v", p.heard.Sub(began), p.Labels)
+	}
+}
+
+func TestBlindForLackOfADepotIsOneAlert(t *testing.T) {
+	w := newWard(t)
+	f := w.watchDepots()
+	began := time.Now()
+	f.do(func() { f.depots[1].cutOff = true })
+	w.signal(0, syscall.SIGSTOP) // The speaker sleeps through it, and wakes with an old ledger.
+	w.wait(blindAfter)
+	w.await(t, "firing VouchBlind")
+	w.wait(5 * time.Second)
+	w.signal(0, syscall.SIGCONT)
+	w.wait(10 * time.Second)
+	f.do(func() { f.depots[1].cutOff = false })
+	w.expectOneBlindAlert("withheld", began)
+}
+
+func TestBlindForLackOfAMajorityIsOneAlert(t *testing.T) {
+	w := newWard(t)
+	w.watchDepots()
+	began := time.Now()
+	w.kill(0)
+	w.kill(1)
+	w.wait(blindAfter)
+	w.await(t, "firing VouchBlind")
+	w.revive(0, 1)
+	w.expectOneBlindAlert("stalled", began)
+}
