@@ -27,6 +27,9 @@ type Hole struct {
 	Part *Part
 	Op   parser.ItemType // the aggregation to finish, or 0 for unaggregated series
 	Rank float64         // of a quantile
+	// Best, unless it is 0, says that only so many values count at each step: the highest, or the Lowest.
+	Best   int
+	Lowest bool
 	// StatsOnly means that the part is a bare selector under a function such as histogram_count. The
 	// engine then looks for resets, and warns of adding histograms that have one to those that do not.
 	StatsOnly bool
@@ -226,11 +229,26 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 		t = noBound
 	}
 	a.Expr = s.split(a.Expr, t)
+	s.shortlist(a)
 	if a.Param != nil {
 		a.Param = s.split(a.Param, noBound)
 	}
 	return a
 }
+
+// shortlist tells a hole that has just been made if it is all that an ungrouped topk or bottomk reads.
+func (s *splitter) shortlist(a *parser.AggregateExpr) {
+	k, fixed := engine.Unwrap(a.Param).(*parser.NumberLiteral)
+	hole, direct := engine.Unwrap(a.Expr).(*parser.VectorSelector)
+	if !fixed || !direct || a.Without || len(a.Grouping) > 0 || !(k.Val >= 1 && k.Val <= maxShortlist) {
+		return
+	}
+	if h := s.holes[len(s.holes)-1]; h.Name == hole.Name && h.Op == 0 && (a.Op == parser.TOPK || a.Op == parser.BOTTOMK) {
+		h.Best, h.Lowest = int(k.Val), a.Op == parser.BOTTOMK
+	}
+}
+
+const maxShortlist = 100
 
 func (s *splitter) merged(a *parser.AggregateExpr, kind summary.Kind, rank float64) parser.Expr {
 	merge := Merge{Kind: kind, Grouping: sortedSet(a.Grouping), Without: a.Without}

@@ -44,6 +44,7 @@ func (a *attempt) fill(r *rows) (filling, error) {
 	if kind := h.Part.Merge.Kind; kind == summary.Quantile || kind == summary.Ranks || kind == summary.Distinct {
 		f.bounds = make([]stepBound, n)
 	}
+	var series []int // for each of the merger's groups, once it has a point
 	for step := range n {
 		m.Clear()
 		for i := step; i < len(r.cells); i += n {
@@ -52,21 +53,31 @@ func (a *attempt) fill(r *rows) (filling, error) {
 				return f, errCheck
 			}
 		}
+		losing := losers(h, m)
 		for i := range m.Len() {
 			group, state := m.At(i)
-			if i == len(f.values) {
-				l, ok := a.mergedLabels(r, group)
-				part.Unnamed = part.Unnamed || !ok
-				f.addSeries(l, n-step)
+			if i == len(series) {
+				series = append(series, -1)
 			}
-			if part.Unnamed = part.Unnamed || h.Op == 0 && state.Count() > 1; part.Unnamed {
+			if part.Unnamed = h.Op == 0 && state.Count() > 1; part.Unnamed {
 				return f, errCheck
 			}
-			if !state.Empty() && !f.addPoint(h, i, r.grid.At(step), state) {
+			if state.Empty() || losing(state) {
+				continue
+			}
+			if series[i] < 0 {
+				l, ok := a.mergedLabels(r, group)
+				if part.Unnamed = !ok; !ok {
+					return f, errCheck
+				}
+				series[i] = len(f.values)
+				f.addSeries(l, n-step)
+			}
+			if !f.addPoint(h, series[i], r.grid.At(step), state) {
 				a.evidence.Inexact = "a group has samples that the engine treats specially, such as histograms among floats"
 				return f, errCheck
 			}
-			if !state.Empty() && f.bounds != nil {
+			if f.bounds != nil {
 				f.bounds[step].include(h, state)
 			}
 		}
@@ -75,6 +86,34 @@ func (a *attempt) fill(r *rows) (filling, error) {
 		slices.SortFunc(m, func(x, y promql.Series) int { return labels.Compare(x.Metric, y.Metric) })
 	}
 	return f, nil
+}
+
+// losers returns a test for the series that topk or bottomk is sure to pass over at this step, so
+// that a thousand hosts need not be named and sorted to show five.
+func losers(h *plan.Hole, m *partial.Merger) func(*summary.State) bool {
+	score := func(s *summary.State) float64 {
+		v, hist := s.Value()
+		if hist != nil {
+			return math.NaN()
+		} else if h.Lowest {
+			return -v
+		}
+		return v
+	}
+	var best []float64 // ascending, from the runner-up
+	for i := 0; h.Best > 0 && i < m.Len(); i++ {
+		_, state := m.At(i)
+		if v := score(state); !math.IsNaN(v) && (len(best) <= h.Best || v > best[0]) {
+			at, _ := slices.BinarySearch(best, v)
+			best = slices.Insert(best, at, v)
+			best = best[max(0, len(best)-h.Best-1):]
+		}
+	}
+	// Who wins a tie for the last place depends on all that the engine has met, losers included.
+	if len(best) <= h.Best || best[0] == best[1] {
+		return func(*summary.State) bool { return false }
+	}
+	return func(s *summary.State) bool { return score(s) <= best[0] }
 }
 
 func (f *filling) addSeries(l labels.Labels, steps int) {
