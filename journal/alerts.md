@@ -79,3 +79,22 @@ target's 40,000 hosts, where a fleet-wide rule costs more, or rules that need ex
 records, against an oracle that strikes out the unknown steps and counts. The fault suite's `alerts-` scenarios run 24
 rules whose state is known by arithmetic, and compare every step of `ALERTS` on every server after kills, a wiped disk,
 pauses, partitions and the loss of all servers. Eight bugs seeded by hand were each caught by the packages' tests.
+
+## A second reader
+
+Someone who wrote none of this read the checks against the requirements. They were sound but left holes. The simulation stops
+at the ledger, so the speaker is in none of its faults. The `alerts-` rules depend on the time and not on values, and would pass
+if every decision waited for the fault to end. A real Alertmanager had seen one kill, and never a lone dead host or `VouchBlind`.
+
+`go test ./tools/alerts -long` now records what the webhook hears. 30 hosts push 24 square waves, so every page is known beforehand,
+and a sum that lacks a host pages too. The speaker is killed, frozen for 35 s and wiped, and then another server is wiped.
+
+| test | result |
+| --- | --- |
+| square waves | all 78 pages, once each and in order, at most 3.6 s after their steps; a `for` of 70 s ended on time |
+| the same, with a speaker that does not check that its ledger is current | caught: alerts fire and resolve twice |
+| 51 rules, a depot dark, the speaker frozen throughout | **failed**, with two more notifications ([bugs.md](bugs.md)); since the fix one `VouchBlind`, after 121 s |
+| 51 rules, two servers of three dead | one `VouchBlind`, after 122 s |
+| one host of three dies | `HostDead` after 20 s, and another page names it as absent |
+
+The fault suite also gained `alerts-one-way`, `alerts-old-disk` and `alerts-flood`.

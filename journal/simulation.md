@@ -51,6 +51,8 @@ After the fixes, 10,000 seeds passed in 193 s on five cores; the usual 300 take 
 cuts again. On the way, 2.5 million partials were accepted and 1.3 million rejected, with 580,428 revisions, 73,203 rebuilds,
 15,327 restores and 16,877 leases waited out. A run fails if any such count is zero.
 
+With the tightened checks, one of those seeds failed, and showed the bug in `stddev`. [final-check.md](final-check.md) has the run since.
+
 ## It can fail
 
 Each bug was put in alone, and met 150 seeds and the scripts.
