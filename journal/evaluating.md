@@ -22,7 +22,7 @@ at 8% of a server's time and a large part of its garbage.
 ## Where the samples come from
 
 **Wrong guess.** We estimated 0.35 cores a server to read each producer's windows back from the TSDB at each step, and built that
-first, as it needs no second copy. The baseline's profile had it at 1.05 of 2.0 cores, and 75 of 120 MB/s of garbage. Alerts over
+first, as it needs no second copy. The baseline's profile had it at 1.05 of 2.0 cores, and 90 of 120 MB/s of garbage. Alerts over
 30 minutes make it decode about 36,000 samples a host a step; it also copies and checksums each chunk, and decodes it from its start.
 
 | option | |

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"runtime"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -10,6 +13,7 @@ import (
 func serverCommand() *cobra.Command {
 	cfg := server.Config{Tuning: server.Defaults()}
 	var members []string
+	var cores int
 	cmd := &cobra.Command{
 		Use: "server --dir DIR", GroupID: "run", Args: arguments(0, 0),
 		Short: "Run one server: its part of the log, its store and the query API",
@@ -26,6 +30,11 @@ replicates the log, on the ports 200 and 250 above that one. It listens beyond l
 				}
 				cfg.Members = append(cfg.Members, m)
 			}
+			if cores > 0 && cores < runtime.GOMAXPROCS(0) {
+				// The exact path keeps its quarter of the machine, up to half of the share.
+				cfg.Exact.Slots = cmp.Or(cfg.Exact.Slots, max(2, min(runtime.GOMAXPROCS(0)/4, cores/2)))
+				runtime.GOMAXPROCS(cores)
+			}
 			return server.Run(cmd.Context(), cfg, logger(cmd))
 		},
 	}
@@ -36,6 +45,7 @@ replicates the log, on the ports 200 and 250 above that one. It listens beyond l
 	f.StringSliceVar(&members, "members", nil, "every server, as `name=host:port`; none for a single server with one copy")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
 	portFlags(f, &cfg.Port)
+	f.IntVar(&cores, "cores", 0, "the most cores to use at once, on a machine that is shared (default: all)")
 	f.BoolVar(&cfg.ForceJoin, "force-join", false, "after losing most disks: start anyway, without what only they held")
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")

@@ -12,7 +12,9 @@ package cluster
 import (
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -49,6 +51,9 @@ type Manifest struct {
 	Processes   []Process `json:"processes"`
 	Credentials string    `json:"credentials,omitempty"` // their folder, if the cluster is secure
 }
+
+// leastCores leaves a server room for queries while each of its shards is backfilling.
+const leastCores = 12
 
 // A Process is one node. Running its Argv, from any folder, brings it back.
 type Process struct {
@@ -115,6 +120,10 @@ func (c Config) layout() Manifest {
 	}
 	for i := range c.Nodes {
 		argv := []string{c.Binary, "server", "--name", nameOf(Server, i), "--members", strings.Join(members, ",")}
+		if share := max(leastCores, runtime.NumCPU()/len(members)); share < runtime.NumCPU() {
+			// A garbage collection takes every core that it may, which would stall the other servers.
+			argv = append(argv, "--cores", strconv.Itoa(share))
+		}
 		add(Server, i, append(argv, c.ServerArgs...)...)
 	}
 	servers := strings.Join(m.Query, ",")
