@@ -1,0 +1,19 @@
+# The slowest dashboards
+
+**Problem.** With three servers on one machine, a dashboard's p99 was 12 to 17 ms, and with one server 7 to 8, at the same median of 2.2 ms.
+Three servers each answer a third of the queries, so it was not the work.
+
+**Garbage collection in the neighbours.** Go marks with every idle core. A server's 2.3 GB take 1.8 core-seconds or more, about every 25 s, and with three
+servers the machine is full for more than one request in a hundred. `vouch up` now gives each server a share of the cores, at least 12, so that
+eight backfilling shards leave room for queries. With 12 each, two stages of one run gave 9.0 and 5.0 ms, against 12.4 just before without it. That is thin
+evidence, on a shared machine; the alternated runs in [performance.md](../docs/performance.md) include it. It does nothing for servers on machines of their own.
+
+**The slowest panel.** A dashboard waits for its worst panel. Timed one by one on the largest service, range panels took under 1 ms once their points were kept,
+and `topk(5, sum by (instance) (...))` 2.3 to 3 ms: it named and sorted 900 hosts to show five. Only the series that can win are now named. The first try also
+dropped the losers when there was a tie for the last place, and a test showed other winners than from raw samples: Prometheus's heap settles ties by all that it has
+met. Steps with such a tie are left whole. The gain was not measured on its own.
+
+**When a server fails**, readers wait for nothing under leases (26 ms at p99 with one killed), and for the election behind barriers (1,141 ms); see
+[leases.md](leases.md). A paused server holds the requests that it has accepted, so there the client's patience is the p99.
+
+**Next.** Fewer pointers for the collector to follow. Most are the TSDB's, about ten for each series.
