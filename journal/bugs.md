@@ -186,3 +186,10 @@ current ledger, or after 30 s awake without one (`TestAThawedServerIsNotBlindUnl
 
 Prometheus's variance depends on the order of series, which was the order in which each server's storage had met them. Found by
 seed 4256, once the simulation's tolerance applied only between the two sources. The operand is now put in order, as for `topk`.
+
+## A pusher that stopped in mid-scrape was not missed in half of its groups
+
+The series of the unsent half lapsed, as if they had ended. Once the producer was absent it no longer counted against their groups,
+which were shown without it even at `min_coverage=1`, though it was named. Found by `withheld` in the `stragglers` scenario, when a
+hold fell between two halves. A lapsed series now leaves its groups only when its producer has gone on to a later scrape
+(`TestAPusherThatDiesInMidScrapeIsMissingFromAllItsGroups`).

@@ -34,3 +34,13 @@ func TestHistoryIsCompleteOnceItsMissingSamplesAreOverdue(t *testing.T) {
 	r.Advance(time.Second)
 	last.passes(t, "{} 3")
 }
+
+func TestAPusherThatDiesInMidScrapeIsMissingFromAllItsGroups(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	r.Push(querytest.Series(t, epoch-minute, 15*time.Second, `
+		x{instance="a",s="unsent"} 1x3
+		x{instance="a",s="sent"} 2x4`)...)
+	r.Declare(plan.Query{Expr: `sum(x{s="unsent"})`, Range: time.Hour})
+	r.Advance(time.Minute)
+	question{r, `sum(x{s="unsent"})`, epoch + 45_000, nil}.failsOnly(t, "complete", certificate.Incomplete, "")
+}

@@ -231,7 +231,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		if s.isMarker() {
 			flags |= stale
 		}
-		p.recatalog = p.recatalog || (state.flags^flags)&(stale|lapsed) != 0
+		p.recatalog = p.recatalog || (state.flags^flags)&(stale|gone) != 0
 		state.last, state.flags, p.through, in.news = s.T, flags, max(p.through, s.T), true
 	}
 }

@@ -67,7 +67,8 @@ type seriesFlags uint8
 const (
 	pushed seriesFlags = 1 << iota // its newest sample came from a third party
 	stale                          // its newest sample is a stale marker
-	lapsed                         // it has stopped while the producer has gone on
+	lapsed                         // it is overdue while the producer has gone on, and is not waited for
+	gone                           // it has lapsed, and not just because the producer stopped in mid-scrape
 )
 
 // A layout is a list of the producer's series that batches refer to by digest.
@@ -170,11 +171,14 @@ func (r *Roster) reseal(p *Producer, now int64) {
 			passedOver := p.through > mark && (usual > 0 || p.through > s.last+oneRound)
 			stopped = passedOver && now > next+overdue
 		}
-		if stopped && s.flags&lapsed == 0 {
+		if stopped {
 			s.flags |= lapsed
-			p.recatalog = true
 		}
 		if s.flags&lapsed != 0 {
+			if s.flags&gone == 0 && (s.flags&pushed == 0 || p.through > mark+usual) {
+				s.flags |= gone
+				p.recatalog = true
+			}
 			continue
 		}
 		seal, due = min(seal, mark), min(due, next)

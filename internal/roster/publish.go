@@ -57,7 +57,7 @@ func (p *Producer) catalog() *Catalog {
 	var common []labels.Label
 	for i, l := range p.names {
 		s := &p.series[i]
-		c.entries[i] = catalogEntry{s.added, metricHash(l.Get(model.MetricNameLabel)), s.flags&(stale|lapsed) == 0}
+		c.entries[i] = catalogEntry{s.added, metricHash(l.Get(model.MetricNameLabel)), s.flags&(stale|gone) == 0}
 		if i == 0 {
 			l.Range(func(l labels.Label) { common = append(common, l) })
 		}
