@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"reflect"
 	"slices"
@@ -114,7 +115,7 @@ func (c *checker) decode(q record.Query, reply record.Reply) (*answer, error) {
 // values requires the answer to be the oracle's, for one of the sets of writes that its cut may hold.
 func (c *checker) values(a *answer) {
 	var first error
-	for _, hidden := range c.possibleCuts(a) {
+	for hidden := range c.possibleCuts(a) {
 		want, err := c.oracle.eval(a.expr, a.grid, func(w *write) bool {
 			through, absent := a.through[w.producer.ID]
 			return !hidden[w] && !(absent && w.t > through) && !(w.producer.Pushes && w.sent.After(a.returned))
@@ -160,7 +161,7 @@ func (c *checker) repeated(a *answer) {
 // possibleCuts lists the sets of writes that an answer may rightly lack, although they are at or before
 // its watermark and no absence explains it. Those are writes that may have been in flight: late samples,
 // the second half of a scrape whose first is saved, and scrapes that two collectors raced to deliver.
-func (c *checker) possibleCuts(a *answer) []map[*write]bool {
+func (c *checker) possibleCuts(a *answer) iter.Seq[map[*write]bool] {
 	inFlight := func(w *write) bool { return !w.ackedBy(a.asked) && w.sent.Before(a.returned) }
 	queues := [][]*write{slices.DeleteFunc(slices.Clone(c.late), func(w *write) bool { return !inFlight(w) })}
 	for _, p := range a.feeders {
@@ -180,24 +181,25 @@ func (c *checker) possibleCuts(a *answer) []map[*write]bool {
 			queues = append(queues, queue)
 		}
 	}
+	return func(yield func(map[*write]bool) bool) { eachCut(queues, map[*write]bool{}, yield) }
+}
 
-	// Each queue is saved in order, so what is missing of it is a tail.
-	cuts := []map[*write]bool{nil}
-	for _, queue := range queues {
-		for _, cut := range cuts {
-			for from := range queue {
-				longer := map[*write]bool{}
-				for w := range cut {
-					longer[w] = true
-				}
-				for _, w := range queue[from:] {
-					longer[w] = true
-				}
-				cuts = append(cuts, longer)
-			}
-		}
+// eachCut hides every combination of the queues' tails in turn, since each queue is saved in order.
+// After an outage there are too many to list beforehand.
+func eachCut(queues [][]*write, hidden map[*write]bool, yield func(map[*write]bool) bool) bool {
+	if len(queues) == 0 {
+		return yield(hidden)
 	}
-	return cuts
+	rest, queue := queues[:len(queues)-1], queues[len(queues)-1]
+	more := eachCut(rest, hidden, yield)
+	for i := len(queue) - 1; more && i >= 0; i-- {
+		hidden[queue[i]] = true
+		more = eachCut(rest, hidden, yield)
+	}
+	for _, w := range queue {
+		delete(hidden, w)
+	}
+	return more
 }
 
 const overdue = 10 * time.Second
