@@ -198,3 +198,11 @@ hold fell between two halves. A lapsed series now leaves its groups only when it
 
 A collector that wakes from a freeze can seal the time in which it took no scrapes. If it is then absent again, those steps are
 shown, and `stragglers` demands that they be withheld. Whether the system or the check is wrong is open: see [final-check.md](final-check.md).
+
+## A collector sealed a freeze before it had scraped again
+
+`stragglers` woke a frozen host and froze it again within a millisecond. Its absent producer then counted as complete for 16 s after its
+newest sample, and 16 answers showed those steps at `min_coverage=1`. The record cannot show seals, but the code allows just that: on waking,
+the stream's timer can beat the scrape's. The seal was true, as no sample was ever taken, but a client sees only `through`. A stream that wakes
+over a second late now holds its seal for another second. Capping every seal at the last scrape plus its interval was simpler, but a removed
+target would then be absent, and page, until its stale markers came. The race is rare, so a passing run is weak evidence; the rule has a unit test.

@@ -52,13 +52,17 @@ func (s *stream) run() {
 	var (
 		stopping = s.set.stopping
 		retry    <-chan time.Time
+		stalled  stall
 		timer    = time.NewTimer(period)
 	)
 	defer timer.Stop()
 	for {
 		now, last := time.Now(), s.set.stopped()
 		scrapes, limit := s.set.collect(s.inbox)
-		timer.Reset(s.Advance(now, scrapes, limit, last))
+		if lower := stalled.limit(now, limit); s.outbox.scraping { // A limit would set an idle stream sealing.
+			limit = lower
+		}
+		timer.Reset(stalled.sleep(s.Advance(now, scrapes, limit, last)))
 		if ctx.Err() != nil && s.finished {
 			s.outbox.persist()
 			return
