@@ -79,6 +79,11 @@ in sums of histograms and in variances that overflow ([bugs.md](bugs.md)). Three
   80,000 expressions, after every example that we had written from the interface had passed. The last (seed 132): under an aggregation, the
   absent host's series that had ended was still inside a range, and was joined to one that had not. Such joins now count ended series too.
 
+## Dashboards from elsewhere
+
+`vouch plan explain` read the dashboards and rule files in VictoriaMetrics's repository, which are not in the corpus. All 470 queries that it could
+read were `summary`. It passed over the rest, with reasons: another query language, a variable with no saved value, or a rule file that Prometheus refuses.
+
 ## Can these tests fail?
 
 We seeded 12 one-line bugs in repair, backfill, the planner, a kernel, the memo, coverage and a check. Nine were caught at once.
