@@ -2,6 +2,7 @@
 
 Made by someone who had written none of the code, on clean copies of two commits. Each check ran once on each, side by side on one
 32-core machine (load average up to 51). `ef4647a` was meant to be the last. `364fca8` has the fix for what it showed.
+One more fix followed, and the fault suite was [run again](#after-the-last-fix).
 
 | check | `ef4647a` | `364fca8` |
 | --- | --- | --- |
@@ -20,12 +21,13 @@ Made by someone who had written none of the code, on clean copies of two commits
    with a test that failed before ([bugs.md](bugs.md)).
 2. **The checker did not finish `full-disk`.** It listed every combination of writes in flight before it tried the first, and was
    stopped after six minutes, at over 5 GB. Since `9c4112e` it tries the same combinations one at a time. The same record then passed
-   in 3 s. Nobody else has read that change yet.
-3. **Open: `stragglers` still fails `withheld`**, in 16 answers. A frozen host was woken and frozen again within a millisecond. It took
+   in 3 s. A second reader found it as strict (below).
+3. **`stragglers` failed `withheld` again**, in 16 answers. A frozen host was woken and frozen again within a millisecond. It took
    no scrape for 16 s, and then one that was not saved until later. Steps inside those 16 s were shown at `min_coverage=1`, with the host named as
    absent, and later ones were withheld. It seems to have sent a seal without samples as it woke, which the record cannot show.
    Vouch holds an absent producer complete up to its seal, and the check only up to `through`, its newest sample. No value was wrong and
-   no sample lacking, so the check may be too strict; but a client cannot see a seal. Neither was changed, and the run was not repeated.
+   no sample lacking, so the check may be too strict; but a client cannot see a seal. The system was fixed in `eb3eca0`
+   ([bugs.md](bugs.md)), and the check left as it was.
 
 ## Passed, but worth knowing
 
@@ -36,3 +38,22 @@ Made by someone who had written none of the code, on clean copies of two commits
   ten-minute backfill (`-long`), or power loss, last tried at `e736226` ([real-machines.md](real-machines.md)).
 
 Reading the checks beforehand found two more bugs, in `VouchBlind` and `stddev`: see [alerts.md](alerts.md) and [simulation.md](simulation.md).
+
+## After the last fix
+
+Someone else, who had written none of the code or the checks, ran `tools/faults -parallel 10` once on a clean copy of `a77829b`.
+**All 28 scenarios passed**, `stragglers` and `full-disk` among them. The race behind failure 3 is rare, so one pass is weak evidence
+for its fix. The table's other checks were not repeated.
+
+- With one server lost, an ack took at most 6.3 s, and at least 99.1% of recurring questions were answered from summaries.
+- In `write-storm` an ack took 27.8 s, and the watermark was 31 s old at p99. In `full-disk`, 28.7 s and 34 s, with 84% from summaries.
+
+The same person read two changes to the checker. These verdicts come from reading alone.
+
+| change | at least as strict? |
+| --- | --- |
+| `9c4112e`: cuts one at a time | Yes, the same. It tries every combination of the queues' tails and no other, with no cap, and fails if none fits. |
+| `161c624`: an old cut must equal the first answer | Stricter: it only adds a check. |
+| `161c624`: scrapes just before a twin starts | Stricter in today's scenarios. But an answer given after a twin starts no longer vouches for any earlier scrape, so a scenario that also killed the first collector, or harmed its spool, could excuse more than before. `twins` does neither. |
+| `161c624`: a withheld stretch at every step | Stricter for a stretch that runs forwards from one step to another, as Vouch's do. **Not for a malformed one**: an end between steps, or a stretch that ends before it starts, used to be tested and now is not. Every withheld step is still checked. |
+| `161c624`: the largest entry, flipped lengths, OpenTelemetry's counter | Stricter: a harder input, more bits, one more assertion. |
