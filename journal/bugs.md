@@ -194,11 +194,6 @@ which were shown without it even at `min_coverage=1`, though it was named. Found
 hold fell between two halves. A lapsed series now leaves its groups only when its producer has gone on to a later scrape
 (`TestAPusherThatDiesInMidScrapeIsMissingFromAllItsGroups`).
 
-## Not fixed: an absent host is held complete past its newest sample
-
-A collector that wakes from a freeze can seal the time in which it took no scrapes. If it is then absent again, those steps are
-shown, and `stragglers` demands that they be withheld. Whether the system or the check is wrong is open: see [final-check.md](final-check.md).
-
 ## A collector sealed a freeze before it had scraped again
 
 `stragglers` woke a frozen host and froze it again within a millisecond. Its absent producer then counted as complete for 16 s after its
