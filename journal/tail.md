@@ -5,8 +5,10 @@ Three servers each answer a third of the queries, so it was not the work.
 
 **Garbage collection in the neighbours.** Go marks with every idle core. A server's 2.3 GB take 1.8 core-seconds or more, about every 25 s, and with three
 servers the machine is full for more than one request in a hundred. `vouch up` now gives each server a share of the cores, at least 12, so that
-eight backfilling shards leave room for queries. With 12 each, two stages of one run gave 9.0 and 5.0 ms, against 12.4 just before without it. That is thin
-evidence, on a shared machine; the alternated runs in [performance.md](../docs/performance.md) include it. It does nothing for servers on machines of their own.
+eight backfilling shards leave room for queries. With 12 each, two stages of one run gave 9.0 and 5.0 ms, against 12.4 just before without it. **The alternated runs did not bear that out.** On a quiet
+machine the p99 was 16.9, 12.8 and 12.8 ms before this change and the last of [memory.md](memory.md), and 17.7, 11.6 and 15.2 after. The slowest dashboard went from 36-54 ms to
+138-217. The suspects are the smaller share of cores, and the forced collection that returns free pages. They have not been told apart, and either may have to go.
+The share does nothing for servers on machines of their own.
 
 **The slowest panel.** A dashboard waits for its worst panel. Timed one by one on the largest service, range panels took under 1 ms once their points were kept,
 and `topk(5, sum by (instance) (...))` 2.3 to 3 ms: it named and sorted 900 hosts to show five. Only the series that can win are now named. The first try also
