@@ -19,7 +19,13 @@ so the times are pessimistic. [performance.md](../docs/performance.md) has the s
 | plan active and backfilled in | 37 s |
 | checked answers | 400 of 400 right; no sample lost or doubled |
 
-It held this scale with room to spare. Twice the scale was not tried on the shared machine.
+## The largest scale that it held
 
-Where a server's 2.0 cores went: 52% reading each producer's last minutes back out of the TSDB at every step, 9% the
+`--scale 0.25`, the same commit, one run of 60 s on an otherwise quiet machine: 10,000 hosts, 375,000 samples/s and 1,336 queries/s took
+12.5 cores and 40.9 GiB. A dashboard took 2.5 / 53 ms at p50 / p99, and an ack 720 ms at p99. 99.95% of recurring answers came from summaries,
+100 of 100 checked were right, and no sample was lost or doubled. Twice that was not tried: three copies of its hour would not fit the disk.
+
+## Where it went
+
+A server's 2.0 cores, at one eighth of the fleet: 52% reading each producer's last minutes back out of the TSDB at every step, 9% the
 log, 8% appending, 7% garbage collection, 7% evaluating, 4% answering queries.
