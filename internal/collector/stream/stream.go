@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/batch"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/pause"
 )
 
 // A stream gives a sequencer its clock and its network. It belongs to the goroutine that runs it.
@@ -124,7 +125,7 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 }
 
 func (s *stream) fetchPlan(ctx context.Context, tag uint64) {
-	uplink.Sleep(ctx, uplink.Jitter(fetchDelay))
+	pause.For(ctx, uplink.Jitter(fetchDelay))
 	encoded, err := s.set.cluster.Plan(ctx, s.producer)
 	s.plans <- fetchedPlan{tag, encoded, err}
 }

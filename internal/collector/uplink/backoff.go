@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 )
@@ -28,11 +27,3 @@ func (b *Backoff) Failing() bool { return b.delay > 0 }
 
 // Jitter returns between a half and one and a half times d, so that a fleet does not act in step.
 func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
-
-// Sleep waits for d, or until ctx ends.
-func Sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}

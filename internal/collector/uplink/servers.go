@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"vouch/internal/pause"
 )
 
 // refreshEvery is about how often the list of servers is fetched again.
@@ -107,13 +109,13 @@ func (u *Uplink) discover(ctx context.Context) {
 		err := u.exchange(ctx, u.servers.fromFirst(), "/internal/v1/cluster", nil, u.learn)
 		if err == nil {
 			backoff.Reset()
-			Sleep(ctx, Jitter(refreshEvery))
+			pause.For(ctx, Jitter(refreshEvery))
 			continue
 		}
 		if !backoff.Failing() && ctx.Err() == nil {
 			u.logger.Warn("cannot reach the cluster; still trying", "err", err)
 		}
-		Sleep(ctx, backoff.Next())
+		pause.For(ctx, backoff.Next())
 	}
 }
 

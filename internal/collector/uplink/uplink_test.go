@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"vouch/internal/batch"
+	"vouch/internal/pause"
 )
 
 // A network serves the hosts a, b and c in process, so that the tests can run on a fake clock.
@@ -59,7 +60,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 		n.requests = append(n.requests, req.URL.Host)
 	}
 	n.mu.Unlock()
-	if Sleep(req.Context(), c.delay); req.Context().Err() != nil {
+	if pause.For(req.Context(), c.delay); req.Context().Err() != nil {
 		return nil, req.Context().Err()
 	}
 	w := httptest.NewRecorder()
