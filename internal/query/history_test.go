@@ -56,6 +56,9 @@ func TestOldStepsFollowLateSamplesAndLongerRanges(t *testing.T) {
 				return querytest.Flatten(a.Value)
 			}
 			got, want := ask(certificate.Summary), ask(certificate.Exact)
+			if i > 5 && len(want) == 0 {
+				t.Fatalf("minute %d: %s is empty, so nothing is compared", i, expr)
+			}
 			if wrong := got.Differences(want, 0); len(wrong) > 0 {
 				t.Fatalf("minute %d: %s: %d numbers differ, such as %s", i, expr, len(wrong), got.Describe(want, wrong[0]))
 			}
