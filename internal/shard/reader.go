@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/engine"
+	"vouch/internal/roster"
+)
+
+// A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
+// first four methods are always local. Any goroutine may call them all.
+type Reader interface {
+	Position() uint64
+	Roster() *roster.Roster
+	Status() Status
+	Budget() Budget
+
+	At(position uint64, through int64) storage.Queryable
+	Latest() storage.Queryable
+	Evaluate(context.Context, Evaluation) (promql.Matrix, annotations.Annotations, error)
+}
+
+// Readers converts a list of shards.
+func Readers(shards []*Shard) []Reader {
+	readers := make([]Reader, len(shards))
+	for i, s := range shards {
+		readers[i] = s
+	}
+	return readers
+}
+
+// An Evaluation is an expression to run on one shard's raw samples, as At gives them.
+type Evaluation struct {
+	Position   uint64
+	Through    int64
+	Expr       parser.Expr
+	Grid       engine.Grid
+	Lookback   time.Duration
+	MaxSamples int
+}
+
+// Evaluate runs an evaluation.
+func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, annotations.Annotations, error) {
+	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples}
+	value, notes, err := engine.Eval(ctx, e.Expr, e.Grid, in)
+	if err != nil {
+		return nil, nil, err
+	}
+	return engine.ToMatrix(value), notes, nil
+}
