@@ -20,10 +20,15 @@ import (
 	"vouch/internal/rule"
 )
 
-// RecheckFor is how long a decision is checked against late samples.
-const RecheckFor = 15 * 60_000
+const (
+	// RecheckFor is how long a decision is checked against late samples.
+	RecheckFor = 15 * 60_000
+	// pagesWithin is how far a rule may be behind, and still page.
+	pagesWithin = 15 * 60_000
+)
 
-// A Decision is what a server saw when it evaluated a rule.
+// A Decision is what a server saw when it evaluated a rule. It holds for all the steps after After
+// up to Step, which are several only if they are Lost, or nothing happened at them.
 type Decision struct {
 	Rule rule.ID `json:"r"`
 	// After is the step that it follows. It is void unless that is the rule's last.
@@ -35,11 +40,16 @@ type Decision struct {
 	Refused string `json:",omitempty"`
 	// Withheld is set if the answer left out groups for lack of producers, or was refused for that.
 	Withheld bool `json:",omitempty"`
+	// Lost is set if it was refused because the samples are no longer retained.
+	Lost bool `json:",omitempty"`
 
 	True     []Instance `json:",omitempty"`
 	Unknown  []uint64   `json:",omitempty"` // sorted keys of the rule's alerts that are in withheld groups
 	Evidence *Evidence  `json:",omitempty"` // nil if no alert is concerned
 }
+
+// Calm reports whether the step was seen in full, and no alert was concerned.
+func (d *Decision) Calm() bool { return d.Refused == "" && !d.Withheld && d.Evidence == nil }
 
 // An Instance is one result of a rule's expression, with the rule's templates expanded.
 type Instance struct {
@@ -69,12 +79,17 @@ type Alert struct {
 
 	ActiveAt int64
 	FiredAt  int64 `json:",omitempty"` // 0 while it is pending
+	// Held is set if it fired at a step that was long past, until its rule has caught up. Nobody is paged for history.
+	Held bool `json:",omitempty"`
 
 	Paused       int64 `json:",omitempty"` // the time since ActiveAt that does not count towards `for`
 	TrueSince    int64 `json:",omitempty"` // 0 unless its last step was true,
 	FalseSince   int64 `json:",omitempty"` // or false; this one is moved on by pauses
 	UnknownSince int64 `json:",omitempty"`
 }
+
+// Pages reports whether Alertmanager is told of the alert.
+func (a *Alert) Pages() bool { return a.FiredAt != 0 && !a.Held }
 
 // Phase is "pending" or "firing".
 func (a *Alert) Phase() string {
@@ -106,15 +121,26 @@ type State struct {
 	Withheld   bool    `json:",omitempty"`
 	BlindSince int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
 	Alerts     []Alert `json:",omitempty"`
+	Lost       Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
 
 	// What was decided in the last RecheckFor, beyond what the alerts say.
 	Runs   []Run  `json:",omitempty"`
 	Unsure []Span `json:",omitempty"`
 }
 
-// next returns the state after a decision, and the alerts that it made fire and end.
-func (s *State) next(r *rule.Rule, d *Decision) (_ *State, fired, ended []Alert) {
-	n := &State{Last: d.Step, Since: s.Since, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld}
+// After returns the state that a decision would lead to, from which to decide the following step.
+func (s *State) After(r *rule.Rule, d *Decision) *State {
+	n, _, _ := s.next(r, d, d.Step)
+	return n
+}
+
+// next returns the state after a decision that is committed now, and the alerts that it made page and end.
+func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, ended []Alert) {
+	n := &State{Last: d.Step, Since: s.Since, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost}
+	if d.Lost {
+		n.Lost = Span{r.Next(s.Last), d.Step}
+	}
+	recent := now-r.Group.Offset-r.Next(d.Step) < pagesWithin
 	n.remember(s, d)
 	holds := make(map[uint64]*Instance, len(d.True))
 	for i := range d.True {
@@ -122,7 +148,10 @@ func (s *State) next(r *rule.Rule, d *Decision) (_ *State, fired, ended []Alert)
 	}
 	keep := func(a Alert) {
 		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For {
-			a.FiredAt = d.Step
+			a.FiredAt, a.Held = d.Step, true
+		}
+		if a.Held && recent {
+			a.Held = false
 			fired = append(fired, a)
 		}
 		n.Alerts = append(n.Alerts, a)

@@ -76,7 +76,7 @@ var advice = map[Cause]string{
 }
 
 // Alert returns the one alert that stands for all the blind rules.
-func (b Blindness) Alert() Alert {
+func (b Blindness) Alert(externalURL string) Alert {
 	var names []string
 	for _, r := range b.Rules {
 		names = append(names, r.Name)
@@ -86,6 +86,7 @@ func (b Blindness) Alert() Alert {
 		Annotations: labels.FromStrings(
 			"summary", fmt.Sprintf("Rules that have been blind for %d minutes or more: %d.", BlindAfter/60_000, b.Count),
 			"description", fmt.Sprintf("They include %s. Their alerts neither fire nor resolve. %s", strings.Join(names, ", "), advice[b.Cause]),
+			"runbook_url", externalURL+"/runbook/VouchBlind",
 		),
 		Value: strconv.FormatFloat(float64(b.Count), 'e', -1, 64),
 	}}

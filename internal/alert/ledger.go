@@ -17,13 +17,15 @@ const (
 
 // A Record is an entry of the stream. An empty one is a barrier.
 type Record struct {
-	// Server, if set, is alive. Able says that it is fit to evaluate rules too.
-	Server string `json:",omitempty"`
-	Able   bool   `json:",omitempty"`
+	// Server, if set, is alive unless it is Leaving. Able says that it is fit to evaluate rules too.
+	Server  string `json:",omitempty"`
+	Able    bool   `json:",omitempty"`
+	Leaving bool   `json:",omitempty"`
 
 	Edit        *Edit        `json:",omitempty"`
 	Decisions   []Decision   `json:",omitempty"`
 	Corrections []Correction `json:",omitempty"`
+	Mismatch    *Mismatch    `json:",omitempty"`
 }
 
 // An Edit changes the rule files.
@@ -60,6 +62,7 @@ type Ledger struct {
 	States      map[rule.ID]*State
 	Ended       []*Episode // oldest first, like Corrections
 	Corrections []Correction
+	Mismatch    *Mismatch `json:",omitempty"` // the last
 	Servers     map[string]Server
 	Began       int64 // since when there have been alerting rules, and so heartbeats
 
@@ -96,7 +99,7 @@ func (l *Ledger) Rules() *rule.Set { return l.rules }
 // Effects are what a record did.
 type Effects struct {
 	Decided   int          // steps
-	Skipped   int          // steps that a decision passed over
+	Lost      int          // steps
 	Notify    []*Episode   // alerts that fired, and firing ones that ended
 	Corrected []Correction // that were not known before
 }
@@ -105,7 +108,10 @@ type Effects struct {
 func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	l.Position, l.Now = position, max(l.Now, logTime)
 	if r.Server != "" {
-		l.Servers[r.Server] = l.Servers[r.Server].beat(l.Now, r.Able)
+		l.hear(r)
+	}
+	if r.Mismatch != nil {
+		l.noteMismatch(*r.Mismatch)
 	}
 	if r.Edit != nil && r.Edit.Basis == l.Edited() {
 		l.edit(r.Edit, &e)
@@ -127,10 +133,13 @@ func (l *Ledger) decide(d *Decision, e *Effects) {
 	if r == nil || d.After != s.Last || d.Step <= s.Last {
 		return
 	}
-	next, fired, ended := s.next(r, d)
+	next, fired, ended := s.next(r, d, l.Now)
 	l.States[d.Rule] = next
-	e.Decided++
-	e.Skipped += int(max(0, d.Step-r.Next(s.Last)) / r.Group.Interval)
+	if steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval); d.Lost {
+		e.Lost += steps
+	} else {
+		e.Decided += steps
+	}
 	for _, a := range fired {
 		e.Notify = append(e.Notify, EpisodeOf(r, a))
 	}
@@ -141,7 +150,7 @@ func (l *Ledger) end(r *rule.Rule, alerts []Alert, at int64, e *Effects) {
 	for _, a := range alerts {
 		episode := EpisodeOf(r, a)
 		episode.EndedAt = at
-		if l.Ended = append(l.Ended, episode); a.FiredAt != 0 {
+		if l.Ended = append(l.Ended, episode); a.Pages() {
 			e.Notify = append(e.Notify, episode)
 		}
 	}

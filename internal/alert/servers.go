@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +13,8 @@ const (
 	// Silence is how long after its last record a server loses its rules to the others.
 	Silence = 3000
 	maxGaps = 32
+	// forgetAfter keeps servers that have been replaced from piling up.
+	forgetAfter = 24 * 3600_000
 )
 
 // A Server is what the stream shows of one.
@@ -19,6 +22,17 @@ type Server struct {
 	First, Heard int64
 	Able         bool
 	Gaps         []Span `json:",omitempty"` // when it was taken for dead
+}
+
+func (l *Ledger) hear(r *Record) {
+	s, known := l.Servers[r.Server]
+	if !known {
+		maps.DeleteFunc(l.Servers, func(_ string, s Server) bool { return s.Heard < l.Now-forgetAfter })
+	}
+	if s = s.beat(l.Now, r.Able); r.Leaving {
+		s.Heard -= Silence + 1 // The others need not wait for it.
+	}
+	l.Servers[r.Server] = s
 }
 
 func (s Server) beat(now int64, able bool) Server {

@@ -87,7 +87,7 @@ func New(cfg Config) *API {
 	mux.Handle("DELETE /api/v1/plan/sets/{name}", a.once(deleteSet))
 
 	mux.Handle("GET /api/v1/rules", a.anywhere(withLedger(listRules)))
-	mux.Handle("GET /api/v1/alerts", a.anywhere(withLedger(listAlerts)))
+	mux.Handle("GET /api/v1/alerts", a.anywhere(listAlerts))
 	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
 	mux.Handle("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
 	mux.Handle("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))

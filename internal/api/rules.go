@@ -42,7 +42,7 @@ type Rule struct {
 	*Alerting
 }
 
-// Alerting is what only an alerting rule has. Its last two fields are Vouch's own.
+// Alerting is what only an alerting rule has. Its last three fields are Vouch's own.
 type Alerting struct {
 	State         string        `json:"state"`
 	Duration      float64       `json:"duration"`
@@ -52,6 +52,13 @@ type Alerting struct {
 
 	Server     string    `json:"server"`
 	BlindSince time.Time `json:"blindSince,omitzero"`
+	LostSteps  Steps     `json:"lostSteps,omitzero"` // the last that were missed, and lay beyond the retention
+}
+
+// Steps are a rule's from one to another, both included.
+type Steps struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }
 
 // An Alert is Prometheus's, but for its last field.
@@ -135,6 +142,7 @@ func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) Ru
 	described.Alerting = &Alerting{
 		State: "inactive", Duration: certificate.Seconds(r.For), KeepFiringFor: certificate.Seconds(r.KeepFiringFor),
 		Annotations: r.Annotations, Alerts: []Alert{}, Server: alert.Owner(r.ID, servers), BlindSince: when(s.BlindSince),
+		LostSteps: Steps{when(s.Lost.From), when(s.Lost.To)},
 	}
 	if !s.Decided {
 		described.Health = "unknown"
@@ -164,10 +172,14 @@ func when(ms int64) time.Time {
 	return time.UnixMilli(ms).UTC()
 }
 
-func listAlerts(c *call, l *alert.Ledger) error {
+func listAlerts(ctx context.Context, c *call, b *Backend) error {
+	l, err := b.Ruler.Current(ctx)
+	if err != nil {
+		return err
+	}
 	all := []Alert{}
-	if b := l.Blindness(time.Now().UnixMilli()); b.Cause != "" {
-		all = append(all, describeAlert(b.Alert()))
+	for _, a := range b.Ruler.BuiltinAlerts(l) {
+		all = append(all, describeAlert(a))
 	}
 	for _, r := range l.Rules().Rules {
 		if !r.Records {

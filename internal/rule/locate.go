@@ -1,9 +1,13 @@
 package rule
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
+	"sort"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -11,69 +15,112 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// An outline is where things are in a rule file. Prometheus reports some mistakes without a line,
-// such as bad templates and durations, and groups with one name.
+// An outline is where things are in a rule file. Prometheus reports many mistakes without a line.
 type outline struct {
-	Groups []struct {
-		Name, Interval yaml.Node
-		Offset         yaml.Node `yaml:"query_offset"`
-		Rules          []yaml.Node
-	}
+	Groups []placed[groupOutline]
+}
+
+type groupOutline struct {
+	Name, Interval yaml.Node
+	Offset         yaml.Node `yaml:"query_offset"`
+	Labels         map[string]yaml.Node
+	Rules          []placed[ruleOutline]
+}
+
+type ruleOutline struct {
+	For  yaml.Node
+	Keep yaml.Node `yaml:"keep_firing_for"`
+}
+
+// placed is an element of a list, with its own position.
+type placed[T any] struct {
+	node *yaml.Node
+	has  T
+}
+
+func (p *placed[T]) UnmarshalYAML(n *yaml.Node) error {
+	p.node = n
+	return n.Decode(&p.has)
 }
 
 func outlineOf(content []byte) (o outline) {
-	_ = yaml.Unmarshal(content, &o) // What cannot be read has no position.
+	if yaml.Unmarshal(content, &o) != nil {
+		return outline{} // Prometheus cannot read it either, and says why.
+	}
 	return o
 }
 
-func at(n yaml.Node) string { return fmt.Sprintf("%d:%d: ", n.Line, n.Column) }
+func at(n *yaml.Node) string { return fmt.Sprintf("%d:%d: ", n.Line, n.Column) }
 
-var positioned = regexp.MustCompile(`^[1-9]\d*:\d+: |^yaml: `)
+var positioned = regexp.MustCompile(`^[1-9]\d*:\d+: |^yaml: line \d|^yaml: unmarshal errors:\n  line \d`)
 
-func (o outline) locate(errs []error) error {
+// locate makes one error of a file's mistakes, in which each starts with where it is.
+func locate(content []byte, errs []error) error {
 	const most = 20
+	o := outlineOf(content)
 	if own := o.mistakes(); len(own) > 0 {
 		errs = own
 	}
-	errs = errs[:min(len(errs), most)]
+	// Prometheus reads the file twice, and so meets bad YAML twice.
+	errs = slices.CompactFunc(errs[:min(len(errs), most)], func(a, b error) bool { return a.Error() == b.Error() })
 	for i, err := range errs {
-		if positioned.MatchString(err.Error()) {
-			continue
-		}
-		in, inRule := errors.AsType[*rulefmt.Error](err)
-		for _, g := range o.Groups {
-			if inRule && g.Name.Value == in.Group && in.Rule <= len(g.Rules) {
-				errs[i] = errors.New(at(g.Rules[in.Rule-1]) + strings.TrimPrefix(err.Error(), "0:0: "))
-			}
+		if !positioned.MatchString(err.Error()) {
+			errs[i] = errors.New(o.place(content, err) + strings.ReplaceAll(err.Error(), "0:0: ", ""))
 		}
 	}
 	return errors.Join(errs...)
 }
 
+func (o outline) place(content []byte, err error) string {
+	if in, ok := errors.AsType[*rulefmt.Error](err); ok {
+		for _, g := range o.Groups {
+			if g.has.Name.Value == in.Group && in.Rule <= len(g.has.Rules) {
+				return at(g.has.Rules[in.Rule-1].node)
+			}
+		}
+	}
+	return fmt.Sprintf("%d:1: ", firstLineWith(content, err))
+}
+
+// firstLineWith finds the shortest beginning of the file that has a mistake. That places any, even
+// those of YAML itself, such as an unknown anchor or a control character.
+func firstLineWith(content []byte, mistake error) int {
+	lines := slices.Collect(bytes.Lines(content))
+	return 1 + sort.Search(len(lines)-1, func(i int) bool {
+		_, errs := parse(slices.Concat(lines[:i+1]...))
+		return slices.ContainsFunc(errs, func(err error) bool { return err.Error() == mistake.Error() })
+	})
+}
+
 // mistakes finds again those whose errors do not even name their rule.
 func (o outline) mistakes() (errs []error) {
+	report := func(n *yaml.Node, format string, args ...any) {
+		errs = append(errs, errors.New(at(n)+fmt.Sprintf(format, args...)))
+	}
 	duration := func(nodes ...yaml.Node) {
 		for _, n := range nodes {
 			if err := n.Decode(new(model.Duration)); err != nil && !n.IsZero() {
-				errs = append(errs, fmt.Errorf("%s%w", at(n), err))
+				report(&n, "%v", err)
 			}
 		}
 	}
 	seen := map[string]bool{}
-	for _, g := range o.Groups {
-		if seen[g.Name.Value] {
-			errs = append(errs, fmt.Errorf("%sthe file has another group named %q", at(g.Name), g.Name.Value))
+	for _, group := range o.Groups {
+		g, name := group.has, ""
+		if err := g.Name.Decode(&name); err == nil && name == "" {
+			report(group.node, "the group needs a name")
+		} else if err == nil && seen[name] {
+			report(&g.Name, "the file has another group named %q", name)
 		}
-		seen[g.Name.Value] = g.Name.Value != ""
+		seen[name] = name != ""
 		duration(g.Interval, g.Offset)
-		for _, node := range g.Rules {
-			var r struct {
-				For  yaml.Node
-				Keep yaml.Node `yaml:"keep_firing_for"`
+		for _, label := range slices.Sorted(maps.Keys(g.Labels)) {
+			if n := g.Labels[label]; !model.UTF8Validation.IsValidLabelName(label) || label == model.MetricNameLabel {
+				report(&n, "group %q: invalid label name: %q", name, label)
 			}
-			if node.Decode(&r) == nil {
-				duration(r.For, r.Keep)
-			}
+		}
+		for _, r := range g.Rules {
+			duration(r.has.For, r.has.Keep)
 		}
 	}
 	return errs

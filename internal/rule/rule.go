@@ -43,6 +43,7 @@ type Spec struct {
 	Name          string
 	Records       bool `json:",omitempty"`
 	Expr          string
+	Line          int           `json:",omitempty"`
 	For           int64         `json:",omitempty"`
 	KeepFiringFor int64         `json:",omitempty"`
 	Labels        labels.Labels `json:",omitzero"`
@@ -51,25 +52,26 @@ type Spec struct {
 
 // Parse checks a rule file. Its error has a line for each mistake, which starts with where it is.
 func Parse(content []byte) (File, error) {
-	parsed, errs := rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{}, slog.New(slog.DiscardHandler))
+	parsed, errs := parse(content)
 	if len(errs) > 0 {
-		return File{}, outlineOf(content).locate(errs)
+		return File{}, locate(content, errs)
 	}
 	var f File
+	places := outlineOf(content).Groups
 	for i, g := range parsed.Groups {
 		group := Group{Name: g.Name, Interval: cmp.Or(millis(g.Interval), plan.BaseStep.Milliseconds()), Limit: g.Limit}
 		if g.QueryOffset != nil {
 			group.Offset = millis(*g.QueryOffset)
 		}
 		if group.Interval < plan.MinStep.Milliseconds() {
-			return File{}, fmt.Errorf("%sgroup %q: the interval must be at least %s", at(outlineOf(content).Groups[i].Name), g.Name, plan.MinStep)
+			return File{}, fmt.Errorf("%sgroup %q: the interval must be at least %s", at(&places[i].has.Name), g.Name, plan.MinStep)
 		}
-		for _, r := range g.Rules {
+		for j, r := range g.Rules {
 			all := map[string]string{}
 			maps.Copy(all, g.Labels)
 			maps.Copy(all, r.Labels)
 			group.Rules = append(group.Rules, Spec{
-				Name: cmp.Or(r.Alert, r.Record), Records: r.Record != "", Expr: r.Expr,
+				Name: cmp.Or(r.Alert, r.Record), Records: r.Record != "", Expr: r.Expr, Line: places[i].has.Rules[j].node.Line,
 				For: millis(r.For), KeepFiringFor: millis(r.KeepFiringFor),
 				Labels: labels.FromMap(all), Annotations: labels.FromMap(r.Annotations),
 			})
@@ -77,6 +79,10 @@ func Parse(content []byte) (File, error) {
 		f.Groups = append(f.Groups, group)
 	}
 	return f, nil
+}
+
+func parse(content []byte) (*rulefmt.RuleGroups, []error) {
+	return rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{}, slog.New(slog.DiscardHandler))
 }
 
 func millis(d model.Duration) int64 { return time.Duration(d).Milliseconds() }

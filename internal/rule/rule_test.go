@@ -24,6 +24,46 @@ func TestABadFileIsRefusedWithItsLine(t *testing.T) {
 	f("  - alert: A\n    expr: up\n    for: soon", "8:10: ")
 	f("- name: g\n  rules: []", "6:")
 	f("- name: h\n  interval: 10ms\n  rules: []", "6:9: ")
+
+	// One of each of the other ways in which Prometheus refuses a group,
+	f("- rules: []", "6:3: ")
+	f("- name: h\n  labels:\n    a: b\n    __name__: c", "9:15: ")
+	f("- name: h\n  labels: {'': c}", "7:16: ")
+	f("- name: h\n  labels:\n    a: !!binary /w==\n  rules: []", "8:1: invalid label value")
+	f("- name: h\n  query_offset: -1m", "7:17: ")
+	f("- name: h\n  limit: few", "line 7")
+	f("- name: h\n  name: i", "line 7")
+	// a rule,
+	f("  - {alert: A, record: a, expr: up}", "6:24: ")
+	f("  -\n  - expr: up", "7:5: ")
+	f("  - {record: a, expr: up, annotations: {a: b}}", "6:14: ")
+	f("  - {record: a, expr: up, for: 1m}", "6:14: ")
+	f("  - {record: a, expr: up, keep_firing_for: 1m}", "6:14: ")
+	f("  - {record: 'a{}', expr: up}", "6:14: ")
+	f("  - {record: !!binary /w==, expr: up}", "6:14: ")
+	f("  - {alert: A, expr: up, labels: {__name__: b}}", "6:5: ")
+	f("  - {alert: A, expr: up, labels: {a: !!binary /w==}}", "6:5: ")
+	f("  - {alert: A, expr: up, annotations: {'': b}}", "6:5: ")
+	f("  - {alert: A, expr: up, annotations: {a: '{{'}}", "6:5: ")
+	f("  - {alert: A, expr: up, keep_firing_for: [1m]}", "6:43: ")
+	// and its YAML.
+	const more = "\n  - {alert: B, expr: up}\n  - {alert: C, expr: up}"
+	f("  - *nowhere"+more, "6:1: ")
+	f("  - {alert: A\x01, expr: up}"+more, "6:1: ")
+	f("  - {alert: A\xff, expr: up}"+more, "6:1: ")
+	f("  - {alert: !!binary '?', expr: up}"+more, "6:1: ")
+	f("  - {alert: !!int A, expr: up}"+more, "6:1: ")
+	f("  - {<<: 1}"+more, "6:1: ")
+}
+
+func FuzzEveryRefusalHasALine(f *testing.F) {
+	f.Add("groups:\n- name: g\n  interval: 1m\n  labels: &l {a: b}\n  rules:\n  - {alert: A, expr: up, for: 1m, labels: *l}\n  - <<: {record: a}\n    expr: up\n")
+	f.Add("groups: [a: b: c")
+	f.Fuzz(func(t *testing.T, content string) {
+		if _, err := Parse([]byte(content)); err != nil && !positioned.MatchString(err.Error()) {
+			t.Errorf("%q: %v", content, err)
+		}
+	})
 }
 
 func TestExamplesLoad(t *testing.T) {

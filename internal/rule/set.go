@@ -23,6 +23,11 @@ type Rule struct {
 // Next returns the rule's first step after t. Steps are the multiples of its interval.
 func (r *Rule) Next(t int64) int64 { return t - t%r.Group.Interval + r.Group.Interval }
 
+// Place says where the rule is written.
+func (r *Rule) Place() string {
+	return fmt.Sprintf("%s: line %d: group %q, rule %q", r.File, r.Line, r.Group.Name, r.Name)
+}
+
 // A Set is all of a cluster's rules. It never changes.
 type Set struct {
 	Files    map[string]File
@@ -72,7 +77,7 @@ func (s *Set) With(put map[string]File, remove []string) *Set {
 func (s *Set) Check() error {
 	for _, r := range s.Rules {
 		if _, err := s.Views.Expand(r.Expr); err != nil {
-			return fmt.Errorf("%s: group %q, rule %q: %w", r.File, r.Group.Name, r.Name, err)
+			return fmt.Errorf("%s: %w", r.Place(), err)
 		}
 	}
 	return nil

@@ -9,20 +9,25 @@ import (
 
 const (
 	heartbeatEvery = 750 * time.Millisecond
-	commitTimeout  = 10 * time.Second
-	// maxRecord bounds the decisions and instances of a record, but for its last decision's.
+	// recordEvery bounds the records, each of which is synced three times and applied by every server.
+	recordEvery   = 50 * time.Millisecond
+	commitTimeout = 10 * time.Second
+	leaveTimeout  = time.Second
+	// maxRecord bounds the decisions and instances of a record, but for its last rule's.
 	maxRecord = 10_000
 )
 
 // commit appends the decisions that have gathered while its last record was on its way. Every record
 // is a heartbeat too.
 func (r *Ruler) commit(ctx context.Context) {
+	defer r.leave(ctx)
 	var batch []*slot
 	for failing := false; r.awaitAlerting(ctx); {
 		record := alert.Record{Server: r.cfg.Name, Able: r.cfg.Able() && !r.sightless.Load()}
 		for _, s := range batch {
-			record.Decisions = append(record.Decisions, s.decision)
+			record.Decisions = append(record.Decisions, s.decisions...)
 		}
+		sent := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, commitTimeout)
 		_, err := r.write(attempt, record)
 		cancel()
@@ -31,7 +36,17 @@ func (r *Ruler) commit(ctx context.Context) {
 		}
 		failing = err != nil
 		r.settle(batch, !failing)
+		sleep(ctx, recordEvery-time.Since(sent), nil)
 		batch = r.gather(ctx, batch[:0])
+	}
+}
+
+// leave hands over the rules of a server that is stopping.
+func (r *Ruler) leave(ctx context.Context) {
+	if rules := r.rules.Load(); rules != nil && len(rules.Alerting) > 0 {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+		defer cancel()
+		_, _ = r.append(ctx, &entry{Record: alert.Record{Server: r.cfg.Name, Leaving: true}}) // Else its silence does.
 	}
 }
 
@@ -40,10 +55,10 @@ func (r *Ruler) settle(batch []*slot, committed bool) {
 	now := time.Now().UnixMilli()
 	for _, s := range batch {
 		if committed {
-			complete := max(s.incomplete, s.decision.Step+s.rule.Group.Offset)
+			complete := max(s.incomplete, s.decisions[0].Step+s.rule.Group.Offset)
 			r.metrics.delay.Observe(millis(now - complete).Seconds())
 		}
-		s.decision = alert.Decision{}
+		s.decisions = nil
 		s.release(0)
 	}
 	if len(batch) > 0 {
@@ -57,7 +72,10 @@ func (r *Ruler) gather(ctx context.Context, batch []*slot) []*slot {
 	for size := 0; size < maxRecord && (size == 0 || len(r.decided) > 0); {
 		select {
 		case s := <-r.decided:
-			batch, size = append(batch, s), size+1+len(s.decision.True)
+			batch = append(batch, s)
+			for _, d := range s.decisions {
+				size += 1 + len(d.True)
+			}
 		case <-heartbeat:
 			return batch
 		case <-ctx.Done():

@@ -42,21 +42,22 @@ func must[T any](v T, err error) T {
 type desk struct {
 	*querytest.Rig
 	*Ruler
-	t       *testing.T
-	watches map[rule.ID]*query.Watch
-	exact   int      // steps that summaries could not decide
-	told    []string // what fired and resolved
+	t     *testing.T
+	slots map[rule.ID]*slot
+	exact int      // steps that summaries could not decide
+	told  []string // what fired and resolved
 }
 
 func newDesk(t *testing.T, start int64) *desk {
 	rig := querytest.New(t, 2, start)
 	r := &Ruler{
 		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Rules.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet},
-		ledger: alert.NewLedger(), applied: make(chan struct{}), evaluator: newEvaluator(rig.Engine, query.Defaults(), labels.EmptyLabels(), ""),
+		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
 	r.alerting, r.metrics = must(Settings{Alertmanagers: []string{"http://nobody"}}.alertingConfig()), newMetrics(r)
+	r.evaluator = newEvaluator(r.cfg, labels.EmptyLabels())
 	rig.Engine.Derive(r)
-	d := &desk{Rig: rig, Ruler: r, t: t, watches: map[rule.ID]*query.Watch{}}
+	d := &desk{Rig: rig, Ruler: r, t: t, slots: map[rule.ID]*slot{}}
 	d.record(alert.Record{})
 	return d
 }
@@ -78,28 +79,33 @@ func (d *desk) load(name, content string) {
 	d.Declare(planned(d.rules.Load(), nil)...)
 }
 
-func (d *desk) watch(r *rule.Rule) *query.Watch {
-	if d.watches[r.ID] == nil {
-		d.watches[r.ID] = must(d.Engine.Watch(d.Shards, must(d.Expand(r.Expr))))
+func (d *desk) slot(r *rule.Rule) *slot {
+	if s := d.slots[r.ID]; s == nil || s.rule != r {
+		s = &slot{rule: r, expr: must(d.Expand(r.Expr))}
+		d.prepare(d.t.Context(), s)
+		d.slots[r.ID] = s
 	}
-	return d.watches[r.ID]
+	return d.slots[r.ID]
 }
 
-// catchUp decides every step that is complete.
-func (d *desk) catchUp() {
+func (d *desk) watch(r *rule.Rule) *query.Watch { return d.slot(r).watch.Load() }
+
+// catchUp decides every step that is complete, and returns how many records that took.
+func (d *desk) catchUp() (records int) {
 	for _, r := range d.rules.Load().Rules {
-		for !r.Records && d.watch(r).Complete(d.Shards, r.Next(d.state(r.ID).Last)) {
-			decision, err := d.evaluator.decide(d.t.Context(), r, d.state(r.ID), certificate.Summary, d.Now())
+		for ; !r.Records && d.watch(r).Complete(d.Shards, r.Next(d.state(r.ID).Last)); records++ {
+			decisions, err := d.evaluator.advance(d.t.Context(), d.slot(r), d.state(r.ID), certificate.Summary, d.Now())
 			if errors.Is(err, errNeedsExact) {
 				d.exact++
-				decision, err = d.evaluator.decide(d.t.Context(), r, d.state(r.ID), certificate.Auto, d.Now())
+				decisions, err = d.evaluator.advance(d.t.Context(), d.slot(r), d.state(r.ID), certificate.Auto, d.Now())
 			}
 			if err != nil {
-				d.t.Fatalf("%s is complete at %d, but: %v", r.Name, decision.Step, err)
+				d.t.Fatalf("%s is complete after %d, but: %v", r.Name, d.state(r.ID).Last, err)
 			}
-			d.record(alert.Record{Decisions: []alert.Decision{decision}})
+			d.record(alert.Record{Decisions: decisions})
 		}
 	}
+	return records
 }
 
 func (d *desk) named(name string) (*rule.Rule, *alert.State) {

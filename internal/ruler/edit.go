@@ -112,7 +112,7 @@ func check(s *rule.Set) error {
 	}
 	for _, r := range s.Rules {
 		if r.Records && query.IsBuiltin(r.Name) {
-			return Invalid{fmt.Errorf("%s: group %q: %s is one of Vouch's own metrics; record under another name", r.File, r.Group.Name, r.Name)}
+			return Invalid{fmt.Errorf("%s: that is one of Vouch's own metrics; record under another name", r.Place())}
 		}
 	}
 	if err := s.Check(); err != nil {

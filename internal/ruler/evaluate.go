@@ -25,14 +25,8 @@ import (
 	"vouch/internal/rule"
 )
 
-const (
-	// maxInstances is the limit of a group that sets none. It keeps a decision within one record.
-	maxInstances = 50_000
-	// An overloaded server is asked again until the step is this old.
-	overloadPatience = 60_000
-	// maxCatchUp is the age of the oldest step that is still evaluated after an outage.
-	maxCatchUp = 6 * 3600_000
-)
+// maxInstances is the limit of a group that sets none. It keeps a decision within one record.
+const maxInstances = 50_000
 
 var (
 	errNotYet     = errors.New("the step cannot be decided yet")
@@ -43,14 +37,15 @@ var (
 type evaluator struct {
 	engine         *query.Engine
 	options        query.Options
+	retention      int64 // 0 for ever
 	externalLabels map[string]string
 	externalURL    *url.URL
 }
 
-func newEvaluator(e *query.Engine, options query.Options, external labels.Labels, externalURL string) evaluator {
-	options.Class = exact.Alert
-	parsed, _ := url.Parse(externalURL) // The settings have been checked.
-	return evaluator{e, options, external.Map(), parsed}
+func newEvaluator(cfg Config, external labels.Labels) evaluator {
+	cfg.Options.Class = exact.Alert
+	parsed, _ := url.Parse(cfg.ExternalURL) // The settings have been checked.
+	return evaluator{cfg.Engine, cfg.Options, cfg.Retention.Milliseconds(), external.Map(), parsed}
 }
 
 func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source) (*query.Answer, error) {
@@ -61,13 +56,9 @@ func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source 
 
 // decide evaluates the step that follows a rule's state. Its only errors are errNotYet and, if the
 // source is Summary, errNeedsExact: whatever else goes wrong is a decision that all is unknown.
-func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, source certificate.Source, now int64) (alert.Decision, error) {
+func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, source certificate.Source) (alert.Decision, error) {
 	began := time.Now()
 	d := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
-	if oldest := now - r.Group.Offset - maxCatchUp; r.Next(d.Step) < oldest {
-		d.Step, d.Refused = r.Next(oldest), fmt.Sprintf("steps more than %s old are not caught up", millis(maxCatchUp))
-		return d, nil
-	}
 	answer, err := e.ask(ctx, r.Expr, engine.Grid{Start: d.Step, End: d.Step}, source)
 	refusal, refused := errors.AsType[*certificate.Refusal](err)
 	// An instant query that is too early is answered, or withheld, for an earlier time.
@@ -76,7 +67,7 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	case errors.Is(err, context.Canceled), err == nil && early:
 		return d, errNotYet
 	case err == nil:
-		err = e.observe(ctx, r, s, answer, &d)
+		err = e.observe(ctx, r, s, sight{vectorOf(answer), answer.Withheld, &answer.Certificate}, &d)
 	case !refused:
 	case refusal.Reason == certificate.Incomplete && !refusal.Final:
 		if d.Withheld = true; early {
@@ -86,7 +77,7 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 		return d, errNotYet
 	case source == certificate.Summary:
 		return d, errNeedsExact
-	case refusal.Reason == certificate.Unavailable, !refusal.Final && now-r.Group.Offset-d.Step < overloadPatience:
+	case !refusal.Final: // The step can wait, and is caught up.
 		return d, errNotYet
 	}
 	if err != nil {
@@ -96,9 +87,16 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	return d, nil
 }
 
-// observe fills in a decision from its answer.
-func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, answer *query.Answer, d *alert.Decision) error {
-	results := vectorOf(answer)
+// A sight is what an answer says of one step.
+type sight struct {
+	results     promql.Vector
+	withheld    []coverage.Withheld
+	certificate *certificate.Certificate
+}
+
+// observe fills in a decision.
+func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, at sight, d *alert.Decision) error {
+	results := at.results
 	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(results) > limit {
 		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(results), limit)
 	}
@@ -110,15 +108,15 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 		}
 		d.True, seen[instance.Key()] = append(d.True, instance), true
 	}
-	if d.Withheld = len(answer.Withheld) > 0; d.Withheld {
+	if d.Withheld = len(at.withheld) > 0; d.Withheld {
 		for _, a := range s.Alerts {
-			if slices.ContainsFunc(answer.Withheld, func(w coverage.Withheld) bool { return w.Covers(a.Series) }) {
+			if slices.ContainsFunc(at.withheld, func(w coverage.Withheld) bool { return w.Covers(a.Series) }) {
 				d.Unknown = append(d.Unknown, a.Key())
 			}
 		}
 		slices.Sort(d.Unknown)
 	}
-	if c := &answer.Certificate; len(d.True)+len(s.Alerts) > 0 {
+	if c := at.certificate; len(d.True)+len(s.Alerts) > 0 {
 		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount}
 		for _, p := range c.Producers.Absent {
 			d.Evidence.Absent = append(d.Evidence.Absent, p.ID)

@@ -104,7 +104,9 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 // report passes on what a record did, unless it is being replayed.
 func (r *Ruler) report(effects alert.Effects) {
 	r.metrics.decided.Add(float64(effects.Decided))
-	r.metrics.skipped.Add(float64(effects.Skipped))
+	if r.metrics.skipped.Add(float64(effects.Lost)); effects.Lost > 0 {
+		r.cfg.Logger.Error("missed steps lie beyond the retention, and stay undecided; see lostSteps in /api/v1/rules", "steps", effects.Lost)
+	}
 	r.metrics.corrections.Add(float64(len(effects.Corrected)))
 	if len(effects.Corrected) > 0 {
 		c := effects.Corrected[0]

@@ -24,8 +24,8 @@ func newMetrics(r *Ruler) metrics {
 			Buckets: []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 5, 15, 60, 300},
 		}),
 		decided:     counter("vouch_rule_steps_decided_total", "Steps that any server has decided."),
-		skipped:     counter("vouch_rule_steps_skipped_total", "Steps that were too old to be caught up."),
-		exact:       counter("vouch_rule_exact_evaluations_total", "Times that summaries could not decide a step on this server."),
+		skipped:     counter("vouch_rule_steps_skipped_total", "Steps that were missed, and whose samples were no longer retained."),
+		exact:       counter("vouch_rule_exact_evaluations_total", "Times that summaries could not decide a live step on this server."),
 		corrections: counter("vouch_rule_corrections_total", "Times that late samples have contradicted decisions."),
 		filesRefused: with.NewGauge(prometheus.GaugeOpts{
 			Name: "vouch_rule_files_refused", Help: "1 while the files of --rules have a mistake, and the old rules run.",

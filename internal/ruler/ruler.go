@@ -2,6 +2,7 @@
 //
 //	schedule   waits until each of this server's rules is complete up to its next step
 //	evaluate   asks the query engine, from summaries if it can
+//	catch up   does so for many steps at once, after an outage
 //	commit     appends the decisions to the stream, with this server's heartbeat
 //	follow     applies everybody's records to the ledger
 //	speak      on one server, tells Alertmanager what the ledger says
@@ -14,6 +15,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,13 +47,14 @@ type Settings struct {
 // Config ties a ruler to its server. All of it is required.
 type Config struct {
 	Settings
-	Name    string
-	Members []string // all servers' names
-	Log     control.Log
-	Control *control.Control
-	Engine  *query.Engine
-	Options query.Options // the cluster's defaults
-	Overdue time.Duration // of a producer
+	Name      string
+	Members   func() []string // all servers' names
+	Log       control.Log
+	Control   *control.Control
+	Engine    *query.Engine
+	Options   query.Options // the cluster's defaults
+	Overdue   time.Duration // of a producer
+	Retention time.Duration // of raw samples; 0 for ever
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
 	Registry prometheus.Registerer
@@ -72,10 +75,10 @@ type Ruler struct {
 	sightless atomic.Bool              // the shards could not be read at the last try
 	share     atomic.Pointer[[]*slot]  // the rules that it owns
 
-	fast, slow chan *slot
-	decided    chan *slot
-	freed      chan struct{} // a slot may have another step to take
-	news       chan struct{} // there is something in the outbox
+	fast, slow, late chan *slot
+	decided          chan *slot
+	freed            chan struct{} // a slot may have another step to take
+	news             chan struct{} // there is something in the outbox
 
 	mu      sync.RWMutex // guards the rest; only the follower changes the ledger
 	ledger  *alert.Ledger
@@ -91,11 +94,12 @@ func Open(ctx context.Context, cfg Config) (*Ruler, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.ExternalURL = strings.TrimSuffix(cfg.ExternalURL, "/")
 	r := &Ruler{
 		cfg: cfg, alerting: alerting, opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
-		evaluator: newEvaluator(cfg.Engine, cfg.Options, alerting.GlobalConfig.ExternalLabels, cfg.ExternalURL),
-		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), decided: make(chan *slot, maxAlerting),
-		freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
+		evaluator: newEvaluator(cfg, alerting.GlobalConfig.ExternalLabels),
+		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
+		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	r.share.Store(new([]*slot))
 	r.metrics = newMetrics(r)
@@ -146,6 +150,26 @@ func (r *Ruler) Ledger() *alert.Ledger {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.ledger.Clone()
+}
+
+// BuiltinAlerts returns those of a ledger's alerts that come from no rule.
+func (r *Ruler) BuiltinAlerts(l *alert.Ledger) (all []alert.Alert) {
+	now := time.Now().UnixMilli()
+	if b := l.Blindness(now); b.Cause != "" {
+		all = append(all, b.Alert(r.cfg.ExternalURL))
+	}
+	if l.Mismatch.Fires(now) {
+		all = append(all, l.Mismatch.Alert(r.cfg.ExternalURL))
+	}
+	return all
+}
+
+// ReportMismatch raises VouchSummaryWrong.
+func (r *Ruler) ReportMismatch(ctx context.Context, expr, cut, detail string) error {
+	const most = 4096 // bytes of an annotation
+	clip := func(s string) string { return s[:min(len(s), most)] }
+	_, err := r.write(ctx, alert.Record{Mismatch: &alert.Mismatch{Server: r.cfg.Name, Query: clip(expr), Cut: cut, Detail: clip(detail)}})
+	return err
 }
 
 func (r *Ruler) state(id rule.ID) *alert.State {

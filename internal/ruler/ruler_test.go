@@ -43,7 +43,7 @@ func start(t *testing.T, log *shardlog.Log, name string, files ...string) (_ *Ru
 	ctx, cancel := context.WithCancel(t.Context())
 	c := must(control.Open(ctx, control.Config{Log: log, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: quiet}))
 	r := must(Open(ctx, Config{
-		Settings: Settings{Files: files}, Name: name, Members: []string{"a", "b"}, Log: log, Control: c,
+		Settings: Settings{Files: files}, Name: name, Members: func() []string { return []string{"a", "b"} }, Log: log, Control: c,
 		Engine: querytest.New(t, 1, time.Now().Add(time.Hour).UnixMilli()).Engine, Options: query.Defaults(),
 		Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: quiet,
 	}))
@@ -82,7 +82,7 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 	if l := b.Ledger(); firedAt(b) != firedAt(a) || len(l.Ended) > 0 || !reflect.DeepEqual(l.Files, a.Ledger().Files) {
 		t.Errorf("it fired at %d, and now the ledger is %+v", firedAt(a), l)
 	}
-	up := serverTimelines(b.Ledger(), b.cfg.Members)
+	up := serverTimelines(b.Ledger(), b.cfg.Members())
 	if at := b.Ledger().Now + 1; up[0].points(at, at+presenceEvery)[0].F != 0 || !slices.ContainsFunc(up[1].spells, func(s spell) bool { return s.value == 1 && s.until > at }) {
 		t.Errorf("servers: %+v", up)
 	}
@@ -100,7 +100,7 @@ func TestFilesAreReloadedAndBadOnesRefused(t *testing.T) {
 
 	for content, want := range map[string]string{
 		"groups: [{name: g, rules: [{alert: A, expr: 'sum('}]}]":      "b.yml: 1:45: ",
-		"groups: [{name: g, rules: [{record: x, expr: r}]}]":          "cycle",
+		"groups: [{name: g, rules: [{record: x, expr: r}]}]":          `b.yml: line 1: group "g", rule "x": recording rules form a cycle`,
 		"groups: [{name: g, rules: [{record: ALERTS, expr: other}]}]": "own metrics",
 	} {
 		write("b.yml", content)

@@ -24,6 +24,8 @@ const (
 	evalTimeout = 2 * time.Minute
 	// exactWorkers wait in the exact path's budget, which decides how many of them run.
 	exactWorkers = 16
+	// catchUpWorkers are so few that a live rule, or a person, is next in that budget's queue.
+	catchUpWorkers = 2
 )
 
 // A slot is a rule that this server owns. It goes from the scheduler to a worker to the committer,
@@ -36,7 +38,8 @@ type slot struct {
 
 	due        int64 // there is no need to look before this
 	incomplete int64 // the last time at which its step was seen not to be complete
-	decision   alert.Decision
+	stride     int64 // while it catches up
+	decisions  []alert.Decision
 }
 
 // schedule hands out each step once it is complete.
@@ -138,7 +141,8 @@ func (s *slot) release(rest time.Duration) {
 	s.busy.Store(false)
 }
 
-// work has two pools, so that rules which wait for the exact path hold up none that summaries decide.
+// work has three pools, so that rules which wait for the exact path hold up none that summaries
+// decide, and those that catch up hold up none that are live.
 func (r *Ruler) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -158,6 +162,7 @@ func (r *Ruler) work(ctx context.Context) {
 	}
 	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, certificate.Summary)
 	pool(exactWorkers, r.slow, certificate.Auto)
+	pool(catchUpWorkers, r.late, certificate.Auto)
 }
 
 func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {
@@ -168,14 +173,18 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 		r.prepare(ctx, s)
 		return
 	}
+	now := time.Now().UnixMilli()
+	late := behind(s.rule, state, now)
 	if _, builtin := watch.Builtin(); builtin {
 		source = certificate.Auto // It reads no raw samples.
 	}
 	var err error
-	s.decision, err = r.evaluator.decide(ctx, s.rule, state, source, time.Now().UnixMilli())
+	s.decisions, err = r.evaluator.advance(ctx, s, state, source, now)
 	switch {
 	case err == nil:
 		r.hand(r.decided, s)
+	case errors.Is(err, errNeedsExact) && late:
+		r.hand(r.late, s)
 	case errors.Is(err, errNeedsExact):
 		r.metrics.exact.Inc()
 		r.hand(r.slow, s)

@@ -66,9 +66,10 @@ func (r *Ruler) timelines(ctx context.Context, name string, mint int64) ([]timel
 	case query.Alerts:
 		return alertTimelines(r.Ledger(), mint), nil
 	case query.ServerUp:
+		members := r.cfg.Members()
 		r.mu.RLock()
 		defer r.mu.RUnlock()
-		return serverTimelines(r.ledger, r.cfg.Members), nil
+		return serverTimelines(r.ledger, members), nil
 	}
 	shards, err := r.cfg.Engine.Shards(ctx)
 	var all []timeline
@@ -105,10 +106,13 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 	}
 	for _, name := range members {
 		t := timeline{labels: labels.FromStrings(model.MetricNameLabel, query.ServerUp, "server", name)}
-		until := func(end int64, up float64) { t.add(spell{l.Began, end, presenceEvery, up}) }
-		until(l.Began+alert.Silence, 1)
-		if s, heard := l.Servers[name]; heard {
-			until(s.First, 0)
+		s, heard := l.Servers[name]
+		began := l.Began
+		if s.First > began+alert.Silence {
+			began = s.First // It may have been added only then.
+		}
+		until := func(end int64, up float64) { t.add(spell{began, end, presenceEvery, up}) }
+		if until(l.Began+alert.Silence, 1); heard {
 			for _, gap := range s.Gaps {
 				until(gap.From, 1)
 				until(gap.To, 0)

@@ -39,7 +39,10 @@ type speaker struct {
 	blind    *notifier.Alert
 	blindAt  time.Time // when that was sent
 
+	mismatch *alert.Mismatch // the last that was sent
+
 	lastRound, wokeAt time.Time
+	askedAt, othersAt time.Time // when it last asked Alertmanager about the others, and how far they had decided
 }
 
 func (r *Ruler) speak(ctx context.Context) {
@@ -53,13 +56,15 @@ func (r *Ruler) speak(ctx context.Context) {
 	}
 	defer sender.close()
 	s := speaker{Ruler: r, sender: sender}
-	busy := func(l *alert.Ledger) bool { return len(l.States)+len(r.outbox) > 0 || s.blind != nil }
+	busy := func(l *alert.Ledger) bool {
+		return len(l.States)+len(r.outbox) > 0 || s.blind != nil || l.Mismatch.Fires(time.Now().UnixMilli())
+	}
 	for r.await(ctx, busy) == nil && sleep(ctx, speakEvery, r.news) {
-		s.round(time.Now())
+		s.round(ctx, time.Now())
 	}
 }
 
-func (s *speaker) round(now time.Time) {
+func (s *speaker) round(ctx context.Context, now time.Time) {
 	current, speaking := s.confirmedLately(), s.speaking()
 	s.mu.Lock()
 	episodes := s.outbox
@@ -71,17 +76,20 @@ func (s *speaker) round(now time.Time) {
 	case speaking && since > resendEvery:
 		episodes, s.resentAt = append(episodes, standing(s.ledger, now.Add(-resendEnded))...), now
 	}
-	blindness := s.ledger.Blindness(now.UnixMilli())
+	blindness, mismatch := s.ledger.Blindness(now.UnixMilli()), s.ledger.Mismatch
 	s.mu.Unlock()
 
-	// A server that is cut off cannot tell whether anybody else is deciding. To one that is merely
-	// behind, every rule looks stalled.
-	if cutOff := s.cutOff(now); current || speaking || cutOff {
-		s.reportBlindness(blindness, speaking || cutOff, now)
+	// To a server that is behind, every rule looks stalled. It says so only if nobody else is heard.
+	if alone := s.cutOff(now) && !s.othersDecide(ctx, now); current || speaking || alone {
+		s.reportBlindness(blindness, speaking || alone, now)
 	}
 	if !speaking {
 		s.resentAt = time.Time{}
 		return
+	}
+	if mismatch.Fires(now.UnixMilli()) && (mismatch != s.mismatch || s.resentAt.Equal(now)) {
+		s.mismatch = mismatch
+		s.sender.Send(s.builtin(mismatch.Alert(s.cfg.ExternalURL), time.UnixMilli(mismatch.Until), "alerts"))
 	}
 	// Alertmanager orders an alert's updates by when they arrive, so a batch must have only the last.
 	newest := map[uint64]*notifier.Alert{}
@@ -104,16 +112,25 @@ func (s *speaker) cutOff(now time.Time) bool {
 	return s.unconfirmed() > millis(alert.BlindAfter) && now.Sub(s.wokeAt) > frozenAfter
 }
 
+// othersDecide asks Alertmanager, which is the one place that both sides of a partition may reach.
+func (s *speaker) othersDecide(ctx context.Context, now time.Time) bool {
+	recent := func() bool { return now.Sub(s.othersAt) < millis(alert.BlindAfter) }
+	if !recent() && now.Sub(s.askedAt) > resendEvery {
+		s.askedAt, s.othersAt = now, newestWatermark(ctx, s.alerting)
+	}
+	return recent()
+}
+
 // standing returns the alerts that have resolved since a time, and then all that fire.
 func standing(l *alert.Ledger, since time.Time) (all []*alert.Episode) {
 	for _, e := range l.Ended {
-		if e.FiredAt != 0 && e.EndedAt > since.UnixMilli() {
+		if e.Pages() && e.EndedAt > since.UnixMilli() {
 			all = append(all, e)
 		}
 	}
 	for id, s := range l.States {
 		for _, a := range s.Alerts {
-			if a.FiredAt != 0 {
+			if a.Pages() {
 				all = append(all, alert.EpisodeOf(l.Rules().Alerting[id], a))
 			}
 		}
@@ -129,7 +146,7 @@ func (s *speaker) notification(e *alert.Episode, now time.Time) *notifier.Alert 
 	}
 	ask := url.Values{"query": {e.Expr}, "time": {strconv.FormatFloat(certificate.Seconds(v.Step), 'f', -1, 64)}}
 	link := s.link("query?" + ask.Encode())
-	notes.Set("vouch_source", string(v.Source)).Set("vouch_watermark", clock(int64(v.Watermark*1000))).
+	notes.Set("vouch_source", string(v.Source)).Set(watermarkNote, clock(int64(v.Watermark*1000))).
 		Set("vouch_absent", cmp.Or(absent, "none")).Set("vouch_answer", link+"&cut="+v.Cut)
 	if e.UnknownSince != 0 {
 		notes.Set("vouch_unknown_since", clock(e.UnknownSince))
@@ -154,20 +171,18 @@ func (s *speaker) reportBlindness(b alert.Blindness, send bool, now time.Time) {
 	if b.Cause == "" {
 		return
 	}
-	a := b.Alert()
-	notes := labels.NewBuilder(a.Annotations).Set("vouch_reported_by", s.cfg.Name)
-	s.blind = &notifier.Alert{
-		Labels: a.Labels, Annotations: notes.Labels(),
-		StartsAt: time.UnixMilli(a.FiredAt), EndsAt: now.Add(blindValidFor), GeneratorURL: s.link("rules"),
-	}
+	s.blind = s.builtin(b.Alert(s.cfg.ExternalURL), now.Add(blindValidFor), "rules")
 	if send && (now.Sub(s.blindAt) > resendEvery || s.resentAt.Equal(now)) {
 		s.sender.Send(s.blind)
 		s.blindAt = now
 	}
 }
 
-func (s *speaker) link(path string) string {
-	return strings.TrimSuffix(s.cfg.ExternalURL, "/") + "/api/v1/" + path
+func (s *speaker) builtin(a alert.Alert, until time.Time, path string) *notifier.Alert {
+	notes := labels.NewBuilder(a.Annotations).Set("vouch_reported_by", s.cfg.Name)
+	return &notifier.Alert{Labels: a.Labels, Annotations: notes.Labels(), StartsAt: time.UnixMilli(a.FiredAt), EndsAt: until, GeneratorURL: s.link(path)}
 }
+
+func (s *speaker) link(path string) string { return s.cfg.ExternalURL + "/api/v1/" + path }
 
 func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

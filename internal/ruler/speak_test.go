@@ -37,7 +37,7 @@ func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
 			d.record(alert.Record{Server: name})
 		}
 		d.confirmed.Store(int64(time.Since(d.opened) + time.Hour)) // However slow this machine is.
-		s.round(time.UnixMilli(d.Now()))
+		s.round(t.Context(), time.UnixMilli(d.Now()))
 	}
 	expect := func(name string, resolved bool) {
 		t.Helper()
@@ -74,16 +74,16 @@ func TestAThawedServerIsNotBlindUnlessItStaysCutOff(t *testing.T) {
 	defer s.sender.close()
 	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
 	d.confirmed.Store(1) // An hour ago.
-	s.round(time.UnixMilli(d.Now()))
+	s.round(t.Context(), time.UnixMilli(d.Now()))
 
 	d.Advance(3 * time.Minute)
 	for awake := time.Duration(0); awake <= frozenAfter; awake += time.Second {
-		if s.round(time.UnixMilli(d.Now())); s.blind != nil {
+		if s.round(t.Context(), time.UnixMilli(d.Now())); s.blind != nil {
 			t.Fatalf("%s after waking, it believes %v", awake, s.blind)
 		}
 		d.Advance(time.Second)
 	}
-	if s.round(time.UnixMilli(d.Now())); s.blindAt.IsZero() {
+	if s.round(t.Context(), time.UnixMilli(d.Now())); s.blindAt.IsZero() {
 		t.Error("it is cut off, and does not say so")
 	}
 }

@@ -163,7 +163,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
-		Settings: cfg.Alerting, Name: cfg.Name, Members: slices.Sorted(maps.Keys(urls)), Log: b.Log, Control: b.Control,
+		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
+		Members: func() []string { return slices.Sorted(maps.Keys(urls)) }, Retention: cfg.Retention,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Rules.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {

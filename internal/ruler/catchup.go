@@ -1,0 +1,150 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/alert"
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/query"
+	"vouch/internal/rule"
+)
+
+const (
+	// behindAfter is the age of its next step at which a rule is catching up, and no longer live.
+	behindAfter = 60_000
+	// A stride is the steps that one query catches up. It grows beyond the first only while queries
+	// are quick, since a live rule may be waiting for the same slot of the exact path.
+	firstStride, maxStride = 16, 512
+	quickStride            = time.Second
+)
+
+var errTooFar = errors.New("the steps cannot be decided together")
+
+func behind(r *rule.Rule, s *alert.State, now int64) bool {
+	return now-r.Group.Offset-r.Next(s.Last) > behindAfter
+}
+
+// advance decides a rule's next step or, if it is behind, as many as it can. Its errors are those of decide.
+func (e *evaluator) advance(ctx context.Context, slot *slot, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
+	if behind(slot.rule, s, now) {
+		if found, err := e.catchUp(ctx, slot, s, source, now); !errors.Is(err, errTooFar) {
+			return found, err
+		}
+	}
+	d, err := e.decide(ctx, slot.rule, s, source)
+	return []alert.Decision{d}, err
+}
+
+// catchUp shortens its stride until the query works. What fails at a single step is left to decide.
+func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
+	r := slot.rule
+	expr, err := engine.Parse(slot.expr)
+	if err != nil {
+		return nil, errTooFar
+	}
+	g := engine.Grid{Start: r.Next(s.Last), End: r.Next(s.Last)}
+	// A rule that reads further back than half of what is kept must make do with less, as it does when live.
+	from, _ := engine.Span(expr, g, 0)
+	if oldest := now - e.retention + min(max(g.Start-from, 0), e.retention/2); e.retention > 0 && r.Next(g.Start) <= oldest {
+		return []alert.Decision{{
+			Rule: r.ID, After: s.Last, Step: r.Next(oldest-1) - r.Group.Interval, Lost: true,
+			Refused: fmt.Sprintf("steps before %s cannot be caught up: their samples are beyond the retention of %s", clock(oldest), millis(e.retention)),
+		}}, nil
+	}
+	if engine.DependsOnGrid(expr) {
+		return nil, errTooFar // `@ end()` and the like mean something else in a range.
+	}
+	for slot.stride = cmp.Or(slot.stride, firstStride); slot.stride > 1; slot.stride = max(1, slot.stride/4) {
+		began := time.Now()
+		g.Step, g.End = r.Group.Interval, min(g.Start+(slot.stride-1)*r.Group.Interval, now-r.Group.Offset)
+		found, err := e.decideRange(ctx, r, s, g, source)
+		if err == nil && (slot.stride < firstStride || time.Since(began) < quickStride) {
+			slot.stride = min(2*slot.stride, maxStride)
+		}
+		if !errors.Is(err, errTooFar) {
+			return found, err
+		} else if ctx.Err() != nil {
+			slot.stride = max(1, slot.stride/4)
+			return nil, errNotYet
+		}
+	}
+	slot.stride = 2
+	return nil, errTooFar
+}
+
+// decideRange decides g's steps from one answer, as far as its watermark and as fit in a record.
+func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (found []alert.Decision, _ error) {
+	began := time.Now()
+	answer, err := e.ask(ctx, r.Expr, g, source)
+	if err != nil {
+		return nil, rangeFailure(err, source)
+	}
+	took := time.Since(began).Microseconds() / int64(g.Len())
+	size := 0
+	for i, at := range sights(answer, g) {
+		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= maxRecord {
+			break
+		}
+		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took}
+		if err := e.observe(ctx, r, s, at, &d); err != nil {
+			d.Refused, d.True = err.Error(), nil
+		}
+		s, size = s.After(r, &d), size+len(d.True)
+		if last := len(found) - 1; last >= 0 && found[last].Calm() && d.Calm() {
+			found[last].Step = d.Step
+		} else {
+			found = append(found, d)
+		}
+	}
+	if found == nil {
+		return nil, errNotYet
+	}
+	return found, nil
+}
+
+func rangeFailure(err error, source certificate.Source) error {
+	switch refusal, refused := errors.AsType[*certificate.Refusal](err); {
+	case errors.Is(err, context.Canceled):
+		return errNotYet
+	case !refused, refusal.Reason == certificate.Stale, refusal.Reason == certificate.Incomplete:
+		return errTooFar
+	case source == certificate.Summary:
+		return errNeedsExact
+	case refusal.Final:
+		return errTooFar
+	}
+	return errNotYet
+}
+
+// sights takes a range's answer apart into its steps.
+func sights(answer *query.Answer, g engine.Grid) []sight {
+	all := make([]sight, g.Len())
+	for i := range all {
+		all[i].certificate = &answer.Certificate
+		for _, w := range answer.Withheld {
+			if w.From <= g.At(i) && g.At(i) <= w.To {
+				all[i].withheld = append(all[i].withheld, w)
+			}
+		}
+	}
+	add := func(s promql.Sample) {
+		at := &all[(s.T-g.Start)/g.Step]
+		at.results = append(at.results, s)
+	}
+	for _, series := range engine.ToMatrix(answer.Value) {
+		for _, p := range series.Floats {
+			add(promql.Sample{Metric: series.Metric, T: p.T, F: p.F})
+		}
+		for _, p := range series.Histograms {
+			add(promql.Sample{Metric: series.Metric, T: p.T, H: p.H})
+		}
+	}
+	return all
+}
