@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 )
@@ -112,4 +113,19 @@ func CheckHistogram(h *histogram.FloatHistogram) error {
 		return fmt.Errorf("the histogram's zero threshold is %v, and must be zero or more", h.ZeroThreshold)
 	}
 	return h.Validate()
+}
+
+// AppendHistograms appends an encoding of histograms that keeps every bit, and their hints.
+func AppendHistograms(dst []byte, all []*histogram.FloatHistogram) []byte {
+	return appendHistograms(dst, all)
+}
+
+// DecodeHistograms reads the n histograms that AppendHistograms wrote, and does not validate them.
+func DecodeHistograms(data []byte, n int) ([]*histogram.FloatHistogram, error) {
+	r := reader{rest: data}
+	all := r.histograms(n)
+	if len(all) != n || slices.Contains(all, nil) {
+		r.fail(errCorrupt)
+	}
+	return all, r.end()
 }

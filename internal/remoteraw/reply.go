@@ -1,0 +1,154 @@
+package remoteraw
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+)
+
+const (
+	beatEvery = 100 * time.Millisecond
+	// writeSize is how much a holder gathers before it writes.
+	writeSize = 64 << 10
+	// writeTimeout is how long a frozen client can keep a holder's slot.
+	writeTimeout = 2 * time.Second
+	// maxReply bounds what a client holds of one reply, and frameOverhead is what it keeps beside each payload.
+	maxReply      = 128 << 20
+	frameOverhead = 64
+)
+
+const errTooLarge = promql.ErrTooManySamples("reading another server's raw samples")
+
+// A replyWriter sends frames, and beats in between.
+type replyWriter struct {
+	series []byte // scratch space
+
+	mu      sync.Mutex // guards the rest
+	w       http.ResponseWriter
+	sum     checksum
+	pending []byte
+	err     error // of the first write that failed
+	beat    *time.Timer
+	stopped bool
+}
+
+func startReply(w http.ResponseWriter, request []byte) *replyWriter {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	out := &replyWriter{w: w}
+	out.sum.add(request)
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	out.beat = time.AfterFunc(beatEvery, out.sendBeat)
+	return out
+}
+
+func (out *replyWriter) sendBeat() {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	if out.stopped {
+		return
+	}
+	out.pending = out.sum.appendFrame(out.pending, kindBeat, nil)
+	if out.write(); out.err == nil {
+		out.err = http.NewResponseController(out.w).Flush()
+		out.beat.Reset(beatEvery)
+	}
+}
+
+// stop sends what is left. Nothing touches the ResponseWriter afterwards.
+func (out *replyWriter) stop() {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	out.stopped = true
+	out.beat.Stop()
+	out.write()
+}
+
+func (out *replyWriter) write() {
+	if out.err == nil {
+		_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writeTimeout)) // Not every writer has one.
+		_, out.err = out.w.Write(out.pending)
+	}
+	out.pending = out.pending[:0]
+}
+
+func (out *replyWriter) send(k kind, payload []byte) error {
+	if len(payload) > maxFrame {
+		return errTooLarge
+	}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	if out.pending = out.sum.appendFrame(out.pending, k, payload); len(out.pending) >= writeSize {
+		out.write()
+	}
+	return out.err
+}
+
+func (out *replyWriter) sendSeries(s promql.Series) error {
+	out.series = appendSeries(out.series[:0], s)
+	return out.send(kindSeries, out.series)
+}
+
+func (out *replyWriter) sendJSON(k kind, v any) error {
+	payload, _ := json.Marshal(v) // Plain values cannot fail.
+	return out.send(k, payload)
+}
+
+// A reply is all that a holder sent.
+type reply struct {
+	series []*packedSeries
+	texts  []string
+	notes  []*note
+}
+
+// readReply returns a whole reply, or the holder's error, or its own.
+func readReply(body io.Reader, request []byte) (*reply, error) {
+	var (
+		r       reply
+		sum     checksum
+		builder labels.ScratchBuilder
+	)
+	sum.add(request)
+	for buffered, size := bufio.NewReader(body), 0; size <= maxReply; {
+		k, payload, err := sum.readFrame(buffered)
+		if err == nil && k == kindEnd {
+			return &r, nil
+		} else if err == nil {
+			err = r.add(k, payload, &builder)
+		}
+		if err != nil {
+			return nil, err
+		}
+		size += len(payload) + frameOverhead
+	}
+	return nil, errTooLarge
+}
+
+func (r *reply) add(k kind, payload []byte, builder *labels.ScratchBuilder) error {
+	switch k {
+	case kindBeat:
+		return nil
+	case kindSeries:
+		s, err := decodeSeries(payload, builder)
+		r.series = append(r.series, s)
+		return err
+	case kindText:
+		r.texts = append(r.texts, string(payload))
+		return nil
+	case kindNote:
+		n := new(note)
+		r.notes = append(r.notes, n)
+		return json.Unmarshal(payload, n)
+	case kindFailure:
+		if f := new(failure); json.Unmarshal(payload, f) == nil {
+			return f.err()
+		}
+	}
+	return errDamaged
+}
