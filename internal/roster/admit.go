@@ -25,7 +25,6 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		}
 		p = r.add(b.Producer)
 		p.heard = r.clock
-		r.touch(p)
 	}
 	outcome := batch.Saved
 	switch {
@@ -37,7 +36,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		take = p
 	case b.Kind == batch.Retire && (b.Epoch == 0 || b.Epoch == p.epoch):
 		r.setState(p, Retired)
-		p.revisedAt = r.position
+		r.revise(p, unrevised)
 	case b.Epoch < p.epoch:
 		outcome = batch.Fenced
 	case b.Epoch > p.epoch || b.Epoch == 0 || b.Seq > p.seq+1:
@@ -121,7 +120,14 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		r.welcome(p)
 	}
 	if in.revision {
-		p.revisedAt = r.position
+		from := unrevised
+		for i := range in.Samples {
+			from = min(from, in.Samples[i].T)
+		}
+		if p.state == Live { // What it sends above its seal is no revision, even where answers have been.
+			from = min(from, p.seal+1)
+		}
+		r.revise(p, from)
 	}
 	return batch.Verdict{Outcome: batch.Saved, Epoch: p.epoch, Seq: p.seq, Refused: in.refused, Detail: in.detail()}, p.revisedAt
 }

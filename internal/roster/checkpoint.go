@@ -37,10 +37,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint(r.rules.MaxSeries)
 	e.PutUvarint(len(r.metadata))
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
-		m := r.metadata[name]
-		for _, s := range []string{m.Metric, m.Type, m.Unit, m.Help} {
-			e.PutUvarintStr(s)
-		}
+		putMetadata(&e, r.metadata[name])
 	}
 	e.PutUvarint(len(r.producers))
 	var names batch.Layout
@@ -71,11 +68,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.PutVarint64(int64(s.gaps[1]))
 		e.PutByte(byte(s.flags))
 	}
-	e.PutUvarint(len(p.gaps))
-	for _, g := range p.gaps {
-		e.PutVarint64(g.From)
-		e.PutVarint64(g.To)
-	}
+	putSpans(e, p.gaps)
 	e.PutUvarint(len(p.layouts))
 	for _, l := range p.layouts {
 		e.PutUvarintBytes(l.digest[:])
@@ -104,7 +97,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	r.rules.MaxSeries = d.Uvarint()
 	for range d.count() {
-		m := batch.Metadata{Metric: d.text(), Type: d.text(), Unit: d.text(), Help: d.text()}
+		m := d.metadata()
 		r.metadata[m.Metric] = m
 	}
 	for range d.count() {
@@ -127,7 +120,6 @@ func (r *Roster) decodeProducer(p *Producer, d *decoder) error {
 		return errDamaged
 	}
 	r.setState(p, state)
-	r.touch(p)
 	for _, t := range p.times() {
 		*t = d.Varint64()
 	}
@@ -135,9 +127,7 @@ func (r *Roster) decodeProducer(p *Producer, d *decoder) error {
 		p.addSeries(l, series{last: p.through - d.Varint64(), added: d.Uvarint64(),
 			gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: seriesFlags(d.Byte())})
 	}
-	for range d.count() {
-		p.gaps = append(p.gaps, batch.Span{From: d.Varint64(), To: d.Varint64()})
-	}
+	p.gaps = d.spans()
 	for range d.count() {
 		var l layout
 		copy(l.digest[:], d.bytes())
@@ -152,25 +142,3 @@ func (r *Roster) decodeProducer(p *Producer, d *decoder) error {
 	}
 	return d.Err()
 }
-
-// decoder adds to Prometheus's the checks that untrusted lengths need.
-type decoder struct{ encoding.Decbuf }
-
-// count reads the length of a list whose elements take a byte or more each.
-func (d *decoder) count() int {
-	n := d.Uvarint64()
-	if n > uint64(d.Len()) {
-		d.E = errDamaged
-		return 0
-	}
-	return int(n)
-}
-
-func (d *decoder) bytes() []byte {
-	n := d.count()
-	b := d.B[:n]
-	d.B = d.B[n:]
-	return b
-}
-
-func (d *decoder) text() string { return string(d.bytes()) }

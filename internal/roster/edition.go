@@ -44,7 +44,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			continue
 		}
 		if !copied {
-			c, copied = &Catalog{ID: c.ID, Common: c.Common, names: c.names, entries: slices.Clone(c.entries)}, true
+			c, copied = &Catalog{ID: c.ID, Common: c.Common, names: c.names, entries: slices.Clone(c.entries), abridged: c.abridged}, true
 		}
 		c.names, c.entries, c.gaps = c.names[:e.series], c.entries[:e.series], e.gaps
 		for _, i := range e.flipped {

@@ -4,10 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/batch"
 )
 
@@ -29,44 +25,6 @@ type published struct {
 	producer *Producer
 }
 
-// A Catalog lists a producer's series. It never changes, so its address can key a cache.
-type Catalog struct {
-	ID string
-	// Common holds the labels that all the series share, which say what kind of host this is.
-	Common labels.Labels
-
-	names      []labels.Labels
-	entries    []catalogEntry
-	gaps       []batch.Span
-	renumbered uint64
-}
-
-type catalogEntry struct {
-	added  uint64
-	metric uint32 // a hash of its name, to pass over most series without reading their labels
-	active bool   // more samples are expected
-}
-
-func metricHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
-
-// Names returns the labels of all the series.
-func (c *Catalog) Names() []labels.Labels { return c.names }
-
-func (p *Producer) catalog() *Catalog {
-	c := &Catalog{ID: p.ID, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)), gaps: p.gaps, renumbered: p.renumbered}
-	var common []labels.Label
-	for i, l := range p.names {
-		s := &p.series[i]
-		c.entries[i] = catalogEntry{s.added, metricHash(l.Get(model.MetricNameLabel)), s.flags&(stale|gone) == 0}
-		if i == 0 {
-			l.Range(func(l labels.Label) { common = append(common, l) })
-		}
-		common = slices.DeleteFunc(common, func(c labels.Label) bool { return l.Get(c.Name) != c.Value })
-	}
-	c.Common = labels.New(common...)
-	return c
-}
-
 // A changeLog lists the producers whose catalogs were replaced, so that a scope can catch up
 // without looking at everyone.
 type changeLog struct {
@@ -76,42 +34,73 @@ type changeLog struct {
 
 func (l *changeLog) end() int { return l.dropped + len(l.producers) }
 
+// A bulletin is what one position changes for readers.
+type bulletin struct {
+	moment
+	items     []published // the new producers come in order
+	revisions []Revision
+	metadata  []batch.Metadata
+}
+
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	catalogs := make([]*Catalog, len(r.touched))
-	for i, p := range r.touched {
+	b := bulletin{moment{r.position, r.clock, r.rules.Down.Milliseconds()}, r.items[:0], r.revised, r.described}
+	for _, p := range r.touched {
+		item := published{Standing{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}, p.earliest, nil, p}
 		if p.recatalog {
-			catalogs[i] = p.catalog()
+			item.catalog = p.catalog()
+		} else {
+			item.catalog = r.published[p.Index].catalog
 		}
+		b.items, p.touched, p.recatalog = append(b.items, item), false, false
+	}
+	delta := keptDelta{clock: r.clock}
+	if n := len(r.moments); n > 0 {
+		delta.after = r.moments[n-1].position
+	}
+	if delta.after > 0 {
+		delta.delta = b.encode(delta.after, r.published)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.moments = append(r.moments, moment{r.position, r.clock, r.rules.Down.Milliseconds()})
-	for r.moments[0].clock < r.clock-CutLife.Milliseconds()-tidyEvery {
+	if r.show(&b); delta.after > 0 {
+		r.deltas.add(delta)
+	}
+	clear(b.items)
+	r.items, r.touched, r.revised, r.described = b.items, r.touched[:0], r.revised[:0], nil
+}
+
+// show applies a bulletin to what readers see. The caller holds the lock.
+func (r *Roster) show(b *bulletin) {
+	if len(r.moments) == 0 {
+		r.unlisted = b.position
+	}
+	r.moments = append(r.moments, b.moment)
+	for len(r.moments) > 1 && r.moments[0].clock < b.clock-CutLife.Milliseconds()-tidyEvery {
 		r.moments = r.moments[1:]
 	}
 	r.oldest = max(r.oldest, r.moments[0].position)
-	r.published = append(r.published, make([]published, len(r.producers)-len(r.published))...)
-	for i, p := range r.touched {
-		now := &r.published[p.Index]
-		if now.producer != nil {
-			p.history = append(p.history, now.Standing)
+	for _, item := range b.items {
+		p := item.producer
+		if p.Index == len(r.published) {
+			r.published = append(r.published, published{})
+		} else {
+			p.history = append(p.history, r.published[p.Index].Standing)
 		}
-		now.producer, now.Standing = p, Standing{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}
-		if now.earliest = p.earliest; catalogs[i] != nil {
-			if now.catalog != nil {
-				p.editions = append(p.editions, newEdition(r.position, now.catalog, catalogs[i]))
-				if now.catalog.renumbered != p.renumbered {
-					r.forgotAt = r.position
+		if old := r.published[p.Index].catalog; old != item.catalog {
+			if old != nil {
+				p.editions = append(p.editions, newEdition(b.position, old, item.catalog))
+				if old.renumbered != item.catalog.renumbered {
+					r.forgotAt = b.position
 				}
 			}
-			now.catalog, r.changes.producers = catalogs[i], append(r.changes.producers, int32(p.Index))
+			r.changes.producers = append(r.changes.producers, int32(p.Index))
 		}
-		p.touched, p.recatalog, r.forgotten = false, false, max(r.forgotten, p.forgotten)
+		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.forgotten)
 		p.expire(r.oldest)
 	}
-	r.touched = r.touched[:0]
-	if extra := len(r.changes.producers) - len(r.producers); extra > len(r.producers) { // By then a full scan is no slower.
+	r.listRevisions(b.revisions)
+	if extra := len(r.changes.producers) - len(r.published); extra > len(r.published) { // By then a full scan is no slower.
 		r.changes = changeLog{r.changes.dropped + extra, slices.Clone(r.changes.producers[extra:])}
 	}
 }

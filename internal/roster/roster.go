@@ -66,7 +66,12 @@ type Roster struct {
 	listening int64 // timers count from here at the earliest
 	producers []*Producer
 	away      map[*Producer]struct{} // not live
-	touched   []*Producer            // changed since the last Publish
+
+	// Since the last Publish.
+	touched   []*Producer
+	revised   []Revision
+	described []batch.Metadata
+	items     []published // its memory, for the next
 
 	mu        sync.RWMutex // guards what follows, and the published fields of each Producer
 	byID      map[string]*Producer
@@ -75,8 +80,11 @@ type Roster struct {
 	changes   changeLog
 	forgotten int64 // the newest sample of any series that is in no catalog any more
 	moments   []moment
-	oldest    uint64 // the first position that can still be read
-	forgotAt  uint64 // the last at which series were forgotten
+	oldest    uint64     // the first position that can still be read
+	forgotAt  uint64     // the last at which series were forgotten
+	revisions []Revision // only appended to, or cut from the front
+	unlisted  uint64     // the last position whose revisions may be missing there
+	deltas    deltaLog
 }
 
 // A moment is the shard at a published position.
@@ -142,6 +150,7 @@ func (r *Roster) Unsettled(visit func(*Producer)) {
 func (r *Roster) add(id string) *Producer {
 	p := newProducer(id, len(r.producers))
 	r.producers, r.away[p] = append(r.producers, p), struct{}{}
+	r.touch(p)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.byID[id] = p
@@ -172,6 +181,7 @@ func (r *Roster) describe(metadata []batch.Metadata) {
 			r.mu.Lock()
 			r.metadata[m.Metric] = m
 			r.mu.Unlock()
+			r.described = append(r.described, m)
 		}
 	}
 }

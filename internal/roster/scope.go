@@ -43,14 +43,16 @@ func (s Selector) each(c *Catalog, visit func(i int)) {
 
 // All visits the selected series, ended or not.
 func (s Selector) All(c *Catalog, visit func(labels.Labels)) {
-	s.each(c, func(i int) { visit(c.names[i]) })
+	var b labels.ScratchBuilder
+	s.each(c, func(i int) { visit(c.name(i, &b)) })
 }
 
 // Active visits the selected series that the producer was still sending when last heard from.
 func (s Selector) Active(c *Catalog, visit func(labels.Labels)) {
+	var b labels.ScratchBuilder
 	s.each(c, func(i int) {
 		if c.entries[i].active {
-			visit(c.names[i])
+			visit(c.name(i, &b))
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -26,58 +25,6 @@ func (r *Roster) Await(s *Scope, t int64, from int) (place int, complete bool) {
 		}
 	}
 	return from, true
-}
-
-// A Revision says that a producer has gained samples, none before From, that answers may have lacked.
-type Revision struct {
-	producer int32
-	From     int64
-}
-
-// Revisions returns those after a position, and the position to ask with next time.
-func (r *Roster) Revisions(after uint64) (all []Revision, through uint64) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for i := range r.published {
-		if p := &r.published[i]; p.position > after {
-			if from := p.revisedFrom(after); from != -batch.Never {
-				all = append(all, Revision{int32(i), from})
-			}
-		}
-	}
-	if len(r.moments) > 0 {
-		through = r.moments[len(r.moments)-1].position
-	}
-	return all, through
-}
-
-func (p *published) revisedFrom(after uint64) int64 {
-	from, late := -batch.Never, p.producer.late
-	for i := len(late) - 1; i >= 0 && late[i].position > after; i-- {
-		from = min(from, max(late[i].span.From+1, p.earliest))
-	}
-	newer := p.Standing
-	for _, s := range slices.Backward(p.producer.history) {
-		// A live pusher's seal is a guess, which its next sample may come under.
-		if newer.Through > s.Through && (s.State != Live || newer.Through <= s.Seal) {
-			from = min(from, max(s.Through+1, p.earliest))
-		}
-		if newer = s; s.position <= after {
-			return from
-		}
-	}
-	return p.earliest
-}
-
-// FirstRevised returns the earliest time of the revisions that are in the scope, or -batch.Never.
-func (r *Roster) FirstRevised(s *Scope, revisions []Revision) int64 {
-	first, members := -batch.Never, s.refresh(r)
-	for _, v := range revisions {
-		if _, in := slices.BinarySearchFunc(members, v.producer, func(m member, p int32) int { return cmp.Compare(m.producer, p) }); in {
-			first = min(first, v.From)
-		}
-	}
-	return first
 }
 
 // A Change is a producer entering a state, at a time of the log.
