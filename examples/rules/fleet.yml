@@ -11,6 +11,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No host of {{ $labels.depot }} is heard from."
+          runbook_url: "{{ $externalURL }}/runbook/DepotDark"
 
       - alert: HostDead
         expr: vouch_producer_absent
@@ -20,3 +21,4 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is not heard from. If it is gone for good, retire it."
+          runbook_url: "{{ $externalURL }}/runbook/HostDead"

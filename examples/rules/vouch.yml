@@ -1,4 +1,4 @@
-# Vouch's own health. VouchBlind is built in, since it must work when rules do not.
+# Vouch's own health. VouchBlind and VouchSummaryWrong are built in, since they must work when rules do not.
 groups:
   - name: vouch
     rules:
@@ -8,13 +8,16 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.server }} is down, and the others have its rules. The log has one copy fewer."
+          runbook_url: "{{ $externalURL }}/runbook/VouchServerDown"
 
       # Route this to a service that pages when it stops: nothing here can say that all servers are gone.
+      # It also tells a server that is cut off that the others are deciding, so that it does not page.
       - alert: VouchWatchdog
         expr: vector(1)
         labels: {severity: none}
         annotations:
           summary: Alerts get from Vouch to Alertmanager.
+          runbook_url: "{{ $externalURL }}/runbook/VouchWatchdog"
 
   # These need a collector to scrape the servers' /metrics.
   - name: vouch-scraped
@@ -25,6 +28,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} refuses its rule files, and the old rules run. Its log has the line."
+          runbook_url: "{{ $externalURL }}/runbook/VouchRuleFilesRefused"
 
       - alert: VouchDecisionsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(vouch_rule_decision_seconds_bucket[5m]))) > 5
@@ -32,12 +36,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Steps wait {{ $value | humanizeDuration }} for their decision."
+          runbook_url: "{{ $externalURL }}/runbook/VouchDecisionsSlow"
 
       - alert: VouchDecisionsContradicted
         expr: max(increase(vouch_rule_corrections_total[15m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: Late samples contradict past decisions. `vouch rules corrections` lists them.
+          runbook_url: "{{ $externalURL }}/runbook/VouchDecisionsContradicted"
+
+      - alert: VouchStepsLost
+        expr: max(max_over_time(vouch_rule_steps_skipped_total[1h])) > (max(vouch_rule_steps_skipped_total offset 1h) or vector(0))
+        labels: {severity: ticket}
+        annotations:
+          summary: An outage outlasted the retention, so some steps can never be decided.
+          runbook_url: "{{ $externalURL }}/runbook/VouchStepsLost"
 
       - alert: VouchQueriesRefused
         expr: sum by (reason) (rate(vouch_query_failures_total{reason=~"stale|unavailable|overloaded"}[5m])) > 1
@@ -45,6 +58,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value | humanize }} queries a second are refused as {{ $labels.reason }}."
+          runbook_url: "{{ $externalURL }}/runbook/{{ $labels.reason }}"
 
       - alert: VouchNotificationsFailing
         expr: sum by (alertmanager) (rate(prometheus_notifications_errors_total[5m])) > 0
@@ -52,3 +66,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.alertmanager }} does not take notifications."
+          runbook_url: "{{ $externalURL }}/runbook/VouchNotificationsFailing"

@@ -25,13 +25,15 @@ type Class uint8
 const (
 	Person Class = iota
 	Alert
+	Spare // nobody waits for it: it runs in an idle slot, or not at all
 )
 
 const (
 	sampleTime = 30 * time.Nanosecond // to decode and evaluate one sample, roughly
 
-	leastCost   = 30_000        // any query costs about a millisecond
-	cheapCost   = 10_000_000    // up to here, a query gives its slot back within a second
+	leastCost   = 30_000     // any query costs about a millisecond
+	cheapCost   = 10_000_000 // up to here, a query gives its slot back within a second
+	spareCost   = 50_000_000
 	largestCost = 1_000_000_000 // half a minute
 )
 
@@ -73,6 +75,9 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 			"this query would read about %d raw samples, and the limit is %d; shorten its time range, "+
 				"add label matchers, or declare it in a plan set so that summaries answer it", samples, limit).ForGood()
 	}
+	if class == Spare {
+		return b.acquireSpare(samples)
+	}
 	arrived := time.Now()
 	t := newTicket(class, firstTime, samples, arrived, s.Wait)
 
@@ -102,6 +107,15 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		defer b.mu.Unlock()
 		s.finish(t)
 	}), nil
+}
+
+func (b *Budget) acquireSpare(samples int64) (release func(), err error) {
+	if samples <= spareCost {
+		if release, ok := b.Borrow(); ok {
+			return release, nil
+		}
+	}
+	return nil, certificate.Refuse(certificate.Overloaded, "the exact path has no room to spare for %d samples", samples)
 }
 
 // Borrow lends an idle slot to a query that is running, for one piece of its work. It never waits,

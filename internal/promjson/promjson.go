@@ -1,5 +1,5 @@
 // Package promjson writes query results as the Prometheus HTTP API does, byte for byte, by
-// appending to the caller's buffer. Times are Unix milliseconds.
+// appending to the caller's buffer, and reads them back. Times are Unix milliseconds.
 package promjson
 
 import (

@@ -15,6 +15,8 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/client"
+	"vouch/internal/promjson"
+	"vouch/internal/verify"
 )
 
 // A table aligns the cells of its rows, which tabs separate.
@@ -63,7 +65,7 @@ func Reply(w io.Writer, r *client.Reply) {
 	}
 }
 
-func result(w io.Writer, r client.Result) {
+func result(w io.Writer, r promjson.Result) {
 	t := newTable(w)
 	defer t.Flush()
 	switch {
@@ -170,7 +172,7 @@ func bound(b certificate.Bound) string {
 }
 
 // Verification writes whether two answers agree, and the first of the points where they do not.
-func Verification(w io.Writer, v *client.Verification) {
+func Verification(w io.Writer, v *verify.Verification) {
 	const most = 20
 	t := newTable(w)
 	t.row("Compared %s with the exact answer at the same cut: %d identical, %d beyond the bound.", Count(v.Points, "point"), v.Identical, len(v.Differences))

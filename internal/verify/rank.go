@@ -1,36 +1,13 @@
-package client
+package verify
 
 import (
-	"context"
 	"errors"
-	"maps"
 	"math"
-	"net/url"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/certificate"
 	"vouch/internal/engine"
 )
-
-// rankEnds returns the exact answers for the ranks at the ends of a bound.
-func (c Client) rankEnds(ctx context.Context, params url.Values, bound float64) (ends []model.Matrix, err error) {
-	queries, err := shiftRanks(params.Get("query"), bound)
-	if err != nil {
-		return nil, err
-	}
-	params = maps.Clone(params)
-	for _, query := range queries {
-		params.Set("query", query)
-		reply, err := c.answer(ctx, params, certificate.Exact)
-		if err != nil {
-			return nil, err
-		}
-		ends = append(ends, reply.Data.Series)
-	}
-	return ends, nil
-}
 
 // shiftRanks returns the query with a quantile's rank moved down, and up. The certificate does not
 // say which of several came from the sketch, so each has its turn.

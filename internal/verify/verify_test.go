@@ -1,4 +1,4 @@
-package client
+package verify
 
 import (
 	"encoding/json"
@@ -9,12 +9,13 @@ import (
 	"github.com/prometheus/common/model"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promjson"
 )
 
 func TestCompareFindsEveryKindOfDifference(t *testing.T) {
 	f := func(bound float64, summary, exact, want string) {
 		t.Helper()
-		var results [2]Result
+		var results [2]promjson.Result
 		for i, text := range []string{summary, exact} {
 			if err := json.Unmarshal([]byte(`{"resultType":"vector","result":[`+text+`]}`), &results[i]); err != nil {
 				t.Fatal(err)
