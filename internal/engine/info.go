@@ -72,3 +72,10 @@ func isInfo(expr parser.Expr) bool {
 	call, ok := expr.(*parser.Call)
 	return ok && call.Func.Name == "info"
 }
+
+// CallsInfo reports whether info() occurs in an expression.
+func CallsInfo(expr parser.Expr) bool {
+	calls := isInfo(expr)
+	EachChild(expr, func(child *parser.Expr) { calls = calls || CallsInfo(*child) })
+	return calls
+}

@@ -31,34 +31,54 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 		if err := ev.ctx.Err(); err != nil {
 			return nil, err
 		}
-		if points := addFloats(agg.Op, group.members, g, block); len(points) > 0 {
+		if points := addFloats(agg.Op, group, g, block); len(points) > 0 {
 			sums = append(sums, promql.Series{Metric: group.labels, Floats: points})
 		}
 	}
-	if slices.ContainsFunc(operand, func(s promql.Series) bool { return len(s.Histograms) > 0 }) {
+	if hasHistograms(operand) {
 		hole := Hole("")
-		fill(hole, operand, g)
+		fill(hole, slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(headcount) }), g)
 		agg.Expr = standIn(hole, position)
 		return ev.withHistograms(agg, sums, groups, g)
 	}
 	return sums, nil
 }
 
+func hasHistograms(m promql.Matrix) bool {
+	return slices.ContainsFunc(m, func(s promql.Series) bool { return len(s.Histograms) > 0 })
+}
+
 // blockSteps is how many steps are added up at a time. A subquery may have billions.
 const blockSteps = 1024
 
-// addFloats aggregates the floats of one group's members, which it uses up. The states in block are
-// scratch space.
-func addFloats(op parser.ItemType, members [][]promql.FPoint, g Grid, block []summary.State) (points []promql.FPoint) {
+// addFloats aggregates the floats of one group, which it uses up.
+func addFloats(op parser.ItemType, group group, g Grid, block []summary.State) []promql.FPoint {
+	points := make([]promql.FPoint, 0, min(len(group.members[0]), len(block)))
+	addUp(group.members, g, block, func(t int64, sum *summary.State) {
+		if op == parser.SUM {
+			points = append(points, promql.FPoint{T: t, F: sum.Sum()})
+			return
+		}
+		members := int64(sum.Count())
+		for i, others := range group.headcounts {
+			if len(others) > 0 && others[0].T == t {
+				members, group.headcounts[i] = members+int64(others[0].F), others[1:]
+			}
+		}
+		points = append(points, promql.FPoint{T: t, F: sum.SumOver(uint64(members))})
+	})
+	return points
+}
+
+// addUp visits the exact sum of the members, which it uses up, at each step where they have one.
+// The states in block are scratch space.
+func addUp(members [][]promql.FPoint, g Grid, block []summary.State, visit func(t int64, sum *summary.State)) {
 	for {
 		members = slices.DeleteFunc(members, func(floats []promql.FPoint) bool { return len(floats) == 0 })
 		if len(members) == 0 {
-			return points
+			return
 		}
-		earliest := slices.MinFunc(members, func(a, b []promql.FPoint) int { return cmp.Compare(a[0].T, b[0].T) })
-		g.Start = earliest[0].T
-		points = slices.Grow(points, min(len(earliest), len(block)))
-
+		g.Start = slices.MinFunc(members, func(a, b []promql.FPoint) int { return cmp.Compare(a[0].T, b[0].T) })[0].T
 		for i := range block {
 			block[i].Reset(summary.Sum)
 		}
@@ -69,12 +89,8 @@ func addFloats(op parser.ItemType, members [][]promql.FPoint, g Grid, block []su
 			members[m] = floats
 		}
 		for i := range block {
-			switch state := &block[i]; {
-			case state.Count() == 0:
-			case op == parser.AVG:
-				points = append(points, promql.FPoint{T: g.At(i), F: state.Avg()})
-			default:
-				points = append(points, promql.FPoint{T: g.At(i), F: state.Sum()})
+			if !block[i].Empty() {
+				visit(g.At(i), &block[i])
 			}
 		}
 	}
@@ -136,13 +152,14 @@ type group struct {
 	labels     labels.Labels
 	members    [][]promql.FPoint
 	histograms [][]promql.HPoint
+	headcounts [][]promql.FPoint
 }
 
 // groupsOf returns an aggregation's groups in the order of their first members.
 func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
 	names := slices.Clone(agg.Grouping)
 	if agg.Without {
-		names = append(names, "__name__", "__type__", "__unit__")
+		names = append(names, "__name__", "__type__", "__unit__", headcount)
 	}
 	slices.Sort(names)
 
@@ -169,6 +186,10 @@ func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
 				builder.Keep(names...)
 			}
 			groups = append(groups, group{labels: builder.Labels()})
+		}
+		if agg.Op == parser.AVG && s.Metric.Has(headcount) {
+			groups[i].headcounts = append(groups[i].headcounts, s.Floats)
+			continue
 		}
 		groups[i].members = append(groups[i].members, s.Floats)
 		if len(s.Histograms) > 0 {

@@ -143,21 +143,34 @@ func summarizable(expr parser.Expr) (why error) {
 	return why
 }
 
+// A Piece is a part of an expression that any group of producers can evaluate apart from the rest.
+type Piece struct {
+	Expr parser.Expr
+	// Condense means that Expr aggregates over producers, and is for engine.Condense.
+	Condense bool
+}
+
 // Scatter puts a hole, named by its position in the result, in place of each of the largest
-// pieces of a resolved expression that can be evaluated on any group of producers at a time.
+// pieces of a resolved expression. The hole takes the results of all groups together.
 // It stays out of subqueries, which have their own grids, and of absent, which reads its selector.
-func Scatter(expr *parser.Expr, producerLabel string) (pieces []parser.Expr) {
+func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
+	hole := func(p Piece, place parser.Expr) parser.Expr {
+		pieces = append(pieces, p)
+		return &parser.ParenExpr{Expr: engine.Hole(strconv.Itoa(len(pieces) - 1)), PosRange: place.PositionRange()}
+	}
+	local := locality(producerLabel).local
 	var visit func(*parser.Expr)
 	visit = func(e *parser.Expr) {
 		if c, ok := (*e).(*parser.Call); ok && c.Func.Name == "absent" || (*e).Type() == parser.ValueTypeMatrix {
 			return
 		}
-		if (*e).Type() != parser.ValueTypeVector || !locality(producerLabel).local(*e) {
+		if (*e).Type() == parser.ValueTypeVector && local(*e) {
+			*e = hole(Piece{Expr: *e}, *e)
+		} else if agg, ok := (*e).(*parser.AggregateExpr); ok && engine.Condensable(agg) && local(agg.Expr) {
+			*e = engine.Conclude(agg, hole(Piece{Expr: agg, Condense: true}, agg.Expr))
+		} else {
 			engine.EachChild(*e, visit)
-			return
 		}
-		pieces = append(pieces, *e)
-		*e = &parser.ParenExpr{Expr: engine.Hole(strconv.Itoa(len(pieces) - 1)), PosRange: (*e).PositionRange()}
 	}
 	visit(expr)
 	return pieces

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/batch"
 	"vouch/internal/exact"
 	"vouch/internal/roster"
 )
@@ -32,18 +33,27 @@ func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (_ s
 	for _, matchers := range selectors {
 		ready = append(ready, roster.NewSelector(matchers))
 	}
-	var all union
+	scopes := make([]*roster.Scope, len(shards))
 	var cost int64
-	for _, s := range shards {
-		all = append(all, s.Latest())
-		cost += seriesCost * int64(roster.NewScope(ready).Size(s.Roster()).Series)
-	}
-	if e.derived != nil {
-		all = append(all, e.derived.Listing())
+	for i, s := range shards {
+		scopes[i] = roster.NewScope(ready)
+		cost += seriesCost * int64(scopes[i].Size(s.Roster()).Series)
 	}
 	if cost > smallLookup {
 		release()
 		release, err = e.cfg.Budget.Acquire(ctx, exact.Person, true, cost)
 	}
-	return all, release, err
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		var all union
+		span := batch.Span{From: max(mint, batch.Never+1) - 1, To: maxt}
+		for i, s := range shards {
+			if len(selectors) == 0 || !s.Roster().Lacks(scopes[i], s.Position(), span) {
+				all = append(all, member{s.Latest(), elsewhere(s)})
+			}
+		}
+		if e.derived != nil {
+			all = append(all, member{Queryable: e.derived.Listing()})
+		}
+		return all.Querier(mint, maxt)
+	}), release, err
 }

@@ -4,15 +4,16 @@ import (
 	"context"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/batch"
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
 	"vouch/internal/exact"
+	"vouch/internal/shard"
 )
 
 // maxExactSamples bounds the points that one exact query holds at once, at 16 bytes each.
@@ -51,22 +52,17 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 			return err
 		}
 		from, to := engine.Span(expr, a.grid, a.req.Lookback)
-		cost := a.cost(from, to)
+		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		if a.req.Class != exact.Alert || !a.query.onlyBuiltin() { // A dead host's page waits for nobody's slot.
-			release, err := a.cfg.Budget.Acquire(ctx, a.req.Class, a.query.uses.Load() < 2, cost)
+			release, err := a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), sources.cost())
 			if err != nil {
 				return err
 			}
 			defer release()
 		}
 		var notes annotations.Annotations
-		in := engine.Input{Raw: a.rawAtCut(), Lookback: a.req.Lookback, MaxSamples: maxExactSamples}
-		if cost >= a.scatterCost && a.query.split != nil && a.query.builtins == 0 {
-			value, notes, err = a.scatter(ctx, expr, in)
-		} else {
-			value, notes, err = engine.Eval(ctx, expr, a.grid, in)
-		}
-		if err != nil {
+		ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
+		if value, notes, err = a.evaluateOn(ctx, expr, sources); err != nil {
 			return err
 		}
 		if a.annotate(notes); to > a.evidence.Watermark {
@@ -77,78 +73,68 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 	return nil
 }
 
-// cost estimates the samples that the query decodes and the points that it computes.
-func (a *attempt) cost(from, to int64) (samples int64) {
-	for i, scope := range a.query.scopesFor(len(a.shards)) {
-		size := scope.Size(a.shards[i].Roster())
-		minutes := float64(max(0, min(to, a.evidence.Watermark, size.Latest)-max(from, size.Earliest))) / 60_000
-		samples += int64(float64(size.PerMinute)*minutes) + int64(size.Series)*int64(a.grid.Len())
+func (a *attempt) firstTime() bool { return a.query.uses.Load() < 2 }
+
+// claim is what one read asks of another server's budget. Reads come many at a time, so even
+// those of a query that would not have waited here must queue there.
+func (a *attempt) claim(samples int64) exact.Claim {
+	c := exact.Claim{Class: exact.Person, FirstTime: a.firstTime(), Samples: samples}
+	if a.req.Class == exact.Alert {
+		c.Class = exact.Alert
 	}
-	return samples
+	return c
 }
 
-func (a *attempt) rawAtCut() storage.Queryable {
-	all := make(union, len(a.shards))
-	for i, s := range a.shards {
-		all[i] = s.At(a.cut.positions[i], a.evidence.Watermark)
-	}
-	if a.query.builtins > 0 && a.derived != nil {
-		all = append(all, a.derived.Builtin())
+// A source is a shard that may have samples for a query, at the cut.
+type source struct {
+	shard.Reader
+	position  uint64
+	elsewhere bool
+	// Estimates of what the query decodes and computes there.
+	samples, points int64
+}
+
+type sources []source
+
+// elsewhere reports whether a shard's raw samples are on other servers only.
+func elsewhere(s shard.Reader) bool {
+	_, here := s.(*shard.Shard)
+	return !here
+}
+
+// sources leaves out the shards whose rosters rule out a matching sample in the span.
+func (a *attempt) sources(reads batch.Span) (all sources) {
+	known := a.query.split != nil || !engine.CallsInfo(a.query.expr) // It selects as it runs.
+	for i, scope := range a.query.scopesFor(len(a.shards)) {
+		s, position := a.shards[i], a.cut.positions[i]
+		if known && s.Roster().Lacks(scope, position, reads) {
+			continue
+		}
+		size := scope.Size(s.Roster())
+		minutes := float64(max(0, min(reads.To, size.Latest)-max(reads.From, size.Earliest))) / 60_000
+		all = append(all, source{s, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len())})
 	}
 	return all
 }
 
-// A union is the raw stores of all shards, which have no series in common.
-type union []storage.Queryable
-
-func (u union) Querier(mint, maxt int64) (storage.Querier, error) {
-	var queriers []storage.Querier
-	for _, q := range u {
-		querier, err := q.Querier(mint, maxt)
-		if err != nil {
-			for _, opened := range queriers {
-				opened.Close()
-			}
-			return nil, err
-		}
-		queriers = append(queriers, querier)
+func (all sources) cost() (samples int64) {
+	for _, s := range all {
+		samples += s.samples + s.points
 	}
-	return unionQuerier{storage.NewMergeQuerier(queriers, nil, storage.ChainedSeriesMerge), queriers}, nil
+	return samples
 }
 
-// unionQuerier saves the sorting that Prometheus's merge would do for series that cannot clash.
-type unionQuerier struct {
-	storage.Querier
-	each []storage.Querier
+func (all sources) anyElsewhere() bool {
+	return slices.ContainsFunc(all, func(s source) bool { return s.elsewhere })
 }
 
-func (q unionQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if sorted {
-		return q.Querier.Select(ctx, sorted, hints, matchers...)
+func (a *attempt) rawAtCut(from sources) storage.Queryable {
+	all := make(union, len(from))
+	for i, s := range from {
+		all[i] = member{s.At(s.position, a.evidence.Watermark), s.elsewhere}
 	}
-	set := &chain{}
-	for _, querier := range q.each {
-		set.rest = append(set.rest, querier.Select(ctx, false, hints, slices.Clone(matchers)...))
+	if a.query.builtins > 0 && a.derived != nil {
+		all = append(all, member{Queryable: a.derived.Builtin()})
 	}
-	return set
+	return all
 }
-
-// A chain is one series set after another.
-type chain struct {
-	rest []storage.SeriesSet
-	err  error
-}
-
-func (c *chain) Next() bool {
-	for ; len(c.rest) > 0 && c.err == nil; c.rest = c.rest[1:] {
-		if c.rest[0].Next() {
-			return true
-		}
-		c.err = c.rest[0].Err()
-	}
-	return false
-}
-
-func (c *chain) At() storage.Series                { return c.rest[0].At() }
-func (c *chain) Err() error                        { return c.err }
-func (c *chain) Warnings() annotations.Annotations { return nil }

@@ -3,93 +3,82 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/engine"
+	"vouch/internal/exact"
 	"vouch/internal/plan"
+	"vouch/internal/shard"
 )
 
-const (
-	// scatterCost is the estimate, in samples, from which an exact query is worth several cores.
-	scatterCost = 1_000_000
-	// borrowEvery is how often such a query looks for a slot that has become idle.
-	borrowEvery = 5 * time.Millisecond
-)
+// scatterCost is the estimate, in samples, from which an exact query is worth several cores.
+const scatterCost = 1_000_000
 
-// A piece is one producer-local expression on one shard's raw samples.
-type piece struct {
-	value parser.Value
-	notes annotations.Annotations
-	err   error
-}
-
-// scatter is engine.Eval with each shard's share of the work apart, on whatever slots the budget
-// has idle. It is how a new dashboard gets its first answer before it has summaries.
-func (a *attempt) scatter(ctx context.Context, expr parser.Expr, in engine.Input) (parser.Value, annotations.Annotations, error) {
-	rest := engine.Clone(expr)
-	exprs, shards := plan.Scatter(&rest, a.cfg.ProducerLabel), len(a.shards)
-	pieces := make([]piece, len(exprs)*shards)
-	a.share(len(pieces), func(i int) {
-		p, one := &pieces[i], in
-		one.Raw = a.shards[i%shards].At(a.cut.positions[i%shards], a.evidence.Watermark)
-		one.MaxSamples = min(in.MaxSamples, 2*in.MaxSamples/len(pieces))
-		p.value, p.notes, p.err = engine.Eval(ctx, exprs[i/shards], a.grid, one)
-	})
-	var notes annotations.Annotations
-	filled := in
-	filled.Holes = map[string]promql.Matrix{}
-	for i, p := range pieces {
-		if _, uneven := errors.AsType[promql.ErrTooManySamples](p.err); uneven {
-			return engine.Eval(ctx, expr, a.grid, in)
-		} else if p.err != nil {
-			return nil, nil, p.err
-		}
-		name := strconv.Itoa(i / shards)
-		filled.Holes[name] = append(filled.Holes[name], engine.ToMatrix(p.value)...)
-		notes.Merge(p.notes)
-	}
-	value, more, err := engine.Eval(ctx, rest, a.grid, filled)
-	return value, notes.Merge(more), err
-}
-
-// share does n jobs, one after another on the query's own slot, and beside that on borrowed ones.
-func (a *attempt) share(n int, job func(int)) {
-	var next atomic.Int64
-	take := func() bool {
-		i := int(next.Add(1)) - 1
-		if i < n {
-			job(i)
-		}
-		return i < n
-	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	allTaken := make(chan struct{})
-	workers.Go(func() {
-		defer close(allTaken)
-		for take() {
-		}
-	})
-	for started := 1; int(next.Load()) < n; {
-		if release, ok := a.cfg.Budget.Borrow(); ok {
-			workers.Go(func() {
-				defer release()
-				take()
-			})
-			if started++; started < n {
-				continue
+// evaluateOn runs a resolved expression on the sources, whole or in pieces.
+func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
+	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples}
+	if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
+		rest := engine.Clone(expr)
+		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
+		if !from.anyElsewhere() || shipsLess(pieces, from) {
+			value, notes, err := a.scatter(ctx, pieces, rest, from, in)
+			if _, uneven := errors.AsType[promql.ErrTooManySamples](err); !uneven {
+				return value, notes, err
 			}
 		}
-		select {
-		case <-allTaken:
-		case <-time.After(borrowEvery):
-		}
 	}
+	return engine.Eval(ctx, expr, a.grid, in)
+}
+
+// shipsLess guesses whether the pieces' results are smaller than the samples that they read. Only
+// steps that are finer than the scrapes, with nothing to merge series, make them larger.
+func shipsLess(pieces []plan.Piece, from sources) bool {
+	var samples, points int64
+	for _, s := range from {
+		samples, points = samples+s.samples, points+s.points
+	}
+	return points <= samples || slices.ContainsFunc(pieces, func(p plan.Piece) bool {
+		_, aggregates := engine.Unwrap(p.Expr).(*parser.AggregateExpr)
+		return aggregates
+	})
+}
+
+// scatter has each shard evaluate each piece where its samples are, and then evaluates the rest.
+// It is how a new dashboard gets its first answer before it has summaries.
+func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.Expr, from sources, in engine.Input) (parser.Value, annotations.Annotations, error) {
+	type result struct {
+		matrix promql.Matrix
+		notes  annotations.Annotations
+	}
+	results := make([]result, len(pieces)*len(from))
+	sourceOf := func(i int) source { return from[i%len(from)] }
+	err := spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.cfg.Budget, func(ctx context.Context, i int) (err error) {
+		s, p := sourceOf(i), pieces[i/len(from)]
+		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
+		results[i].matrix, results[i].notes, err = s.Evaluate(ctx, shard.Evaluation{
+			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
+			Grid: a.grid, Lookback: in.Lookback, MaxSamples: min(in.MaxSamples, 2*in.MaxSamples/len(results)),
+		})
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var notes annotations.Annotations
+	in.Holes = map[string]promql.Matrix{}
+	for i := range pieces {
+		var all promql.Matrix
+		for _, r := range results[i*len(from):][:len(from)] {
+			all = append(all, r.matrix...)
+			notes.Merge(r.notes)
+		}
+		in.Holes[strconv.Itoa(i)] = all
+	}
+	value, more, err := engine.Eval(ctx, rest, a.grid, in)
+	return value, notes.Merge(more), err
 }

@@ -37,7 +37,8 @@ func (c *Client) Latest(shard int, position uint64) storage.Queryable {
 func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
 	text := e.Expr.String()
 	r, err := c.ask(ctx, opEvaluate, request{
-		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Grid: e.Grid, Lookback: e.Lookback, MaxSamples: e.MaxSamples,
+		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense,
+		Grid: e.Grid, Lookback: e.Lookback, MaxSamples: e.MaxSamples,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -75,7 +75,8 @@ func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWrite
 		return err
 	}
 	m, notes, err := s.Evaluate(ctx, shard.Evaluation{
-		Position: req.Position, Through: req.Through, Expr: expr, Grid: req.Grid, Lookback: req.Lookback, MaxSamples: req.MaxSamples,
+		Position: req.Position, Through: req.Through, Expr: expr, Condense: req.Condense,
+		Grid: req.Grid, Lookback: req.Lookback, MaxSamples: req.MaxSamples,
 	})
 	for i := 0; i < len(m) && err == nil; i++ {
 		err = out.sendSeries(m[i])

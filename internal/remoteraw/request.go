@@ -44,6 +44,7 @@ type request struct {
 	Grid       engine.Grid   `json:",omitzero"`
 	Lookback   time.Duration `json:",omitzero"`
 	MaxSamples int           `json:",omitzero"`
+	Condense   bool          `json:",omitzero"`
 }
 
 type matcher struct {

@@ -97,6 +97,14 @@ func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps 
 	}), r.forgotten
 }
 
+// Lacks reports whether it is certain that, at a position, the scope had no sample in a span.
+func (r *Roster) Lacks(s *Scope, position uint64, span batch.Span) bool {
+	overlaps, forgotten := r.Overlaps(s, position, span)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return !overlaps && forgotten <= span.From && position >= r.oldest
+}
+
 // forgottenSeal returns the lowest seal among the live producers that have forgotten series with
 // samples after a time. No scope can tell whether those match, and summaries hold a live producer
 // only up to its seal, so a query that reaches that far back must wait for all of them.

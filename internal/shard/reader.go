@@ -43,11 +43,16 @@ type Evaluation struct {
 	Grid       engine.Grid
 	Lookback   time.Duration
 	MaxSamples int
+	// Condense asks for engine.Condense of Expr, which is then an aggregation.
+	Condense bool
 }
 
 // Evaluate runs an evaluation.
 func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, annotations.Annotations, error) {
 	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples}
+	if agg, ok := e.Expr.(*parser.AggregateExpr); ok && e.Condense {
+		return engine.Condense(ctx, agg, e.Grid, in)
+	}
 	value, notes, err := engine.Eval(ctx, e.Expr, e.Grid, in)
 	if err != nil {
 		return nil, nil, err

@@ -146,6 +146,9 @@ func (s *State) Avg() float64 {
 	return s.sum.quotient(s.floats)
 }
 
+// SumOver returns the sum of the floats divided by n, which is not 0, and rounded once.
+func (s *State) SumOver(n uint64) float64 { return s.sum.quotient(n) }
+
 // Value returns the sample in a Value, or NaN and nil unless there is exactly one.
 func (s *State) Value() (float64, *histogram.FloatHistogram) {
 	switch {

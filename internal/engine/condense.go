@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/summary"
+)
+
+// headcount marks a series whose values are not members of an average, but are added to its divisor.
+// No other series has this label, since its name is not UTF-8.
+const headcount = "\xffheadcount"
+
+// Condensable reports whether Condense takes an aggregation. The others need every member, or
+// depend on their order.
+func Condensable(agg *parser.AggregateExpr) bool {
+	return slices.Contains([]parser.ItemType{parser.SUM, parser.AVG, parser.COUNT, parser.MIN, parser.MAX, parser.GROUP}, agg.Op)
+}
+
+// Condense evaluates an aggregation over some of its members, as far as that loses nothing. If the
+// results for all members, however divided, go into one hole, then Conclude(agg, hole) has the same
+// bits as agg. They may repeat labels, and are of no other use.
+//
+// A sum cannot be rounded twice, so it comes as a few series that add up to it exactly.
+func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) (promql.Matrix, annotations.Annotations, error) {
+	if asSum(agg) == nil {
+		v, notes, err := Eval(ctx, agg, g, in)
+		return ToMatrix(v), notes, err
+	}
+	operand, notes, err := Eval(ctx, agg.Expr, g, in)
+	if err != nil {
+		return nil, nil, err
+	}
+	m := ToMatrix(operand)
+	if hasHistograms(m) {
+		return m, notes, nil
+	}
+	var condensed promql.Matrix
+	block := make([]summary.State, min(g.Len(), blockSteps))
+	for _, group := range groupsOf(agg, m) {
+		e := expansion{labels: group.labels}
+		addUp(group.members, g, block, e.add)
+		if condensed = append(condensed, e.terms...); agg.Op == parser.AVG {
+			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(headcount, "1").Labels(), Floats: e.others})
+		}
+	}
+	return condensed, notes, nil
+}
+
+// Conclude returns the aggregation that finishes agg from what Condense gave.
+func Conclude(agg *parser.AggregateExpr, condensed parser.Expr) *parser.AggregateExpr {
+	rest := *agg
+	if rest.Expr = condensed; agg.Op == parser.COUNT {
+		rest.Op = parser.SUM
+	}
+	return &rest
+}
+
+// An expansion is one group's exact sums, as floats.
+type expansion struct {
+	labels labels.Labels
+	terms  promql.Matrix   // the rounded sums, then what that rounding left, and so on
+	others []promql.FPoint // how many more members there were than terms
+}
+
+// add uses sum up.
+func (e *expansion) add(t int64, sum *summary.State) {
+	members, terms := sum.Count(), 0
+	emit := func(f float64) {
+		if terms == len(e.terms) {
+			e.terms = append(e.terms, promql.Series{Metric: e.labels})
+		}
+		e.terms[terms].Floats = append(e.terms[terms].Floats, promql.FPoint{T: t, F: f})
+		terms++
+	}
+	f := sum.Sum()
+	if math.IsNaN(f) || math.IsInf(f, 0) && math.IsInf(sum.Avg(), 0) { // Finite members have a finite mean.
+		emit(f)
+	} else {
+		for ; f != 0 || terms == 0; f = sum.Sum() {
+			f = max(-math.MaxFloat64, min(f, math.MaxFloat64))
+			emit(f)
+			sum.Add(-f)
+		}
+	}
+	e.others = append(e.others, promql.FPoint{T: t, F: float64(members) - float64(terms)})
+}

@@ -1,0 +1,87 @@
+package query
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"vouch/internal/exact"
+)
+
+const (
+	// borrowEvery is how often a query with jobs left looks for a slot that has become idle.
+	borrowEvery = 5 * time.Millisecond
+	// remoteJobs is how many of one query's jobs may be with other servers at once.
+	remoteJobs = 64
+)
+
+// spread does n jobs, and returns the first error, at which it cancels the rest. Those that other
+// servers do run side by side. This server's run one after another on the caller's own slot, and
+// beside that on what the lender, which may be nil, has idle.
+func spread(ctx context.Context, n int, elsewhere func(int) bool, lender *exact.Budget, job func(context.Context, int) error) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	here, there := make(chan int, n), make(chan int, n)
+	for i := range n {
+		if elsewhere(i) {
+			there <- i
+		} else {
+			here <- i
+		}
+	}
+	close(here)
+	close(there)
+	take := func(jobs chan int) bool {
+		i, ok := <-jobs
+		if ok && ctx.Err() == nil {
+			if err := job(ctx, i); err != nil {
+				fail(err)
+			}
+		}
+		return ok
+	}
+
+	var workers sync.WaitGroup
+	for range min(len(there), remoteJobs) {
+		workers.Go(func() {
+			for take(there) {
+			}
+		})
+	}
+	allTaken := make(chan struct{})
+	if lender != nil && len(here) > 1 {
+		workers.Go(func() { borrow(lender, here, allTaken, &workers, take) })
+	}
+	for take(here) {
+	}
+	close(allTaken)
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+// borrow starts a worker on each slot that is idle. It gives the slot back between jobs, and keeps
+// it only if nobody has come to wait for it.
+func borrow(lender *exact.Budget, jobs chan int, allTaken <-chan struct{}, workers *sync.WaitGroup, take func(chan int) bool) {
+	for {
+		for range len(jobs) {
+			release, ok := lender.Borrow()
+			if !ok {
+				break
+			}
+			workers.Go(func() {
+				for ok {
+					more := take(jobs)
+					if release(); !more {
+						return
+					}
+					release, ok = lender.Borrow()
+				}
+			})
+		}
+		select {
+		case <-allTaken:
+			return
+		case <-time.After(borrowEvery):
+		}
+	}
+}
