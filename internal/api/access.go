@@ -43,7 +43,7 @@ func guard(port access.Port, mux *http.ServeMux) http.Handler {
 		_, pattern := mux.Handler(r)
 		return roleFor(pattern)
 	}
-	return port.Guard(mux, needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
+	return port.Guard(holdBodies(mux), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
 		denied(status, why).send(&call{w: w, r: r}, nil)
 	})
 }

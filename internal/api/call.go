@@ -55,6 +55,8 @@ func (c *call) readBody() error {
 	case isA[*http.MaxBytesError](err):
 		return &failure{status: http.StatusRequestEntityTooLarge, kind: "bad_data",
 			message: fmt.Sprintf("the request is larger than %d MiB; split it", maxBody>>20)}
+	case errors.Is(err, errNoRoom):
+		return err
 	case err != nil:
 		return badRequest("cannot read the request: %v", err)
 	}

@@ -75,7 +75,7 @@ func retire(ctx context.Context, c *call, b *Backend) error {
 	for i, v := range verdicts {
 		switch v.Outcome {
 		case batch.Saved:
-		case batch.Unknown:
+		case batch.Unknown, batch.Busy:
 			return certificate.Refuse(certificate.Unavailable, "the log did not confirm that %q is retired; send the request again", producers[i])
 		default:
 			return badRequest("cannot retire %q: %s", producers[i], v.Detail)

@@ -49,7 +49,10 @@ type ServerStatus struct {
 type Directory struct {
 	Settings
 	Servers []string `json:"servers"`
-	State   State    `json:"state"` // of the server that was asked
+	State   State    `json:"state"` // of the server that was asked, like the rest
+
+	Serving   bool `json:"serving"`   // collectors may move to it
+	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
 }
 
 func (a *API) status(c *call) error {
@@ -68,6 +71,9 @@ func (a *API) describe() Directory {
 		if s.Name == status.Self {
 			d.State = s.State
 		}
+	}
+	if b := a.Node.Backend(); b != nil {
+		d.Serving, d.Producers = d.State == Ready || d.State == Backfilling, b.Store.Producers()
 	}
 	return d
 }

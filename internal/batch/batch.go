@@ -105,6 +105,8 @@ const (
 	Fenced
 	// Invalid took nothing and never will. Verdict.Detail says why.
 	Invalid
+	// Busy is a server's word: the batch had to make way for other producers'. Send it again later, and not elsewhere.
+	Busy
 )
 
 // A Verdict answers one batch.

@@ -7,6 +7,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +26,13 @@ import (
 
 // Config says what a collector does. It needs Listen, ConfigFile or both.
 type Config struct {
-	Servers    []string    // URLs of some of the cluster's servers; the rest are learned
-	Listen     string      // where to take pushes
-	ConfigFile string      // what to scrape: global and scrape_configs, as in prometheus.yml
-	Dir        string      // for the spool; needed for scraping only
-	SpoolLimit int64       // in bytes; 0 means DefaultSpoolLimit
-	Port       access.Port // its credentials are also those for the servers
+	Servers    []string     // URLs of some of the cluster's servers; the rest are learned
+	Listen     string       // where to take pushes
+	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
+	Dir        string       // for the spool; needed for scraping only
+	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
+	Port       access.Port  // its credentials are also those for the servers
+	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
 	Logger     *slog.Logger
 }
 
@@ -51,7 +53,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.checkAccess(); err != nil {
 		return err
 	}
-	link, err := uplink.New(cfg.Servers, cfg.Port.Credentials.Client(), cfg.Logger)
+	link, err := uplink.New(cfg.Servers, cmp.Or(cfg.Client, cfg.Port.Credentials.Client()), cfg.Logger)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ type follower struct {
 // applied is the outcome of a record that bears this node's name.
 type applied struct {
 	nonce     uint64
+	position  uint64
 	decisions []decision
 }
 
@@ -128,7 +129,7 @@ func (f *follower) backfill() (err error) {
 
 func (f *follower) apply(entries []shardlog.Entry) error {
 	for _, e := range entries {
-		if err := f.applyRecord(e); err != nil {
+		if err := f.applyInTurn(e); err != nil {
 			return fmt.Errorf("cannot apply record %d: %w", e.Position, err)
 		}
 		f.checkpointer.logBytes += len(e.Data)
@@ -175,7 +176,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		}
 	}
 	if ours {
-		f.ours = append(f.ours, applied{nonce: r.nonce, decisions: decisions})
+		f.ours = append(f.ours, applied{nonce: r.nonce, position: e.Position, decisions: decisions})
 	}
 	return nil
 }
@@ -195,7 +196,7 @@ func (f *follower) settle() {
 	}
 	hold := f.peers.hold()
 	for _, a := range f.ours {
-		p := f.writer.settle(a.nonce, a.decisions, hold)
+		p := f.writer.settle(a, hold)
 		if p != nil && (p.header.has(isTick) || f.store.cfg.BarrierReads) {
 			f.caughtUp = true
 			f.confirm(p.sent)

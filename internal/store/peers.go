@@ -44,8 +44,9 @@ type peers struct {
 }
 
 type heardCheckpoint struct {
-	position uint64
-	at       time.Duration
+	position  uint64
+	published uint64
+	at        time.Duration
 }
 
 func (p *peers) heard(r report) {
@@ -56,7 +57,7 @@ func (p *peers) heard(r report) {
 	if p.checkpoints == nil {
 		p.checkpoints = map[string]heardCheckpoint{}
 	}
-	p.checkpoints[r.Store] = heardCheckpoint{position: r.Checkpoint, at: now()}
+	p.checkpoints[r.Store] = heardCheckpoint{position: r.Checkpoint, published: r.Published, at: now()}
 }
 
 func (p *peers) ticked(name string) {

@@ -28,6 +28,7 @@ const (
 	isTick      recordFlags = 1 << iota
 	isDeaf                  // the tick's writer has lately turned producers away
 	claimsLease             // the tick's writer will answer queries on the strength of it
+	hasBulk                 // some of the batches are beyond their producers' usual shares
 )
 
 const (
@@ -39,6 +40,9 @@ const (
 var errBadRecord = errors.New("not a record of this version")
 
 func (r *record) has(flag recordFlags) bool { return r.flags&flag != 0 }
+
+// isBulk tells without decoding whether a record has bulk.
+func isBulk(src []byte) bool { return len(src) >= fixedHeader && recordFlags(src[1])&hasBulk != 0 }
 
 // appendHeader appends all but the batches.
 func (r *record) appendHeader(dst []byte) []byte {

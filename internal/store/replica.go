@@ -53,8 +53,9 @@ func newReplica(s *Store, index int, stream string) *replica {
 	logger := s.cfg.Logger.With("shard", index)
 	r := &replica{
 		store: s, index: index, stream: stream, dir: filepath.Join(s.cfg.Dir, stream), logger: logger,
-		writer: newWriter(&s.cfg, stream, logger), planChanged: make(chan struct{}, 1), state: Loading,
+		planChanged: make(chan struct{}, 1), state: Loading,
 	}
+	r.writer = newWriter(&s.cfg, stream, &r.peers, logger)
 	r.confirm(never)
 	return r
 }

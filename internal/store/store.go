@@ -75,7 +75,8 @@ type Store struct {
 	mux      *http.ServeMux
 	lock     fileutil.Releaser
 
-	plan atomic.Pointer[plan.Plan]
+	plan      atomic.Pointer[plan.Plan]
+	bulkTurns chan struct{} // held while a record with bulk is applied
 
 	cores   atomic.Pointer[[]*shard.Shard] // replaced whenever a shard is reopened
 	coresMu sync.Mutex                     // orders those replacements
@@ -101,7 +102,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
 	}
 
-	s := &Store{cfg: cfg, lock: lock, mux: http.NewServeMux()}
+	s := &Store{cfg: cfg, lock: lock, mux: http.NewServeMux(), bulkTurns: newBulkTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for name := range cfg.Peers {
 		if name != cfg.Name {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"vouch/internal/batch"
@@ -16,26 +17,30 @@ const verdictWait = 8 * time.Second
 var ErrOverloaded = errors.New("this server is taking no batches for now; retry shortly, or use another server")
 
 // Submit puts batches through their shards' logs, each producer's in the order given, and returns
-// a verdict for each. That is Unknown for a batch that had none in time, or that was turned away
-// while others were taken. Submit does not keep its argument.
+// a verdict for each. That is Busy for a batch that had to make way for other producers', and Unknown
+// for one that had none in time, or whose shard took none while others did. Submit does not keep its argument.
 func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
-	verdicts := make([]batch.Verdict, len(encodedBatches))
-	byShard := make([][]int, len(s.replicas))
+	var (
+		verdicts = make([]batch.Verdict, len(encodedBatches))
+		tickets  = make([]ticket, len(encodedBatches))
+		byShard  = make([][]*ticket, len(s.replicas))
+		waiting  sync.WaitGroup
+	)
 	for i, encoded := range encodedBatches {
-		index, err := s.route(encoded)
+		producer, err := producerOf(encoded)
 		if err != nil {
 			verdicts[i] = invalid(err)
 			continue
 		}
-		verdicts[i].Outcome = batch.Unknown
-		byShard[index] = append(byShard[index], i)
+		index := batch.ShardOf(producer, len(s.replicas))
+		tickets[i] = ticket{encoded: encoded, producer: producer, waiting: &waiting}
+		byShard[index] = append(byShard[index], &tickets[i])
 	}
 
-	tickets := make([]ticket, len(encodedBatches))
 	var taken, turnedAway bool
 	for index, chosen := range byShard {
 		if len(chosen) > 0 {
-			ok := s.replicas[index].writer.enqueue(encodedBatches, chosen, tickets)
+			ok := s.replicas[index].writer.enqueue(chosen)
 			taken, turnedAway = taken || ok, turnedAway || !ok
 		}
 	}
@@ -46,22 +51,33 @@ func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Ve
 	// Once the time is up, await still returns the verdicts that are ready.
 	ctx, cancel := context.WithTimeout(ctx, verdictWait)
 	defer cancel()
-	for index, chosen := range byShard {
-		for _, i := range chosen {
-			if verdict, ok := s.replicas[index].await(ctx, tickets[i]); ok {
-				verdicts[i] = verdict
-			}
+	defer context.AfterFunc(ctx, func() {
+		for _, r := range s.replicas {
+			r.writer.withdraw(&waiting)
+		}
+	})()
+	waiting.Wait()
+	for i := range tickets {
+		if k := &tickets[i]; k.waiting != nil {
+			verdicts[i] = s.replicas[batch.ShardOf(k.producer, len(s.replicas))].await(ctx, k)
 		}
 	}
 	return verdicts, nil
 }
 
-func (s *Store) route(encoded []byte) (shard int, err error) {
-	if len(encoded) > maxBatchBytes {
-		return 0, fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), maxBatchBytes)
+// Producers is about how many have lately submitted batches to this server.
+func (s *Store) Producers() (n int) {
+	for _, r := range s.replicas {
+		n += r.writer.producers()
 	}
-	producer, err := batch.ProducerOf(encoded)
-	return batch.ShardOf(producer, len(s.replicas)), err
+	return n
+}
+
+func producerOf(encoded []byte) (string, error) {
+	if len(encoded) > maxBatchBytes {
+		return "", fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), maxBatchBytes)
+	}
+	return batch.ProducerOf(encoded)
 }
 
 func invalid(err error) batch.Verdict {
@@ -69,22 +85,28 @@ func invalid(err error) batch.Verdict {
 }
 
 // await returns a batch's verdict once it may be given.
-func (r *replica) await(ctx context.Context, t ticket) (verdict batch.Verdict, ok bool) {
-	if t.parcel == nil {
-		return verdict, false
+func (r *replica) await(ctx context.Context, k *ticket) batch.Verdict {
+	unknown := batch.Verdict{Outcome: batch.Unknown}
+	if k.busy {
+		return batch.Verdict{Outcome: batch.Busy}
+	} else if k.parcel == nil {
+		return unknown
 	}
 	select {
-	case <-t.parcel.done:
+	case <-k.parcel.done:
 	case <-ctx.Done():
 	}
 	select {
-	case <-t.parcel.done:
+	case <-k.parcel.done:
 	default:
-		return verdict, false
+		return unknown
 	}
-	if t.parcel.decisions == nil {
-		return verdict, false
+	if k.parcel.decisions == nil {
+		return unknown
 	}
-	d := t.parcel.decisions[t.slot]
-	return d.verdict, d.after == 0 || r.peers.awaitRelease(ctx, t.parcel.hold, d.after)
+	d := k.parcel.decisions[k.slot]
+	if d.after != 0 && !r.peers.awaitRelease(ctx, k.parcel.hold, d.after) {
+		return unknown
+	}
+	return d.verdict
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"log/slog"
@@ -25,17 +26,16 @@ const (
 	recordBytes   = 256 << 10 // a record is closed at this size, unless one batch is larger
 	maxBatchBytes = shardlog.MaxEntry - headerRoom - binary.MaxVarintLen32
 
-	maxQueuedBytes = 16 << 20        // submitted and not yet applied; one call may overshoot it
-	maxLag         = 2 * time.Second // from a record's append to its publication here, and in the queue before
-	deafFor        = 3 * time.Second // after turning a producer away
+	maxLag  = 2 * time.Second // from a record's append to its publication here, and in the lineup before
+	deafFor = 3 * time.Second // after turning a producer away
 )
 
 // A parcel is one of our own records, from its first batch to its verdicts.
 type parcel struct {
 	body    []byte // the batches, until they are sent
 	size    int
+	bulk    int // bytes of it
 	batches int
-	queued  time.Duration
 
 	header   record
 	sent     time.Duration
@@ -44,6 +44,7 @@ type parcel struct {
 	done      chan struct{} // closed once the following are final
 	decisions []decision    // nil if we do not know what became of the record
 	hold      lease.Hold
+	position  uint64
 }
 
 // A decision is a verdict, and the position that every lease holder must publish before it is given.
@@ -52,80 +53,78 @@ type decision struct {
 	after   uint64
 }
 
-// A ticket says where a submitted batch's verdict will be.
-type ticket struct {
-	parcel *parcel
-	slot   int
-}
-
 // A writer appends this node's records to one shard's log, one at a time.
 type writer struct {
 	cfg    *Config
 	stream string
 	logger *slog.Logger
+	peers  *peers
 	wake   chan struct{}
 
 	mu      sync.Mutex // guards the rest
 	active  bool       // a follower is there to apply what we append
 	base    uint64     // the position at which it was opened
-	queue   []*parcel  // not yet sent
+	lineup  lineup     // not yet sent
 	flights []*parcel  // sent and not yet applied, oldest first
-	bytes   int        // in both
+	window  bulkWindow
 
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
 	barrierAfter                 time.Duration // a query waits for a record sent after this
-	turnedAway                   time.Duration
 }
 
-func newWriter(cfg *Config, stream string, logger *slog.Logger) *writer {
+func newWriter(cfg *Config, stream string, peers *peers, logger *slog.Logger) *writer {
 	return &writer{
-		cfg: cfg, stream: stream, logger: logger, wake: make(chan struct{}, 1),
-		lastSent: never, lastData: never, lastTick: never, barrierAfter: never, turnedAway: never,
+		cfg: cfg, stream: stream, peers: peers, logger: logger, wake: make(chan struct{}, 1),
+		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
+		lineup: lineup{expired: never, turnedAway: never}, window: bulkWindow{cleared: never},
 	}
 }
 
-// enqueue copies the chosen batches and fills in their tickets, or takes none of them.
-func (w *writer) enqueue(batches [][]byte, chosen []int, tickets []ticket) bool {
+// enqueue lines up all of the tickets, or none.
+func (w *writer) enqueue(tickets []*ticket) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.active || w.bytes >= maxQueuedBytes || w.lagging() || w.backedUp() {
-		w.turnedAway = now()
+	t := now()
+	if w.lineup.expire(t); !w.active || w.lagging() || w.lineup.stalled(t) {
+		w.lineup.turnedAway = t
 		return false
 	}
-	if len(w.queue) == 0 {
+	idle := w.lineup.queue.Len() == 0
+	for _, k := range tickets {
+		w.lineup.add(k, t)
+	}
+	if idle || w.pressed() {
 		nudge(w.wake)
 	}
-	for _, i := range chosen {
-		if len(w.queue) == 0 || len(w.queue[len(w.queue)-1].body)+len(batches[i]) > recordBytes {
-			w.queue = append(w.queue, &parcel{queued: now(), done: make(chan struct{})})
-		}
-		p := w.queue[len(w.queue)-1]
-		tickets[i] = ticket{parcel: p, slot: p.batches}
-		p.body = appendField(p.body, batches[i])
-		p.batches++
-		w.bytes += len(p.body) - p.size
-		p.size = len(p.body)
-	}
 	return true
+}
+
+// withdraw takes back what is still in line of a call that no longer waits.
+func (w *writer) withdraw(waiting *sync.WaitGroup) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lineup.drop(func(k *ticket) bool { return k.waiting == waiting })
 }
 
 func (w *writer) lagging() bool {
 	return len(w.flights) > 0 && w.flights[0].appended != 0 && now()-w.flights[0].appended > maxLag
 }
 
-func (w *writer) backedUp() bool { return len(w.queue) > 0 && now()-w.queue[0].queued > maxLag }
+// pressed reports whether enough is waiting to fill a record, which then need not keep its distance.
+func (w *writer) pressed() bool {
+	q := &w.lineup.queue
+	return q.Bytes() > recordBytes || q.Len() > 0 && q.First().bulk && q.Bytes() > w.window.bytes/2
+}
 
-// sendable counts the parcels that may go into the log: none while a full record of ours is still to be
-// applied. A backlog must wait here, since in the log it would hold up the ticks that every lease needs.
-func (w *writer) sendable() int {
+// sendable reports whether the first in line may go into the log: not while a full record of ours is still
+// to be applied. A backlog must wait here, since in the log it would hold up the ticks that every lease needs.
+func (w *writer) sendable(t time.Duration) bool {
 	unapplied := 0
 	for _, p := range w.flights {
 		unapplied += p.size
 	}
-	if unapplied >= recordBytes {
-		return 0
-	}
-	return len(w.queue)
+	q := &w.lineup.queue
+	return q.Len() > 0 && unapplied < recordBytes && (!q.First().bulk || w.window.room(t) > 0)
 }
 
 // wantBarrier asks for some record to be sent after the given time.
@@ -139,7 +138,13 @@ func (w *writer) wantBarrier(after time.Duration) {
 func (w *writer) queuedBytes() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.bytes
+	return w.lineup.queue.Bytes()
+}
+
+func (w *writer) producers() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lineup.meter.Producers()
 }
 
 func (w *writer) run(ctx context.Context) {
@@ -165,18 +170,21 @@ func (w *writer) next() (p *parcel, wait time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := now()
+	w.lineup.expire(t)
+	w.window.clear(t, w.peers.keptUp)
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	if w.sendable() > 0 {
-		p, w.lastData = w.queue[0], t
-		w.queue = slices.Delete(w.queue, 0, 1)
-	} else {
-		p = &parcel{done: make(chan struct{})}
+	p = &parcel{done: make(chan struct{}), header: record{nonce: rand.Uint64(), writer: w.cfg.Name, rules: w.cfg.Rules}}
+	if w.sendable(t) {
+		w.lineup.fill(p, w.window.room(t))
+		w.lastData = t
 	}
-	p.header = record{nonce: rand.Uint64(), writer: w.cfg.Name, rules: w.cfg.Rules}
+	if p.bulk > 0 {
+		p.header.flags, w.window.out = hasBulk, append(w.window.out, p)
+	}
 	if t >= w.lastTick+tickEvery && !w.tickInFlight() {
-		p.header.flags, w.lastTick = w.tickFlags(t), t
+		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
 	}
 	p.sent, w.lastSent = t, t
 	w.flights = append(w.flights, p)
@@ -184,14 +192,19 @@ func (w *writer) next() (p *parcel, wait time.Duration) {
 }
 
 func (w *writer) due(t time.Duration) time.Duration {
-	due := t + tickEvery
+	due, sendable := t+tickEvery, w.sendable(t)
 	switch {
 	case !w.active:
 		return due
-	case w.sendable() > 1, w.barrierAfter >= w.lastSent && !w.lagging():
+	case sendable && w.pressed(), w.barrierAfter >= w.lastSent && !w.lagging():
 		return t
-	case w.sendable() == 1:
+	case sendable:
 		due = w.lastData + recordSpacing
+	case w.lineup.queue.Len() > 0:
+		due = t + peerPoll
+	}
+	if len(w.window.out) > 0 {
+		due = min(due, t+peerPoll)
 	}
 	// A node that is far behind must not keep ticking: each tick holds up everyone's revisions.
 	if !w.tickInFlight() {
@@ -206,7 +219,7 @@ func (w *writer) tickInFlight() bool {
 
 func (w *writer) tickFlags(t time.Duration) recordFlags {
 	flags := isTick
-	if t < w.turnedAway+deafFor || w.backedUp() {
+	if w.lineup.deaf(t) {
 		flags |= isDeaf
 	}
 	if !w.cfg.BarrierReads {
@@ -238,7 +251,7 @@ func (w *writer) send(ctx context.Context, p *parcel) {
 	}
 }
 
-// giveUp abandons a parcel whose append failed, unless it has been settled anyway. The queue goes
+// giveUp abandons a parcel whose append failed, unless it has been settled anyway. The lineup goes
 // with it: the record may yet land, and batches sent after it must not overtake it.
 func (w *writer) giveUp(p *parcel) bool {
 	w.mu.Lock()
@@ -247,20 +260,21 @@ func (w *writer) giveUp(p *parcel) bool {
 	if i < 0 {
 		return false
 	}
-	w.abandon(append(w.queue, p))
-	w.queue, w.flights = nil, slices.Delete(w.flights, i, i+1)
+	w.abandon(p)
+	w.flights = slices.Delete(w.flights, i, i+1)
 	return true
 }
 
-// abandon leaves parcels without verdicts, and has a tick sent at once in their place.
-func (w *writer) abandon(parcels []*parcel) {
+// abandon leaves parcels and the lineup without verdicts, and has a tick sent at once in their place.
+func (w *writer) abandon(parcels ...*parcel) {
+	if w.lineup.queue.Len() > 0 || slices.ContainsFunc(parcels, func(p *parcel) bool { return p.batches > 0 }) {
+		w.lineup.turnedAway = now()
+	}
 	for _, p := range parcels {
-		if p.batches > 0 {
-			w.turnedAway = now()
-		}
-		w.bytes -= p.size
 		close(p.done)
 	}
+	w.lineup.drop(func(*ticket) bool { return true })
+	w.window = bulkWindow{cleared: never}
 	w.lastSent, w.lastTick = never, never
 }
 
@@ -276,25 +290,25 @@ func (w *writer) start(base uint64) {
 func (w *writer) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.abandon(append(w.queue, w.flights...))
-	w.queue, w.flights, w.active = nil, nil, false
+	w.abandon(w.flights...)
+	w.flights, w.active = nil, false
 }
 
 // settle hands a published record's decisions to those who wait for them. It returns the record's
 // parcel, or nil if it is not one that we have in flight.
-func (w *writer) settle(nonce uint64, decisions []decision, hold lease.Hold) *parcel {
+func (w *writer) settle(a applied, hold lease.Hold) *parcel {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	i := slices.IndexFunc(w.flights, func(p *parcel) bool { return p.header.nonce == nonce })
+	i := slices.IndexFunc(w.flights, func(p *parcel) bool { return p.header.nonce == a.nonce })
 	if i < 0 {
 		return nil
 	}
 	p := w.flights[i]
 	w.flights = slices.Delete(w.flights, i, i+1)
-	w.bytes -= p.size
-	p.decisions, p.hold = decisions, hold
+	p.decisions, p.position, p.hold = a.decisions, a.position, hold
+	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
 	close(p.done)
-	if p.header.has(isTick) || len(w.queue) > 0 {
+	if p.header.has(isTick) || w.lineup.queue.Len() > 0 {
 		nudge(w.wake)
 	}
 	return p

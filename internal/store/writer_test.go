@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,20 +14,31 @@ import (
 // withWriter hands f a writer whose first tick is settled. The test plays the log and the follower.
 func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(&Config{Name: "a"}, "s", nil)
+		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
+		w := newWriter(&Config{Name: "a"}, "s", &peers{}, nil)
 		w.start(0)
-		w.settle(wantSent(t, w, isTick|claimsLease, 0).header.nonce, nil, nil)
+		settle(w, wantSent(t, w, isTick|claimsLease, 0))
 		f(t, w)
 	})
 }
 
-func offer(w *writer, batches ...[]byte) (tickets []ticket, taken bool) {
-	tickets = make([]ticket, len(batches))
-	var all []int
-	for i := range batches {
-		all = append(all, i)
+// offer lines up batches of a producer that usually sends as much.
+func offer(w *writer, batches ...[]byte) (tickets []*ticket, taken bool) {
+	producer := fmt.Sprint(rand.Uint64())
+	w.lineup.meter.Charge(producer, maxQueuedBytes, now()-2*time.Minute, false)
+	return offerAs(w, producer, batches...)
+}
+
+func offerAs(w *writer, producer string, batches ...[]byte) (tickets []*ticket, taken bool) {
+	waiting := new(sync.WaitGroup)
+	for _, b := range batches {
+		tickets = append(tickets, &ticket{encoded: b, producer: producer, waiting: waiting})
 	}
-	return tickets, w.enqueue(batches, all, tickets)
+	return tickets, w.enqueue(tickets)
+}
+
+func settle(w *writer, p *parcel) *parcel {
+	return w.settle(applied{nonce: p.header.nonce, position: 1}, w.peers.hold())
 }
 
 func wantSent(t *testing.T, w *writer, flags recordFlags, batches int) *parcel {
@@ -52,10 +66,7 @@ func TestWriterSendsAtOnceWhenIdleAndGathersUnderLoad(t *testing.T) {
 		offer(w, []byte("1"))
 		wantSent(t, w, 0, 1)
 
-		reused := []byte("2")
-		offer(w, reused)
-		reused[0] = '3'
-		offer(w, reused)
+		offer(w, []byte("2"), []byte("3"))
 		wantQuiet(t, w, recordSpacing)
 		time.Sleep(recordSpacing)
 		if p := wantSent(t, w, 0, 2); !bytes.Equal(p.body, []byte("\x012\x013")) {
@@ -78,25 +89,55 @@ func TestWriterThatIsBehindStopsTickingAndTurnsProducersAway(t *testing.T) {
 			t.Fatal("took a batch while the follower was behind")
 		}
 
-		w.settle(tick.header.nonce, nil, nil)
-		w.settle(wantSent(t, w, isTick|claimsLease|isDeaf, 0).header.nonce, nil, nil)
+		settle(w, tick)
+		settle(w, wantSent(t, w, isTick|claimsLease|isDeaf, 0))
 		time.Sleep(deafFor)
 		wantSent(t, w, isTick|claimsLease, 0)
 	})
 }
 
-func TestWriterBoundsItsQueue(t *testing.T) {
+func TestAFullLineupTurnsAwayTheHeaviest(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		large := make([]byte, recordBytes)
-		offer(w, slices.Repeat([][]byte{large}, maxQueuedBytes/recordBytes)...)
-		first := wantSent(t, w, 0, 1)
-		if _, taken := offer(w, large); taken {
-			t.Fatal("took a batch beyond the bound")
+		storm, _ := offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, recordBytes-ticketBytes)}, maxQueuedBytes/recordBytes)...)
+		modest, _ := offerAs(w, "modest", make([]byte, minBulkWindow))
+		last := len(storm) - 1
+		if modest[0].busy || storm[last-1].busy || !storm[last].busy || w.queuedBytes() > maxQueuedBytes {
+			t.Fatalf("it holds %d bytes, or turned away another than the storm's last", w.queuedBytes())
 		}
-		w.settle(first.header.nonce, nil, nil)
-		if _, taken := offer(w, large); !taken {
-			t.Fatal("a settled record made no room")
+		if p := wantSent(t, w, hasBulk, 1); modest[0].parcel != p {
+			t.Error("the lighter producer did not go first")
 		}
+	})
+}
+
+func TestUsualBatchesPassBulkWhichIsThenTurnedAway(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		storm, _ := offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minBulkWindow)}, 3)...)
+		first := wantSent(t, w, hasBulk, 1)
+		time.Sleep(recordSpacing)
+		wantQuiet(t, w, peerPoll)
+		offer(w, make([]byte, 4*minBulkWindow))
+		settle(w, wantSent(t, w, 0, 1))
+
+		settle(w, first)
+		time.Sleep(maxLag)
+		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
+		if !storm[1].busy || !storm[2].busy {
+			t.Error("bulk still waits")
+		}
+	})
+}
+
+func TestBulkKeepsPaceWithTheSlowestCopy(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		w.peers.ticked("b")
+		w.peers.heard(report{Store: "b"})
+		offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minBulkWindow)}, 3)...)
+		settle(w, wantSent(t, w, hasBulk, 1))
+		time.Sleep(bulkDelay)
+		wantQuiet(t, w, peerPoll)
+		w.peers.heard(report{Store: "b", Published: 1})
+		wantSent(t, w, hasBulk, 1)
 	})
 }
 
@@ -105,10 +146,9 @@ func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 		large := make([]byte, recordBytes)
 		tickets, _ := offer(w, large, large)
 		w.giveUp(wantSent(t, w, 0, 1))
-		for _, ticket := range tickets {
-			if <-ticket.parcel.done; ticket.parcel.decisions != nil {
-				t.Error("a batch has a verdict without having been applied")
-			}
+		tickets[0].waiting.Wait()
+		if <-tickets[0].parcel.done; tickets[0].parcel.decisions != nil || tickets[1].parcel != nil {
+			t.Error("a batch has a verdict without having been applied, or was sent after the failure")
 		}
 		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
 		if n := w.queuedBytes(); n != 0 {
@@ -124,7 +164,7 @@ func TestTickFromBeforeAReopeningGivesNoLease(t *testing.T) {
 		w.stop()
 		w.start(0)
 		wantSent(t, w, isTick|claimsLease, 0)
-		if w.settle(old.header.nonce, nil, nil) != nil {
+		if settle(w, old) != nil {
 			t.Fatal("the old tick was recognized")
 		}
 	})
@@ -151,11 +191,11 @@ func TestBacklogWaitsInTheQueueAndTicksPassIt(t *testing.T) {
 		large := make([]byte, recordBytes)
 		offer(w, large, large, large)
 		first := wantSent(t, w, 0, 1)
-		wantQuiet(t, w, tickEvery)
+		wantQuiet(t, w, peerPoll)
 		time.Sleep(maxLag + 1)
-		w.settle(wantSent(t, w, isTick|claimsLease|isDeaf, 0).header.nonce, nil, nil)
+		settle(w, wantSent(t, w, isTick|claimsLease|isDeaf, 0))
 
-		w.settle(first.header.nonce, nil, nil)
+		settle(w, first)
 		wantSent(t, w, 0, 1)
 		if _, taken := offer(w, []byte("1")); taken {
 			t.Fatal("took a batch behind one that had waited too long")

@@ -74,12 +74,10 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if label == "" {
 		return nil, errNotReady
 	}
-	select {
-	case r.decoders <- struct{}{}:
-		defer func() { <-r.decoders }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := r.decoders.acquire(ctx, len(body)); err != nil {
+		return nil, err
 	}
+	defer r.decoders.release()
 	p := r.pushes.Get().(*push)
 	defer func() {
 		if p.worthKeeping() {
@@ -137,6 +135,8 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 				result.forgotten = map[string]bool{}
 			}
 			result.forgotten[b.producer] = true
+		case v.Outcome == batch.Busy:
+			err = errorf(http.StatusTooManyRequests, "the cluster is busy, and producer %.200q is sending more than usual; send the push again later", b.producer)
 		default:
 			err = fmt.Errorf("cannot tell whether the samples of producer %.200q were saved; send the push again", b.producer)
 		}

@@ -105,7 +105,7 @@ func nestedArrays(depth int) []byte {
 
 // A push that is small on the wire must not be large in memory, whichever way it is amplified.
 func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
-	const limit = 400 << 20 // All that one decoder allocates, garbage included.
+	const limit = 160 << 20 // All that one decoder allocates, garbage included.
 	f := func(name, path, contentType, encoding string, body []byte) {
 		t.Run(name, func(t *testing.T) {
 			var before, after runtime.MemStats
@@ -141,6 +141,7 @@ func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
 	f("OTLP, zeros", "/v1/metrics", protobuf, "gzip", bytes.Repeat(gzipped(make([]byte, 1<<20)), 4<<10))
 	otlp("empty points", metric(nil, field(10, bytes.Repeat(field(1), 4_000_000), cumulative)))
 	otlp("as many empty points as allowed", metric(nil, field(10, bytes.Repeat(field(1), maxOTLPMessages-10), cumulative)))
+	otlp("as many empty points as are translated", append(metric(nil), metric(nil, field(10, bytes.Repeat(field(1), maxOTLPPoints-10), cumulative))...))
 	otlp("metrics of no type", field(1, field(2, bytes.Repeat(field(2, field(1, []byte("m"))), maxOTLPMessages-10))))
 	otlp("empty resources", bytes.Repeat(field(1), 4_000_000))
 	otlp("nested values", metric(attribute(1, "k", nestedArrays(700_000)), field(5, field(1))))

@@ -80,6 +80,9 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	if err != nil {
 		return err
 	}
+	if metrics.MetricCount()+metrics.DataPointCount() > maxOTLPPoints {
+		return errTooLarge
+	}
 	p.refuseDeltas(metrics)
 	// The translator carries on past any error, unless it is cancelled.
 	ctx, stop := context.WithCancelCause(context.Background())
@@ -151,7 +154,7 @@ func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64,
 		}
 	}()
 	p := a.p
-	if len(p.arena) > 2*maxInflatedBytes {
+	if len(p.arena) > maxInflatedBytes {
 		return 0, errTooLarge
 	}
 	start, from := len(p.arena), len(p.samples.Times)

@@ -4,6 +4,7 @@ package receive
 // and values nest without end. So a push is measured first.
 const (
 	maxOTLPMessages = 600_000
+	maxOTLPPoints   = 80_000 // and metrics; translating one costs far more than unmarshalling it
 	maxOTLPDepth    = 100
 )
 

@@ -15,7 +15,7 @@ import (
 const (
 	maxSeries         = 500_000
 	maxProducers      = 100_000
-	maxSamples        = 4_000_000
+	maxSamples        = 2_000_000 // more than fit in maxInflatedBytes, with real times and values
 	maxHistograms     = 200_000
 	maxBuckets        = 4_000_000 // and spans, of all histograms
 	maxHistogramBytes = 1 << 20   // of one, on the wire
@@ -78,6 +78,10 @@ func (p *push) worthKeeping() bool { return cap(p.inflated)+cap(p.arena) <= 4<<2
 func (p *push) addFloat(t int64, v float64) error {
 	if len(p.samples.Times) == maxSamples {
 		return errTooLarge
+	}
+	if n := len(p.samples.Times); n == cap(p.samples.Times) { // Left to append, they would leave five times their size in garbage.
+		more := min(n, maxSamples-n)
+		p.samples.Times, p.samples.Floats = append(make([]int64, 0, n+more), p.samples.Times...), append(make([]float64, 0, n+more), p.samples.Floats...)
 	}
 	p.samples.Append(t, v, nil)
 	return nil

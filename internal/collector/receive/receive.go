@@ -11,15 +11,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"vouch/internal/access"
 	"vouch/internal/batch"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/share"
 )
 
 const (
@@ -31,8 +29,6 @@ const (
 	// compressed body, its batches, and pushOverhead for its goroutine and connection.
 	memoryBudget = 256 << 20
 	pushOverhead = 24 << 10
-	// maxDecoders bounds the pushes that are held inflated.
-	maxDecoders = 8
 )
 
 // A Cluster takes batches. See uplink.Uplink.
@@ -68,8 +64,8 @@ var (
 
 type receiver struct {
 	cluster  Cluster
-	memory   *semaphore.Weighted
-	decoders chan struct{}
+	memory   *share.Room
+	decoders *decoders
 	pushes   sync.Pool
 	layouts  *layouts
 }
@@ -95,8 +91,8 @@ func Guard(port access.Port, handler http.Handler) http.Handler {
 func newReceiver(cluster Cluster, memory int64) *receiver {
 	return &receiver{
 		cluster:  cluster,
-		memory:   semaphore.NewWeighted(memory),
-		decoders: make(chan struct{}, min(maxDecoders, runtime.GOMAXPROCS(0))),
+		memory:   &share.Room{Bytes: memory},
+		decoders: newDecoders(),
 		pushes:   sync.Pool{New: func() any { return newPush() }},
 		layouts:  newLayouts(),
 	}
@@ -123,8 +119,8 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 			fail(w, err)
 			return
 		}
-		held := reservation{memory: r.memory}
-		defer held.release()
+		held := reservation{r.memory.Claim()}
+		defer held.Release()
 		var saved counts
 		body, err := readBody(w, req, &held)
 		if err == nil {
@@ -155,20 +151,14 @@ func fail(w http.ResponseWriter, err error) {
 }
 
 // A reservation is one push's share of the memory budget.
-type reservation struct {
-	memory *semaphore.Weighted
-	bytes  int64
-}
+type reservation struct{ share.Claim }
 
 func (r *reservation) grow(bytes int) error {
-	if !r.memory.TryAcquire(int64(bytes)) {
+	if !r.Grow(bytes) {
 		return errBusy
 	}
-	r.bytes += int64(bytes)
 	return nil
 }
-
-func (r *reservation) release() { r.memory.Release(r.bytes) }
 
 // Write reserves room for what is read from a body of unknown length.
 func (r *reservation) Write(p []byte) (int, error) { return len(p), r.grow(len(p)) }

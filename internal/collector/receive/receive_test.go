@@ -201,6 +201,8 @@ func TestDoubtIsNeverAnAckOrAFinalRefusal(t *testing.T) {
 		g.write(http.StatusServiceUnavailable, "again", good)
 		g.write(http.StatusServiceUnavailable, "again", good, bad)
 	}
+	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return []batch.Verdict{{Outcome: batch.Busy}}, nil }))
+	g.write(http.StatusTooManyRequests, "more than usual", good, bad)
 	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return nil, uplink.ErrOverloaded }))
 	if header := g.write(http.StatusTooManyRequests, "overloaded", good); header.Get("Retry-After") == "" {
 		t.Error("a 429 has no Retry-After")
@@ -215,7 +217,7 @@ func TestPushesBeyondTheMemoryBudgetAreTurnedAway(t *testing.T) {
 			g.write(http.StatusTooManyRequests, "too many", series)
 		}
 		return g.cluster.Send(t.Context(), encoded)
-	}), pushOverhead*3/2).routes()
+	}), pushOverhead*3).routes()
 	g.write(http.StatusNoContent, "", series)
 	waiting = false
 	g.write(http.StatusNoContent, "", series)
@@ -354,11 +356,11 @@ func BenchmarkRemoteWrite1(b *testing.B) {
 				if forget {
 					clear(r.layouts.byProducer)
 				}
-				held := reservation{memory: r.memory}
+				held := reservation{r.memory.Claim()}
 				if _, err := r.forward(b.Context(), remoteWrite1, body, &held); err != nil {
 					b.Fatal(err)
 				}
-				held.release()
+				held.Release()
 			}
 		})
 	}

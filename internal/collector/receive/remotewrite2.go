@@ -80,7 +80,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	for i := 0; i < len(d.refs); i += 2 {
 		name, value := d.symbols[d.refs[i]], d.symbols[d.refs[i+1]]
 		// A few bytes of references can stand for any amount of text.
-		if d.arena = appendLabel(d.arena, name, value); len(d.arena) > 2*maxInflatedBytes {
+		if d.arena = appendLabel(d.arena, name, value); len(d.arena) > maxInflatedBytes {
 			return errTooLarge
 		}
 		if name == d.label && value != "" {

@@ -105,6 +105,9 @@ func (c *Cluster) Declare(exprs ...string) {
 // ProducerLabel is as for uplink.Uplink.
 func (c *Cluster) ProducerLabel() string { return c.label }
 
+// Crowd is as for uplink.Uplink.
+func (c *Cluster) Crowd() int { return 0 }
+
 // Send is as for uplink.Uplink.
 func (c *Cluster) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 	c.mu.Lock()
@@ -190,7 +193,7 @@ func (c *Cluster) serve(r *http.Request) ([]byte, error) {
 	switch r.URL.Path {
 	case "/internal/v1/cluster":
 		_, err := c.Plan(r.Context(), "") // fails while the cluster is away
-		return []byte(`{"producer_label": "` + c.label + `"}`), err
+		return []byte(`{"serving": true, "producer_label": "` + c.label + `"}`), err
 	case "/internal/v1/plan":
 		return c.Plan(r.Context(), r.FormValue("producer"))
 	}
@@ -229,7 +232,8 @@ func (c *Cluster) Repaired() bool {
 	defer c.mu.Unlock()
 	var reading roster.Reading
 	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{everything})})
-	c.check(c.shard.Roster().Read(scope, c.shard.Position(), batch.Span{}, &reading))
+	_, err := c.shard.Roster().Read(scope, c.shard.Position(), batch.Span{}, &reading)
+	c.check(err)
 	return reading.Repaired > 0
 }
 

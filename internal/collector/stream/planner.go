@@ -13,8 +13,6 @@ const (
 	// new definitions get partials at once; beyond maxKeep, the shard repairs.
 	minKeep, maxKeep = 6 * time.Minute, time.Hour
 
-	// fetchDelay spreads a fleet's requests for a new plan.
-	fetchDelay = 2 * time.Second
 	// refetchEvery covers a plan that came from a server which had not seen the change yet.
 	refetchEvery = 10 * time.Minute
 )

@@ -14,8 +14,6 @@ const (
 	// period is how often a batch is cut. Steps are mostly multiples of it, so a seal on one of its
 	// boundaries completes a step as early as can be.
 	period = 5 * time.Second
-	// A cut comes between minDelay and maxDelay after its boundary.
-	minDelay, maxDelay = 50 * time.Millisecond, 350 * time.Millisecond
 	// holdMargin allows for a scrape's timestamp being taken a little before its Hold.
 	holdMargin = 20 * time.Millisecond
 	// patience is how long a cut waits for a scrape that started before its boundary.

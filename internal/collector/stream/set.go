@@ -24,6 +24,7 @@ import (
 type Cluster interface {
 	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
 	Plan(ctx context.Context, producer string) ([]byte, error)
+	Crowd() int
 }
 
 // A Sample is a histogram, or a float if H is nil.
@@ -46,9 +47,9 @@ type Set struct {
 	cluster Cluster
 	spool   *spool.Spool
 	logger  *slog.Logger
-	// delay is how long after each boundary batches are cut. It is the same for all the streams, so
-	// that they share requests, and differs between processes, so that a fleet's requests are spread.
-	delay time.Duration
+	// place, from 0 to 1, says how early after each boundary batches are cut. It is the same for all the streams,
+	// so that they share requests, and differs between processes, so that a fleet's requests are spread.
+	place float64
 
 	ctx      context.Context // ends when the streams must stop waiting for the cluster
 	cancel   context.CancelFunc
@@ -69,7 +70,7 @@ type inbox struct {
 // Start begins to deliver what an earlier run left in the spool. The caller must call Stop.
 func Start(cluster Cluster, sp *spool.Spool, logger *slog.Logger) *Set {
 	s := &Set{
-		cluster: cluster, spool: sp, logger: logger, delay: minDelay + rand.N(maxDelay-minDelay),
+		cluster: cluster, spool: sp, logger: logger, place: rand.Float64(),
 		stopping: make(chan struct{}), inboxes: map[string]*inbox{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

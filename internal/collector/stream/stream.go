@@ -39,10 +39,10 @@ type fetchedPlan struct {
 
 func newStream(set *Set, producer string, in *inbox) *stream {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	sequencer := NewSequencer(producer, set.spool.Queue(producer), set.delay, time.Now(), random, set.logger.With("producer", producer))
+	sequencer := NewSequencer(producer, set.spool.Queue(producer), cutDelay(set.place, set.cluster.Crowd()), time.Now(), random, set.logger.With("producer", producer))
 	return &stream{
 		Sequencer: sequencer, set: set, inbox: in,
-		replies: make(chan reply, 1), plans: make(chan fetchedPlan, 1), backoff: uplink.Backoff{Limit: 2 * time.Second},
+		replies: make(chan reply, 1), plans: make(chan fetchedPlan, 1), backoff: retries,
 	}
 }
 
@@ -59,6 +59,7 @@ func (s *stream) run() {
 	defer timer.Stop()
 	for {
 		now, last := time.Now(), s.set.stopped()
+		s.delay = cutDelay(s.set.place, s.set.cluster.Crowd())
 		scrapes, limit := s.set.collect(s.inbox)
 		if lower := stalled.limit(now, limit); s.outbox.scraping { // A limit would set an idle stream sealing.
 			limit = lower
@@ -125,7 +126,7 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 }
 
 func (s *stream) fetchPlan(ctx context.Context, tag uint64) {
-	pause.For(ctx, uplink.Jitter(fetchDelay))
+	pause.For(ctx, uplink.Jitter(fetchDelay(s.set.cluster.Crowd())))
 	encoded, err := s.set.cluster.Plan(ctx, s.producer)
 	s.plans <- fetchedPlan{tag, encoded, err}
 }

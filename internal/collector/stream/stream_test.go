@@ -194,7 +194,7 @@ func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {
 		h.expectState(roster.Live)
 		batches := h.taken(batch.Sequenced)
 		for i, a := range batches {
-			if lag := a.At.Sub(time.UnixMilli(a.Seal)); a.Seal != batches[0].Seal+5000*int64(i) || a.Seal%5000 != 0 || lag > maxDelay {
+			if lag := a.At.Sub(time.UnixMilli(a.Seal)); a.Seal != batches[0].Seal+5000*int64(i) || a.Seal%5000 != 0 || lag > cutDelay(1, 0) {
 				h.Errorf("batch %d is sealed through %d, and came %s later", a.Seq, a.Seal, lag)
 			}
 			if (a.Samples.Layout != nil) != (i == 0) {

@@ -20,11 +20,13 @@ const (
 
 var errUndecided = errors.New("the cluster gave no verdict in time")
 
+func undecided(v batch.Verdict) bool { return v.Outcome == batch.Unknown || v.Outcome == batch.Busy }
+
 // settle acts on the verdicts for a request. After an error, the next request should wait.
 func (o *outbox) settle(req *Request, verdicts []batch.Verdict, now time.Time) error {
 	first := verdicts[0]
 	switch {
-	case first.Outcome == batch.Unknown:
+	case undecided(first):
 		return errUndecided
 	case req.kind == batch.Open:
 		if first.Outcome != batch.Saved {
@@ -62,7 +64,7 @@ func (o *outbox) settleSequenced(verdicts []batch.Verdict, now time.Time) error 
 		case v.Outcome == batch.Saved:
 			o.warnIfRefused(v, now)
 			o.acknowledge()
-		case v.Outcome == batch.Unknown:
+		case undecided(v):
 			return errUndecided
 		case v.Outcome == batch.UnknownLayout && len(o.layouts) > 0:
 			o.layouts = nil

@@ -5,17 +5,15 @@ import (
 	"time"
 )
 
-const firstBackoff = 100 * time.Millisecond
-
 // A Backoff spaces out the retries of something that keeps failing.
 type Backoff struct {
-	Limit time.Duration
-	delay time.Duration
+	First, Limit time.Duration
+	delay        time.Duration
 }
 
 // Next returns how long to wait after another failure: about twice as long as before, up to about Limit.
 func (b *Backoff) Next() time.Duration {
-	b.delay = min(max(2*b.delay, firstBackoff), b.Limit)
+	b.delay = min(max(2*b.delay, b.First), b.Limit)
 	return Jitter(b.delay)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -14,13 +15,24 @@ import (
 const (
 	// A request also goes to the next server once its own has said nothing to anyone for silentAfter.
 	// One that answers others is only busy, and a copy would add to the load, so it gets until stuckAfter.
+	// So does the second server: when two are slow, most likely all are.
 	silentAfter = time.Second
 	stuckAfter  = 5 * time.Second
+	// maxTries is how many servers one request may burden, and one fewer while none has been answering.
+	// Otherwise an outage would multiply a fleet's requests by the number of servers.
+	maxTries = 3
 	// giveUpAfter leaves room for an election in the log, during which no server can answer.
 	giveUpAfter = 20 * time.Second
 
 	maxReplyBytes = 64 << 20
 )
+
+// A request posts its body, or gets its path if there is none.
+type request struct {
+	path     string
+	body     []byte
+	patience time.Duration // with a server that is silent
+}
 
 type attempt struct {
 	server *server
@@ -29,8 +41,9 @@ type attempt struct {
 }
 
 // exchange tries the servers in order until accept takes a reply, and then prefers that server.
-// A slow attempt is not abandoned for the next: the two race.
-func (u *Uplink) exchange(ctx context.Context, order []*server, path string, body []byte, accept func([]byte) error) error {
+// A slow attempt is not abandoned for the next: the two race. After a failure, the next exchange
+// starts with the servers that this one did not get to.
+func (u *Uplink) exchange(ctx context.Context, order []*server, req request, accept func([]byte) error) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
@@ -38,29 +51,33 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, path string, bod
 
 	var (
 		finished = make(chan attempt, len(order))
-		hedge    = time.NewTicker(silentAfter)
+		hedge    = time.NewTicker(req.patience)
+		tries    = maxTries
 		running  int
 		latest   *server
 		started  time.Time
 		failure  error
 	)
 	defer hedge.Stop()
+	if u.failing.Load() {
+		tries--
+	}
 	tryNext := func() {
-		if len(order) == 0 || ctx.Err() != nil && latest != nil {
+		if len(order) == 0 || tries == 0 || ctx.Err() != nil && latest != nil {
 			return
 		}
 		s := order[0]
-		order, latest, started, running = order[1:], s, time.Now(), running+1
-		hedge.Reset(silentAfter)
+		order, latest, started, running, tries = order[1:], s, time.Now(), running+1, tries-1
+		hedge.Reset(req.patience)
 		wg.Go(func() {
-			reply, err := u.call(ctx, s, path, body)
+			reply, err := u.call(ctx, s, req.path, req.body)
 			finished <- attempt{s, reply, err}
 		})
 	}
 	for tryNext(); running > 0; {
 		select {
 		case <-hedge.C:
-			if latest.silence() >= silentAfter || time.Since(started) >= stuckAfter {
+			if running == 1 && latest.silence() >= req.patience || time.Since(started) >= stuckAfter {
 				tryNext()
 			}
 		case a := <-finished:
@@ -70,18 +87,26 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, path string, bod
 			}
 			if a.err == nil {
 				u.servers.prefer(a.server)
+				u.failing.Store(false)
 				return nil
 			}
 			failure = fmt.Errorf("server %s: %w", a.server.url, a.err)
+			if dial, ok := errors.AsType[*net.OpError](a.err); ok && dial.Op == "dial" {
+				tries++ // It reached nobody.
+			}
 			if !errors.Is(a.err, ErrOverloaded) {
 				tryNext()
 			}
 		}
 	}
+	if !errors.Is(failure, ErrOverloaded) {
+		if u.failing.Store(true); len(order) > 0 {
+			u.servers.prefer(order[0])
+		}
+	}
 	return failure
 }
 
-// call posts body, or gets path if there is none.
 func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) ([]byte, error) {
 	method := http.MethodGet
 	if body != nil {
@@ -102,6 +127,7 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 	case err != nil:
 		return nil, err
 	case resp.StatusCode == http.StatusTooManyRequests:
+		s.heard()
 		return nil, ErrOverloaded
 	case resp.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("%s: %.200s", resp.Status, bytes.TrimSpace(reply))

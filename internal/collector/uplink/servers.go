@@ -38,6 +38,7 @@ type servers struct {
 
 	mu        sync.Mutex // guards the rest
 	list      []*server  // replaced, never modified
+	members   int        // how many, from the first, the cluster has named
 	preferred *server
 }
 
@@ -47,20 +48,33 @@ func newServers(seeds []string) *servers {
 	return s
 }
 
-// learn replaces the learned servers. Those that stay keep their order.
+// learn replaces the learned servers. Those that stay keep their order. A seed that is not among them
+// has been drained, or is another name for one of them, so it comes last.
 func (s *servers) learn(urls []string) {
-	urls = slices.Concat(s.seeds, urls)
-	for i, url := range urls {
-		urls[i] = strings.TrimRight(url, "/")
+	trim := func(urls []string) (trimmed []string) {
+		for _, url := range urls {
+			trimmed = append(trimmed, strings.TrimRight(url, "/"))
+		}
+		return trimmed
 	}
+	members, seeds := trim(urls), trim(s.seeds)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	list := slices.DeleteFunc(slices.Clone(s.list), func(old *server) bool { return !slices.Contains(urls, old.url) })
-	for _, url := range urls {
-		if !slices.ContainsFunc(list, func(old *server) bool { return old.url == url }) {
-			list = slices.Insert(list, rand.IntN(len(list)+1), &server{url: url})
+	list := slices.DeleteFunc(slices.Clone(s.list[:s.members]), func(old *server) bool { return !slices.Contains(members, old.url) })
+	add := func(urls []string, from int) {
+		for _, url := range urls {
+			if is := func(o *server) bool { return o.url == url }; !slices.ContainsFunc(list, is) {
+				added := &server{url: url}
+				if i := slices.IndexFunc(s.list, is); i >= 0 {
+					added = s.list[i]
+				}
+				list = slices.Insert(list, from+rand.IntN(len(list)-from+1), added)
+			}
 		}
 	}
+	add(members, 0)
+	s.members = len(list)
+	add(seeds, s.members)
 	s.list = list
 }
 
@@ -70,10 +84,16 @@ func (s *servers) prefer(answered *server) {
 	s.preferred = answered
 }
 
-func (s *servers) fromFirst() []*server {
+func (s *servers) own() *server {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.list
+	return s.list[0]
+}
+
+// fromOwn lists this process's own server, and then the rest from the preferred one.
+func (s *servers) fromOwn() []*server {
+	own := s.own()
+	return append([]*server{own}, slices.DeleteFunc(s.fromPreferred(), func(o *server) bool { return o == own })...)
 }
 
 func (s *servers) fromPreferred() []*server {
@@ -102,13 +122,19 @@ func (u *Uplink) ProducerLabel() string {
 	}
 }
 
-// discover asks the first server of the list first. That takes each collector back to its own
-// server after a failover; otherwise a rolling restart would leave them all on the same one.
+// Crowd is about how many producers share this collector's server, or 0 if that is not known.
+func (u *Uplink) Crowd() int { return int(u.crowd.Load()) }
+
+// discover asks this process's own server first. That takes each collector back to it after a
+// failover, at a moment of its own; otherwise a rolling restart would leave them all on the same one.
 func (u *Uplink) discover(ctx context.Context) {
-	for backoff := (Backoff{Limit: 2 * time.Second}); ctx.Err() == nil; {
-		err := u.exchange(ctx, u.servers.fromFirst(), "/internal/v1/cluster", nil, u.learn)
-		if err == nil {
-			backoff.Reset()
+	for backoff := (Backoff{First: 100 * time.Millisecond, Limit: 2 * time.Second}); ctx.Err() == nil; {
+		own := u.servers.own()
+		err := u.exchange(ctx, u.servers.fromOwn(), request{path: "/internal/v1/cluster", patience: silentAfter}, u.learn)
+		if newOwn := u.servers.own(); newOwn != own {
+			u.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
+		}
+		if u.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
 			pause.For(ctx, Jitter(refreshEvery))
 			continue
 		}
@@ -123,6 +149,8 @@ func (u *Uplink) learn(reply []byte) error {
 	var cluster struct {
 		ProducerLabel string   `json:"producer_label"`
 		Servers       []string `json:"servers"`
+		Serving       bool     `json:"serving"`
+		Producers     int64    `json:"producers"`
 	}
 	if err := json.Unmarshal(reply, &cluster); err != nil {
 		return err
@@ -135,5 +163,10 @@ func (u *Uplink) learn(reply []byte) error {
 		u.label.name = cluster.ProducerLabel
 		close(u.label.known)
 	}
+	if !cluster.Serving {
+		return errors.New("it is not taking batches")
+	}
+	// A server that has just come back has seen few producers, and is about to get its share.
+	u.crowd.Store(max(cluster.Producers, u.crowd.Load()*3/4))
 	return nil
 }

@@ -1,7 +1,8 @@
 // Package uplink is a collector's connection to the cluster. It packs the batches of concurrent
 // callers into few requests, and finds a server that answers them.
 //
-// A batch may reach the cluster more than once, which its shard makes harmless.
+// Batches beyond their producers' usual shares travel in requests of their own, so that the rest
+// never wait for them. A batch may reach the cluster more than once, which its shard makes harmless.
 package uplink
 
 import (
@@ -12,23 +13,15 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/batch"
+	"vouch/internal/share"
 )
 
-const (
-	// spacing is the least time between two requests that are not full. An idle uplink sends at
-	// once, and a busy one lets each request, and so each fsync of the log, carry many batches.
-	spacing = 10 * time.Millisecond
-	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
-	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
-	spacingPerRequest = 2 * time.Millisecond
-	// maxInFlight bounds the requests that await verdicts. Beyond it, requests grow instead.
-	maxInFlight = 64
-	// requestBytes is the size at which a request is full. One batch alone may exceed it.
-	requestBytes = 1 << 20
-)
+// crowdedFor is how long after a refusal the cluster is taken to be short of room.
+const crowdedFor = 3 * time.Second
 
 // ErrOverloaded means that the cluster asked for less traffic.
 var ErrOverloaded = errors.New("the cluster is overloaded; send again later")
@@ -42,21 +35,16 @@ type Uplink struct {
 	servers *servers
 	label   *label
 
-	wake    chan struct{} // the queue has grown, or its head has filled up
-	stopped chan struct{}
+	crowd   atomic.Int64
+	failing atomic.Bool // the last exchange found no server that answered
 
-	mu    sync.Mutex // guards queue and the parcels in it
-	queue []*parcel  // bounded by the callers, each of which waits for its parcel
-}
+	usual, bulk *lane
+	stopped     chan struct{}
+	started     time.Time
 
-// A parcel is the batches of one request.
-type parcel struct {
-	body    []byte
-	batches int
-
-	done     chan struct{} // closed once the rest is set
-	verdicts []batch.Verdict
-	err      error
+	mu           sync.Mutex // guards the rest
+	meter        share.Meter
+	crowdedUntil time.Duration
 }
 
 // New returns an uplink to the cluster that the given servers belong to. The client may be nil;
@@ -72,55 +60,59 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	}
 	if client == nil {
 		transport := http.DefaultTransport.(*http.Transport).Clone()
-		transport.MaxIdleConnsPerHost = maxInFlight
+		transport.MaxIdleConnsPerHost = usualLimits.inFlight + bulkLimits.inFlight
 		client = &http.Client{Transport: transport}
 	}
 	return &Uplink{
 		client: client, logger: logger, servers: newServers(seeds), label: &label{known: make(chan struct{})},
-		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		usual: newLane(usualLimits), bulk: newLane(bulkLimits), stopped: make(chan struct{}), started: time.Now(),
 	}, nil
 }
 
-// Send returns a verdict for each batch, which may be batch.Unknown. The cluster gets the batches
-// in order. After an error, any of them may or may not have been saved. It keeps nothing of encoded.
+// Send returns a verdict for each batch, which may be batch.Unknown or batch.Busy. The cluster gets the
+// batches in order. After an error, any of them may or may not have been saved. It keeps nothing of encoded.
 func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 	verdicts := make([]batch.Verdict, 0, len(encoded))
 	for len(encoded) > 0 {
-		p, first, n := u.enqueue(encoded)
-		select {
-		case <-p.done:
-		case <-u.stopped:
-			return nil, errStopped
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		o := newOrder(encoded)
+		rank, lane := u.charge(o.encoded), u.usual
+		if rank.Bulk {
+			lane = u.bulk
 		}
-		if p.err != nil {
-			return nil, p.err
+		got, err := lane.send(ctx, o, rank, u.stopped)
+		if u.refund(o.encoded, got, err); err != nil {
+			return nil, err
 		}
-		verdicts, encoded = append(verdicts, p.verdicts[first:first+n]...), encoded[n:]
+		verdicts, encoded = append(verdicts, got...), encoded[len(got):]
 	}
 	return verdicts, nil
 }
 
-// enqueue puts the first n batches, as many as a request holds, at index first of a parcel.
-func (u *Uplink) enqueue(encoded [][]byte) (p *parcel, first, n int) {
-	size := len(encoded[0])
-	for n = 1; n < len(encoded) && size+len(encoded[n]) <= requestBytes; n++ {
-		size += len(encoded[n])
-	}
+// charge ranks batches that are answered together as the last of them.
+func (u *Uplink) charge(encoded [][]byte) (last share.Rank) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(u.queue) == 0 || len(u.queue[len(u.queue)-1].body)+size > requestBytes {
-		u.queue = append(u.queue, &parcel{done: make(chan struct{})})
-		select {
-		case u.wake <- struct{}{}:
-		default:
+	now := time.Since(u.started)
+	for _, e := range encoded {
+		producer, _ := batch.ProducerOf(e) // The server will say what is wrong with it.
+		if rank := u.meter.Charge(producer, len(e), now, now < u.crowdedUntil); rank.Compare(last) > 0 {
+			last = rank
 		}
 	}
-	p = u.queue[len(u.queue)-1]
-	p.body, first = batch.AppendRequest(p.body, encoded[:n]), p.batches
-	p.batches += n
-	return p, first, n
+	return last
+}
+
+// refund takes back the charge for batches that will be sent again.
+func (u *Uplink) refund(encoded [][]byte, verdicts []batch.Verdict, err error) {
+	for i, e := range encoded {
+		if err != nil || verdicts[i].Outcome == batch.Busy || verdicts[i].Outcome == batch.Unknown {
+			producer, _ := batch.ProducerOf(e)
+			u.mu.Lock()
+			u.meter.Refund(producer, len(e))
+			u.crowdedUntil = time.Since(u.started) + crowdedFor
+			u.mu.Unlock()
+		}
+	}
 }
 
 // Run sends what is queued, and keeps up with the cluster's servers, until ctx ends.
@@ -129,61 +121,24 @@ func (u *Uplink) Run(ctx context.Context) {
 	defer u.client.CloseIdleConnections()
 	defer wg.Wait()
 	defer close(u.stopped)
-	wg.Go(func() { u.discover(ctx) })
-
-	slots := make(chan struct{}, maxInFlight)
-	for earliest := time.Now(); ; {
-		select {
-		case slots <- struct{}{}:
-		case <-ctx.Done():
-			return
-		}
-		p := u.dequeue(ctx, earliest)
-		if p == nil {
-			return
-		}
-		earliest = time.Now().Add(spacing + time.Duration(len(slots)-1)*spacingPerRequest)
-		wg.Go(func() {
-			u.deliver(ctx, p)
-			<-slots
-		})
+	for _, l := range []*lane{u.usual, u.bulk} {
+		wg.Go(func() { l.run(ctx, u.deliver) })
 	}
-}
-
-// dequeue waits for a parcel that is full, or for any once earliest has passed. It is nil if ctx ends.
-func (u *Uplink) dequeue(ctx context.Context, earliest time.Time) *parcel {
-	due := time.After(time.Until(earliest))
-	for {
-		u.mu.Lock()
-		if len(u.queue) > 1 || len(u.queue) == 1 && !time.Now().Before(earliest) {
-			p := u.queue[0]
-			u.queue[0], u.queue = nil, u.queue[1:]
-			u.mu.Unlock()
-			return p
-		}
-		u.mu.Unlock()
-		select {
-		case <-u.wake:
-		case <-due:
-		case <-ctx.Done():
-			return nil
-		}
-	}
+	u.discover(ctx)
 }
 
 var errUndecided = errors.New("some batches got no verdict in time")
 
-func (u *Uplink) deliver(ctx context.Context, p *parcel) {
-	defer close(p.done)
-	p.err = u.exchange(ctx, u.servers.fromPreferred(), "/internal/v1/batches", p.body, func(reply []byte) error {
-		verdicts, err := batch.DecodeVerdicts(reply)
+func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, patience time.Duration) (verdicts []batch.Verdict, err error) {
+	err = u.exchange(ctx, u.servers.fromPreferred(), request{"/internal/v1/batches", body, patience}, func(reply []byte) error {
+		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err
 		}
-		if len(verdicts) != p.batches {
-			return fmt.Errorf("%d verdicts came for %d batches", len(verdicts), p.batches)
+		if len(decoded) != batches {
+			return fmt.Errorf("%d verdicts came for %d batches", len(decoded), batches)
 		}
-		p.verdicts = verdicts
+		verdicts = decoded
 		for _, v := range verdicts {
 			if v.Outcome == batch.Unknown {
 				return errUndecided // The server may be cut off from the rest, so try another.
@@ -191,15 +146,16 @@ func (u *Uplink) deliver(ctx context.Context, p *parcel) {
 		}
 		return nil
 	})
-	if p.verdicts != nil {
-		p.err = nil
+	if verdicts != nil {
+		return verdicts, nil
 	}
+	return nil, err
 }
 
 // Plan returns the encoded part of the plan that can match the producer.
 func (u *Uplink) Plan(ctx context.Context, producer string) (encoded []byte, err error) {
 	path := "/internal/v1/plan?producer=" + url.QueryEscape(producer)
-	err = u.exchange(ctx, u.servers.fromPreferred(), path, nil, func(reply []byte) error {
+	err = u.exchange(ctx, u.servers.fromPreferred(), request{path: path, patience: stuckAfter}, func(reply []byte) error {
 		encoded = reply
 		return nil
 	})

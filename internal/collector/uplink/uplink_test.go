@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -68,7 +69,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	case c.status != 0:
 		w.WriteHeader(c.status)
 	case req.Method == http.MethodGet:
-		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "servers": []string{"http://a", "http://b", "http://c"}})
+		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": true, "servers": []string{"http://a", "http://b", "http://c"}})
 	default:
 		body, _ := io.ReadAll(req.Body)
 		encoded, err := batch.SplitRequest(body)
@@ -108,7 +109,9 @@ func run(t *testing.T, test func(t *testing.T, u *Uplink, n *network, preferred 
 	})
 }
 
-func numbered(seq uint64) []byte { return (&batch.Batch{Seq: seq}).AppendTo(nil) }
+func numbered(seq uint64) []byte {
+	return (&batch.Batch{Producer: fmt.Sprint(seq), Seq: seq}).AppendTo(nil)
+}
 
 // mustSave sends a batch, and returns how long that took on the fake clock.
 func mustSave(t *testing.T, u *Uplink, seq uint64) time.Duration {
@@ -147,7 +150,7 @@ func TestManyLargeBatchesKeepTheirOrder(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
 		var encoded [][]byte
 		for seq := range uint64(9) {
-			encoded = append(encoded, (&batch.Batch{Seq: seq, Producer: string(make([]byte, requestBytes/4))}).AppendTo(nil))
+			encoded = append(encoded, (&batch.Batch{Seq: seq, Producer: string(make([]byte, orderBytes/4))}).AppendTo(nil))
 		}
 		verdicts, err := u.Send(t.Context(), encoded)
 		if requests := len(n.take()); err != nil || len(verdicts) != 9 || requests != 3 {

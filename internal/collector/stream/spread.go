@@ -1,0 +1,27 @@
+package stream
+
+import (
+	"time"
+
+	"vouch/internal/collector/uplink"
+)
+
+// A fleet's collectors all learn of a boundary, a new plan or an outage at the same moment. What is here
+// keeps them from acting on it together. A crowd is the number of producers that share a server.
+
+// retries come about as often as batches do, once an outage has lasted. They are never so far apart
+// that a producer could be overdue by the time it finds that the cluster is back.
+var retries = uplink.Backoff{First: 500 * time.Millisecond, Limit: 4 * time.Second}
+
+// cutDelay is how long after each boundary a collector cuts its batches, given its place from 0 to 1.
+// A server gets about 2,500 a second, for which a large fleet's watermark is up to 3 s older.
+func cutDelay(place float64, crowd int) time.Duration {
+	spread := min(max(300*time.Millisecond, time.Duration(crowd)*400*time.Microsecond), 3*time.Second)
+	return 50*time.Millisecond + time.Duration(place*float64(spread))
+}
+
+// fetchDelay is about how long a collector waits to ask for a new plan. A server gets some 250 requests
+// a second, and summarizes meanwhile for those that have not switched.
+func fetchDelay(crowd int) time.Duration {
+	return min(max(2*time.Second, time.Duration(crowd)*4*time.Millisecond), time.Minute)
+}

@@ -1,0 +1,190 @@
+package uplink
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"vouch/internal/batch"
+	"vouch/internal/share"
+)
+
+const (
+	// spacing is the least time between two requests that are not full. An idle lane sends at
+	// once, and a busy one lets each request, and so each fsync of the log, carry many batches.
+	spacing = 10 * time.Millisecond
+	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
+	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
+	spacingPerRequest = 2 * time.Millisecond
+	// orderBytes is where a caller's batches are divided. One batch alone may exceed it.
+	orderBytes = 1 << 20
+	// orderOverhead stands for the caller, who waits with an order.
+	orderOverhead = 4 << 10
+)
+
+type limits struct {
+	inFlight     int           // requests that await verdicts; beyond it, requests grow instead
+	requestBytes int           // at which a request is full; one order alone may exceed it
+	queueBytes   int           // beyond it, the last in line are turned away
+	wait         time.Duration // in the queue, after which an order is turned away
+	patience     time.Duration // see request
+}
+
+var (
+	// The usual lane turns nobody away: its callers bound it.
+	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, patience: silentAfter}
+	// A server may keep bulk waiting for two seconds, and a copy would only add to the load.
+	bulkLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 8 << 20, wait: 2 * time.Second, patience: 3 * time.Second}
+)
+
+// An order is batches of one caller that go in one request.
+type order struct {
+	encoded [][]byte
+	bytes   int
+
+	done     chan struct{} // closed once the rest is set
+	verdicts []batch.Verdict
+	err      error
+}
+
+// newOrder takes as many of the first batches as an order holds.
+func newOrder(encoded [][]byte) *order {
+	n, size := 1, len(encoded[0])
+	for ; n < len(encoded) && size+len(encoded[n]) <= orderBytes; n++ {
+		size += len(encoded[n])
+	}
+	return &order{encoded: encoded[:n], bytes: size, done: make(chan struct{})}
+}
+
+func (o *order) finish(verdicts []batch.Verdict, err error) {
+	o.verdicts, o.err = verdicts, err
+	close(o.done)
+}
+
+// A lane packs orders into requests, the lightest producers' first.
+type lane struct {
+	limits
+	wake chan struct{} // the queue is no longer empty, or would fill a request
+
+	mu    sync.Mutex // guards queue
+	queue share.Queue[*order]
+}
+
+func newLane(l limits) *lane { return &lane{limits: l, wake: make(chan struct{}, 1)} }
+
+// send returns the verdicts on an order. The lane has no use for its batches afterwards.
+func (l *lane) send(ctx context.Context, o *order, rank share.Rank, stopped <-chan struct{}) ([]batch.Verdict, error) {
+	l.push(o, rank)
+	tooLong := time.NewTimer(l.wait)
+	defer tooLong.Stop()
+	for {
+		select {
+		case <-o.done:
+			return o.verdicts, o.err
+		case <-tooLong.C:
+			if l.withdraw(o) {
+				return nil, ErrOverloaded
+			}
+		case <-stopped:
+			l.withdraw(o)
+			return nil, errStopped
+		case <-ctx.Done():
+			l.withdraw(o)
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (l *lane) push(o *order, rank share.Rank) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.Push(o, rank, o.bytes+orderOverhead)
+	l.queue.Shed(l.queueBytes, func(last *order) { last.finish(nil, ErrOverloaded) })
+	if l.queue.Len() == 1 || l.full() {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (l *lane) full() bool { return l.queue.Bytes()-l.queue.Len()*orderOverhead > l.requestBytes }
+
+// withdraw reports false if the order has left the queue already.
+func (l *lane) withdraw(o *order) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := l.queue.Len()
+	l.queue.Remove(func(other *order) bool { return other == o })
+	return l.queue.Len() < before
+}
+
+type deliverFunc func(ctx context.Context, body []byte, batches int, patience time.Duration) ([]batch.Verdict, error)
+
+func (l *lane) run(ctx context.Context, deliver deliverFunc) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	slots := make(chan struct{}, l.inFlight)
+	for earliest := time.Now(); ; {
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		p := l.await(ctx, earliest)
+		if p == nil {
+			return
+		}
+		earliest = time.Now().Add(spacing + time.Duration(len(slots)-1)*spacingPerRequest)
+		wg.Go(func() {
+			p.finish(deliver(ctx, p.body, p.batches, l.patience))
+			<-slots
+		})
+	}
+}
+
+// A parcel is the orders of one request.
+type parcel struct {
+	orders  []*order
+	body    []byte
+	batches int
+}
+
+func (p *parcel) finish(verdicts []batch.Verdict, err error) {
+	for _, o := range p.orders {
+		n := min(len(o.encoded), len(verdicts))
+		o.finish(verdicts[:n], err)
+		verdicts = verdicts[n:]
+	}
+}
+
+// await waits for a parcel that is full, or for any once earliest has passed. It is nil if ctx ends.
+func (l *lane) await(ctx context.Context, earliest time.Time) *parcel {
+	due := time.After(time.Until(earliest))
+	for {
+		if p := l.pack(!time.Now().Before(earliest)); p != nil {
+			return p
+		}
+		select {
+		case <-l.wake:
+		case <-due:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (l *lane) pack(due bool) *parcel {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queue.Len() == 0 || !due && !l.full() {
+		return nil
+	}
+	p := &parcel{}
+	for l.queue.Len() > 0 && (p.batches == 0 || len(p.body)+l.queue.First().bytes <= l.requestBytes) {
+		o := l.queue.Pop()
+		p.orders, p.body, p.batches = append(p.orders, o), batch.AppendRequest(p.body, o.encoded), p.batches+len(o.encoded)
+	}
+	return p
+}

@@ -1,0 +1,44 @@
+package share
+
+import "sync/atomic"
+
+// spareFactor is how many more of its own size a claim must leave room for.
+const spareFactor = 64
+
+// A Room bounds the memory that requests hold. Large ones cannot fill it, so there is always room
+// for smaller ones. It is safe for concurrent use.
+type Room struct {
+	Bytes int64
+	used  atomic.Int64
+}
+
+// A Claim is one request's part of a Room.
+type Claim struct {
+	room  *Room
+	bytes int64
+}
+
+// Claim starts with nothing. The caller must call Release.
+func (r *Room) Claim() Claim { return Claim{room: r} }
+
+// Grow reports false, and takes nothing, if there is no room.
+func (c *Claim) Grow(bytes int) bool {
+	more := int64(bytes)
+	spare := min(spareFactor*(c.bytes+more), c.room.Bytes/2)
+	for {
+		used := c.room.used.Load()
+		if used+more+spare > c.room.Bytes {
+			return false
+		}
+		if c.room.used.CompareAndSwap(used, used+more) {
+			c.bytes += more
+			return true
+		}
+	}
+}
+
+// Release gives back all that was taken.
+func (c *Claim) Release() {
+	c.room.used.Add(-c.bytes)
+	c.bytes = 0
+}

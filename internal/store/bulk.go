@@ -1,0 +1,96 @@
+package store
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"vouch/internal/lease"
+	"vouch/internal/shardlog"
+)
+
+// Bulk is the batches beyond their producers' usual shares: history, a spool, a storm. It gets
+// whatever the cluster has to spare. A bulkWindow keeps it from piling up in the log, where nothing
+// can overtake it, and bulkTurns keep it from taking every core.
+
+const (
+	minBulkWindow, maxBulkWindow = 8 << 10, 2 * recordBytes
+	// bulkDelay is about how long the bulk in a log may keep the next record waiting.
+	bulkDelay = 200 * time.Millisecond
+	// bulkPatience is the longest that bulk waits for a peer, which may be dead, or for a turn.
+	bulkPatience = time.Second
+	// peerPoll is how often a writer whose window is full looks at its peers' reports.
+	peerPoll = 5 * time.Millisecond
+)
+
+// A bulkWindow bounds the bulk that a writer has sent and some copy of the shard has yet to apply.
+// It grows while that goes quickly and shrinks when it does not, since bytes say little about cost.
+type bulkWindow struct {
+	bytes   int
+	out     []*parcel // oldest first
+	cleared time.Duration
+}
+
+// room is how much bulk the next record may take: half the window, so that two can overlap.
+func (b *bulkWindow) room(t time.Duration) int {
+	if len(b.out) == 0 && t > b.cleared+bulkPatience {
+		b.bytes = minBulkWindow
+	}
+	free := b.bytes
+	for _, p := range b.out {
+		free -= p.bulk
+	}
+	return min(free, b.bytes/2)
+}
+
+// clear takes off the parcels that every copy has applied.
+func (b *bulkWindow) clear(t time.Duration, everywhere func(lease.Hold, uint64) bool) {
+	b.out = slices.DeleteFunc(b.out, func(p *parcel) bool {
+		took := t - p.appended
+		if p.position == 0 || took < bulkPatience && !everywhere(p.hold, p.position) {
+			return false
+		}
+		if b.cleared = t; took > bulkDelay {
+			b.bytes = max(minBulkWindow, b.bytes/2)
+		} else if took < bulkDelay/2 && p.bulk >= b.bytes/2 {
+			b.bytes = min(maxBulkWindow, b.bytes+b.bytes/4)
+		}
+		return true
+	})
+}
+
+// keptUp reports whether the peers have published position, but for those that hold no lease or have fallen silent.
+func (p *peers) keptUp(hold lease.Hold, position uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.checkpoints {
+		if c.published < position && now()-c.at < maxLag {
+			return p.leases.ReleaseTime(hold, position) <= now()
+		}
+	}
+	return true
+}
+
+// newBulkTurns leaves a quarter of the cores, and at least one, to queries. Go has no priorities, and
+// looks at the network mostly when a core is idle: with all busy, each request waits in line many times.
+func newBulkTurns() chan struct{} {
+	cores := runtime.GOMAXPROCS(0)
+	return make(chan struct{}, max(1, cores-max(1, cores/4)))
+}
+
+// applyInTurn applies a record, after waiting for a turn if it has bulk.
+func (f *follower) applyInTurn(e shardlog.Entry) error {
+	if !isBulk(e.Data) {
+		return f.applyRecord(e)
+	}
+	select {
+	case f.store.bulkTurns <- struct{}{}:
+		defer func() { <-f.store.bulkTurns }()
+	case <-time.After(bulkPatience): // Another shard is stuck, and this one has ticks to apply.
+	}
+	if err := f.applyRecord(e); err != nil {
+		return err
+	}
+	f.reportDue = true // Its writer waits to hear of it.
+	return f.core.Publish()
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"vouch/internal/share"
+)
+
+const (
+	maxQueuedBytes = 16 << 20 // submitted to a shard and not yet sent
+	ticketBytes    = 128      // what a batch counts for there, besides its own
+	expireEvery    = 100 * time.Millisecond
+)
+
+// A ticket is one submitted batch. Once it has left the lineup, it says where its verdict will be.
+type ticket struct {
+	encoded  []byte
+	producer string
+	waiting  *sync.WaitGroup // counts the tickets of its call that are still in a lineup
+
+	queued time.Duration
+	bulk   bool
+
+	parcel *parcel // nil if it was never sent
+	slot   int
+	busy   bool // it had to make way for others
+}
+
+// A lineup is the batches that wait for a shard's log: those within their producers' usual shares
+// first, and then the lightest producers'. The writer's lock guards it.
+type lineup struct {
+	meter share.Meter
+	queue share.Queue[*ticket]
+
+	expired    time.Duration // when the queue was last searched for batches that waited too long
+	turnedAway time.Duration
+}
+
+// deaf reports whether some producer's silence may be our own doing.
+func (l *lineup) deaf(t time.Duration) bool { return t < l.turnedAway+deafFor }
+
+func (l *lineup) add(k *ticket, t time.Duration) {
+	rank := l.meter.Charge(k.producer, len(k.encoded), t, l.deaf(t))
+	k.queued, k.bulk = t, rank.Bulk
+	k.waiting.Add(1)
+	l.queue.Push(k, rank, len(k.encoded)+ticketBytes)
+	l.queue.Shed(maxQueuedBytes, func(last *ticket) {
+		last.busy, l.turnedAway = true, t
+		l.dismiss(last)
+	})
+}
+
+// stalled reports whether even the first in line has waited too long, so that the log must be away.
+func (l *lineup) stalled(t time.Duration) bool {
+	return l.queue.Len() > 0 && !l.queue.First().bulk && t-l.queue.First().queued > maxLag
+}
+
+// expire turns away the bulk that has waited too long. The rest may wait out an election.
+func (l *lineup) expire(t time.Duration) {
+	if t < l.expired+expireEvery {
+		return
+	}
+	l.expired = t
+	l.drop(func(k *ticket) bool {
+		if t-k.queued > maxLag {
+			k.busy, l.turnedAway = k.bulk, t
+		}
+		return k.busy
+	})
+}
+
+// drop lets the chosen tickets go unsent.
+func (l *lineup) drop(chosen func(*ticket) bool) {
+	l.queue.Remove(func(k *ticket) bool {
+		if !chosen(k) {
+			return false
+		}
+		l.dismiss(k)
+		return true
+	})
+}
+
+func (l *lineup) dismiss(k *ticket) {
+	l.meter.Refund(k.producer, len(k.encoded))
+	k.waiting.Done()
+}
+
+// fill moves batches into a parcel, until it is full or has taken about bulkRoom bytes of bulk.
+func (l *lineup) fill(p *parcel, bulkRoom int) {
+	for l.queue.Len() > 0 {
+		k := l.queue.First()
+		if k.bulk && p.bulk >= bulkRoom || p.batches > 0 && len(p.body)+len(k.encoded) > recordBytes {
+			break
+		}
+		if l.queue.Pop(); k.bulk {
+			p.bulk += len(k.encoded)
+		}
+		k.parcel, k.slot = p, p.batches
+		p.body = appendField(p.body, k.encoded)
+		p.batches++
+		k.waiting.Done()
+	}
+	p.size = len(p.body)
+}
