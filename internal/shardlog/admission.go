@@ -17,15 +17,17 @@ const guardPortOffset = 50
 
 func (l *Log) openGuard() (err error) {
 	cfg := guard.Config{
-		Name: l.cfg.Name, Dir: l.cfg.Dir, Peers: map[string]string{}, TLS: l.cfg.TLS,
+		Name: l.cfg.Name, Dir: l.cfg.Dir, TLS: l.cfg.TLS,
 		Logger: l.cfg.Logger, Barrier: l.barrier, Force: l.cfg.ForceJoin,
-	}
-	for _, m := range l.cfg.peers() {
-		if cfg.Peers[m.Name], err = guardAddr(m.Addr); err != nil {
-			return err
-		}
+		Layout: l.cfg.firstLayout(), OnLayout: l.setLayout,
+		Addr: func(m Member) (string, error) { return guardAddr(l.cfg.addrOf(m)) },
 	}
 	if !l.cfg.alone() {
+		for _, m := range l.cfg.Members {
+			if _, err := guardAddr(m.Addr); err != nil {
+				return err
+			}
+		}
 		if cfg.Listen, err = guardAddr(l.cfg.Listen); err != nil {
 			return err
 		}
@@ -60,7 +62,7 @@ func (l *Log) barrier(ctx context.Context) error {
 			if err := handle.Purge(ctx, jetstream.WithPurgeSubject("barrier")); err != nil || s.name != l.cfg.Streams[0] {
 				return err
 			}
-			settings := handle.CachedInfo().Config
+			settings := l.settings(s) // With no placement, which a move may be changing.
 			settings.Description = "barrier " + nuid.Next()
 			_, err = l.js.UpdateStream(ctx, settings)
 			return err

@@ -13,6 +13,8 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
+
+	"vouch/internal/shardlog/guard"
 )
 
 // maxPayload leaves room for headers and framing around the largest entry.
@@ -28,8 +30,8 @@ type broker struct {
 
 func newBroker(cfg Config) *broker { return &broker{cfg: cfg, token: rand.Text()} }
 
-func (b *broker) start(dir string) error {
-	opts, err := b.options(dir)
+func (b *broker) start(members []Member) error {
+	opts, err := b.options(members)
 	if err != nil {
 		return err
 	}
@@ -57,9 +59,10 @@ func (b *broker) stop() {
 	}
 }
 
-func (b *broker) options(dir string) (*server.Options, error) {
+func (b *broker) options(members []Member) (*server.Options, error) {
 	opts := &server.Options{
 		ServerName:             b.cfg.Name,
+		Tags:                   []string{tagOf(b.cfg.Name)},
 		DontListen:             true,
 		Authorization:          b.token,
 		NoSigs:                 true,
@@ -68,7 +71,7 @@ func (b *broker) options(dir string) (*server.Options, error) {
 		JetStream:              true,
 		JetStreamMaxStore:      math.MaxInt64 / 1024, // The disk is the limit, not its free space at start.
 		DisableJetStreamBanner: true,
-		StoreDir:               dir,
+		StoreDir:               guard.DataDir(b.cfg.Dir),
 		SyncAlways:             !b.cfg.UnsafeNoSync,
 	}
 	if b.cfg.alone() {
@@ -93,9 +96,9 @@ func (b *broker) options(dir string) (*server.Options, error) {
 		WriteDeadline: time.Second,
 	}
 	// The route to itself is ignored, but counted: NATS takes the size of a new
-	// cluster from the number of routes.
-	for _, m := range b.cfg.Members {
-		opts.Routes = append(opts.Routes, &url.URL{Scheme: "nats-route", Host: m.Addr})
+	// cluster from the number of routes. A member that joins later connects to this one.
+	for _, m := range members {
+		opts.Routes = append(opts.Routes, &url.URL{Scheme: "nats-route", Host: b.cfg.addrOf(m)})
 	}
 	return opts, nil
 }

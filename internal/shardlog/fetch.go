@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -21,15 +22,15 @@ const (
 
 func fetchSubject(member string) string { return "fetch." + hex.EncodeToString([]byte(member)) }
 
-// fetch asks each peer in turn, until one has the entry at from.
+// fetch asks each peer that may have a copy in turn, until one has the entry at from.
 func (l *Log) fetch(ctx context.Context, s *stream, from uint64) (result page) {
 	request := append(binary.BigEndian.AppendUint64(nil, from), s.name...)
-	peers := l.cfg.peers()
+	peers := slices.DeleteFunc(slices.Clone(l.Layout().Stream(s.name).Group()), func(name string) bool { return name == l.cfg.Name })
 	start := int(s.source.Load())
 	for i := range peers {
 		source := (start + i) % len(peers)
 		attempt, cancel := context.WithTimeout(ctx, fetchTimeout)
-		reply, err := l.conn.RequestWithContext(attempt, fetchSubject(peers[source].Name), request)
+		reply, err := l.conn.RequestWithContext(attempt, fetchSubject(peers[source]), request)
 		cancel()
 		if err != nil {
 			continue

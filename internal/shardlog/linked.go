@@ -37,6 +37,14 @@ func lookupStream(account *server.Account, name string) (stream unsafe.Pointer, 
 //go:linkname streamStore github.com/nats-io/nats-server/v2/server.(*stream).Store
 func streamStore(stream unsafe.Pointer) server.StreamStore
 
+//go:linkname streamRaftNode github.com/nats-io/nats-server/v2/server.(*stream).raftNode
+func streamRaftNode(stream unsafe.Pointer) server.RaftNode
+
+// peerID returns a member's identity in Raft.
+//
+//go:linkname peerID github.com/nats-io/nats-server/v2/server.getHash
+func peerID(name string) string
+
 //go:linkname serverJetStream github.com/nats-io/nats-server/v2/server.(*Server).getJetStream
 func serverJetStream(s *server.Server) (js unsafe.Pointer)
 
@@ -83,17 +91,37 @@ func replica(s *server.Server, name string) server.StreamStore {
 	return streamStore(stream)
 }
 
+// raftNode returns the server's part in a stream's Raft group, or nil if it has none.
+func raftNode(s *server.Server, name string) server.RaftNode {
+	if s == nil {
+		return nil
+	}
+	stream, err := lookupStream(s.GlobalAccount(), name)
+	if err != nil {
+		return nil
+	}
+	return streamRaftNode(stream)
+}
+
+// metaNode returns the server's part in the Raft group of the metadata, or nil if it has none.
+func metaNode(s *server.Server) server.RaftNode {
+	if s == nil {
+		return nil
+	}
+	js := serverJetStream(s)
+	if js == nil {
+		return nil
+	}
+	return metaGroup(js)
+}
+
 // snapshotMetadata compacts the server's metadata log once it knows all the
 // streams, and says whether it did. NATS exports this for the leader only, and
 // gets to it by itself after a minute. Until then, members with empty disks that
 // replay the log take the streams for new, and may elect one of themselves.
 func snapshotMetadata(s *server.Server, streams int) bool {
-	js := serverJetStream(s)
-	if js == nil {
-		return false
-	}
-	group := metaGroup(js)
-	if group == nil {
+	js, group := serverJetStream(s), metaNode(s)
+	if js == nil || group == nil {
 		return false
 	}
 	checkpoint, err := group.CreateSnapshotCheckpoint(false)

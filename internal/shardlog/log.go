@@ -2,6 +2,9 @@
 // on a quorum before it is acknowledged. It embeds NATS JetStream and keeps to
 // itself the rules that make that safe, which journal/log.md explains.
 //
+// Each stream is held by three of the members, which the layout names. Any
+// member can append to any stream, and read it.
+//
 // Reads are not linearizable. To learn how far a stream is committed, append to
 // it and read up to the position that comes back.
 package shardlog
@@ -11,12 +14,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
 	"vouch/internal/shardlog/guard"
+	"vouch/internal/shardlog/layout"
 )
 
 // MaxEntry is the size of the largest entry, in bytes.
@@ -27,6 +32,8 @@ var (
 	ErrTrimmed = errors.New("the entry was trimmed from the log; start from a newer checkpoint")
 	// ErrClosed is returned by calls that were made or still waiting after Close.
 	ErrClosed = errors.New("the log is closed")
+	// ErrRemoved is returned by Open and Balance once the cluster has removed this member.
+	ErrRemoved = guard.ErrRemoved
 )
 
 // Entry is a committed record. All its fields are the same on every member.
@@ -44,6 +51,8 @@ type Log struct {
 	broker  *broker
 	conn    *nats.Conn
 	js      jetstream.JetStream
+	layout  atomic.Pointer[layout.Layout]
+	census  census
 
 	life    context.Context // Ends at Close.
 	end     context.CancelFunc
@@ -79,7 +88,7 @@ func (l *Log) join(ctx context.Context) (err error) {
 	if err := l.guard.Admit(ctx); err != nil {
 		return err
 	}
-	if err := l.broker.start(guard.DataDir(l.cfg.Dir)); err != nil {
+	if err := l.broker.start(l.Members()); err != nil {
 		return err
 	}
 	if l.conn, err = l.broker.connect(); err != nil {
@@ -88,12 +97,16 @@ func (l *Log) join(ctx context.Context) (err error) {
 	if l.js, err = jetstream.New(l.conn); err != nil {
 		return err
 	}
-	if err := errors.Join(l.serveFetches(), l.followCommits()); err != nil {
+	if err := errors.Join(l.serveFetches(), l.followCommits(), l.followCensus()); err != nil {
 		return err
 	}
 	l.guard.Started()
 	l.workers.Go(l.repeatCommits)
 	l.workers.Go(l.watch)
+	l.workers.Go(l.takeCensus)
+	if !l.cfg.alone() {
+		l.workers.Go(l.followLayout)
+	}
 	if err := l.createStreams(ctx); err != nil {
 		return err
 	}
@@ -115,7 +128,7 @@ func (l *Log) Close() error {
 }
 
 // Copies is the number of members that hold each entry when all are well.
-func (l *Log) Copies() int { return min(3, len(l.cfg.Members)) }
+func (l *Log) Copies() int { return min(layout.Copies, len(l.Members())) }
 
 func (l *Log) stream(name string) (*stream, error) {
 	s, ok := l.streams[name]

@@ -35,6 +35,8 @@ func (l *Log) Read(ctx context.Context, stream string, from uint64) ([]Entry, er
 		return nil, err
 	}
 	from = max(from, 1)
+	l.beginRead(s)
+	defer s.endRead()
 	for glance := firstGlance; ; glance = min(2*glance, lastGlance) {
 		if err := l.awaitCommit(ctx, s, from); err != nil {
 			return nil, err

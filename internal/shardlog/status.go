@@ -21,7 +21,7 @@ type StreamStatus struct {
 
 // Status asks no other member, so it answers at once whatever has failed.
 func (l *Log) Status() Status {
-	status := Status{Members: len(l.cfg.Members), Copies: l.Copies()}
+	status := Status{Members: len(l.Members()), Copies: l.Copies()}
 	running := l.broker.running.Load()
 	if running != nil {
 		status.Connected = 1 + running.NumRemotes()

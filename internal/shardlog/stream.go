@@ -11,7 +11,11 @@ import (
 )
 
 const (
-	commitSubject = "committed"
+	// repeatSubject reaches every member. That of a single commit adds the
+	// stream's name, and reaches only the members that are reading it.
+	repeatSubject = "committed"
+	// readerIdle is how long after its last read a member still hears of each commit.
+	readerIdle = 5 * time.Second
 	// repeatInterval bounds how long a reader misses an entry whose announcement was lost.
 	repeatInterval = 250 * time.Millisecond
 )
@@ -21,10 +25,14 @@ type stream struct {
 	name, subject string
 	source        atomic.Uint32 // Which peer to fetch from first; it moves on when that one fails.
 	unreadable    atomic.Uint64 // A position that the local replica should have had, and did not.
+	cancelled     time.Time     // When Balance last cancelled a move of it.
 
 	mu        sync.Mutex // Guards the fields below.
 	committed uint64
-	advanced  chan struct{} // Closed and replaced when committed grows.
+	advanced  chan struct{}      // Closed and replaced when committed grows.
+	commits   *nats.Subscription // nil while nobody reads.
+	readers   int
+	lastRead  time.Time
 }
 
 func newStream(name string) *stream {
@@ -49,11 +57,36 @@ func (s *stream) advance(position uint64) {
 	}
 }
 
+// beginRead has each of the stream's commits announced to this member.
+func (l *Log) beginRead(s *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readers++
+	if s.commits == nil && !l.cfg.alone() {
+		s.commits, _ = l.conn.Subscribe(repeatSubject+"."+s.name, l.hearCommits) // It fails only after Close.
+	}
+}
+
+func (s *stream) endRead() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readers, s.lastRead = s.readers-1, time.Now()
+}
+
+func (s *stream) unsubscribeIfIdle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.commits != nil && s.readers == 0 && time.Since(s.lastRead) > readerIdle {
+		_ = s.commits.Unsubscribe() // It fails only after Close.
+		s.commits = nil
+	}
+}
+
 // announceCommit wakes the stream's readers on every member.
 func (l *Log) announceCommit(s *stream, position uint64) {
 	s.advance(position)
 	if !l.cfg.alone() {
-		_ = l.conn.Publish(commitSubject, appendCommit(nil, s.name, position)) // repeatCommits makes up for a loss.
+		_ = l.conn.Publish(repeatSubject+"."+s.name, appendCommit(nil, s.name, position)) // repeatCommits makes up for a loss.
 	}
 }
 
@@ -64,12 +97,13 @@ func (l *Log) repeatCommits() {
 	for {
 		message = message[:0]
 		for _, s := range l.streams {
+			s.unsubscribeIfIdle()
 			if state, ok := l.replicaState(s); ok {
 				s.advance(state.LastSeq)
 				message = appendCommit(message, s.name, state.LastSeq)
 			}
 		}
-		_ = l.conn.Publish(commitSubject, message) // There is always a next one.
+		_ = l.conn.Publish(repeatSubject, message) // There is always a next one.
 		if l.pause(l.life, repeatInterval) != nil {
 			return
 		}
@@ -77,16 +111,18 @@ func (l *Log) repeatCommits() {
 }
 
 func (l *Log) followCommits() error {
-	_, err := l.conn.Subscribe(commitSubject, func(m *nats.Msg) {
-		for rest := m.Data; len(rest) > 8 && len(rest) >= 9+int(rest[8]); {
-			position, end := binary.BigEndian.Uint64(rest), 9+int(rest[8])
-			if s := l.streams[string(rest[9:end])]; s != nil {
-				s.advance(position)
-			}
-			rest = rest[end:]
-		}
-	})
+	_, err := l.conn.Subscribe(repeatSubject, l.hearCommits)
 	return err
+}
+
+func (l *Log) hearCommits(m *nats.Msg) {
+	for rest := m.Data; len(rest) > 8 && len(rest) >= 9+int(rest[8]); {
+		position, end := binary.BigEndian.Uint64(rest), 9+int(rest[8])
+		if s := l.streams[string(rest[9:end])]; s != nil {
+			s.advance(position)
+		}
+		rest = rest[end:]
+	}
 }
 
 // appendCommit encodes a position, a name's length (NATS allows 255 bytes) and the name.

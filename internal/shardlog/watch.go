@@ -1,11 +1,12 @@
 package shardlog
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
 
-	"vouch/internal/shardlog/guard"
 	"vouch/internal/shardlog/natsdisk"
 )
 
@@ -15,13 +16,15 @@ const (
 	holeTicks = 3
 	// haltTicks is how long a Raft group may be missing or leaderless before we step in.
 	haltTicks = 5
+	// calmTicks is how long all must have been well before leaders change for the sake of balance.
+	calmTicks = 3
 	// rebuildInterval keeps a failing disk from taking its member out again and again.
 	rebuildInterval = 10 * time.Minute
 )
 
 // watch keeps the guard informed, and restarts the server when it needs it.
 func (l *Log) watch() {
-	var holedFor, haltedFor, leaderlessFor int
+	var holedFor, haltedFor, leaderlessFor, calmFor int
 	var rebuilt time.Time
 	var snapshotted bool
 	for l.pause(l.life, tickInterval) == nil {
@@ -35,6 +38,10 @@ func (l *Log) watch() {
 			l.cfg.Logger.Error("a replica of the log has a hole; reading those entries from peers")
 		}
 		advice, err := l.guard.Tick(l.life, l.marks(groups), holedFor >= holeTicks)
+		l.census.holed.Store(holedFor >= holeTicks || advice.StepDown)
+		if calmFor = streak(calmFor, advice.Calm); calmFor >= calmTicks {
+			l.handOver(running)
+		}
 		if advice.StepDown {
 			for name := range l.streams {
 				_ = running.JetStreamStepdownStream(server.DEFAULT_GLOBAL_ACCOUNT, name) // Tried again next tick.
@@ -43,6 +50,9 @@ func (l *Log) watch() {
 		switch {
 		case err != nil:
 			l.cfg.Logger.Error("the log's disk takes no writes", "err", err)
+		case l.Layout().HasRemoved(l.cfg.Name):
+			l.broker.stop() // Or NATS would take it back in after a while.
+			return
 		case haltedFor >= haltTicks:
 			l.cfg.Logger.Error("the log's server has halted; restarting it")
 			l.restart()
@@ -127,13 +137,13 @@ func (l *Log) restart() {
 	for {
 		err := l.guard.Admit(l.life)
 		if err == nil {
-			err = l.broker.start(guard.DataDir(l.cfg.Dir))
+			err = l.broker.start(l.Members())
 		}
 		if err == nil {
 			l.guard.Started()
 			return
 		}
-		if l.pause(l.life, tickInterval) != nil {
+		if errors.Is(err, ErrRemoved) || l.pause(l.life, tickInterval) != nil {
 			return
 		}
 		l.cfg.Logger.Error("cannot restart the log's server", "err", err)
@@ -180,9 +190,16 @@ func raftGroups(running *server.Server) map[string]server.RaftzGroup {
 // marks returns what each Raft log holds for good: synced, and committed.
 func (l *Log) marks(groups map[string]server.RaftzGroup) natsdisk.Marks {
 	marks := natsdisk.Marks{}
-	if !l.cfg.UnsafeNoSync {
-		for name, group := range groups {
-			marks[name] = min(group.Committed, group.PIndex)
+	if l.cfg.UnsafeNoSync {
+		return marks
+	}
+	for name, group := range groups {
+		marks[name] = min(group.Committed, group.PIndex)
+	}
+	for _, s := range l.Layout().Streams {
+		// NATS is about to delete the log of a copy that moves away, and that is no damage.
+		if node := raftNode(l.broker.running.Load(), s.Name); node != nil && !slices.Contains(s.Holders, l.cfg.Name) {
+			delete(marks, node.Group())
 		}
 	}
 	return marks

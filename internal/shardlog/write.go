@@ -92,21 +92,27 @@ func (l *Log) Trim(ctx context.Context, stream string, before uint64) error {
 	return nil
 }
 
+func (l *Log) settings(s *stream) jetstream.StreamConfig {
+	return jetstream.StreamConfig{
+		Name:       s.name,
+		Subjects:   []string{s.subject},
+		Storage:    jetstream.FileStorage,
+		Replicas:   l.Copies(),
+		Duplicates: dedupWindow,
+		// No real limit. Having one halves the blocks that NATS caches, to 4 MB.
+		MaxMsgsPerSubject: 1 << 62,
+	}
+}
+
 // createStreams returns once every stream exists and has a leader.
 func (l *Log) createStreams(ctx context.Context) error {
 	return l.forEachStream(func(s *stream) error {
 		return l.retry(ctx, adminTimeout, func(ctx context.Context) error {
 			handle, err := l.js.Stream(ctx, s.name)
 			if errors.Is(err, jetstream.ErrStreamNotFound) {
-				handle, err = l.js.CreateStream(ctx, jetstream.StreamConfig{
-					Name:       s.name,
-					Subjects:   []string{s.subject},
-					Storage:    jetstream.FileStorage,
-					Replicas:   l.Copies(),
-					Duplicates: dedupWindow,
-					// No real limit. Having one halves the blocks that NATS caches, to 4 MB.
-					MaxMsgsPerSubject: 1 << 62,
-				})
+				settings := l.settings(s)
+				settings.Placement = placementOf(l.Layout(), s.name)
+				handle, err = l.js.CreateStream(ctx, settings)
 			}
 			if err != nil {
 				return err

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -18,6 +19,9 @@ const (
 	// complainEvery spaces the log lines of a member that is held back.
 	complainEvery = 10 * time.Second
 )
+
+// ErrRemoved says that the cluster has removed this member.
+var ErrRemoved = errors.New("this server was removed from the cluster; to bring the machine back, join it under a new name with an empty folder")
 
 // Admit returns when the member, whose NATS server must be stopped, may start it.
 // The data directory may have been set aside by then.
@@ -58,7 +62,7 @@ func (g *Guard) awaitGrounds(ctx context.Context) (rebuild bool, err error) {
 		g.cfg.Logger.Warn("joining the log by force; acknowledged entries may be lost", "disk", g.exchange(ctx, pathReport).self.Disk)
 		return false, nil
 	}
-	if len(g.cfg.Peers) == 0 {
+	if g.alone() {
 		if r := g.report(); r.Disk == damaged || r.Holed {
 			return false, fmt.Errorf("the log in %s is damaged and has no other copy; restore it, or force the start and lose the damaged part", g.cfg.Dir)
 		}
@@ -67,6 +71,9 @@ func (g *Guard) awaitGrounds(ctx context.Context) (rebuild bool, err error) {
 	began, complained := time.Now(), time.Now().Add(grace-complainEvery)
 	for {
 		v := g.exchange(ctx, pathReport)
+		if v.self.Layout.HasRemoved(g.cfg.Name) {
+			return false, ErrRemoved
+		}
 		if v.self.Formed && v.barrierPossible() && g.passBarrier(ctx, v) {
 			return v.self.Disk != sound || v.self.Holed && v.hasWholePeer(), nil
 		}
@@ -74,7 +81,7 @@ func (g *Guard) awaitGrounds(ctx context.Context) (rebuild bool, err error) {
 			return v.self.Formed && !isWhole(v.self), nil
 		}
 		why := fmt.Errorf("its disk is %s; of %d peers, %d answer and %d run; start the others, or force the join if their disks are lost",
-			v.self.Disk, len(g.cfg.Peers), len(v.peers), v.countPeers(isRunning))
+			v.self.Disk, v.others(), len(v.peers), v.countPeers(isRunning))
 		if time.Since(complained) > complainEvery {
 			g.cfg.Logger.Warn("held back from the log", "why", why)
 			complained = time.Now()
@@ -93,7 +100,7 @@ func (g *Guard) passBarrier(ctx context.Context, v view) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if _, err := g.call(ctx, peer.Name, pathBarrier); err != nil {
+	if _, err := g.call(ctx, *v.self.Layout.Member(peer.Name), pathBarrier); err != nil {
 		g.cfg.Logger.Info("the log's barrier did not pass", "peer", peer.Name, "err", err)
 		return false
 	}
@@ -103,7 +110,7 @@ func (g *Guard) passBarrier(ctx context.Context, v view) bool {
 // announce returns once a majority has this member's report on disk.
 func (g *Guard) announce(ctx context.Context) error {
 	for {
-		if v := g.exchange(ctx, pathRemember); 1+len(v.peers) >= v.majority() || g.cfg.Force {
+		if v := g.exchange(ctx, pathRemember); v.ownVote()+len(v.peers) >= v.majority() || g.cfg.Force {
 			return nil
 		}
 		if err := pause(ctx); err != nil {

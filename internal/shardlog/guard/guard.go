@@ -12,6 +12,8 @@
 //     than the one on its disk.
 //
 // Members count up once a second and tell each other, over a port of their own.
+// They pass on the newest layout too, so one that was away learns who its peers
+// are now before it asks them. A new member is simply one with an empty disk.
 // The limits of this are in journal/log.md.
 package guard
 
@@ -27,6 +29,7 @@ import (
 	"slices"
 	"sync"
 
+	"vouch/internal/shardlog/layout"
 	"vouch/internal/shardlog/natsdisk"
 )
 
@@ -34,10 +37,15 @@ import (
 type Config struct {
 	Name   string
 	Dir    string
-	Listen string            // Unused without peers.
-	Peers  map[string]string // The address of every other member's guard, by name.
+	Listen string // Unused without peers.
 	TLS    *tls.Config
 	Logger *slog.Logger
+	// Layout is where to start from, unless the disk or a peer has a newer one.
+	Layout layout.Layout
+	// OnLayout is told of the first layout and each newer one, in order. It must not block.
+	OnLayout func(layout.Layout)
+	// Addr says where a member's guard listens.
+	Addr func(layout.Member) (string, error)
 	// Barrier commits something in every Raft group. It is called for a peer,
 	// and only between Started and the next Admit.
 	Barrier func(context.Context) error
@@ -49,7 +57,6 @@ type Config struct {
 // Admit and Tick must not overlap.
 type Guard struct {
 	cfg     Config
-	members []string // Sorted.
 	client  *http.Client
 	server  *http.Server
 	serving sync.WaitGroup
@@ -74,17 +81,21 @@ func Open(cfg Config) (*Guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	members := append(slices.Collect(maps.Keys(cfg.Peers)), cfg.Name)
-	slices.Sort(members)
-	if l.Name != "" && (l.Name != cfg.Name || !slices.Equal(l.Members, members)) {
+	members := cfg.Layout.Names()
+	// Once the cluster has changed, the list that a member is started with is only a way to find it.
+	changed := max(l.Layout.Version, cfg.Layout.Version) > 0 && min(len(l.Members), len(members)) > 1
+	if l.Name != "" && (l.Name != cfg.Name || !changed && !slices.Equal(l.Members, members)) {
 		return nil, fmt.Errorf("%s belongs to %q of %q, not to %q of %q; restore those names, or use an empty directory",
 			cfg.Dir, l.Name, l.Members, cfg.Name, members)
 	}
-	l.Name, l.Members = cfg.Name, members
+	if l.Name = cfg.Name; cfg.Layout.Version >= l.Layout.Version {
+		l.Layout, l.Members = cfg.Layout, members
+	}
 	if l.Seen == nil {
 		l.Seen = map[string]uint64{}
 	}
-	g := &Guard{cfg: cfg, members: members, ledger: l}
+	g := &Guard{cfg: cfg, ledger: l}
+	cfg.OnLayout(l.Layout)
 	g.inspect()
 	if err := g.listen(); err != nil {
 		return nil, err
@@ -137,10 +148,11 @@ func (g *Guard) Formed(ctx context.Context, marks natsdisk.Marks) error {
 	return g.announce(ctx)
 }
 
-// Advice is what a running member should do about a hole in its replicas.
+// Advice is what a running member should do about holes in its replicas and its peers'.
 type Advice struct {
 	StepDown bool // As a leader, it would pass the hole on to whoever catches up.
 	Rebuild  bool // It can be spared now: stop the server and call Admit.
+	Calm     bool // No member is missing or has a hole.
 }
 
 // Tick raises the member's count, records how far its Raft logs reach, and tells
@@ -151,7 +163,7 @@ func (g *Guard) Tick(ctx context.Context, marks natsdisk.Marks, holed bool) (Adv
 	g.holed = g.holed || holed
 	g.mu.Unlock()
 	v := g.exchange(ctx, pathReport)
-	return Advice{StepDown: v.self.Holed && v.hasWholePeer(), Rebuild: v.self.Holed && v.mayRebuild()}, err
+	return Advice{StepDown: v.self.Holed && v.hasWholePeer(), Rebuild: v.self.Holed && v.mayRebuild(), Calm: v.calm()}, err
 }
 
 // save writes a changed ledger, and only then lets peers hear of the change.
@@ -171,7 +183,8 @@ func (g *Guard) save(change func(*ledger)) error {
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	next.learn(g.ledger.Formed, g.ledger.Seen) // What was heard during the write.
+	next.adopt(g.ledger.Layout) // What was heard during the write.
+	next.learn(g.ledger.Formed, g.ledger.Seen)
 	g.ledger = next
 	return nil
 }
@@ -187,7 +200,7 @@ func (g *Guard) report() report {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l := g.ledger
-	r := report{Name: l.Name, Members: l.Members, Disk: l.Disk, Holed: g.holed, Running: g.running, Formed: l.Formed, Seen: maps.Clone(l.Seen)}
+	r := report{Name: l.Name, Members: l.Layout.Voters(), Layout: l.Layout, Disk: l.Disk, Holed: g.holed, Running: g.running, Formed: l.Formed, Seen: maps.Clone(l.Seen)}
 	if isWhole(r) && l.Seen[l.Name] > l.Count {
 		r.Disk = old
 	}
@@ -196,11 +209,41 @@ func (g *Guard) report() report {
 
 // hear takes in a peer's report.
 func (g *Guard) hear(r report) error {
-	if _, ok := g.cfg.Peers[r.Name]; !ok || !slices.Equal(r.Members, g.members) {
-		return fmt.Errorf("%q has the members %q, but %q has %q; give all the same list", r.Name, r.Members, g.cfg.Name, g.members)
+	if !r.Layout.Knows(g.cfg.Name) && r.Layout.Version >= g.layout().Version {
+		return fmt.Errorf("%q has the members %q, without %q; give all the same list, or let it join", r.Name, r.Layout.Names(), g.cfg.Name)
 	}
+	g.Adopt(r.Layout)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	ours := g.ledger.Layout
+	if r.Name == g.cfg.Name || !ours.Knows(r.Name) || r.Layout.Version == ours.Version && !slices.Equal(r.Layout.Names(), ours.Names()) {
+		return fmt.Errorf("%q has the members %q, but %q has %q; give all the same list, or let the new one join", r.Name, r.Layout.Names(), g.cfg.Name, ours.Names())
+	}
 	g.ledger.learn(r.Formed, r.Seen)
 	return nil
 }
+
+// Adopt takes a committed layout, if it is newer. It reaches the disk with the next tick.
+func (g *Guard) Adopt(next layout.Layout) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ledger.adopt(next) {
+		g.cfg.OnLayout(next)
+	}
+}
+
+func (l *ledger) adopt(next layout.Layout) bool {
+	if next.Version <= l.Layout.Version {
+		return false
+	}
+	l.Layout, l.Members = next, next.Names()
+	return true
+}
+
+func (g *Guard) layout() layout.Layout {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.ledger.Layout
+}
+
+func (g *Guard) alone() bool { return len(g.cfg.Layout.Members) == 1 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"vouch/internal/shardlog/layout"
 	"vouch/internal/shardlog/natsdisk"
 )
 
@@ -18,6 +19,7 @@ const ledgerFile = "guard.json"
 type ledger struct {
 	Name    string            `json:"name"`
 	Members []string          `json:"members"`
+	Layout  layout.Layout     `json:"layout"` // The newest heard of.
 	Disk    condition         `json:"disk"`
 	Formed  bool              `json:"formed"`
 	Count   uint64            `json:"count"` // Rises at every start and tick, and is synced before anyone hears it.

@@ -11,7 +11,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
+
+	"vouch/internal/shardlog/layout"
 )
 
 // Every call posts the caller's report, and is answered with the peer's.
@@ -44,7 +47,7 @@ func (g *Guard) listen() error {
 		ErrorLog:    slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelInfo),
 	}
 	g.client = &http.Client{Transport: &http.Transport{TLSClientConfig: g.cfg.TLS}}
-	if len(g.cfg.Peers) == 0 {
+	if g.alone() {
 		return nil
 	}
 	ln, err := net.Listen("tcp", g.cfg.Listen)
@@ -82,33 +85,38 @@ func (g *Guard) receive(body io.Reader) (r report, err error) {
 }
 
 // exchange calls all peers at once.
-func (g *Guard) exchange(ctx context.Context, path string) (v view) {
+func (g *Guard) exchange(ctx context.Context, path string) view {
 	timeout := reportTimeout
 	if path == pathRemember {
 		timeout = rememberTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answers := make(chan *report, len(g.cfg.Peers))
-	for name := range g.cfg.Peers {
+	peers := slices.DeleteFunc(slices.Clone(g.layout().Members), func(m layout.Member) bool { return m.Name == g.cfg.Name })
+	answers := make(chan *report, len(peers))
+	for _, peer := range peers {
 		go func() {
-			r, err := g.call(ctx, name, path)
+			r, err := g.call(ctx, peer, path)
 			if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, errRefused) {
-				g.cfg.Logger.Warn("cannot talk to a member of the log", "peer", name, "err", err)
+				g.cfg.Logger.Warn("cannot talk to a member of the log", "peer", peer.Name, "err", err)
 			}
 			answers <- r
 		}()
 	}
-	for range g.cfg.Peers {
+	var heard []report
+	for range peers {
 		if r := <-answers; r != nil {
-			v.peers = append(v.peers, *r)
+			heard = append(heard, *r)
 		}
 	}
-	v.self = g.report() // Last, so that it reflects what the peers remember.
-	return v
+	return newView(g.report(), heard) // Its own comes last, so that it reflects what the peers remember.
 }
 
-func (g *Guard) call(ctx context.Context, peer, path string) (*report, error) {
+func (g *Guard) call(ctx context.Context, peer layout.Member, path string) (*report, error) {
+	addr, err := g.cfg.Addr(peer)
+	if err != nil {
+		return nil, err
+	}
 	body, err := json.Marshal(g.report())
 	if err != nil {
 		return nil, err
@@ -117,7 +125,7 @@ func (g *Guard) call(ctx context.Context, peer, path string) (*report, error) {
 	if g.cfg.TLS != nil {
 		scheme = "https://"
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+g.cfg.Peers[peer]+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +142,7 @@ func (g *Guard) call(ctx context.Context, peer, path string) (*report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Name != peer {
+	if r.Name != peer.Name {
 		return nil, fmt.Errorf("%w: %q answers at its address", errRefused, r.Name)
 	}
 	return &r, nil

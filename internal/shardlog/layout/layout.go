@@ -1,0 +1,183 @@
+// Package layout says who the log's members are, which of them hold each
+// stream, and which copy should move next. It only decides: it has no clock,
+// disk or network. journal/membership.md has the reasons.
+package layout
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// Copies is how many members hold a stream, if there are that many.
+	Copies = 3
+	// MaxMembers bounds a cluster, in which every member talks to every other.
+	MaxMembers = 16
+)
+
+// ErrRefused marks a change that asking again will not bring about.
+var ErrRefused = errors.New("cannot change the members")
+
+// Member is one server of the cluster.
+type Member struct {
+	Name    string `json:"name"`              // Its identity in Raft: it must never change.
+	Addr    string `json:"addr"`              // The host:port at which the others reach its log.
+	Joining bool   `json:"joining,omitempty"` // It has no vote yet, and is given nothing.
+	Leaving bool   `json:"leaving,omitempty"` // Its copies move off, and then it is removed.
+}
+
+// Stream is where one stream belongs.
+type Stream struct {
+	Name    string   `json:"name"`
+	Holders []string `json:"holders"`         // During a move, its destination. The first should lead.
+	Light   bool     `json:"light,omitempty"` // It is too small to count in the balance.
+	// During a move, To is the holder that takes over the copy of From.
+	From string `json:"from,omitempty"`
+	To   string `json:"to,omitempty"`
+}
+
+// Layout is one version of the cluster. Those who share one must Clone it to change it.
+type Layout struct {
+	Version uint64   `json:"version"` // 0 is the first, which every founder works out by itself.
+	Members []Member `json:"members"` // By name.
+	Streams []Stream `json:"streams"`
+	Removed []string `json:"removed,omitempty"` // Names that can never be used again.
+}
+
+// First deals the streams out three members at a time, round and round. So a
+// number of members that three divides falls into disjoint triples.
+func First(members []Member, streams, light []string) Layout {
+	l := Layout{Members: slices.SortedFunc(slices.Values(members), byName)}
+	n, copies := len(members), min(Copies, len(members))
+	for i, name := range streams {
+		turn := 0
+		if n%copies == 0 {
+			turn = i * copies / n // The same members meet again, so they take turns to come first.
+		}
+		s := Stream{Name: name, Light: slices.Contains(light, name)}
+		for k := range copies {
+			s.Holders = append(s.Holders, l.Members[(i*copies+(k+turn)%copies)%n].Name)
+		}
+		l.Streams = append(l.Streams, s)
+	}
+	return l
+}
+
+func byName(a, b Member) int { return strings.Compare(a.Name, b.Name) }
+
+// Clone returns a copy that shares nothing.
+func (l Layout) Clone() Layout {
+	l.Members, l.Streams, l.Removed = slices.Clone(l.Members), slices.Clone(l.Streams), slices.Clone(l.Removed)
+	for i := range l.Streams {
+		l.Streams[i].Holders = slices.Clone(l.Streams[i].Holders)
+	}
+	return l
+}
+
+// Member returns the member of that name, or nil.
+func (l Layout) Member(name string) *Member {
+	if i := slices.IndexFunc(l.Members, func(m Member) bool { return m.Name == name }); i >= 0 {
+		return &l.Members[i]
+	}
+	return nil
+}
+
+// Stream returns the stream of that name, or nil.
+func (l Layout) Stream(name string) *Stream {
+	if i := slices.IndexFunc(l.Streams, func(s Stream) bool { return s.Name == name }); i >= 0 {
+		return &l.Streams[i]
+	}
+	return nil
+}
+
+// Names lists the members.
+func (l Layout) Names() (names []string) {
+	for _, m := range l.Members {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+// Voters lists the members that have finished joining.
+func (l Layout) Voters() []string {
+	return slices.DeleteFunc(l.Names(), func(name string) bool { return l.Member(name).Joining })
+}
+
+// Knows says whether a name is, or ever was, a member's.
+func (l Layout) Knows(name string) bool { return l.Member(name) != nil || l.HasRemoved(name) }
+
+// HasRemoved says whether a name was a member's, and no longer is.
+func (l Layout) HasRemoved(name string) bool { return slices.Contains(l.Removed, name) }
+
+// Uses says whether a member may have a copy of any stream.
+func (l Layout) Uses(name string) bool {
+	return slices.ContainsFunc(l.Streams, func(s Stream) bool { return slices.Contains(s.Group(), name) })
+}
+
+// Moving says whether a copy is on its way.
+func (s Stream) Moving() bool { return s.To != "" }
+
+// Group lists the members that may have a copy: the holders, and the one that a copy is leaving.
+func (s Stream) Group() []string {
+	if s.Moving() {
+		return append(slices.Clip(s.Holders), s.From)
+	}
+	return s.Holders
+}
+
+// Join adds a member. It does nothing for one that is there already.
+func (l *Layout) Join(name, addr string) error {
+	switch known := l.Member(name); {
+	case known != nil && known.Addr == addr:
+		return nil
+	case known != nil:
+		return refuse("%s is a member at another address; give the new server a name of its own", name)
+	case l.HasRemoved(name):
+		return refuse("%s was removed, and a name serves only once; give the server a new name and an empty folder", name)
+	case len(l.Members) < Copies:
+		return refuse("a cluster that began with fewer than %d servers cannot grow", Copies)
+	case len(l.Members) >= MaxMembers && !slices.ContainsFunc(l.Members, isLeaving):
+		return refuse("a cluster has at most %d servers; drain or remove one first", MaxMembers)
+	}
+	for _, m := range l.Members {
+		if m.Addr == addr {
+			return refuse("%s has that address; start the server under that name, even with an empty folder, or give it another address", m.Name)
+		}
+	}
+	l.Members = append(l.Members, Member{Name: name, Addr: addr, Joining: true})
+	slices.SortFunc(l.Members, byName)
+	return nil
+}
+
+// Leave starts to move a member's copies off. It does nothing for one that has left already.
+func (l *Layout) Leave(name string) error {
+	m := l.Member(name)
+	if m == nil && l.HasRemoved(name) {
+		return nil
+	}
+	if m == nil {
+		return refuse("there is no server %q; there are %s", name, strings.Join(l.Names(), ", "))
+	}
+	others := slices.DeleteFunc(slices.Clone(l.Members), func(o Member) bool { return o.Name == name || o.Leaving })
+	if len(others) < Copies && !m.Leaving && l.Uses(name) {
+		return refuse("without %s, %d servers would be left for %d copies; join another first", name, len(others), Copies)
+	}
+	m.Leaving = true
+	return nil
+}
+
+// Remove forgets a member, which must no longer be in use.
+func (l *Layout) Remove(name string) {
+	if l.Member(name) != nil {
+		l.Members = slices.DeleteFunc(l.Members, func(m Member) bool { return m.Name == name })
+		l.Removed = append(l.Removed, name)
+	}
+}
+
+func isLeaving(m Member) bool { return m.Leaving }
+
+func refuse(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
+}
