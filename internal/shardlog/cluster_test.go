@@ -19,6 +19,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"vouch/internal/shardlog/layout"
 )
 
 // process is one member, which a test may start and kill many times.
@@ -51,9 +53,10 @@ func (p *process) start() {
 	settings, err := json.Marshal(struct {
 		Name, Dir string
 		Members   []Member
+		Joined    *layout.Layout
 		Streams   []string
 		ForceJoin bool
-	}{p.cfg.Name, p.cfg.Dir, p.cfg.Members, p.cfg.Streams, p.cfg.ForceJoin})
+	}{p.cfg.Name, p.cfg.Dir, p.cfg.Members, p.cfg.Joined, p.cfg.Streams, p.cfg.ForceJoin})
 	must(p.t, err)
 	must(p.t, os.RemoveAll(p.socket))
 	p.cmd = exec.Command(os.Args[0])
@@ -228,31 +231,36 @@ func (c *cluster) check(method string, members ...*process) {
 		c.t.Fatalf("acknowledged twice: %v", forks)
 	}
 	for stream := range c.acks {
-		c.mu.Lock()
-		acks := maps.Clone(c.acks[stream])
-		c.mu.Unlock()
-		req := Request{Stream: stream, From: max(1, c.trimmed[stream]), Through: slices.Max(slices.Collect(maps.Keys(acks)))}
-		var reference []Entry
-		for _, p := range members {
-			var entries []Entry
-			if err := p.call(method, req, &entries); err != nil {
-				c.t.Fatalf("%s of %s on %s: %v", method, stream, p.cfg.Name, err)
+		c.checkStream(method, stream, members...)
+	}
+}
+
+func (c *cluster) checkStream(method, stream string, members ...*process) {
+	c.t.Helper()
+	c.mu.Lock()
+	acks := maps.Clone(c.acks[stream])
+	c.mu.Unlock()
+	req := Request{Stream: stream, From: max(1, c.trimmed[stream]), Through: slices.Max(slices.Collect(maps.Keys(acks)))}
+	var reference []Entry
+	for _, p := range members {
+		var entries []Entry
+		if err := p.call(method, req, &entries); err != nil {
+			c.t.Fatalf("%s of %s on %s: %v", method, stream, p.cfg.Name, err)
+		}
+		entries = entries[:req.Through-req.From+1]
+		if reference == nil {
+			reference = entries
+		}
+		seen := map[string]bool{}
+		for i, e := range entries {
+			sum, acked := acks[e.Position]
+			id, want := string(e.Data[:16]), reference[i]
+			if e.Position != req.From+uint64(i) || acked && sum != crc32.ChecksumIEEE(e.Data) || seen[id] ||
+				e.Time != want.Time || !bytes.Equal(e.Data, want.Data) {
+				c.t.Fatalf("%s@%d on %s is wrong: position %d, entry %s, acknowledged %t, seen before %t",
+					stream, req.From+uint64(i), p.cfg.Name, e.Position, id, acked, seen[id])
 			}
-			entries = entries[:req.Through-req.From+1]
-			if reference == nil {
-				reference = entries
-			}
-			seen := map[string]bool{}
-			for i, e := range entries {
-				sum, acked := acks[e.Position]
-				id, want := string(e.Data[:16]), reference[i]
-				if e.Position != req.From+uint64(i) || acked && sum != crc32.ChecksumIEEE(e.Data) || seen[id] ||
-					e.Time != want.Time || !bytes.Equal(e.Data, want.Data) {
-					c.t.Fatalf("%s@%d on %s is wrong: position %d, entry %s, acknowledged %t, seen before %t",
-						stream, req.From+uint64(i), p.cfg.Name, e.Position, id, acked, seen[id])
-				}
-				seen[id] = true
-			}
+			seen[id] = true
 		}
 	}
 }

@@ -3,6 +3,7 @@ package shardlog
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log"
 	"log/slog"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"vouch/internal/shardlog/layout"
 )
 
 // The fault tests run each member in a process of its own: this test binary,
@@ -40,9 +43,10 @@ func runMember(settings string) error {
 	cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", cfg.Name)
 	l, err := Open(context.Background(), cfg)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s cannot open: %w", cfg.Name, err)
 	}
 	cfg.Logger.Info("open")
+	go func() { cfg.Logger.Info("no longer balancing", "err", l.Balance(context.Background(), noKeepers{})) }()
 	ln, err := net.Listen("unix", socketPath(cfg))
 	if err != nil {
 		return err
@@ -54,12 +58,19 @@ func runMember(settings string) error {
 	return nil
 }
 
+// noKeepers is for a log from which nothing is built.
+type noKeepers struct{}
+
+func (noKeepers) Ready(_, _ string) bool { return true }
+func (noKeepers) Busy(string) bool       { return false }
+
 // Remote is a member's Log, as net/rpc wants it.
 type Remote struct{ log *Log }
 
 type Request struct {
 	Stream        string
 	Data          []byte
+	Member        Member
 	From, Through uint64
 	Timeout       time.Duration
 }
@@ -110,6 +121,37 @@ func (r *Remote) Snapshot(req Request, _ *bool) error {
 
 func (r *Remote) Status(_ Request, status *Status) error {
 	*status = r.log.Status()
+	return nil
+}
+
+func (r *Remote) Join(req Request, joined *layout.Layout) (err error) {
+	ctx, cancel := req.context()
+	defer cancel()
+	*joined, err = r.log.Join(ctx, req.Member)
+	return err
+}
+
+func (r *Remote) Leave(req Request, _ *bool) error {
+	ctx, cancel := req.context()
+	defer cancel()
+	return r.log.Leave(ctx, req.Member.Name)
+}
+
+// Survey is a member's view of where the copies should be, and where they are.
+type Survey struct {
+	Layout   layout.Layout
+	Replicas map[string][]Replica
+	Voters   int // Of the metadata's Raft group.
+}
+
+func (r *Remote) Survey(_ Request, s *Survey) error {
+	*s = Survey{Layout: r.log.Layout(), Replicas: map[string][]Replica{}}
+	for name := range r.log.streams {
+		s.Replicas[name] = r.log.Replicas(name)
+	}
+	if meta := metaNode(r.log.broker.running.Load()); meta != nil {
+		s.Voters = meta.ClusterSize()
+	}
 	return nil
 }
 
