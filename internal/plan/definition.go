@@ -106,13 +106,20 @@ func (p *Part) String() string {
 	case p.Merge.Kind == summary.Value:
 		return "each producer ships the series of " + p.Text
 	}
-	grouping := ""
-	if p.Merge.Without {
-		grouping = " without (" + strings.Join(p.Merge.Grouping, ", ") + ")"
-	} else if len(p.Merge.Grouping) > 0 {
-		grouping = " by (" + strings.Join(p.Merge.Grouping, ", ") + ")"
+	return fmt.Sprintf("each producer ships its %s of %s", p.Merge, p.Text)
+}
+
+// String names what is kept, such as "exact sum by (depot)".
+func (m Merge) String() string {
+	switch {
+	case m.Kind == summary.Value:
+		return "series"
+	case m.Without:
+		return kindNames[m.Kind] + " without (" + strings.Join(m.Grouping, ", ") + ")"
+	case len(m.Grouping) > 0:
+		return kindNames[m.Kind] + " by (" + strings.Join(m.Grouping, ", ") + ")"
 	}
-	return fmt.Sprintf("each producer ships its %s%s of %s", kindNames[p.Merge.Kind], grouping, p.Text)
+	return kindNames[m.Kind]
 }
 
 var kindNames = map[summary.Kind]string{summary.Sum: "exact sum", summary.Count: "count", summary.Min: "minimum",

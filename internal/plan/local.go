@@ -166,6 +166,8 @@ func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
 		}
 		if (*e).Type() == parser.ValueTypeVector && local(*e) {
 			*e = hole(Piece{Expr: *e}, *e)
+		} else if c, ok := (*e).(*parser.Call); ok && readsStatsOnly(c.Func.Name) && !hasRange(c) {
+			return // The engine finds counter resets in the selectors below, and warns if it then adds them up.
 		} else if agg, ok := (*e).(*parser.AggregateExpr); ok && engine.Condensable(agg) && local(agg.Expr) {
 			*e = engine.Conclude(agg, hole(Piece{Expr: agg, Condense: true}, agg.Expr))
 		} else {
@@ -174,4 +176,18 @@ func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
 	}
 	visit(expr)
 	return pieces
+}
+
+// readsStatsOnly reports whether a function has the engine read histograms without their buckets.
+func readsStatsOnly(function string) bool {
+	return function == "histogram_count" || function == "histogram_sum" || function == "histogram_avg"
+}
+
+func hasRange(e parser.Expr) (found bool) {
+	parser.Inspect(e, func(n parser.Node, _ []parser.Node) error {
+		_, is := n.(*parser.MatrixSelector)
+		found = found || is
+		return nil
+	})
+	return found
 }

@@ -160,6 +160,8 @@ func TestSequenceCheck(t *testing.T) {
 	atCut.passes(t, "{} 3")
 
 	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a",late="1"} 10`)...)
+	atCut.passes(t, "{} 3") // For a moment, the revision can be undone.
+	r.Advance(5 * time.Second)
 	atCut.failsOnly(t, "sequence", certificate.CutExpired, "{} 3")
 	r.Retire("a") // Or its new series would be waited for.
 	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 13")

@@ -8,7 +8,6 @@ import (
 
 	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
 	"vouch/internal/plan"
 	"vouch/internal/roster"
 	"vouch/internal/shard"
@@ -71,14 +70,15 @@ type cost struct {
 }
 
 // estimate takes each series to keep its labels, and to pass no threshold.
-func estimate(s *shard.Shard, entry plan.Entry) (c cost) {
+func estimate(s shard.Reader, entry plan.Entry) (c cost) {
 	const rowBytes, binBytes, itemBytes = 20, 2, 9
 	var selectors []roster.Selector
 	for _, matchers := range entry.Selectors() {
 		selectors = append(selectors, roster.NewSelector(matchers))
 	}
 	var reading roster.Reading
-	if reading.Reset(); s.Roster().Read(roster.NewScope(selectors), s.Position(), batch.Span{}, &reading) != nil {
+	reading.Reset()
+	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), batch.Span{}, &reading); err != nil {
 		return c
 	}
 	catalogs := reading.Complete
@@ -109,9 +109,8 @@ func estimate(s *shard.Shard, entry plan.Entry) (c cost) {
 		c.bytes += int64(min(c.series, 30_000*c.rows)) * itemBytes
 	}
 	c.bytes *= entry.History / entry.Def.Step
-	var actual certificate.Part
-	if s.Inspect(entry.ID, engine.Grid{}, s.Position(), &actual, nil); actual.OverBudget != "" {
-		c.overBudget = actual.OverBudget
+	if _, actual := s.Weigh(entry.ID); actual != "" {
+		c.overBudget = actual
 	} else if c.overBudget == "" {
 		c.overBudget = s.Budget().CheckSlice(c.bytes)
 	}

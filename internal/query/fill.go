@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/batch"
 	"vouch/internal/partial"
 	"vouch/internal/plan"
 	"vouch/internal/summary"
@@ -33,12 +32,8 @@ type filling struct {
 
 // fill merges the shards' rows, step by step.
 func (a *attempt) fill(r *rows) (filling, error) {
-	h, part := a.way.Holes[r.first], &a.evidence.Parts[r.first]
+	h, part := a.way.Holes[r.hole], &a.evidence.Parts[r.hole]
 	f := filling{name: h.Name}
-	if !r.intact {
-		part.Stable = batch.Never
-		return f, errCheck
-	}
 	m, n := &r.merger, r.grid.Len()
 	m.Reset(h.Part.Merge.Kind)
 	if kind := h.Part.Merge.Kind; kind == summary.Quantile || kind == summary.Ranks || kind == summary.Distinct {
@@ -47,10 +42,12 @@ func (a *attempt) fill(r *rows) (filling, error) {
 	var series []int // for each of the merger's groups, once it has a point
 	for step := range n {
 		m.Clear()
-		for i := step; i < len(r.cells); i += n {
-			if a.mergeCell(r, r.cells[i]) != nil {
-				part.Failed = true
-				return f, errCheck
+		for x := range r.excerpts {
+			for cells, i := r.excerpts[x].Cells, step; i < len(cells); i += n {
+				if a.mergeCell(r, cells[i]) != nil {
+					part.Failed = true
+					return f, errCheck
+				}
 			}
 		}
 		losing := losers(h, m)
@@ -66,7 +63,7 @@ func (a *attempt) fill(r *rows) (filling, error) {
 				continue
 			}
 			if series[i] < 0 {
-				l, ok := a.mergedLabels(r, group)
+				l, ok := r.mergedLabels(group)
 				if part.Unnamed = !ok; !ok {
 					return f, errCheck
 				}

@@ -69,7 +69,7 @@ func newLearner(t *testing.T) *learner {
 	l := &learner{Rig: querytest.New(t, 2, now), control: c, series: requests(t, 0, 40, now-3600_000, 400)}
 	l.Engine = query.New(query.Config{
 		ProducerLabel: querytest.Label, Plan: c.Plan, Saw: c.Saw, Budget: exact.NewBudget(exact.Config{}), Logger: logger,
-		Shards: func(context.Context) ([]*shard.Shard, error) { return l.Shards, nil },
+		Shards: func(context.Context) ([]shard.Reader, error) { return shard.Readers(l.Shards), nil },
 	})
 	l.Push(querytest.Between(l.series, 0, now)...)
 	return l

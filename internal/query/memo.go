@@ -10,9 +10,8 @@ import (
 
 	"vouch/internal/batch"
 	"vouch/internal/engine"
-	"vouch/internal/plan"
+	"vouch/internal/partial"
 	"vouch/internal/promjson"
-	"vouch/internal/shard"
 )
 
 // maxMemos is the number of grids and ways in which one expression's points are kept.
@@ -23,9 +22,8 @@ const maxMemos = 8
 // request, and is left out while copying.
 type memo struct {
 	mu        sync.Mutex
-	shards    []*shard.Shard
-	positions []uint64 // the cut at which its points were last known to hold
-	entries   []plan.Entry
+	positions []uint64       // the cut at which its points were last known to hold; nil if they are not to be kept
+	notes     []partial.Note // on the slices that they came from
 
 	grid   engine.Grid
 	series []*memoSeries // sorted by labels
@@ -106,8 +104,8 @@ func (a *attempt) memo() *memo {
 	return q.memos[key]
 }
 
-// refresh brings a memo to the attempt's cut and grid, and answers from it.
-func (a *attempt) refresh(ctx context.Context, m *memo) error {
+// trim brings a memo to the attempt's cut, and returns the steps of the request that it lacks.
+func (a *attempt) trim(m *memo) (fresh engine.Grid) {
 	g := a.grid
 	// One step before the start stays, for a viewer whose clock is a little behind.
 	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m)
@@ -116,21 +114,27 @@ func (a *attempt) refresh(ctx context.Context, m *memo) error {
 	} else {
 		m.keep(first, end)
 	}
-	m.shards, m.positions, m.entries = a.shards, a.cut.positions, a.entries
-	if rest := (engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}); rest.Len() > 0 {
-		r, err := a.evaluate(ctx, rest)
+	m.positions = a.cut.positions
+	return engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}
+}
+
+// refresh adds the fresh steps to a memo, and answers from it.
+func (a *attempt) refresh(ctx context.Context, m *memo) error {
+	g := a.grid
+	if a.fresh.Len() > 0 {
+		r, err := a.evaluate(ctx)
 		if err != nil {
 			return err
 		}
-		m.extend(rest, r)
+		m.extend(a.fresh, r)
 		if a.annotate(r.notes); len(r.notes) > 0 {
-			defer func() { m.shards = nil }() // The engine's remarks are on all steps at once, so none can be kept.
+			m.positions = nil // The engine's remarks are on all steps at once, so none can be kept.
 		}
 		bytes := m.size()
 		a.query.bytes.Add(bytes - m.bytes)
 		m.bytes = bytes
 	}
-	first = int((g.Start - m.grid.Start) / g.Step)
+	first := int((g.Start - m.grid.Start) / g.Step)
 	if m.bounds != nil {
 		a.bound(m.bounds[first : first+g.Len()])
 	}
@@ -140,16 +144,19 @@ func (a *attempt) refresh(ctx context.Context, m *memo) error {
 	return nil
 }
 
-// validSteps counts the memo's steps up to the first that a later record has touched.
+// validSteps counts the memo's steps up to the first that a revision has touched since.
 func (a *attempt) validSteps(m *memo) int {
-	if !slices.Equal(m.shards, a.shards) || !slices.EqualFunc(m.entries, a.entries, func(x, y plan.Entry) bool { return x.ID == y.ID }) {
+	if m.positions == nil {
 		return 0
 	}
 	stable := -batch.Never
-	for _, entry := range a.entries {
-		for i, s := range a.shards {
-			stable = min(stable, s.Stable(entry.ID, m.positions[i])) // A step inside a subquery feeds only later ones.
+	for i, scope := range a.query.scopesFor(len(a.shards)) {
+		if m.positions[i] > a.cut.positions[i] { // The shard has gone from a copy to a mirror, or back.
+			return 0
 		}
+		r := a.shards[i].Roster()
+		revisions, _ := r.Revisions(m.positions[i])
+		stable = min(stable, r.FirstRevised(scope, revisions))
 	}
 	if stable <= m.grid.Start {
 		return 0

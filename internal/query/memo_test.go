@@ -53,17 +53,24 @@ func TestRefreshesEqualFreshAnswers(t *testing.T) {
 	}
 }
 
-// A refresh asks a shard what has changed. A slice may have left the plan and come back just then.
-func TestASliceThatHasComeBackVouchesForNoOldStep(t *testing.T) {
+// A slice may leave the plan and come back between two refreshes, and know nothing of what happened.
+func TestARefreshSeesARevisionFromWhileItsSliceWasAway(t *testing.T) {
 	r := twoHosts(t, `sum(x)`)
-	queries := []plan.Query{{Expr: `sum(x)`}}
-	id, s := plan.Build(1, queries, querytest.Label, nil).Entries[0].ID, r.ShardOf("a")
-	before := s.Position()
-	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a",late="1"} 10`)...)
+	queries := []plan.Query{{Expr: `sum(x)`, Step: millis(step), Range: time.Minute}}
+	refresh := func() string {
+		r.Declare(queries...)
+		a, err := r.Ask(`sum(x)`, engine.Grid{Start: epoch - step, End: epoch, Step: step}, querytest.From(certificate.Summary),
+			func(r *query.Request) { r.Encode = []byte{} })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(a.Data)
+	}
+	before := refresh()
 	r.SetPlan()
-	r.SetPlan(queries...)
-	if stable := s.Stable(id, before); stable > epoch {
-		t.Errorf("the steps before %d are said to be unchanged", stable)
+	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a",late="1"} 10 10`)...)
+	if after := refresh(); after == before {
+		t.Errorf("the answer is still %s", after)
 	}
 }
 

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// attempts bounds the rereads of a query that keeps meeting a revision in mid-publication.
+	// attempts bounds the rereads of a query that keeps meeting a change in mid-publication. The
+	// pauses grow fourfold, since a mirror has to hear of it first.
 	attempts   = 5
 	retryPause = 200 * time.Microsecond
 )
@@ -27,12 +28,16 @@ const (
 type Config struct {
 	ProducerLabel string
 	// Shards returns once this node has every write that was acknowledged before the call.
-	Shards func(context.Context) ([]*shard.Shard, error)
-	Plan   func() *plan.Plan
+	Shards func(context.Context) ([]shard.Reader, error)
+	// Distant adds to each ask's excerpt the shards that Shards gave mirrors of.
+	Distant func(context.Context, []shard.Place, []shard.Ask, []shard.Excerpt) error
+	Plan    func() *plan.Plan
 	// Saw hears of each query that summaries could answer. key names the slices that it needs.
-	Saw    func(key string, q plan.Query)
-	Budget *exact.Budget
-	Logger *slog.Logger
+	Saw func(key string, q plan.Query)
+	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
+	Answered func(*Request, *Answer)
+	Budget   *exact.Budget
+	Logger   *slog.Logger
 	// Now is time.Now, unless time is simulated.
 	Now func() time.Time
 }
@@ -42,6 +47,8 @@ type Engine struct {
 	cfg     Config
 	cache   cache
 	derived Derived // nil if there are none
+
+	fallbacks exact.Tally
 
 	scatterCost int64
 }
@@ -67,11 +74,17 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
+	if c.Source == certificate.Exact {
+		a.noteFallback()
+	}
 	a.answer.Withheld = a.withheld
 	if warning := c.Warning(); warning != "" {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
 	a.answer.Infos = append(a.answer.Infos, c.Info())
+	if e.cfg.Answered != nil {
+		e.cfg.Answered(&a.req, a.answer)
+	}
 	return a.answer, nil
 }
 
@@ -90,8 +103,8 @@ type attempt struct {
 
 	view
 	grid     engine.Grid // the request's, up to the watermark
+	fresh    engine.Grid // the end of it that no memo has
 	evidence certificate.Evidence
-	entries  []plan.Entry // for each hole
 	withheld withholding
 }
 

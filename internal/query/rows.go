@@ -2,22 +2,20 @@ package query
 
 import (
 	"errors"
-	"slices"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/engine"
 	"vouch/internal/partial"
+	"vouch/internal/shard"
 	"vouch/internal/summary"
 )
 
-// rows holds the cells, from every shard, of the slices of a hole and its siblings.
+// rows is the excerpts of a hole and its siblings, and what it takes to merge them.
 type rows struct {
-	first, end int // holes
-	grid       engine.Grid
-	cells      []partial.Rows // by hole, then shard, then step
-	intact     bool           // they are as they were at the cut
+	hole     int
+	grid     engine.Grid
+	excerpts []shard.Excerpt
 
 	merger, thinner partial.Merger
 	thinned         partial.Rows
@@ -32,37 +30,11 @@ type pick struct {
 	listed bool
 }
 
-var (
-	rowsPool   = sync.Pool{New: func() any { return new(rows) }}
-	errUnnamed = errors.New("a group has no labels")
-)
-
-func newRows(hole int, g engine.Grid) *rows {
-	r := rowsPool.Get().(*rows)
-	r.first, r.end, r.grid, r.cells, r.intact = hole, hole, g, r.cells[:0], true
-	return r
-}
-
-func (r *rows) release() {
-	clear(r.cells)
-	r.picks, r.names = nil, nil
-	rowsPool.Put(r)
-}
-
-// gather adds the cells of the next hole.
-func (a *attempt) gather(r *rows) {
-	n := r.grid.Len()
-	r.cells = slices.Grow(r.cells, n*len(a.shards))
-	for i, s := range a.shards {
-		r.cells = r.cells[:len(r.cells)+n]
-		r.intact = r.intact && (n == 0 || s.Rows(a.entries[r.end].ID, r.grid, a.cut.positions[i], r.cells[len(r.cells)-n:]))
-	}
-	r.end++
-}
+var errUnnamed = errors.New("a group has no labels")
 
 // mergeCell adds one shard's rows for a step to the merger.
 func (a *attempt) mergeCell(r *rows, cell partial.Rows) error {
-	h := a.way.Holes[r.first]
+	h := a.way.Holes[r.hole]
 	if h.Part.Merge.Kind == summary.Ranks { // The shard may have done this already, or not yet.
 		r.thinner.Reset(summary.Ranks)
 		if err := r.thinner.Add(cell); err != nil {
@@ -82,7 +54,7 @@ func (a *attempt) mergeCell(r *rows, cell partial.Rows) error {
 	err := r.merger.AddAs(cell, func(group uint64) (uint64, bool) {
 		p, ok := r.picks[group]
 		if !ok {
-			l, named := a.groupLabels(r, group)
+			l, named := r.labels(group)
 			if !named {
 				unnamed = errUnnamed
 			}
@@ -96,20 +68,16 @@ func (a *attempt) mergeCell(r *rows, cell partial.Rows) error {
 }
 
 // mergedLabels returns the labels of one of the merger's groups.
-func (a *attempt) mergedLabels(r *rows, group uint64) (labels.Labels, bool) {
+func (r *rows) mergedLabels(group uint64) (labels.Labels, bool) {
 	if r.names != nil {
 		return r.names[group], true
 	}
-	return a.groupLabels(r, group)
+	return r.labels(group)
 }
 
-func (a *attempt) groupLabels(r *rows, group uint64) (l labels.Labels, ok bool) {
-	for _, entry := range a.entries[r.first:r.end] {
-		for _, s := range a.shards {
-			if l, ok = s.GroupLabels(entry.ID, group); ok {
-				return l, true
-			}
-		}
+func (r *rows) labels(group uint64) (l labels.Labels, ok bool) {
+	for i := 0; i < len(r.excerpts) && !ok; i++ {
+		l, ok = r.excerpts[i].Labels(group)
 	}
-	return l, false
+	return l, ok
 }

@@ -17,9 +17,9 @@ func TestAQueryUsesThePlanThatWasReadWhileItWaited(t *testing.T) {
 	current := plan.Build(0, nil, querytest.Label, nil)
 	r.Engine = query.New(query.Config{
 		ProducerLabel: querytest.Label,
-		Shards: func(context.Context) ([]*shard.Shard, error) {
+		Shards: func(context.Context) ([]shard.Reader, error) {
 			current = plan.Build(7, []plan.Query{{Expr: `sum(x)`}}, querytest.Label, nil)
-			return r.Shards, nil
+			return shard.Readers(r.Shards), nil
 		},
 		Plan: func() *plan.Plan { return current },
 		Saw:  func(string, plan.Query) {},

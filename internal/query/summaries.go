@@ -3,18 +3,12 @@ package query
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
 )
 
 // errCheck means that the evidence now holds a reason not to use summaries.
@@ -39,12 +33,14 @@ func (a *attempt) try(ctx context.Context) (failure *certificate.Refusal, err er
 		m.mu.Lock() // Before the cut is fixed, so that a memo's cuts only move forward.
 		defer m.mu.Unlock()
 	}
-	for range attempts {
+	for i := range attempts {
 		a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
 		if err := a.look(ctx); err != nil {
 			return nil, err
 		}
-		a.inspect(ctx)
+		if err := a.inspect(ctx, m); err != nil {
+			return nil, err
+		}
 		if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
 			if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
 				a.certify(certificate.Summary) // The cut lets a client see the same error again.
@@ -58,7 +54,7 @@ func (a *attempt) try(ctx context.Context) (failure *certificate.Refusal, err er
 		} else if failure.Reason != certificate.Unavailable {
 			break
 		}
-		time.Sleep(retryPause)
+		time.Sleep(retryPause << (2 * i))
 	}
 	return failure, nil
 }
@@ -71,7 +67,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
 	if m != nil {
 		return a.refresh(ctx, m)
 	}
-	r, err := a.evaluate(ctx, a.grid)
+	r, err := a.evaluate(ctx)
 	if err == nil {
 		a.annotate(r.notes)
 		a.bound(r.bounds)
@@ -80,103 +76,16 @@ func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
 	return err
 }
 
-// inspect chooses a slice for each hole, and gathers the shards' evidence on it.
-func (a *attempt) inspect(ctx context.Context) {
-	e := &a.evidence
-	if e.Unplannable = a.query.unplannable; !a.usualLookback() {
-		e.Unplannable = errors.New("it sets its own lookback_delta")
-	}
-	if e.Unplannable != nil {
-		return
-	}
-	// A cut fixes the watermark too, so that the same request gives the same answer from either source.
-	if a.grid.Step == 0 && (a.req.Cut == "" || a.req.Source == certificate.Summary) {
-		a.alignInstant()
-	}
-	if l := a.query.lists; l != nil {
-		a.listsFallShort = a.unlisted(ctx)
-		e.Unlisted = a.listsFallShort && l.all.has(a.way)
-	}
-	holes := a.way.Holes
-	a.entries, e.Parts = make([]plan.Entry, len(holes)), make([]certificate.Part, len(holes))
-	var notes []partial.Note
-	for i, h := range holes {
-		g, entries := h.Grid(a.grid), a.plan.Lookup(h.Part)
-		e.Parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), Bound: len(entries) > 0}
-		for _, entry := range entries {
-			if step := entry.Def.Step; g.Start%step != 0 || g.Step%step != 0 {
-				continue
-			}
-			p := certificate.Part{Defined: true, Bound: true, OnGrid: true, First: g.Start, Last: g.End, From: batch.Never, Stable: -batch.Never}
-			for j, s := range a.shards {
-				notes = s.Inspect(entry.ID, g, a.cut.positions[j], &p, notes)
-			}
-			if a.entries[i], e.Parts[i] = entry, p; !p.Dropped && p.From <= p.First {
-				break
-			}
-		}
-	}
-	for _, n := range notes {
-		if n == partial.Unusual {
-			e.Inexact = "the engine has remarks on some producer's samples"
-		} else {
-			a.answer.Infos = append(a.answer.Infos, a.placed(string(n)))
-		}
-	}
-}
-
-// placed ends a note on a metric with the place where the query takes its rate, as the engine does.
-func (a *attempt) placed(note string) string {
-	parser.Inspect(a.query.expr, func(n parser.Node, _ []parser.Node) error {
-		if c, ok := n.(*parser.Call); ok && (c.Func.Name == "rate" || c.Func.Name == "increase") {
-			for _, matchers := range parser.ExtractSelectors(c) {
-				if strings.HasSuffix(note, `"`+engine.MetricName(matchers)+`"`) {
-					note += " (" + c.Args[0].PositionRange().StartPosInput(a.req.Expr, 0) + ")"
-				}
-			}
-		}
-		return nil
-	})
-	return note
-}
-
-// alignInstant holds the watermark back to the newest complete step, if the time asked for lies
-// between that and the next. The answer then says that it is for that step.
-func (a *attempt) alignInstant() {
-	t, step := a.grid.End, int64(1)
-	for _, h := range a.way.Holes {
-		entries := a.plan.Lookup(h.Part)
-		if h.Nested() || len(entries) == 0 {
-			continue
-		}
-		on := max(0, slices.IndexFunc(entries, func(e plan.Entry) bool { return t%e.Def.Step == 0 }))
-		step = step / gcd(step, entries[on].Def.Step) * entries[on].Def.Step
-	}
-	if newest := partial.Floor(a.evidence.Watermark, step); t > newest {
-		a.setWatermark(newest)
-	}
-}
-
-func (a *attempt) offGrid() bool {
-	return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Bound && !p.OnGrid })
-}
-
-// evaluate fills the holes from the shards' summaries, and runs the rest of the query on them.
-func (a *attempt) evaluate(ctx context.Context, g engine.Grid) (r result, err error) {
-	split := a.way.Split
-	// Take all the rows first. They do not change, so the work on them races no revision.
-	gathered := make([]*rows, 0, len(split.Holes))
-	for i, h := range split.Holes {
-		if !h.Sibling {
-			r := newRows(i, h.Grid(g))
-			defer r.release()
-			gathered = append(gathered, r)
-		}
-		a.gather(gathered[len(gathered)-1])
-	}
+// evaluate fills the holes from the excerpts, and runs the rest of the query on the fresh steps.
+func (a *attempt) evaluate(ctx context.Context) (r result, err error) {
+	split, g := a.way.Split, a.fresh
 	var sketch *filling
 	in := engine.Input{Holes: make(map[string]promql.Matrix, len(split.Holes))}
-	for _, rows := range gathered {
+	for first, end := 0, 1; first < len(split.Holes); first, end = end, end+1 {
+		for end < len(split.Holes) && split.Holes[end].Sibling {
+			end++
+		}
+		rows := a.scratch.rowsOf(first, end)
 		f, err := a.fill(rows)
 		if err != nil {
 			return r, err

@@ -24,17 +24,42 @@ const (
 
 // A view is the shards at a cut, as far as one query is concerned.
 type view struct {
-	shards  []*shard.Shard
+	shards  []shard.Reader
 	cut     cut
 	reading *roster.Reading
+	scratch *scratch
 }
 
-var readings = sync.Pool{New: func() any { return new(roster.Reading) }}
+// scratch is the memory that a view borrows.
+type scratch struct {
+	reading  roster.Reading
+	matched  []bool // by shard: some producer there may have samples for the query
+	asks     []shard.Ask
+	excerpts []shard.Excerpt // by hole
+	rows     rows
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) excerptsFor(holes int) []shard.Excerpt {
+	s.excerpts = slices.Grow(s.excerpts[:0], holes)[:holes]
+	return s.excerpts
+}
+
+func (s *scratch) rowsOf(first, end int) *rows {
+	r := &s.rows
+	r.hole, r.grid, r.excerpts, r.picks, r.names = first, s.asks[first].Rows, s.excerpts[first:end], nil, nil
+	return r
+}
 
 func (v *view) release() {
-	if v.reading != nil {
-		v.reading.Reset()
-		readings.Put(v.reading)
+	if s := v.scratch; s != nil {
+		s.reading.Reset()
+		for i := range s.excerpts {
+			s.excerpts[i].Reset()
+		}
+		s.rows.picks, s.rows.names = nil, nil
+		scratches.Put(s)
 	}
 }
 
@@ -43,16 +68,20 @@ func (a *attempt) look(ctx context.Context) error {
 	if err := a.fixCut(ctx); err != nil {
 		return err
 	}
-	if a.reading == nil {
-		a.reading = readings.Get().(*roster.Reading)
+	if a.scratch == nil {
+		a.scratch = scratches.Get().(*scratch)
+		a.reading = &a.scratch.reading
 	}
 	a.reading.Reset()
+	a.scratch.matched = a.scratch.matched[:0]
 	reads := a.reads(a.req.Grid)
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
-		if err := a.shards[i].Roster().Read(scope, a.cut.positions[i], reads, a.reading); err != nil {
+		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], reads, a.reading)
+		if err != nil {
 			return a.expired(err)
 		}
+		a.scratch.matched = append(a.scratch.matched, matched)
 	}
 	a.evidence = certificate.Evidence{
 		Asked: min(a.req.Grid.End, a.cut.taken), MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",

@@ -18,7 +18,7 @@ type Watch struct {
 }
 
 // Watch finds the producers of a query that has no recorded name in it.
-func (e *Engine) Watch(shards []*shard.Shard, expr string) (*Watch, error) {
+func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 	q, err := e.cache.get(expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli())
 	if err != nil {
 		return nil, Invalid{err}
@@ -30,12 +30,12 @@ func (e *Engine) Watch(shards []*shard.Shard, expr string) (*Watch, error) {
 }
 
 // Shards returns the shards for watches to look at, as Config.Shards does.
-func (e *Engine) Shards(ctx context.Context) ([]*shard.Shard, error) { return e.cfg.Shards(ctx) }
+func (e *Engine) Shards(ctx context.Context) ([]shard.Reader, error) { return e.cfg.Shards(ctx) }
 
 // Complete reports whether the query's watermark has reached a step. It is a hint: a producer that
 // joins can take the watermark back, and only an answer's certificate is proof. One goroutine at a
 // time may call it.
-func (w *Watch) Complete(shards []*shard.Shard, step int64) bool {
+func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 	if w.step != step {
 		w.step, w.shard, w.place = step, 0, 0
 	}
@@ -51,7 +51,7 @@ func (w *Watch) Complete(shards []*shard.Shard, step int64) bool {
 
 // FirstRevised returns the first time that the revisions, by shard, can have changed the query's
 // answer for, or -batch.Never.
-func (w *Watch) FirstRevised(shards []*shard.Shard, revisions [][]roster.Revision) int64 {
+func (w *Watch) FirstRevised(shards []shard.Reader, revisions [][]roster.Revision) int64 {
 	first := -batch.Never
 	for i, scope := range w.query.scopesFor(len(shards)) {
 		if len(revisions[i]) > 0 {

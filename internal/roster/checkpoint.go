@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/batch"
+	"vouch/internal/codec"
 )
 
 const checkpointFormat = 1
@@ -83,11 +84,11 @@ var errDamaged = errors.New("the checkpoint is damaged")
 
 // Restore returns the roster that wrote a checkpoint, not yet published.
 func Restore(label string, checkpoint []byte) (*Roster, error) {
-	d := decoder{encoding.Decbuf{B: checkpoint}}
+	d := codec.NewDecoder(checkpoint)
 	if format := d.Byte(); format != checkpointFormat {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
-	if had := d.text(); had != label {
+	if had := d.Text(); had != label {
 		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}
 	r := New(label)
@@ -96,24 +97,24 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		*field = time.Duration(d.Varint64())
 	}
 	r.rules.MaxSeries = d.Uvarint()
-	for range d.count() {
-		m := d.metadata()
+	for range d.Count() {
+		m := readMetadata(&d)
 		r.metadata[m.Metric] = m
 	}
-	for range d.count() {
-		p := r.add(d.text())
+	for range d.Count() {
+		p := r.add(d.Text())
 		if err := r.decodeProducer(p, &d); err != nil {
 			return nil, err
 		}
 	}
-	if d.Err() != nil || d.Len() > 0 {
+	if d.End() != nil {
 		return nil, errDamaged
 	}
 	return r, nil
 }
 
-func (r *Roster) decodeProducer(p *Producer, d *decoder) error {
-	names, err := batch.Layout(d.bytes()).Decode()
+func (r *Roster) decodeProducer(p *Producer, d *codec.Decoder) error {
+	names, err := batch.Layout(d.Bytes()).Decode()
 	p.epoch, p.seq, p.nonce, p.revisedAt = d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), d.Uvarint64()
 	state := State(d.Byte())
 	if err != nil || d.Err() != nil || state > Retired {
@@ -127,11 +128,11 @@ func (r *Roster) decodeProducer(p *Producer, d *decoder) error {
 		p.addSeries(l, series{last: p.through - d.Varint64(), added: d.Uvarint64(),
 			gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: seriesFlags(d.Byte())})
 	}
-	p.gaps = d.spans()
-	for range d.count() {
+	p.gaps = readSpans(d)
+	for range d.Count() {
 		var l layout
-		copy(l.digest[:], d.bytes())
-		for range d.count() {
+		copy(l.digest[:], d.Bytes())
+		for range d.Count() {
 			i := d.Uvarint64()
 			if i >= uint64(len(names)) {
 				return errDamaged

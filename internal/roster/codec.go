@@ -4,29 +4,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/batch"
+	"vouch/internal/codec"
 )
-
-// decoder adds to Prometheus's the checks that untrusted lengths need.
-type decoder struct{ encoding.Decbuf }
-
-// count reads the length of a list whose elements take a byte or more each.
-func (d *decoder) count() int {
-	n := d.Uvarint64()
-	if n > uint64(d.Len()) {
-		d.E = errDamaged
-		return 0
-	}
-	return int(n)
-}
-
-func (d *decoder) bytes() []byte {
-	n := d.count()
-	b := d.B[:n]
-	d.B = d.B[n:]
-	return b
-}
-
-func (d *decoder) text() string { return string(d.bytes()) }
 
 func putMetadata(e *encoding.Encbuf, m batch.Metadata) {
 	for _, s := range []string{m.Metric, m.Type, m.Unit, m.Help} {
@@ -34,8 +13,8 @@ func putMetadata(e *encoding.Encbuf, m batch.Metadata) {
 	}
 }
 
-func (d *decoder) metadata() batch.Metadata {
-	return batch.Metadata{Metric: d.text(), Type: d.text(), Unit: d.text(), Help: d.text()}
+func readMetadata(d *codec.Decoder) batch.Metadata {
+	return batch.Metadata{Metric: d.Text(), Type: d.Text(), Unit: d.Text(), Help: d.Text()}
 }
 
 func putSpans(e *encoding.Encbuf, spans []batch.Span) {
@@ -46,8 +25,8 @@ func putSpans(e *encoding.Encbuf, spans []batch.Span) {
 	}
 }
 
-func (d *decoder) spans() (spans []batch.Span) {
-	for range d.count() {
+func readSpans(d *codec.Decoder) (spans []batch.Span) {
+	for range d.Count() {
 		spans = append(spans, batch.Span{From: d.Varint64(), To: d.Varint64()})
 	}
 	return spans

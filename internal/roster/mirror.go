@@ -8,9 +8,9 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/batch"
+	"vouch/internal/codec"
 )
 
 // maxShared bounds the names that a mirror remembers in order to share them, as churn makes new ones.
@@ -39,7 +39,7 @@ func (m *Mirror) Position() uint64 { return m.roster.position }
 
 // Apply publishes a delta. After an error, nothing has changed.
 func (m *Mirror) Apply(delta Delta) error {
-	d := deltaDecoder{decoder: decoder{encoding.Decbuf{B: delta}}, mirror: m}
+	d := deltaDecoder{Decoder: codec.NewDecoder(delta), mirror: m}
 	if format := d.Byte(); format != deltaFormat {
 		return fmt.Errorf("a peer sends its roster in format %d, and this version of Vouch reads %d", format, deltaFormat)
 	}
@@ -48,7 +48,7 @@ func (m *Mirror) Apply(delta Delta) error {
 		r = New(m.label)
 	}
 	b := d.bulletin(r.published)
-	if d.Err() != nil || d.Len() > 0 || after != r.position || b.position <= m.Position() {
+	if d.End() != nil || after != r.position || b.position <= m.Position() {
 		return errDelta
 	}
 	r.position, m.roster = b.position, r
@@ -65,30 +65,23 @@ func (m *Mirror) Apply(delta Delta) error {
 }
 
 type deltaDecoder struct {
-	decoder
+	codec.Decoder
 	mirror  *Mirror
 	spelled []labels.Labels
 }
 
-func (d *deltaDecoder) require(ok bool) bool {
-	if !ok {
-		d.E = errDelta
-	}
-	return d.E == nil
-}
-
 func (d *deltaDecoder) bulletin(has []published) (b bulletin) {
 	b.moment = moment{d.Uvarint64(), d.Varint64(), d.Varint64()}
-	for range d.count() {
-		b.metadata = append(b.metadata, d.metadata())
+	for range d.Count() {
+		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
 	}
 	known := uint64(len(has))
-	for range d.count() {
+	for range d.Count() {
 		var item published
 		if index := d.Uvarint64(); index < uint64(len(has)) {
 			item = has[index]
-		} else if d.require(index == known) {
-			item.producer = &Producer{ID: d.text(), Index: int(index)}
+		} else if d.Require(index == known) {
+			item.producer = &Producer{ID: d.Text(), Index: int(index)}
 			known++
 		} else {
 			return b
@@ -100,14 +93,14 @@ func (d *deltaDecoder) bulletin(has []published) (b bulletin) {
 		item.interval = int32(d.Varint64())
 		flags := d.Byte()
 		item.State, item.repaired = State(flags>>1), flags&1 != 0
-		if item.catalog = d.catalog(item.producer.ID, item.catalog); !d.require(item.State < Down && item.catalog != nil) {
+		if item.catalog = d.catalog(item.producer.ID, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
 			return b
 		}
 		b.items = append(b.items, item)
 	}
-	for range d.count() {
+	for range d.Count() {
 		index := d.Uvarint64()
-		d.require(index < known)
+		d.Require(index < known)
 		b.revisions = append(b.revisions, Revision{b.position, int32(index), b.clock - d.Varint64()})
 	}
 	return b
@@ -127,7 +120,7 @@ func (d *deltaDecoder) catalog(id string, old *Catalog) *Catalog {
 	} else if kept == 0 {
 		c.Common = d.labels()
 	}
-	more := d.count()
+	more := d.Count()
 	c.names = append(make([]labels.Labels, 0, int(kept)+more), old.names[:kept]...)
 	c.entries = append(make([]catalogEntry, 0, int(kept)+more), old.entries[:kept]...)
 	for range more {
@@ -135,28 +128,28 @@ func (d *deltaDecoder) catalog(id string, old *Catalog) *Catalog {
 		metric := cmp.Or(l.Get(model.MetricNameLabel), c.Common.Get(model.MetricNameLabel))
 		c.names, c.entries = append(c.names, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
 	}
-	active := d.bytes()
+	active := d.Bytes()
 	if len(active) != (len(c.entries)+7)/8 || how != renumberedCatalog && len(c.names) < len(old.names) {
 		return nil
 	}
 	for i := range c.entries {
 		c.entries[i].active = active[i/8]>>(i%8)&1 != 0
 	}
-	c.gaps = slices.Clip(d.spans())
+	c.gaps = slices.Clip(readSpans(&d.Decoder))
 	return c
 }
 
 func (d *deltaDecoder) labels() labels.Labels {
 	if number := d.Uvarint64(); number > 0 {
-		if !d.require(number <= uint64(len(d.spelled))) {
+		if !d.Require(number <= uint64(len(d.spelled))) {
 			return labels.EmptyLabels()
 		}
 		return d.spelled[number-1]
 	}
-	layout, shared := d.bytes(), d.mirror.shared
+	layout, shared := d.Bytes(), d.mirror.shared
 	l, ok := shared[string(layout)]
 	if !ok && len(layout) > 0 {
-		if sets, err := batch.Layout(layout).Decode(); d.require(err == nil && len(sets) == 1) {
+		if sets, err := batch.Layout(layout).Decode(); d.Require(err == nil && len(sets) == 1) {
 			if len(shared) == maxShared {
 				clear(shared)
 			}

@@ -41,14 +41,14 @@ func (g *Reading) Reset() {
 }
 
 // Read adds the scope's producers, as they were at a position, to a reading. reads is the span of
-// samples that the query covers.
-func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) error {
+// samples that the query covers. matched is false if no saved sample there can be selected.
+func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (matched bool, err error) {
 	members := s.membersAt(r, position)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	now, ok := r.at(position)
 	if !ok {
-		return ErrExpired
+		return false, ErrExpired
 	}
 	g.Watermark = min(g.Watermark, now.clock, r.forgottenSeal(position, reads.From))
 	for _, m := range members {
@@ -81,7 +81,7 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) e
 		}
 		g.Absent = append(g.Absent, a)
 	}
-	return nil
+	return len(members) > 0 || r.forgotten > reads.From, nil
 }
 
 // Overlaps reports whether, at a position, a producer in the scope had samples in a span, retired

@@ -35,7 +35,7 @@ func (r *Ruler) recheck(ctx context.Context) {
 	}
 }
 
-func (c *rechecker) note(shards []*shard.Shard) {
+func (c *rechecker) note(shards []shard.Reader) {
 	if c.positions == nil {
 		c.positions = make([]uint64, len(shards))
 	}

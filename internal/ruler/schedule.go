@@ -94,7 +94,7 @@ func (r *Ruler) reshare(rules *rule.Set, owners []string) {
 }
 
 // dispatch queues the slots that are ready, and returns how long it will be until more may be.
-func (r *Ruler) dispatch(shards []*shard.Shard) time.Duration {
+func (r *Ruler) dispatch(shards []shard.Reader) time.Duration {
 	now := time.Now().UnixMilli()
 	next := now + idleFor.Milliseconds()
 	for _, s := range *r.share.Load() {
@@ -111,7 +111,7 @@ func (r *Ruler) dispatch(shards []*shard.Shard) time.Duration {
 	return max(millis(next-now), pollEvery)
 }
 
-func (r *Ruler) ready(s *slot, shards []*shard.Shard, now int64) bool {
+func (r *Ruler) ready(s *slot, shards []shard.Reader, now int64) bool {
 	state := r.state(s.rule.ID)
 	if state == nil {
 		return false

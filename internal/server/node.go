@@ -35,13 +35,13 @@ func (s *server) state() api.State {
 }
 
 // shardsOf also refuses while the plan is unread, or a declared query would be turned away as unplanned.
-func shardsOf(b *api.Backend) func(context.Context) ([]*shard.Shard, error) {
-	return func(ctx context.Context) ([]*shard.Shard, error) {
+func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
+	return func(ctx context.Context) ([]shard.Reader, error) {
 		shards, err := b.Store.Shards(ctx)
 		if err == nil && !b.Control.Ready() {
 			return nil, certificate.Refuse(certificate.Unavailable, "this server is still reading the plan; retry, or ask another")
 		}
-		return shards, err
+		return shard.Readers(shards), err
 	}
 }
 

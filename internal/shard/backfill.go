@@ -186,7 +186,7 @@ func (s *Shard) finishJob(j *job) {
 			}
 		}
 		t.from = min(t.from, t.filling)
-		t.change(s.roster.Position(), t.from)
+		t.changes.add(s.roster.Position(), t.from)
 		s.mu.Unlock()
 		t.job, t.queued = nil, false
 		s.enqueue(t)

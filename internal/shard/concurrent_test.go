@@ -54,7 +54,7 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 	now.Store(start)
 	r.apply(t, start, nil, nil)
 	e := query.New(query.Config{ProducerLabel: label, Plan: current.Load, Saw: func(string, plan.Query) {},
-		Shards: func(context.Context) ([]*shard.Shard, error) { return []*shard.Shard{r.Shard}, nil },
+		Shards: func(context.Context) ([]shard.Reader, error) { return []shard.Reader{r.Shard}, nil },
 		Budget: exact.NewBudget(exact.Config{}), Logger: slog.New(slog.DiscardHandler), Now: func() time.Time { return time.UnixMilli(now.Load()) }})
 	ctx, stop := context.WithCancel(t.Context())
 	defer readers.Wait()

@@ -10,16 +10,18 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/engine"
+	"vouch/internal/plan"
 	"vouch/internal/roster"
 )
 
 // A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
-// first four methods are always local. Any goroutine may call them all.
+// first five methods are always local. Any goroutine may call them all.
 type Reader interface {
 	Position() uint64
 	Roster() *roster.Roster
 	Status() Status
 	Budget() Budget
+	Weigh(plan.ID) (bytes int64, overBudget string)
 
 	At(position uint64, through int64) storage.Queryable
 	Latest() storage.Queryable
@@ -33,6 +35,12 @@ func Readers(shards []*Shard) []Reader {
 		readers[i] = s
 	}
 	return readers
+}
+
+// A Place is one shard of a cut.
+type Place struct {
+	Shard    int
+	Position uint64
 }
 
 // An Evaluation is an expression to run on one shard's raw samples, as At gives them.

@@ -27,6 +27,7 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 	if w.summarized = span.To; span.To < w.next {
 		return nil
 	}
+	s.revising = s.revising || span.From < w.exposed
 	sent := map[sentKey]*batch.Partial{}
 	if b != nil {
 		for i, part := range b.Partials {
@@ -105,6 +106,7 @@ func (s *Shard) mayReport(w *worker, t *table, group uint64) bool {
 // revise calls save, which adds samples under steps that are already summarized, and replaces the
 // producer's partials there. The old ones are not kept, but computed again before the samples land.
 func (s *Shard) revise(w *worker, samples []roster.Sample, span batch.Span, save func()) error {
+	s.revising = true
 	s.work.revisions.Add(1)
 	changed := func(series int32) bool {
 		_, ok := slices.BinarySearchFunc(samples, series, func(s roster.Sample, i int32) int { return int(s.Series - i) })

@@ -42,6 +42,7 @@ type Shard struct {
 	err      error
 
 	unpublished   bool
+	revising      bool // the current record may have changed steps that answers have covered
 	intake        roster.Intake
 	workers       []*worker // by producer
 	evaluator     evaluator
@@ -58,6 +59,7 @@ type Shard struct {
 	mu     sync.RWMutex // guards what follows, and the published fields of each table
 	plan   *plan.Plan
 	tables map[plan.ID]*table
+	undo   undoLog
 	budget Budget
 	status Status
 }
@@ -145,7 +147,9 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	} else if err := s.revise(w, in.Samples, span, save); err != nil {
 		return v, 0, err
 	}
-	v, after = s.roster.Finish(in)
+	if v, after = s.roster.Finish(in); after == s.roster.Position() {
+		w.exposed = s.roster.Clock()
+	}
 	if b.Kind == batch.Sequenced {
 		w.collectorPlan, w.hasCollector = b.Plan, true
 		err = s.advance(p, b)
@@ -188,7 +192,7 @@ func (s *Shard) Publish() error {
 		return s.err
 	}
 	s.mergeDown(looseAtOnce)
-	s.commit() // Before the position moves: a reader takes a cell that is ahead of its cut as a cue to retry.
+	s.commit() // Before the position moves: a reader can tell, or undo, a cell that is ahead of its cut.
 	s.roster.Publish()
 	s.position.Store(s.roster.Position())
 	s.unpublished = false

@@ -16,7 +16,6 @@ const (
 	looseFor    = 8000
 	looseAtOnce = 256
 	maxNotes    = 16
-	maxChanges  = 32
 	cellBytes   = 32
 	nameBytes   = 64 // besides the labels themselves
 )
@@ -36,7 +35,9 @@ type table struct {
 
 	// Published. Cells before from are never read, so they are written without the lock.
 	from     int64      // every producer is in the cells from this step on
-	changes  []change   // both positions and steps ascend
+	changes  changes    // but for those of revisions
+	revised  changes    // those of revisions that have left the undo log
+	undone   uint64     // the position of its last entry there
 	failed   batch.Span // around the steps at which some producer's evaluation failed
 	first    int64      // the step of cells[0]; steps with no cell are empty
 	cells    []cell
@@ -45,6 +46,7 @@ type table struct {
 	notes    map[partial.Note]batch.Span
 	closed   bool
 	closedAt int64
+	weighed  int64  // bytes, when steps last expired
 	why      string // it is over budget
 }
 
@@ -56,33 +58,6 @@ type cell struct {
 	loose    bool   // it is in Shard.loose
 	unseen   bool   // it is being backfilled, so no reader has its rows and they may be overwritten
 	thinning thinning
-}
-
-// A change says that, at a position, cells changed from a step on.
-type change struct {
-	position uint64
-	step     int64
-}
-
-// change records one. The caller holds the lock.
-func (t *table) change(position uint64, step int64) {
-	for len(t.changes) > 0 && t.changes[len(t.changes)-1].step >= step {
-		t.changes = t.changes[:len(t.changes)-1]
-	}
-	if len(t.changes) == maxChanges { // Dating the oldest later than it was costs some reader a cache.
-		t.changes[1].step = t.changes[0].step
-		t.changes = slices.Delete(t.changes, 0, 1)
-	}
-	t.changes = append(t.changes, change{position, step})
-}
-
-// stable returns the first step that may have changed after a position.
-func (t *table) stable(position uint64) int64 {
-	step := unwanted
-	for i := len(t.changes) - 1; i >= 0 && t.changes[i].position > position; i-- {
-		step = t.changes[i].step
-	}
-	return step
 }
 
 // fail marks steps as ones that only the exact path can answer.
@@ -155,20 +130,26 @@ func (s *Shard) edit(t *table, step int64) *cell {
 
 // commit shows the edited cells to readers.
 func (s *Shard) commit() {
-	if len(s.staged) == 0 {
+	revising := s.revising
+	if s.revising = false; len(s.staged) == 0 && len(s.undo.entries) == 0 {
 		return
 	}
+	position, clock := s.roster.Position(), s.roster.Clock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key, draft := range s.staged {
 		if key.table.closed {
 			continue
 		}
-		if draft.changed {
-			key.table.change(s.roster.Position(), key.step)
+		c := s.reserve(key.table, key.step)
+		if draft.changed && revising {
+			s.undo.add(undo{key, position, clock, c.rows})
+		} else if draft.changed {
+			key.table.changes.add(position, key.step)
 		}
-		*s.reserve(key.table, key.step) = *draft
+		*c = *draft
 	}
+	s.undo.expire(clock)
 	if len(s.staged) > 4096 { // Clearing a map costs its largest size ever.
 		s.staged = map[cellKey]*cell{}
 	}
@@ -336,7 +317,7 @@ func (s *Shard) note(t *table, notes []partial.Note, g engine.Grid) {
 
 // expire drops the steps before from. The caller holds the lock.
 func (s *Shard) expire(t *table, from int64) {
-	t.from = max(t.from, from)
+	t.from, t.weighed = max(t.from, from), t.bytes
 	for len(t.cold) > 0 && t.coldFirst()+blockSteps*t.slice.Def.Step <= t.from {
 		s.charge(t, -len(t.cold[0]))
 		t.cold = t.cold[1:]

@@ -22,6 +22,7 @@ type worker struct {
 	*roster.Producer
 	summarized int64 // its partials are in the tables up to here
 	next       int64 // no task has a step between summarized and this
+	exposed    int64 // answers may have covered it up to here, from before they could match it
 	trusted    int64 // the last step at which its collector's partial was used
 
 	hasCollector  bool
@@ -47,7 +48,7 @@ func (s *Shard) worker(p *roster.Producer) *worker {
 	for len(s.workers) <= p.Index {
 		// No table holds anything of a producer that has no samples yet, or that no job has reached.
 		p := s.roster.Producers()[len(s.workers)]
-		s.workers = append(s.workers, &worker{Producer: p, summarized: max(s.roster.Clock(), p.Settled(0)), trusted: batch.Never})
+		s.workers = append(s.workers, &worker{Producer: p, summarized: max(s.roster.Clock(), p.Settled(0)), exposed: batch.Never, trusted: batch.Never})
 	}
 	w := s.workers[p.Index]
 	if n := w.Renumbered(); n != w.renumbered {

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/exact"
 	"vouch/internal/lease"
+	"vouch/internal/mirror/mirrortest"
 	"vouch/internal/plan"
 	"vouch/internal/query"
 	"vouch/internal/shard"
@@ -24,6 +25,7 @@ const (
 // A server does for its shards what a store does, without goroutines or a real clock.
 type server struct {
 	*world
+	index    int
 	name     string
 	disks    []disk
 	replicas []*replica // by shard; nil while it is down
@@ -43,10 +45,12 @@ type replica struct {
 	log    *log
 	disk   disk
 	core   *shard.Shard
+	mirror *mirrortest.Mirror // if not nil, queries read the shard through it, as on a server that does not hold it
 
 	plan      *plan.Plan
 	caughtUp  bool
 	opened    uint64 // the position of the checkpoint that it started from
+	filling   uint64 // the last at which it was backfilling
 	ticked    int64  // when it sent its last tick
 	ticking   bool   // it has yet to see that tick
 	confirmed int64  // when it sent the last one that it has seen
@@ -63,7 +67,7 @@ type held struct {
 }
 
 func newServer(w *world, index int) *server {
-	s := &server{world: w, name: fmt.Sprint("server-", index), plan: w.plan, replicas: make([]*replica, w.shards)}
+	s := &server{world: w, index: index, name: fmt.Sprint("server-", index), plan: w.plan, replicas: make([]*replica, w.shards)}
 	for i := range w.shards {
 		if w.tsdb && index == w.setup.servers-1 {
 			s.disks = append(s.disks, &tsdbDisk{dir: filepath.Join(w.dir, fmt.Sprint("shard-", i))})
@@ -93,10 +97,14 @@ func (s *server) start() {
 				r.holders.Ticked(name, s.monotonic())
 			}
 		}
-		s.replicas[i] = r
+		if s.replicas[i] = r; (s.index+i)%2 == 1 {
+			r.mirror = mirrortest.New(producerLabel, r.holder)
+			s.must(r.mirror.CatchUp(r.core))
+		}
 	}
 	s.complete = nil
-	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards, Plan: func() *plan.Plan { return s.plan },
+	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards,
+		Distant: mirrortest.Client(func(i int) *shard.Shard { return s.replicas[i].holder() }).Read, Plan: func() *plan.Plan { return s.plan },
 		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}), Logger: discard,
 		Now: func() time.Time { return time.UnixMilli(s.now) }})
 }
@@ -124,14 +132,50 @@ func (s *server) leased() bool {
 	return !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r == nil || s.now >= r.confirmed+lease.Term.Milliseconds() })
 }
 
-func (s *server) shards(context.Context) (cores []*shard.Shard, err error) {
+func (s *server) shards(context.Context) (cores []shard.Reader, err error) {
 	if !s.leased() {
 		return nil, certificate.Refuse(certificate.Unavailable, "%s holds no lease", s.name)
 	}
 	for _, r := range s.replicas {
-		cores = append(cores, r.core)
+		if r.mirror != nil {
+			cores = append(cores, r.mirror)
+		} else {
+			cores = append(cores, r.core)
+		}
 	}
 	return cores, nil
+}
+
+// others returns the other servers' copies that were opened no later than this one.
+func (r *replica) others() (all []*replica) {
+	for _, s := range r.server.world.servers {
+		if o := s.replicas[r.log.shard]; o != nil && o != r && o.opened <= r.opened {
+			all = append(all, o)
+		}
+	}
+	return all
+}
+
+// holder returns the copy that the mirror reads from: if it can, one that is a little ahead of it.
+func (r *replica) holder() *shard.Shard {
+	for _, o := range r.others() {
+		ahead := o.core.Roster().Clock() - r.core.Roster().Clock()
+		if ahead > 0 && ahead < 2*second && o.plan == r.plan && !o.core.Status().Backfilling && o.filling <= r.core.Position() {
+			return o.core
+		}
+	}
+	return r.core
+}
+
+// feed brings the mirror to this copy's position, with deltas from as many copies as it can.
+func (r *replica) feed() {
+	for _, o := range r.others() {
+		if at := o.core.Position(); at > r.mirror.Position() && at <= r.core.Position() {
+			r.server.must(r.mirror.CatchUp(o.core))
+			r.server.reached["mirrors fed by a peer"]++
+		}
+	}
+	r.server.must(r.mirror.CatchUp(r.core))
 }
 
 func (s *server) positions() (all []uint64) {
@@ -181,6 +225,10 @@ func (r *replica) follow() {
 			break
 		}
 		position := from + uint64(i) + 1
+		if r.mirror != nil { // Or a long catch-up would outrun the deltas, and a snapshot end its cuts.
+			s.must(r.core.Publish())
+			r.feed()
+		}
 		if h := r.apply(position, rec); rec.writer == r {
 			ours = append(ours, h)
 		}
@@ -189,7 +237,9 @@ func (r *replica) follow() {
 			r.log.compare(r.core)
 		}
 	}
-	s.must(r.core.Publish())
+	if s.must(r.core.Publish()); r.mirror != nil {
+		r.feed()
+	}
 	for _, other := range s.world.servers {
 		if peer := other.replicas[r.log.shard]; peer != nil && other != s && !s.unheard {
 			peer.holders.Published(s.name, r.core.Position())
@@ -246,6 +296,7 @@ func (r *replica) summarize() {
 		r.core.SetPlan(r.plan)
 	}
 	if r.plan != nil && r.core.Status().Backfilling && s.chance(0.15) {
+		r.filling = r.core.Position()
 		_, err := r.core.Backfill()
 		s.must(err)
 	}

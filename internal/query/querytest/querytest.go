@@ -19,6 +19,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
 	"vouch/internal/exact"
+	"vouch/internal/mirror/mirrortest"
 	"vouch/internal/plan"
 	"vouch/internal/query"
 	"vouch/internal/rawstore"
@@ -47,14 +48,15 @@ type Rig struct {
 	stores     []*rawstore.DB
 	collectors map[string]*collector
 
-	mu   sync.Mutex
-	seen map[string]plan.Query
+	mu      sync.Mutex
+	mirrors map[int]*mirrortest.Mirror
+	seen    map[string]plan.Query
 }
 
 // New returns a rig with an empty plan, whose clock stands at start.
 func New(t testing.TB, shards int, start int64) *Rig {
 	t.Helper()
-	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}, seen: map[string]plan.Query{}}
+	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}, mirrors: map[int]*mirrortest.Mirror{}, seen: map[string]plan.Query{}}
 	logger := slog.New(slog.DiscardHandler)
 	for range shards {
 		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), Logger: logger})
@@ -64,7 +66,8 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	t.Cleanup(r.Close)
 	r.Engine = query.New(query.Config{
 		ProducerLabel: Label,
-		Shards:        func(context.Context) ([]*shard.Shard, error) { return r.Shards, nil },
+		Shards:        r.readers,
+		Distant:       mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] }).Read,
 		Plan:          r.plan.Load,
 		Saw:           r.saw,
 		Budget:        exact.NewBudget(exact.Config{}),
@@ -122,6 +125,23 @@ func (r *Rig) Send(b *batch.Batch) batch.Verdict {
 	r.must(err)
 	r.must(s.Publish())
 	return v
+}
+
+// readers gives the first shard as it is and the others through mirrors, so that every test covers both.
+func (r *Rig) readers(context.Context) ([]shard.Reader, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	readers := shard.Readers(r.Shards)
+	for i := 1; i < len(readers); i++ {
+		if r.mirrors[i] == nil {
+			r.mirrors[i] = mirrortest.New(Label, func() *shard.Shard { return r.Shards[i] })
+		}
+		if err := r.mirrors[i].CatchUp(r.Shards[i]); err != nil {
+			return nil, err
+		}
+		readers[i] = r.mirrors[i]
+	}
+	return readers, nil
 }
 
 // ShardOf returns a producer's shard.
@@ -215,6 +235,7 @@ func (r *Rig) Seen() []plan.Query {
 func (r *Rig) Restart() {
 	r.t.Helper()
 	r.Shards = slices.Clone(r.Shards)
+	clear(r.mirrors)
 	for i, old := range r.Shards {
 		s, err := shard.Restore(Label, r.stores[i], old.Checkpoint())
 		r.must(err)

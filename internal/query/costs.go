@@ -1,0 +1,71 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/exact"
+	"vouch/internal/plan"
+)
+
+// A Cost is what one definition's summaries take on this server. It may be half a minute old.
+type Cost struct {
+	Name       string   `json:"name"`
+	Expr       string   `json:"expr"`
+	Merge      string   `json:"merge"`
+	Lifted     []string `json:"lifted,omitempty"` // the labels whose values tell its slices apart
+	Slices     int      `json:"slices"`
+	Step       float64  `json:"step"`
+	History    float64  `json:"history"` // the longest that any slice keeps
+	Bytes      int64    `json:"bytes"`
+	OverBudget string   `json:"over_budget,omitempty"` // why some slice has been dropped
+}
+
+// Costliest returns up to limit definitions: those over budget, and then the largest.
+func (e *Engine) Costliest(ctx context.Context, limit int) ([]Cost, error) {
+	shards, err := e.cfg.Shards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	costs := map[*plan.Definition]Cost{}
+	for _, entry := range e.cfg.Plan().Entries {
+		c := costs[entry.Def]
+		c.Slices, c.History = c.Slices+1, max(c.History, certificate.Seconds(entry.History))
+		for _, s := range shards {
+			bytes, overBudget := s.Weigh(entry.ID)
+			c.Bytes, c.OverBudget = c.Bytes+bytes, cmp.Or(c.OverBudget, overBudget)
+		}
+		costs[entry.Def] = c
+	}
+	defs := slices.SortedFunc(maps.Keys(costs), func(a, b *plan.Definition) int {
+		return cmp.Or(cmp.Compare(costs[b].OverBudget, costs[a].OverBudget), cmp.Compare(costs[b].Bytes, costs[a].Bytes), slices.Compare(a.ID[:], b.ID[:]))
+	})
+	top := make([]Cost, min(limit, len(defs)))
+	for i, d := range defs[:len(top)] {
+		c := costs[d]
+		c.Name, c.Expr, c.Merge, c.Lifted, c.Step = d.Name(), d.Expr.String(), d.Merge.String(), d.Lifted, certificate.Seconds(d.Step)
+		top[i] = c
+	}
+	return top, nil
+}
+
+// Fallbacks returns, in no order, the recurring queries that this server answers from raw samples.
+func (e *Engine) Fallbacks() []exact.Fallback { return e.fallbacks.Recurring(e.cfg.Now()) }
+
+// ExactUsage says how much of this server's budget for exact queries is taken.
+func (e *Engine) ExactUsage() exact.Usage { return e.cfg.Budget.Usage() }
+
+// noteFallback counts an exact answer, unless the client asked for one or it read no samples.
+func (a *attempt) noteFallback() {
+	if a.req.Source == certificate.Exact || a.req.Cut != "" || a.query.onlyBuiltin() {
+		return
+	}
+	checks := a.answer.Certificate.Checks
+	if i := slices.IndexFunc(checks, func(c certificate.Check) bool { return !c.OK }); i >= 0 {
+		a.fallbacks.Note(a.req.Expr, checks[i].Detail, time.UnixMilli(a.now), a.cfg.Now())
+	}
+}

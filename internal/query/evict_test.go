@@ -1,0 +1,51 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/plan"
+	"vouch/internal/query/querytest"
+	"vouch/internal/shard"
+)
+
+func TestRulesGoLastWhenSummariesFillTheShard(t *testing.T) {
+	t.Parallel()
+	rig, budget := querytest.New(t, 1, epoch), shard.DefaultBudget()
+	budget.ShardBytes = 256 << 10
+	rig.Shards[0].SetBudget(budget)
+	// They are alike but for the mark, and the rule is in the middle, so that no order spares it.
+	queries := make([]plan.Query, 5)
+	for i := range queries {
+		queries[i] = plan.Query{Expr: fmt.Sprintf("sum by (n) (last_over_time(x[%dm]))", i+1), Range: time.Hour, Urgent: i == 2}
+	}
+	rig.Declare(queries...)
+	var series strings.Builder
+	for n := range 100 {
+		fmt.Fprintf(&series, "x{instance=\"a\", n=\"%d\"} %d.1\n", n, n)
+	}
+	for kept := len(queries); kept > 0; {
+		if rig.Advance(15 * time.Second); rig.Now() > epoch+3600_000 {
+			t.Fatalf("%d queries are still kept, in %d bytes", kept, rig.Shards[0].Status().Bytes)
+		}
+		rig.Push(querytest.Series(t, rig.Now(), 0, series.String())...)
+		rule := false
+		kept = 0
+		for _, q := range queries {
+			if _, err := rig.Ask(q.Expr, querytest.At(rig.Now()), querytest.From(certificate.Summary)); err == nil {
+				kept, rule = kept+1, rule || q.Urgent
+			} else if !strings.Contains(err.Error(), "filled a shard's budget") {
+				t.Fatal(err)
+			}
+		}
+		if !rule && kept > 0 {
+			t.Fatalf("the rule is dropped, and %d dashboards are kept", kept)
+		} else if kept == 1 {
+			return
+		}
+	}
+	t.Error("the rule went together with the last dashboard")
+}

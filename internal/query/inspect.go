@@ -1,0 +1,175 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/batch"
+	"vouch/internal/certificate"
+	"vouch/internal/engine"
+	"vouch/internal/partial"
+	"vouch/internal/plan"
+	"vouch/internal/shard"
+)
+
+// nowhere is a grid with no steps.
+var nowhere = engine.Grid{Start: 1, End: 0, Step: 1}
+
+// inspect chooses a slice for each hole, and gathers the shards' evidence on it, with their rows
+// for the steps that the memo m, which may be nil, does not have.
+func (a *attempt) inspect(ctx context.Context, m *memo) error {
+	e := &a.evidence
+	if e.Unplannable = a.query.unplannable; !a.usualLookback() {
+		e.Unplannable = errors.New("it sets its own lookback_delta")
+	}
+	if e.Unplannable != nil {
+		return nil
+	}
+	// A cut fixes the watermark too, so that the same request gives the same answer from either source.
+	if a.grid.Step == 0 && (a.req.Cut == "" || a.req.Source == certificate.Summary) {
+		a.alignInstant()
+	}
+	if l := a.query.lists; l != nil {
+		a.listsFallShort = a.unlisted(ctx)
+		e.Unlisted = a.listsFallShort && l.all.has(a.way)
+	}
+	if a.fresh = a.grid; m != nil && a.grid.Len() > 0 {
+		a.fresh = a.trim(m)
+	}
+	candidates := a.candidates()
+	if m != nil && a.grid.Len() > 0 && a.fresh.Len() == 0 { // Its points were certified, and no revision has touched them.
+		a.heed(m.notes)
+		return nil
+	}
+	notes, err := a.readShards(ctx, candidates)
+	if a.heed(notes); m != nil {
+		m.notes = notes
+	}
+	return err
+}
+
+// candidates sets out the plan's evidence, and returns for each hole the slices that are on its grid.
+func (a *attempt) candidates() [][]plan.Entry {
+	holes := a.way.Holes
+	all, parts := make([][]plan.Entry, len(holes)), make([]certificate.Part, len(holes))
+	for i, h := range holes {
+		g, entries := h.Grid(a.grid), a.plan.Lookup(h.Part)
+		offGrid := func(e plan.Entry) bool { return g.Start%e.Def.Step != 0 || g.Step%e.Def.Step != 0 }
+		if all[i] = entries; slices.ContainsFunc(entries, offGrid) {
+			all[i] = slices.DeleteFunc(slices.Clone(entries), offGrid)
+		}
+		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), Bound: len(entries) > 0, OnGrid: len(all[i]) > 0,
+			First: g.Start, Last: g.End, From: batch.Never, Stable: -batch.Never}
+	}
+	a.evidence.Parts = parts
+	return all
+}
+
+// readShards fills an excerpt for each hole from its first candidate that reaches back far enough.
+func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (notes []partial.Note, err error) {
+	holes, parts := a.way.Holes, a.evidence.Parts
+	if slices.ContainsFunc(parts, func(p certificate.Part) bool { return !p.OnGrid }) {
+		return nil, nil
+	}
+	excerpts := a.scratch.excerptsFor(len(holes))
+	wantRows := a.fresh.Len() > 0 && !a.evidence.Unlisted && a.evidence.Stale() == nil
+	for again := true; again; {
+		asks := a.scratch.asks[:0]
+		for i, h := range holes {
+			ask := shard.Ask{Slice: candidates[i][0].ID, Grid: h.Grid(a.grid), Rows: nowhere}
+			if excerpts[i].Reset(); wantRows {
+				ask.Rows = h.Grid(a.fresh)
+			}
+			asks = append(asks, ask)
+		}
+		if a.scratch.asks, err = asks, a.ask(ctx, asks, excerpts); err != nil {
+			return nil, err
+		}
+		again = false
+		for i, x := range excerpts {
+			if (x.Dropped || x.From > parts[i].First) && len(candidates[i]) > 1 {
+				candidates[i], again = candidates[i][1:], true
+			}
+		}
+	}
+	for i, x := range excerpts {
+		p := &parts[i]
+		p.Dropped, p.OverBudget, p.Failed, p.From, p.Stable = x.Dropped, x.OverBudget, x.Failed, x.From, x.Stable
+		for _, n := range x.Notes {
+			if !slices.Contains(notes, n) {
+				notes = append(notes, n)
+			}
+		}
+	}
+	slices.Sort(notes)
+	return notes, nil
+}
+
+// ask puts the asks to every shard that this server holds, and to those of the others in which a
+// producer can match.
+func (a *attempt) ask(ctx context.Context, asks []shard.Ask, excerpts []shard.Excerpt) error {
+	var distant []shard.Place
+	for i, reader := range a.shards {
+		if s, local := reader.(*shard.Shard); local {
+			for j := range asks {
+				s.Read(&asks[j], a.cut.positions[i], &excerpts[j])
+			}
+		} else if a.scratch.matched[i] {
+			distant = append(distant, shard.Place{Shard: i, Position: a.cut.positions[i]})
+		}
+	}
+	if len(distant) == 0 {
+		return nil
+	}
+	return a.cfg.Distant(ctx, distant, asks, excerpts)
+}
+
+func (a *attempt) heed(notes []partial.Note) {
+	for _, n := range notes {
+		if n == partial.Unusual {
+			a.evidence.Inexact = "the engine has remarks on some producer's samples"
+		} else {
+			a.answer.Infos = append(a.answer.Infos, a.placed(string(n)))
+		}
+	}
+}
+
+// placed ends a note on a metric with the place where the query takes its rate, as the engine does.
+func (a *attempt) placed(note string) string {
+	parser.Inspect(a.query.expr, func(n parser.Node, _ []parser.Node) error {
+		if c, ok := n.(*parser.Call); ok && (c.Func.Name == "rate" || c.Func.Name == "increase") {
+			for _, matchers := range parser.ExtractSelectors(c) {
+				if strings.HasSuffix(note, `"`+engine.MetricName(matchers)+`"`) {
+					note += " (" + c.Args[0].PositionRange().StartPosInput(a.req.Expr, 0) + ")"
+				}
+			}
+		}
+		return nil
+	})
+	return note
+}
+
+// alignInstant holds the watermark back to the newest complete step, if the time asked for lies
+// between that and the next. The answer then says that it is for that step.
+func (a *attempt) alignInstant() {
+	t, step := a.grid.End, int64(1)
+	for _, h := range a.way.Holes {
+		entries := a.plan.Lookup(h.Part)
+		if h.Nested() || len(entries) == 0 {
+			continue
+		}
+		on := max(0, slices.IndexFunc(entries, func(e plan.Entry) bool { return t%e.Def.Step == 0 }))
+		step = step / gcd(step, entries[on].Def.Step) * entries[on].Def.Step
+	}
+	if newest := partial.Floor(a.evidence.Watermark, step); t > newest {
+		a.setWatermark(newest)
+	}
+}
+
+func (a *attempt) offGrid() bool {
+	return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Bound && !p.OnGrid })
+}
