@@ -28,7 +28,7 @@ const (
 )
 
 // A Decision is what a server saw when it evaluated a rule. It holds for all the steps after After
-// up to Step, which are several only if they are Lost, or nothing happened at them.
+// up to Step, which are several only if they cannot be known any more, or nothing happened at them.
 type Decision struct {
 	Rule rule.ID `json:"r"`
 	// After is the step that it follows. It is void unless that is the rule's last.

@@ -48,7 +48,8 @@ type Producer struct {
 	recatalog  bool
 	repaired   bool
 
-	history   []Standing // published, guarded by the roster's lock, like the next two
+	history   []Standing // published, guarded by the roster's lock, like the next three
+	turned    uint64     // the position at which its state last changed
 	editions  []edition
 	late      []lateRun
 	lateCount atomic.Uint64 // of all runs ever added

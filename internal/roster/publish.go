@@ -80,6 +80,7 @@ func (r *Roster) show(b *bulletin) {
 		r.moments = r.moments[1:]
 	}
 	r.oldest = max(r.oldest, r.moments[0].position)
+	r.noteTurns(b)
 	for _, item := range b.items {
 		p := item.producer
 		if p.Index == len(r.published) {

@@ -85,6 +85,7 @@ type Roster struct {
 	revisions []Revision // only appended to, or cut from the front
 	unlisted  uint64     // the last position whose revisions may be missing there
 	deltas    deltaLog
+	unsteady  map[*Producer]struct{} // absent, or in another state at some position that is kept
 }
 
 // A moment is the shard at a published position.
@@ -97,7 +98,7 @@ type moment struct {
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
 	return &Roster{label: label, rules: DefaultRules(), forgotten: batch.Never, away: map[*Producer]struct{}{},
-		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}}
+		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}, unsteady: map[*Producer]struct{}{}}
 }
 
 // Begin moves to the next log record, and declares absent whoever is overdue by its time.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -33,9 +34,41 @@ type Change struct {
 	State State
 }
 
-// Presence visits each producer with its changes in order, from the last one at or before since.
-// The roster knows CutLife of them. overdue is that of the Rules. visit must not keep the changes, or call the roster.
-func (r *Roster) Presence(since, overdue int64, visit func(*Catalog, []Change)) {
+// noteTurns keeps the cost of asking who was absent from growing with the roster. It comes before
+// the bulletin's items are shown.
+func (r *Roster) noteTurns(b *bulletin) {
+	if n := len(r.moments); n > 1 && r.moments[n-2].clock/tidyEvery != b.clock/tidyEvery {
+		maps.DeleteFunc(r.unsteady, func(p *Producer, _ struct{}) bool {
+			return p.turned <= r.oldest && r.published[p.Index].State != Absent
+		})
+	}
+	for _, item := range b.items {
+		p, was := item.producer, item.Standing
+		if p.Index < len(r.published) {
+			if was = r.published[p.Index].Standing; was.State == item.State && was.Through != batch.Never {
+				continue
+			}
+		}
+		if p.turned = b.position; was.State == Absent || item.State == Absent {
+			r.unsteady[p] = struct{}{}
+		}
+	}
+}
+
+// Remembers returns the time from which on the roster knows everybody's state.
+func (r *Roster) Remembers() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.moments) == 0 {
+		return batch.Never
+	}
+	return r.moments[0].clock
+}
+
+// Presence visits each producer with its changes in order, from the last one at or before since. With
+// absentees, it may pass over those that have not been absent. overdue is that of the Rules. visit must
+// not keep the changes, or call the roster.
+func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Catalog, []Change)) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if len(r.moments) == 0 {
@@ -43,12 +76,25 @@ func (r *Roster) Presence(since, overdue int64, visit func(*Catalog, []Change)) 
 	}
 	first := r.moments[max(0, sort.Search(len(r.moments), func(i int) bool { return r.moments[i].clock > since })-1)]
 	var changes []Change
-	for i := range r.published {
-		if p := &r.published[i]; len(p.catalog.names) > 0 {
+	trace := func(p *published) {
+		if p.State != Absent && p.producer.turned <= first.position {
+			changes = append(changes[:0], Change{first.clock, p.State})
+		} else {
 			changes = r.appendChanges(changes[:0], p, first.position, overdue)
 			slices.Reverse(changes)
+		}
+		if len(p.catalog.names) > 0 {
 			visit(p.catalog, changes)
 		}
+	}
+	if absentees {
+		for p := range r.unsteady {
+			trace(&r.published[p.Index])
+		}
+		return
+	}
+	for i := range r.published {
+		trace(&r.published[i])
 	}
 }
 

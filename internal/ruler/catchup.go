@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -33,6 +34,9 @@ func behind(r *rule.Rule, s *alert.State, now int64) bool {
 
 // advance decides a rule's next step or, if it is behind, as many as it can. Its errors are those of decide.
 func (e *evaluator) advance(ctx context.Context, slot *slot, s *alert.State, source certificate.Source, now int64) ([]alert.Decision, error) {
+	if d, ok := e.forgotten(ctx, slot, s); ok {
+		return []alert.Decision{d}, nil
+	}
 	if behind(slot.rule, s, now) {
 		if found, err := e.catchUp(ctx, slot, s, source, now); !errors.Is(err, errTooFar) {
 			return found, err
@@ -40,6 +44,23 @@ func (e *evaluator) advance(ctx context.Context, slot *slot, s *alert.State, sou
 	}
 	d, err := e.decide(ctx, slot.rule, s, source)
 	return []alert.Decision{d}, err
+}
+
+// forgotten makes unknown the steps of a rule on presence that lie before what this server remembers.
+// It would see only the hosts that are still absent, and take their depots for dark.
+func (e *evaluator) forgotten(ctx context.Context, slot *slot, s *alert.State) (_ alert.Decision, ok bool) {
+	if !strings.Contains(slot.expr, query.ProducerUp) && !strings.Contains(slot.expr, query.ProducerAbsent) {
+		return alert.Decision{}, false
+	}
+	r, since := slot.rule, s.Last
+	shards, _ := e.engine.Shards(ctx) // The query meets the same refusal.
+	for _, shard := range shards {
+		since = max(since, shard.Roster().Remembers())
+	}
+	return alert.Decision{
+		Rule: r.ID, After: s.Last, Step: r.Next(since-1) - r.Group.Interval,
+		Refused: "who was absent is remembered only from " + clock(since),
+	}, r.Next(s.Last) < since
 }
 
 // catchUp shortens its stride until the query works. What fails at a single step is left to decide.

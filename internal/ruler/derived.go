@@ -46,19 +46,17 @@ type builtinQuerier struct {
 }
 
 func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	name := engine.MetricName(matchers)
-	if !query.IsBuiltin(name) {
+	if !query.IsBuiltin(engine.MetricName(matchers)) {
 		return storage.EmptySeriesSet()
 	}
 	if hints != nil {
 		q.mint, q.maxt = hints.Start, hints.End
 	}
 	q.mint, q.maxt = max(q.mint, 0), min(q.maxt, time.Now().Add(time.Minute).UnixMilli())
-	all, err := q.ruler.timelines(ctx, name, q.mint)
+	all, err := q.ruler.timelines(ctx, matchers, q.mint, hints)
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
-	all = slices.DeleteFunc(all, func(t timeline) bool { return !engine.Matches(matchers, t.labels) })
 	slices.SortFunc(all, func(a, b timeline) int { return labels.Compare(a.labels, b.labels) })
 	return &timelineSet{querier: q, rest: all}
 }

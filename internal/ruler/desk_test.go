@@ -24,6 +24,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/rule"
+	"vouch/internal/shard"
 	"vouch/internal/shardlog"
 )
 
@@ -42,13 +43,13 @@ func must[T any](v T, err error) T {
 type desk struct {
 	*querytest.Rig
 	*Ruler
-	t     *testing.T
+	t     testing.TB
 	slots map[rule.ID]*slot
 	exact int      // steps that summaries could not decide
 	told  []string // what fired and resolved
 }
 
-func newDesk(t *testing.T, start int64) *desk {
+func newDesk(t testing.TB, start int64) *desk {
 	rig := querytest.New(t, 2, start)
 	r := &Ruler{
 		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Rules.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet},
@@ -59,15 +60,18 @@ func newDesk(t *testing.T, start int64) *desk {
 	rig.Engine.Derive(r)
 	d := &desk{Rig: rig, Ruler: r, t: t, slots: map[rule.ID]*slot{}}
 	d.record(alert.Record{})
+	d.readers() // So that its mirrors see everything happen.
 	return d
 }
 
-func (d *desk) record(r alert.Record) {
-	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Time: d.Now(), Data: encode(&entry{Record: r})})
+func (d *desk) record(r alert.Record) (bytes int) {
+	data := encode(&entry{Record: r})
+	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Time: d.Now(), Data: data})
 	for _, e := range d.outbox {
 		d.told = append(d.told, news(e.EndedAt != 0, e.Labels))
 	}
 	d.outbox = nil
+	return len(data)
 }
 
 func news(resolved bool, l labels.Labels) string {
@@ -88,12 +92,14 @@ func (d *desk) slot(r *rule.Rule) *slot {
 	return d.slots[r.ID]
 }
 
+func (d *desk) readers() []shard.Reader { return must(d.Engine.Shards(d.t.Context())) }
+
 func (d *desk) watch(r *rule.Rule) *query.Watch { return d.slot(r).watch.Load() }
 
 // catchUp decides every step that is complete, and returns how many records that took.
 func (d *desk) catchUp() (records int) {
 	for _, r := range d.rules.Load().Rules {
-		for ; !r.Records && d.watch(r).Complete(d.Shards, r.Next(d.state(r.ID).Last)); records++ {
+		for ; !r.Records && d.watch(r).Complete(d.readers(), r.Next(d.state(r.ID).Last)); records++ {
 			decisions, err := d.evaluator.advance(d.t.Context(), d.slot(r), d.state(r.ID), certificate.Summary, d.Now())
 			if errors.Is(err, errNeedsExact) {
 				d.exact++

@@ -127,7 +127,7 @@ func (d *desk) corrections(positions []uint64) []alert.Correction {
 		revisions[i], _ = s.Roster().Revisions(positions[i])
 	}
 	for _, r := range d.rules.Load().Rules {
-		if from := d.watch(r).FirstRevised(d.Shards, revisions); from != settled {
+		if from := d.watch(r).FirstRevised(d.readers(), revisions); !r.Records && from != settled {
 			d.record(alert.Record{Corrections: must(d.evaluator.review(d.t.Context(), r, d.state(r.ID), from))})
 		}
 	}

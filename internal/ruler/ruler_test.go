@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -135,5 +136,51 @@ func TestWithNoRulesNothingIsWritten(t *testing.T) {
 	time.Sleep(3 * heartbeatEvery)
 	if l := r.Ledger(); l.Position != r.barrier || r.cfg.Control.Plan().Version != 0 {
 		t.Errorf("the stream is at %d, and the plan at %d", l.Position, r.cfg.Control.Plan().Version)
+	}
+}
+
+func TestServersComeAndGoAndEveryStepIsDecidedOnce(t *testing.T) {
+	const rules = 60
+	log, file := openLog(t), "groups:\n- name: g\n  interval: 1s\n  rules:\n"
+	for i := range rules {
+		file += fmt.Sprintf("  - {alert: A%d, expr: vector(1)}\n", i)
+	}
+	witness, _ := start(t, log, "z")
+	must(0, witness.Put(t.Context(), "f", []byte(file)))
+	running, stops := map[string]*Ruler{"z": witness}, map[string]func(){}
+	change := func(add, remove string) {
+		for name := range strings.FieldsSeq(add) {
+			running[name], stops[name] = start(t, log, name)
+		}
+		for name := range strings.FieldsSeq(remove) {
+			stops[name]()
+			delete(running, name)
+			if live, _ := must(witness.Current(t.Context())).Live(); slices.Contains(live, name) {
+				t.Errorf("%s has stopped, and the others still wait for it", name)
+			}
+		}
+		now := time.Now().UnixMilli()
+		eventually(t, "each has a share, one speaks, and all rules move on", func() bool {
+			owned, speakers := 0, 0
+			for _, r := range running {
+				share := *r.share.Load()
+				if len(share) == 0 || slices.ContainsFunc(share, func(s *slot) bool { return r.state(s.rule.ID).Last < now }) {
+					return false
+				}
+				if owned += len(share); r.speaking() {
+					speakers++
+				}
+			}
+			return owned == rules && speakers == 1
+		})
+	}
+	change("c d", "")
+	change("a b e f g h i j k", "")
+	change("l", "a") // The speaker is replaced.
+	change("", "b c d e f g h i j")
+	for _, s := range witness.Ledger().States {
+		if len(s.Alerts) != 1 || s.Alerts[0].TrueSince != s.Since+1000 || s.Alerts[0].Paused != 0 {
+			t.Fatalf("an alert was interrupted: %+v", s)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/alert"
 	"vouch/internal/engine"
@@ -60,26 +61,54 @@ func (t *timeline) add(s spell) {
 	}
 }
 
-// timelines returns the series of one of the cluster's own metrics, as far as they matter from mint on.
-func (r *Ruler) timelines(ctx context.Context, name string, mint int64) ([]timeline, error) {
-	switch name {
+// timelines returns the selected series of one of the cluster's own metrics, as far as they matter from mint on.
+func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []timeline, _ error) {
+	switch engine.MetricName(matchers) {
 	case query.Alerts:
-		return alertTimelines(r.Ledger(), mint), nil
+		all = alertTimelines(r.Ledger(), mint)
 	case query.ServerUp:
 		members := r.cfg.Members()
 		r.mu.RLock()
 		defer r.mu.RUnlock()
-		return serverTimelines(r.ledger, members), nil
+		all = serverTimelines(r.ledger, members)
+	default:
+		return r.presenceTimelines(ctx, matchers, mint, hints)
 	}
+	return slices.DeleteFunc(all, func(t timeline) bool { return !engine.Matches(matchers, t.labels) }), nil
+}
+
+// presenceTimelines lets one live host stand for its group under `max by`, which is how a rule asks
+// whether a depot is dark. The engine is then spared a series for each host of the fleet.
+func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []timeline, _ error) {
 	shards, err := r.cfg.Engine.Shards(ctx)
-	var all []timeline
-	for _, s := range shards {
-		s.Roster().Presence(mint, r.cfg.Overdue.Milliseconds(), func(c *roster.Catalog, changes []roster.Change) {
-			if t := presenceTimeline(name, changes); len(t.spells) > 0 {
-				t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels()
-				all = append(all, t)
+	name, underMax := engine.MetricName(matchers), hints != nil && hints.Func == "max" && hints.By
+	var by []string
+	if underMax {
+		by = slices.Sorted(slices.Values(hints.Grouping))
+	}
+	var group []byte
+	liveSince := map[string]int64{} // by group
+	visit := func(c *roster.Catalog, changes []roster.Change) {
+		stands := underMax && len(changes) == 1 && changes[0].State == roster.Live
+		if stands {
+			group = c.Common.BytesWithLabels(group, by...)
+			if since, ok := liveSince[string(group)]; ok && since <= changes[0].At {
+				return
 			}
-		})
+		}
+		t := presenceTimeline(name, changes)
+		if len(t.spells) == 0 {
+			return
+		}
+		if t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels(); !engine.Matches(matchers, t.labels) {
+			return
+		}
+		if all = append(all, t); stands {
+			liveSince[string(group)] = changes[0].At
+		}
+	}
+	for _, s := range shards {
+		s.Roster().Presence(mint, r.cfg.Overdue.Milliseconds(), name == query.ProducerAbsent, visit)
 	}
 	return all, err
 }

@@ -16,8 +16,8 @@ const (
 	// PlanSet is the plan's set that the ruler keeps to itself.
 	PlanSet = "vouch-rules"
 
-	// Summaries reach back this far, to catch up and recheck. Older steps come from exact data.
-	alertingHistory  = 10 * time.Minute
+	// Summaries reach back this far, so that rechecking a rule that has moved here reads no raw samples.
+	alertingHistory  = alert.RecheckFor*time.Millisecond + time.Minute
 	recordingHistory = time.Hour
 
 	upkeepEvery = time.Second

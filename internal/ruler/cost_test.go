@@ -1,0 +1,70 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/alert"
+	"vouch/internal/certificate"
+	"vouch/internal/rule"
+)
+
+// BenchmarkRoster shows what grows with the roster. A service has 5 hosts whatever its size, and 10 hosts are dead.
+func BenchmarkRoster(b *testing.B) {
+	for _, hosts := range []int{1000, 40_000} {
+		d := newDesk(b, epoch)
+		d.load("f", `groups: [{name: g, rules: [
+			{alert: Service, expr: 'sum(x{service="s7"}) < 1'}, {alert: Fleet, expr: 'sum(x) < 1'},
+			{alert: HostDead, expr: vouch_producer_absent}, {alert: DepotDark, expr: 'max by (depot) (vouch_producer_up) == 0'}]}]`)
+		for round := range 24 {
+			d.Advance(15 * time.Second)
+			for i := min(round, 1) * 10; i < hosts; i++ {
+				l := labels.FromStrings("__name__", "x", "instance", fmt.Sprint("h", i), "service", fmt.Sprint("s", i/5), "depot", fmt.Sprint("d", i%40))
+				d.Push(promql.Series{Metric: l, Floats: []promql.FPoint{{T: d.Now(), F: 1}}})
+			}
+		}
+		for _, r := range d.rules.Load().Rules {
+			b.Run(fmt.Sprint(r.Name, "/", hosts), func(b *testing.B) {
+				s := &alert.State{Last: d.Now() - r.Group.Interval}
+				for b.Loop() {
+					d.watch(r).Complete(d.readers(), d.Now())
+					must(d.evaluator.decide(b.Context(), r, s, certificate.Auto))
+				}
+			})
+		}
+		b.Run(fmt.Sprint("TakeOver/", hosts), func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				d.prepare(b.Context(), &slot{expr: fmt.Sprintf(`sum(x{service="s%d"}) < %d`, i%200, time.Now().UnixNano())})
+			}
+		})
+	}
+}
+
+// BenchmarkStep is what one step of 20,000 rules, with 400 alerts, costs every server in the stream.
+func BenchmarkStep(b *testing.B) {
+	d, group := newDesk(b, epoch), rule.Group{Interval: 15_000}
+	for i := range 20_000 {
+		group.Rules = append(group.Rules, rule.Spec{Name: fmt.Sprint("R", i)})
+	}
+	d.record(alert.Record{Edit: &alert.Edit{Put: map[string]rule.File{"f": {Groups: []rule.Group{group}}}}})
+	for b.Loop() {
+		var record alert.Record
+		bytes := 0
+		for i, r := range d.rules.Load().Rules {
+			last := d.state(r.ID).Last
+			decision := alert.Decision{Rule: r.ID, After: last, Step: r.Next(last), Took: int64(i % 300)}
+			if l := labels.FromStrings("alertname", r.Name, "instance", "host-17", "depot", "d7"); i%50 == 0 {
+				decision.True, decision.Evidence = []alert.Instance{{Series: l, Labels: l, Annotations: l}}, &alert.Evidence{Step: decision.Step}
+			}
+			if record.Decisions = append(record.Decisions, decision); len(record.Decisions) == 50 {
+				bytes += d.record(record)
+				record = alert.Record{}
+			}
+		}
+		b.ReportMetric(float64(bytes), "log-B/op")
+	}
+}
