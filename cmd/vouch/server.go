@@ -2,7 +2,10 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -12,16 +15,20 @@ import (
 
 func serverCommand() *cobra.Command {
 	cfg := server.Config{Tuning: server.Defaults()}
-	var members []string
+	var members, join []string
+	var advertise string
+	tuning := tuningFlags(&cfg.Tuning)
 	var cores int
 	cmd := &cobra.Command{
 		Use: "server --dir DIR", GroupID: "run", Args: arguments(0, 0),
 		Short: "Run one server: its part of the log, its store and the query API",
 		Long: `A server answers queries and takes collectors' batches on one HTTP port. With --members it also
 replicates the log, on the ports 200 and 250 above that one. It listens beyond loopback only with
---credentials or --open. Give all servers the same flags but for --name, --dir, --listen and --credentials.`,
+--credentials or --open. Give all servers the same flags but for --name, --dir, --listen and --credentials.
+A server that joins a running cluster takes the other flags from it, and then its share of the shards.`,
 		Example: `  vouch server --dir /var/lib/vouch
-  vouch server --dir /var/lib/vouch --name a --credentials certs/servers/a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090`,
+  vouch server --dir /var/lib/vouch --name a --credentials certs/servers/a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090
+  vouch server --dir /var/lib/vouch --name d --credentials certs/servers/d --listen 10.0.0.4:9090 --join 10.0.0.1:9090`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, text := range members {
 				m, err := server.ParseMember(text)
@@ -30,6 +37,12 @@ replicates the log, on the ports 200 and 250 above that one. It listens beyond l
 				}
 				cfg.Members = append(cfg.Members, m)
 			}
+			if len(join) > 0 {
+				if err := joinCluster(cmd, &cfg, tuning, join, cmp.Or(advertise, cfg.Listen)); err != nil {
+					return err
+				}
+			}
+			cfg.Flags = given(tuning)
 			if cores > 0 && cores < runtime.GOMAXPROCS(0) {
 				// The exact path keeps its quarter of the machine, up to half of the share.
 				cfg.Exact.Slots = cmp.Or(cfg.Exact.Slots, max(2, min(runtime.GOMAXPROCS(0)/4, cores/2)))
@@ -42,7 +55,9 @@ replicates the log, on the ports 200 and 250 above that one. It listens beyond l
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for this server's data (required)")
 	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
-	f.StringSliceVar(&members, "members", nil, "every server, as `name=host:port`; none for a single server with one copy")
+	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one copy")
+	f.StringSliceVar(&join, "join", nil, "`host:port` of one or more servers of a running cluster, to become a member of it")
+	f.StringVar(&advertise, "advertise", "", "with --join: the `host:port` at which the others reach this server (default: --listen)")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
 	portFlags(f, &cfg.Port)
 	f.IntVar(&cores, "cores", 0, "the most cores to use at once, on a machine that is shared (default: all)")
@@ -50,8 +65,41 @@ replicates the log, on the ports 200 and 250 above that one. It listens beyond l
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")
 	cmd.MarkFlagRequired("dir")
-	f.AddFlagSet(tuningFlags(&cfg.Tuning))
+	cmd.MarkFlagsMutuallyExclusive("members", "join")
+	f.AddFlagSet(tuning)
 	return cmd
+}
+
+// joinCluster makes the server a member, and gives it the cluster's value of each flag that it was not given itself.
+func joinCluster(cmd *cobra.Command, cfg *server.Config, tuning *pflag.FlagSet, through []string, address string) error {
+	if !cmd.Flags().Changed("name") || address == "" {
+		return errors.New("--join needs a --name that is new to the cluster, and a --listen address")
+	}
+	cfg.Members = []server.Member{{Name: cfg.Name, Addr: address}}
+	ticket, err := server.Join(cmd.Context(), *cfg, through, logger(cmd))
+	if err != nil {
+		return err
+	}
+	cfg.Joined = &ticket.Layout
+	for _, flag := range ticket.Flags {
+		// The rules reach it through the log. Their files are on another machine.
+		if name, value, _ := strings.Cut(flag, "="); name != "rules" && !tuning.Changed(name) {
+			if err := tuning.Set(name, value); err != nil {
+				return fmt.Errorf("cannot take the cluster's --%s: %w", flag, err)
+			}
+		}
+	}
+	return nil
+}
+
+// given lists the flags that were set, as name=value.
+func given(f *pflag.FlagSet) (flags []string) {
+	f.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			flags = append(flags, flag.Name+"="+flag.Value.String())
+		}
+	})
+	return flags
 }
 
 // tuningFlags are those that `server` takes, and that `up` passes on. t holds their defaults.

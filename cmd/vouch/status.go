@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,12 +32,20 @@ func writeOverview(w io.Writer, o overview) {
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "status", Args: arguments(0, 0),
-		Short:   "Show the servers, the plan and the producers that are missing",
-		Example: "  vouch status --server http://10.0.0.1:9090",
+		Short: "Show the servers and their shards, the plan and the producers that are missing",
+		Example: `  vouch status --server http://10.0.0.1:9090
+  vouch status --wait 30m && ssh server-2 systemctl restart vouch`,
 	}
 	r := newRemote(cmd)
 	limit := cmd.Flags().Int("limit", 20, "the most missing producers to list; 0 for all")
+	var wait time.Duration
+	durationVar(cmd.Flags(), &wait, "wait", "first wait up to this long until the cluster has settled, so that any one server may stop, and fail if it has not")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if wait > 0 {
+			if err := await(cmd, r, wait, settledFor, func(s api.Status) string { return s.Placement.Unsettled }); err != nil {
+				return err
+			}
+		}
 		status, err := r.Status(cmd.Context())
 		if err != nil {
 			return err

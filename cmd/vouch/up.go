@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"vouch/internal/access"
 	"vouch/internal/client"
@@ -57,11 +56,9 @@ them all, and up on the same DIR resumes with its data.`,
 		if !f.Changed("secure") {
 			cfg.Secure = cluster.IsSecure(cfg.Dir)
 		}
-		passedOn.VisitAll(func(flag *pflag.Flag) {
-			if flag.Changed {
-				cfg.ServerArgs = append(cfg.ServerArgs, "--"+flag.Name+"="+flag.Value.String())
-			}
-		})
+		for _, flag := range given(passedOn) {
+			cfg.ServerArgs = append(cfg.ServerArgs, "--"+flag)
+		}
 		return up(cmd, cfg)
 	}
 	return cmd

@@ -40,6 +40,7 @@ type Backend struct {
 	Control *control.Control
 	Store   *store.Store
 	Log     *shardlog.Log
+	Keepers shardlog.Keepers
 	Ruler   *ruler.Ruler
 }
 
@@ -50,6 +51,7 @@ type Config struct {
 	Timeout  time.Duration // of any read; a request may ask for less
 	Registry *prometheus.Registry
 	Port     access.Port
+	Flags    []string // the tuning that servers take over when they join
 }
 
 // An API is an http.Handler.
@@ -97,6 +99,10 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/fleet", a.anywhere(fleet))
 	mux.Handle("POST /api/v1/producers/retire", a.once(retire))
 	mux.Handle("GET /api/v1/status/cluster", handle(a.status))
+
+	mux.Handle("POST /api/v1/servers/{name}/drain", a.once(a.drain))
+	mux.Handle("DELETE /api/v1/servers/{name}", a.once(a.remove))
+	mux.Handle("POST "+JoinPath, a.once(a.join))
 
 	mux.Handle("POST /internal/v1/batches", handle(a.batches))
 	mux.Handle("GET /internal/v1/plan", handle(a.producerPlan))

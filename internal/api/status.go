@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"vouch/internal/certificate"
+	"vouch/internal/exact"
 	"vouch/internal/shardlog"
 	"vouch/internal/store"
 )
@@ -33,9 +34,12 @@ type Status struct {
 	Self    string         `json:"self"`
 	Servers []ServerStatus `json:"servers"`
 
+	Placement *Placement `json:"placement,omitempty"` // once Self has started
+
 	// The rest is about Self, once it has started.
 	Store *store.Status    `json:"store,omitempty"`
 	Log   *shardlog.Status `json:"log,omitempty"`
+	Exact *exact.Usage     `json:"exact,omitempty"`
 }
 
 // ServerStatus is one server's part of a Status.
@@ -43,13 +47,16 @@ type ServerStatus struct {
 	Name  string `json:"name"`
 	URL   string `json:"url"`
 	State State  `json:"state"`
+
+	Joining bool `json:"joining,omitempty"`
+	Leaving bool `json:"leaving,omitempty"`
 }
 
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
-	Servers []string `json:"servers"`
-	State   State    `json:"state"` // of the server that was asked, like the rest
+	Servers []string `json:"servers"` // but for those that are joining or leaving
+	State   State    `json:"state"`   // of the server that was asked, like the rest
 
 	Serving   bool `json:"serving"`   // collectors may move to it
 	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
@@ -58,7 +65,9 @@ type Directory struct {
 func (a *API) status(c *call) error {
 	status := a.Node.Status()
 	if b := a.Node.Backend(); b != nil {
+		status.Placement = placementOf(b, status.Servers)
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
+		status.Exact = new(b.Engine.ExactUsage())
 	}
 	return c.sendData(status)
 }
@@ -67,7 +76,9 @@ func (a *API) describe() Directory {
 	status := a.Node.Status()
 	d := Directory{Settings: status.Settings}
 	for _, s := range status.Servers {
-		d.Servers = append(d.Servers, s.URL)
+		if !s.Joining && !s.Leaving {
+			d.Servers = append(d.Servers, s.URL)
+		}
 		if s.Name == status.Self {
 			d.State = s.State
 		}

@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"vouch/internal/shardlog/layout"
 )
 
 // Roles of processes.
@@ -26,10 +28,9 @@ const (
 )
 
 const (
-	pushPorts = 100 // Gateway i listens this far above server i.
-	// The limits keep the ranges of ports apart.
-	maxNodes    = 50
-	maxGateways = 100
+	pushPorts   = 100 // Gateway i listens this far above server i.
+	maxNodes    = layout.MaxMembers
+	maxGateways = 100 // It keeps the ranges of ports apart.
 )
 
 // Config describes a cluster.

@@ -22,14 +22,14 @@ func Copies(n int) string {
 	return fmt.Sprintf("The log keeps %d copies of each sample, and syncs a majority of them before it acknowledges.", n)
 }
 
-// Status writes the servers and their states.
+// Status writes the servers, their states and shards, and the moves between them.
 func Status(w io.Writer, s api.Status) {
+	servers(w, s)
+	if s.Placement != nil {
+		moves(w, *s.Placement)
+	}
 	t := newTable(w)
 	defer t.Flush()
-	t.row("SERVER\tURL\tSTATE")
-	for _, server := range s.Servers {
-		t.row("%s\t%s\t%s", server.Name, server.URL, server.State)
-	}
 	if s.Store != nil {
 		for _, shard := range s.Store.Shards {
 			if shard.State != store.Serving {

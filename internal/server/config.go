@@ -19,6 +19,7 @@ import (
 	"vouch/internal/roster"
 	"vouch/internal/ruler"
 	"vouch/internal/shard"
+	"vouch/internal/shardlog/layout"
 )
 
 const (
@@ -34,7 +35,10 @@ type Config struct {
 	Dir     string
 	Listen  string   // host:port; by default this member's address
 	Members []Member // all servers, this one included; none if it is alone
-	Port    access.Port
+	// Joined comes from the ticket of a server that did not found its cluster. Members is then only itself.
+	Joined *layout.Layout
+	Flags  []string // the Tuning as it was given, for servers that join through this one
+	Port   access.Port
 	// ForceJoin starts the log even though too few peers can vouch for this server's disk.
 	ForceJoin bool
 	// UnsafeNoSync is the control of power-loss tests. It loses data.
@@ -115,6 +119,18 @@ func ParseMember(text string) (Member, error) {
 
 func (c Config) urlOf(m Member) string { return c.Port.Credentials.Scheme() + m.Addr }
 
+// memberOf finds a member's HTTP address. One given in --members comes before the cluster's own word.
+func (c Config) memberOf(m layout.Member) Member {
+	if i := slices.IndexFunc(c.Members, func(given Member) bool { return given.Name == m.Name }); i >= 0 {
+		return c.Members[i]
+	}
+	host, text, _ := net.SplitHostPort(m.Addr) // The log has checked it.
+	port, _ := strconv.Atoi(text)
+	return Member{m.Name, net.JoinHostPort(host, strconv.Itoa(port-logPorts))}
+}
+
+func (c Config) alone() bool { return len(c.Members) == 1 && c.Joined == nil }
+
 func logAddr(addr string) (string, error) {
 	host, text, err := net.SplitHostPort(addr)
 	port, _ := strconv.Atoi(text)
@@ -140,6 +156,9 @@ func (c Config) complete() (Config, error) {
 			return c, fmt.Errorf("--members repeats the name or the address of %s=%s", m.Name, m.Addr)
 		}
 	}
+	if len(c.Members) > layout.MaxMembers {
+		return c, fmt.Errorf("--members lists %d servers, and a cluster has at most %d", len(c.Members), layout.MaxMembers)
+	}
 	self := slices.IndexFunc(c.Members, func(m Member) bool { return m.Name == c.Name })
 	if self < 0 {
 		return c, fmt.Errorf("--members does not include this server's --name, %s", c.Name)
@@ -151,7 +170,7 @@ func (c Config) complete() (Config, error) {
 		c.Alerting.ExternalURL = c.urlOf(c.Members[self])
 	}
 	host, _, _ := net.SplitHostPort(c.Members[self].Addr)
-	if len(c.Members) == 1 {
+	if c.alone() {
 		host = "" // No other server has to reach it, and it may listen on every address.
 	}
 	// The log's ports are on the same host, so this check is theirs too.

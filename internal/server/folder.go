@@ -16,11 +16,16 @@ import (
 // An identity is what a folder's data was written under, and can only be read under.
 type identity struct {
 	Name    string `json:"name"`
-	Servers int    `json:"servers"`
+	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
 	api.Settings
 }
 
-func (c Config) identity() identity { return identity{c.Name, len(c.Members), c.Settings} }
+func (c Config) identity() identity {
+	if c.Joined != nil {
+		return identity{c.Name, len(c.Joined.Members), c.Settings}
+	}
+	return identity{c.Name, len(c.Members), c.Settings}
+}
 
 func (c Config) identityFile() string { return filepath.Join(c.Dir, "server.json") }
 
@@ -51,9 +56,9 @@ func (c Config) checkIdentity() error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("cannot read %s (%w); if the flags are those that the folder was made with, delete that file", c.identityFile(), err)
-	case was.Name != c.Name || was.Servers != len(c.Members):
-		return fmt.Errorf("%s belongs to %s in a cluster of %d, not to %s in one of %d; correct --name and --members, or choose another --dir",
-			c.Dir, was.Name, was.Servers, c.Name, len(c.Members))
+	case was.Name != c.Name || (was.Servers == 1) != c.alone():
+		return fmt.Errorf("%s belongs to %s in a cluster of %d, not to %s in one of %d; correct --name and --members or --join, or choose another --dir",
+			c.Dir, was.Name, was.Servers, c.Name, c.identity().Servers)
 	}
 	return agree(c.Settings, was.Settings, "the data in "+c.Dir)
 }
@@ -68,13 +73,16 @@ func agree(ours, theirs api.Settings, whose string) error {
 }
 
 // markFolder makes the identity durable. It must precede any data.
-func (c Config) markFolder() error {
-	f, err := os.Create(c.identityFile() + ".new")
+func (c Config) markFolder() error { return writeJSON(c.identityFile(), c.identity()) }
+
+// writeJSON replaces a file, atomically and durably.
+func writeJSON(path string, v any) error {
+	f, err := os.Create(path + ".new")
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(f).Encode(c.identity()), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(f).Encode(v), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return fileutil.Rename(f.Name(), c.identityFile())
+	return fileutil.Rename(f.Name(), path)
 }

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/pause"
 	"vouch/internal/shard"
+	"vouch/internal/shardlog/layout"
 )
 
 // firstBackfill bounds how long a restarted server leaves its queries to its peers while it
@@ -56,7 +57,7 @@ func (s *server) Peer() (api.Peer, bool) {
 
 func (s *server) peerIn(state api.State) (picked api.Peer, ok bool) {
 	n := 0
-	for _, p := range s.peers {
+	for _, p := range s.members.others() {
 		if seen := p.seen.Load(); seen.state == state {
 			if n++; rand.IntN(n) == 0 {
 				picked = api.Peer{URL: p.url, Alive: seen.alive}
@@ -68,15 +69,24 @@ func (s *server) peerIn(state api.State) (picked api.Peer, ok bool) {
 
 // Status implements api.Node.
 func (s *server) Status() api.Status {
-	status := api.Status{Settings: s.cfg.Settings, Copies: min(3, len(s.cfg.Members)), Self: s.cfg.Name}
-	for _, m := range s.cfg.Members {
-		state := s.state()
-		if p, ok := s.peers[m.Name]; ok {
-			state = p.seen.Load().state
-		}
-		status.Servers = append(status.Servers, api.ServerStatus{Name: m.Name, URL: s.cfg.urlOf(m), State: state})
+	members := s.members.all()
+	status := api.Status{Settings: s.cfg.Settings, Copies: min(layout.Copies, len(members)), Self: s.cfg.Name}
+	for _, m := range members {
+		status.Servers = append(status.Servers, api.ServerStatus{
+			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: s.stateOf(m.Name), Joining: m.Joining, Leaving: m.Leaving,
+		})
 	}
 	return status
+}
+
+func (s *server) stateOf(member string) api.State {
+	if member == s.cfg.Name {
+		return s.state()
+	}
+	if p := s.members.peer(member); p != nil {
+		return p.seen.Load().state
+	}
+	return api.Unreachable
 }
 
 // warmUp follows a server that has just started until it is ready for the first time.

@@ -12,11 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/api"
+	"vouch/internal/canary"
 	"vouch/internal/control"
 	"vouch/internal/exact"
 	"vouch/internal/query"
@@ -40,7 +39,7 @@ const drain = 3 * time.Second
 type server struct {
 	cfg      Config
 	log      *slog.Logger
-	peers    map[string]*peer
+	members  *members
 	registry *prometheus.Registry
 
 	backend    atomic.Pointer[api.Backend]
@@ -59,7 +58,7 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Release()
-	s := &server{cfg: cfg, log: log, peers: map[string]*peer{}, registry: prometheus.NewRegistry()}
+	s := &server{cfg: cfg, log: log, members: newMembers(cfg), registry: prometheus.NewRegistry()}
 	if err := s.meetPeers(ctx); err != nil {
 		return err
 	}
@@ -71,11 +70,11 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	if err := cfg.markFolder(); err != nil {
 		return fmt.Errorf("cannot write to --dir: %w", err)
 	}
-	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(cfg.Members), "shards", cfg.Shards)
+	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards)
 	if cfg.Port.Open && cfg.Port.Credentials == nil {
 		log.Warn("this server is open: whoever reaches its ports can read, write and administer")
 	}
-	if len(s.peers) == 0 {
+	if cfg.alone() {
 		log.Warn("this server is alone and keeps one copy: losing its disk loses the data")
 	}
 
@@ -90,21 +89,20 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		}
 		return nil
 	})
-	for _, p := range s.peers {
-		group.Go(func() error { return s.watch(ctx, p) })
+	group.Go(func() error { return s.watchMembers(ctx) })
+	err = group.Wait()
+	if errors.Is(err, shardlog.ErrRemoved) && s.Backend() != nil {
+		log.Info("drained, and removed from the cluster; its folder can be deleted")
+		return nil
 	}
-	return group.Wait()
+	return err
 }
 
 // meetPeers catches settings that differ from the cluster's before they reach the disk or the log.
 func (s *server) meetPeers(ctx context.Context) error {
 	var probes errgroup.Group
-	for _, m := range s.cfg.Members {
-		if m.Name != s.cfg.Name {
-			p := s.cfg.newPeer(m)
-			s.peers[m.Name] = p
-			probes.Go(func() error { return p.probe(ctx, s.cfg.Settings) })
-		}
+	for _, p := range s.members.others() {
+		probes.Go(func() error { return p.probe(ctx, s.cfg.Settings) })
 	}
 	return probes.Wait()
 }
@@ -112,7 +110,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	port := &http.Server{
-		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port}),
+		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags}),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
@@ -140,12 +138,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, b.Log.Close()) }()
 
-	urls := map[string]string{}
-	for _, m := range cfg.Members {
-		urls[m.Name] = cfg.urlOf(m)
-	}
 	b.Store, err = store.Open(ctx, store.Config{
-		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: urls, Client: cfg.Port.Credentials.Client(),
+		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: s.members.urls(), Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, BarrierReads: cfg.BarrierReads, Logger: s.log,
 	})
@@ -158,28 +152,32 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Plan: b.Control.Plan, Saw: b.Control.Saw,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
 		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
-		Members: func() []string { return slices.Sorted(maps.Keys(urls)) }, Retention: cfg.Retention,
+		Members: s.members.voters, Retention: cfg.Retention,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Rules.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err
 	}
+	b.Keepers = keepers{s, b}
 	s.backend.Store(b)
 
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx) })
 	running.Go(func() { fitHeap(ctx) })
 	running.Go(func() { b.Ruler.Run(ctx) })
+	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
 	running.Go(func() { s.warmUp(ctx, b) })
 	return b.Store.Run(ctx)
 }
@@ -187,9 +185,10 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
 		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: append(store.Streams(s.cfg.Shards), control.Stream, ruler.Stream),
+		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnLayout: s.members.follow,
 		TLS: s.cfg.Port.Credentials.WithMembers(), ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
 	}
-	if len(s.peers) == 0 {
+	if s.cfg.alone() {
 		return shardlog.Open(ctx, cfg)
 	}
 	if cfg.Listen, err = logAddr(s.cfg.Listen); err != nil {

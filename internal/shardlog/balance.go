@@ -22,17 +22,10 @@ type Keepers interface {
 }
 
 // Balance moves copies to new members and off leaving ones, and removes those
-// that are empty. Every member runs it, and the leader of the metadata acts. It
-// returns ErrRemoved once this member is removed, and otherwise when ctx ends.
-func (l *Log) Balance(ctx context.Context, keepers Keepers) error {
+// that are empty, until ctx ends. Every member runs it, and the leader of the metadata acts.
+func (l *Log) Balance(ctx context.Context, keepers Keepers) {
 	var complained time.Time
-	for {
-		if err := l.pause(ctx, balanceInterval); err != nil {
-			return err
-		}
-		if l.Layout().HasRemoved(l.cfg.Name) {
-			return ErrRemoved
-		}
+	for l.pause(ctx, balanceInterval) == nil {
 		meta := metaNode(l.broker.running.Load())
 		if meta == nil || !meta.Leader() {
 			continue

@@ -49,6 +49,20 @@ func (l *Log) Replicas(stream string) (replicas []Replica) {
 	return replicas
 }
 
+// Progress is the share of a stream's entries that a member has.
+func (l *Log) Progress(stream, member string) float64 {
+	var has, most uint64
+	for _, r := range l.Replicas(stream) {
+		if most = max(most, r.Entries); r.Member == member {
+			if r.Whole {
+				return 1
+			}
+			has = r.Entries
+		}
+	}
+	return float64(has) / float64(max(1, most))
+}
+
 // tallies returns those that are still believed, by member.
 func (l *Log) tallies() (fresh []tally) {
 	l.census.mu.Lock()

@@ -32,7 +32,7 @@ var (
 	ErrTrimmed = errors.New("the entry was trimmed from the log; start from a newer checkpoint")
 	// ErrClosed is returned by calls that were made or still waiting after Close.
 	ErrClosed = errors.New("the log is closed")
-	// ErrRemoved is returned by Open and Balance once the cluster has removed this member.
+	// ErrRemoved is returned by Open once the cluster has removed this member.
 	ErrRemoved = guard.ErrRemoved
 )
 

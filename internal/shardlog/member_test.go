@@ -46,7 +46,7 @@ func runMember(settings string) error {
 		return fmt.Errorf("%s cannot open: %w", cfg.Name, err)
 	}
 	cfg.Logger.Info("open")
-	go func() { cfg.Logger.Info("no longer balancing", "err", l.Balance(context.Background(), noKeepers{})) }()
+	go l.Balance(context.Background(), noKeepers{})
 	ln, err := net.Listen("unix", socketPath(cfg))
 	if err != nil {
 		return err

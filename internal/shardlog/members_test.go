@@ -186,7 +186,7 @@ func (c *cluster) awaitSettled(members ...*process) layout.Layout {
 	for _, p := range members {
 		await(c.t, p.cfg.Name+" sees the cluster settled", func() bool {
 			s = Survey{}
-			if p.call("Survey", Request{}, &s) != nil || s.Layout.Pending() || s.Voters != len(members) || !slices.Equal(c.named(s.Layout.Voters()...), members) {
+			if p.call("Survey", Request{}, &s) != nil || s.Layout.Due() > 0 || s.Voters != len(members) || !slices.Equal(c.named(s.Layout.Voters()...), members) {
 				return false
 			}
 			return !slices.ContainsFunc(s.Layout.Streams, func(stream layout.Stream) bool {

@@ -62,9 +62,14 @@ func (c *Cluster) Resume() {
 		c.Manifest, err = cluster.ReadManifest(c.Dir)
 		return err
 	})
+	c.Use(c.Query)
+}
+
+// Use makes these the URLs of the servers, for a cluster whose members have changed.
+func (c *Cluster) Use(urls []string) {
 	admin, err := access.Load(c.FolderOf(access.ForRole(access.Admin)))
 	Must(c.t, err)
-	c.servers = nil
+	c.Query, c.servers = urls, nil
 	for _, url := range c.Query {
 		c.servers = append(c.servers, client.New(url, admin))
 	}

@@ -29,15 +29,6 @@ func (l *Layout) Plan(h Health) {
 	}
 }
 
-// Pending says whether a move is under way, or would be due if all were well.
-func (l Layout) Pending() bool {
-	well := Health{Up: l.Names(), Whole: map[string][]string{}}
-	for _, s := range l.Streams {
-		well.Whole[s.Name] = s.Holders
-	}
-	return slices.ContainsFunc(l.Streams, Stream.Moving) || len(l.candidates(well)) > 0
-}
-
 // candidates lists the moves that empty a leaving member or even out two others.
 func (l Layout) candidates(h Health) (moves []Move) {
 	load, busy := l.load(), 0

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/api"
+	"vouch/internal/client"
+	"vouch/internal/pause"
+	"vouch/internal/render"
+)
+
+const (
+	waitPoll = 250 * time.Millisecond
+	// settledFor outlasts the time that a server takes to notice that another has stopped.
+	settledFor = 2 * time.Second
+)
+
+func drainCommand() *cobra.Command {
+	return leaveCommand(client.Client.Drain, &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move everything off a server, and then remove it",
+		Long: `The server goes on serving until others hold its shards, and then stops by itself. Its name cannot
+be used again. The cluster carries on with it even if this command is interrupted.`,
+		Example: "  vouch drain server-3 --wait 1h",
+	})
+}
+
+func removeCommand() *cobra.Command {
+	return leaveCommand(client.Client.Remove, &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Forget a server that is gone for good, and restore its copies elsewhere",
+		Long: `Three servers must be left, so in a cluster of three join the new one first. A server that has only
+lost its disk needs none of this: start it again with an empty folder.`,
+		Example: "  vouch remove server-1 --wait 1h",
+	})
+}
+
+func leaveCommand(leave func(client.Client, context.Context, string) error, cmd *cobra.Command) *cobra.Command {
+	cmd.Args = arguments(1, 1)
+	r := newRemote(cmd)
+	var wait time.Duration
+	durationVar(cmd.Flags(), &wait, "wait", "wait up to this long until it is removed, and fail if it is not")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, name := cmd.Context(), args[0]
+		status, err := r.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if err := leave(r.Client, ctx, name); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(status.Servers, func(s api.ServerStatus) bool { return s.Name != name && s.State == api.Ready }); i >= 0 && status.Self == name {
+			r.URL = status.Servers[i].URL // The one that was asked is about to stop.
+		}
+		if wait > 0 {
+			err = await(cmd, r, wait, 0, func(s api.Status) string {
+				if slices.ContainsFunc(s.Servers, func(s api.ServerStatus) bool { return s.Name == name }) {
+					return name + " is still a member"
+				}
+				return ""
+			})
+		}
+		if err == nil {
+			status, err = r.Status(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return show(cmd, r, status, render.Status)
+	}
+	return cmd
+}
+
+// await returns once nothing has been amiss for a while. It tells a person of each change.
+func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, amiss func(api.Status) string) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), limit+steady+waitPoll)
+	defer cancel()
+	told, lastAmiss := "", time.Now()
+	for {
+		why := ask(ctx, r, amiss)
+		if why == "" && time.Since(lastAmiss) >= steady {
+			return nil
+		}
+		if why != "" && ctx.Err() == nil {
+			if lastAmiss = time.Now(); why != told {
+				cmd.PrintErrf("Waiting: %s.\n", why)
+			}
+			told = why
+		}
+		if !pause.For(ctx, waitPoll) {
+			return fmt.Errorf("gave up waiting: %s", told)
+		}
+	}
+}
+
+func ask(ctx context.Context, r *remote, amiss func(api.Status) string) string {
+	status, err := r.Status(ctx)
+	switch {
+	case err != nil:
+		return r.URL + " does not answer"
+	case status.Placement == nil:
+		return status.Self + " is starting"
+	}
+	why := amiss(status)
+	if due := status.Placement.MovesDue; why != "" && due > 0 {
+		why += ", with " + render.Count(due, "move") + " to go"
+	}
+	return why
+}

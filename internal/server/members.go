@@ -1,0 +1,138 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/api"
+	"vouch/internal/shardlog"
+	"vouch/internal/shardlog/layout"
+)
+
+// members is the cluster's servers: at first those of --members, and then those of the log's layout.
+type members struct {
+	cfg     Config
+	changed chan struct{} // has room for one
+
+	mu      sync.Mutex // guards the rest, whose slices are replaced and never modified
+	list    []layout.Member
+	peers   []*peer
+	removed bool // this server is no longer among them
+}
+
+func newMembers(cfg Config) *members {
+	m := &members{cfg: cfg, changed: make(chan struct{}, 1)}
+	var given layout.Layout
+	for _, member := range cfg.Members {
+		given.Members = append(given.Members, layout.Member{Name: member.Name})
+	}
+	if cfg.Joined != nil {
+		given = *cfg.Joined
+	}
+	m.follow(given)
+	return m
+}
+
+// follow takes the members of a layout.
+func (m *members) follow(in layout.Layout) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var peers []*peer
+	for _, member := range in.Members {
+		if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.Name == member.Name }); i >= 0 {
+			peers = append(peers, m.peers[i])
+		} else if member.Name != m.cfg.Name {
+			peers = append(peers, m.cfg.newPeer(m.cfg.memberOf(member)))
+		}
+	}
+	m.list, m.peers, m.removed = in.Members, peers, in.HasRemoved(m.cfg.Name)
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (m *members) all() []layout.Member {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.list
+}
+
+func (m *members) others() []*peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.peers
+}
+
+func (m *members) isRemoved() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.removed
+}
+
+// peer returns nil for this server, and for one that is no member.
+func (m *members) peer(name string) *peer {
+	for _, p := range m.others() {
+		if p.Name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+// urls gives each member's base URL by name, this server's included.
+func (m *members) urls() map[string]string {
+	urls := map[string]string{}
+	for _, member := range m.all() {
+		urls[member.Name] = m.cfg.urlOf(m.cfg.memberOf(member))
+	}
+	return urls
+}
+
+// voters names the members that have finished joining.
+func (m *members) voters() []string { return layout.Layout{Members: m.all()}.Voters() }
+
+// watchMembers keeps one goroutine probing each peer. It ends with ctx, or with this server's membership.
+func (s *server) watchMembers(ctx context.Context) error {
+	probing, ctx := errgroup.WithContext(ctx)
+	stops := map[*peer]context.CancelFunc{}
+	for {
+		select {
+		case <-ctx.Done():
+			return probing.Wait()
+		case <-s.members.changed:
+		}
+		peers := s.members.others()
+		for p, stop := range stops {
+			if !slices.Contains(peers, p) {
+				stop()
+				delete(stops, p)
+			}
+		}
+		for _, p := range peers {
+			if stops[p] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				stops[p] = stop
+				probing.Go(func() error { return s.watch(ctx, p) })
+			}
+		}
+		if s.members.isRemoved() {
+			probing.Go(func() error { return shardlog.ErrRemoved })
+		}
+	}
+}
+
+// keepers tells the log's rebalancer how far the stores are.
+type keepers struct {
+	server  *server
+	backend *api.Backend
+}
+
+// Ready implements shardlog.Keepers.
+func (k keepers) Ready(_, member string) bool { return k.server.stateOf(member) == api.Ready }
+
+// Busy implements shardlog.Keepers.
+func (k keepers) Busy(string) bool { return false }

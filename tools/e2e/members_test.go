@@ -1,0 +1,236 @@
+package e2e_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"vouch/internal/access"
+	"vouch/internal/api"
+	"vouch/internal/client"
+	"vouch/internal/pause"
+	"vouch/tools/harness"
+)
+
+const waitFlag = "--wait=3m"
+
+// changing is a cluster whose members change while belts push and every server is asked.
+type changing struct {
+	*harness.Cluster
+	t       *testing.T
+	traffic *traffic
+	stop    func()
+	answers atomic.Int64
+}
+
+// underLoad asks on the ports of seven servers, whichever of them exist.
+func underLoad(t *testing.T, flags ...string) *changing {
+	c := &changing{Cluster: harness.Up(t, flags...), t: t}
+	c.traffic = newTraffic(t, c.Cluster)
+	_, err := c.Server(0).PutSet(t.Context(), "each", api.Set{Queries: []api.Declared{{Expr: eachBelt}}})
+	harness.Must(t, err)
+	stopPushing := c.traffic.run(t)
+	c.traffic.awaitMore(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var asking sync.WaitGroup
+	for i := range 7 {
+		server := client.New(harness.Address(c.Port+i), nil)
+		asking.Go(func() {
+			for n := 0; pause.For(ctx, 200*time.Millisecond); n++ {
+				if err := c.check(ctx, server, []string{"summary", "exact"}[n%2]); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	c.stop = func() { cancel(); asking.Wait(); stopPushing() }
+	t.Cleanup(c.stop)
+	return c
+}
+
+const eachBelt = "sum by (instance) (sum_over_time(parcels[30m]))"
+
+// check fails on an answer that lacks a sample acknowledged before it was asked for, or counts one twice.
+func (c *changing) check(ctx context.Context, server client.Client, source string) error {
+	var before []int64
+	for _, b := range c.traffic.belts {
+		before = append(before, b.acked.Load())
+	}
+	reply, err := server.Query(ctx, url.Values{"query": {eachBelt}, "source": {source}, "min_coverage": {"0"}})
+	if err != nil || reply.Err() != nil {
+		return nil // A refusal costs time, and is no wrong answer.
+	}
+	sums := map[string]float64{}
+	for _, s := range reply.Data.Series {
+		sums[string(s.Metric["instance"])] = float64(s.Values[0].Value)
+	}
+	for i, b := range c.traffic.belts {
+		n := int64(math.Sqrt(2 * sums[b.name]))
+		if float64(n*(n+1)/2) != sums[b.name] || n < before[i] || n > b.acked.Load()+1 {
+			return fmt.Errorf("%s: %s had %d samples acknowledged before and %d after this answer: %s", server.URL, b.name, before[i], b.acked.Load(), reply.JSON)
+		}
+	}
+	c.answers.Add(1)
+	return nil
+}
+
+// finish waits until the cluster has settled on these servers, and audits each of them.
+func (c *changing) finish(servers ...int) {
+	c.t.Helper()
+	succeeds(c.t, c.Cluster, []string{"status", waitFlag}, "safe to stop any one server")
+	var want, got []string
+	for _, i := range servers {
+		want = append(want, "http://"+harness.Address(c.Port+i))
+	}
+	status, shards := c.status(), []int{}
+	for i, s := range status.Servers {
+		held := slices.DeleteFunc(status.Placement.Servers[i].Streams, func(s string) bool { return !strings.HasPrefix(s, "shard-") })
+		got, shards = append(got, s.URL), append(shards, len(held))
+	}
+	if !slices.Equal(got, want) || slices.Max(shards) > slices.Min(shards)+1 {
+		c.t.Fatalf("the servers are %v with %v shards, want %v with even shares", got, shards, want)
+	}
+	c.traffic.awaitMore(c.t)
+	c.stop()
+	if c.t.Logf("%d answers were checked", c.answers.Load()); c.answers.Load() < 20 {
+		c.t.Error("that is too few to show anything")
+	}
+	c.Use(want)
+	c.traffic.auditAll(c.t)
+}
+
+func (c *changing) status() api.Status {
+	c.t.Helper()
+	status, err := c.Server(0).Status(c.t.Context())
+	harness.Must(c.t, err)
+	return status
+}
+
+// awaitMove returns once a shard is on its way.
+func (c *changing) awaitMove() {
+	c.t.Helper()
+	harness.Eventually(c.t, func() error {
+		if !slices.ContainsFunc(c.status().Placement.Moves, func(m api.Move) bool { return strings.HasPrefix(m.Stream, "shard-") }) {
+			return errors.New("no shard is moving")
+		}
+		return nil
+	})
+}
+
+func joinArgv(t *testing.T, c *harness.Cluster, i int) []string {
+	return []string{
+		harness.Vouch(), "server", "--dir", t.TempDir(), "--name", fmt.Sprint("server-", i),
+		"--listen", harness.Address(c.Port + i), "--join", harness.Address(c.Port),
+	}
+}
+
+func fails(t *testing.T, c *harness.Cluster, args []string, parts ...string) {
+	t.Helper()
+	output, err := c.Vouch(args...)
+	if err == nil {
+		t.Fatalf("vouch %q succeeded:\n%s", args, output)
+	}
+	harness.Must(t, lacks(output, parts...))
+}
+
+func TestAServerJoinsAndAnotherIsDrainedThoughBothAreKilledInMidMove(t *testing.T) {
+	t.Parallel()
+	c := underLoad(t, "--shards=6")
+	fails(t, c.Cluster, []string{"drain", "server-1"}, "join another first")
+
+	argv := joinArgv(t, c.Cluster, 3)
+	joiner := harness.Start(t, argv...)
+	c.awaitMove()
+	joiner.Stop(syscall.SIGKILL)
+	c.traffic.awaitMore(t)
+	harness.Start(t, argv...)
+	succeeds(t, c.Cluster, []string{"status", waitFlag}, "server-3")
+
+	fails(t, c.Cluster, []string{"remove", "server-1"}, "server-1 is running")
+	succeeds(t, c.Cluster, []string{"drain", "server-1"}, "leaving")
+	c.awaitMove()
+	c.Kill("server-1")
+	c.traffic.awaitMore(t)
+	drained := harness.Start(t, c.Process("server-1").Argv...)
+	succeeds(t, c.Cluster, []string{"drain", "server-1", waitFlag})
+	harness.Eventually(t, func() error {
+		if drained.Running() {
+			return errors.New("the drained server is still running")
+		}
+		return lacks(drained.Output(), "removed from the cluster")
+	})
+	c.finish(0, 2, 3)
+}
+
+func TestADeadServerIsReplacedThoughAnotherIsKilledInMidMove(t *testing.T) {
+	t.Parallel()
+	c := underLoad(t, "--shards=6")
+	c.Kill("server-2")
+	c.traffic.awaitMore(t)
+	fails(t, c.Cluster, []string{"status", "--wait=1s"}, "server-2 is unreachable")
+	harness.Eventually(t, func() error {
+		if s := c.status().Placement.Servers[1]; s.SafeToStop {
+			return errors.New("with one of three dead, it is said to be safe to stop another")
+		}
+		return nil
+	})
+
+	harness.Start(t, joinArgv(t, c.Cluster, 3)...)
+	c.awaitMove()
+	succeeds(t, c.Cluster, []string{"remove", "server-2"})
+	c.Kill("server-1")
+	c.Restart("server-1")
+	c.finish(0, 1, 3)
+
+	output, err := harness.Run(t, c.Process("server-2").Argv...)
+	if err == nil {
+		t.Error("a removed server came back without complaint")
+	}
+	harness.Must(t, lacks(output, "removed from the cluster"))
+}
+
+func TestSixServersAreRestartedOneAtATime(t *testing.T) {
+	t.Parallel()
+	c := underLoad(t, "--nodes=6", "--shards=4")
+	for i := range 6 {
+		succeeds(t, c.Cluster, []string{"status", waitFlag}, "safe to stop any one server")
+		name := fmt.Sprint("server-", i)
+		c.Kill(name)
+		c.traffic.awaitMore(t)
+		c.Restart(name)
+	}
+	c.finish(0, 1, 2, 3, 4, 5)
+}
+
+func TestOnlyAServersCredentialsCanJoinASecureCluster(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--secure", "--gateways=0", "--shards=2")
+	holder := access.ForServer("server-3", "127.0.0.1")
+	_, err := access.Issue(c.Credentials, holder)
+	harness.Must(t, err)
+	admin := c.FolderOf(access.ForRole(access.Admin))
+	credentials, err := access.Load(admin)
+	harness.Must(t, err)
+	resp, err := credentials.Client().Post(c.Query[0]+api.JoinPath, "application/json", strings.NewReader(`{"name":"x","log_addr":"127.0.0.1:1"}`))
+	harness.Must(t, err)
+	if resp.Body.Close(); resp.StatusCode != 403 {
+		t.Errorf("an administrator's token got %s from joining", resp.Status)
+	}
+
+	harness.Start(t, append(joinArgv(t, c, 3), "--credentials", filepath.Join(c.Credentials, holder.Folder))...)
+	harness.Eventually(t, func() error {
+		output, _ := c.Vouch("status", "--credentials", admin)
+		return lacks(output, "https://"+harness.Address(c.Port+3), "safe to stop any one server")
+	})
+}
