@@ -28,7 +28,7 @@ type outcome struct {
 }
 
 // ask returns the first whole reply from any of the shard's holders.
-func (c *Client) ask(ctx context.Context, op operation, req request) (*reply, error) {
+func (c *Client) ask(ctx context.Context, op operation, req request, room *room) (*reply, error) {
 	req.Claim = exact.ClaimOf(ctx)
 	body, _ := json.Marshal(req) // Plain values cannot fail.
 	holders := c.Holders(req.Shard)
@@ -49,7 +49,7 @@ func (c *Client) ask(ctx context.Context, op operation, req request) (*reply, er
 		if idle := asked == len(failed); asked < len(holders) && (idle || silence >= suspectTicks) {
 			url := holders[asked] + PathPrefix + string(op)
 			calls.Go(func() {
-				r, err := c.post(ctx, url, body, heard)
+				r, err := c.post(ctx, url, body, room, heard)
 				outcomes <- outcome{r, err}
 			})
 			asked, silence = asked+1, 0
@@ -63,7 +63,7 @@ func (c *Client) ask(ctx context.Context, op operation, req request) (*reply, er
 			} else if o.err == nil || failed.add(o.err) {
 				return o.reply, o.err
 			}
-			silence = max(silence, suspectTicks) // Any that is still being asked has been silent already.
+			silence = max(silence, suspectTicks) // Its place goes to the next at once.
 		case <-heard:
 			silence = 0
 		case <-ticks.C:
@@ -75,7 +75,7 @@ func (c *Client) ask(ctx context.Context, op operation, req request) (*reply, er
 }
 
 // post asks one holder, and signals whenever bytes come from it.
-func (c *Client) post(ctx context.Context, url string, body []byte, heard chan<- struct{}) (*reply, error) {
+func (c *Client) post(ctx context.Context, url string, body []byte, room *room, heard chan<- struct{}) (*reply, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -89,7 +89,7 @@ func (c *Client) post(ctx context.Context, url string, body []byte, heard chan<-
 	if resp.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s said %s", req.URL.Host, resp.Status)
 	}
-	r, err := readReply(listener{resp.Body, heard}, body)
+	r, err := readReply(listener{resp.Body, heard}, body, room)
 	if err == nil {
 		_, _ = resp.Body.Read(make([]byte, 1)) // A connection is only used again once its end was seen.
 	}

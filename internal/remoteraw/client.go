@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -20,6 +21,8 @@ type Client struct {
 	HTTP *http.Client
 	// Holders returns the base URLs of the servers that hold a shard, best first.
 	Holders func(shard int) []string
+
+	held atomic.Int64 // bytes, in all rooms
 }
 
 // At returns a shard's raw samples as they were at a position, up to and including a time. A
@@ -35,11 +38,13 @@ func (c *Client) Latest(shard int, position uint64) storage.Queryable {
 
 // Evaluate has one of a shard's holders evaluate an expression that has no holes.
 func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
-	text := e.Expr.String()
+	// The space keeps every node from position 0, where the engine puts a note that has no place.
+	text, room := " "+e.Expr.String(), &room{all: &c.held}
+	defer room.vacate()
 	r, err := c.ask(ctx, opEvaluate, request{
 		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense,
 		Grid: e.Grid, Lookback: e.Lookback, MaxSamples: e.MaxSamples,
-	})
+	}, room)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -59,7 +64,7 @@ func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (p
 
 func (c *Client) queryable(req request) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
-		q := &querier{client: c, base: req}
+		q := &querier{client: c, base: req, room: room{all: &c.held}}
 		q.base.From, q.base.To = mint, maxt
 		return q, nil
 	})
@@ -69,6 +74,7 @@ func (c *Client) queryable(req request) storage.Queryable {
 type querier struct {
 	client  *Client
 	base    request
+	room    room
 	selects sync.WaitGroup
 	cancels []context.CancelFunc
 }
@@ -88,7 +94,7 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	q.selects.Go(func() {
 		defer close(set.arrived)
 		var r *reply
-		if r, set.err = q.client.ask(ctx, op, req); set.err == nil {
+		if r, set.err = q.client.ask(ctx, op, req, &q.room); set.err == nil {
 			set.rest = r.series
 		}
 	})
@@ -108,7 +114,7 @@ func (q *querier) list(ctx context.Context, op operation, name string, hints *st
 	if req.Name, req.Matchers = []byte(name), encodeMatchers(matchers); hints != nil {
 		req.Limit = hints.Limit
 	}
-	r, err := q.client.ask(ctx, op, req)
+	r, err := q.client.ask(ctx, op, req, &q.room)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -121,6 +127,7 @@ func (q *querier) Close() error {
 		cancel()
 	}
 	q.selects.Wait()
+	q.room.vacate()
 	return nil
 }
 

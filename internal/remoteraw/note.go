@@ -3,6 +3,7 @@ package remoteraw
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -45,12 +46,8 @@ func (n *note) place(expr parser.Expr, sent string) {
 	if err != nil {
 		return
 	}
-	theirs, ours := starts(reparsed), starts(expr)
-	for i := range min(len(theirs), len(ours)) {
-		if theirs[i] == n.Start {
-			n.Start = ours[i]
-			return
-		}
+	if i, ours := slices.Index(starts(reparsed), n.Start), starts(expr); i >= 0 && i < len(ours) {
+		n.Start = ours[i]
 	}
 }
 

@@ -2,6 +2,7 @@ package remoteraw
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -18,12 +19,9 @@ const (
 	writeSize = 64 << 10
 	// writeTimeout is how long a frozen client can keep a holder's slot.
 	writeTimeout = 2 * time.Second
-	// maxReply bounds what a client holds of one reply, and frameOverhead is what it keeps beside each payload.
-	maxReply      = 128 << 20
+	// frameOverhead is about what a client keeps beside each payload.
 	frameOverhead = 64
 )
-
-const errTooLarge = promql.ErrTooManySamples("reading another server's raw samples")
 
 // A replyWriter sends frames, and beats in between.
 type replyWriter struct {
@@ -108,32 +106,28 @@ type reply struct {
 }
 
 // readReply returns a whole reply, or the holder's error, or its own.
-func readReply(body io.Reader, request []byte) (*reply, error) {
+func readReply(body io.Reader, request []byte, room *room) (*reply, error) {
 	var (
 		r       reply
 		sum     checksum
 		builder labels.ScratchBuilder
 	)
 	sum.add(request)
-	for buffered, size := bufio.NewReader(body), 0; size <= maxReply; {
+	for buffered := bufio.NewReader(body); ; {
 		k, payload, err := sum.readFrame(buffered)
 		if err == nil && k == kindEnd {
 			return &r, nil
-		} else if err == nil {
-			err = r.add(k, payload, &builder)
+		} else if err == nil && k != kindBeat {
+			err = cmp.Or(r.add(k, payload, &builder), room.take(len(payload)+frameOverhead))
 		}
 		if err != nil {
 			return nil, err
 		}
-		size += len(payload) + frameOverhead
 	}
-	return nil, errTooLarge
 }
 
 func (r *reply) add(k kind, payload []byte, builder *labels.ScratchBuilder) error {
 	switch k {
-	case kindBeat:
-		return nil
 	case kindSeries:
 		s, err := decodeSeries(payload, builder)
 		r.series = append(r.series, s)

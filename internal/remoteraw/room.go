@@ -1,0 +1,36 @@
+package remoteraw
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+)
+
+const (
+	// maxRoom bounds the replies to one querier or evaluation, and maxHeld those of a whole client.
+	maxRoom = 128 << 20
+	maxHeld = 1 << 30
+
+	errTooLarge = promql.ErrTooManySamples("reading another server's raw samples")
+)
+
+// A room accounts for the bytes of the replies that are in use together.
+type room struct {
+	own atomic.Int64
+	all *atomic.Int64
+}
+
+func (r *room) take(bytes int) error {
+	switch own, all := r.own.Add(int64(bytes)), r.all.Add(int64(bytes)); {
+	case own > maxRoom:
+		return errTooLarge
+	case all > maxHeld:
+		return certificate.Refuse(certificate.Overloaded,
+			"queries hold %d MiB of other servers' raw samples, which is the limit; retry shortly, or narrow this one", maxHeld>>20)
+	}
+	return nil
+}
+
+func (r *room) vacate() { r.all.Add(-r.own.Swap(0)) }
