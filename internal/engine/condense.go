@@ -33,13 +33,19 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 		v, notes, err := Eval(ctx, agg, g, in)
 		return ToMatrix(v), notes, err
 	}
-	operand, notes, err := Eval(ctx, agg.Expr, g, in)
+	operand, err := prepare(agg.Expr, g)
 	if err != nil {
 		return nil, nil, err
 	}
-	m := ToMatrix(operand)
+	ev := newEvaluation(ctx, in)
+	defer ev.close()
+	m, recycle, err := ev.matrix(operand, g)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer recycle()
 	if hasHistograms(m) {
-		return m, notes, nil
+		return copyPoints(slices.Clone(m)), ev.annotations, nil // The engine takes back whatever m then holds.
 	}
 	var condensed promql.Matrix
 	block := make([]summary.State, min(g.Len(), blockSteps))
@@ -50,7 +56,7 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(headcount, "1").Labels(), Floats: e.others})
 		}
 	}
-	return condensed, notes, nil
+	return condensed, ev.annotations, nil
 }
 
 // Conclude returns the aggregation that finishes agg from what Condense gave.

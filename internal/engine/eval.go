@@ -1,4 +1,4 @@
-// Package engine is Prometheus's PromQL parser and engine, with two additions.
+// Package engine is Prometheus's PromQL parser and engine, with three additions.
 //
 // A hole is a node that stands for a vector computed elsewhere, which lets the stock engine finish
 // a query whose lower parts came from summaries.
@@ -6,6 +6,8 @@
 // Every sum and avg operator is computed from an exact sum of its operand's floats, so its result
 // does not depend on their order, and agrees bit for bit with one merged from summaries. The stock
 // engine evaluates the operand, this package adds it up, and the result goes back in as a hole.
+//
+// A scan evaluates a query's leaves over floats, with Prometheus's functions but less copying.
 //
 // As in a default Prometheus, metric names are dropped at once, not at the end of the query, and
 // start timestamps are not used.
@@ -56,8 +58,8 @@ func Eval(ctx context.Context, expr parser.Expr, g Grid, in Input) (parser.Value
 	if t := expr.Type(); g.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return nil, nil, fmt.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(t))
 	}
-	in.MaxSamples = cmp.Or(in.MaxSamples, defaultMaxSamples)
-	ev := evaluation{ctx: ctx, in: in}
+	ev := newEvaluation(ctx, in)
+	defer ev.close()
 	v, err := ev.value(expr, g)
 	return v, ev.annotations, err
 }
@@ -67,8 +69,20 @@ type evaluation struct {
 	ctx         context.Context
 	in          Input
 	annotations annotations.Annotations
-	held        int // samples in sums that wait for the expression around them
-	infoDepth   int // how many calls of info() enclose the current node
+	held        int      // samples in sums that wait for the expression around them
+	infoDepth   int      // how many calls of info() enclose the current node
+	borrowed    []func() // give back the memory of the holes that it has filled
+}
+
+func newEvaluation(ctx context.Context, in Input) evaluation {
+	in.MaxSamples = cmp.Or(in.MaxSamples, defaultMaxSamples)
+	return evaluation{ctx: ctx, in: in}
+}
+
+func (ev *evaluation) close() {
+	for _, recycle := range ev.borrowed {
+		recycle()
+	}
 }
 
 func (ev *evaluation) value(expr parser.Expr, g Grid) (parser.Value, error) {
@@ -90,7 +104,13 @@ func (ev *evaluation) value(expr parser.Expr, g Grid) (parser.Value, error) {
 		}
 		return result(m, g), nil
 	}
-	if err := ev.substitute(&expr, g); err != nil {
+	if m, recycle, err := ev.scan(expr, g); err != nil {
+		return nil, err
+	} else if m != nil {
+		defer recycle()
+		return result(copyPoints(m), g), nil
+	}
+	if err := ev.substituteWithin(expr, g); err != nil {
 		return nil, err
 	}
 	v, _, err := ev.run(expr, g)
@@ -108,7 +128,10 @@ func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle
 		m, err = ev.sum(agg, g)
 		return m, func() {}, err
 	}
-	if err := ev.substitute(&expr, g); err != nil {
+	if m, recycle, err = ev.scan(expr, g); m != nil || err != nil {
+		return m, recycle, err
+	}
+	if err := ev.substituteWithin(expr, g); err != nil {
 		return nil, nil, err
 	}
 	v, recycle, err := ev.run(expr, g)
@@ -116,8 +139,8 @@ func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle
 }
 
 // substitute makes a prepared expression ready for the stock engine: it fills the holes, and turns
-// each sum and avg into one.
-func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
+// each sum, avg and scan into one.
+func (ev *evaluation) substitute(expr *parser.Expr, g Grid) error {
 	if hole := asHole(*expr); hole != nil {
 		m, err := ev.hole(hole, g)
 		fill(hole, m, g)
@@ -130,31 +153,64 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) (err error) {
 		}
 		position := (*expr).PositionRange()
 		m, err := ev.sum(agg, g)
-		if ev.held += m.TotalSamples(); err == nil && ev.held > ev.in.MaxSamples {
-			return promql.ErrTooManySamples("query execution")
-		}
 		*expr = standIn(ref.hole(m, g), position)
-		return err
+		return cmp.Or(err, ev.hold(m))
 	}
-	if agg, ok := (*expr).(*parser.AggregateExpr); ok && dependsOnOrder(agg.Op) && ev.infoDepth == 0 {
-		return ev.lineUp(agg, g)
+	if ev.infoDepth == 0 {
+		if m, recycle, err := ev.scan(*expr, g); err != nil {
+			return err
+		} else if m != nil {
+			ev.borrowed = append(ev.borrowed, recycle)
+			*expr = standIn(filled(m, g), (*expr).PositionRange())
+			return ev.hold(m)
+		}
 	}
-	if isInfo(*expr) {
-		ev.infoDepth++
-		defer func() { ev.infoDepth-- }()
+	return ev.substituteWithin(*expr, g)
+}
+
+func (ev *evaluation) hold(m promql.Matrix) error {
+	if ev.held += m.TotalSamples(); ev.held > ev.in.MaxSamples {
+		return promql.ErrTooManySamples("query execution")
 	}
-	switch n := (*expr).(type) {
+	return nil
+}
+
+// substituteWithin is substitute for the operands of an expression that the stock engine evaluates.
+func (ev *evaluation) substituteWithin(expr parser.Expr, g Grid) (err error) {
+	switch n := Unwrap(expr).(type) {
+	case *parser.MatrixSelector:
+		return nil
+	case *parser.AggregateExpr:
+		if dependsOnOrder(n.Op) && ev.infoDepth == 0 {
+			return ev.lineUp(n, g)
+		}
+	case *parser.Call:
+		if isInfo(n) {
+			ev.infoDepth++
+			defer func() { ev.infoDepth-- }()
+		} else if readsItsSelector(n) {
+			return nil
+		}
 	case *parser.SubqueryExpr:
 		g = SubqueryGrid(g, n)
 	case *parser.StepInvariantExpr:
 		g.End = min(g.End, g.Start) // The engine evaluates the first step and copies it to the rest.
 	}
-	EachChild(*expr, func(child *parser.Expr) {
+	EachChild(Unwrap(expr), func(child *parser.Expr) {
 		if err == nil {
 			err = ev.substitute(child, g)
 		}
 	})
 	return err
+}
+
+// readsItsSelector reports whether a call takes more from a selector of raw samples than its values.
+func readsItsSelector(call *parser.Call) bool {
+	if name := call.Func.Name; name != "timestamp" && name != "start_timestamp" && name != "absent" {
+		return false
+	}
+	selector, ok := Unwrap(call.Args[0]).(*parser.VectorSelector)
+	return ok && !isHole(selector.LabelMatchers)
 }
 
 // dependsOnOrder is true of topk and bottomk, whose ties go to the first, and of a variance's last bits.
@@ -166,16 +222,15 @@ func dependsOnOrder(op parser.ItemType) bool {
 // out alike on every server. Shorter labels come first, so that host-9 precedes host-10.
 func (ev *evaluation) lineUp(agg *parser.AggregateExpr, g Grid) error {
 	position := agg.Expr.PositionRange()
-	m, _, err := ev.matrix(agg.Expr, g)
+	m, recycle, err := ev.matrix(agg.Expr, g)
 	if err != nil {
 		return err
 	}
+	ev.borrowed = append(ev.borrowed, recycle)
 	slices.SortFunc(m, func(a, b promql.Series) int {
 		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
 	})
-	hole := Hole("")
-	fill(hole, m, g)
-	if agg.Expr = standIn(hole, position); agg.Param == nil {
+	if agg.Expr = standIn(filled(m, g), position); agg.Param == nil {
 		return nil
 	}
 	return ev.substitute(&agg.Param, g)

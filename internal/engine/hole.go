@@ -33,6 +33,13 @@ func fill(hole *parser.VectorSelector, m promql.Matrix, g Grid) {
 	}
 }
 
+// filled returns a hole that yields m.
+func filled(m promql.Matrix, g Grid) *parser.VectorSelector {
+	hole := Hole("")
+	fill(hole, m, g)
+	return hole
+}
+
 // markGaps returns the floats of s with a stale marker at the first step of each gap, which keeps
 // the engine from looking back.
 func markGaps(s promql.Series, g Grid) []promql.FPoint {

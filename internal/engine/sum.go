@@ -36,9 +36,8 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 		}
 	}
 	if hasHistograms(operand) {
-		hole := Hole("")
-		fill(hole, slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(headcount) }), g)
-		agg.Expr = standIn(hole, position)
+		members := slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(headcount) })
+		agg.Expr = standIn(filled(members, g), position)
 		return ev.withHistograms(agg, sums, groups, g)
 	}
 	return sums, nil
