@@ -3,107 +3,142 @@ package rawstore
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
+	"syscall"
+
+	"vouch/internal/rawstore/catalog"
 )
 
-// Names within a shard's folder, a checkpoint, and the TSDB's folder.
+// Names within a shard's folder.
 const (
-	liveDir          = "live"
-	draftDir         = "draft"
-	damagedDir       = "damaged"
-	checkpointPrefix = "checkpoint-"
+	manifestFile  = "manifest"
+	draftFile     = "draft"
+	segmentPrefix = "segment-"
+	damagedDir    = "damaged"
 
-	manifestFile = "manifest"
-
-	walDir = "wal"
-	wblDir = "wbl" // the out-of-order samples' log
+	firstFormatPrefix = "checkpoint-"
 )
 
-// generations lists the numbers of the checkpoints in a shard's folder, oldest first. There are
-// two only for a moment, or after a crash in that moment.
-func generations(dir string) ([]uint64, error) {
+// listSegments returns their paths.
+func listSegments(dir string) (paths []string, _ error) {
 	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var all []uint64
 	for _, e := range entries {
-		digits, ok := strings.CutPrefix(e.Name(), checkpointPrefix)
-		if n, err := strconv.ParseUint(digits, 10, 64); ok && err == nil {
-			all = append(all, n)
+		if strings.HasPrefix(e.Name(), segmentPrefix) {
+			paths = append(paths, filepath.Join(dir, e.Name()))
 		}
 	}
-	slices.Sort(all)
-	return all, nil
+	return paths, err
 }
 
-func generationDir(dir string, n uint64) string {
-	return filepath.Join(dir, fmt.Sprint(checkpointPrefix, n))
-}
-
-// commitDraft makes the draft, whose files are synced, the shard's only checkpoint.
-func commitDraft(dir string, manifest []byte) (string, error) {
-	draft := filepath.Join(dir, draftDir)
-	if err := os.WriteFile(filepath.Join(draft, manifestFile), manifest, 0o666); err != nil {
-		return "", err
+// prepare gives a new folder an empty checkpoint, so that segments without a manifest mean damage.
+func prepare(dir, producerLabel string) error {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
 	}
-	if err := syncPaths(filepath.Join(draft, manifestFile), draft); err != nil {
-		return "", err
-	}
-	older, err := generations(dir)
+	entries, err := os.ReadDir(dir)
 	if err != nil {
-		return "", err
+		return err
 	}
-	newest := generationDir(dir, slices.Max(append(older, 0))+1)
-	if err := os.Rename(draft, newest); err != nil {
-		return "", err
+	has := func(prefix string) bool {
+		return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return strings.HasPrefix(e.Name(), prefix) })
+	}
+	if has(manifestFile) || has(segmentPrefix) {
+		return nil
+	} else if has(firstFormatPrefix) {
+		return wrongVersion("vouch checkpoint 1")
+	}
+	none, _ := catalog.New(producerLabel).Snapshot(0)
+	return manifest{Horizon: math.MinInt64}.commit(dir, none)
+}
+
+func loadManifest(dir string) (m manifest, encoded []byte, err error) {
+	if encoded, err = os.ReadFile(filepath.Join(dir, manifestFile)); err != nil {
+		return m, nil, asDamage(err)
+	}
+	m, err = decodeManifest(encoded)
+	return m, encoded, err
+}
+
+// asDamage tells a lost or unreadable file from a passing trouble, such as too many open files.
+func asDamage(err error) error {
+	for _, harm := range []error{fs.ErrNotExist, syscall.EIO, io.EOF, catalog.ErrMalformed} {
+		if errors.Is(err, harm) {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	return err
+}
+
+// commitManifest makes a manifest, whose files are synced, the shard's checkpoint.
+func commitManifest(dir string, encoded []byte) error {
+	if err := syncDirs(dir); err != nil { // The files' names must last if the manifest does.
+		return err
+	}
+	if err := replace(filepath.Join(dir, manifestFile), func(w io.Writer) error {
+		_, err := w.Write(encoded)
+		return err
+	}); err != nil {
+		return err
 	}
 	// The folders above may be new too.
-	if err := syncPaths(dir, filepath.Dir(dir), filepath.Dir(filepath.Dir(dir))); err != nil {
-		return "", err
-	}
-	return newest, removeGenerations(dir, older)
+	return syncDirs(dir, filepath.Dir(dir), filepath.Dir(filepath.Dir(dir)))
 }
 
-func removeGenerations(dir string, all []uint64) error {
-	for _, n := range all {
-		if err := os.RemoveAll(generationDir(dir, n)); err != nil {
+// replace gives a file new contents, whole and synced, or leaves it as it was.
+func replace(path string, write func(io.Writer) error) error {
+	draft, err := os.Create(filepath.Join(filepath.Dir(path), draftFile))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	return os.Rename(draft.Name(), path)
+}
+
+// sweep deletes the segments that the manifest does not list.
+func sweep(dir string, listed []file) error {
+	paths, err := listSegments(dir)
+	for _, f := range listed {
+		paths = slices.DeleteFunc(paths, func(path string) bool { return path == f.in(dir) })
+	}
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	// Else a power cut could bring back an older manifest, without its files.
+	if err := syncDirs(dir); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
+}
+
+// setAside leaves a shard's folder without a checkpoint, and keeps its files for inspection.
+func setAside(dir string) error {
+	damaged := filepath.Join(dir, damagedDir)
+	segments, err := listSegments(dir)
+	if err = errors.Join(err, os.RemoveAll(damaged), os.Mkdir(damaged, 0o777)); err != nil {
+		return err
+	}
+	for _, path := range append(segments, filepath.Join(dir, manifestFile)) {
+		if err := os.Rename(path, filepath.Join(damaged, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-// setAside leaves a shard's folder without a checkpoint, and keeps the newest for inspection.
-func setAside(dir string) error {
-	all, err := generations(dir)
-	if err != nil || len(all) == 0 {
-		return err
-	}
-	damaged := filepath.Join(dir, damagedDir)
-	if err := errors.Join(os.RemoveAll(damaged), removeGenerations(dir, all[:len(all)-1])); err != nil {
-		return err
-	}
-	return os.Rename(generationDir(dir, all[len(all)-1]), damaged)
-}
-
-func makeEmpty(dir string) error {
-	if err := os.RemoveAll(dir); err != nil {
-		return err
-	}
-	return os.MkdirAll(dir, 0o777)
-}
-
-func syncPaths(paths ...string) error {
-	for _, path := range paths {
-		f, err := os.Open(path)
+func syncDirs(dirs ...string) error {
+	for _, dir := range dirs {
+		f, err := os.Open(dir)
 		if err != nil {
 			return err
 		}
@@ -112,32 +147,4 @@ func syncPaths(paths ...string) error {
 		}
 	}
 	return nil
-}
-
-func sameFile(a, b string) bool {
-	infoA, errA := os.Stat(a)
-	infoB, errB := os.Stat(b)
-	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
-}
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// A checksum is a CRC-32C that can carry on from an earlier value, as a log segment grows.
-type checksum uint32
-
-func (c *checksum) Write(p []byte) (int, error) {
-	*c = checksum(crc32.Update(uint32(*c), castagnoli, p))
-	return len(p), nil
-}
-
-// extendChecksum carries crc on over the bytes [from, to) of a file.
-func extendChecksum(crc uint32, path string, from, to int64) (uint32, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer f.Close()
-	sum := checksum(crc)
-	_, err = io.CopyN(&sum, io.NewSectionReader(f, from, to-from), to-from)
-	return uint32(sum), err
 }

@@ -6,28 +6,28 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 )
 
 // An Image is a checkpoint on its way to a peer. As a stream it is the manifest's length in four
 // bytes, the manifest, and each file in the manifest's order.
 type Image struct {
-	Position uint64 // zero if the shard has no checkpoint
+	Position uint64 // zero if the shard has saved nothing
 
-	checkpoint checkpoint
-	open       []*os.File // keeps the files while newer checkpoints replace this one
+	manifest []byte
+	files    []file
+	open     []*os.File // keeps the files while newer checkpoints replace this one
 }
 
-// OpenImage opens the newest checkpoint in a shard's folder, whether or not a DB is using it.
-// It may fail if a checkpoint is being replaced at that moment.
+// OpenImage opens the checkpoint in a shard's folder, whether or not a DB is using it.
+// It may fail if the checkpoint is being replaced at that moment.
 func OpenImage(dir string) (*Image, error) {
-	c, state, err := loadNewest(dir)
+	m, encoded, err := loadManifest(dir)
 	if err != nil {
 		return nil, err
 	}
-	image := &Image{Position: state.Position, checkpoint: c}
-	for _, f := range c.files {
-		opened, err := os.Open(f.in(c.dir))
+	image := &Image{Position: m.Position, manifest: encoded, files: m.Files}
+	for _, f := range m.Files {
+		opened, err := os.Open(f.in(dir))
 		if err != nil {
 			image.Close()
 			return nil, err
@@ -39,13 +39,12 @@ func OpenImage(dir string) (*Image, error) {
 
 // Send writes the image to w, once.
 func (m *Image) Send(w io.Writer) error {
-	manifest := m.checkpoint.manifest
-	if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(manifest))), manifest...)); err != nil {
+	if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(m.manifest))), m.manifest...)); err != nil {
 		return err
 	}
-	for i, f := range m.checkpoint.files {
+	for i, f := range m.files {
 		if _, err := io.CopyN(w, m.open[i], f.Size); err != nil {
-			return fmt.Errorf("cannot send %s: %w", f.Path, err)
+			return fmt.Errorf("cannot send %s: %w", m.open[i].Name(), err)
 		}
 	}
 	return nil
@@ -61,27 +60,31 @@ func (m *Image) Close() {
 // Install verifies an image and makes it the checkpoint in a shard's folder, which no DB may be
 // using. If it fails, the folder keeps the checkpoint that it had.
 func Install(dir string, image io.Reader) error {
-	draft := filepath.Join(dir, draftDir)
-	if err := makeEmpty(draft); err != nil {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
-	defer os.RemoveAll(draft)
+	err := install(dir, image)
+	if m, _, unreadable := loadManifest(dir); unreadable == nil {
+		err = errors.Join(err, sweep(dir, m.Files))
+	}
+	return err
+}
 
-	manifest, err := receiveManifest(image)
+func install(dir string, image io.Reader) error {
+	encoded, err := receiveManifest(image)
 	if err != nil {
 		return fmt.Errorf("cannot receive the manifest: %w", err)
 	}
-	files, _, err := decodeManifest(manifest)
+	m, err := decodeManifest(encoded)
 	if err != nil {
 		return err
 	}
-	for _, f := range files {
-		if err := receiveFile(image, f, f.in(draft)); err != nil {
-			return fmt.Errorf("cannot receive %s: %w", f.Path, err)
+	for _, f := range m.Files {
+		if err := replace(f.in(dir), func(w io.Writer) error { return f.copy(w, image) }); err != nil {
+			return fmt.Errorf("cannot receive %s: %w", f.in(dir), err)
 		}
 	}
-	_, err = commitDraft(dir, manifest)
-	return err
+	return commitManifest(dir, encoded)
 }
 
 func receiveManifest(r io.Reader) ([]byte, error) {
@@ -90,17 +93,4 @@ func receiveManifest(r io.Reader) ([]byte, error) {
 		return nil, err
 	}
 	return io.ReadAll(io.LimitReader(r, min(int64(size), maxManifestBytes)))
-}
-
-func receiveFile(r io.Reader, f file, path string) error {
-	out, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	var sum checksum
-	_, err = io.CopyN(io.MultiWriter(out, &sum), r, f.Size)
-	if err == nil && uint32(sum) != f.CRC {
-		err = fmt.Errorf("%w: wrong checksum", ErrDamaged)
-	}
-	return errors.Join(err, out.Sync(), out.Close())
 }

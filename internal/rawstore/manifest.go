@@ -2,86 +2,111 @@ package rawstore
 
 import (
 	"bytes"
-	"encoding/json"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"path/filepath"
-	"strings"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 )
 
-// A manifest is this line, then one zstd frame, whose checksum covers a line of JSON and the
-// owner's state after it.
-const manifestVersion = "vouch checkpoint 1\n"
+// A manifest's file is this line, a zstd frame of its gob and the owner's state, and a checksum of
+// both. The version covers the segments too. Every version must keep the line and the checksum, by
+// which another format is told from damage.
+const manifestVersion = "vouch checkpoint 2\n"
 
 const maxManifestBytes = 1 << 30
 
-type manifestHeader struct {
-	Position uint64 `json:"position"`
-	Files    []file `json:"files"`
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A manifest describes a checkpoint.
+type manifest struct {
+	Position uint64
+	Horizon  int64
+	Files    []file // oldest written first
+	Catalog  []byte
+
+	data []byte // the owner's
 }
 
-// A file is the first Size bytes of one of the TSDB's files. A log segment may have grown since.
+// A file holds a segment. Its ID is random, so the same name on a peer means the same contents.
 type file struct {
-	Path string `json:"path"` // within the TSDB's folder, with slashes
-	Size int64  `json:"size"`
-	CRC  uint32 `json:"crc32c"`
+	ID   uint64
+	Size int64
+	CRC  uint32
 }
 
-// in says where a checkpoint keeps the file. Its folder is flat, so that one fsync covers it.
 func (f file) in(dir string) string {
-	return filepath.Join(dir, strings.ReplaceAll(f.Path, "/", "+"))
+	return filepath.Join(dir, fmt.Sprintf("%s%016x", segmentPrefix, f.ID))
 }
 
-// isLog reports whether the file belongs to a write-ahead log, and not to a block.
-func (f file) isLog() bool {
-	return strings.HasPrefix(f.Path, walDir+"/") || strings.HasPrefix(f.Path, wblDir+"/")
-}
-
-func encodeManifest(files []file, state State) ([]byte, error) {
-	header, err := json.Marshal(manifestHeader{Position: state.Position, Files: files})
-	if err != nil {
-		return nil, err
+// copy passes the file's contents from r to w, and checks them.
+func (f file) copy(w io.Writer, r io.Reader) error {
+	sum := crc32.New(castagnoli)
+	_, err := io.CopyN(io.MultiWriter(w, sum), r, f.Size)
+	if err == nil && sum.Sum32() != f.CRC {
+		return fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	}
+	return err
+}
+
+func (m manifest) encode() ([]byte, error) {
 	out := bytes.NewBufferString(manifestVersion)
-	w, err := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	w, err := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
 	if err != nil {
 		return nil, err
 	}
-	for _, part := range [][]byte{header, {'\n'}, state.Data} {
-		if _, err := w.Write(part); err != nil {
-			return nil, err
-		}
-	}
-	if err := w.Close(); err != nil {
+	if err := gob.NewEncoder(w).Encode(m); err != nil {
 		return nil, err
 	}
-	return out.Bytes(), nil
+	_, err = w.Write(m.data)
+	if err = errors.Join(err, w.Close()); err != nil {
+		return nil, err
+	}
+	return seal(out.Bytes()), nil
 }
 
-func decodeManifest(encoded []byte) ([]file, State, error) {
-	frame, ok := bytes.CutPrefix(encoded, []byte(manifestVersion))
+func seal(body []byte) []byte {
+	return binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
+}
+
+func decodeManifest(encoded []byte) (m manifest, err error) {
+	end := len(encoded) - crc32.Size
+	if end < 0 || crc32.Checksum(encoded[:end], castagnoli) != binary.BigEndian.Uint32(encoded[end:]) {
+		return m, fmt.Errorf("%w: its manifest fails its checksum", ErrDamaged)
+	}
+	frame, ok := bytes.CutPrefix(encoded[:end], []byte(manifestVersion))
 	if !ok {
-		return nil, State{}, fmt.Errorf("%w: its manifest does not begin with %q", ErrDamaged, manifestVersion)
+		line, _, _ := bytes.Cut(encoded[:end], []byte{'\n'})
+		return m, wrongVersion(string(line))
 	}
 	r, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxManifestBytes))
 	if err != nil {
-		return nil, State{}, err
+		return m, err
 	}
 	defer r.Close()
 	plain, err := r.DecodeAll(frame, nil)
+	rest := bytes.NewBuffer(plain)
+	if err == nil {
+		err = gob.NewDecoder(rest).Decode(&m)
+	}
 	if err != nil {
-		return nil, State{}, fmt.Errorf("%w: manifest: %w", ErrDamaged, err)
+		return manifest{}, fmt.Errorf("%w: manifest: %w", ErrDamaged, err)
 	}
-	line, data, _ := bytes.Cut(plain, []byte{'\n'})
-	var header manifestHeader
-	if err := json.Unmarshal(line, &header); err != nil {
-		return nil, State{}, fmt.Errorf("%w: manifest: %w", ErrDamaged, err)
+	if slices.ContainsFunc(m.Files, func(f file) bool { return f.Size < 0 }) {
+		return manifest{}, fmt.Errorf("%w: its manifest lists a file of negative size", ErrDamaged)
 	}
-	for _, f := range header.Files {
-		if !filepath.IsLocal(f.Path) || f.Size < 0 {
-			return nil, State{}, fmt.Errorf("%w: its manifest lists %d bytes of %q", ErrDamaged, f.Size, f.Path)
-		}
+	if rest.Len() > 0 {
+		m.data = rest.Bytes()
 	}
-	return header.Files, State{Position: header.Position, Data: data}, nil
+	return m, nil
+}
+
+func wrongVersion(found string) error {
+	return fmt.Errorf("%w: its format is %.40q, and this one reads %q; run that version, or delete the shard's folder to fetch it from a peer",
+		ErrVersion, found, manifestVersion[:len(manifestVersion)-1])
 }

@@ -2,16 +2,18 @@ package rawstore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,9 +21,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-)
 
-const hour = int64(time.Hour / time.Millisecond)
+	"vouch/internal/rawstore/bundle"
+)
 
 // A point is a series and a time. Every third series holds histograms.
 type point struct {
@@ -42,7 +44,7 @@ type fixture struct {
 }
 
 func configFor(dir string) Config {
-	return Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}
+	return Config{Dir: dir, ProducerLabel: "instance"}
 }
 
 func start(t *testing.T) *fixture {
@@ -53,8 +55,8 @@ func start(t *testing.T) *fixture {
 }
 
 func (f *fixture) must(err error) {
-	f.Helper()
 	if err != nil {
+		f.Helper()
 		f.Fatal(err)
 	}
 }
@@ -90,6 +92,10 @@ func (f *fixture) crash() {
 
 func (f *fixture) add(points ...point) {
 	f.Helper()
+	f.must(f.try(points...))
+}
+
+func (f *fixture) try(points ...point) error {
 	app := f.db.Appender(f.Context())
 	for _, p := range points {
 		var err error
@@ -100,9 +106,14 @@ func (f *fixture) add(points ...point) {
 			_, err = app.Append(0, l, p.t, p.value())
 		}
 		f.must(err)
+	}
+	if err := app.Commit(); err != nil {
+		return err
+	}
+	for _, p := range points {
 		f.points[p] = true
 	}
-	f.must(app.Commit())
+	return nil
 }
 
 // scrape adds three series at each minute of [from, to).
@@ -164,29 +175,37 @@ func (f *fixture) checkWith(q storage.Querier) {
 	}
 }
 
-func (f *fixture) checkpointFile(pattern string) string {
-	f.Helper()
-	matches, _ := filepath.Glob(filepath.Join(f.dir, checkpointPrefix+"*", pattern))
-	var largest string
-	var size int64
-	for _, m := range matches {
-		if info, err := os.Stat(m); err == nil && info.Size() > size {
-			largest, size = m, info.Size()
-		}
-	}
-	if largest == "" {
-		f.Fatalf("the checkpoint has no file like %s", pattern)
-	}
-	return largest
+func (f *fixture) segmentFiles() []string {
+	paths, err := listSegments(f.dir)
+	f.must(err)
+	return paths
 }
 
-// withEverything returns a saved DB that has blocks, both logs and a checkpoint of the WAL.
+func (f *fixture) compact() {
+	f.Helper()
+	f.must(f.db.Compact(f.Context()))
+}
+
+// spill makes a segment of the head, as if it were full.
+func (f *fixture) spill() {
+	f.Helper()
+	f.must(f.db.spillOver(f.Context(), 0))
+}
+
+// hours adds a segment for each hour of [from, to), and merges as it goes.
+func (f *fixture) hours(from, to int64) {
+	f.Helper()
+	for h := from; h < to; h++ {
+		f.scrape(h*hour, (h+1)*hour)
+		f.spill()
+		f.compact()
+	}
+}
+
+// withEverything returns a saved DB that has merged segments, small ones and late samples.
 func withEverything(t *testing.T) *fixture {
 	f := start(t)
-	for h := int64(0); h < 12; h += 2 {
-		f.scrape(h*hour, (h+2)*hour)
-		f.must(f.db.Compact(t.Context()))
-	}
+	f.hours(0, 12)
 	f.scrape(1, 2*hour)
 	f.save()
 	return f
@@ -208,7 +227,7 @@ func TestOpenFindsExactlyWhatWasMarked(t *testing.T) {
 	f.open()
 }
 
-func TestOutOfOrderSamplesSurviveWithoutTheirChunks(t *testing.T) {
+func TestOutOfOrderSamplesSurvive(t *testing.T) {
 	f := start(t)
 	f.scrape(30*hour, 31*hour)
 	for offset := range int64(3) {
@@ -228,70 +247,71 @@ func TestAddingASampleAgainChangesNothing(t *testing.T) {
 
 func TestCheckpointOutlivesCompaction(t *testing.T) {
 	f := withEverything(t)
-	before := f.db.tsdb.Blocks()[0].Dir()
-	for h := int64(12); h < 24; h += 2 {
-		f.scrape(h*hour, (h+2)*hour)
-		f.must(f.db.Compact(t.Context()))
-	}
-	if _, err := os.Stat(before); err == nil {
+	before := f.db.segments[len(f.db.segments)-1]
+	f.hours(12, 24)
+	if slices.Contains(f.db.segments, before) {
 		t.Fatal("compaction replaced none of the checkpoint's files: the test proves nothing")
 	}
 	f.check()
 	f.crash()
 }
 
-func TestRetentionDropsOldBlocks(t *testing.T) {
+func TestMergesKeepSegmentsFewAndLeaveNoFiles(t *testing.T) {
 	f := start(t)
-	f.close()
-	cfg := configFor(f.dir)
-	cfg.Retention = 4 * time.Hour
-	var err error
-	f.db, _, err = Open(cfg)
-	f.must(err)
-	f.scrape(0, 12*hour)
-	f.must(f.db.Compact(t.Context()))
-	// The newest block ends at ten hours, and the rest is in memory.
-	maps.DeleteFunc(f.points, func(p point, _ bool) bool { return p.t < 6*hour })
+	for at := int64(0); at < 10*hour; at += hour / 30 {
+		f.scrape(at, at+hour/30)
+		f.spill()
+		if f.compact(); len(f.db.segments) > 16 {
+			t.Fatalf("%d segments after %d minutes", len(f.db.segments), at/60_000)
+		}
+	}
+	f.save()
+	if files := f.segmentFiles(); len(files) != len(f.db.segments) {
+		t.Errorf("%d files for %d segments", len(files), len(f.db.segments))
+	}
 	f.check()
 }
 
-// Appends in and out of order, compactions beside them, checkpoints and crashes, in any sequence.
-func FuzzNothingSavedIsLost(f *testing.F) {
-	for seed := range uint64(4) {
-		f.Add(seed)
+func TestRetention(t *testing.T) {
+	limits := map[string]struct {
+		set     func(cfg *Config, hourly int64)
+		horizon int64 // in hours
+	}{
+		"by time":             {func(cfg *Config, _ int64) { cfg.Retention = 4 * time.Hour }, 7},
+		"by size":             {func(cfg *Config, hourly int64) { cfg.RetentionBytes = hourly*5 + hourly/2 }, 7},
+		"spares recent hours": {func(cfg *Config, _ int64) { cfg.RetentionBytes = 1 }, 9},
 	}
-	f.Fuzz(func(t *testing.T, seed uint64) {
-		rng := rand.New(rand.NewPCG(seed, 0))
-		f := start(t)
-		clock := 10 * hour
-		ingest := func() {
-			for range 40 {
-				clock += rng.Int64N(hour / 20)
-				series := int(clock/(3*hour)) + rng.IntN(4) // Series come and go.
-				f.add(point{series, clock}, point{rng.IntN(series + 1), clock - rng.Int64N(8*hour)})
+	for name, limit := range limits {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			old := labels.FromStrings("__name__", "m", "n", "9")
+			f.add(point{9, 0})
+			ref := f.db.catalog.Load().Find(old)
+			f.hours(0, 2)
+			if f.db.Horizon() != math.MinInt64 {
+				t.Fatalf("the horizon is %d before anything was dropped", f.db.Horizon())
 			}
-		}
-		for range 40 {
-			switch rng.IntN(6) {
-			case 0:
-				ingest()
-			case 1, 2:
-				var wg sync.WaitGroup
-				var err error
-				wg.Go(func() { err = f.db.Compact(t.Context()) })
-				ingest()
-				wg.Wait()
-				f.must(err)
-			case 3, 4:
-				save := f.mark()
-				ingest()
-				save()
-			case 5:
-				f.crash()
-			}
+			limit.set(&f.db.cfg, f.db.segments[1].Size)
+			f.hours(2, 12)
+			want := limit.horizon*hour - 60_000 + 1
+			maps.DeleteFunc(f.points, func(p point, _ bool) bool { return p.t < want })
 			f.check()
-		}
-	})
+			f.save()
+			if f.db.Series() != 3 || len(f.segmentFiles()) != int(12-limit.horizon) {
+				t.Errorf("%d series and %d files remain", f.db.Series(), len(f.segmentFiles()))
+			}
+
+			// A series that was dropped comes back, by a reference that is no longer good.
+			app, back := f.db.Appender(t.Context()), point{9, 12 * hour}
+			_, err := app.Append(ref, old, back.t, back.value())
+			f.must(errors.Join(err, app.Commit()))
+			f.points[back] = true
+			f.save()
+			if f.crash(); f.db.Horizon() != want {
+				t.Errorf("the horizon is %d, want %d", f.db.Horizon(), want)
+			}
+		})
+	}
 }
 
 func flipBit(path string) error {
@@ -299,7 +319,7 @@ func flipBit(path string) error {
 	if err != nil {
 		return err
 	}
-	data[min(len(data)/2, 100)] ^= 4
+	data[len(data)/2] ^= 4
 	return os.WriteFile(path, data, 0o666)
 }
 
@@ -311,12 +331,12 @@ func TestDamageIsNeverSilent(t *testing.T) {
 	}
 	whole := withEverything(t)
 	whole.close()
-	for _, pattern := range []string{"manifest", "wal+0*", "wal+checkpoint*", "wbl+*", "*+index", "*+chunks+*", "*+meta.json"} {
+	for i, path := range append(whole.segmentFiles(), manifestFile) {
 		for name, harm := range harms {
-			t.Run(pattern+" "+name, func(t *testing.T) {
+			t.Run(fmt.Sprint(i, " ", name), func(t *testing.T) {
 				f := &fixture{T: t, dir: t.TempDir()}
 				f.must(os.CopyFS(f.dir, os.DirFS(whole.dir)))
-				f.must(harm(f.checkpointFile(pattern)))
+				f.must(harm(filepath.Join(f.dir, filepath.Base(path))))
 				if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
 					t.Fatalf("Open returned %v, want ErrDamaged", err)
 				}
@@ -329,19 +349,48 @@ func TestDamageIsNeverSilent(t *testing.T) {
 	}
 }
 
-func TestDamageFromBeforeTheChecksumIsNoticed(t *testing.T) {
-	for _, log := range []string{walDir, wblDir} {
-		t.Run(log, func(t *testing.T) {
-			f := start(t)
-			f.scrape(hour, 2*hour)
-			f.scrape(0, hour)
-			f.must(flipBit(filepath.Join(f.dir, liveDir, log, "00000000")))
-			f.save()
-			f.close()
-			if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
-				t.Fatalf("Open returned %v, want ErrDamaged", err)
-			}
-		})
+func TestDamageBeforeTheCheckpointIsNoticed(t *testing.T) {
+	f := start(t)
+	f.hours(0, 1)
+	f.must(flipBit(f.segmentFiles()[0]))
+	f.save()
+	f.close()
+	if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("Open returned %v, want ErrDamaged", err)
+	}
+}
+
+func TestDamageWhileOpenFailsTheQueryAndTheNextCheckpoint(t *testing.T) {
+	f := withEverything(t)
+	f.must(flipBit(f.db.segments[0].open.Name()))
+	q, err := f.db.Querier(math.MinInt64, math.MaxInt64)
+	f.must(err)
+	defer q.Close()
+	set := q.Select(t.Context(), false, nil)
+	if !set.Next() {
+		t.Fatal("no series")
+	}
+	if it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone || !errors.Is(it.Err(), ErrDamaged) {
+		t.Errorf("reading returned %v, want ErrDamaged and no samples", it.Err())
+	}
+	if _, err := f.db.Mark(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("Mark returned %v, want ErrDamaged", err)
+	}
+}
+
+func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	for name, contents := range map[string][]byte{"checkpoint-7": nil, manifestFile: seal([]byte("vouch checkpoint 3\n..."))} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, contents, 0o666); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := Open(configFor(dir)); !errors.Is(err, ErrVersion) {
+			t.Errorf("with %s, Open returned %v, want ErrVersion", name, err)
+		}
+		if _, err := os.Stat(path); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
@@ -353,8 +402,7 @@ func TestImageIsInstalledWholeOrNotAtAll(t *testing.T) {
 	saved, position := sender.saved, sender.position
 
 	// The sender moves on while the image is open.
-	sender.scrape(12*hour, 16*hour)
-	sender.must(sender.db.Compact(t.Context()))
+	sender.hours(12, 20)
 	sender.save()
 	var stream bytes.Buffer
 	sender.must(image.Send(&stream))
@@ -379,14 +427,17 @@ func TestImageIsInstalledWholeOrNotAtAll(t *testing.T) {
 	f.open()
 }
 
-func TestImageCannotNameFilesOutsideItsFolder(t *testing.T) {
-	manifest, err := encodeManifest([]file{{Path: "../escaped"}}, State{Position: 1})
+func FuzzManifest(f *testing.F) {
+	encoded, err := manifest{Position: 1, Files: []file{{1, 2, 3}}, data: []byte("state")}.encode()
 	if err != nil {
-		t.Fatal(err)
+		f.Fatal(err)
 	}
-	if _, _, err := decodeManifest(manifest); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("got %v, want ErrDamaged", err)
-	}
+	f.Add(encoded[:len(encoded)-4])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if _, err := decodeManifest(seal(body)); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrVersion) {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestMarkDoesNotWait(t *testing.T) {
@@ -403,14 +454,79 @@ func TestFailedSaveKeepsTheOldCheckpointAndAllowsNoOther(t *testing.T) {
 	f.scrape(12*hour, 13*hour)
 	mark, err := f.db.Mark()
 	f.must(err)
-	f.must(os.RemoveAll(filepath.Join(f.dir, liveDir, wblDir)))
+	obstacle := filepath.Join(f.dir, draftFile)
+	f.must(os.Mkdir(obstacle, 0o777))
 	if mark.Save(State{Position: 99}) == nil {
-		t.Fatal("saved a TSDB that has lost a log")
+		t.Fatal("saved without writing a manifest")
 	}
+	f.must(os.Remove(obstacle))
+	f.hours(13, 20)
 	if _, err := f.db.Mark(); err == nil || errors.Is(err, ErrBusy) {
 		t.Fatalf("Mark after a failed Save returned %v", err)
 	}
 	f.crash()
+}
+
+func TestHistoryTakesBoundedMemoryEvenIfTheDiskFails(t *testing.T) {
+	f := start(t)
+	var batch []point
+	next := func() []point {
+		batch = batch[:0]
+		for i := range 5000 {
+			batch = append(batch, point{0, int64(len(f.points) + i)})
+		}
+		return batch
+	}
+	for len(f.segmentFiles()) == 0 { // Nobody calls Compact.
+		if f.add(next()...); len(f.points) > leastHeadBytes/4 {
+			t.Fatal("the head was never written out")
+		}
+	}
+	f.db.cfg.Dir = filepath.Join(f.dir, "no such folder")
+	for held := 0; f.try(next()...) == nil; held += len(batch) {
+		if held > leastHeadBytes/4 {
+			t.Fatal("commits go on though nothing can be written")
+		}
+	}
+	f.check()
+	f.db.cfg.Dir = f.dir
+	f.add(batch...)
+	f.save()
+	f.crash()
+}
+
+func TestReadersSeeEveryCommittedSample(t *testing.T) {
+	f := start(t)
+	var committed atomic.Int64
+	var wg sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer wg.Wait()
+	defer stop()
+	wg.Go(func() {
+		for ctx.Err() == nil {
+			if err := errors.Join(f.db.spillOver(t.Context(), 0), f.db.Compact(t.Context())); err != nil {
+				t.Error(err)
+			}
+			runtime.Gosched()
+		}
+	})
+	for range 2 {
+		wg.Go(func() {
+			for ctx.Err() == nil && !t.Failed() {
+				want := committed.Load()
+				found, err := dump(f.db, bundle.Span{First: 0, Last: want})
+				if got := int64(len(slices.Concat(slices.Collect(maps.Values(found))...))); err != nil || got != want {
+					t.Errorf("read %d of %d samples: %v", got, want, err)
+				}
+			}
+		})
+	}
+	for at := int64(1); at <= 3000; at++ {
+		f.add(point{int(at % 200), at})
+		if committed.Store(at); at%50 == 0 {
+			f.save()
+		}
+	}
 }
 
 func TestCloseWaitsForQueries(t *testing.T) {

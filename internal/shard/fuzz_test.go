@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -60,7 +59,7 @@ func openReplica(t *testing.T) *replica {
 }
 
 func (r *replica) open(t *testing.T) {
-	db, state, err := rawstore.Open(rawstore.Config{Dir: r.dir, Logger: slog.New(slog.DiscardHandler)})
+	db, state, err := rawstore.Open(rawstore.Config{Dir: r.dir, ProducerLabel: label})
 	if r.db, r.Shard = db, shard.New(label, db); err == nil && state.Position > 0 {
 		r.Shard, err = shard.Restore(label, db, state.Data)
 	}

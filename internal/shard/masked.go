@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -90,17 +91,21 @@ type maskedIterator struct {
 	series *maskedSeries
 	labels labels.Labels
 	done   bool
+	gap    bool // the sample before the current one is hidden
 	err    error
 }
 
 func (it *maskedIterator) Next() chunkenc.ValueType { return it.skipHidden(it.Iterator.Next()) }
 
 func (it *maskedIterator) Seek(t int64) chunkenc.ValueType {
-	return it.skipHidden(it.Iterator.Seek(t))
+	gap := it.gap // Seek may stay where it is.
+	kind := it.skipHidden(it.Iterator.Seek(t))
+	it.gap = it.gap || gap
+	return kind
 }
 
 func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType {
-	for ; kind != chunkenc.ValNone && !it.done; kind = it.Iterator.Next() {
+	for it.gap = false; kind != chunkenc.ValNone && !it.done; kind, it.gap = it.Iterator.Next(), true {
 		t := it.AtT()
 		if t > it.series.through {
 			break
@@ -114,6 +119,16 @@ func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType
 	}
 	it.done = true
 	return chunkenc.ValNone
+}
+
+// AtFloatHistogram takes back a hint that there was no reset since a sample that the reader has not seen.
+func (it *maskedIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	t, h := it.Iterator.AtFloatHistogram(into)
+	if it.gap && h.CounterResetHint == histogram.NotCounterReset {
+		h = h.Copy()
+		h.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return t, h
 }
 
 func (it *maskedIterator) Err() error {

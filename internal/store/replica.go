@@ -19,7 +19,7 @@ import (
 const (
 	minReopenBackoff = 100 * time.Millisecond
 	maxReopenBackoff = 10 * time.Second
-	// compactEvery is short because full chunks leave the heap then too, and history fills them fast.
+	// compactEvery is short because full heads leave the heap then too, and history fills them fast.
 	compactEvery = 5 * time.Second
 )
 
@@ -138,10 +138,10 @@ func (r *replica) open(suspect bool) (*rawstore.DB, *shard.Shard, error) {
 	cfg := &r.store.cfg
 	db, saved, err := rawstore.Open(rawstore.Config{
 		Dir:            r.dir,
+		ProducerLabel:  cfg.ProducerLabel,
 		Retention:      cfg.Retention,
 		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
 		Thorough:       suspect,
-		Logger:         r.logger,
 	})
 	r.resetCheckpoints(saved.Position)
 	if err != nil {

@@ -145,7 +145,7 @@ func TestNodeRecoversFromAPeer(t *testing.T) {
 		"old":   func(*testing.T, string) {},
 		"wiped": func(t *testing.T, dir string) { must(t, os.RemoveAll(dir)) },
 		"damaged": func(t *testing.T, dir string) {
-			segments, _ := filepath.Glob(filepath.Join(dir, "*", "checkpoint-*", "wal+*"))
+			segments, _ := filepath.Glob(filepath.Join(dir, "*", "segment-*"))
 			if len(segments) == 0 {
 				t.Fatal("found nothing to damage")
 			}

@@ -31,7 +31,7 @@ type tsdbDisk struct {
 
 func (d *tsdbDisk) open() (_ shard.Raw, _ []byte, err error) {
 	var state rawstore.State
-	d.db, state, err = rawstore.Open(rawstore.Config{Dir: d.dir, Logger: discard})
+	d.db, state, err = rawstore.Open(rawstore.Config{Dir: d.dir, ProducerLabel: producerLabel})
 	return d.db, state.Data, err
 }
 

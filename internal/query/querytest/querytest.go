@@ -59,7 +59,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}, mirrors: map[int]*mirrortest.Mirror{}, seen: map[string]plan.Query{}}
 	logger := slog.New(slog.DiscardHandler)
 	for range shards {
-		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), Logger: logger})
+		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: Label})
 		r.must(err)
 		r.stores, r.Shards = append(r.stores, db), append(r.Shards, shard.New(Label, db))
 	}

@@ -1,0 +1,177 @@
+// Package bundle is how the parts of the raw store speak of series. A bundle is up to 64 series of
+// one producer, which are stored and read together. Only the catalog knows their labels.
+package bundle
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+)
+
+// Size is the number of slots in a bundle.
+const Size = 64
+
+// An ID names a bundle. None is zero, and none is used twice.
+type ID uint32
+
+// Ref returns the reference of the series in a slot.
+func (id ID) Ref(slot int) storage.SeriesRef {
+	return storage.SeriesRef(id)*Size + storage.SeriesRef(slot)
+}
+
+// Of returns the place of a series.
+func Of(ref storage.SeriesRef) (_ ID, slot int) { return ID(ref / Size), int(ref % Size) }
+
+// Slots is a set of a bundle's slots.
+type Slots uint64
+
+// Has reports whether a slot is in the set.
+func (s Slots) Has(slot int) bool { return s>>slot&1 != 0 }
+
+// Len counts the slots.
+func (s Slots) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// Rank counts the slots below one.
+func (s Slots) Rank(slot int) int { return (s & (1<<slot - 1)).Len() }
+
+// All yields the slots in ascending order.
+func (s Slots) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; s != 0 && yield(bits.TrailingZeros64(uint64(s))); s &= s - 1 {
+		}
+	}
+}
+
+// A Sample is a histogram if H is set, and otherwise a float.
+type Sample struct {
+	Ref storage.SeriesRef
+	T   int64
+	F   float64
+	H   *histogram.FloatHistogram
+}
+
+// A Span is the times from First to Last, both included.
+type Span struct{ First, Last int64 }
+
+var (
+	// Never is the span of no samples.
+	Never = Span{math.MaxInt64, math.MinInt64}
+	// Always holds every time.
+	Always = Span{math.MinInt64, math.MaxInt64}
+)
+
+// Empty reports whether the span holds no time.
+func (s Span) Empty() bool { return s.First > s.Last }
+
+// Has reports whether the span holds a time.
+func (s Span) Has(t int64) bool { return s.First <= t && t <= s.Last }
+
+// Union returns the least span that covers both.
+func (s Span) Union(o Span) Span { return Span{min(s.First, o.First), max(s.Last, o.Last)} }
+
+// Within returns the times that are in both.
+func (s Span) Within(o Span) Span { return Span{max(s.First, o.First), min(s.Last, o.Last)} }
+
+// Overlaps reports whether some time is in both.
+func (s Span) Overlaps(o Span) bool { return !s.Within(o).Empty() }
+
+// A Reading collects the samples of some of a bundle's series from one source after another, in
+// the order in which they were written. It keeps its memory from one use to the next.
+type Reading struct {
+	ID     ID
+	Wanted Slots
+	Spans  [Size]Span
+	Points [Size]Points
+	Buffer []byte // for a source's own use
+}
+
+// Start begins a reading that wants nothing yet.
+func (r *Reading) Start(id ID) { r.ID, r.Wanted = id, 0 }
+
+// Want adds a series to the reading.
+func (r *Reading) Want(slot int, span Span) {
+	r.Wanted, r.Spans[slot] = r.Wanted|1<<slot, span
+	r.Points[slot].Reset()
+}
+
+// During returns the wanted slots for which something within a span could matter.
+func (r *Reading) During(span Span) (slots Slots) {
+	for slot := range r.Wanted.All() {
+		if r.Spans[slot].Overlaps(span) {
+			slots |= 1 << slot
+		}
+	}
+	return slots
+}
+
+// Finish puts each series in order of time. Of two samples at one time, the first written stays.
+func (r *Reading) Finish() {
+	for slot := range r.Wanted.All() {
+		if p := &r.Points[slot]; p.disordered {
+			p.Floats = inOrder(p.Floats, func(p promql.FPoint) int64 { return p.T })
+			p.Histograms = inOrder(p.Histograms, func(p promql.HPoint) int64 { return p.T })
+		}
+	}
+}
+
+func inOrder[P any](points []P, time func(P) int64) []P {
+	slices.SortStableFunc(points, func(a, b P) int { return cmp.Compare(time(a), time(b)) })
+	return slices.CompactFunc(points, func(a, b P) bool { return time(a) == time(b) })
+}
+
+// Points are samples of one series.
+type Points struct {
+	Floats     []promql.FPoint
+	Histograms []promql.HPoint
+	disordered bool
+}
+
+// Reset leaves no points.
+func (p *Points) Reset() { *p = Points{Floats: p.Floats[:0]} }
+
+// Len counts the points.
+func (p *Points) Len() int { return len(p.Floats) + len(p.Histograms) }
+
+// Span bounds the points, which must be in order.
+func (p *Points) Span() Span {
+	span := Never
+	if n := len(p.Floats); n > 0 {
+		span = Span{p.Floats[0].T, p.Floats[n-1].T}
+	}
+	if n := len(p.Histograms); n > 0 {
+		span = span.Union(Span{p.Histograms[0].T, p.Histograms[n-1].T})
+	}
+	return span
+}
+
+// AddFloat appends a float.
+func (p *Points) AddFloat(t int64, f float64) {
+	if n := len(p.Floats); n > 0 && t <= p.Floats[n-1].T {
+		p.disordered = true
+	}
+	p.Floats = append(p.Floats, promql.FPoint{T: t, F: f})
+}
+
+// AddFloats appends room for n floats, which the caller fills in order of time, from first on.
+func (p *Points) AddFloats(first int64, n int) []promql.FPoint {
+	had := len(p.Floats)
+	if had > 0 && first <= p.Floats[had-1].T {
+		p.disordered = true
+	}
+	p.Floats = slices.Grow(p.Floats, n)[:had+n]
+	return p.Floats[had:]
+}
+
+// AddHistogram appends a histogram, which the points then own.
+func (p *Points) AddHistogram(t int64, h *histogram.FloatHistogram) {
+	if n := len(p.Histograms); n > 0 && t <= p.Histograms[n-1].T {
+		p.disordered = true
+	}
+	p.Histograms = append(p.Histograms, promql.HPoint{T: t, H: h})
+}

@@ -1,0 +1,108 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// A column of integers is the first, and then the differences between neighbours, in groups. Each
+// difference is its group's least plus a few bits, so a steady counter takes a byte for a group:
+//
+//	| width, flags | if rebased: least - the last group's | if shifted: zeros left out | bits |
+const (
+	groupSize = 16
+
+	rebased   = 0x80
+	shifted   = 0x40
+	widthMask = 0x3f
+	// maxPacked bits can be loaded at once from any bit of a byte. Wider groups take all 64.
+	maxPacked = 56
+)
+
+// appendColumn overwrites values.
+func appendColumn(dst []byte, values []int64) []byte {
+	dst = binary.AppendVarint(dst, values[0])
+	previous, base := values[0], int64(0)
+	for rest := values[1:]; len(rest) > 0; {
+		group, least := rest[:min(len(rest), groupSize)], int64(math.MaxInt64)
+		for i, v := range group {
+			group[i], previous = v-previous, v
+			least = min(least, group[i])
+		}
+		dst = appendGroup(dst, group, least, base)
+		rest, base = rest[len(group):], least
+	}
+	return dst
+}
+
+func appendGroup(dst []byte, group []int64, least, base int64) []byte {
+	var used uint64
+	for _, d := range group {
+		used |= uint64(d - least)
+	}
+	shift := bits.TrailingZeros64(used) % 64
+	width, at := bits.Len64(used>>shift), len(dst)
+	if dst = append(dst, byte(min(width, widthMask))); least != base {
+		dst[at] |= rebased
+		dst = binary.AppendVarint(dst, least-base)
+	}
+	if shift > 0 {
+		dst[at] |= shifted
+		dst = append(dst, byte(shift))
+	}
+	if width > maxPacked {
+		for _, d := range group {
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(d-least)>>shift)
+		}
+		return dst
+	}
+	var word uint64
+	var filled int
+	for _, d := range group {
+		word |= uint64(d-least) >> shift << filled
+		for filled += width; filled >= 8; filled -= 8 {
+			dst, word = append(dst, byte(word)), word>>8
+		}
+	}
+	if filled > 0 {
+		dst = append(dst, byte(word))
+	}
+	return dst
+}
+
+// column fills values.
+func (d *Decoder) column(r *reader, values []int64) {
+	v, least := r.varint(), int64(0)
+	values[0] = v
+	for rest := values[1:]; len(rest) > 0; {
+		group, flags, shift := rest[:min(len(rest), groupSize)], r.byte(), byte(0)
+		if rest = rest[len(group):]; flags&rebased != 0 {
+			least += r.varint()
+		}
+		if flags&shifted != 0 {
+			shift = r.byte()
+		}
+		width := uint(flags & widthMask)
+		if width > maxPacked {
+			width = 64
+		}
+		// Loads reach past the group. What they meet there is masked out.
+		packed := r.bytes(int64(uint(len(group))*width+7) / 8)
+		if r.failed {
+			return
+		} else if cap(packed) < len(packed)+8 {
+			packed = d.padded[:copy(d.padded[:], packed)]
+		}
+		v = unpack(group, packed[:cap(packed)], v, least, width, shift)
+	}
+}
+
+func unpack(group []int64, packed []byte, v, least int64, width uint, shift byte) int64 {
+	mask, at := uint64(1)<<width-1, uint(0)
+	for i := range group {
+		v += least + int64(binary.LittleEndian.Uint64(packed[at/8:at/8+8])>>(at%8)&mask<<(shift%64))
+		group[i], at = v, at+width
+	}
+	return v
+}
