@@ -201,3 +201,15 @@ newest sample, and 16 answers showed those steps at `min_coverage=1`. The record
 the stream's timer can beat the scrape's. The seal was true, as no sample was ever taken, but a client sees only `through`. A stream that wakes
 over a second late now holds its seal for another second. Capping every seal at the last scrape plus its interval was simpler, but a removed
 target would then be absent, and page, until its stale markers came. The race is rare, so a passing run is weak evidence; the rule has a unit test.
+
+## A new rule was dropped for memory while dashboards were kept
+
+The budget was checked only for the table that grew. A rule had a quarter more room than a dashboard, but its backfill could use that up
+before any dashboard took its next step, and the rule then went to exact data. Found by writing the missing test for "rules go last".
+A rule that finds the shard full now closes the largest other tables first (`TestANewRuleTakesTheRoomOfADashboard`).
+
+## Catching up after a restart could page a healthy depot as dark
+
+The roster's history does not survive a restart, but an absence is dated back from the host's last sample. So at the missed steps
+`vouch_producer_up` had the dead hosts and none of the live ones, and one dead host made its depot dark. Found by reading, while extending
+the catch-up. Those steps are now unknown (`TestADepotIsNotDarkAtStepsWhosePresenceIsForgotten`).

@@ -49,3 +49,26 @@ func TestRulesGoLastWhenSummariesFillTheShard(t *testing.T) {
 	}
 	t.Error("the rule went together with the last dashboard")
 }
+
+func TestANewRuleTakesTheRoomOfADashboard(t *testing.T) {
+	t.Parallel()
+	const end = epoch + 3600_000
+	dashboard := plan.Query{Expr: "sum by (n) (x)", Range: time.Hour}
+	rule := plan.Query{Expr: "sum by (n) (2 * x)", Range: 40 * time.Minute, Urgent: true}
+	var series strings.Builder
+	for n := range 100 {
+		fmt.Fprintf(&series, "x{instance=\"a\", n=\"%d\"} %d.1+1x240\n", n, n)
+	}
+	rig, budget := querytest.New(t, 1, end), shard.DefaultBudget()
+	rig.Push(querytest.Series(t, epoch, 15*time.Second, series.String())...)
+	rig.Declare(dashboard)
+	rig.Advance(time.Second)
+	budget.ShardBytes = rig.Shards[0].Status().Bytes // Either fits, and the dashboard has stopped growing.
+	rig.Shards[0].SetBudget(budget)
+	rig.Declare(dashboard, rule)
+	for _, q := range []plan.Query{dashboard, rule} {
+		if _, err := rig.Ask(q.Expr, querytest.At(end), querytest.From(certificate.Summary)); (err == nil) != q.Urgent {
+			t.Errorf("%+v: %v", q, err)
+		}
+	}
+}

@@ -78,7 +78,7 @@ func (a *attempt) firstTime() bool { return a.query.uses.Load() < 2 }
 // claim is what one read asks of another server's budget. Reads come many at a time, so even
 // those of a query that would not have waited here must queue there.
 func (a *attempt) claim(samples int64) exact.Claim {
-	c := exact.Claim{Class: exact.Person, FirstTime: a.firstTime(), Samples: samples}
+	c := exact.Claim{Class: exact.Person, FirstTime: a.firstTime() || a.req.Class == exact.Spare, Samples: samples}
 	if a.req.Class == exact.Alert {
 		c.Class = exact.Alert
 	}

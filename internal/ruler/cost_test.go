@@ -20,8 +20,8 @@ func BenchmarkRoster(b *testing.B) {
 		d.load("f", `groups: [{name: g, rules: [
 			{alert: Service, expr: 'sum(x{service="s7"}) < 1'}, {alert: Fleet, expr: 'sum(x) < 1'},
 			{alert: HostDead, expr: vouch_producer_absent}, {alert: DepotDark, expr: 'max by (depot) (vouch_producer_up) == 0'}]}]`)
-		for round := range 24 {
-			d.Advance(15 * time.Second)
+		for round := range 24 { // Long enough for the roster to forget that all were newcomers.
+			d.Advance(time.Minute)
 			for i := min(round, 1) * 10; i < hosts; i++ {
 				l := labels.FromStrings("__name__", "x", "instance", fmt.Sprint("h", i), "service", fmt.Sprint("s", i/5), "depot", fmt.Sprint("d", i%40))
 				d.Push(promql.Series{Metric: l, Floats: []promql.FPoint{{T: d.Now(), F: 1}}})

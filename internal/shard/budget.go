@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"vouch/internal/plan"
 )
@@ -55,17 +58,35 @@ func (b Budget) CheckSlice(bytes int64) string {
 	return ""
 }
 
-// checkMemory spares the small slices at first when the shard is full, so that the query which
-// filled it is the one to go, and spares those of rules longest.
-func (b Budget) checkMemory(slice, shard int64, urgent bool) string {
-	limit := b.ShardBytes
-	if urgent {
-		limit += b.ShardBytes / 4
-	} else if slice <= b.SliceBytes/16 {
-		limit += b.ShardBytes / 8
+// enforceBudget follows the growth of a table. Rules go last: one that finds the shard full takes the
+// room of the largest other tables, whether or not those are growing.
+func (s *Shard) enforceBudget(t *table) {
+	if t.urgent && s.bytes > s.budget.limitFor(t) && t.bytes <= s.budget.SliceBytes {
+		for _, other := range slices.SortedFunc(maps.Values(s.tables), func(a, b *table) int { return cmp.Compare(b.bytes, a.bytes) }) {
+			if s.bytes > s.budget.ShardBytes && !other.urgent && other.bytes > 0 {
+				s.close(other, s.budget.full())
+			}
+		}
 	}
-	if shard > limit {
-		return fmt.Sprintf("the plan's summaries have filled a shard's budget of %d KiB; drop other queries, or raise it", b.ShardBytes>>10)
+	if s.bytes > s.budget.limitFor(t) {
+		s.close(t, s.budget.full())
+	} else if why := s.budget.CheckSlice(t.bytes); why != "" {
+		s.close(t, why)
 	}
-	return b.CheckSlice(slice)
+}
+
+// limitFor is the size of the shard at which a table may grow no more. It spares the small ones at
+// first, so that the query which filled the shard is the one to go.
+func (b Budget) limitFor(t *table) int64 {
+	switch {
+	case t.urgent:
+		return b.ShardBytes + b.ShardBytes/4
+	case t.bytes <= b.SliceBytes/16:
+		return b.ShardBytes + b.ShardBytes/8
+	}
+	return b.ShardBytes
+}
+
+func (b Budget) full() string {
+	return fmt.Sprintf("the plan's summaries have filled a shard's budget of %d KiB; drop other queries, or raise it", b.ShardBytes>>10)
 }

@@ -201,9 +201,7 @@ func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 			c.loose, s.loose = true, append(s.loose, cellKey{t, step})
 		}
 	}
-	if why := s.budget.checkMemory(t.bytes, s.bytes, t.urgent); why != "" {
-		s.close(t, why)
-	}
+	s.enforceBudget(t)
 }
 
 func (s *Shard) merge(t *table, c *cell, more partial.Rows) {
