@@ -1,0 +1,71 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/tools/scale/api"
+	"vouch/tools/scale/world"
+)
+
+// An absent host is complete up to its last seal, which lies within these of its newest sample.
+var sealBefore, sealAfter = world.Lead.Milliseconds() + world.Interval, int64(world.Interval)
+
+// withholds reports whether the certificate says that a result's group is withheld at t.
+func (a *answer) withholds(result labels.Labels, t int64) bool {
+	return slices.ContainsFunc(a.Certificate.Withheld, func(w api.Withheld) bool {
+		agrees := int64(w.From) <= t && t <= int64(w.To)
+		result.Range(func(l labels.Label) {
+			v, has := w.Labels[l.Name]
+			agrees = agrees && (!has || v == l.Value)
+		})
+		return agrees
+	})
+}
+
+// withheldRightly requires that a group is withheld only while it is under min_coverage.
+func (a *answer) withheldRightly() error {
+	for _, w := range a.Certificate.Withheld {
+		for _, t := range []api.Millis{w.From, w.To} {
+			if !a.underCovered(labels.FromMap(w.Labels), int64(t), a.mayLack) {
+				return fmt.Errorf("withheld: %v is withheld at %d, with only %d absent", w.Labels, t, len(a.through))
+			}
+		}
+	}
+	return nil
+}
+
+// underCovered applies min_coverage to a group. Every host has every metric, so a group's
+// producers are the feeders that agree with its labels.
+func (a *answer) underCovered(group labels.Labels, t int64, lacks func(p *producer, through, t int64) bool) bool {
+	if len(a.through) == 0 || a.aboutPresence() {
+		return false
+	}
+	var matchers []*labels.Matcher
+	group.Range(func(l labels.Label) {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	var lacking, all int
+	for _, p := range a.feeders {
+		if !p.matches(matchers) {
+			continue
+		}
+		all++
+		if through, absent := a.through[p.Name]; absent && lacks(p, through, t) {
+			lacking++
+		}
+	}
+	return world.UnderCovered(lacking, all)
+}
+
+func (a *answer) surelyLacks(_ *producer, through, t int64) bool {
+	return through+sealAfter < t && t < through+downAfter-sealBefore
+}
+
+// mayLack allows for a host that is sending its spool, and is complete only to where it stopped.
+func (a *answer) mayLack(p *producer, through, t int64) bool {
+	late := func(scrape int64) bool { return p.ledger.Late[scrape] != 0 || !p.ledger.Has(scrape) }
+	return t > through-sealBefore || late(p.ScrapeAt(t)) || late(p.ScrapeAt(t+sealBefore))
+}

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"vouch/tools/scale/check"
+	"vouch/tools/scale/fleet"
+	"vouch/tools/scale/host"
+	"vouch/tools/scale/load"
+	"vouch/tools/scale/meter"
+	"vouch/tools/scale/record"
+	"vouch/tools/scale/report"
+)
+
+func prepareCommand(f *flag.FlagSet) func(context.Context) error {
+	run, servers := fleetFlags(f), serversFlag(f)
+	return func(ctx context.Context) error { return load.Prepare(ctx, *servers, run.Fleet(), os.Stdout) }
+}
+
+// hostFlags are those that `hosts` passes on to each `host`.
+func hostFlags(f *flag.FlagSet) (*record.Run, func() host.Config) {
+	run, servers, cfg := fleetFlags(f), serversFlag(f), new(host.Config)
+	f.StringVar(&cfg.Dir, "dir", "hosts", "the `folder` for spools and logs; a host that finds its own there loads no history")
+	f.DurationVar(&cfg.History, "history", 30*time.Minute, "how much history to load; under an hour")
+	f.Int64Var(&cfg.Pace, "pace", 12, "how many `times` the live rate to load it at, while the cluster keeps up")
+	return run, func() host.Config {
+		cfg.Servers = *servers
+		return *cfg
+	}
+}
+
+func hostCommand(f *flag.FlagSet) func(context.Context) error {
+	run, config := hostFlags(f)
+	index := f.Int("index", 0, "which host this is")
+	return func(ctx context.Context) error { return host.Run(ctx, run.Fleet().Host(*index), config()) }
+}
+
+func hostsCommand(f *flag.FlagSet) func(context.Context) error {
+	run, config := hostFlags(f)
+	share := shareFlag(f)
+	spread := f.Duration("spread", 20*time.Second, "the time over which the hosts start")
+	return func(ctx context.Context) error {
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		cfg := config()
+		argv := []string{self, "host", "-servers", strings.Join(cfg.Servers, ",")}
+		for _, name := range []string{"scale", "seed", "history", "pace"} {
+			argv = append(argv, "-"+name, f.Lookup(name).Value.String())
+		}
+		return fleet.Machine{Dir: cfg.Dir, Hosts: run.Fleet().Hosts(*share)}.Supervise(ctx, argv, *spread)
+	}
+}
+
+func watchCommand(f *flag.FlagSet) func(context.Context) error {
+	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
+	dir := f.String("dir", "hosts", "the `folder` that was given to the hosts")
+	return func(ctx context.Context) error {
+		r, err := fleet.Machine{Dir: *dir, Hosts: run.Fleet().Hosts(*share)}.Watch(ctx, *run)
+		if err != nil {
+			return err
+		}
+		began := time.Now()
+		if err := check.Audit(ctx, *servers, r); err != nil {
+			r.Broken = append(r.Broken, fmt.Sprintf("saved: the audit of the share %v did not finish: %v", share, err))
+		}
+		fmt.Printf("audited in %.0f s; %d broken\n", time.Since(began).Seconds(), len(r.Broken))
+		return r.Write(*out, fmt.Sprintf("hosts-%d", share.Index))
+	}
+}
+
+func loadCommand(f *flag.FlagSet) func(context.Context) error {
+	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
+	cfg := load.Config{Progress: os.Stdout}
+	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start to begin")
+	f.DurationVar(&cfg.Patience, "patience", 500*time.Millisecond, "how long a panel waits before it asks another server too")
+	f.IntVar(&cfg.Checks, "checks", 2000, "about how many `answers` all machines draw uniformly; more are drawn near faults")
+	return func(ctx context.Context) error {
+		cfg.Run, cfg.Servers, cfg.Share = *run, *servers, *share
+		return load.Run(ctx, cfg).Write(*out, fmt.Sprintf("load-%d", share.Index))
+	}
+}
+
+func meterCommand(f *flag.FlagSet) func(context.Context) error {
+	run, out, server := runFlags(f), outFlag(f), new(meter.Server)
+	f.StringVar(&server.Name, "name", "server-0", "what to call the server")
+	f.StringVar(&server.URL, "server", "http://127.0.0.1:9090", "its `URL`")
+	f.StringVar(&server.Dir, "dir", "", "its `folder`, exactly as it was given")
+	return func(ctx context.Context) error { return server.Measure(ctx, *run, *out) }
+}
+
+func reportCommand(f *flag.FlagSet) func(context.Context) error {
+	plot := f.String("plot", "", "an SVG `file` to draw the run in")
+	return func(context.Context) error {
+		r, err := record.Read(f.Args()...)
+		if err != nil {
+			return err
+		}
+		rep := report.New(r)
+		rep.Markdown(os.Stdout)
+		if *plot != "" {
+			var svg bytes.Buffer
+			rep.SVG(&svg)
+			err = os.WriteFile(*plot, svg.Bytes(), 0o644)
+		}
+		if len(rep.Verdict.Broken) > 0 {
+			err = errors.Join(err, errors.New("promises were broken"))
+		}
+		return err
+	}
+}

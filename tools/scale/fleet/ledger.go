@@ -1,0 +1,56 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"vouch/tools/scale/host"
+	"vouch/tools/scale/record"
+	"vouch/tools/scale/world"
+)
+
+// ackedPast reports whether a log is final up to t, since a collector delivers in order.
+func ackedPast(h world.Host, entries []host.Entry, t time.Time) bool {
+	return slices.ContainsFunc(entries, func(e host.Entry) bool { return e.Event == host.Acked && h.TimeOf(e.N) > t.UnixMilli() })
+}
+
+// account adds a host's log to the record, as a ledger and on the timeline.
+func account(r *record.Record, h world.Host, entries []host.Entry) {
+	ledger := record.Ledger{Host: h.Index, Late: map[int64]int64{}}
+	waiting := map[int64]time.Time{} // since each was first sent
+	for _, e := range entries {
+		at := time.UnixMicro(e.Micros)
+		sent, waits := waiting[e.N]
+		switch {
+		case e.Event == host.Sent && !waits && !ledger.Has(e.N):
+			waiting[e.N] = at
+		case e.Event == host.Acked && waits:
+			delete(waiting, e.N)
+			ledger.Save(e.N)
+			if at.After(r.Start) {
+				r.Add(record.Acked, at, 1)
+				r.Observe(record.Ack, sent, at.Sub(sent).Seconds())
+				if at.UnixMilli() >= h.TimeOf(e.N)+record.OnTime {
+					ledger.Late[e.N] = at.UnixMilli() + 1
+				}
+			}
+		case e.Event == host.Refused:
+			r.Broken = append(r.Broken, fmt.Sprintf("verdicts: the good samples of %s at %d were refused", h.Name, h.TimeOf(e.N)))
+		case at.Before(r.Start):
+		case e.Event == host.Requested:
+			r.Add(record.Requests, at, 1)
+			r.Add(record.BytesUp, at, float64(e.N))
+		case e.Event == host.Replied:
+			r.Add(record.BytesDown, at, float64(e.N))
+		case e.Event == host.Replayed:
+			r.Add(record.Replays, at, 1)
+		}
+	}
+	if !ackedPast(h, entries, r.End()) {
+		r.Broken = append(r.Broken, fmt.Sprintf("recovers: %s had no ack for a scrape after the run's end", h.Name))
+	}
+	ledger.Unacked = slices.Sorted(maps.Keys(waiting))
+	r.Ledgers = append(r.Ledgers, ledger)
+}

@@ -1,0 +1,81 @@
+// Package fleet runs one machine's share of the hosts, does to them what a run's schedule says,
+// and writes down what became of their samples.
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/pause"
+	"vouch/tools/scale/world"
+)
+
+// A Machine is some hosts, each with a folder in Dir.
+type Machine struct {
+	Dir   string
+	Hosts []world.Host
+}
+
+func (m Machine) dirOf(h world.Host) string   { return filepath.Join(m.Dir, h.Name) }
+func (m Machine) pidFile(h world.Host) string { return m.dirOf(h) + ".pid" }
+
+// Supervise keeps a process running for each host until ctx ends. argv is followed by the
+// host's -index and -dir. The first starts are spread over a time.
+func (m Machine) Supervise(ctx context.Context, argv []string, spread time.Duration) error {
+	if err := os.MkdirAll(m.Dir, 0o755); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for i, h := range m.Hosts {
+		group.Go(func() error {
+			for wait := spread * time.Duration(i) / time.Duration(len(m.Hosts)); pause.For(ctx, wait); wait = time.Second {
+				if err := m.runOnce(ctx, h, argv); err != nil && ctx.Err() == nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (m Machine) runOnce(ctx context.Context, h world.Host, argv []string) error {
+	cmd := exec.CommandContext(ctx, argv[0], slices.Concat(argv[1:], []string{"-index", strconv.Itoa(h.Index), "-dir", m.dirOf(h)})...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	if err := os.WriteFile(m.pidFile(h), []byte(strconv.Itoa(cmd.Process.Pid)), 0o644); err != nil {
+		cmd.Process.Kill()
+	}
+	err := cmd.Wait()
+	os.Remove(m.pidFile(h))
+	if status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signal() != syscall.SIGKILL {
+		fmt.Fprintf(os.Stderr, "%s ended unasked: %v\n", h.Name, err)
+	}
+	return nil
+}
+
+// pid is 0 while the host is not running.
+func (m Machine) pid(h world.Host) int {
+	text, _ := os.ReadFile(m.pidFile(h))
+	pid, _ := strconv.Atoi(string(text))
+	return pid
+}
+
+func (m Machine) signal(signal syscall.Signal, chosen func(world.Host) bool) {
+	for _, h := range m.Hosts {
+		if pid := m.pid(h); pid > 0 && chosen(h) {
+			syscall.Kill(pid, signal)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"vouch/internal/pause"
+	"vouch/tools/scale/host"
+	"vouch/tools/scale/meter"
+	"vouch/tools/scale/record"
+	"vouch/tools/scale/world"
+)
+
+// settleWithin is how long after a run its last scrapes may take to be acknowledged.
+const settleWithin = 150 * time.Second
+
+// Watch takes the hosts, which must be running, through a run, and records their ledgers and cost.
+func (m Machine) Watch(ctx context.Context, run record.Run) (*record.Record, error) {
+	r := record.New(run)
+	var wg sync.WaitGroup
+	wg.Go(func() { m.measure(ctx, r) })
+	m.disturb(ctx, run, &wg)
+	wg.Wait()
+
+	deadline := time.Now().Add(settleWithin)
+	for _, h := range m.Hosts {
+		for {
+			entries, err := host.ReadLog(m.dirOf(h))
+			if err != nil {
+				return nil, err
+			}
+			if ackedPast(h, entries, run.End()) || time.Now().After(deadline) || !pause.For(ctx, time.Second) {
+				account(r, h, entries)
+				break
+			}
+		}
+	}
+	return r, nil
+}
+
+// disturb starts the schedule's events. Each is undone by the end, so that another run can follow.
+func (m Machine) disturb(ctx context.Context, run record.Run, wg *sync.WaitGroup) {
+	depot := world.Scope{Label: "depot", Value: run.Fleet().CutDepot()}
+	at := func(offset time.Duration, signal syscall.Signal, chosen func(world.Host) bool) {
+		undoes := signal == syscall.SIGCONT || signal == host.Mend
+		wg.Go(func() {
+			if pause.For(ctx, time.Until(run.Start.Add(min(offset, run.Duration)))) || undoes {
+				m.signal(signal, chosen)
+			}
+		})
+	}
+	at(0, syscall.SIGSTOP, world.Host.Dies)
+	at(run.Duration, syscall.SIGCONT, world.Host.Dies)
+	if run.Rollout > 0 {
+		at(run.Rollout, host.Rollout, func(world.Host) bool { return true })
+	}
+	if run.Restart > 0 {
+		at(run.Restart, syscall.SIGKILL, world.Host.Restarts)
+	}
+	if run.Cutoff > 0 {
+		at(run.Cutoff, host.Cut, depot.Has)
+		at(run.Cutoff+run.CutoffFor, host.Mend, depot.Has)
+	}
+}
+
+// measure reads the hosts' processor time at each tick, and their memory now and then.
+func (m Machine) measure(ctx context.Context, r *record.Record) {
+	const memoryEvery = 12
+	used := map[int]float64{}
+	for tick := 0; tick <= r.TickOf(r.End()) && pause.For(ctx, time.Until(r.Start.Add(time.Duration(tick)*record.Tick))); tick++ {
+		during := time.Now().Add(-record.Tick / 2)
+		for i, h := range m.Hosts {
+			pid := m.pid(h)
+			cpu, err := meter.CPU(pid)
+			if err != nil {
+				continue
+			}
+			if tick > 0 {
+				r.Add(record.HostCPU, during, cpu-used[pid])
+			}
+			if used[pid] = cpu; (i+tick)%memoryEvery == 0 {
+				_, private := meter.Memory(pid)
+				r.Observe(record.HostMemory, during, private)
+			}
+		}
+	}
+}

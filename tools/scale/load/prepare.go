@@ -1,0 +1,144 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/pause"
+	"vouch/tools/scale/api"
+	"vouch/tools/scale/world"
+)
+
+const rulesInGroup = 50
+
+// Prepare waits for the hosts to load their history, gives the cluster the dashboards and the
+// rules, and waits until summaries cover them. It is best started before the hosts are.
+func Prepare(ctx context.Context, cluster api.Cluster, f *world.Fleet, progress io.Writer) error {
+	began := time.Now()
+	say := func(format string, args ...any) {
+		fmt.Fprintf(progress, "%4.0f s: %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
+	}
+	// A collector keeps as much history as its plan reaches back. With the real plan in place, the
+	// servers would revise every summary for every piece of history.
+	if err := declare(ctx, cluster, "scale", []world.Panel{{Expr: "count(last_over_time(up[30m]))", Instant: true}}); err != nil {
+		return err
+	}
+	if err := awaitHistory(ctx, cluster, f, say); err != nil {
+		return err
+	}
+	panels, rules := panelsOf(f.Dashboards()), f.Rules()
+	say("declaring %d distinct panels and %d rules", len(panels), len(rules))
+	if err := declare(ctx, cluster, "scale", panels); err != nil {
+		return err
+	}
+	if _, err := cluster.Call(ctx, http.MethodPut, "/api/v1/rules/files/scale", ruleFile(rules)); err != nil {
+		return err
+	}
+	if err := awaitPlan(ctx, cluster); err != nil {
+		return err
+	}
+	say("summaries cover the plan")
+	return nil
+}
+
+// awaitHistory waits for every host, since one that is still loading calls itself complete.
+func awaitHistory(ctx context.Context, cluster api.Cluster, f *world.Fleet, say func(string, ...any)) error {
+	// Some always straggle, so it is enough that each has reached the time when most had caught up.
+	var most time.Time
+	for {
+		recent := 2 * world.Interval * time.Millisecond
+		if !most.IsZero() {
+			recent += time.Since(most)
+		}
+		expr := fmt.Sprintf("count(last_over_time(release_info[%dms])) or vector(0)", recent.Milliseconds())
+		reply, err := cluster.Exact(ctx, api.Query{Expr: expr, End: time.Now().UnixMilli()})
+		if err != nil {
+			return err
+		}
+		current := 0
+		for _, s := range reply.Data.Result {
+			current = int(s.Values[0].V)
+		}
+		if say("%d of %d hosts have loaded their history", current, f.Size); current == f.Size {
+			return nil
+		}
+		if most.IsZero() && current > f.Size/2 {
+			most = time.Now()
+		}
+		if !pause.For(ctx, min(15*time.Second, time.Second+time.Duration(f.Size)*10*time.Millisecond)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// awaitPlan returns once every server has said that nothing is rolling out or backfilling.
+func awaitPlan(ctx context.Context, cluster api.Cluster) error {
+	for i := 0; i < len(cluster); {
+		if !pause.For(ctx, time.Second/time.Duration(len(cluster))) {
+			return ctx.Err()
+		}
+		body, err := cluster[i:i+1].Call(ctx, http.MethodGet, "/api/v1/plan", nil)
+		if err != nil {
+			return err
+		}
+		var plan struct {
+			RollingOut  *int `json:"rolling_out"`
+			Backfilling bool
+		}
+		if err := json.Unmarshal(body, &plan); err != nil {
+			return err
+		}
+		if plan.RollingOut == nil && !plan.Backfilling {
+			i++
+		}
+	}
+	return nil
+}
+
+// panelsOf returns each distinct panel once.
+func panelsOf(dashboards []world.Dashboard) (panels []world.Panel) {
+	seen := map[world.Panel]bool{}
+	for _, d := range dashboards {
+		for _, p := range d.Panels {
+			if !seen[p] {
+				seen[p], panels = true, append(panels, p)
+			}
+		}
+	}
+	return panels
+}
+
+func declare(ctx context.Context, cluster api.Cluster, set string, panels []world.Panel) error {
+	var queries []map[string]string
+	for _, p := range panels {
+		q := map[string]string{"expr": p.Expr, "step": model.Duration(world.Refresh).String()}
+		if !p.Instant {
+			q["range"] = model.Duration(world.Range).String()
+		}
+		queries = append(queries, q)
+	}
+	body, err := json.Marshal(map[string]any{"queries": queries})
+	if err == nil {
+		_, err = cluster.Call(ctx, http.MethodPut, "/api/v1/plan/sets/"+set, body)
+	}
+	return err
+}
+
+func ruleFile(rules []world.Rule) []byte {
+	file := bytes.NewBufferString("groups:\n")
+	for group := range slices.Chunk(rules, rulesInGroup) {
+		fmt.Fprintf(file, "- name: from-%s\n  interval: %s\n  rules:\n", group[0].Name, world.Refresh)
+		for _, r := range group {
+			fmt.Fprintf(file, "  - {alert: %s, for: 1m, expr: %q}\n", r.Name, r.Expr)
+		}
+	}
+	return file.Bytes()
+}
