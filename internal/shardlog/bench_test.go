@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,11 +15,12 @@ import (
 	"time"
 )
 
-// Traffic is what one member does in a benchmark: it reads every stream, and
-// appends 5 to 50 KB to each, at a rate.
+// Traffic is what one member does in a benchmark: it reads every stream that it
+// holds, and appends from 5 KB to the largest size to every stream, at a rate.
 type Traffic struct {
 	PerSecond float64
 	For       time.Duration
+	Largest   int
 }
 
 // Cost is what the traffic cost one member.
@@ -40,9 +42,13 @@ func (r *Remote) Run(traffic Traffic, cost *Cost) error {
 	before := cpuTime()
 	var wg sync.WaitGroup
 	for name, s := range r.log.streams {
+		if name == layoutStream {
+			continue
+		}
 		committed, _ := s.watch()
+		held := slices.Contains(r.log.Holders(name), r.log.cfg.Name)
 		wg.Go(func() {
-			for from := committed + 1; ctx.Err() == nil; {
+			for from := committed + 1; held && ctx.Err() == nil; {
 				entries, _ := r.log.Read(ctx, name, from)
 				for _, e := range entries {
 					record(&cost.Lags, time.Unix(0, int64(binary.BigEndian.Uint64(e.Data))))
@@ -51,7 +57,7 @@ func (r *Remote) Run(traffic Traffic, cost *Cost) error {
 			}
 		})
 		wg.Go(func() {
-			data := make([]byte, 50_000)
+			data := make([]byte, traffic.Largest)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(data) // NATS would compress anything less random.
 			for next := time.Now(); traffic.PerSecond > 0; {
 				next = next.Add(time.Duration(rand.Float64() * 2 * float64(time.Second) / traffic.PerSecond))
@@ -60,7 +66,7 @@ func (r *Remote) Run(traffic Traffic, cost *Cost) error {
 				}
 				began := time.Now()
 				binary.BigEndian.PutUint64(data, uint64(began.UnixNano()))
-				if _, err := r.log.Append(ctx, name, data[:5000+rand.N(45_000)]); err == nil {
+				if _, err := r.log.Append(ctx, name, data[:5000+rand.N(len(data)-5000)]); err == nil {
 					record(&cost.Acks, began)
 				}
 			}
@@ -84,20 +90,34 @@ func cpuTime() time.Duration {
 // BenchmarkTraffic measures three processes with ten streams of 40 appends a second.
 // In the runs with a fault, the maxima are the stall that the other two suffered.
 func BenchmarkTraffic(b *testing.B) {
-	b.Run("idle", func(b *testing.B) { benchmarkTraffic(b, Traffic{0, 10 * time.Second}, nil) })
-	b.Run("steady", func(b *testing.B) { benchmarkTraffic(b, Traffic{40.0 / 3, 30 * time.Second}, nil) })
+	b.Run("idle", func(b *testing.B) { benchmarkTraffic(b, 3, 10, Traffic{0, 10 * time.Second, 50_000}, nil) })
+	b.Run("steady", func(b *testing.B) { benchmarkTraffic(b, 3, 10, Traffic{40.0 / 3, 30 * time.Second, 50_000}, nil) })
 	b.Run("kill", func(b *testing.B) {
-		benchmarkTraffic(b, Traffic{20, 10 * time.Second}, func(p *process) { kill(p) })
+		benchmarkTraffic(b, 3, 10, Traffic{20, 10 * time.Second, 50_000}, func(p *process) { kill(p) })
 	})
-	b.Run("pause", func(b *testing.B) { benchmarkTraffic(b, Traffic{20, 10 * time.Second}, (*process).pause) })
+	b.Run("pause", func(b *testing.B) {
+		benchmarkTraffic(b, 3, 10, Traffic{20, 10 * time.Second, 50_000}, (*process).pause)
+	})
 }
 
-func benchmarkTraffic(b *testing.B, traffic Traffic, fault func(*process)) {
-	cl := newCluster(b, 3, strings.Split("0123456789", "")...)
-	start(cl.members...)
-	for _, p := range cl.members {
-		p.awaitOpen()
+// BenchmarkScale gives each member two streams and 125 appends a second, of 17 KB on average.
+func BenchmarkScale(b *testing.B) {
+	b.Run("12 idle", func(b *testing.B) { benchmarkTraffic(b, 12, 24, Traffic{0, 10 * time.Second, 29_000}, nil) })
+	for _, n := range []int{3, 6, 12} {
+		b.Run(strconv.Itoa(n), func(b *testing.B) {
+			benchmarkTraffic(b, n, 2*n, Traffic{125 / float64(2*n), 15 * time.Second, 29_000}, nil)
+		})
 	}
+}
+
+func benchmarkTraffic(b *testing.B, members, streams int, traffic Traffic, fault func(*process)) {
+	var names []string
+	for i := range streams {
+		names = append(names, strconv.Itoa(i))
+	}
+	cl := newCluster(b, members, names...)
+	start(cl.members...)
+	cl.awaitSettled(cl.members...)
 	measured := cl.members
 	if fault != nil {
 		measured = measured[1:]

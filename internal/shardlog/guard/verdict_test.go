@@ -1,6 +1,9 @@
 package guard
 
-import "testing"
+import (
+	"cmp"
+	"testing"
+)
 
 func TestWhoMayJoinWithoutABarrier(t *testing.T) {
 	const never, atOnce, whenTired = "never", "at once", "when tired"
@@ -64,4 +67,42 @@ func TestMembersWithHolesRebuildOneAtATime(t *testing.T) {
 	f(false, holed("a"), holed("c"))
 	f(false, whole("a"), report{Name: "c"})
 	f(false, whole("a"))
+}
+
+func TestAMemberIsJudgedInEachOfItsGroups(t *testing.T) {
+	// a holds one stream with b and c, and another with d and e. f and g hold none of its streams.
+	among := func(own condition, peers map[string]condition) view {
+		v := view{
+			self:   report{Name: "a", Members: []string{"a", "b", "c", "d", "e", "f", "g"}, Formed: true, Disk: own},
+			groups: [][]string{{"a", "b", "c"}, {"a", "d", "e"}},
+		}
+		for _, name := range v.self.Members[1:] {
+			if disk := cmp.Or(peers[name], sound); disk != "away" {
+				v.peers = append(v.peers, report{Name: name, Disk: disk, Running: true})
+			}
+		}
+		return v
+	}
+	f := func(want bool, own condition, peers map[string]condition) {
+		t.Helper()
+		if got := among(own, peers).mayJoin(true); got != want {
+			t.Errorf("%s among %v: joins %t, want %t", own, peers, got, want)
+		}
+	}
+	f(true, sound, map[string]condition{"b": "away", "d": "away"})
+	f(false, sound, map[string]condition{"b": "away", "d": "away", "f": empty, "g": empty})
+	f(false, copied, nil) // A barrier can pass.
+	f(false, copied, map[string]condition{"f": copied})
+	f(false, copied, map[string]condition{"b": "away"})
+	f(true, copied, map[string]condition{"b": copied})
+	f(true, copied, map[string]condition{"b": copied, "f": "away"})
+	f(false, copied, map[string]condition{"b": copied, "f": "away", "g": "away"}) // The metadata's group cannot spare it.
+	f(false, copied, map[string]condition{"b": copied, "c": "away"})
+	f(false, copied, map[string]condition{"b": copied, "d": "away"}) // Only d may know what a has forgotten.
+
+	v := among(sound, nil)
+	v.peers[0].Holed, v.peers[1].Holed = true, true
+	if v.hasWholePeer() {
+		t.Error("a member would be rebuilt from two with holes, because others have none")
+	}
 }
