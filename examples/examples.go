@@ -9,4 +9,6 @@ var (
 	Dashboard []byte
 	//go:embed tallowmere-rules.yml
 	Rules []byte
+	//go:embed rules/fleet.yml
+	FleetRules []byte
 )

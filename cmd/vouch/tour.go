@@ -11,6 +11,7 @@ import (
 	"vouch/examples"
 	"vouch/internal/api"
 	"vouch/internal/client"
+	"vouch/internal/demo"
 	"vouch/internal/planfile"
 	"vouch/internal/render"
 )
@@ -25,7 +26,17 @@ func tour(ctx context.Context, out io.Writer, c client.Client, hosts int) error 
 		return err
 	}
 	found.Queries = append(found.Queries, api.Declared{Expr: firstQuery, Range: api.Duration(time.Hour)})
+	panels, err := demo.Panels()
+	if err != nil {
+		return err
+	}
+	for _, p := range panels {
+		found.Queries = append(found.Queries, p.Declared())
+	}
 	if _, err := c.PutSet(ctx, "tallowmere", api.Set{Queries: found.Queries}); err != nil {
+		return err
+	}
+	if err := loadExampleRules(ctx, c); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "\nDeclared Tallowmere's %s. Waiting for its hosts' first summaries...\n", render.Count(len(found.Queries), "query"))
@@ -41,6 +52,14 @@ func tour(ctx context.Context, out io.Writer, c client.Client, hosts int) error 
 	render.Reply(out, reply)
 	fmt.Fprintf(out, "\nIn another terminal, try:\n  vouch verify%s '%s'\n  vouch status%s\n", at, firstQuery, at)
 	return nil
+}
+
+// loadExampleRules leaves a cluster that has rules as it is.
+func loadExampleRules(ctx context.Context, c client.Client) error {
+	if groups, err := c.Rules(ctx); err != nil || len(groups) > 0 {
+		return err
+	}
+	return errors.Join(c.PutRules(ctx, "tallowmere-rules.yml", examples.Rules), c.PutRules(ctx, "fleet.yml", examples.FleetRules))
 }
 
 // firstAnswer waits for an answer that has every host in it, and then settles for less.

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/access"
 	"vouch/internal/client"
 	"vouch/internal/cluster"
+	"vouch/internal/demo"
 	"vouch/internal/render"
 	"vouch/internal/server"
 )
@@ -38,6 +39,7 @@ them all, and up on the same DIR resumes with its data.`,
 	f.IntVar(&cfg.Hosts, "hosts", 0, "simulated hosts of Tallowmere Logistics")
 	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 and 250 above")
 	f.BoolVar(&cfg.Secure, "secure", false, "use TLS and tokens everywhere, made under DIR/credentials; an existing DIR stays secure")
+	browse := f.Bool("browser", true, "with --hosts, open the dashboard in a browser, if this is a terminal on a desktop")
 	cmd.MarkFlagRequired("dir")
 	settings := server.Defaults()
 	passedOn := tuningFlags(&settings)
@@ -59,12 +61,12 @@ them all, and up on the same DIR resumes with its data.`,
 		for _, flag := range given(passedOn) {
 			cfg.ServerArgs = append(cfg.ServerArgs, "--"+flag)
 		}
-		return up(cmd, cfg)
+		return up(cmd, cfg, *browse && atDesktop())
 	}
 	return cmd
 }
 
-func up(cmd *cobra.Command, cfg cluster.Config) error {
+func up(cmd *cobra.Command, cfg cluster.Config, browse bool) error {
 	ctx, out := cmd.Context(), cmd.OutOrStdout()
 	fmt.Fprintf(out, "Starting %s, %s and %s in %s.\n",
 		render.Count(cfg.Nodes, "server"), render.Count(cfg.Gateways, "gateway"), render.Count(cfg.Hosts, "simulated host"), cfg.Dir)
@@ -88,6 +90,14 @@ func up(cmd *cobra.Command, cfg cluster.Config) error {
 	defer touring.Wait()
 	if cfg.Hosts > 0 {
 		touring.Go(func() {
+			if err := demo.Serve(ctx, c.Manifest, logger(cmd)); err != nil {
+				cmd.PrintErrln("vouch: cannot serve the dashboard:", err)
+			}
+		})
+		if browse {
+			touring.Go(func() { openBrowser(ctx, c.Demo) })
+		}
+		touring.Go(func() {
 			if err := unlessStopped(ctx, tour(ctx, out, first, cfg.Hosts)); err != nil {
 				cmd.PrintErrln("vouch: cannot show a first answer:", err)
 			}
@@ -99,7 +109,11 @@ func up(cmd *cobra.Command, cfg cluster.Config) error {
 }
 
 func welcome(out io.Writer, m cluster.Manifest, copies int) {
-	fmt.Fprintf(out, "\n  query  %s\n", strings.Join(m.Query, "  "))
+	fmt.Fprintln(out)
+	if m.Demo != "" {
+		fmt.Fprintf(out, "  open   %s (Tallowmere's live dashboard, where you can break things)\n", m.Demo)
+	}
+	fmt.Fprintf(out, "  query  %s (the API, and the web page)\n", strings.Join(m.Query, "  "))
 	for _, url := range m.Push {
 		fmt.Fprintf(out, "  push   %s/api/v1/write (remote write)  %s/v1/metrics (OTLP)\n", url, url)
 	}

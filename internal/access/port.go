@@ -72,12 +72,21 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 		case grant.Has(need):
 			next.ServeHTTP(w, WithGrant(r, grant))
 		case err != nil:
-			w.Header()["Www-Authenticate"] = []string{`Basic realm="Vouch"`, "Bearer"}
+			w.Header()["Www-Authenticate"] = challenges(r)
 			refuse(w, r, http.StatusUnauthorized, err)
 		default:
 			refuse(w, r, http.StatusForbidden, fmt.Errorf("this is a %s token, and the request needs %s", grant.Role, credentialFor[need]))
 		}
 	})
+}
+
+// challenges spares a page's script the offer of basic auth, which would make the browser put up
+// a dialog of its own.
+func challenges(r *http.Request) []string {
+	if r.Header.Get("Sec-Fetch-Dest") == "empty" {
+		return []string{"Bearer"}
+	}
+	return []string{`Basic realm="Vouch"`, "Bearer"}
 }
 
 var credentialFor = map[Role]string{

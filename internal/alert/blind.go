@@ -69,6 +69,17 @@ func (s *State) blind(r *rule.Rule, now int64) (_ Cause, since int64) {
 	return Refused, s.BlindSince
 }
 
+// Unknown says why a rule's last step was not wholly decided, or is long past. It is "" if all is known.
+func (s *State) Unknown(r *rule.Rule, now int64) Cause {
+	switch cause, _ := s.blind(r, now); {
+	case cause != "" || s.BlindSince == 0:
+		return cause
+	case s.Withheld:
+		return Withheld
+	}
+	return Refused
+}
+
 var advice = map[Cause]string{
 	Withheld: "Their groups lack too many producers; see /api/v1/fleet.",
 	Refused:  "Their queries fail or are refused; see lastError in /api/v1/rules.",

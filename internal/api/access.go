@@ -9,13 +9,14 @@ import (
 	"vouch/internal/access"
 	"vouch/internal/batch"
 	"vouch/internal/store"
+	"vouch/internal/web"
 )
 
 // roleFor says who may use a route. One that it does not know is closed to all but administrators,
 // unless it is a GET under /api/v1.
 func roleFor(pattern string) access.Role {
 	switch pattern {
-	case "GET /-/healthy", "GET /-/ready":
+	case "GET /-/healthy", "GET /-/ready", "GET /runbook/{entry}", web.HomeRoute, web.FilesRoute:
 		return access.Anyone
 	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster":
 		return access.Host

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/shardlog"
 	"vouch/internal/store"
+	"vouch/internal/web"
 )
 
 // changeTimeout outlasts an election and the building of a large plan.
@@ -83,6 +84,8 @@ func New(cfg Config) *API {
 
 	mux.Handle("GET /api/v1/plan", a.anywhere(rollout))
 	mux.Handle("POST /api/v1/plan/explain", a.anywhere(explain))
+	mux.Handle("GET /api/v1/plan/definitions", a.anywhere(costliest))
+	mux.Handle("GET /api/v1/plan/fallbacks", handle(a.fallbacks))
 	mux.Handle("GET /api/v1/plan/sets", a.anywhere(listSets))
 	mux.Handle("GET /api/v1/plan/sets/{name}", a.anywhere(getSet))
 	mux.Handle("PUT /api/v1/plan/sets/{name}", a.once(putSet))
@@ -90,6 +93,7 @@ func New(cfg Config) *API {
 
 	mux.Handle("GET /api/v1/rules", a.anywhere(withLedger(listRules)))
 	mux.Handle("GET /api/v1/alerts", a.anywhere(listAlerts))
+	mux.Handle("GET /api/v1/alerts/overview", a.anywhere(alertsOverview))
 	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
 	mux.Handle("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
 	mux.Handle("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
@@ -97,8 +101,14 @@ func New(cfg Config) *API {
 	mux.Handle("POST /-/reload", handle(a.reloadRules))
 
 	mux.Handle("GET /api/v1/fleet", a.anywhere(fleet))
+	mux.Handle("GET /api/v1/fleet/overview", a.anywhere(fleetOverview))
 	mux.Handle("POST /api/v1/producers/retire", a.once(retire))
 	mux.Handle("GET /api/v1/status/cluster", handle(a.status))
+	mux.Handle("GET /api/v1/status/servers", handle(a.serverStatuses))
+	mux.Handle("GET /api/v1/status/fallbacks", handle(a.ownFallbacks))
+
+	mux.Handle(web.HomeRoute, web.Handler())
+	mux.Handle(web.FilesRoute, web.Handler())
 
 	mux.Handle("POST /api/v1/servers/{name}/drain", a.once(a.drain))
 	mux.Handle("DELETE /api/v1/servers/{name}", a.once(a.remove))

@@ -33,6 +33,9 @@ const (
 	maxGateways = 100 // It keeps the ranges of ports apart.
 )
 
+// demoPort is how far above the first server the demo listens: past the servers, and short of the gateways.
+const demoPort = 60
+
 // Config describes a cluster.
 type Config struct {
 	Binary     string // vouch; simulated hosts are the vouch-host beside it
@@ -49,6 +52,7 @@ type Config struct {
 type Manifest struct {
 	Query       []string  `json:"query"`
 	Push        []string  `json:"push"`
+	Demo        string    `json:"demo,omitempty"` // where `up` serves it, if there are hosts
 	Processes   []Process `json:"processes"`
 	Credentials string    `json:"credentials,omitempty"` // their folder, if the cluster is secure
 }
@@ -91,6 +95,9 @@ func (c Config) Ports() []int {
 	for i := range c.Gateways {
 		ports = append(ports, c.Port+pushPorts+i)
 	}
+	if c.Hosts > 0 {
+		ports = append(ports, c.Port+demoPort)
+	}
 	return ports
 }
 
@@ -132,6 +139,9 @@ func (c Config) layout() Manifest {
 		listen := loopback(c.Port + pushPorts + i)
 		m.Push = append(m.Push, scheme+listen)
 		add(Gateway, i, c.Binary, "collector", "--listen", listen, "--servers", servers)
+	}
+	if c.Hosts > 0 {
+		m.Demo = scheme + loopback(c.Port+demoPort)
 	}
 	for i := range c.Hosts {
 		add(Host, i, c.hostBinary(), "--index", fmt.Sprint(i), "--servers", servers)

@@ -17,6 +17,7 @@ import (
 
 	"vouch/internal/access"
 	"vouch/internal/collector"
+	"vouch/internal/demo/line"
 )
 
 const scrapeConfig = `global:
@@ -35,9 +36,11 @@ func (h Host) Run(ctx context.Context, dir string, servers []string, credentials
 	if err != nil {
 		return err
 	}
+	mux := http.NewServeMux()
+	mux.Handle("/metrics", h.exporter())
 	var serving sync.WaitGroup
 	defer serving.Wait()
-	exporter := &http.Server{Handler: h.exporter(), ReadHeaderTimeout: 10 * time.Second}
+	exporter := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	defer exporter.Close()
 	serving.Go(func() { exporter.Serve(listener) }) // If it fails, so do the scrapes, and `up` says so.
 
@@ -49,7 +52,13 @@ func (h Host) Run(ctx context.Context, dir string, servers []string, credentials
 	if err := os.WriteFile(file, config, 0o644); err != nil {
 		return err
 	}
-	return collector.Run(ctx, collector.Config{Servers: servers, ConfigFile: file, Dir: dir, Port: access.Port{Credentials: credentials}, Logger: log})
+	uplink := line.Over(credentials.Client().Transport)
+	if err := uplink.Offer(mux, "http://"+listener.Addr().String(), dir, h.depot.name); err != nil {
+		return err
+	}
+	return collector.Run(ctx, collector.Config{
+		Servers: servers, ConfigFile: file, Dir: dir, Port: access.Port{Credentials: credentials}, Client: &http.Client{Transport: uplink}, Logger: log,
+	})
 }
 
 // exporter runs the workload up to the moment of each scrape, so an idle host costs nothing.

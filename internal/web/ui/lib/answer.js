@@ -1,0 +1,75 @@
+// Asking queries, and checking their answers.
+import { post } from './api.js';
+import { seriesName } from './format.js';
+
+// Steps are multiples of the plan's usual one, and times are multiples of the step, as summaries need.
+const steps = [15, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600];
+const mostPoints = 360;
+
+export function grid(end, range, step = steps.find(step => range / step <= mostPoints) ?? 86400) {
+  const last = Math.floor(end / step) * step;
+  return { start: last - Math.ceil(range / step) * step, end: last, step };
+}
+
+// ask sends the API's parameters: a range query if they have a step. Each series of the answer has
+// a Map of points, from a time to the value as the server wrote it, or to a histogram.
+export async function ask(params, signal) {
+  const { data, warnings = [], infos = [], certificate } = await post(params.step ? 'query_range' : 'query', params, signal);
+  const results = ['scalar', 'string'].includes(data.resultType) ? [{ metric: {}, value: data.result }] : data.result;
+  const series = results.map(({ metric, value, histogram, values = [], histograms = [] }) => ({
+    labels: metric,
+    name: seriesName(metric),
+    points: new Map([value, histogram].filter(Boolean).concat(values, histograms)),
+  }));
+  // Vouch's own remarks only repeat the certificate, for clients that cannot read it.
+  const remarks = [...warnings, ...infos].filter(text => !text.startsWith('Vouch: '));
+  return { params, series, certificate, remarks, truncated: remarks.some(text => text.includes('truncated')) };
+}
+
+export const toNumber = value => (typeof value === 'string' ? Number(value.replace('Inf', 'Infinity')) : NaN);
+
+// upToWatermark gives the parameters that ask for just the times that an answer covers.
+export function upToWatermark({ params, certificate: { watermark } }) {
+  const name = params.step ? 'end' : 'time';
+  return { ...params, [name]: Math.min(params[name] || Infinity, watermark) };
+}
+
+// verify compares the very answer that is on the screen with exact data at the same cut.
+export async function verify(answer, signal) {
+  const { cut, error } = answer.certificate;
+  const exact = await ask({ ...upToWatermark(answer), source: 'exact', cut, limit: null }, signal);
+  const shown = new Set(answer.series.map(s => s.name));
+  return compare(answer.series, exact.series.filter(s => !answer.truncated || shown.has(s.name)), error.bound);
+}
+
+// rounding is how far two ways of computing the same thing may differ, relative to its size.
+const rounding = 1e-12;
+
+// compare finds the points that only one side has, or that are further apart than a relative bound.
+export function compare(got, want, bound) {
+  const sides = [got, want].map(side => new Map(side.map(s => [s.name, s.points])));
+  const result = { points: 0, identical: 0, worst: 0, differences: [] };
+  for (const name of new Set(sides.flatMap(side => [...side.keys()]))) {
+    const [a, b] = sides.map(side => side.get(name) ?? new Map());
+    for (const time of new Set([...a.keys(), ...b.keys()])) {
+      const off = distance(a.get(time), b.get(time));
+      result.points++;
+      if (off === 0) result.identical++;
+      else if (off <= bound + rounding) result.worst = Math.max(result.worst, off);
+      else result.differences.push({ name, time, got: a.get(time), want: b.get(time) });
+    }
+  }
+  return result;
+}
+
+// distance is infinite or NaN if the values are not comparable.
+function distance(got, want) {
+  const [a, b] = [got, want].map(numbersOf);
+  if (a.length !== b.length) return Infinity;
+  return Math.max(...a.map((x, i) => (x === b[i] || Object.is(x, b[i]) ? 0 : Math.abs((x - b[i]) / b[i]))));
+}
+
+function numbersOf(value) {
+  if (typeof value !== 'object') return value === undefined ? [] : [toNumber(value)];
+  return [value.count, value.sum, ...(value.buckets ?? []).flatMap(bucket => bucket.slice(1))].map(toNumber);
+}

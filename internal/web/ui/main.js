@@ -1,0 +1,3 @@
+import { pages, start } from './shell.js';
+
+start(pages);
