@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/access"
 	"vouch/internal/batch"
+	"vouch/internal/remoteraw"
 	"vouch/internal/store"
 	"vouch/internal/web"
 )
@@ -22,7 +23,7 @@ func roleFor(pattern string) access.Role {
 		return access.Host
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone
-	case "POST " + JoinPath, store.PathPrefix:
+	case "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix:
 		return access.Member
 	case "GET /metrics", "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query",
 		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain":

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/control"
 	"vouch/internal/query"
+	"vouch/internal/remoteraw"
 	"vouch/internal/ruler"
 	"vouch/internal/shardlog"
 	"vouch/internal/store"
@@ -118,6 +119,7 @@ func New(cfg Config) *API {
 	mux.Handle("GET /internal/v1/plan", handle(a.producerPlan))
 	mux.Handle("GET /internal/v1/cluster", handle(a.directory))
 
+	mux.Handle("GET /runbook/{entry}", handle(runbook))
 	mux.Handle("GET /-/healthy", handle(healthy))
 	mux.Handle("GET /-/ready", handle(a.ready))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(cfg.Registry, promhttp.HandlerOpts{}))
@@ -125,7 +127,8 @@ func New(cfg Config) *API {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
-	mux.HandleFunc(store.PathPrefix, a.storeImages)
+	mux.HandleFunc(store.PathPrefix, a.store)
+	mux.HandleFunc(remoteraw.PathPrefix, a.store)
 
 	for _, path := range []string{"/api/v1/write", "/v1/metrics"} {
 		mux.Handle(path, handle(func(*call) error {
@@ -190,7 +193,7 @@ func (a *API) once(serve func(context.Context, *call, *Backend) error) http.Hand
 	})
 }
 
-func (a *API) storeImages(w http.ResponseWriter, r *http.Request) {
+func (a *API) store(w http.ResponseWriter, r *http.Request) {
 	if b := a.Node.Backend(); b != nil {
 		b.Store.ServeHTTP(w, r)
 	} else {

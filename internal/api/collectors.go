@@ -9,7 +9,6 @@ import (
 	"vouch/internal/access"
 	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
 	"vouch/internal/store"
 )
 
@@ -79,10 +78,10 @@ func (a *API) producerPlan(c *call) error {
 	if b == nil || !b.Control.Ready() {
 		return errStarting
 	}
-	shards, err := b.Store.Shards(c.r.Context())
+	encoded, err := b.Store.Slices(c.r.Context(), producer)
 	if err != nil {
 		return err
 	}
-	c.send(http.StatusOK, binaryType, plan.Encode(shards[batch.ShardOf(producer, len(shards))].Slices(producer)))
+	c.send(http.StatusOK, binaryType, encoded)
 	return nil
 }

@@ -32,7 +32,7 @@ func Status(w io.Writer, s api.Status) {
 	defer t.Flush()
 	if s.Store != nil {
 		for _, shard := range s.Store.Shards {
-			if shard.State != store.Serving {
+			if shard.State != store.Serving && shard.State != store.Mirrored {
 				t.row("Shard %d of %s is %s. %s", shard.Shard, s.Self, shard.State, shard.Error)
 			}
 		}

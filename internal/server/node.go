@@ -42,7 +42,7 @@ func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
 		if err == nil && !b.Control.Ready() {
 			return nil, certificate.Refuse(certificate.Unavailable, "this server is still reading the plan; retry, or ask another")
 		}
-		return shard.Readers(shards), err
+		return shards, err
 	}
 }
 

@@ -139,7 +139,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, b.Log.Close()) }()
 
 	b.Store, err = store.Open(ctx, store.Config{
-		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: s.members.urls(), Client: cfg.Port.Credentials.Client(),
+		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: s.members.urls, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, BarrierReads: cfg.BarrierReads, Logger: s.log,
 	})
@@ -154,7 +154,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
 		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{

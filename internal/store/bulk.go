@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/lease"
 	"vouch/internal/shardlog"
 )
 
@@ -44,10 +43,10 @@ func (b *bulkWindow) room(t time.Duration) int {
 }
 
 // clear takes off the parcels that every copy has applied.
-func (b *bulkWindow) clear(t time.Duration, everywhere func(lease.Hold, uint64) bool) {
+func (b *bulkWindow) clear(t time.Duration, everywhere func(uint64) bool) {
 	b.out = slices.DeleteFunc(b.out, func(p *parcel) bool {
 		took := t - p.appended
-		if p.position == 0 || took < bulkPatience && !everywhere(p.hold, p.position) {
+		if p.position == 0 || took < bulkPatience && !everywhere(p.position) {
 			return false
 		}
 		if b.cleared = t; took > bulkDelay {
@@ -59,13 +58,13 @@ func (b *bulkWindow) clear(t time.Duration, everywhere func(lease.Hold, uint64) 
 	})
 }
 
-// keptUp reports whether the peers have published position, but for those that hold no lease or have fallen silent.
-func (p *peers) keptUp(hold lease.Hold, position uint64) bool {
+// keptUp reports whether the other copies have applied position, but for those that are catching up or have fallen silent.
+func (p *peers) keptUp(position uint64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, c := range p.checkpoints {
-		if c.published < position && now()-c.at < maxLag {
-			return p.leases.ReleaseTime(hold, position) <= now()
+	for _, c := range p.copies {
+		if c.applied < position && now()-c.at < maxLag {
+			return false
 		}
 	}
 	return true

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,7 @@ type node struct {
 	t      testing.TB
 	cfg    Config
 	store  atomic.Pointer[Store]
+	link   link
 	images atomic.Int32 // requests for them
 }
 
@@ -80,9 +82,11 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 	for i := range size {
 		name := string(rune('a' + i))
 		n := &node{t: t, cfg: Config{
-			Name: name, Dir: t.TempDir(), Shards: 2, ProducerLabel: "instance", Rules: roster.DefaultRules(), Peers: urls,
+			Name: name, Dir: t.TempDir(), Shards: 2, ProducerLabel: "instance", Rules: roster.DefaultRules(), Peers: func() map[string]string { return urls },
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 		}}
+		n.link.mend()
+		n.cfg.Client = &http.Client{Transport: &n.link}
 		if adjust != nil {
 			adjust(&n.cfg)
 		}
@@ -117,7 +121,9 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 }
 
 func (n *node) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	n.images.Add(1)
+	if strings.HasSuffix(req.URL.Path, "/image") {
+		n.images.Add(1)
+	}
 	if s := n.store.Load(); s != nil {
 		s.ServeHTTP(w, req)
 	} else {
@@ -154,7 +160,7 @@ func (n *node) awaitReady() {
 }
 
 func (n *node) replicaOf(producer string) *replica {
-	return n.store.Load().replicas[batch.ShardOf(producer, n.cfg.Shards)]
+	return n.store.Load().seats[batch.ShardOf(producer, n.cfg.Shards)].replica
 }
 
 // stall stops a shard's follower, as a long pause would, while the node believes all is well.
@@ -210,12 +216,12 @@ func (n *node) save(prefix string, count int) []sample {
 	return saved
 }
 
-// samples returns what the node's raw stores hold just now.
+// samples returns what the node's queries would find just now.
 func (n *node) samples() map[sample]bool {
 	n.t.Helper()
 	found := map[sample]bool{}
-	for _, r := range n.store.Load().replicas {
-		q, err := r.db.Load().Querier(math.MinInt64, math.MaxInt64)
+	for _, r := range *n.store.Load().readers.Load() {
+		q, err := r.At(r.Position(), math.MaxInt64).Querier(math.MinInt64, math.MaxInt64)
 		must(n.t, err)
 		defer q.Close()
 		set := q.Select(n.t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "__name__", "m"))

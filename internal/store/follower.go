@@ -123,7 +123,9 @@ func (f *follower) backfill() (err error) {
 	if f.mayBackfill, err = f.core.Backfill(); err != nil {
 		return fmt.Errorf("cannot backfill: %w", err)
 	}
-	f.lastBackfill = now()
+	if f.lastBackfill = now(); !f.mayBackfill && f.plan != nil {
+		f.filled.Store(true)
+	}
 	return nil
 }
 
@@ -137,9 +139,11 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
+	if f.advanced.raise(); f.core.Roster().LastRevision() >= entries[0].Position {
+		f.revised.raise()
+	}
 	if f.reportDue {
-		f.reported, f.reportDue = f.core.Position(), false
-		f.report(f.reported)
+		f.reported, f.reportDue = f.seat.report(f.core), false
 	}
 	f.settle()
 	f.mayBackfill = f.caughtUp
@@ -148,9 +152,12 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
 func (f *follower) applyRecord(e shardlog.Entry) error {
-	f.core.Begin(e.Position, e.Time)
 	r := &f.record
-	if err := r.decode(e.Data); err != nil {
+	err := r.decode(e.Data)
+	if err == nil && r.has(fromMirror) {
+		e.Time = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
+	}
+	if f.core.Begin(e.Position, e.Time); err != nil {
 		if len(e.Data) > 0 {
 			f.logger.Warn("skipping a log record", "position", e.Position, "err", err)
 		}
@@ -160,9 +167,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if r.has(isTick) {
 		f.core.Tick(r.rules, r.has(isDeaf))
 		f.reportDue = true
-		if r.has(claimsLease) && !ours {
-			f.peers.ticked(r.writer)
-		}
+	}
+	if r.has(claimsLease) && !ours {
+		f.peers.ticked(r.writer)
 	}
 	var decisions []decision
 	for _, encoded := range r.batches {
@@ -196,10 +203,14 @@ func (f *follower) settle() {
 	}
 	hold := f.peers.hold()
 	for _, a := range f.ours {
+		if !f.seat.has(f.core) { // The seat has gone to a mirror, which may not have this record yet.
+			a.decisions = nil
+		}
 		p := f.writer.settle(a, hold)
 		if p != nil && (p.header.has(isTick) || f.store.cfg.BarrierReads) {
 			f.caughtUp = true
-			f.confirm(p.sent)
+			f.ticked.Store(int64(p.sent))
+			f.seat.confirm(f.core, p.sent)
 		}
 	}
 	clear(f.ours)

@@ -4,33 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"vouch/internal/rawstore"
 )
 
-// PathPrefix is where a Store must be mounted for its peers to reach it.
-const PathPrefix = "/internal/v1/store/"
-
 // imageStall is how long a transfer may make no progress. It has no limit as a whole.
 const imageStall = 10 * time.Second
 
-func (s *Store) ServeHTTP(w http.ResponseWriter, req *http.Request) { s.mux.ServeHTTP(w, req) }
-
 // serveImage sends a shard's checkpoint, if a log that starts at the position "first" follows on from it.
-func (s *Store) serveImage(w http.ResponseWriter, req *http.Request) {
-	index, indexErr := strconv.Atoi(req.PathValue("shard"))
-	first, firstErr := strconv.ParseUint(req.FormValue("first"), 10, 64)
-	if indexErr != nil || firstErr != nil || index < 0 || index >= len(s.replicas) {
-		http.Error(w, "want a shard of this cluster, and first=POSITION", http.StatusBadRequest)
+func serveImage(w http.ResponseWriter, req *http.Request, r *replica) {
+	first, err := strconv.ParseUint(req.FormValue("first"), 10, 64)
+	if err != nil {
+		http.Error(w, "want first=POSITION", http.StatusBadRequest)
 		return
 	}
-	r := s.replicas[index]
+	if !r.seat.kept.Load() {
+		http.Error(w, errNotHere.Error(), http.StatusNotFound)
+		return
+	}
 	image, err := rawstore.OpenImage(r.dir)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -59,10 +53,9 @@ func (r *replica) fetchImage(ctx context.Context) error {
 	first = max(first, r.checkpointed()+2)
 
 	errs := []error{fmt.Errorf("the log has been trimmed, and no peer gave a checkpoint; start one that has it, or restore %s from a backup", r.dir)}
-	for _, i := range rand.Perm(len(s.peers)) {
-		name, began := s.peers[i], now()
-		url := fmt.Sprintf("%s%sshards/%d/image?first=%d", strings.TrimSuffix(s.cfg.Peers[name], "/"), PathPrefix, r.index, first)
-		err := r.download(ctx, url)
+	for _, name := range s.route(r.seat.index) {
+		began := now()
+		err := r.download(ctx, name, first)
 		if err == nil {
 			r.logger.Info("installed a peer's checkpoint", "peer", name, "took", now()-began)
 			return nil
@@ -72,48 +65,16 @@ func (r *replica) fetchImage(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-func (r *replica) download(ctx context.Context, url string) error {
+func (r *replica) download(ctx context.Context, name string, first uint64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(imageStall, func() { cancel(fmt.Errorf("nothing came for %s", imageStall)) })
 	defer watchdog.Stop()
 
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	image, err := r.store.open(ctx, name, http.MethodGet, fmt.Sprintf("shards/%d/image?first=%d", r.seat.index, first), nil)
 	if err != nil {
 		return err
 	}
-	client := *r.store.cfg.Client
-	client.Timeout = 0
-	resp, err := client.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 512))
-		return fmt.Errorf("%s: %s", resp.Status, strings.TrimSpace(string(reason)))
-	}
-	return rawstore.Install(r.dir, impatientReader{resp.Body, watchdog})
-}
-
-// An impatientReader runs a watchdog while it waits for the peer, and not while we wait for our disk.
-type impatientReader struct {
-	r        io.Reader
-	watchdog *time.Timer
-}
-
-func (r impatientReader) Read(p []byte) (int, error) {
-	r.watchdog.Reset(imageStall)
-	defer r.watchdog.Stop()
-	return r.r.Read(p)
-}
-
-// An impatientWriter gives each write its own deadline, in place of the server's for the whole reply.
-// It is generous, because the receiver stops to fsync.
-type impatientWriter struct{ w http.ResponseWriter }
-
-func (w impatientWriter) Write(p []byte) (int, error) {
-	// A wrapped ResponseWriter may not support deadlines, and then goes without.
-	_ = http.NewResponseController(w.w).SetWriteDeadline(time.Now().Add(6 * imageStall))
-	return w.w.Write(p)
+	defer image.Close()
+	return rawstore.Install(r.dir, &impatientReader{image, watchdog, imageStall, imageStall})
 }

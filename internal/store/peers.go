@@ -9,55 +9,46 @@ import (
 	"vouch/internal/lease"
 )
 
-const reportTopic = "store"
-
-// A report tells the other stores how far one copy of a shard has come. Reports may be lost:
-// that delays acknowledgements and trimming, and does no other harm.
-type report struct {
-	Store      string `json:"store"`
-	Shard      int    `json:"shard"`
-	Published  uint64 `json:"published"`
-	Checkpoint uint64 `json:"checkpoint"`
+// A progress tells a shard's copies how far another node has come. It may be lost: that delays
+// acknowledgements, and does no other harm.
+type progress struct {
+	Store     string  `json:"store"`
+	Published uint64  `json:"published,omitempty"` // to that node's queries
+	Applied   *uint64 `json:"applied,omitempty"`   // by its copy, if that is keeping up
 }
 
-func (r *replica) report(published uint64) {
-	data, _ := json.Marshal(report{ // Plain values cannot fail.
-		Store: r.store.cfg.Name, Shard: r.index, Published: published, Checkpoint: r.checkpointed(),
-	})
-	r.store.cfg.Log.Announce(reportTopic, data)
-}
-
-func (s *Store) hear(data []byte) {
-	var r report
-	if json.Unmarshal(data, &r) == nil && r.Store != s.cfg.Name && r.Shard >= 0 && r.Shard < len(s.replicas) {
-		s.replicas[r.Shard].peers.heard(r)
+func (r *replica) hear(data []byte) {
+	var p progress
+	if json.Unmarshal(data, &p) == nil && p.Store != r.store.cfg.Name {
+		r.peers.heard(p)
 	}
 }
 
-// peers is what we know of the other stores' copies of one shard.
+// peers is what a copy knows of the other nodes' progress in its shard.
 type peers struct {
 	reported signal
 
-	mu          sync.Mutex // guards the rest
-	leases      lease.Holders
-	checkpoints map[string]heardCheckpoint
+	mu     sync.Mutex // guards the rest
+	leases lease.Holders
+	copies map[string]heardCopy
 }
 
-type heardCheckpoint struct {
-	position  uint64
-	published uint64
-	at        time.Duration
+type heardCopy struct {
+	applied uint64
+	at      time.Duration
 }
 
-func (p *peers) heard(r report) {
+func (p *peers) heard(news progress) {
 	defer p.reported.raise()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.leases.Published(r.Store, r.Published)
-	if p.checkpoints == nil {
-		p.checkpoints = map[string]heardCheckpoint{}
+	p.leases.Published(news.Store, news.Published)
+	if p.copies == nil {
+		p.copies = map[string]heardCopy{}
 	}
-	p.checkpoints[r.Store] = heardCheckpoint{position: r.Checkpoint, published: r.Published, at: now()}
+	if news.Applied != nil {
+		p.copies[news.Store] = heardCopy{*news.Applied, now()}
+	}
 }
 
 func (p *peers) ticked(name string) {
@@ -88,17 +79,4 @@ func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint
 		case <-ctx.Done():
 		}
 	}
-}
-
-// claims returns one for each name.
-func (p *peers) claims(names []string) []claim {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	claims := make([]claim, len(names))
-	for i, name := range names {
-		if c, ok := p.checkpoints[name]; ok {
-			claims[i] = claim{position: c.position, fresh: now()-c.at < reportLife}
-		}
-	}
-	return claims
 }

@@ -29,6 +29,7 @@ const (
 	isDeaf                  // the tick's writer has lately turned producers away
 	claimsLease             // the tick's writer will answer queries on the strength of it
 	hasBulk                 // some of the batches are beyond their producers' usual shares
+	fromMirror              // its writer has no copy of the shard, and only wants to know that its mirror is current
 )
 
 const (

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/lease"
 	"vouch/internal/pause"
 	"vouch/internal/rawstore"
 	"vouch/internal/shard"
@@ -26,8 +28,8 @@ const (
 // A replica is this node's copy of one shard. It lasts as long as the store, while its DB, core
 // and follower are replaced at each reopening.
 type replica struct {
+	seat   *seat
 	store  *Store
-	index  int
 	stream string
 	dir    string
 	logger *slog.Logger
@@ -35,11 +37,15 @@ type replica struct {
 	writer      *writer
 	peers       peers
 	planChanged chan struct{}
-	db          atomic.Pointer[rawstore.DB] // nil while closed
+	mayTakeSeat atomic.Bool // when it is opened; otherwise a mirror has it
 
-	// confirmed is when we sent the newest tick or barrier that the open core has published.
-	confirmed    atomic.Int64
-	confirmation signal
+	// These are nil or false while it is closed.
+	db     atomic.Pointer[rawstore.DB]
+	core   atomic.Pointer[shard.Shard]
+	filled atomic.Bool // it has finished its first backfill
+
+	ticked            atomic.Int64 // when we sent the newest tick or barrier that the open core has published
+	advanced, revised signal
 
 	trimmed uint64 // belongs to the goroutine that trims
 
@@ -49,24 +55,27 @@ type replica struct {
 	checkpoints []uint64 // the positions of the last few, oldest first; the newest is on disk
 }
 
-func newReplica(s *Store, index int, stream string) *replica {
-	logger := s.cfg.Logger.With("shard", index)
+func newReplica(t *seat) *replica {
 	r := &replica{
-		store: s, index: index, stream: stream, dir: filepath.Join(s.cfg.Dir, stream), logger: logger,
+		seat: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
 		planChanged: make(chan struct{}, 1), state: Loading,
 	}
-	r.writer = newWriter(&s.cfg, stream, &r.peers, logger)
-	r.confirm(never)
+	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.logger)
+	r.ticked.Store(int64(never))
 	return r
 }
 
-func (r *replica) confirm(sent time.Duration) {
-	r.confirmed.Store(int64(sent))
-	r.confirmation.raise()
-}
+// serving reports whether the copy has caught up with its log within the last lease term.
+func (r *replica) serving() bool { return time.Duration(r.ticked.Load()) > now()-lease.Term }
 
-func (r *replica) confirmedSince(since time.Duration) bool {
-	return time.Duration(r.confirmed.Load()) > since
+// discard deletes the closed copy, in such a way that a crash cannot leave half of one.
+func (r *replica) discard() error {
+	r.resetCheckpoints(0)
+	doomed := r.dir + ".moved"
+	if err := errors.Join(os.RemoveAll(doomed), os.Rename(r.dir, doomed)); err != nil {
+		return err
+	}
+	return os.RemoveAll(doomed)
 }
 
 func (r *replica) setState(state State, trouble error) {
@@ -78,6 +87,7 @@ func (r *replica) setState(state State, trouble error) {
 // run keeps the shard open until ctx ends.
 func (r *replica) run(ctx context.Context) {
 	defer r.setState(Stopped, nil)
+	defer startTask(ctx, r.writer.run).stop()
 	backoff, suspect := minReopenBackoff, false
 	for {
 		opened := now()
@@ -106,6 +116,11 @@ func (r *replica) run(ctx context.Context) {
 // serve opens the shard from its checkpoint and follows the log until something fails or ctx ends.
 func (r *replica) serve(ctx context.Context, suspect bool) error {
 	r.setState(Loading, nil)
+	stopListening, err := r.store.cfg.Log.Listen(r.stream, r.hear)
+	if err != nil {
+		return err
+	}
+	defer stopListening()
 	db, core, err := r.open(suspect)
 	if err != nil {
 		return err
@@ -117,20 +132,26 @@ func (r *replica) serve(ctx context.Context, suspect bool) error {
 	}()
 
 	// A tick that the checkpoint covers may have given a lease that is still running.
-	for _, name := range r.store.peers {
-		r.peers.ticked(name)
+	for name := range r.store.cfg.Peers() {
+		if name != r.store.cfg.Name && core.Position() > 0 {
+			r.peers.ticked(name)
+		}
 	}
-	r.store.setCore(r.index, core)
 	r.db.Store(db)
+	if r.core.Store(core); r.mayTakeSeat.Load() {
+		r.seat.offer(core)
+	}
 	r.setState(CatchingUp, nil)
 	r.writer.start(core.Position())
 
 	err = newFollower(r, db, core).run(ctx)
 
-	r.confirm(never)
+	r.core.Store(nil)
+	r.seat.vacate(core)
+	r.ticked.Store(int64(never))
+	r.filled.Store(false)
 	r.writer.stop()
 	r.db.Store(nil)
-	r.store.setCore(r.index, nil)
 	return err
 }
 

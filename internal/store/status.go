@@ -11,7 +11,8 @@ const (
 	Fetching   State = "fetching"    // a peer's image, because the log no longer reaches back far enough
 	CatchingUp State = "catching up" // with the log, or cut off from it
 	Serving    State = "serving"
-	Failed     State = "failed" // and about to be reopened
+	Mirrored   State = "mirrored" // this node has no copy, and serves it from those of others
+	Failed     State = "failed"   // and about to be reopened
 	Stopped    State = "stopped"
 )
 
@@ -41,15 +42,29 @@ func (s *Store) Ready() bool {
 // Status never waits for the log or the disk.
 func (s *Store) Status() Status {
 	status := Status{Ready: s.Ready()}
-	for _, r := range s.replicas {
-		status.Shards = append(status.Shards, r.status())
+	for _, t := range s.seats {
+		status.Shards = append(status.Shards, t.status())
+	}
+	return status
+}
+
+func (t *seat) status() ShardStatus {
+	if t.kept.Load() {
+		return t.replica.status()
+	}
+	status := ShardStatus{Shard: t.index, State: CatchingUp}
+	if r := (*t.store.readers.Load())[t.index]; r != nil {
+		status.Position = r.Position()
+	}
+	if t.confirmedSince(now() - lease.Term) {
+		status.State = Mirrored
 	}
 	return status
 }
 
 func (r *replica) status() ShardStatus {
-	status := ShardStatus{Shard: r.index, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes()}
-	if core := (*r.store.cores.Load())[r.index]; core != nil {
+	status := ShardStatus{Shard: r.seat.index, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes()}
+	if core := r.core.Load(); core != nil {
 		status.Position = core.Position()
 	}
 	if db := r.db.Load(); db != nil {
@@ -58,7 +73,7 @@ func (r *replica) status() ShardStatus {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	status.State = r.state
-	if r.confirmedSince(now() - lease.Term) {
+	if r.serving() {
 		status.State = Serving
 	} else if r.trouble != nil {
 		status.Error = r.trouble.Error()

@@ -1,14 +1,15 @@
-// Package store runs this node's copy of every shard. It gives the pure core in package shard its
-// log, disk, clock and peers.
+// Package store gives this node every shard: a copy of those whose streams the log keeps here, and a
+// mirror of the others. It gives the pure core in package shard its log, disk, clock and peers.
 //
-// For each shard, a writer gathers submitted batches into log records and a follower applies the
-// log, whoever wrote it. These hold throughout:
+// For each copy, a writer gathers submitted batches into log records and a follower applies the
+// log, whoever wrote it. For each mirror, a watcher follows some copy's feed. These hold throughout:
 //
 //  1. A verdict comes only from applying a record, and is given only when every node that may
 //     answer queries has published what it depends on (see package lease).
-//  2. A lease comes only from publishing a tick that was sent since the shard was last opened.
+//  2. A lease comes only from publishing a tick of this node's, and all that the node has reported.
 //  3. The log is trimmed only behind positions that two stores have lately said are checkpointed.
 //  4. After any error, a shard is reopened from its checkpoint, or from a peer's.
+//  5. A copy is deleted only when all who should hold the shard have all of it.
 package store
 
 import (
@@ -29,8 +30,10 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"vouch/internal/mirror"
 	"vouch/internal/pause"
 	"vouch/internal/plan"
+	"vouch/internal/remoteraw"
 	"vouch/internal/shard"
 	"vouch/internal/shardlog"
 )
@@ -45,8 +48,8 @@ type Config struct {
 	Rules         shard.Rules
 	Budget        shard.Budget // of the plan, in each shard; zero for the default
 
-	Peers  map[string]string // each store's base URL by name; this node may be among them
-	Client *http.Client      // for fetching from peers; nil for the default
+	Peers  func() map[string]string // each store's base URL by name, this node's included
+	Client *http.Client             // for fetching from peers; nil for the default
 
 	Retention       time.Duration // zero keeps samples of any age
 	RetentionBytes  int64         // for all shards together; zero sets no limit
@@ -67,19 +70,24 @@ func Streams(shards int) []string {
 	return names
 }
 
-// A Store is this node's copy of every shard. It is an http.Handler for the paths under PathPrefix.
+// A Store is this node's copy or mirror of every shard. It is an http.Handler for the paths under PathPrefix.
 type Store struct {
-	cfg      Config
-	peers    []string // the other stores' names
-	replicas []*replica
-	mux      *http.ServeMux
-	lock     fileutil.Releaser
+	cfg   Config
+	seats []*seat
+	mux   *http.ServeMux
+	lock  fileutil.Releaser
 
 	plan      atomic.Pointer[plan.Plan]
 	bulkTurns chan struct{} // held while a record with bulk is applied
 
-	cores   atomic.Pointer[[]*shard.Shard] // replaced whenever a shard is reopened
-	coresMu sync.Mutex                     // orders those replacements
+	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a seat changes hands
+	readersMu sync.Mutex                     // orders those replacements
+
+	directory directory
+	routes    atomic.Pointer[routes]
+	client    *http.Client
+	excerpts  *mirror.Client
+	raw       *remoteraw.Client
 
 	closing context.Context
 	stop    context.CancelFunc
@@ -102,18 +110,15 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
 	}
 
-	s := &Store{cfg: cfg, lock: lock, mux: http.NewServeMux(), bulkTurns: newBulkTurns()}
+	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}}, bulkTurns: newBulkTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
-	for name := range cfg.Peers {
-		if name != cfg.Name {
-			s.peers = append(s.peers, name)
-		}
-	}
 	for i, stream := range Streams(cfg.Shards) {
-		s.replicas = append(s.replicas, newReplica(s, i, stream))
+		s.seats = append(s.seats, newSeat(s, i, stream))
 	}
-	s.cores.Store(new(make([]*shard.Shard, cfg.Shards)))
-	s.mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/image", s.serveImage)
+	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
+	s.routes.Store(new(s.chooseRoutes()))
+	s.mux = s.newMux()
+	s.connect()
 	return s, nil
 }
 
@@ -129,17 +134,17 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	stopListening, err := s.cfg.Log.Listen(reportTopic, s.hear)
+	stopListening, err := s.cfg.Log.Listen(inventoryTopic, s.directory.hear)
 	if err != nil {
 		return fmt.Errorf("cannot listen to the other stores: %w", err)
 	}
 	defer stopListening()
 
 	var wg sync.WaitGroup
-	for _, r := range s.replicas {
-		wg.Go(func() { r.run(ctx) })
-		wg.Go(func() { r.writer.run(ctx) })
+	for _, t := range s.seats {
+		wg.Go(func() { t.place(ctx) })
 	}
+	wg.Go(func() { s.takeInventory(ctx) })
 	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
 	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
 	wg.Wait()
@@ -149,8 +154,8 @@ func (s *Store) Run(ctx context.Context) error {
 // inTurn does a chore for one shard at a time, going round once in each period.
 func (s *Store) inTurn(ctx context.Context, period time.Duration, chore func(*replica, context.Context)) {
 	// Nodes start at different shards, so that they seldom work on the same one at once.
-	for i := rand.IntN(len(s.replicas)); pause.For(ctx, period/time.Duration(len(s.replicas))); i++ {
-		chore(s.replicas[i%len(s.replicas)], ctx)
+	for i := rand.IntN(len(s.seats)); pause.For(ctx, period/time.Duration(len(s.seats))); i++ {
+		chore(s.seats[i%len(s.seats)].replica, ctx)
 	}
 }
 
@@ -166,17 +171,17 @@ func (s *Store) Close() error {
 // SetPlan has every shard take up p, as soon as it has caught up with its log.
 func (s *Store) SetPlan(p *plan.Plan) {
 	s.plan.Store(p)
-	for _, r := range s.replicas {
-		nudge(r.planChanged)
+	for _, t := range s.seats {
+		nudge(t.replica.planChanged)
 	}
 }
 
-func (s *Store) setCore(index int, core *shard.Shard) {
-	s.coresMu.Lock()
-	defer s.coresMu.Unlock()
-	cores := slices.Clone(*s.cores.Load())
-	cores[index] = core
-	s.cores.Store(&cores)
+func (s *Store) setReader(index int, r shard.Reader) {
+	s.readersMu.Lock()
+	defer s.readersMu.Unlock()
+	readers := slices.Clone(*s.readers.Load())
+	readers[index] = r
+	s.readers.Store(&readers)
 }
 
 // never is earlier than any reading of the clock, with room to subtract.

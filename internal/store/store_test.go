@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -275,8 +276,8 @@ func TestShardsTakeUpThePlanAndBackfillIt(t *testing.T) {
 	await := func(want uint64) {
 		eventually(t, fmt.Sprint("plan ", want, " is backfilled"), func() bool {
 			cores, err := n.store.Load().Shards(t.Context())
-			return err == nil && !slices.ContainsFunc(cores, func(core *shard.Shard) bool {
-				version, _ := core.Slices("host-0")
+			return err == nil && !slices.ContainsFunc(cores, func(core shard.Reader) bool {
+				version, _ := core.(*shard.Shard).Slices("host-0")
 				return version != want || core.Status().Backfilling
 			})
 		})
@@ -290,7 +291,7 @@ func TestShardsTakeUpThePlanAndBackfillIt(t *testing.T) {
 func TestImageRequests(t *testing.T) {
 	t.Parallel()
 	n := startCluster(t, 1, eager)[0]
-	r := n.store.Load().replicas[0]
+	r := n.store.Load().seats[0].replica
 	eventually(t, "there is a checkpoint", func() bool { return r.checkpointed() > 0 })
 	for query, want := range map[string]string{
 		"shards/2/image?first=1":       "400",
@@ -299,7 +300,10 @@ func TestImageRequests(t *testing.T) {
 		"shards/0/image?first=1000000": "404",
 	} {
 		eventually(t, query+" gets "+want, func() bool { // It is 503 while a checkpoint is being replaced.
-			err := r.download(t.Context(), n.cfg.Peers["a"]+PathPrefix+query)
+			image, err := r.store.open(t.Context(), "a", http.MethodGet, query, nil)
+			if err == nil {
+				image.Close()
+			}
 			return err != nil && strings.HasPrefix(err.Error(), want)
 		})
 	}

@@ -20,55 +20,70 @@ var ErrOverloaded = errors.New("this server is taking no batches for now; retry 
 // a verdict for each. That is Busy for a batch that had to make way for other producers', and Unknown
 // for one that had none in time, or whose shard took none while others did. Submit does not keep its argument.
 func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
+	return s.submit(ctx, encodedBatches, true)
+}
+
+// submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
+func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bool) ([]batch.Verdict, error) {
 	var (
-		verdicts = make([]batch.Verdict, len(encodedBatches))
-		tickets  = make([]ticket, len(encodedBatches))
-		byShard  = make([][]*ticket, len(s.replicas))
-		waiting  sync.WaitGroup
+		r       = relay{s, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
+		tickets = make([]ticket, len(encodedBatches))
+		byShard = make([][]*ticket, len(s.seats))
+		readers = *s.readers.Load()
+		distant []int
+		waiting sync.WaitGroup
 	)
 	for i, encoded := range encodedBatches {
 		producer, err := producerOf(encoded)
 		if err != nil {
-			verdicts[i] = invalid(err)
+			r.verdicts[i] = invalid(err)
 			continue
 		}
-		index := batch.ShardOf(producer, len(s.replicas))
-		tickets[i] = ticket{encoded: encoded, producer: producer, waiting: &waiting}
-		byShard[index] = append(byShard[index], &tickets[i])
-	}
-
-	var taken, turnedAway bool
-	for index, chosen := range byShard {
-		if len(chosen) > 0 {
-			ok := s.replicas[index].writer.enqueue(chosen)
-			taken, turnedAway = taken || ok, turnedAway || !ok
+		index := batch.ShardOf(producer, len(s.seats))
+		r.shards[i], r.verdicts[i].Outcome = index, batch.Unknown
+		if _, mirrored := readers[index].(*watcher); mirrored || !s.seats[index].kept.Load() {
+			distant = append(distant, i)
+		} else {
+			tickets[i] = ticket{encoded: encoded, producer: producer, waiting: &waiting}
+			byShard[index] = append(byShard[index], &tickets[i])
 		}
 	}
-	if turnedAway && !taken {
-		return nil, ErrOverloaded
+
+	taken, turnedAway := false, len(distant) > 0
+	for index, chosen := range byShard {
+		if len(chosen) > 0 {
+			ok := s.seats[index].replica.writer.enqueue(chosen)
+			taken, turnedAway = taken || ok, turnedAway || !ok
+		}
 	}
 
 	// Once the time is up, await still returns the verdicts that are ready.
 	ctx, cancel := context.WithTimeout(ctx, verdictWait)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
-		for _, r := range s.replicas {
-			r.writer.withdraw(&waiting)
+		for _, t := range s.seats {
+			t.replica.writer.withdraw(&waiting)
 		}
 	})()
+	if mayRelay && len(distant) > 0 {
+		taken = r.pass(ctx, distant, nil) || taken
+	}
+	if turnedAway && !taken {
+		return nil, ErrOverloaded
+	}
 	waiting.Wait()
 	for i := range tickets {
 		if k := &tickets[i]; k.waiting != nil {
-			verdicts[i] = s.replicas[batch.ShardOf(k.producer, len(s.replicas))].await(ctx, k)
+			r.verdicts[i] = s.seats[r.shards[i]].replica.await(ctx, k)
 		}
 	}
-	return verdicts, nil
+	return r.verdicts, nil
 }
 
 // Producers is about how many have lately submitted batches to this server.
 func (s *Store) Producers() (n int) {
-	for _, r := range s.replicas {
-		n += r.writer.producers()
+	for _, t := range s.seats {
+		n += t.replica.writer.producers()
 	}
 	return n
 }

@@ -10,9 +10,7 @@ const (
 	// graceCheckpoints is how many of our checkpoints a store may fall behind and still find what it
 	// needs in the log. Each stands for about two minutes, and at most for checkpointBytes.
 	graceCheckpoints = 5
-	// reportLife is how long a store's word on its checkpoint is good for. It may since have lost its disk.
-	reportLife = 3 * time.Second
-	trimWait   = 5 * time.Second
+	trimWait         = 5 * time.Second
 )
 
 // A claim is what we know of one store's checkpoint.
@@ -41,8 +39,17 @@ func trimPosition(claims []claim, grace uint64) uint64 {
 }
 
 func (r *replica) trim(ctx context.Context) {
-	grace, own := r.checkpointRange()
-	claims := append(r.peers.claims(r.store.peers), claim{position: own, fresh: r.db.Load() != nil})
+	// A copy that is moving away does not count, as it is about to be deleted.
+	holders := r.store.cfg.Log.Holders(r.stream)
+	if !slices.Contains(holders, r.store.cfg.Name) {
+		return
+	}
+	var claims []claim
+	for _, name := range holders {
+		c, fresh := r.store.directory.copyOf(name, r.seat.index)
+		claims = append(claims, claim{c.Checkpoint, fresh})
+	}
+	grace, _ := r.checkpointRange()
 	position := trimPosition(claims, grace)
 	if position <= r.trimmed {
 		return

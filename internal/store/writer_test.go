@@ -131,12 +131,12 @@ func TestUsualBatchesPassBulkWhichIsThenTurnedAway(t *testing.T) {
 func TestBulkKeepsPaceWithTheSlowestCopy(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		w.peers.ticked("b")
-		w.peers.heard(report{Store: "b"})
+		w.peers.heard(progress{Store: "b", Applied: new(uint64(0))})
 		offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minBulkWindow)}, 3)...)
 		settle(w, wantSent(t, w, hasBulk, 1))
 		time.Sleep(bulkDelay)
 		wantQuiet(t, w, peerPoll)
-		w.peers.heard(report{Store: "b", Published: 1})
+		w.peers.heard(progress{Store: "b", Applied: new(uint64(1))})
 		wantSent(t, w, hasBulk, 1)
 	})
 }
