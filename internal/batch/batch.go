@@ -44,6 +44,8 @@ type Batch struct {
 	Epoch    uint64 // Sequenced and sign-off: as granted by Open
 	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch
 
+	Replica Replica // Push: which of several senders of the same series it came from
+
 	Samples  Samples
 	Metadata []Metadata
 
@@ -53,6 +55,17 @@ type Batch struct {
 	Plan     uint64    // the plan version that the collector runs
 	Since    int64     // the partials saw every sample of this epoch after this time
 	Partials []Partial // for steps after the previous batch's seal, up to this one's
+}
+
+// A Replica stands for a value of the replica label. It is zero for a sender that has none.
+type Replica uint32
+
+// ReplicaOf returns the Replica for a value of the replica label.
+func ReplicaOf(value []byte) Replica {
+	if len(value) == 0 {
+		return 0
+	}
+	return max(1, Replica(xxhash.Sum64(value)))
 }
 
 // A Span is the times after From, up to and including To.

@@ -14,16 +14,23 @@ const MaxBytes = 4 << 20
 // that wrote them, in logs and spools, so any change of format needs a new one.
 const version = 1
 
+// replicaPush is the kind, on the wire, of a Push that has a Replica.
+const replicaPush = Retire + 1
+
 // AppendTo appends the batch's encoding to dst, with the layout's digest if Digest is zero:
 //
-//	version | producer | kind | epoch | seq
+//	version | producer | kind | replica, if the kind says so | epoch | seq
 //	digest | block(layout) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | plan | since | block(partials)
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
 	dst = appendBytes(append(dst, version), b.Producer)
-	dst = append(dst, byte(b.Kind))
+	if b.Replica == 0 {
+		dst = append(dst, byte(b.Kind))
+	} else {
+		dst = binary.AppendUvarint(append(dst, byte(replicaPush)), uint64(b.Replica))
+	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
 	dst = b.Samples.appendTo(dst)
 	dst = appendBlock(dst, encodeMetadata(b.Metadata))
@@ -41,7 +48,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 func (b *Batch) Decode(src []byte) error {
 	r := reader{rest: src}
 	h := r.header()
-	b.Producer, b.Kind, b.Epoch, b.Seq = h.Producer, h.Kind, h.Epoch, r.uvarint()
+	b.Producer, b.Kind, b.Replica, b.Epoch, b.Seq = h.Producer, h.Kind, h.Replica, h.Epoch, r.uvarint()
 	b.Samples.decode(&r)
 	b.Metadata = r.metadata(b.Metadata[:0])
 	b.Seal, b.Lost = r.varint(), b.Lost[:0]
@@ -71,6 +78,7 @@ func ProducerOf(encoded []byte) (string, error) {
 type Header struct {
 	Producer string
 	Kind     Kind
+	Replica  Replica
 	Epoch    uint64
 }
 
@@ -83,8 +91,11 @@ func HeaderOf(encoded []byte) (Header, error) {
 
 func (r *reader) header() Header {
 	r.version()
-	h := Header{Producer: r.string(), Kind: Kind(r.byte()), Epoch: r.uvarint()}
-	if h.Kind > Retire {
+	h := Header{Producer: r.string(), Kind: Kind(r.byte())}
+	if h.Kind == replicaPush {
+		h.Kind, h.Replica = Push, Replica(r.uvarint())
+	}
+	if h.Epoch = r.uvarint(); h.Kind > Retire {
 		r.fail(fmt.Errorf("kind %d is unknown", h.Kind))
 	}
 	return h

@@ -27,13 +27,16 @@ import (
 // Config says what a collector does. It needs Listen, ConfigFile or both.
 type Config struct {
 	Servers    []string     // URLs of some of the cluster's servers; the rest are learned
-	Listen     string       // where to take pushes
+	Listen     string       // where to take pushes, and to serve health and metrics
+	Status     string       // where to serve only those
 	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
 	Dir        string       // for the spool; needed for scraping only
 	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
 	Port       access.Port  // its credentials are also those for the servers
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
 	Logger     *slog.Logger
+
+	ReplicaLabel string // of pushed series; "" means receive.DefaultReplicaLabel
 }
 
 // DefaultSpoolLimit holds days of a typical host's samples.
@@ -65,11 +68,16 @@ func Run(ctx context.Context, cfg Config) error {
 	wg.Go(func() { link.Run(linkCtx) })
 
 	group, ctx := errgroup.WithContext(ctx)
+	status := newStatus(link)
 	if cfg.Listen != "" {
-		group.Go(func() error { return servePushes(ctx, cfg, link) })
+		pushes := receive.Handler(link, cmp.Or(cfg.ReplicaLabel, receive.DefaultReplicaLabel))
+		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, status.routes(pushes)) })
+	}
+	if cfg.Status != "" {
+		group.Go(func() error { return listen(ctx, cfg, cfg.Status, status.routes(http.NotFoundHandler())) })
 	}
 	if cfg.ConfigFile != "" {
-		group.Go(func() error { return scrapeTargets(ctx, cfg, link) })
+		group.Go(func() error { return scrapeTargets(ctx, cfg, link, status) })
 	}
 	return group.Wait()
 }
@@ -91,23 +99,24 @@ func (c Config) checkAccess() error {
 	return nil
 }
 
-func servePushes(ctx context.Context, cfg Config, link *uplink.Uplink) error {
-	listener, err := cfg.Port.Listen(cfg.Listen)
+// listen serves a port until ctx ends.
+func listen(ctx context.Context, cfg Config, address string, handler http.Handler) error {
+	listener, err := cfg.Port.Listen(address)
 	if err != nil {
-		return fmt.Errorf("cannot take pushes: %w", err)
+		return fmt.Errorf("cannot listen: %w", err)
 	}
 	server := &http.Server{
-		Handler:           receive.Guard(cfg.Port, receive.Handler(link)),
+		Handler:           guard(cfg.Port, handler),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
 	}
-	cfg.Logger.Info("taking pushes", "address", listener.Addr().String())
+	cfg.Logger.Info("listening", "address", listener.Addr().String())
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {
 	case err := <-failed:
-		return errors.Join(fmt.Errorf("cannot take pushes: %w", err), server.Close())
+		return errors.Join(fmt.Errorf("cannot serve %s: %w", address, err), server.Close())
 	case <-ctx.Done():
 	}
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)

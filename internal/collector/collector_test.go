@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -194,12 +195,15 @@ func TestAGatewayIsReadyOnceItCanForward(t *testing.T) {
 	t.Parallel()
 	cluster := shardtest.New(t, "instance")
 	cluster.SetFault(shardtest.Away)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	cfg := Config{Servers: []string{"http://" + serve(t, cluster)}}
+	for _, address := range []*string{&cfg.Listen, &cfg.Status} {
+		free, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		*address = free.Addr().String()
+		free.Close()
 	}
-	cfg := Config{Servers: []string{"http://" + serve(t, cluster)}, Listen: free.Addr().String()}
-	free.Close()
 	start(t, cfg)
 	status := func(resp *http.Response, err error) int {
 		if err != nil {
@@ -210,6 +214,7 @@ func TestAGatewayIsReadyOnceItCanForward(t *testing.T) {
 	}
 	ready := func() int { return status(http.Get("http://" + cfg.Listen + "/-/ready")) }
 	eventually(t, "it says that it is not ready", func() bool { return ready() == http.StatusServiceUnavailable })
+	eventually(t, "it is healthy", func() bool { return status(http.Get("http://"+cfg.Status+"/-/healthy")) == http.StatusOK })
 	cluster.SetFault(shardtest.None)
 	eventually(t, "it is ready", func() bool { return ready() == http.StatusOK })
 
@@ -230,6 +235,20 @@ func TestAGatewayIsReadyOnceItCanForward(t *testing.T) {
 	if saved := len(cluster.Saved()); saved != 25 {
 		t.Errorf("%d series are saved", saved)
 	}
+
+	if got := status(http.Post("http://"+cfg.Status+"/api/v1/write", "", nil)); got != http.StatusNotFound {
+		t.Errorf("a push to the status port got %d", got)
+	}
+	eventually(t, "its metrics say so", func() bool { // A reply is counted after it is sent.
+		resp, err := http.Get("http://" + cfg.Status + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer resp.Body.Close()
+		page, _ := io.ReadAll(resp.Body)
+		return !slices.ContainsFunc([]string{`pushes_total{code="400"} 25`, `batches_total{outcome="decided"} 50`, "connected 1"},
+			func(line string) bool { return !bytes.Contains(page, []byte("vouch_collector_"+line+"\n")) })
+	})
 }
 
 func TestABadConfigurationSaysWhatToDo(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 
 // scrapeTargets has to start even if the cluster is away, and so cannot always ask for the producer
 // label. It goes by the one it last heard, or the default, and starts over if that proves wrong.
-func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink) error {
+func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status *status) error {
 	if cfg.Dir == "" {
 		return errors.New("scraping needs a folder for the spool; give the collector one")
 	}
@@ -53,7 +53,7 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink) error {
 		}
 	}
 	label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel)
-	if err := scrapeBy(ctx, cfg, targets, labelled{link, label}); err != nil || ctx.Err() != nil {
+	if err := scrapeBy(ctx, cfg, targets, labelled{link, label}, status); err != nil || ctx.Err() != nil {
 		return err
 	}
 	cfg.Logger.Error("the cluster has another producer label than was assumed; dropping the samples spooled so far",
@@ -61,7 +61,7 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink) error {
 	if err := os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder)); err != nil {
 		return fmt.Errorf("cannot empty the spool: %w", err)
 	}
-	return scrapeBy(ctx, cfg, targets, labelled{link, link.ProducerLabel()})
+	return scrapeBy(ctx, cfg, targets, labelled{link, link.ProducerLabel()}, status)
 }
 
 // lockFolder keeps two collectors from sending, and deleting, each other's spooled samples.
@@ -77,7 +77,7 @@ func lockFolder(dir string) (fileutil.Releaser, error) {
 }
 
 // scrapeBy scrapes until ctx ends or the cluster turns out to have another label.
-func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labelled) error {
+func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labelled, status *status) error {
 	limit := cmp.Or(max(0, cfg.SpoolLimit), DefaultSpoolLimit)
 	sp, err := spool.Open(filepath.Join(cfg.Dir, spoolFolder), limit, time.Now().UnixMilli(), cfg.Logger)
 	if err != nil {
@@ -86,6 +86,7 @@ func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labe
 	if err := os.WriteFile(filepath.Join(cfg.Dir, labelFile), []byte(link.label), 0o600); err != nil {
 		cfg.Logger.Warn("cannot remember the producer label", "err", err)
 	}
+	status.spool.Store(sp)
 	streams := stream.Start(link, sp, cfg.Logger)
 	defer streams.Stop(shutdownGrace)
 

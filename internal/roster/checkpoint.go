@@ -51,6 +51,7 @@ func (r *Roster) Checkpoint() []byte {
 		e.PutUvarintBytes(names)
 		p.encode(&e)
 	}
+	r.encodeReplicas(&e)
 	return e.Get()
 }
 
@@ -107,7 +108,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 			return nil, err
 		}
 	}
-	if d.End() != nil {
+	if r.decodeReplicas(&d) != nil || d.End() != nil {
 		return nil, errDamaged
 	}
 	return r, nil

@@ -102,6 +102,9 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 		}
 	}
+	if b.Replica != 0 {
+		r.elect(in)
+	}
 	in.order()
 	return batch.Verdict{}
 }
@@ -221,12 +224,14 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		if s.T <= state.last {
 			continue
 		}
-		if state.last != batch.Never {
+		var flags seriesFlags
+		if state.last != batch.Never && state.replica != in.batch.Replica {
+			flags, p.handover = inherited, max(p.handover, s.T)
+		} else if state.last != batch.Never {
 			state.gaps = [2]int32{int32(min(s.T-state.last, maxInterval)), state.gaps[0]}
 		}
-		var flags seriesFlags
-		if in.batch.Kind == batch.Push {
-			flags = pushed
+		if state.replica = in.batch.Replica; in.batch.Kind == batch.Push {
+			flags |= pushed
 		}
 		if s.isMarker() {
 			flags |= stale

@@ -39,6 +39,7 @@ type Producer struct {
 	names             []labels.Labels // only appended to, or replaced whole: catalogs share it
 	series            []series
 	layouts           []layout // newest last
+	replicas
 
 	byHash     map[uint64]int32
 	revisedAt  uint64 // the position of its last revision
@@ -61,15 +62,18 @@ type series struct {
 	added uint64   // the position at which it first came
 	gaps  [2]int32 // between its newest three samples; 0 if unknown
 	flags seriesFlags
+
+	replica batch.Replica // that its newest sample came from
 }
 
 type seriesFlags uint8
 
 const (
-	pushed seriesFlags = 1 << iota // its newest sample came from a third party
-	stale                          // its newest sample is a stale marker
-	lapsed                         // it is overdue while the producer has gone on, and is not waited for
-	gone                           // it has lapsed, and not just because the producer stopped in mid-scrape
+	pushed    seriesFlags = 1 << iota // its newest sample came from a third party
+	stale                             // its newest sample is a stale marker
+	lapsed                            // it is overdue while the producer has gone on, and is not waited for
+	gone                              // it has lapsed, and not just because the producer stopped in mid-scrape
+	inherited                         // its newest sample is the first from its replica
 )
 
 // A layout is a list of the producer's series that batches refer to by digest.
@@ -81,7 +85,7 @@ type layout struct {
 func newProducer(id string, index int) *Producer {
 	return &Producer{ID: id, Index: index, byHash: map[uint64]int32{}, recatalog: true, repaired: true,
 		seal: batch.Never, due: batch.Never, sealed: batch.Never, through: batch.Never, earliest: -batch.Never,
-		foreign: batch.Never, forgotten: batch.Never}
+		foreign: batch.Never, forgotten: batch.Never, replicas: replicas{handover: batch.Never}}
 }
 
 // Names returns the labels of the producer's series, and a number that changes when they do.
@@ -219,6 +223,9 @@ func (r *Roster) welcome(p *Producer) {
 // judge runs a producer's timers. before is the time of the previous record.
 func (r *Roster) judge(p *Producer, before int64) {
 	overdue := func(since int64) bool { return r.clock > max(since, r.listening)+r.rules.Overdue.Milliseconds() }
+	if len(p.held) > 0 && r.late(p.heldDue) {
+		r.handovers = append(r.handovers, p)
+	}
 	switch p.state {
 	case Live:
 		if overdue(p.due) {
@@ -256,6 +263,7 @@ func (r *Roster) forget(p *Producer) {
 			p.addSeries(names[i], s)
 		}
 	}
+	p.renumberHeld(names)
 	p.gaps = slices.DeleteFunc(slices.Clone(p.gaps), func(g batch.Span) bool { return g.To < horizon })
 	p.generation++
 	p.renumbered++

@@ -66,6 +66,7 @@ type Roster struct {
 	listening int64 // timers count from here at the earliest
 	producers []*Producer
 	away      map[*Producer]struct{} // not live
+	handovers []*Producer            // whose held samples are due
 
 	// Since the last Publish.
 	touched   []*Producer

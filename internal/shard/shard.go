@@ -103,6 +103,9 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 	if s.Publish() == nil {
 		s.roster.Begin(position, logTime)
 		s.unpublished = true
+		for _, b := range s.roster.Handovers() {
+			_, _, s.err = s.Admit(&b) // Its samples were acknowledged when they came.
+		}
 	}
 }
 

@@ -168,7 +168,7 @@ func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64,
 	if err != nil || len(p.samples.Times) == from {
 		return 0, err
 	}
-	if err := p.addSeries([]byte(set.Get(p.label)), wire, from); err != nil {
+	if err := p.addSeries([]byte(set.Get(p.label)), []byte(set.Get(p.replicaLabel)), wire, from); err != nil {
 		return 0, err
 	}
 	meta := options.Metadata

@@ -41,7 +41,7 @@ func (o *outgoing) addByDigest(p *push, g *group, digest batch.Digest) bool {
 func (o *outgoing) addWithLayout(p *push, g *group) {
 	b := p.newBatch(g)
 	var (
-		parser   labelParser
+		parser   = labelParser{drop: p.replicaLabel}
 		layout   batch.Layout
 		distinct [][]series // Prometheus repeats a series for each of its samples
 		index    = make(map[string]int, len(g.series))
@@ -110,7 +110,7 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 
 func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
-	b.Producer, b.Kind, b.Metadata = g.producer, batch.Push, g.metadata
+	b.Producer, b.Kind, b.Replica, b.Metadata = g.producer, batch.Push, g.replica, g.metadata
 	b.Samples.Reset()
 	return b
 }

@@ -27,26 +27,32 @@ const (
 // Whatever the protocol, labels stay in the wire form of remote write 1.0, unchecked.
 // They are parsed only if the producer's list of them has not been seen before.
 type push struct {
-	label    string
-	inflated []byte // the request, which series may alias
-	arena    []byte // the labels of protocols other than remote write 1.0
-	refusals refusals
+	label        string
+	replicaLabel string
+	inflated     []byte // the request, which series may alias
+	arena        []byte // the labels of protocols other than remote write 1.0
+	refusals     refusals
 
 	samples    batch.Samples // the columns only
 	histograms int
 	buckets    int
 	series     int
 	groups     []group
-	byProducer map[string]int // index in groups
-	current    *group         // of the latest series; the next is usually the same producer's
+	byProducer map[groupKey]int // index in groups
+	current    *group           // of the latest series; the next is usually the same producer's
 
 	scratch batch.Batch // for encoding
 	encoded []byte
 }
 
-// A group is one producer's part of a push.
+type groupKey struct {
+	producer string
+	replica  batch.Replica
+}
+
+// A group is one producer's part of a push, from one replica.
 type group struct {
-	producer    string
+	groupKey
 	series      []series
 	fingerprint uint64 // of the series' labels, in order
 
@@ -63,7 +69,9 @@ type series struct {
 // seed keeps senders from choosing labels whose fingerprints collide.
 var seed = maphash.MakeSeed()
 
-func newPush() *push { return &push{byProducer: map[string]int{}} }
+func newPush(replicaLabel string) *push {
+	return &push{replicaLabel: replicaLabel, byProducer: map[groupKey]int{}}
+}
 
 func (p *push) reset(label string) {
 	p.label, p.arena, p.refusals = label, p.arena[:0], refusals{}
@@ -107,7 +115,7 @@ func (p *push) addHistogram(labels []byte, t int64, h *histogram.Histogram, fh *
 }
 
 // addSeries gives the samples added since index from to a series.
-func (p *push) addSeries(producer, labels []byte, from int) error {
+func (p *push) addSeries(producer, replica, labels []byte, from int) error {
 	to := len(p.samples.Times)
 	if to == from {
 		return nil
@@ -115,22 +123,22 @@ func (p *push) addSeries(producer, labels []byte, from int) error {
 	if p.series++; p.series > maxSeries || len(p.groups) > maxProducers {
 		return errTooLarge
 	}
-	g := p.groupOf(producer)
+	g := p.groupOf(producer, batch.ReplicaOf(replica))
 	g.series = append(g.series, series{labels, from, to})
 	g.fingerprint = maphash.Comparable(seed, [2]uint64{g.fingerprint, maphash.Bytes(seed, labels)})
 	return nil
 }
 
-func (p *push) groupOf(producer []byte) *group {
-	if p.current != nil && p.current.producer == string(producer) {
+func (p *push) groupOf(producer []byte, replica batch.Replica) *group {
+	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica {
 		return p.current
 	}
-	i, ok := p.byProducer[string(producer)]
+	i, ok := p.byProducer[groupKey{string(producer), replica}]
 	if !ok {
 		i = len(p.groups)
 		p.groups = slices.Grow(p.groups, 1)[:i+1]
-		p.groups[i] = group{producer: string(producer), series: p.groups[i].series[:0]}
-		p.byProducer[p.groups[i].producer] = i
+		p.groups[i] = group{groupKey: groupKey{string(producer), replica}, series: p.groups[i].series[:0]}
+		p.byProducer[p.groups[i].groupKey] = i
 	}
 	p.current = &p.groups[i]
 	return p.current

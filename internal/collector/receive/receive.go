@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/access"
 	"vouch/internal/batch"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/share"
@@ -70,30 +69,21 @@ type receiver struct {
 	layouts  *layouts
 }
 
-// Handler serves POST /api/v1/write, POST /v1/metrics and GET /-/ready.
-func Handler(cluster Cluster) http.Handler {
-	return newReceiver(cluster, memoryBudget).routes()
+// DefaultReplicaLabel is the external label that tells a pair of Prometheus servers apart.
+const DefaultReplicaLabel = "__replica__"
+
+// Handler serves POST /api/v1/write and POST /v1/metrics. Series that differ only in the replica label
+// are saved as one, without it.
+func Handler(cluster Cluster, replicaLabel string) http.Handler {
+	return newReceiver(cluster, replicaLabel, memoryBudget).routes()
 }
 
-// Guard has a port check the tokens of those who push to a Handler.
-func Guard(port access.Port, handler http.Handler) http.Handler {
-	needs := func(r *http.Request) access.Role {
-		if r.Method == http.MethodGet && r.URL.Path == "/-/ready" {
-			return access.Anyone
-		}
-		return access.Host
-	}
-	return port.Guard(handler, needs, func(w http.ResponseWriter, _ *http.Request, status int, why error) {
-		fail(w, errorf(status, "nothing was taken: %w", why))
-	})
-}
-
-func newReceiver(cluster Cluster, memory int64) *receiver {
+func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
 	return &receiver{
 		cluster:  cluster,
 		memory:   &share.Room{Bytes: memory},
 		decoders: newDecoders(),
-		pushes:   sync.Pool{New: func() any { return newPush() }},
+		pushes:   sync.Pool{New: func() any { return newPush(replicaLabel) }},
 		layouts:  newLayouts(),
 	}
 }
@@ -102,13 +92,6 @@ func (r *receiver) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /api/v1/write", r.endpoint(remoteWrite))
 	mux.Handle("POST /v1/metrics", r.endpoint(otlp))
-	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
-		if r.cluster.ProducerLabel() == "" {
-			fail(w, errNotReady)
-			return
-		}
-		fmt.Fprintln(w, "ready")
-	})
 	return mux
 }
 

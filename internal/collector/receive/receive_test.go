@@ -39,7 +39,7 @@ type gateway struct {
 
 func newGateway(t *testing.T) *gateway {
 	cluster := shardtest.New(t, "instance")
-	return &gateway{t, cluster, Handler(cluster), time.Now().UnixMilli()}
+	return &gateway{t, cluster, Handler(cluster, DefaultReplicaLabel), time.Now().UnixMilli()}
 }
 
 // post takes headers as names and values, and checks the status and that the reply has some text in it.
@@ -201,9 +201,9 @@ func TestDoubtIsNeverAnAckOrAFinalRefusal(t *testing.T) {
 		g.write(http.StatusServiceUnavailable, "again", good)
 		g.write(http.StatusServiceUnavailable, "again", good, bad)
 	}
-	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return []batch.Verdict{{Outcome: batch.Busy}}, nil }))
+	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return []batch.Verdict{{Outcome: batch.Busy}}, nil }), DefaultReplicaLabel)
 	g.write(http.StatusTooManyRequests, "more than usual", good, bad)
-	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return nil, uplink.ErrOverloaded }))
+	g.handler = Handler(clusterFunc(func([][]byte) ([]batch.Verdict, error) { return nil, uplink.ErrOverloaded }), DefaultReplicaLabel)
 	if header := g.write(http.StatusTooManyRequests, "overloaded", good); header.Get("Retry-After") == "" {
 		t.Error("a 429 has no Retry-After")
 	}
@@ -217,7 +217,7 @@ func TestPushesBeyondTheMemoryBudgetAreTurnedAway(t *testing.T) {
 			g.write(http.StatusTooManyRequests, "too many", series)
 		}
 		return g.cluster.Send(t.Context(), encoded)
-	}), pushOverhead*3).routes()
+	}), DefaultReplicaLabel, pushOverhead*3).routes()
 	g.write(http.StatusNoContent, "", series)
 	waiting = false
 	g.write(http.StatusNoContent, "", series)
@@ -350,7 +350,7 @@ func hostPush(samples int64) *prompb.WriteRequest {
 
 func BenchmarkRemoteWrite1(b *testing.B) {
 	run := func(name string, samples int64, forget bool) {
-		r, body := newReceiver(clusterFunc(saveAll), memoryBudget), compress(hostPush(samples))
+		r, body := newReceiver(clusterFunc(saveAll), DefaultReplicaLabel, memoryBudget), compress(hostPush(samples))
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if forget {

@@ -79,7 +79,7 @@ func decodeRemoteWrite1(p *push, body []byte) error {
 }
 
 func (p *push) decodeSeries1(wire []byte) error {
-	var labels, producer []byte // labels reaches to the end of the last label, which samples normally follow
+	var labels, producer, replica []byte // labels reaches to the end of the last label, which samples normally follow
 	from := len(p.samples.Times)
 	m := message{rest: wire}
 	for m.next() {
@@ -89,6 +89,8 @@ func (p *push) decodeSeries1(wire []byte) error {
 			name, value, err := splitLabel(m.bytes)
 			if string(name) == p.label && len(value) > 0 {
 				producer = value
+			} else if string(name) == p.replicaLabel && len(value) > 0 {
+				replica = value
 			}
 			m.fail(err)
 		case seriesSample:
@@ -100,7 +102,7 @@ func (p *push) decodeSeries1(wire []byte) error {
 	if m.err != nil {
 		return m.err
 	}
-	return p.addSeries(producer, labels, from)
+	return p.addSeries(producer, replica, labels, from)
 }
 
 func (p *push) decodeSample(wire []byte) error {
@@ -140,7 +142,7 @@ func (p *push) decodeMetadata1(wire []byte) error {
 	if err := m.Unmarshal(wire); err != nil {
 		return err
 	}
-	p.groupOf(nil).describe(batch.Metadata{Metric: m.MetricFamilyName, Type: typeName(m.Type), Unit: m.Unit, Help: m.Help})
+	p.groupOf(nil, 0).describe(batch.Metadata{Metric: m.MetricFamilyName, Type: typeName(m.Type), Unit: m.Unit, Help: m.Help})
 	return nil
 }
 

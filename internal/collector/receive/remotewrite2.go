@@ -76,7 +76,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 		return err
 	}
 	start, from := len(d.arena), len(d.samples.Times)
-	var producer, metric string
+	var producer, replica, metric string
 	for i := 0; i < len(d.refs); i += 2 {
 		name, value := d.symbols[d.refs[i]], d.symbols[d.refs[i+1]]
 		// A few bytes of references can stand for any amount of text.
@@ -85,6 +85,8 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 		}
 		if name == d.label && value != "" {
 			producer = value
+		} else if name == d.replicaLabel && value != "" {
+			replica = value
 		}
 		if name == model.MetricNameLabel {
 			metric = value
@@ -109,7 +111,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	if int(max(meta.HelpRef, meta.UnitRef)) >= len(d.symbols) {
 		return errBadSymbol
 	}
-	if err := d.addSeries([]byte(producer), labels, from); err != nil {
+	if err := d.addSeries([]byte(producer), []byte(replica), labels, from); err != nil {
 		return err
 	}
 	if meta.Type != 0 || meta.HelpRef != 0 || meta.UnitRef != 0 {

@@ -69,6 +69,13 @@ func (s *Spool) Producers() (producers []string) {
 	return producers
 }
 
+// Bytes is how much the spool holds.
+func (s *Spool) Bytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
+}
+
 // Queue returns a producer's queue, which must have one user at a time.
 func (s *Spool) Queue(producer string) *Queue {
 	sum := sha256.Sum256([]byte(producer)) // a label's value need not make a file name

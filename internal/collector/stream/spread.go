@@ -11,7 +11,7 @@ import (
 
 // retries come about as often as batches do, once an outage has lasted. They are never so far apart
 // that a producer could be overdue by the time it finds that the cluster is back.
-var retries = uplink.Backoff{First: 500 * time.Millisecond, Limit: 4 * time.Second}
+var retries = uplink.Backoff{First: time.Second, Limit: 4 * time.Second}
 
 // cutDelay is how long after each boundary a collector cuts its batches, given its place from 0 to 1.
 // A server gets about 2,500 a second, for which a large fleet's watermark is up to 3 s older.

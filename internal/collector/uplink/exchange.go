@@ -117,6 +117,7 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 		return nil, err
 	}
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
+	u.counters.requests.Add(1)
 	resp, err := u.client.Do(req)
 	if err != nil {
 		return nil, err

@@ -35,8 +35,9 @@ type Uplink struct {
 	servers *servers
 	label   *label
 
-	crowd   atomic.Int64
-	failing atomic.Bool // the last exchange found no server that answered
+	counters counters
+	crowd    atomic.Int64
+	failing  atomic.Bool // the last exchange found no server that answered
 
 	usual, bulk *lane
 	stopped     chan struct{}
@@ -80,6 +81,7 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 			lane = u.bulk
 		}
 		got, err := lane.send(ctx, o, rank, u.stopped)
+		u.counters.count(len(o.encoded), got, err)
 		if u.refund(o.encoded, got, err); err != nil {
 			return nil, err
 		}

@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,10 +28,13 @@ type network struct {
 	requests   []string // the host that each request with batches went to
 }
 
+const largeRequest = 20 << 10
+
 type condition struct {
-	delay   time.Duration
-	status  int
-	outcome batch.Outcome
+	delay      time.Duration
+	largeDelay time.Duration // in its place, for a large request
+	status     int
+	outcome    batch.Outcome
 }
 
 var (
@@ -61,6 +66,9 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 		n.requests = append(n.requests, req.URL.Host)
 	}
 	n.mu.Unlock()
+	if c.largeDelay > 0 && req.ContentLength > largeRequest {
+		c.delay = c.largeDelay
+	}
 	if pause.For(req.Context(), c.delay); req.Context().Err() != nil {
 		return nil, req.Context().Err()
 	}
@@ -223,6 +231,15 @@ func TestABusyServerIsNotHedged(t *testing.T) {
 	})
 }
 
+func TestBusyIsNotPassedOn(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+		n.set(condition{outcome: batch.Busy}, preferred)
+		if v, err := u.Send(t.Context(), [][]byte{numbered(1)}); err != nil || v[0].Outcome != batch.Busy || len(n.take()) != 1 {
+			t.Errorf("got %v, %v, or another server was tried", v, err)
+		}
+	})
+}
+
 func TestFailuresReachTheCaller(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
 		send := func(c condition) ([]batch.Verdict, error) {
@@ -239,6 +256,32 @@ func TestFailuresReachTheCaller(t *testing.T) {
 			if v, err := send(c); err == nil {
 				t.Errorf("%+v: got %v", c, v)
 			}
+		}
+	})
+}
+
+func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+		n.set(condition{largeDelay: 2 * time.Second}, preferred)
+		var wg sync.WaitGroup
+		var refused atomic.Int64
+		for i := range 1000 {
+			wg.Go(func() {
+				b := batch.Batch{Producer: fmt.Sprint(i, string(make([]byte, largeRequest)))}
+				if _, err := u.Send(t.Context(), [][]byte{b.AppendTo(nil)}); errors.Is(err, ErrOverloaded) {
+					refused.Add(1)
+				} else if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		if took := mustSave(t, u, 1); took > spacing {
+			t.Errorf("a modest producer waited %v", took)
+		}
+		wg.Wait()
+		if hosts := slices.Compact(n.take()); refused.Load() < 500 || len(hosts) != 1 {
+			t.Errorf("%d were turned away, and requests went to %v", refused.Load(), hosts)
 		}
 	})
 }

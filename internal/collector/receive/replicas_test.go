@@ -1,0 +1,140 @@
+package receive
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+
+	"vouch/internal/roster"
+)
+
+// A scheduled push is sent so long after the start.
+type scheduled struct {
+	at     time.Duration
+	series prompb.TimeSeries
+}
+
+// scrapes is what a replica sends of a series from one time to another, with the value that tells it apart.
+func (g *gateway) scrapes(metric string, replica int, from, to, interval, lag time.Duration) (pushes []scheduled) {
+	for at := from; at < to; at += interval {
+		series := sample(g.now+at.Milliseconds(), float64(replica), "__name__", metric, "__replica__", fmt.Sprint(replica), "instance", "h")
+		pushes = append(pushes, scheduled{at + lag, series})
+	}
+	return pushes
+}
+
+// play sends each push through a gateway of its own. The log ticks meanwhile, and then each calls watch.
+func (g *gateway) play(until time.Duration, watch func(at time.Duration), pushes ...[]scheduled) {
+	all := slices.Concat(pushes...)
+	slices.SortStableFunc(all, func(a, b scheduled) int { return cmp.Compare(a.at, b.at) })
+	for at := time.Duration(0); at < until; at += time.Second {
+		for ; len(all) > 0 && all[0].at <= at; all = all[1:] {
+			g.handler = Handler(g.cluster, DefaultReplicaLabel)
+			g.write(http.StatusNoContent, "", all[0].series)
+		}
+		if _, err := g.cluster.Send(g.Context(), nil); err != nil {
+			g.Fatal(err)
+		}
+		watch(at)
+		time.Sleep(time.Second)
+	}
+}
+
+// expectOnce checks that a series has one sample for each interval up to a time. It returns their replicas.
+func (g *gateway) expectOnce(metric string, interval, until time.Duration) (replicas []float64) {
+	g.Helper()
+	saved := g.cluster.Saved()[fmt.Sprintf(`{__name__=%q, instance="h"}`, metric)].Floats
+	for i, p := range saved {
+		if gap := time.Duration(p.T-saved[max(0, i-1)].T) * time.Millisecond; i > 0 && (gap <= interval/2 || gap > interval*3/2) {
+			g.Fatalf("%s has a gap of %v at %d, with an interval of %v", metric, gap, p.T-g.now, interval)
+		}
+		replicas = append(replicas, p.F)
+	}
+	if want := int(until / interval); len(saved) < want-1 || len(saved) > want+1 {
+		g.Fatalf("%s has %d samples, want about %d", metric, len(saved), want)
+	}
+	return slices.Compact(replicas)
+}
+
+func seconds(rng *rand.Rand, below time.Duration) time.Duration {
+	return time.Duration(rng.Int64N(below.Milliseconds())) * time.Millisecond
+}
+
+// Replica 1 dies and comes back with what it had not sent, and then replica 2 dies.
+func TestAPairIsCountedOnceThroughFailovers(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, rng := newGateway(t), rand.New(rand.NewPCG(seed, 0))
+				interval := []time.Duration{time.Second, 5 * time.Second, 10 * time.Second}[seed%3]
+				slow, phase, lag := 3*interval, seconds(rng, interval), seconds(rng, 2*time.Second)
+				turn := 10 * slow
+				var pushes [][]scheduled
+				for metric, every := range map[string]time.Duration{"fast": interval, "slow": slow} {
+					pushes = append(pushes,
+						g.scrapes(metric, 1, 0, turn, every, 0),
+						g.scrapes(metric, 2, phase+interval, 3*turn, every, lag),
+						g.scrapes(metric, 2, phase+interval, 2*turn, every, lag+seconds(rng, turn)), // retries
+						g.scrapes(metric, 1, turn, turn+2*slow, every, turn-2*slow),
+						g.scrapes(metric, 1, 2*turn, 4*turn, every, 0))
+				}
+				g.play(4*turn, func(at time.Duration) {
+					if state := g.cluster.Member("h").State; at > turn/2 && state != roster.Live {
+						t.Fatalf("the producer is %v at %v", state, at)
+					}
+				}, pushes...)
+				for metric, every := range map[string]time.Duration{"fast": interval, "slow": slow} {
+					if got := g.expectOnce(metric, every, 4*turn); !slices.Equal(got, []float64{1, 2, 1}) {
+						t.Errorf("%s followed the replicas %v", metric, got)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestReplicasThatReplayAnOutageSideBySideAreCountedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, rng := newGateway(t), rand.New(rand.NewPCG(1, 0))
+		const interval, outage = 15 * time.Second, 30 * time.Minute
+		g.now -= outage.Milliseconds()
+		pushes := [][]scheduled{g.scrapes("x", 1, 0, outage, interval, 0), g.scrapes("x", 2, 4*time.Second, outage, interval, 0)}
+		for _, replica := range pushes {
+			var at time.Duration
+			for i := range replica {
+				at += seconds(rng, time.Second)
+				replica[i].at = at
+			}
+		}
+		g.play(2*time.Minute, func(time.Duration) {}, pushes...)
+		g.expectOnce("x", interval, outage)
+	})
+}
+
+func TestSeriesThatTheLeaderLacksAreNotLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		const interval, end = 5 * time.Second, time.Minute
+		unreachable := g.scrapes("x", 1, 0, end/2, interval, 0)
+		unreachable[len(unreachable)-1].series.Samples[0].Value = math.Float64frombits(value.StaleNaN)
+		g.play(end, func(time.Duration) {}, unreachable,
+			g.scrapes("up", 1, 0, end, interval, 0),
+			g.scrapes("x", 2, 3*time.Second, end, interval, 0),
+			g.scrapes("other_pairs", 3, time.Second, end, interval, 0),
+			g.scrapes("other_pairs", 4, 2*time.Second, end, interval, 0))
+		g.expectOnce("up", interval, end)
+		g.expectOnce("other_pairs", interval, end)
+		if x := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats; len(x) != 13 || x[6].F != 2 || x[12].F != 2 {
+			t.Errorf("x is saved as %v", x)
+		}
+	})
+}

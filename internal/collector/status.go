@@ -1,0 +1,103 @@
+package collector
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"vouch/internal/access"
+	"vouch/internal/collector/spool"
+	"vouch/internal/collector/uplink"
+)
+
+// status is what a collector says about itself.
+type status struct {
+	link     *uplink.Uplink
+	spool    atomic.Pointer[spool.Spool] // nil unless it scrapes
+	registry *prometheus.Registry
+	pushes   *prometheus.CounterVec
+}
+
+func newStatus(link *uplink.Uplink) *status {
+	s := &status{link: link, registry: prometheus.NewRegistry()}
+	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	with := promauto.With(s.registry)
+	s.pushes = with.NewCounterVec(prometheus.CounterOpts{Name: "vouch_collector_pushes_total", Help: "Pushes, by the status of their replies."}, []string{"code"})
+	for outcome, count := range map[string]func() uint64{
+		"decided":     func() uint64 { return link.Stats().Decided },
+		"turned_away": func() uint64 { return link.Stats().TurnedAway },
+		"in_doubt":    func() uint64 { return link.Stats().InDoubt },
+	} {
+		with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "vouch_collector_batches_total", Help: "Tries to deliver a batch, by outcome.", ConstLabels: prometheus.Labels{"outcome": outcome},
+		}, func() float64 { return float64(count()) })
+	}
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "vouch_collector_requests_total", Help: "Requests to servers."},
+		func() float64 { return float64(link.Stats().Requests) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_collector_connected", Help: "1 if the last request found a server that answered."}, s.connected)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_collector_spool_bytes", Help: "Scraped samples that wait on disk."}, s.spoolBytes)
+	return s
+}
+
+func (s *status) connected() float64 {
+	if s.link.ProducerLabel() == "" || s.link.Stats().Failing {
+		return 0
+	}
+	return 1
+}
+
+func (s *status) spoolBytes() float64 {
+	if sp := s.spool.Load(); sp != nil {
+		return float64(sp.Bytes())
+	}
+	return 0
+}
+
+// routes leaves the paths of pushes to a handler, and counts its replies.
+func (s *status) routes(pushes http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	for _, path := range []string{"/api/v1/write", "/v1/metrics"} {
+		mux.Handle(path, promhttp.InstrumentHandlerCounter(s.pushes, pushes))
+	}
+	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "healthy") })
+	mux.HandleFunc("GET /-/ready", s.ready)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	return mux
+}
+
+// ready stays so through an outage. A gateway that its load balancer had dropped would get no pushes,
+// and so not find out that the cluster is back.
+func (s *status) ready(w http.ResponseWriter, _ *http.Request) {
+	if s.link.ProducerLabel() == "" {
+		http.Error(w, "the cluster has not been reached yet", http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+// guard has a port check tokens. The mux redirects any other spelling of a path.
+func guard(port access.Port, handler http.Handler) http.Handler {
+	needs := func(r *http.Request) access.Role {
+		switch path := r.URL.Path; {
+		case r.Method == http.MethodGet && (path == "/-/ready" || path == "/-/healthy"):
+			return access.Anyone
+		case path == "/metrics":
+			return access.Read
+		case strings.HasPrefix(path, "/debug/"):
+			return access.Admin
+		}
+		return access.Host
+	}
+	return port.Guard(handler, needs, func(w http.ResponseWriter, _ *http.Request, status int, why error) {
+		http.Error(w, "nothing was taken: "+why.Error(), status)
+	})
+}

@@ -1,0 +1,224 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/batch"
+	"vouch/internal/codec"
+)
+
+// Replicas, such as a pair of Prometheus servers, push the same series at times of their own. Mixing them
+// would double every count, so each series follows one replica, and each producer prefers one, its leader.
+//
+// The others' samples are dropped once the series has gone past them, and held until then. If the series
+// becomes late, the held samples carry it on, from half an interval after its last one: a failover leaves
+// no hole and counts nothing twice. That happens before the producer is overdue, so before an answer can
+// have done without them.
+
+// heldPerSeries and leastHeld bound a producer's held samples. A replica that is further ahead takes over.
+const heldPerSeries, leastHeld = 16, 4096
+
+// replicas is a producer's part in this.
+type replicas struct {
+	leader   batch.Replica
+	handover int64 // no series has changed its replica at a later sample
+	held     []heldSample
+	heldDue  int64 // the earliest time at which a series that has held samples expects its next
+}
+
+type heldSample struct {
+	Sample
+	replica batch.Replica
+}
+
+// late reports whether a sample that was expected at a time has had long enough.
+func (r *Roster) late(due int64) bool {
+	return r.clock > max(due, r.listening)+r.rules.Overdue.Milliseconds()*3/4
+}
+
+// Handovers returns an empty batch for each replica whose held samples may be needed by now. Admitting
+// it releases them. It must be called after each Begin.
+func (r *Roster) Handovers() (batches []batch.Batch) {
+	for _, p := range r.handovers {
+		first := len(batches)
+		for _, h := range p.held {
+			if !slices.ContainsFunc(batches[first:], func(b batch.Batch) bool { return b.Replica == h.replica }) {
+				batches = append(batches, batch.Batch{Producer: p.ID, Kind: batch.Push, Replica: h.replica})
+			}
+		}
+	}
+	r.handovers = r.handovers[:0]
+	return batches
+}
+
+// elect leaves in an intake those of its replica's samples, new or held, that are to be saved.
+func (r *Roster) elect(in *Intake) {
+	p, replica := in.Producer, in.batch.Replica
+	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
+		state := &p.series[s.Series]
+		if state.last != batch.Never && state.replica != replica {
+			p.held = append(p.held, heldSample{s, replica})
+			return true
+		}
+		return s.T <= min(state.last, p.handover) // It may be from another replica's time.
+	})
+	crowded := len(p.held) > leastHeld+heldPerSeries*len(p.series)
+	e := election{Producer: p, rhythms: p.heldRhythms()}
+	if p.leader == 0 || slices.ContainsFunc(p.held, func(h heldSample) bool {
+		due, needed := e.weigh(h)
+		return h.replica == replica && (needed == neededNow || needed == neededWhenLate && (crowded || r.late(due)))
+	}) {
+		p.leader = replica
+	}
+	p.heldDue = -batch.Never
+	p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
+		switch due, needed := e.weigh(h); {
+		case needed == notNeeded, needed == undecided && (crowded || r.late(due)):
+		case needed != undecided && h.replica == replica && replica == p.leader:
+			in.Samples = append(in.Samples, h.Sample)
+		default:
+			p.heldDue = min(p.heldDue, due)
+			return false
+		}
+		return true
+	})
+}
+
+// An election weighs a producer's held samples.
+type election struct {
+	*Producer
+	rhythms map[replicaSeries]rhythm
+}
+
+type need uint8
+
+const (
+	notNeeded      need = iota // its series has a sample for its turn
+	undecided                  // its series' interval is not known, so it may be the same turn's
+	neededWhenLate             // it would be the series' next
+	neededNow                  // the series has ended for its replica, and goes on for this one
+)
+
+// weigh also says from when to count the sample's series as late.
+func (e election) weigh(h heldSample) (due int64, _ need) {
+	s := &e.series[h.Series]
+	interval := cmp.Or(s.ownInterval(), e.rhythms[replicaSeries{h.replica, h.Series}].gap)
+	switch {
+	case h.T <= s.last, s.flags&stale != 0 && h.isMarker():
+		return 0, notNeeded
+	case s.flags&stale != 0:
+		return s.last, neededNow
+	case interval == 0:
+		return h.T + maxInterval, undecided
+	case h.T <= s.last+interval/2:
+		return 0, notNeeded
+	}
+	return s.last + interval, neededWhenLate
+}
+
+// ownInterval is 0 unless the series' replica has shown it. One that was wrong would hand the series
+// back and forth for good, and no replica would ever get to put it right.
+func (s *series) ownInterval() int64 {
+	if s.flags&inherited != 0 {
+		return 0
+	}
+	return s.usual(0)
+}
+
+type replicaSeries struct {
+	replica batch.Replica
+	series  int32
+}
+
+type rhythm struct{ last, gap int64 }
+
+// heldRhythms finds the intervals that the held samples show, for the series that do not know their own.
+func (p *Producer) heldRhythms() (rhythms map[replicaSeries]rhythm) {
+	for _, h := range p.held {
+		if p.series[h.Series].ownInterval() != 0 {
+			continue
+		}
+		if rhythms == nil {
+			rhythms = map[replicaSeries]rhythm{}
+		}
+		key := replicaSeries{h.replica, h.Series}
+		if before, ok := rhythms[key]; !ok {
+			rhythms[key] = rhythm{last: h.T}
+		} else if h.T > before.last {
+			rhythms[key] = rhythm{last: h.T, gap: min(h.T-before.last, maxInterval)}
+		}
+	}
+	return rhythms
+}
+
+// renumberHeld follows the series from their old positions in names to their present ones.
+func (p *Producer) renumberHeld(names []labels.Labels) {
+	all := p.held
+	p.held = nil
+	for _, h := range all {
+		if i, ok := p.Find(names[h.Series]); ok {
+			h.Series = i
+			p.held = append(p.held, h)
+		}
+	}
+}
+
+// encodeReplicas ends a checkpoint with the producers that have had replicas.
+func (r *Roster) encodeReplicas(e *encoding.Encbuf) {
+	for _, p := range r.producers {
+		if p.leader == 0 {
+			continue
+		}
+		e.PutUvarint(p.Index)
+		e.PutUvarint32(uint32(p.leader))
+		e.PutVarint64(p.handover)
+		e.PutVarint64(p.heldDue)
+		for _, s := range p.series {
+			e.PutUvarint32(uint32(s.replica))
+		}
+		var held batch.Batch
+		for i, h := range p.held {
+			held.Samples.Append(h.T, h.F, h.H)
+			held.Samples.Ends = append(held.Samples.Ends, uint32(i+1))
+		}
+		e.PutUvarintBytes(held.AppendTo(nil))
+		for _, h := range p.held {
+			e.PutUvarint32(uint32(h.Series))
+			e.PutUvarint32(uint32(h.replica))
+		}
+	}
+}
+
+func (r *Roster) decodeReplicas(d *codec.Decoder) error {
+	for d.Len() > 0 && d.Err() == nil {
+		index := d.Uvarint64()
+		if index >= uint64(len(r.producers)) {
+			return errDamaged
+		}
+		p := r.producers[index]
+		p.replicas = replicas{leader: batch.Replica(d.Uvarint32()), handover: d.Varint64(), heldDue: d.Varint64()}
+		for i := range p.series {
+			p.series[i].replica = batch.Replica(d.Uvarint32())
+		}
+		var held batch.Batch
+		if p.leader == 0 || held.Decode(d.Bytes()) != nil {
+			return errDamaged
+		}
+		for i, t := range held.Samples.Times {
+			series, replica := d.Uvarint32(), batch.Replica(d.Uvarint32())
+			if uint64(series) >= uint64(len(p.series)) || replica == 0 {
+				return errDamaged
+			}
+			h := heldSample{Sample{Series: int32(series), T: t, F: held.Samples.Floats[i]}, replica}
+			if held.Samples.Histograms != nil {
+				h.H = held.Samples.Histograms[i]
+			}
+			p.held = append(p.held, h)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package share
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAProducerIsHeldToItsOwnHabit(t *testing.T) {
+	const large = 1 << 20
+	for _, interval := range []time.Duration{time.Second, 15 * time.Second, 2 * time.Minute} {
+		var m Meter
+		now := time.Duration(0)
+		scrape := func(producer string, crowded bool) (bulk bool) {
+			for range 10 {
+				now += time.Millisecond
+				bulk = m.Charge(producer, large/10, now, crowded).Bulk
+			}
+			return bulk
+		}
+		if !scrape("old", false) {
+			t.Error("a stranger's megabyte is usual")
+		}
+		for ; now < 5*time.Minute; now += interval {
+			scrape("old", false)
+		}
+		for ; now < time.Hour; now += interval {
+			if scrape("old", true) || !scrape("new", true) {
+				t.Fatalf("every %v, at %v: the old producer is bulk, or the new one has become usual in a crowd", interval, now)
+			}
+		}
+		if !m.Charge("old", 100*large, now, true).Bulk {
+			t.Error("a hundred scrapes at once are usual")
+		}
+		if m.Refund("old", 100*large); scrape("old", true) {
+			t.Error("what was turned away still counts")
+		}
+		if m.Charge("other", 1, now+2*forgetAfter, false); m.Producers() != 1 {
+			t.Errorf("%d producers are remembered", m.Producers())
+		}
+	}
+}
+
+func TestAQueueServesTheLightestAndShedsTheHeaviest(t *testing.T) {
+	var q Queue[int]
+	for i, rank := range []Rank{{true, 5}, {false, 9}, {true, 1}, {false, 9}, {true, 5}, {false, 2}} {
+		q.Push(i, rank, 10)
+	}
+	var order []int
+	q.Shed(50, func(i int) { order = append(order, i) })
+	for q.Remove(func(i int) bool { return i == 2 }); q.Len() > 0; {
+		order = append(order, q.Pop())
+	}
+	if !slices.Equal(order, []int{4, 5, 1, 3, 0}) || q.Bytes() != 0 {
+		t.Errorf("they left as %v, and %d bytes are left", order, q.Bytes())
+	}
+}
+
+func TestLargeClaimsLeaveRoomForSmallOnes(t *testing.T) {
+	room := Room{Bytes: 1 << 20}
+	for _, size := range []int{100 << 10, 1 << 10, 10} {
+		taken := 0
+		for c := room.Claim(); c.Grow(size); c = room.Claim() {
+			defer c.Release()
+			taken++
+		}
+		if taken == 0 || room.used.Load() > room.Bytes {
+			t.Errorf("%d claims of %d bytes were granted, and %d are in use", taken, size, room.used.Load())
+		}
+	}
+}
