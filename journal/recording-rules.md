@@ -23,3 +23,13 @@ recorded names, as one ordinary set.
 **Checked** against what Prometheus's `rules` package really records: 24 queries over 41 steps agree to 1e-9, with
 chains, two rules of one name, offsets, ranges and `absent`. Pushing a matcher through every aggregation, tried as a
 seeded bug, fails that test. The price is in [docs/alerts.md](../docs/alerts.md): above all, an edit changes the past.
+
+**Why an edit still changes the past.** Someone who knows Prometheus expects old points to stay. We could keep each version and
+expand a name to `(old and on () vector(time()) < T) or (new and on () vector(time()) >= T)`. That was turned down on paper:
+
+- Every version would be planned, evaluated and waited for until it left the retention, so ten edits make a rule eleven times as costly,
+  and a dark depot that only an old version selects would withhold today's answer.
+- A new rule has history at once. So its first draft, typo and all, would own the whole of the past, which is worse than Prometheus.
+- A range across the edit would mix two meanings. After a change of unit, `r > 2 * (r offset 5m)` would page on a number that was never true.
+
+What must not change is what was decided, and that does not (`TestAnEditedViewHasOneMeaningAndContradictsNoDecision`).

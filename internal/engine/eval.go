@@ -72,6 +72,8 @@ type evaluation struct {
 	held        int      // samples in sums that wait for the expression around them
 	infoDepth   int      // how many calls of info() enclose the current node
 	borrowed    []func() // give back the memory of the holes that it has filled
+
+	aggregating *parser.AggregateExpr // the last whose operand was begun
 }
 
 func newEvaluation(ctx context.Context, in Input) evaluation {
@@ -184,6 +186,7 @@ func (ev *evaluation) substituteWithin(expr parser.Expr, g Grid) (err error) {
 		if dependsOnOrder(n.Op) && ev.infoDepth == 0 {
 			return ev.lineUp(n, g)
 		}
+		ev.aggregating = n
 	case *parser.Call:
 		if isInfo(n) {
 			ev.infoDepth++

@@ -111,6 +111,9 @@ func (ev *evaluation) scan(expr parser.Expr, g Grid) (m promql.Matrix, recycle f
 func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	offset := s.selector.Offset.Milliseconds()
 	hints := &storage.SelectHints{Start: s.grid.Start - offset - s.span + 1, End: s.grid.End - offset, Step: s.grid.Step}
+	if a := ev.aggregating; a != nil && a.Expr == s.selector { // As the stock engine does.
+		hints.Func, hints.By, hints.Grouping = a.Op.String(), !a.Without, a.Grouping
+	}
 	q, err := ev.in.Raw.Querier(hints.Start, hints.End)
 	if err != nil {
 		return nil, err

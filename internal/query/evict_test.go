@@ -14,13 +14,19 @@ import (
 
 func TestRulesGoLastWhenSummariesFillTheShard(t *testing.T) {
 	t.Parallel()
+	for rule := range 5 { // Each has its turn, so that no order of tables can spare it by luck.
+		fillShard(t, rule)
+	}
+}
+
+// fillShard grows five queries that are alike, but for one being a rule's, until only one is kept.
+func fillShard(t *testing.T, rule int) {
 	rig, budget := querytest.New(t, 1, epoch), shard.DefaultBudget()
 	budget.ShardBytes = 256 << 10
 	rig.Shards[0].SetBudget(budget)
-	// They are alike but for the mark, and the rule is in the middle, so that no order spares it.
 	queries := make([]plan.Query, 5)
 	for i := range queries {
-		queries[i] = plan.Query{Expr: fmt.Sprintf("sum by (n) (last_over_time(x[%dm]))", i+1), Range: time.Hour, Urgent: i == 2}
+		queries[i] = plan.Query{Expr: fmt.Sprintf("sum by (n) (last_over_time(x[%dm]))", i+1), Range: time.Hour, Urgent: i == rule}
 	}
 	rig.Declare(queries...)
 	var series strings.Builder
@@ -32,16 +38,16 @@ func TestRulesGoLastWhenSummariesFillTheShard(t *testing.T) {
 			t.Fatalf("%d queries are still kept, in %d bytes", kept, rig.Shards[0].Status().Bytes)
 		}
 		rig.Push(querytest.Series(t, rig.Now(), 0, series.String())...)
-		rule := false
+		ruleKept := false
 		kept = 0
 		for _, q := range queries {
 			if _, err := rig.Ask(q.Expr, querytest.At(rig.Now()), querytest.From(certificate.Summary)); err == nil {
-				kept, rule = kept+1, rule || q.Urgent
+				kept, ruleKept = kept+1, ruleKept || q.Urgent
 			} else if !strings.Contains(err.Error(), "filled a shard's budget") {
 				t.Fatal(err)
 			}
 		}
-		if !rule && kept > 0 {
+		if !ruleKept && kept > 0 {
 			t.Fatalf("the rule is dropped, and %d dashboards are kept", kept)
 		} else if kept == 1 {
 			return

@@ -145,6 +145,10 @@ func TestADepotIsNotDarkAtStepsWhosePresenceIsForgotten(t *testing.T) {
 func TestOneHostStandsForItsGroupOnlyUnderMax(t *testing.T) {
 	t.Parallel()
 	d, _ := suffer(t, fault{cutOff: span{200, 300}}, "")
+	dark, few := must(engine.Parse(`max by (depot) (vouch_producer_up{depot!="d1"})`)), engine.Input{Raw: d.Builtin(), MaxSamples: 10}
+	if _, _, err := engine.Eval(t.Context(), dark, querytest.At(d.Now()), few); err != nil {
+		t.Errorf("it read every host: %v", err)
+	}
 	g := engine.Grid{Start: epoch - 60_000, End: d.Now(), Step: 5000}
 	for _, shape := range []string{"max by (depot) (%s)", "max by (instance, depot) (%s)", "max(%s)", "max without (instance) (%s)", "max by (depot) (count by (depot) (%s))", "sum by (depot) (%s)"} {
 		for _, selector := range []string{`vouch_producer_up`, `vouch_producer_up{instance=~"/[45].*"}`} {

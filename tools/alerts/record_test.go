@@ -29,8 +29,9 @@ const (
 	longFor   = 70 // pending through most of the faults
 )
 
-func TestTheWebhookHearsEveryBeatOnceWhileServersFail(t *testing.T) {
-	w := newWard(t)
+// startBeats returns once the beats are under way, amid one-off queries.
+func (w *ward) startBeats() page {
+	t := w.t
 	var load sync.WaitGroup
 	t.Cleanup(load.Wait)
 	for host := range beatHosts {
@@ -48,6 +49,12 @@ func TestTheWebhookHearsEveryBeatOnceWhileServersFail(t *testing.T) {
 	harness.Must(t, w.Server(1).PutRules(t.Context(), "beats", beatRules()))
 	steady := w.await(t, "firing Steady")
 	w.wait(beatTrue * time.Second) // The first cycle may have begun before the rules did.
+	return steady
+}
+
+func TestTheWebhookHearsEveryBeatOnceWhileServersFail(t *testing.T) {
+	w := newWard(t)
+	steady := w.startBeats()
 
 	// The first live server is the speaker, so each fault but the last takes the speaker away.
 	from := time.Now()
@@ -66,7 +73,10 @@ func TestTheWebhookHearsEveryBeatOnceWhileServersFail(t *testing.T) {
 	w.wipe(1)
 	w.revive(1)
 	w.wait(4 * time.Second)
-	to := time.Now()
+	w.checkBeats(from, time.Now(), steady)
+}
+
+func (w *ward) checkBeats(from, to time.Time, steady page) {
 	for beat := range int64(beats) {
 		w.checkBeat(beat, from.Unix(), to.Unix())
 	}
