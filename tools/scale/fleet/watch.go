@@ -67,7 +67,7 @@ func (m Machine) disturb(ctx context.Context, run record.Run, wg *sync.WaitGroup
 
 // measure reads the hosts' processor time at each tick, and their memory now and then.
 func (m Machine) measure(ctx context.Context, r *record.Record) {
-	const memoryEvery = 12
+	const memoryEvery = 4
 	used := map[int]float64{}
 	for tick := 0; tick <= r.TickOf(r.End()) && pause.For(ctx, time.Until(r.Start.Add(time.Duration(tick)*record.Tick))); tick++ {
 		during := time.Now().Add(-record.Tick / 2)

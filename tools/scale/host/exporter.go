@@ -24,6 +24,8 @@ type exporter struct {
 	lines []line
 	next  int64 // the first scrape that has not been served
 	live  bool  // the history is behind it
+	// All the history of `up` is in the first scrape, since the collector then goes on with that series.
+	up, upUntil int64
 }
 
 type line struct {
@@ -34,6 +36,7 @@ type line struct {
 
 func newExporter(h world.Host, cfg Config, brisk func() bool) *exporter {
 	e := &exporter{host: h, pace: cfg.Pace, brisk: brisk, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
+	e.up, e.upUntil = e.next, h.ScrapeAt(time.Now().UnixMilli())
 	for i := range world.Metrics {
 		e.lines = append(e.lines, line{Series: h.Series(&world.Metrics[i]), generation: -1})
 	}
@@ -46,6 +49,9 @@ func (e *exporter) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4")
 	out := bufio.NewWriterSize(w, 32<<10)
 	defer out.Flush()
+	for ; e.up < e.upUntil; e.up++ {
+		fmt.Fprintf(out, "up 1 %d\n", e.host.TimeOf(e.up))
+	}
 	for scrape, last := e.due(time.Now()); scrape <= last; scrape++ {
 		for i := range e.lines {
 			out.Write(e.lines[i].appendTo(out.AvailableBuffer(), scrape, e.host.TimeOf(scrape)))

@@ -50,6 +50,7 @@ func (f *Fleet) scaled(full, least int) int {
 type Host struct {
 	Index                        int
 	Name, Region, Depot, Service string
+	release                      string
 	key                          uint64
 }
 
@@ -58,7 +59,7 @@ func (f *Fleet) Host(index int) Host {
 	key := mix(f.Seed, uint64(index))
 	depot := f.depots.pick(mix(key, saltDepot))
 	return Host{
-		Index: index, key: key, Name: name("host", index), Region: name("region", depot%f.regions),
+		Index: index, key: key, release: name("v", int(mix(key, saltRelease)%6)), Name: name("host", index), Region: name("region", depot%f.regions),
 		Depot: name("depot", depot), Service: name("service", f.services.pick(mix(key, saltService))),
 	}
 }
@@ -73,7 +74,7 @@ func (f *Fleet) Hosts(share Share) (hosts []Host) {
 
 func name(kind string, i int) string { return fmt.Sprintf("%s-%d", kind, i) }
 
-// Label returns one of the labels that all of the host's series have. ok is false for other names.
+// Label returns one of the labels that describe the host. ok is false for other names.
 func (h Host) Label(name string) (value string, ok bool) {
 	switch name {
 	case "instance":
@@ -84,6 +85,8 @@ func (h Host) Label(name string) (value string, ok bool) {
 		return h.Depot, true
 	case "service":
 		return h.Service, true
+	case "release": // of release_info alone
+		return h.release, true
 	}
 	return "", false
 }
@@ -125,7 +128,7 @@ const (
 	saltPhase
 	saltAge
 	saltLatency
-	saltVersion
+	saltRelease
 	saltLink
 	saltStall
 	saltRollout

@@ -50,15 +50,16 @@ func (m *Metric) Label(name string) string {
 // A Series is a metric on one host.
 type Series struct {
 	*Metric
-	host, key uint64
-	size      float64
-	offset    int64   // of its life
-	share     float64 // of a histogram's count
+	host   *Host
+	key    uint64
+	size   float64
+	offset int64   // of its life
+	share  float64 // of a histogram's count
 }
 
 // Series returns the host's instance of m.
-func (h Host) Series(m *Metric) Series {
-	s := Series{Metric: m, host: h.key, key: mix(h.key, m.source), offset: int64(mix(h.key, saltAge) % machineLife), share: 1}
+func (h *Host) Series(m *Metric) Series {
+	s := Series{Metric: m, host: h, key: mix(h.key, m.source), offset: int64(mix(h.key, saltAge) % machineLife), share: 1}
 	s.size = m.typical * spread(s.key, m.octaves)
 	switch median := m.median * spread(mix(h.key, saltLatency), 2); {
 	case m.kind == total:
@@ -81,9 +82,9 @@ func (s Series) Generation(scrape int64) int64 {
 func (s Series) Labels(generation int64) []string {
 	switch {
 	case s.life == podLife:
-		return slices.Concat(s.labels, []string{"pod", strconv.FormatUint(mix(s.host, uint64(generation))>>24, 36)})
+		return slices.Concat(s.labels, []string{"pod", strconv.FormatUint(mix(s.host.key, uint64(generation))>>24, 36)})
 	case s.Name == "release_info":
-		return []string{"release", "v" + strconv.FormatUint(mix(s.host, saltVersion)%6, 10)}
+		return []string{"release", s.host.release}
 	}
 	return s.labels
 }
