@@ -86,6 +86,7 @@ type Roster struct {
 	revisions []Revision // only appended to, or cut from the front
 	unlisted  uint64     // the last position whose revisions may be missing there
 	deltas    deltaLog
+	index     index
 	unsteady  map[*Producer]struct{} // absent, or in another state at some position that is kept
 }
 

@@ -88,9 +88,8 @@ func (s *Scope) refresh(r *Roster) []member {
 	r.mu.RLock()
 	if s.roster != r || s.seen < r.changes.dropped {
 		s.roster, s.members = r, nil
-		first, end := s.candidates(r)
-		for changes = make([]change, 0, end-first); first < end; first++ {
-			changes = append(changes, change{int32(first), r.published[first].catalog})
+		for _, i := range r.candidates(s.selectors) {
+			changes = append(changes, change{i, r.published[i].catalog})
 		}
 	} else {
 		for _, i := range r.changes.producers[s.seen-r.changes.dropped:] {
@@ -120,22 +119,6 @@ func (s *Scope) refresh(r *Roster) []member {
 		}
 	}
 	return s.members
-}
-
-// candidates narrows the producers to try down to one, if every selector names it.
-func (s *Scope) candidates(r *Roster) (first, end int) {
-	var id string
-	for i, sel := range s.selectors {
-		at := slices.IndexFunc(sel.matchers, func(m *labels.Matcher) bool { return m.Name == r.label && m.Type == labels.MatchEqual })
-		if at < 0 || i > 0 && sel.matchers[at].Value != id {
-			return 0, len(r.published)
-		}
-		id = sel.matchers[at].Value
-	}
-	if p := r.byID[id]; p != nil && p.Index < len(r.published) {
-		return p.Index, p.Index + 1
-	}
-	return 0, 0
 }
 
 func (s *Scope) match(producer int32, c *Catalog) member {
