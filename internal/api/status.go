@@ -55,8 +55,9 @@ type ServerStatus struct {
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
-	Servers []string `json:"servers"` // but for those that are joining or leaving
-	State   State    `json:"state"`   // of the server that was asked, like the rest
+	Servers []string `json:"servers"`           // but for those that are joining or leaving
+	Holders [][]int  `json:"holders,omitempty"` // of each shard, as places in Servers, the one to write to first
+	State   State    `json:"state"`             // of the server that was asked, like the rest
 
 	Serving   bool `json:"serving"`   // collectors may move to it
 	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
@@ -74,10 +75,10 @@ func (a *API) status(c *call) error {
 
 func (a *API) describe() Directory {
 	status := a.Node.Status()
-	d := Directory{Settings: status.Settings}
+	d, places := Directory{Settings: status.Settings}, map[string]int{}
 	for _, s := range status.Servers {
 		if !s.Joining && !s.Leaving {
-			d.Servers = append(d.Servers, s.URL)
+			places[s.Name], d.Servers = len(d.Servers), append(d.Servers, s.URL)
 		}
 		if s.Name == status.Self {
 			d.State = s.State
@@ -85,6 +86,14 @@ func (a *API) describe() Directory {
 	}
 	if b := a.Node.Backend(); b != nil {
 		d.Serving, d.Producers = d.State == Ready || d.State == Backfilling, b.Store.Producers()
+		d.Holders = make([][]int, d.Shards)
+		for shard, stream := range store.Streams(d.Shards) {
+			for _, name := range b.Log.Holders(stream) {
+				if place, ok := places[name]; ok {
+					d.Holders[shard] = append(d.Holders[shard], place)
+				}
+			}
+		}
 	}
 	return d
 }

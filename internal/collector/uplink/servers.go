@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/batch"
 	"vouch/internal/pause"
 )
 
@@ -32,7 +33,8 @@ func (s *server) silence() time.Duration {
 }
 
 // servers lists the configured and the learned servers in an order of this process's own, so that
-// a fleet spreads evenly over them, and over the survivors when one fails.
+// a fleet spreads evenly over them, and over the survivors when one fails. Those that hold its first
+// producer's shard come first: any other would have to pass its batches on.
 type servers struct {
 	seeds []string
 
@@ -40,17 +42,19 @@ type servers struct {
 	list      []*server  // replaced, never modified
 	members   int        // how many, from the first, the cluster has named
 	preferred *server
+	holders   [][]string // by shard; the first is the one that gathers its writes
+	producer  *string
 }
 
 func newServers(seeds []string) *servers {
 	s := &servers{seeds: seeds}
-	s.learn(nil)
+	s.learn(nil, nil)
 	return s
 }
 
 // learn replaces the learned servers. Those that stay keep their order. A seed that is not among them
 // has been drained, or is another name for one of them, so it comes last.
-func (s *servers) learn(urls []string) {
+func (s *servers) learn(urls []string, holders [][]string) {
 	trim := func(urls []string) (trimmed []string) {
 		for _, url := range urls {
 			trimmed = append(trimmed, strings.TrimRight(url, "/"))
@@ -75,7 +79,35 @@ func (s *servers) learn(urls []string) {
 	add(members, 0)
 	s.members = len(list)
 	add(seeds, s.members)
-	s.list = list
+	s.list, s.holders = list, holders
+	s.arrange()
+}
+
+// serve names a producer that this process sends for.
+func (s *servers) serve(producer string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if own := s.list[0]; s.producer == nil {
+		s.producer = new(producer)
+		if s.arrange(); s.list[0] != own {
+			s.preferred = s.list[0]
+		}
+	}
+}
+
+func (s *servers) arrange() {
+	if s.producer == nil || len(s.holders) == 0 {
+		return
+	}
+	holders := s.holders[batch.ShardOf(*s.producer, len(s.holders))]
+	rank := func(o *server) int {
+		if i := slices.Index(holders, o.url); i >= 0 {
+			return min(i, 1)
+		}
+		return 2
+	}
+	s.list = slices.Clone(s.list)
+	slices.SortStableFunc(s.list[:s.members], func(a, b *server) int { return rank(a) - rank(b) })
 }
 
 func (s *servers) prefer(answered *server) {
@@ -149,6 +181,7 @@ func (u *Uplink) learn(reply []byte) error {
 	var cluster struct {
 		ProducerLabel string   `json:"producer_label"`
 		Servers       []string `json:"servers"`
+		Holders       [][]int  `json:"holders"`
 		Serving       bool     `json:"serving"`
 		Producers     int64    `json:"producers"`
 	}
@@ -158,7 +191,15 @@ func (u *Uplink) learn(reply []byte) error {
 	if cluster.ProducerLabel == "" {
 		return errors.New("it names no producer label; is it a Vouch server?")
 	}
-	u.servers.learn(cluster.Servers)
+	holders := make([][]string, len(cluster.Holders))
+	for shard, places := range cluster.Holders {
+		for _, i := range places {
+			if i >= 0 && i < len(cluster.Servers) {
+				holders[shard] = append(holders[shard], cluster.Servers[i])
+			}
+		}
+	}
+	u.servers.learn(cluster.Servers, holders)
 	if u.ProducerLabel() == "" {
 		u.label.name = cluster.ProducerLabel
 		close(u.label.known)

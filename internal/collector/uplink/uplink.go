@@ -73,6 +73,10 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 // Send returns a verdict for each batch, which may be batch.Unknown or batch.Busy. The cluster gets the
 // batches in order. After an error, any of them may or may not have been saved. It keeps nothing of encoded.
 func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
+	if len(encoded) > 0 {
+		producer, _ := batch.ProducerOf(encoded[0])
+		u.servers.serve(producer)
+	}
 	verdicts := make([]batch.Verdict, 0, len(encoded))
 	for len(encoded) > 0 {
 		o := newOrder(encoded)

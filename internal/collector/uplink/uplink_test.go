@@ -285,3 +285,21 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostTurnsFirstToTheHoldersOfItsShard(t *testing.T) {
+	urls := []string{"a", "b", "c", "d", "e", "f"}
+	holders, seconds := [][]string{{"a", "b", "c"}, {"e", "f", "d"}}, map[string]bool{}
+	for i := range 200 {
+		s, producer := newServers(urls[:1]), fmt.Sprint("host-", i)
+		s.learn(urls, holders)
+		s.serve(producer)
+		order, want := s.fromPreferred(), holders[batch.ShardOf(producer, 2)]
+		if order[0].url != want[0] || !slices.Contains(want, order[1].url) || !slices.Contains(want, order[2].url) {
+			t.Fatalf("%s turns to %s, %s and %s, and its shard is on %v", producer, order[0].url, order[1].url, order[2].url, want)
+		}
+		seconds[order[1].url] = true
+	}
+	if len(seconds) != 4 {
+		t.Errorf("when the first holders fail, all hosts go to %v", seconds)
+	}
+}
