@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -15,58 +16,69 @@ const (
 	maxUndecodedBytes = 32 << 20
 )
 
-// decoders hands out turns to decode. A push's producers are not known before, so the smallest goes first.
+// decoders lends out the memory in which pushes are decoded. A push's producers are not known before, so the smallest goes first.
 type decoders struct {
 	mu      sync.Mutex // guards the rest
-	free    int
-	waiting share.Queue[chan error]
+	free    []*push    // the last one used is the first to be used again, while it is in the processor's cache
+	waiting share.Queue[chan *push]
 }
 
 // newDecoders leaves a core, if there are two, to read pushes and acknowledge them.
-func newDecoders() *decoders {
-	return &decoders{free: min(maxDecoders, max(1, runtime.GOMAXPROCS(0)-1))}
+func newDecoders(replicaLabel string) *decoders {
+	d := &decoders{}
+	for range min(maxDecoders, max(1, runtime.GOMAXPROCS(0)-1)) {
+		d.free = append(d.free, newPush(replicaLabel))
+	}
+	return d
 }
 
-// acquire waits for a turn, which the caller must release unless there is an error.
-func (d *decoders) acquire(ctx context.Context, bytes int) error {
-	turn := d.join(bytes)
-	if turn == nil {
-		return nil
+// acquire waits for a decoder, which the caller must release.
+func (d *decoders) acquire(ctx context.Context, bytes int) (*push, error) {
+	p, turn := d.join(bytes)
+	if p != nil {
+		return p, nil
 	}
-	select {
-	case err := <-turn:
-		return err
-	case <-ctx.Done():
+	defer context.AfterFunc(ctx, func() { d.leave(turn) })()
+	if p = <-turn; p == nil {
+		return nil, cmp.Or(ctx.Err(), errBusy)
 	}
-	d.mu.Lock()
-	d.waiting.Remove(func(other chan error) bool { return other == turn })
-	d.mu.Unlock()
-	if len(turn) > 0 { // It was decided meanwhile.
-		return <-turn
-	}
-	return ctx.Err()
+	return p, nil
 }
 
-// join returns nil if a decoder was free.
-func (d *decoders) join(bytes int) chan error {
+// join returns a free decoder, or else a channel that will bring one or be closed.
+func (d *decoders) join(bytes int) (p *push, turn chan *push) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.free > 0 {
-		d.free--
-		return nil
+	if last := len(d.free) - 1; last >= 0 {
+		p, d.free = d.free[last], d.free[:last]
+		return p, nil
 	}
-	turn := make(chan error, 1)
+	turn = make(chan *push, 1)
 	d.waiting.Push(turn, share.Rank{Bytes: float64(bytes)}, bytes)
-	d.waiting.Shed(maxUndecodedBytes, func(last chan error) { last <- errBusy })
-	return turn
+	d.waiting.Shed(maxUndecodedBytes, func(last chan *push) { close(last) })
+	return nil, turn
 }
 
-func (d *decoders) release() {
+func (d *decoders) leave(turn chan *push) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waiting.Remove(func(other chan *push) bool {
+		if other == turn {
+			close(turn)
+		}
+		return other == turn
+	})
+}
+
+func (d *decoders) release(p *push) {
+	if !p.worthKeeping() {
+		*p = *newPush(p.replicaLabel)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.waiting.Len() == 0 {
-		d.free++
+		d.free = append(d.free, p)
 	} else {
-		d.waiting.Pop() <- nil
+		d.waiting.Pop() <- p
 	}
 }

@@ -74,16 +74,11 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if label == "" {
 		return nil, errNotReady
 	}
-	if err := r.decoders.acquire(ctx, len(body)); err != nil {
+	p, err := r.decoders.acquire(ctx, len(body))
+	if err != nil {
 		return nil, err
 	}
-	defer r.decoders.release()
-	p := r.pushes.Get().(*push)
-	defer func() {
-		if p.worthKeeping() {
-			r.pushes.Put(p)
-		}
-	}()
+	defer r.decoders.release(p)
 	p.reset(label)
 	if err := proto.decode(p, body); err != nil {
 		if _, ok := errors.AsType[statusError](err); !ok {

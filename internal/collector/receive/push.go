@@ -80,7 +80,7 @@ func (p *push) reset(label string) {
 	clear(p.byProducer)
 }
 
-// worthKeeping keeps one huge push from pinning its memory in the pool.
+// worthKeeping keeps one huge push from pinning its memory for good.
 func (p *push) worthKeeping() bool { return cap(p.inflated)+cap(p.arena) <= 4<<20 }
 
 func (p *push) addFloat(t int64, v float64) error {

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"vouch/internal/batch"
@@ -65,7 +64,6 @@ type receiver struct {
 	cluster  Cluster
 	memory   *share.Room
 	decoders *decoders
-	pushes   sync.Pool
 	layouts  *layouts
 }
 
@@ -82,8 +80,7 @@ func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
 	return &receiver{
 		cluster:  cluster,
 		memory:   &share.Room{Bytes: memory},
-		decoders: newDecoders(),
-		pushes:   sync.Pool{New: func() any { return newPush(replicaLabel) }},
+		decoders: newDecoders(replicaLabel),
 		layouts:  newLayouts(),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -376,4 +377,20 @@ func BenchmarkRemoteWrite1(b *testing.B) {
 			}
 		}
 	})
+}
+
+func TestSmallPushesAreDecodedFirstAndTheLargestTurnedAway(t *testing.T) {
+	d := &decoders{}
+	_, large := d.join(maxUndecodedBytes / 2)
+	_, largest := d.join(maxUndecodedBytes/2 + 1)
+	_, small := d.join(100)
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := d.acquire(gone, 1); !errors.Is(err, context.Canceled) {
+		t.Errorf("a sender that has gone got %v", err)
+	}
+	d.release(newPush(""))
+	if _, open := <-largest; open || len(small) != 1 || len(large) != 0 {
+		t.Error("the largest still waits, or the smallest did not get the decoder")
+	}
 }
