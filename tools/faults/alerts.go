@@ -36,7 +36,7 @@ func withAlerts(script func(*stage)) func(*stage) {
 		from := time.Now().Unix() / beatEvery * beatEvery
 		script(s)
 		to := time.Now().Unix() / beatEvery * beatEvery
-		for _, server := range s.servers {
+		for _, server := range s.load.Servers() {
 			s.await(server+" has every step decided", func() bool {
 				var reply struct {
 					Data struct {

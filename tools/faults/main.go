@@ -41,7 +41,7 @@ func dispatch(ctx context.Context, args []string) error {
 	switch args[0] {
 	case "list":
 		for _, s := range scenarios {
-			fmt.Printf("%-16s %s\n", s.name, s.about)
+			fmt.Printf("%-20s %s\n", s.name, s.about)
 		}
 		return nil
 	case "drive":

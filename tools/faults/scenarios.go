@@ -15,23 +15,27 @@ import (
 // A scenario is what is done to a cluster while it is under the load that all scenarios share: scrapes,
 // pushes with replays and lost acks, late samples, counter resets, queries and plan changes.
 type scenario struct {
-	name, about string
-	script      func(*stage)
-	cast        func([]workload.Producer) // changes the fleet beforehand
-	demands     record.Demands
-	short       bool
-	needsRoot   bool
-	smallDisks  bool
+	name, about     string
+	script          func(*stage)
+	cast            func([]workload.Producer) // changes the fleet beforehand
+	demands         record.Demands
+	servers, shards int // 3 and 8, if 0
+	short           bool
+	needsRoot       bool
+	smallDisks      bool
 }
 
 var (
 	oneServerLost  = record.Demands{Outage: 10 * time.Second, SummaryShare: 0.95, NobodyAbsent: true}
 	stragglersOnly = record.Demands{SummaryShare: 0.99, WatermarkAge: 30 * time.Second}
-	overloaded     = record.Demands{SummaryShare: 0.95, NobodyAbsent: true}
+	overloaded     = record.Demands{Outage: 10 * time.Second, SummaryShare: 0.95, Speed: 100 * time.Millisecond, NobodyAbsent: true}
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = []scenario{
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges)
+
+// ofThree are the scenarios in which every server holds every shard.
+var ofThree = []scenario{
 	{name: "wipe-trimmed", about: "a server loses its disk after the log was trimmed; then another dies", script: wipeTrimmed, demands: oneServerLost},
 	{name: "old-disk", about: "a server comes back with an old copy of its disk, twice", script: oldDisk, demands: oneServerLost},
 	{name: "partition", about: "each server in turn is cut off from all but the clients", script: partition, demands: oneServerLost, needsRoot: true, short: true},
@@ -198,17 +202,17 @@ func (s *stage) healAfter(seconds float64) {
 
 func partition(s *stage) {
 	for i := range s.Servers {
-		s.Separate(s.Servers[i:i+1], s.rest(i))
+		s.Separate(rig.Everything, s.Servers[i:i+1], s.rest(i))
 		s.healAfter(15)
 	}
 }
 
 func oneWay(s *stage) {
-	s.Block(s.Servers[:1], s.Servers[1:])
+	s.Block(rig.Everything, s.Servers[:1], s.Servers[1:])
 	s.healAfter(15)
-	s.Block(s.rest(1), s.Servers[1:2])
+	s.Block(rig.Everything, s.rest(1), s.Servers[1:2])
 	s.healAfter(15)
-	s.Separate(s.Servers[:1], s.Servers[2:])
+	s.Separate(rig.Everything, s.Servers[:1], s.Servers[2:])
 	s.healAfter(20)
 }
 
@@ -249,7 +253,7 @@ func gateways(s *stage) {
 func collectors(s *stage) {
 	intact, short, old, gone, dead, quick := s.Hosts[0], s.Hosts[1], s.Hosts[2], s.Hosts[3], s.Hosts[4], s.Hosts[5]
 	s.Kill(dead)
-	s.Separate([]*rig.Process{old}, s.Servers)
+	s.Separate(rig.Everything, []*rig.Process{old}, s.Servers)
 	for i := range 4 {
 		s.Kill(quick)
 		s.Start(quick)
@@ -263,7 +267,7 @@ func collectors(s *stage) {
 	for _, p := range []*rig.Process{short, old, gone} {
 		s.record.Note(record.AtRisk, p.Name, "")
 	}
-	s.Separate([]*rig.Process{intact, short, old, gone}, s.Servers)
+	s.Separate(rig.Everything, []*rig.Process{intact, short, old, gone}, s.Servers)
 	s.wait(12)
 	s.Kill(intact, short, old, gone)
 	s.Heal()
@@ -306,22 +310,30 @@ func twins(s *stage) {
 	s.wait(20)
 }
 
-func depot(s *stage) {
+// darken cuts a depot off, and returns what lets it backfill.
+func (s *stage) darken() (restore func()) {
 	hold := func(held bool) {
 		for i, p := range s.fleet {
 			if p.Depot == "d1" && p.Pushes {
 				s.load.Hold(p.ID, held)
 			} else if p.Depot == "d1" && held {
-				s.Separate(s.Hosts[i:i+1], s.Servers)
+				s.Separate(rig.Everything, s.Hosts[i:i+1], s.Servers)
 			}
 		}
 	}
 	hold(true)
+	return func() {
+		s.Heal()
+		hold(false)
+	}
+}
+
+func depot(s *stage) {
+	restore := s.darken()
 	if s.wait(60); s.long {
 		s.wait(540)
 	}
-	s.Heal()
-	hold(false)
+	restore()
 	s.wait(25)
 }
 
@@ -350,6 +362,7 @@ func dashboards(s *stage) {
 
 func cardinality(s *stage) {
 	wild := s.AddCollector("wild", workload.Producer{ID: "wild", Job: "wild", Depot: "nowhere"}, s.targets, s.servers)
+	defer s.load.Overload("a host with a million series")()
 	s.Start(wild)
 	s.load.PushWild(s.ctx)
 	s.wait(15)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -32,7 +33,7 @@ type stage struct {
 	vouch, dir        string
 	port              int // of the cluster to start; 0 if it runs elsewhere
 	long, isolated    bool
-	servers, gateways []string
+	servers, gateways []string // at the start
 	fleet             []workload.Producer
 	targets           string
 	err               error // why the script did not test what it is meant to
@@ -55,7 +56,7 @@ func play(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	s.servers, s.gateways = rig.Addresses(s.port)
+	s.servers, s.gateways = rig.Addresses(s.port, cmp.Or(chosen[0].servers, 3))
 	return s.perform(chosen[0])
 }
 
@@ -119,11 +120,11 @@ func (s *stage) run(scenario scenario) error {
 	serving.Go(func() { _ = targets.Serve(listener) }) // It ends with Close.
 
 	if s.port != 0 {
-		s.AddCluster(s.port)
+		s.AddCluster(s.port, len(s.servers), cmp.Or(scenario.shards, 8))
 	}
 	for _, p := range s.fleet {
 		if !p.Pushes {
-			s.Hosts = append(s.Hosts, s.AddCollector(p.ID, p, s.targets, s.servers))
+			s.Hosts = append(s.Hosts, s.AddCollector(p.ID, p, s.targets, rig.Seeds(s.servers)))
 		}
 	}
 	if scenario.smallDisks {
@@ -131,8 +132,19 @@ func (s *stage) run(scenario scenario) error {
 			s.LimitDisk(server)
 		}
 	}
+	var bystander *rig.Process
+	if scenario.demands.Speed > 0 {
+		bystander = s.AddBystander()
+	}
 	s.StartAll()
 	err = s.load.Run(s.ctx, func() {
+		var timing sync.WaitGroup
+		defer timing.Wait()
+		ctx, stop := context.WithCancel(s.ctx)
+		defer stop()
+		if bystander != nil {
+			timing.Go(func() { s.load.TimeBystander(ctx, bystander.URL) })
+		}
 		s.wait(5)
 		scenario.script(s)
 	})
@@ -160,5 +172,5 @@ func (s *stage) await(what string, so func() bool) {
 // revive starts a server, and waits until it says that it has caught up.
 func (s *stage) revive(server int) {
 	s.Start(s.Servers[server])
-	s.await(s.Servers[server].Name+" is ready", func() bool { return s.load.Get(s.ctx, s.servers[server]+"/-/ready").OK() })
+	s.await(s.Servers[server].Name+" is ready", func() bool { return s.load.Get(s.ctx, s.Servers[server].URL+"/-/ready").OK() })
 }

@@ -30,6 +30,8 @@ const (
 	Plans       Check = "plans"
 	Explicit    Check = "explicit"
 	Outage      Check = "outage"
+	Everywhere  Check = "everywhere"
+	Speed       Check = "speed"
 	Summaries   Check = "summaries"
 	Blameless   Check = "blameless"
 	Recovers    Check = "recovers"
@@ -92,6 +94,8 @@ func Run(r *record.Record) Report {
 	c.plans()
 	c.probes()
 	c.progress()
+	c.everywhere()
+	c.speed()
 	return c.Report
 }
 

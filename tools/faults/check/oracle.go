@@ -54,6 +54,8 @@ func (o *oracle) add(writes []*write) {
 // A grid is the times at which a query is evaluated, in milliseconds.
 type grid struct{ start, end, step int64 }
 
+func (g grid) has(t int64) bool { return g.start <= t && t <= g.end && (t-g.start)%g.step == 0 }
+
 func gridOf(q record.Query) grid {
 	param := func(name string) int64 {
 		seconds, _ := strconv.ParseFloat(q.Params.Get(name), 64) // We wrote it.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/tools/faults/record"
@@ -28,6 +29,9 @@ func (c *checker) plans() {
 func (c *checker) probes() {
 	statuses := map[string]map[int]int{}
 	for _, p := range c.Probes {
+		if p.Kind == record.Bystander {
+			continue
+		}
 		if statuses[p.Kind] == nil {
 			statuses[p.Kind] = map[int]int{}
 		}
@@ -101,17 +105,9 @@ func (c *checker) longest(w waits) (longest time.Duration) {
 	for client, exchanges := range w {
 		var worst time.Duration
 		var from time.Time
-		served := c.end.Add(time.Hour)
-		for _, e := range slices.Backward(exchanges) {
-			if e.OK() && e.Done.Before(served) {
-				served = e.Done
-			}
-			wait := served.Sub(e.Sent)
-			if served.After(c.end.Add(time.Minute)) {
-				wait = e.Done.Sub(e.Sent) + max(0, c.end.Sub(e.Done))
-			}
-			if wait > worst {
-				worst, from = wait, e.Sent
+		for _, wait := range c.untilServed(exchanges) {
+			if wait.length() > worst {
+				worst, from = wait.length(), wait.from
 			}
 		}
 		if limit := c.Header.Demands.Outage; limit > 0 && worst > limit {
@@ -120,6 +116,68 @@ func (c *checker) longest(w waits) (longest time.Duration) {
 		longest = max(longest, worst)
 	}
 	return longest.Round(time.Millisecond)
+}
+
+// A span is a stretch of time.
+type span struct{ from, to time.Time }
+
+func (s span) length() time.Duration { return s.to.Sub(s.from) }
+
+func (s span) has(t time.Time) bool { return !t.Before(s.from) && t.Before(s.to) }
+
+// untilServed returns the time from each of a client's requests to its next success, or to the end of the run.
+func (c *checker) untilServed(exchanges []record.Exchange) (spans []span) {
+	served := c.end.Add(time.Hour)
+	for _, e := range slices.Backward(exchanges) {
+		if e.OK() && e.Done.Before(served) {
+			served = e.Done
+		}
+		wait := span{e.Sent, served}
+		if served.After(c.end.Add(time.Minute)) {
+			wait.to = e.Done.Add(max(0, c.end.Sub(e.Done)))
+		}
+		spans = append(spans, wait)
+	}
+	return spans
+}
+
+// everywhere requires that no two servers are silent at once for longer than an outage may last. Clients that
+// try one server after another would hide it if one lost server took others with it.
+func (c *checker) everywhere() {
+	demands := c.Header.Demands
+	if !demands.Everywhere {
+		return
+	}
+	byServer := waits{}
+	for _, q := range c.Queries {
+		if q.Class == record.Recurring {
+			server, _, _ := strings.Cut(q.URL, "/api/")
+			byServer.note(server, q.Exchange)
+		}
+	}
+	overrun := map[string][]span{}
+	for server, exchanges := range byServer {
+		retired, isRetired := c.since(record.Dismissed, record.Started, server, c.end)
+		for _, wait := range c.untilServed(exchanges) {
+			if isRetired && wait.to.After(retired) {
+				wait.to = retired
+			}
+			if wait.length() > demands.Outage {
+				overrun[server] = append(overrun[server], span{wait.from.Add(demands.Outage), wait.to})
+			}
+		}
+	}
+	for server, spans := range overrun {
+		for other, others := range overrun {
+			if i := slices.IndexFunc(spans, func(s span) bool { return server != other && within(others, s.from) }); i >= 0 {
+				c.broke(Everywhere, spans[i].from, "neither %s nor %s had answered for %v", server, other, demands.Outage)
+			}
+		}
+	}
+}
+
+func within(spans []span, t time.Time) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return s.has(t) })
 }
 
 func p99(durations []time.Duration) time.Duration {

@@ -165,15 +165,16 @@ func (c *checker) mayBeLost(s record.Scrape, failed []time.Time) bool {
 	_, wasAtRisk := c.since(record.AtRisk, record.Started, s.Collector, s.At)
 	killed := c.happened(record.Killed, s.Collector, s.At.Add(-interval), s.At.Add(inHand))
 	fenced := c.happened(record.Contested, s.Producer, s.At, s.At.Add(inHand))
-	return (atRisk || wasAtRisk || killed || fenced) && !c.vouchedFor(s)
+	return (atRisk || wasAtRisk || killed || fenced) && !c.vouchedFor(s, fenced)
 }
 
 // vouchedFor reports whether an answer counted the host complete past a scrape while the collector that
-// made it had not been restarted or joined by another. We cannot see a collector's acks, but that implies one.
-func (c *checker) vouchedFor(s record.Scrape) bool {
+// made it had not been restarted. We cannot see a collector's acks, but that implies one, unless a second
+// collector fenced the first with the scrape in hand, and it was the second that made the host complete.
+func (c *checker) vouchedFor(s record.Scrape, fenced bool) bool {
 	return slices.ContainsFunc(c.Queries, func(q record.Query) bool {
 		if !q.OK() || q.Done.Before(s.At) || q.Params.Get("query") != workload.ReadBack.Expr ||
-			c.happened(record.Started, s.Collector, s.At, q.Done) || c.happened(record.Contested, s.Producer, s.At, q.Done) {
+			c.happened(record.Started, s.Collector, s.At, q.Done) || fenced && c.happened(record.Contested, s.Producer, s.At, q.Done) {
 			return false
 		}
 		certificate := q.Reply().Certificate

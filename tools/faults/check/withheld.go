@@ -44,7 +44,12 @@ func (c *checker) withheld(a *answer) {
 		}
 	}
 	for _, w := range a.Withheld {
-		for t := record.Millis(w.From); t <= record.Millis(w.To); t += a.grid.step {
+		from, to := record.Millis(w.From), record.Millis(w.To)
+		if from > to || !a.grid.has(from) || !a.grid.has(to) {
+			c.broke(Withheld, a.Sent, "%s: %v is withheld from %d to %d, which is no stretch of the answer's steps", a, w.Labels, from, to)
+			return
+		}
+		for t := from; t <= to; t += a.grid.step {
 			if !a.underCovered(labels.FromMap(w.Labels), func(p *history) bool { return c.mayLack(a, p, t) }) {
 				c.broke(Withheld, a.Sent, "%s: %v is withheld at %d, with only %v absent", a, w.Labels, t, a.through)
 				return

@@ -28,7 +28,7 @@ func (l *Load) warmUp(ctx context.Context) error {
 // settled is nil if every server is ready and answers every declared query from summaries, complete up
 // to since, with nobody absent whose clock is right.
 func (l *Load) settled(ctx context.Context, since time.Time) error {
-	for server, address := range l.servers {
+	for server, address := range l.Servers() {
 		if e := l.Get(ctx, address+"/-/ready"); !e.OK() {
 			return failure(e)
 		}
@@ -58,7 +58,7 @@ func (l *Load) settled(ctx context.Context, since time.Time) error {
 func (l *Load) audit(ctx context.Context, end time.Time) {
 	whole := time.Duration(end.UnixMilli()-l.pushers[0].Origin)*time.Millisecond + History
 	dump := workload.Query{Expr: fmt.Sprintf(`{job=~"host|push"}[%ds]`, int(whole.Seconds()))}
-	for server := range l.servers {
+	for server := range l.Servers() {
 		l.askOne(ctx, l.question(record.Dump, dump, end, "min_coverage", "0"), server, patience)
 		for _, q := range workload.Declared {
 			l.askOne(ctx, l.question(record.Audit, q, end), server, patience)

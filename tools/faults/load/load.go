@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,27 +29,54 @@ const (
 
 // A Load is the clients of one cluster.
 type Load struct {
-	servers, gateways []string
-	fleet             []workload.Producer
-	pushers           []*pusher
-	record            *record.Writer
-	client            *http.Client
-	questions         atomic.Int64
-	planChanges       atomic.Int64
+	asked       atomic.Pointer[[]string] // the servers' URLs
+	gateways    []string
+	fleet       []workload.Producer
+	pushers     []*pusher
+	record      *record.Writer
+	client      *http.Client
+	dashboards  *http.Client // for recurring questions: a flood must not take their connections
+	questions   atomic.Int64
+	planChanges atomic.Int64
 }
 
 // New prepares the clients of a cluster that holds no samples yet.
 func New(servers, gateways []string, fleet []workload.Producer, w *record.Writer) *Load {
 	l := &Load{
-		servers: servers, gateways: gateways, fleet: fleet, record: w,
-		client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}},
+		gateways: gateways, fleet: fleet, record: w,
+		client: newClient(), dashboards: newClient(),
 	}
+	l.asked.Store(&servers)
 	for _, p := range fleet {
 		if p.Pushes {
 			l.pushers = append(l.pushers, &pusher{Producer: p})
 		}
 	}
 	return l
+}
+
+func newClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}}
+}
+
+// Servers returns the URLs that clients ask.
+func (l *Load) Servers() []string { return *l.asked.Load() }
+
+// server returns one of them, counting round.
+func (l *Load) server(n int) string {
+	servers := l.Servers()
+	return servers[n%len(servers)]
+}
+
+// Enlist has clients ask one more server. Only one goroutine may call it and Dismiss.
+func (l *Load) Enlist(server string) {
+	l.asked.Store(new(append(slices.Clone(l.Servers()), server)))
+}
+
+// Dismiss has clients stop asking a server.
+func (l *Load) Dismiss(server string) {
+	l.asked.Store(new(slices.DeleteFunc(slices.Clone(l.Servers()), func(s string) bool { return s == server })))
+	l.record.Note(record.Dismissed, server, "")
 }
 
 // Run warms the cluster up, keeps it under load while faults runs, waits for it to recover and audits it.
@@ -84,7 +112,7 @@ func (l *Load) Run(ctx context.Context, faults func()) error {
 }
 
 // exchange makes one request. headers are names and values in turn.
-func (l *Load) exchange(ctx context.Context, timeout time.Duration, method, url string, body []byte, headers ...string) record.Exchange {
+func exchange(ctx context.Context, client *http.Client, timeout time.Duration, method, url string, body []byte, headers ...string) record.Exchange {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	e := record.Exchange{URL: url, Sent: time.Now()}
@@ -96,7 +124,7 @@ func (l *Load) exchange(ctx context.Context, timeout time.Duration, method, url 
 		for i := 0; i < len(headers); i += 2 {
 			request.Header.Set(headers[i], headers[i+1])
 		}
-		response, err := l.client.Do(request)
+		response, err := client.Do(request)
 		if err != nil {
 			return err
 		}
@@ -114,12 +142,12 @@ func (l *Load) exchange(ctx context.Context, timeout time.Duration, method, url 
 
 // Get makes a request that is not recorded.
 func (l *Load) Get(ctx context.Context, url string) record.Exchange {
-	return l.exchange(ctx, queryTimeout, http.MethodGet, url, nil)
+	return exchange(ctx, l.client, queryTimeout, http.MethodGet, url, nil)
 }
 
 // Put makes a request that is not recorded.
 func (l *Load) Put(ctx context.Context, url string, body []byte) record.Exchange {
-	return l.exchange(ctx, pushTimeout, http.MethodPut, url, body)
+	return exchange(ctx, l.client, pushTimeout, http.MethodPut, url, body)
 }
 
 // sleep reports whether ctx is still going after d.

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,20 @@ const (
 	ballastSeries = 1000
 	ballastDepth  = 1440 // samples, 57 s apart so that the oldest is not too late to be taken
 )
+
+// Overload notes that one begins, and returns what notes its end.
+func (l *Load) Overload(what string) (relieve func()) {
+	l.record.Note(record.Overload, what, "")
+	return func() { l.record.Note(record.Relief, what, "") }
+}
+
+// TimeBystander asks an idle server a trivial question, as often as recurring ones are asked, until ctx ends.
+// What that takes is the doing of this machine and of these clients, and not of the cluster.
+func (l *Load) TimeBystander(ctx context.Context, server string) {
+	every(ctx, refreshEvery, func(ctx context.Context, _ int) {
+		l.probe(record.Bystander, exchange(ctx, l.dashboards, queryTimeout, http.MethodGet, server+"/api/v1/query?query=1", nil))
+	})
+}
 
 // probe records a request whose reply holds no number.
 func (l *Load) probe(kind string, e record.Exchange) {
@@ -72,7 +87,7 @@ func (l *Load) FloodQueries(ctx context.Context, lasting time.Duration) {
 		return e.Done.Sub(e.Sent)
 	}
 	cost := min(scan(ctx, 0), scan(ctx, 1), scan(ctx, 2))
-	l.record.Note("flood", "", fmt.Sprintf("one-off queries of %v each, %.0f a second", cost, 20/cost.Seconds()))
+	defer l.Overload(fmt.Sprintf("one-off queries of %v each, %.0f a second", cost, 20/cost.Seconds()))()
 
 	flooding, stop := context.WithTimeout(ctx, lasting)
 	defer stop()
@@ -87,7 +102,7 @@ func (l *Load) FloodQueries(ctx context.Context, lasting time.Duration) {
 
 // OpenDashboards opens so many at once. Each has three declared panels and one of its own.
 func (l *Load) OpenDashboards(ctx context.Context, count int) {
-	l.record.Note("flood", "", fmt.Sprint(count, " dashboards"))
+	defer l.Overload(fmt.Sprint(count, " dashboards"))()
 	var panels sync.WaitGroup
 	for n := range 4 * count {
 		q := workload.Declared[n%len(workload.Declared)]
@@ -105,13 +120,14 @@ func (l *Load) OpenDashboards(ctx context.Context, count int) {
 func (l *Load) PushWild(ctx context.Context) {
 	const size = 10_000
 	at, acked := time.Now(), 0
-	l.record.Note("flood", "", "a million series")
+	relieve := l.Overload("a million series")
 	for from := 0; from < million; from += size {
 		e := l.write(ctx, patience, from/size, block("sprawl", "sprawler", from, from+size, at.UnixMilli()))
 		if l.probe("new series", e); e.OK() {
 			acked += size
 		}
 	}
+	relieve()
 	sleep(ctx, 15*time.Second) // until the producer is absent, and holds no watermark back
 	l.count(ctx, record.Probe{Kind: "new series saved", Required: true, Min: float64(acked), Max: seriesLimit}, 0, "count(sprawl)", at)
 }
@@ -119,7 +135,7 @@ func (l *Load) PushWild(ctx context.Context) {
 // FloodWrites has so many senders push as fast as they are answered, each depth samples of its series at a time.
 // Afterwards every server must hold those that were acknowledged, once.
 func (l *Load) FloodWrites(ctx context.Context, senders, series, depth int, lasting time.Duration) {
-	l.record.Note("flood", "", fmt.Sprint(senders, " senders"))
+	relieve := l.Overload(fmt.Sprint(senders, " senders"))
 	end := time.Now().Add(lasting)
 	var acked atomic.Int64
 	var sending sync.WaitGroup
@@ -141,10 +157,11 @@ func (l *Load) FloodWrites(ctx context.Context, senders, series, depth int, last
 		})
 	}
 	sending.Wait()
+	relieve()
 	sleep(ctx, 15*time.Second)
 	saved := record.Probe{Kind: "bulk writes saved", Required: true, Min: float64(acked.Load())}
 	saved.Max = saved.Min + float64(senders*series*depth) // Each sender's last request may be in doubt.
-	for server := range l.servers {
+	for server := range l.Servers() {
 		l.count(ctx, saved, server, "sum(count_over_time(torrent[2h]))", end.Add(-30*time.Minute))
 	}
 }

@@ -107,7 +107,7 @@ func (l *Load) revise(ctx context.Context) {
 				break
 			}
 		}
-		for server := range l.servers {
+		for server := range l.Servers() {
 			reads.Go(func() {
 				l.askOne(finishing, l.question(record.Other, workload.ReadBack, time.Now()), server, queryTimeout)
 			})
@@ -124,6 +124,6 @@ func (l *Load) write(ctx context.Context, timeout time.Duration, gateway int, se
 	if err != nil {
 		panic(err) // The generated code has no way to fail.
 	}
-	return l.exchange(ctx, timeout, http.MethodPost, l.gateways[gateway%len(l.gateways)]+"/api/v1/write", snappy.Encode(nil, body),
+	return exchange(ctx, l.client, timeout, http.MethodPost, l.gateways[gateway%len(l.gateways)]+"/api/v1/write", snappy.Encode(nil, body),
 		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 }

@@ -38,7 +38,11 @@ func (l *Load) send(ctx context.Context, q record.Query, server int, timeout tim
 	if q.Params.Has("step") {
 		path += "_range"
 	}
-	return l.exchange(ctx, timeout, http.MethodPost, l.servers[server%len(l.servers)]+path, []byte(q.Params.Encode()),
+	client := l.client
+	if q.Class == record.Recurring {
+		client = l.dashboards
+	}
+	return exchange(ctx, client, timeout, http.MethodPost, l.server(server)+path, []byte(q.Params.Encode()),
 		"Content-Type", "application/x-www-form-urlencoded")
 }
 
@@ -50,7 +54,7 @@ func (l *Load) askOne(ctx context.Context, q record.Query, server int, timeout t
 
 // ask tries each server once, as a load balancer does, until one replies with something other than a 5xx.
 func (l *Load) ask(ctx context.Context, q record.Query, first int) record.Query {
-	for i := range l.servers {
+	for i := range l.Servers() {
 		if q = l.askOne(ctx, q, first+i, queryTimeout); q.Status != 0 && q.Status < 500 {
 			break
 		}
@@ -58,10 +62,12 @@ func (l *Load) ask(ctx context.Context, q record.Query, first int) record.Query 
 	return q
 }
 
+var refreshEvery = time.Second / time.Duration(2*len(workload.Declared))
+
 // refresh asks each declared query twice a second, of the servers in turn.
 func (l *Load) refresh(ctx context.Context) {
 	count := len(workload.Declared)
-	every(ctx, time.Second/time.Duration(2*count), func(ctx context.Context, n int) {
+	every(ctx, refreshEvery, func(ctx context.Context, n int) {
 		l.ask(ctx, l.question(record.Recurring, workload.Declared[n%count], time.Now()), n/count+n%count)
 	})
 }
@@ -104,7 +110,7 @@ func (l *Load) changePlans(ctx context.Context) {
 	for sleep(ctx, 5*time.Second) {
 		n := int(l.planChanges.Add(1))
 		if n%5 == 0 {
-			l.record.Add(record.Plan{Exchange: l.exchange(ctx, queryTimeout, http.MethodDelete, l.set(n, "changing"), nil)})
+			l.record.Add(record.Plan{Exchange: exchange(ctx, l.client, queryTimeout, http.MethodDelete, l.set(n, "changing"), nil)})
 		} else {
 			l.declare(ctx, n, "changing", workload.Changing(n))
 		}
@@ -112,7 +118,7 @@ func (l *Load) changePlans(ctx context.Context) {
 }
 
 func (l *Load) set(server int, name string) string {
-	return l.servers[server%len(l.servers)] + "/api/v1/plan/sets/" + name
+	return l.server(server) + "/api/v1/plan/sets/" + name
 }
 
 func (l *Load) declare(ctx context.Context, server int, name string, queries []workload.Query) record.Exchange {
@@ -125,7 +131,7 @@ func (l *Load) declare(ctx context.Context, server int, name string, queries []w
 		list = append(list, entry)
 	}
 	body, _ := json.Marshal(map[string]any{"queries": list}) // Strings always encode.
-	e := l.exchange(ctx, queryTimeout, http.MethodPut, l.set(server, name), body, "Content-Type", "application/json")
+	e := exchange(ctx, l.client, queryTimeout, http.MethodPut, l.set(server, name), body, "Content-Type", "application/json")
 	l.record.Add(record.Plan{Exchange: e})
 	return e
 }

@@ -32,6 +32,8 @@ type Demands struct {
 	Outage       time.Duration // the longest wait for an ack, or for a recurring query to be answered again
 	SummaryShare float64       // of recurring questions, refused ones included
 	WatermarkAge time.Duration // at p99
+	Everywhere   bool          // Outage holds for each server too, but for one at a time
+	Speed        time.Duration // of recurring questions under overload, at p99, beyond the bystander's
 	NobodyAbsent bool          // the producers stay healthy, whatever happens to the cluster
 }
 
@@ -58,6 +60,9 @@ const (
 	AtRisk    = "at risk"   // a collector's scrapes from now until its next start may be lost with its spool
 	Contested = "contested" // a host has two collectors from now on
 	DiskFull  = "fill disk" // a server
+	Dismissed = "dismissed" // clients no longer ask the server with this URL
+	Overload  = "overload"  // one begins
+	Relief    = "relief"    // it is over
 )
 
 // A Scrape is one reply of a target to a collector.
@@ -120,6 +125,9 @@ const (
 
 // A Plan is one change of a set of queries.
 type Plan struct{ Exchange }
+
+// Bystander is the kind of the probes that time an idle server outside the cluster.
+const Bystander = "bystander"
 
 // A Probe is a request about something other than the fleet, most often part of a flood. It must get an
 // explicit reply. If that is a success, Got must lie in [Min, Max].

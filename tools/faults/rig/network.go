@@ -24,16 +24,28 @@ add chain ip faults drops { type filter hook input priority 0; }
 	r.command(string(rules), "nft", "-f", "-")
 }
 
-// Block silently drops every packet that one of from sends to one of to. Clients still reach them all.
-func (r *Rig) Block(from, to []*Process) {
+// Traffic is what a server's ports are for.
+type Traffic int
+
+// The kinds of traffic.
+const (
+	HTTP Traffic = iota
+	Log
+	Everything
+)
+
+func (t Traffic) String() string { return [...]string{"HTTP", "the log", "everything"}[t] }
+
+// Block silently drops every packet of some traffic that one of from sends to one of to. Clients still reach them all.
+func (r *Rig) Block(traffic Traffic, from, to []*Process) {
 	var rules strings.Builder
 	for _, a := range from {
 		for _, b := range to {
-			r.record.Note("block", a.Name, "to "+b.Name)
-			for _, port := range b.ports {
+			r.record.Note("block", a.Name, fmt.Sprint(traffic, " to ", b.Name))
+			for _, port := range b.ports[traffic] {
 				fmt.Fprintf(&rules, "add rule ip faults drops ct mark %d tcp dport %d drop\n", a.group, port)
 			}
-			for _, port := range a.ports {
+			for _, port := range a.ports[traffic] {
 				fmt.Fprintf(&rules, "add rule ip faults drops ct mark %d tcp sport %d drop\n", b.group, port)
 			}
 		}
@@ -42,9 +54,9 @@ func (r *Rig) Block(from, to []*Process) {
 }
 
 // Separate blocks both ways.
-func (r *Rig) Separate(a, b []*Process) {
-	r.Block(a, b)
-	r.Block(b, a)
+func (r *Rig) Separate(traffic Traffic, a, b []*Process) {
+	r.Block(traffic, a, b)
+	r.Block(traffic, b, a)
 }
 
 // Heal ends every block.

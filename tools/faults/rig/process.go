@@ -15,18 +15,20 @@ import (
 // A Process is a server or a collector, through all its restarts.
 type Process struct {
 	Name string
+	URL  string // if it listens
 
 	args  []string
 	dir   string
-	group uint32 // tells its connections from others'
-	ports []int
+	group uint32                // tells its connections from others'
+	ports [Everything + 1][]int // those that serve each traffic
 
 	cmd     *exec.Cmd
 	ended   chan struct{}
 	excused atomic.Bool
 }
 
-func (p *Process) running() bool {
+// Running reports whether the process was started and has not ended.
+func (p *Process) Running() bool {
 	select {
 	case <-p.ended:
 		return false
@@ -41,7 +43,7 @@ func (p *Process) Excuse() { p.excused.Store(true) }
 // Start starts those of the processes that are not running. Each gets two cores.
 func (r *Rig) Start(processes ...*Process) {
 	for _, p := range processes {
-		if !p.running() {
+		if !p.Running() {
 			r.try(r.start(p))
 		}
 	}

@@ -5,25 +5,21 @@ package rig
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"vouch/tools/faults/record"
 	"vouch/tools/faults/workload"
 )
 
-// Ports is how many ports a cluster needs, from its first.
-const Ports = 300
-
 // A Rig is a set of processes. One goroutine at a time may use it.
 type Rig struct {
 	Servers, Gateways, Hosts []*Process
 
 	vouch, dir string
+	port       int // the cluster's first
 	isolated   bool
 	record     *record.Writer
 	all        []*Process
@@ -38,32 +34,6 @@ func New(vouch, dir string, isolated bool, w *record.Writer) *Rig {
 		r.prepareNetwork()
 	}
 	return r
-}
-
-// Addresses returns the URLs of a cluster's three servers and two gateways.
-func Addresses(port int) (servers, gateways []string) {
-	url := func(offset int) string { return "http://" + loopback(port+offset) }
-	return []string{url(0), url(1), url(2)}, []string{url(100), url(101)}
-}
-
-func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
-
-// AddCluster adds the processes that listen at Addresses(port), without starting them.
-func (r *Rig) AddCluster(port int) {
-	servers, gateways := Addresses(port)
-	var members []string
-	for i := range servers {
-		members = append(members, fmt.Sprintf("server-%d=%s", i, loopback(port+i)))
-	}
-	for i := range servers {
-		name := fmt.Sprint("server-", i)
-		p := r.add(name, "server", "--name", name, "--members", strings.Join(members, ","), "--exact-slots", "1")
-		p.ports = []int{port + i, port + 200 + i, port + 250 + i}
-		r.Servers = append(r.Servers, p)
-	}
-	for i := range gateways {
-		r.Gateways = append(r.Gateways, r.add(fmt.Sprint("gateway-", i), "collector", "--listen", loopback(port+100+i), "--servers", strings.Join(servers, ",")))
-	}
 }
 
 // AddCollector adds a collector that scrapes a host from targets, a host:port, without starting it.
@@ -92,7 +62,7 @@ func (r *Rig) StartAll() { r.Start(r.all...) }
 
 // Close kills every process, and returns what went wrong with the rig.
 func (r *Rig) Close() error {
-	r.Kill(slices.DeleteFunc(r.all, func(p *Process) bool { return !p.running() })...)
+	r.Kill(slices.DeleteFunc(r.all, func(p *Process) bool { return !p.Running() })...)
 	return r.err
 }
 

@@ -1,0 +1,85 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os/exec"
+	"strconv"
+	"strings"
+)
+
+// Ports is how many ports a cluster needs, from its first.
+const Ports = 300
+
+// Where processes listen, counted from the cluster's first port.
+const (
+	bystanderPort = 40
+	gatewayPorts  = 100
+)
+
+// Addresses returns the URLs of a cluster's founding servers and its two gateways.
+func Addresses(port, founders int) (servers, gateways []string) {
+	for i := range founders {
+		servers = append(servers, "http://"+loopback(port+i))
+	}
+	return servers, []string{"http://" + loopback(port+gatewayPorts), "http://" + loopback(port+gatewayPorts+1)}
+}
+
+// Seeds are the few servers that a collector is told of. It must find the others.
+func Seeds(servers []string) []string { return servers[:min(3, len(servers))] }
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// AddCluster adds the processes that listen at Addresses(port, founders), without starting them.
+func (r *Rig) AddCluster(port, founders, shards int) {
+	r.port = port
+	servers, gateways := Addresses(port, founders)
+	var members []string
+	for i := range servers {
+		members = append(members, fmt.Sprintf("server-%d=%s", i, loopback(port+i)))
+	}
+	for range servers {
+		r.addServer("--members", strings.Join(members, ","), "--shards", strconv.Itoa(shards), "--exact-slots", "1")
+	}
+	for i := range gateways {
+		r.Gateways = append(r.Gateways, r.add(fmt.Sprint("gateway-", i), "collector",
+			"--listen", loopback(port+gatewayPorts+i), "--servers", strings.Join(Seeds(servers), ",")))
+	}
+}
+
+// AddJoiner adds a server that will join through those that are running now, without starting it.
+func (r *Rig) AddJoiner() *Process {
+	var through []string
+	for i, server := range r.Servers {
+		if server.Running() {
+			through = append(through, loopback(r.port+i))
+		}
+	}
+	return r.addServer("--listen", loopback(r.port+len(r.Servers)), "--join", strings.Join(through, ","))
+}
+
+func (r *Rig) addServer(flags ...string) *Process {
+	name, port := fmt.Sprint("server-", len(r.Servers)), r.port+len(r.Servers)
+	p := r.add(name, append([]string{"server", "--name", name}, flags...)...)
+	p.URL = "http://" + loopback(port)
+	p.ports[HTTP], p.ports[Log] = []int{port}, []int{port + 200, port + 250}
+	p.ports[Everything] = append(p.ports[HTTP], p.ports[Log]...)
+	r.Servers = append(r.Servers, p)
+	return p
+}
+
+// AddBystander adds a server that has nothing to do with the cluster, without starting it.
+func (r *Rig) AddBystander() *Process {
+	address := loopback(r.port + bystanderPort)
+	p := r.add("bystander", "server", "--listen", address, "--shards", "1")
+	p.URL = "http://" + address
+	return p
+}
+
+// Operate runs a command of vouch's against a server, as an operator would, and reports whether it succeeded.
+func (r *Rig) Operate(ctx context.Context, server *Process, args ...string) bool {
+	output, err := exec.CommandContext(ctx, r.vouch, append(args, "--server", server.URL)...).CombinedOutput()
+	r.record.Note("operate", server.Name, fmt.Sprintf("%s: %v: %s", args, err, output))
+	return err == nil
+}
