@@ -16,16 +16,12 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-const (
-	// maxScanSteps is more than the API allows. A subquery may have billions, of which few have a point.
-	maxScanSteps = 1 << 14
-	// glance is how far an instant query looks back first. Most series have a sample that recent.
-	glance = 20_000
-)
+// maxScanSteps is more than the API allows. A subquery may have billions, of which few have a point.
+const maxScanSteps = 1 << 14
 
 // A scan evaluates a selector, or a function of a range selector, over floats. These are the leaves
-// of a query and most of its work. The functions are Prometheus's own: a scan only slides their
-// window along one slice, where the stock engine copies each sample through a ring and then again.
+// of a query and most of its work. But for steadyIncrease the functions are Prometheus's own: a scan
+// only slides their window along one slice, where the stock engine copies each sample twice.
 type scan struct {
 	selector *parser.VectorSelector
 	span     int64 // of a window
@@ -33,13 +29,14 @@ type scan struct {
 
 	call     *parser.Call // nil for a bare selector
 	function promql.FunctionCall
+	per      float64 // what an increase is divided by, in rate and increase
 	scalars  []promql.Vector
 	helper   promql.EvalNodeHelper
 	input    [1]promql.Series
 	notes    annotations.Annotations
 
-	window window
-	points []promql.FPoint // of all results, one after another
+	samples []promql.FPoint // of one series
+	points  []promql.FPoint // of all results, one after another
 }
 
 var scans = sync.Pool{New: func() any { return new(scan) }}
@@ -60,7 +57,7 @@ func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
 	}
 	v.Offset = v.OriginalOffset // The functions read it.
 	s := scans.Get().(*scan)
-	leaf.points, leaf.window.points = s.points[:0], s.window.points
+	leaf.points, leaf.samples = s.points[:0], s.samples
 	*s = leaf
 	return s
 }
@@ -84,12 +81,18 @@ func (s *scan) bind(call *parser.Call) {
 	}
 	s.selector, s.span = over.VectorSelector.(*parser.VectorSelector), over.Range.Milliseconds()
 	s.call, s.function, s.helper.Out = call, promql.FunctionCalls[name], make(promql.Vector, 0, 1)
+	switch name {
+	case "rate":
+		s.per = over.Range.Seconds()
+	case "increase":
+		s.per = 1
+	}
 }
 
 var windowFunctions = []string{"rate", "irate", "increase", "delta", "idelta", "deriv", "predict_linear", "changes", "resets"}
 
 func (s *scan) recycle() {
-	*s = scan{points: s.points, window: window{points: s.window.points}}
+	*s = scan{points: s.points, samples: s.samples}
 	scans.Put(s)
 }
 
@@ -120,12 +123,14 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	}
 	defer q.Close()
 	m, set := promql.Matrix{}, q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
-	for set.Next() {
-		series, before := set.At(), len(s.points)
-		s.slide(series)
-		if err := cmp.Or(s.window.it.Err(), ev.ctx.Err()); err != nil || s.window.metHistogram() {
+	for it := chunkenc.Iterator(nil); set.Next(); {
+		series, before, onlyFloats := set.At(), len(s.points), false
+		it, s.input[0].Metric = series.Iterator(it), series.Labels()
+		s.samples, onlyFloats = AppendFloats(s.samples[:0], it)
+		if err := cmp.Or(it.Err(), ev.ctx.Err()); err != nil || !onlyFloats {
 			return nil, err
-		} else if len(s.points) > ev.in.MaxSamples {
+		}
+		if s.slide(s.samples); len(s.points) > ev.in.MaxSamples {
 			return nil, promql.ErrTooManySamples("query execution")
 		} else if len(s.points) > before {
 			m = append(m, s.name(promql.Series{Metric: series.Labels(), Floats: s.points[before:]}))
@@ -145,36 +150,34 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	return m, nil
 }
 
-// slide appends one series' results to the points.
-func (s *scan) slide(series storage.Series) {
-	w, offset := &s.window, s.selector.Offset.Milliseconds()
-	w.open(series)
-	if t := s.grid.Start; s.call == nil && s.grid.Len() == 1 && s.span > glance {
-		if points := w.move(t-offset-glance, t-offset); len(points) > 0 || w.metHistogram() || w.it.Err() != nil {
-			s.latest(t, points)
-			return
-		}
-		w.open(series)
+// slide appends the results for the samples of one series.
+func (s *scan) slide(samples []promql.FPoint) {
+	if s.call != nil {
+		samples = slices.DeleteFunc(samples, isMarker)
 	}
-	s.input[0].Metric, w.skipMarkers = series.Labels(), s.call != nil
-	for i := range s.grid.Len() {
-		t := s.grid.At(i)
-		switch points := w.move(t-offset-s.span, t-offset); {
-		case len(points) == 0 && w.kind != chunkenc.ValFloat:
-			return
-		case s.call == nil:
-			s.latest(t, points)
-		case len(points) > 0:
-			s.apply(t, points)
+	first, end, reset, offset := 0, 0, 0, s.selector.Offset.Milliseconds()
+	for t, steps := s.grid.Start, s.grid.Len(); steps > 0 && first < len(samples); t, steps = t+s.grid.Step, steps-1 {
+		for ; end < len(samples) && samples[end].T <= t-offset; end++ {
+			if end > 0 && samples[end].F < samples[end-1].F {
+				reset = end
+			}
+		}
+		for first < end && samples[first].T <= t-offset-s.span {
+			first++
+		}
+		switch {
+		case first == end:
+		case s.per != 0 && reset <= first && end-first > 1:
+			s.points = append(s.points, promql.FPoint{T: t, F: steadyIncrease(samples[first:end], t-offset-s.span, t-offset, s.per)})
+		case s.call != nil:
+			s.apply(t, samples[first:end])
+		case !isMarker(samples[end-1]):
+			s.points = append(s.points, promql.FPoint{T: t, F: samples[end-1].F})
 		}
 	}
 }
 
-func (s *scan) latest(t int64, points []promql.FPoint) {
-	if n := len(points); n > 0 && !value.IsStaleNaN(points[n-1].F) {
-		s.points = append(s.points, promql.FPoint{T: t, F: points[n-1].F})
-	}
-}
+func isMarker(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
 
 func (s *scan) apply(t int64, points []promql.FPoint) {
 	s.input[0].Floats, s.helper.Ts = points, t

@@ -74,6 +74,30 @@ func TestAScanGivesWhatTheStockEngineWould(t *testing.T) {
 	}
 }
 
+func TestRatesHaveTheStockEnginesBits(t *testing.T) {
+	stock := enginetest.Stock(t)
+	for seed := range uint64(400) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var series []promql.Series
+		for i := range 5 {
+			count, usual := pick(rng, 0, 0.5, 1e9, -20), pick(rng, 0, 1, 1e-3, 1e307)
+			series = append(series, raggedSeries(rng, func() float64 {
+				if count += usual * rng.Float64(); rng.IntN(25) == 0 {
+					count = pick(rng, 0, count/2)
+				} else if rng.IntN(100) == 0 {
+					return pick(rng, math.NaN(), math.Inf(1), math.Inf(-1))
+				}
+				return count
+			}, "__name__", "x_total", "host", fmt.Sprint(i)))
+		}
+		expr := pick(rng, "rate", "increase") + "(x_total" + pick(rng, "[11s]", "[1m]", "[90001ms]", "[7m]") + pick(rng, ")", " offset 5500ms)")
+		g := randomGrid(rng)
+		if got, want := eval.Describe(t.Context(), engine.Memory(series), expr, g), stock.Describe(t.Context(), engine.Memory(series), expr, g); got != want {
+			t.Fatalf("seed %d: %s on %+v:\n%s\nwant:\n%s", seed, expr, g, got, want)
+		}
+	}
+}
+
 func TestAnAggregationIsTheSameHoweverItIsCondensed(t *testing.T) {
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 0))

@@ -47,6 +47,11 @@ func (it *iterator) Seek(t int64) chunkenc.ValueType {
 	return it.kind
 }
 
+// AppendFloats implements engine.FloatAppender.
+func (it *iterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
+	return append(dst, it.points.Floats...), len(it.points.Histograms) == 0
+}
+
 func (it *iterator) At() (int64, float64) { return it.current.T, it.current.F }
 func (it *iterator) AtT() int64           { return it.current.T }
 func (*iterator) AtST() int64             { return 0 }

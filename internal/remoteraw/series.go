@@ -158,6 +158,7 @@ func (s *packedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if series, it.err = s.unpack(it.floats[:0]); it.err != nil {
 		series = promql.Series{}
 	}
+	it.mixed = len(series.Histograms) > 0
 	it.floats, it.Iterator = series.Floats, promql.NewStorageSeries(series).Iterator(it.Iterator)
 	return it
 }
@@ -166,7 +167,13 @@ func (s *packedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 type unpacked struct {
 	chunkenc.Iterator
 	floats []promql.FPoint
+	mixed  bool // it has histograms too
 	err    error
+}
+
+// AppendFloats implements engine.FloatAppender.
+func (it *unpacked) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
+	return append(dst, it.floats...), !it.mixed
 }
 
 func (it *unpacked) Err() error { return it.err }

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -93,23 +94,26 @@ func (r *Roster) Mask(id string, position uint64) (*Mask, error) {
 	return m, nil
 }
 
-// Hides reports whether a sample at or before Through came after the position. The caller must
-// have read the sample first, since late samples keep arriving while a query runs.
-func (m *Mask) Hides(series labels.Labels, t int64) (bool, error) {
-	if m.producer.lateCount.Load() != m.seen {
+// Hidden is the times at which a series' samples, though at or before Through, came after a position.
+type Hidden []batch.Span
+
+// Has reports whether the sample at a time is hidden.
+func (h Hidden) Has(t int64) bool {
+	return slices.ContainsFunc(h, func(span batch.Span) bool { return span.From < t && t <= span.To })
+}
+
+// Hidden holds for the samples that the caller has already read, since late ones keep arriving
+// while a query runs.
+func (m *Mask) Hidden(series labels.Labels) (Hidden, error) {
+	if m.producer != nil && m.producer.lateCount.Load() != m.seen {
 		if err := m.catchUp(); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
 	if m.hidden == nil {
-		return false, nil
+		return nil, nil
 	}
-	for _, span := range m.hidden[series.Hash()] {
-		if span.From < t && t <= span.To {
-			return true, nil
-		}
-	}
-	return false, nil
+	return m.hidden[series.Hash()], nil
 }
 
 func (m *Mask) catchUp() error {

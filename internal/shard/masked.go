@@ -2,12 +2,16 @@ package shard
 
 import (
 	"context"
+	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"vouch/internal/engine"
 	"vouch/internal/roster"
 )
 
@@ -110,15 +114,28 @@ func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType
 		if t > it.series.through {
 			break
 		}
-		hidden, err := it.series.mask.Hides(it.labels, t)
+		hidden, err := it.series.mask.Hidden(it.labels)
 		if it.err = err; err != nil {
 			break
-		} else if !hidden {
+		} else if !hidden.Has(t) {
 			return kind
 		}
 	}
 	it.done = true
 	return chunkenc.ValNone
+}
+
+// AppendFloats implements engine.FloatAppender.
+func (it *maskedIterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
+	start := len(dst)
+	dst, all = engine.AppendFloats(dst, it.Iterator)
+	points := dst[start:]
+	points = points[:sort.Search(len(points), func(i int) bool { return points[i].T > it.series.through })]
+	var hidden roster.Hidden
+	if hidden, it.err = it.series.mask.Hidden(it.labels); len(hidden) > 0 {
+		points = slices.DeleteFunc(points, func(p promql.FPoint) bool { return hidden.Has(p.T) })
+	}
+	return dst[:start+len(points)], all
 }
 
 // AtFloatHistogram takes back a hint that there was no reset since a sample that the reader has not seen.

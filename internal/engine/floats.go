@@ -1,0 +1,25 @@
+package engine
+
+import (
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+)
+
+// A FloatAppender is an iterator that can do AppendFloats without a call for each sample.
+type FloatAppender interface {
+	AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool)
+}
+
+// AppendFloats uses up a fresh iterator, whose Err the caller then checks. If all is false, the
+// series may have histograms too, and what was appended is of no use.
+func AppendFloats(dst []promql.FPoint, it chunkenc.Iterator) (_ []promql.FPoint, all bool) {
+	if bulk, ok := it.(FloatAppender); ok {
+		return bulk.AppendFloats(dst)
+	}
+	kind := it.Next()
+	for ; kind == chunkenc.ValFloat; kind = it.Next() {
+		t, f := it.At()
+		dst = append(dst, promql.FPoint{T: t, F: f})
+	}
+	return dst, kind == chunkenc.ValNone
+}
