@@ -224,6 +224,9 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		if s.T <= state.last {
 			continue
 		}
+		if in.batch.Replica != 0 {
+			p.noteHole(s)
+		}
 		var flags seriesFlags
 		if state.last != batch.Never && state.replica != in.batch.Replica {
 			flags, p.handover = inherited, max(p.handover, s.T)

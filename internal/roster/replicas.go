@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/batch"
-	"vouch/internal/codec"
 )
 
 // Replicas, such as a pair of Prometheus servers, push the same series at times of their own. Mixing them
@@ -25,9 +23,10 @@ const heldPerSeries, leastHeld = 16, 4096
 // replicas is a producer's part in this.
 type replicas struct {
 	leader   batch.Replica
-	handover int64 // no series has changed its replica at a later sample
+	handover int64 // every later sample of a series is from its present replica
 	held     []heldSample
-	heldDue  int64 // the earliest time at which a series that has held samples expects its next
+	heldDue  int64          // the earliest time at which a series that has held samples expects its next
+	holes    map[int32]hole // by series
 }
 
 type heldSample struct {
@@ -64,7 +63,10 @@ func (r *Roster) elect(in *Intake) {
 			p.held = append(p.held, heldSample{s, replica})
 			return true
 		}
-		return s.T <= min(state.last, p.handover) // It may be from another replica's time.
+		if s.T > state.last || p.fill(s) {
+			return false
+		}
+		return s.T <= p.handover // It may be from another replica's time.
 	})
 	crowded := len(p.held) > leastHeld+heldPerSeries*len(p.series)
 	e := election{Producer: p, rhythms: p.heldRhythms()}
@@ -77,6 +79,8 @@ func (r *Roster) elect(in *Intake) {
 	p.heldDue = -batch.Never
 	p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
 		switch due, needed := e.weigh(h); {
+		case needed == notNeeded && p.fill(h.Sample):
+			in.Samples, p.handover = append(in.Samples, h.Sample), max(p.handover, h.T)
 		case needed == notNeeded, needed == undecided && (crowded || r.late(due)):
 		case needed != undecided && h.replica == replica && replica == p.leader:
 			in.Samples = append(in.Samples, h.Sample)
@@ -158,67 +162,11 @@ func (p *Producer) heldRhythms() (rhythms map[replicaSeries]rhythm) {
 // renumberHeld follows the series from their old positions in names to their present ones.
 func (p *Producer) renumberHeld(names []labels.Labels) {
 	all := p.held
-	p.held = nil
+	p.held, p.holes = nil, nil
 	for _, h := range all {
 		if i, ok := p.Find(names[h.Series]); ok {
 			h.Series = i
 			p.held = append(p.held, h)
 		}
 	}
-}
-
-// encodeReplicas ends a checkpoint with the producers that have had replicas.
-func (r *Roster) encodeReplicas(e *encoding.Encbuf) {
-	for _, p := range r.producers {
-		if p.leader == 0 {
-			continue
-		}
-		e.PutUvarint(p.Index)
-		e.PutUvarint32(uint32(p.leader))
-		e.PutVarint64(p.handover)
-		e.PutVarint64(p.heldDue)
-		for _, s := range p.series {
-			e.PutUvarint32(uint32(s.replica))
-		}
-		var held batch.Batch
-		for i, h := range p.held {
-			held.Samples.Append(h.T, h.F, h.H)
-			held.Samples.Ends = append(held.Samples.Ends, uint32(i+1))
-		}
-		e.PutUvarintBytes(held.AppendTo(nil))
-		for _, h := range p.held {
-			e.PutUvarint32(uint32(h.Series))
-			e.PutUvarint32(uint32(h.replica))
-		}
-	}
-}
-
-func (r *Roster) decodeReplicas(d *codec.Decoder) error {
-	for d.Len() > 0 && d.Err() == nil {
-		index := d.Uvarint64()
-		if index >= uint64(len(r.producers)) {
-			return errDamaged
-		}
-		p := r.producers[index]
-		p.replicas = replicas{leader: batch.Replica(d.Uvarint32()), handover: d.Varint64(), heldDue: d.Varint64()}
-		for i := range p.series {
-			p.series[i].replica = batch.Replica(d.Uvarint32())
-		}
-		var held batch.Batch
-		if p.leader == 0 || held.Decode(d.Bytes()) != nil {
-			return errDamaged
-		}
-		for i, t := range held.Samples.Times {
-			series, replica := d.Uvarint32(), batch.Replica(d.Uvarint32())
-			if uint64(series) >= uint64(len(p.series)) || replica == 0 {
-				return errDamaged
-			}
-			h := heldSample{Sample{Series: int32(series), T: t, F: held.Samples.Floats[i]}, replica}
-			if held.Samples.Histograms != nil {
-				h.H = held.Samples.Histograms[i]
-			}
-			p.held = append(p.held, h)
-		}
-	}
-	return nil
 }

@@ -118,6 +118,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	if r.clock/tidyEvery != before/tidyEvery {
 		for _, p := range r.producers {
 			r.forget(p)
+			p.expireHoles(r.clock)
 		}
 	}
 }

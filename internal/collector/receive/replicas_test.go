@@ -120,6 +120,31 @@ func TestReplicasThatReplayAnOutageSideBySideAreCountedOnce(t *testing.T) {
 	})
 }
 
+func TestHolesAreFilledByTheOtherReplica(t *testing.T) {
+	const interval, end = 2 * time.Second, 2 * time.Minute
+	f := func(name string, pushes func(g *gateway) [][]scheduled) {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := newGateway(t)
+				g.play(2*end, func(time.Duration) {}, pushes(g)...)
+				g.expectOnce("x", interval, end)
+			})
+		})
+	}
+	f("the leader misses two scrapes", func(g *gateway) [][]scheduled {
+		return [][]scheduled{g.scrapes("x", 1, 0, 20*time.Second, interval, 0), g.scrapes("x", 1, 24*time.Second, end, interval, 0),
+			g.scrapes("x", 2, 700*time.Millisecond, end, interval, 0)}
+	})
+	f("a lone replica sends out of order", func(g *gateway) [][]scheduled {
+		return [][]scheduled{g.scrapes("x", 1, 0, 20*time.Second, interval, 0), g.scrapes("x", 1, 20*time.Second, 30*time.Second, interval, time.Minute),
+			g.scrapes("x", 1, 30*time.Second, 40*time.Second, interval, 30*time.Second), g.scrapes("x", 1, 40*time.Second, end, interval, 0)}
+	})
+	f("a newcomer overtakes the leader's backlog", func(g *gateway) [][]scheduled {
+		return [][]scheduled{g.scrapes("x", 1, 0, 20*time.Second, interval, 0), g.scrapes("x", 1, 20*time.Second, end, interval, 80*time.Second),
+			g.scrapes("x", 2, 80700*time.Millisecond, end, interval, 0)}
+	})
+}
+
 func TestSeriesThatTheLeaderLacksAreNotLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGateway(t)
