@@ -35,6 +35,7 @@ type lineup struct {
 
 	expired    time.Duration // when the queue was last searched for batches that waited too long
 	turnedAway time.Duration
+	settled    time.Duration // when a record of ours last came back from the log
 }
 
 // deaf reports whether some producer's silence may be our own doing.
@@ -63,10 +64,12 @@ func (l *lineup) expire(t time.Duration) {
 	}
 	l.expired = t
 	l.drop(func(k *ticket) bool {
-		if t-k.queued > maxLag {
-			k.busy, l.turnedAway = k.bulk, t
+		if t-k.queued <= maxLag {
+			return false
 		}
-		return k.busy
+		// If the log has stood still, we are not busy but perhaps cut off, and another server should be tried.
+		k.busy, l.turnedAway = k.bulk && t-l.settled < maxLag, t
+		return k.bulk
 	})
 }
 

@@ -76,7 +76,7 @@ func newWriter(cfg *Config, stream string, peers *peers, logger *slog.Logger) *w
 	return &writer{
 		cfg: cfg, stream: stream, peers: peers, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
-		lineup: lineup{expired: never, turnedAway: never}, window: bulkWindow{cleared: never},
+		lineup: lineup{expired: never, turnedAway: never, settled: never}, window: bulkWindow{cleared: never},
 	}
 }
 
@@ -306,6 +306,7 @@ func (w *writer) settle(a applied, hold lease.Hold) *parcel {
 	p := w.flights[i]
 	w.flights = slices.Delete(w.flights, i, i+1)
 	p.decisions, p.position, p.hold = a.decisions, a.position, hold
+	w.lineup.settled = now()
 	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
 	close(p.done)
 	if p.header.has(isTick) || w.lineup.queue.Len() > 0 {

@@ -119,11 +119,22 @@ func TestUsualBatchesPassBulkWhichIsThenTurnedAway(t *testing.T) {
 		offer(w, make([]byte, 4*minBulkWindow))
 		settle(w, wantSent(t, w, 0, 1))
 
-		settle(w, first)
 		time.Sleep(maxLag)
+		settle(w, first)
 		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
 		if !storm[1].busy || !storm[2].busy {
 			t.Error("bulk still waits")
+		}
+	})
+}
+
+func TestAWriterThatIsCutOffDoesNotSayBusy(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		bulk, _ := offerAs(w, "spool", make([]byte, minBulkWindow))
+		time.Sleep(maxLag + 1)
+		offer(w, []byte("1"))
+		if bulk[0].waiting.Wait(); bulk[0].busy {
+			t.Error("its sender would not try another server")
 		}
 	})
 }
