@@ -213,3 +213,8 @@ A rule that finds the shard full now closes the largest other tables first (`Tes
 The roster's history does not survive a restart, but an absence is dated back from the host's last sample. So at the missed steps
 `vouch_producer_up` had the dead hosts and none of the live ones, and one dead host made its depot dark. Found by reading, while extending
 the catch-up. Those steps are now unknown (`TestADepotIsNotDarkAtStepsWhosePresenceIsForgotten`).
+
+## Shortening a group's interval or offset paged `VouchBlind`
+
+The new steps since the rule's last were overdue at once, by up to the old interval. Found by the test of a ten-hour catch-up, which
+takes an offset away. Blindness now counts from the edit (`TestAShorterIntervalIsNotBlindAtOnce`).

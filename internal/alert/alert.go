@@ -115,6 +115,8 @@ type State struct {
 	Last  int64 // until Decided, the step before its first
 	Since int64 // its expression is the same for all steps after this
 	Took  int64 `json:",omitempty"`
+	// Hurried is when an edit last shortened its interval or offset. No step is overdue from before then.
+	Hurried int64 `json:",omitempty"`
 
 	Decided    bool    `json:",omitempty"`
 	Refused    string  `json:",omitempty"`
@@ -136,7 +138,7 @@ func (s *State) After(r *rule.Rule, d *Decision) *State {
 
 // next returns the state after a decision that is committed now, and the alerts that it made page and end.
 func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, ended []Alert) {
-	n := &State{Last: d.Step, Since: s.Since, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost}
+	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost}
 	if d.Lost {
 		n.Lost = Span{r.Next(s.Last), d.Step}
 	}

@@ -129,3 +129,14 @@ func TestBlindnessIsOneAlertAfterTwoMinutes(t *testing.T) {
 		t.Errorf("with no decisions: %+v", b)
 	}
 }
+
+func TestAShorterIntervalIsNotBlindAtOnce(t *testing.T) {
+	const edited = start + 30*60_000
+	l, hourly := NewLedger(), file(rule.Spec{Name: "A"})
+	hourly["f"].Groups[0].Interval = 3600_000
+	l.Apply(1, start, &Record{Edit: &Edit{Put: hourly}})
+	l.Apply(2, edited, &Record{Edit: &Edit{Basis: 1, Put: file(rule.Spec{Name: "A"})}})
+	if soon, later := l.Blindness(edited+BlindAfter-1), l.Blindness(edited+BlindAfter); soon.Cause != "" || later.Cause != Stalled {
+		t.Errorf("%+v, and then %+v", soon, later)
+	}
+}

@@ -58,7 +58,7 @@ func (l *Ledger) Blindness(now int64) (b Blindness) {
 }
 
 func (s *State) blind(r *rule.Rule, now int64) (_ Cause, since int64) {
-	switch due := r.Next(s.Last) + r.Group.Offset; {
+	switch due := max(r.Next(s.Last)+r.Group.Offset, s.Hurried); {
 	case now-due >= BlindAfter:
 		return Stalled, due
 	case s.BlindSince == 0 || s.Last-s.BlindSince < BlindAfter:

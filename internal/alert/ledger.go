@@ -171,14 +171,20 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 	}
 	sameViews := slices.EqualFunc(recordings(old), recordings(set), sameMeaning)
 	for id, r := range set.Alerting {
-		if was := old.Alerting[id]; was == nil {
+		was := old.Alerting[id]
+		if was == nil {
 			last := r.Next(l.Now-r.Group.Offset) - r.Group.Interval
 			l.States[id] = &State{Last: last, Since: last}
-		} else if !sameViews || !sameMeaning(was, r) {
-			s := *l.States[id]
-			s.Since = r.Next(s.Last) // A decision by the old expression may be on its way.
-			l.States[id] = &s
+			continue
 		}
+		s := *l.States[id]
+		if !sameViews || !sameMeaning(was, r) {
+			s.Since = r.Next(s.Last) // A decision by the old expression may be on its way.
+		}
+		if r.Group.Interval < was.Group.Interval || r.Group.Offset < was.Group.Offset {
+			s.Hurried = l.Now
+		}
+		l.States[id] = &s
 	}
 }
 
