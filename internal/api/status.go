@@ -60,6 +60,7 @@ type Directory struct {
 	State   State    `json:"state"`             // of the server that was asked, like the rest
 
 	Serving   bool `json:"serving"`   // collectors may move to it
+	Holding   int  `json:"holding"`   // shards that it keeps a copy of
 	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
 }
 
@@ -86,6 +87,7 @@ func (a *API) describe() Directory {
 	}
 	if b := a.Node.Backend(); b != nil {
 		d.Serving, d.Producers = d.State == Ready || d.State == Backfilling, b.Store.Producers()
+		d.Holding = b.Store.Holding()
 		d.Holders = make([][]int, d.Shards)
 		for shard, stream := range store.Streams(d.Shards) {
 			for _, name := range b.Log.Holders(stream) {

@@ -44,6 +44,9 @@ func Join(ctx context.Context, cfg Config, addresses []string, log *slog.Logger)
 		if err = cmp.Or(err, json.Unmarshal(text, &ticket)); err != nil {
 			return ticket, fmt.Errorf("cannot read %s (%w); empty the folder, and the server will be refilled", path, err)
 		}
+		if m := ticket.Layout.Member(joiner.Name); m == nil || m.Addr != joiner.LogAddr {
+			return ticket, fmt.Errorf("%s joined under another name or address; restore those, or choose an empty --dir and a new --name", cfg.Dir)
+		}
 		return ticket, nil
 	}
 	if _, err := os.Stat(cfg.identityFile()); err == nil {

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/api"
 	"vouch/internal/shardlog"
 	"vouch/internal/shardlog/layout"
+	"vouch/internal/store"
 )
 
 // members is the cluster's servers: at first those of --members, and then those of the log's layout.
@@ -127,12 +127,22 @@ func (s *server) watchMembers(ctx context.Context) error {
 
 // keepers tells the log's rebalancer how far the stores are.
 type keepers struct {
-	server  *server
-	backend *api.Backend
+	members *members
+	store   *store.Store
+	shards  []string // their streams
 }
 
-// Ready implements shardlog.Keepers.
-func (k keepers) Ready(_, member string) bool { return k.server.stateOf(member) == api.Ready }
+// Ready implements shardlog.Keepers. Every server follows the streams that are no shard's.
+func (k keepers) Ready(stream, member string) bool {
+	shard := slices.Index(k.shards, stream)
+	return shard < 0 || slices.Contains(k.store.Copies(shard), member)
+}
 
 // Busy implements shardlog.Keepers.
-func (k keepers) Busy(string) bool { return false }
+func (k keepers) Busy(member string) bool {
+	if member == k.members.cfg.Name {
+		return k.store.Holding() > 0
+	}
+	p := k.members.peer(member)
+	return p != nil && p.seen.Load().holding > 0
+}

@@ -28,9 +28,10 @@ type peer struct {
 
 // A sighting's alive ends when the peer next fails to respond.
 type sighting struct {
-	state api.State
-	alive context.Context
-	lose  context.CancelFunc
+	state   api.State
+	holding int // shards
+	alive   context.Context
+	lose    context.CancelFunc
 }
 
 func (c Config) newPeer(m Member) *peer {
@@ -41,7 +42,7 @@ func (c Config) newPeer(m Member) *peer {
 
 func unreachable() *sighting {
 	alive, lose := context.WithCancel(context.Background())
-	return &sighting{api.Unreachable, alive, lose}
+	return &sighting{api.Unreachable, 0, alive, lose}
 }
 
 // probe asks the peer for its state. The only error is that it disagrees with our settings.
@@ -49,7 +50,7 @@ func (p *peer) probe(ctx context.Context, ours api.Settings) (err error) {
 	last := p.seen.Load()
 	if d, ok := p.directory(ctx); ok {
 		if err = agree(ours, d.Settings, p.Name); err == nil {
-			p.seen.Store(&sighting{d.State, last.alive, last.lose})
+			p.seen.Store(&sighting{d.State, d.Holding, last.alive, last.lose})
 			return nil
 		}
 	}

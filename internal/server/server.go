@@ -165,7 +165,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	b.Keepers = keepers{s, b}
+	b.Keepers = keepers{s.members, b.Store, store.Streams(cfg.Shards)}
 	s.backend.Store(b)
 
 	var running sync.WaitGroup
