@@ -12,6 +12,9 @@ import (
 // The grid is finer and shorter than the Grafana dashboard's, for someone who has only minutes.
 const step, span = 5 * time.Second, 15 * time.Minute
 
+// rateInterval is four scrapes, as Grafana would have it.
+const rateInterval = "20s"
+
 // A Panel is one of the example dashboard's, with its variables filled in.
 type Panel struct {
 	Title  string  `json:"title"`
@@ -37,7 +40,7 @@ func Panels() (panels []Panel, err error) {
 		}
 	}
 	err = json.Unmarshal(examples.Dashboard, &dashboard)
-	variables := strings.NewReplacer(`{region=~"$region"}`, "", `region=~"$region",`, "", "$__rate_interval", "1m")
+	variables := strings.NewReplacer(`{region=~"$region"}`, "", `region=~"$region",`, "", "$__rate_interval", rateInterval)
 	for _, p := range dashboard.Panels {
 		target := p.Targets[0]
 		panels = append(panels, Panel{p.Title, variables.Replace(target.Expr), target.LegendFormat, p.FieldConfig.Defaults.Unit, step.Seconds(), span.Seconds()})

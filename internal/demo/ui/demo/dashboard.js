@@ -72,8 +72,7 @@ function panel({ title, expr, legend, unit, step, range }, palettes, signal) {
 }
 
 const digest = ({ source, error, watermark, producers }, at) => [
-  source === 'exact' ? 'Raw samples' : 'Summaries',
-  error.kind === 'none' ? 'exact' : `within ${percent(error.bound)}`,
-  `${count(producers.required, 'host')}${producers.absent_count ? `, ${producers.absent_count} missing` : ''}`,
+  `From ${source === 'exact' ? 'raw samples' : 'summaries'}${error.kind === 'none' ? '' : `, within ${percent(error.bound)}`}`,
+  `${count(producers.required, 'host')} complete${producers.absent_count ? `, ${producers.absent_count} missing` : ''}`,
   `${age(at - watermark)} old`,
 ].join(' · ');

@@ -41,7 +41,7 @@ export function depotControls(signal, onHosts) {
 
   return {
     headline: top,
-    element: card('Cut off a depot', 'Its hosts keep working, but cannot reach Vouch.', list, failure),
+    element: card('Cut off a depot', 'Its hosts run on, but cannot reach Vouch.', list, failure),
     alerts: card('Alerts', null, rules),
   };
 }

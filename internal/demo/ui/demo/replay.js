@@ -22,7 +22,7 @@ export function replayControls(askPanel, signal) {
     const { data: sent } = await request('POST', 'demo/replay', { host: name }, signal);
     const after = await ask(upToWatermark(before), signal);
     const { points, differences } = compare(after.series, before.series, 0);
-    const what = `${name} sent ${count(sent.samples, 'sample')} again, and ${sent.acknowledged} of its ${count(sent.batches, 'batch', 'batches')} were acknowledged again.`;
+    const what = `${name} sent ${count(sent.samples, 'sample')} again, with ${sent.acknowledged} of ${count(sent.batches, 'batch', 'batches')} acknowledged.`;
     if (points === 0) return notice('', 'Replayed', what, 'There is no graph to compare yet.');
     return differences.length
       ? notice('warn', `${whole(differences.length)} of ${count(points, 'point')} changed`, what, 'If a depot was catching up, its late samples did that. Try again once all hosts are live.')

@@ -48,11 +48,11 @@ function rules({ rules, rule_count: size }, route, refresh) {
   const { state, search } = route.params;
   const none = state || search ? empty('None', 'Choose another state, or clear the search.')
     : empty('Load a Prometheus rule file', h('code', 'vouch rules apply FILE'), ', or start the servers with ', h('code', '--rules'), '.');
-  return h('section.card.rules', size === 0 && none, rules.map(rule), pager(route, 'offset', size, refresh));
+  return h('div.stack.rules', size === 0 && h('section.card', none), rules.map(rule), pager(route, 'offset', size, refresh));
 }
 
 function rule(r) {
-  return h('article', { key: `${r.group} ${r.name}` },
+  return h('article.card', { key: `${r.group} ${r.name}` },
     h('div.actions', ruleBadge(r.state), h('h2', r.name),
       h('span.muted', [r.group, r.duration && `for ${duration(r.duration)}`, r.alert_count && count(r.alert_count, 'alert')].filter(Boolean).join(' · '))),
     h('a.expr', { href: link('query', { expr: r.query.trim(), range: 900 }) }, h('code', r.query)),
@@ -76,7 +76,7 @@ function alerts(r) {
       ['State', a => (isUnknown(a) ? [ruleBadge('unknown'), h('span.muted', ` was ${a.state}`)] : ruleBadge(a.state))],
       ['Alert', a => [a.annotations.summary && h('p', a.annotations.summary), labelChips(own(a.labels))], 'wide'],
       ['Value', a => number(Number(a.value)), 'number'],
-      ['For', a => age(now() - unix(a.unknownSince ?? a.activeAt)), 'number'],
+      ['Since', a => `${age(now() - unix(a.unknownSince ?? a.activeAt))} ago`, 'number'],
     ], r.alerts),
     r.alert_count > r.alerts.length && h('a', { href: link('query', { expr: seriesName({ __name__: 'ALERTS', alertname: r.name }), view: 'table' }) },
       `and ${whole(r.alert_count - r.alerts.length)} more`),

@@ -9,7 +9,7 @@ const states = {
   live: { tone: 'good', about: 'On time' },
   late: { tone: 'warn', about: 'Answers wait for them' },
   absent: { tone: 'bad', about: 'Answers go on, and name them' },
-  down: { tone: 'unknown', about: 'Long silent, and not held against coverage' },
+  down: { tone: 'unknown', about: 'Long silent, no longer expected' },
   retired: { tone: '', about: 'Gone for good' },
 };
 
@@ -57,7 +57,7 @@ function groups({ groups, group_count: size, now }, route, refresh) {
   const within = value => `{${[match?.slice(1, -1), matcher(by, value)].filter(Boolean).join(', ')}}`;
   const counted = state => [state, g => (g.states[state] ? h(`b.${states[state].tone}.tinted`, whole(g.states[state])) : h('span.muted', '–')), 'number'];
   return card(`By ${by}`, null, table([
-    [by, ({ value = '' }) => h('a', { href: route.with({ match: within(value), by: '', offset: 0, group_offset: 0 }) }, value || '(none)')],
+    ['Group', ({ value = '' }) => h('a', { href: route.with({ match: within(value), by: '', offset: 0, group_offset: 0 }) }, value || '(none)')],
     ['', g => meter(['live', 'late', 'absent', 'down'].map(state => [states[state].tone, g.states[state]]), total(g.states)), 'wide'],
     ['live', g => whole(g.states.live), 'number'], counted('late'), counted('absent'), counted('down'),
     ['Watermark', g => (g.watermark ? `${age(now - g.watermark)} ago` : h('span.muted', 'none')), 'number'],

@@ -46,7 +46,7 @@ export function plot({ series, certificate, step, from, to, format, width, heigh
     const [least, most] = interval(value, certificate.error);
     [low, high] = [Math.min(low, least), Math.max(high, most)];
   }
-  const { ticks, digits } = valueAxis(low, high, Math.max(3, height / 60));
+  const { ticks, digits } = valueAxis(low, high, Math.max(4, height / 70));
   const texts = ticks.map(tick => format(tick, digits));
   const frame = {
     left: 12 + charWidth * Math.max(4, ...texts.map(text => text.length)),
@@ -89,7 +89,7 @@ function band(frame, { colour, runs }, error) {
 function gap(frame, { from, to, groups }, step, watermark) {
   const [left, right] = [frame.x(from - step), frame.x(Math.min(to + step, watermark))];
   const [only] = groups;
-  const texts = [`${groups.size === 1 && only ? only : count(groups.size, 'group')} withheld`, 'withheld'];
+  const texts = [groups.size > 1 ? `${groups.size} groups withheld` : `${only} withheld`, 'withheld'];
   const text = texts.find(text => text.length * charWidth < right - left - 8);
   return svg('g.withheld',
     svg('rect', { x: left, y: frame.top, width: Math.max(right - left, 2), height: frame.bottom - frame.top, fill: 'url(#hatch)' }),
