@@ -26,7 +26,7 @@ func (r *Rules) durations() []*time.Duration {
 
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
 func (r *Roster) Checkpoint() []byte {
-	var e encoding.Encbuf
+	e := encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}
 	e.PutByte(checkpointFormat)
 	e.PutUvarintStr(r.label)
 	e.PutUvarint64(r.position)
@@ -53,6 +53,18 @@ func (r *Roster) Checkpoint() []byte {
 	}
 	r.encodeReplicas(&e)
 	return e.Get()
+}
+
+// checkpointSize is a little more than most need. Growing to it would leave four times as much garbage.
+func (r *Roster) checkpointSize() (size int) {
+	const perSeries, perProducer = 24, 256
+	for _, p := range r.producers {
+		size += perProducer
+		for _, l := range p.names {
+			size += perSeries + int(l.ByteSize())
+		}
+	}
+	return size
 }
 
 func (p *Producer) encode(e *encoding.Encbuf) {
