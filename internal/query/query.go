@@ -49,6 +49,7 @@ type Engine struct {
 	derived Derived // nil if there are none
 
 	fallbacks exact.Tally
+	horizon   horizon
 
 	scatterCost int64
 }
@@ -77,6 +78,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	if c.Source == certificate.Exact {
 		a.noteFallback()
 	}
+	a.warnOfRetention()
 	a.answer.Withheld = a.withheld
 	if warning := c.Warning(); warning != "" {
 		a.answer.Warnings = append(a.answer.Warnings, warning)

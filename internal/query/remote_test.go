@@ -63,7 +63,7 @@ func newSpreadRig(t *testing.T, shards int, now int64) *spreadRig {
 	}}
 	readers := shard.Readers(r.Shards)
 	for i := 1; i < shards; i++ {
-		readers[i] = mirror.New(mirror.Config{Index: i, ProducerLabel: querytest.Label, Raw: client})
+		readers[i] = mirror.New(mirror.Config{Index: i, ProducerLabel: querytest.Label, Raw: client, Status: r.Shards[i].Status})
 	}
 	var catchingUp sync.Mutex
 	r.spread = r.engine(func(context.Context) (_ []shard.Reader, err error) {

@@ -54,14 +54,10 @@ func (a *appender) AppendHistogram(ref storage.SeriesRef, l labels.Labels, t int
 }
 
 func (a *appender) resolve(ref storage.SeriesRef, l labels.Labels) storage.SeriesRef {
-	series := a.db.catalog.Load()
-	if series.Has(ref) {
+	if ref = a.db.find(ref, l); ref != 0 {
 		return ref
 	}
-	if ref = series.Find(l); ref != 0 {
-		return ref
-	}
-	return series.Add(l)
+	return a.db.catalog.Load().Add(l)
 }
 
 // Commit shows the samples to readers. If they come faster than Compact writes heads out, it does

@@ -1,12 +1,17 @@
 package rawstore
 
 import (
+	"math"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/teststorage"
 )
 
 // One shard of eight, under 5,000 hosts that each send 225 series every 6 s.
@@ -17,9 +22,32 @@ const (
 
 type benchShard struct {
 	*testing.B
-	db   *DB
+	to   storage.Appendable
+	db   *DB // nil if it is Prometheus's TSDB
 	refs [benchHosts][benchSeries]storage.SeriesRef
 	t    int64
+}
+
+func newBenchShard(b *testing.B) *benchShard {
+	s := &benchShard{B: b}
+	var err error
+	s.db, _, err = Open(configFor(b.TempDir()))
+	s.must(err)
+	s.to = s.db
+	b.Cleanup(func() { s.db.Close() })
+	return s
+}
+
+// bothStores runs a benchmark on ours, and on Prometheus's TSDB.
+func bothStores(b *testing.B, run func(*benchShard, storage.Queryable)) {
+	b.Run("vouch", func(b *testing.B) {
+		s := newBenchShard(b)
+		run(s, s.db)
+	})
+	b.Run("prometheus", func(b *testing.B) {
+		db := teststorage.New(b, func(o *tsdb.Options) { o.IsolationDisabled = true })
+		run(&benchShard{B: b, to: db}, db)
+	})
 }
 
 func (s *benchShard) must(err error) {
@@ -28,17 +56,23 @@ func (s *benchShard) must(err error) {
 	}
 }
 
+// Metric k has 2k+1 series, which are uneven counters.
+func benchLabels(host, i int) labels.Labels {
+	return labels.FromStrings("__name__", "m"+strconv.Itoa(int(math.Sqrt(float64(i)))), "n", strconv.Itoa(i),
+		"instance", "host-"+strconv.Itoa(host), "depot", strconv.Itoa(host%50), "service", strconv.Itoa(host%5))
+}
+
 func (s *benchShard) scrape(times int) {
 	for range times {
 		s.t += 6000
 		for host := range s.refs {
-			app := s.db.Appender(s.Context())
+			app := s.to.Appender(s.Context())
 			for i, ref := range s.refs[host] {
 				var l labels.Labels
 				if ref == 0 {
-					l = labels.FromStrings("__name__", "metric_"+strconv.Itoa(i), "instance", "host-"+strconv.Itoa(host))
+					l = benchLabels(host, i)
 				}
-				ref, err := app.Append(ref, l, s.t, float64(s.t/6000*int64(i+host)))
+				ref, err := app.Append(ref, l, s.t+int64(host), float64(s.t/6000*int64(i+1)+rand.Int64N(int64(i+1))))
 				s.must(err)
 				s.refs[host][i] = ref
 			}
@@ -47,13 +81,30 @@ func (s *benchShard) scrape(times int) {
 	}
 }
 
+func (s *benchShard) checkpoints(n int) {
+	for range n {
+		if s.scrape(scrapesPerCheckpoint); s.db != nil {
+			mark, err := s.db.Mark()
+			s.must(err)
+			s.must(mark.Save(State{Position: 1}))
+			s.must(s.db.Compact(s.Context()))
+		}
+	}
+}
+
+// BenchmarkHour takes in an hour, with our checkpoints and merges.
+func BenchmarkHour(b *testing.B) {
+	bothStores(b, func(s *benchShard, _ storage.Queryable) {
+		for s.Loop() {
+			s.checkpoints(30)
+		}
+		s.ReportMetric(float64(s.Elapsed())/float64(s.N*30*scrapesPerCheckpoint*benchHosts*benchSeries), "ns/sample")
+	})
+}
+
 // BenchmarkCheckpoint saves two minutes of samples, and reports the part that ingest waits for.
 func BenchmarkCheckpoint(b *testing.B) {
-	s := &benchShard{B: b}
-	var err error
-	s.db, _, err = Open(configFor(b.TempDir()))
-	s.must(err)
-	defer s.db.Close()
+	s := newBenchShard(b)
 	var paused time.Duration
 	for b.Loop() {
 		b.StopTimer()
@@ -68,20 +119,51 @@ func BenchmarkCheckpoint(b *testing.B) {
 	b.ReportMetric(float64(paused.Microseconds())/float64(b.N), "µs-paused/op")
 }
 
-// BenchmarkOpen verifies and replays half an hour of samples.
+// BenchmarkOpen verifies half an hour of samples.
 func BenchmarkOpen(b *testing.B) {
-	s, cfg := &benchShard{B: b}, configFor(b.TempDir())
-	var err error
-	s.db, _, err = Open(cfg)
-	s.must(err)
-	s.scrape(15 * scrapesPerCheckpoint)
-	mark, err := s.db.Mark()
-	s.must(err)
-	s.must(mark.Save(State{Position: 1}))
-	s.must(s.db.Close())
+	s := newBenchShard(b)
+	s.checkpoints(15)
 	for b.Loop() {
-		db, _, err := Open(cfg)
+		db, _, err := Open(s.db.cfg)
 		s.must(err)
 		s.must(db.Close())
 	}
+}
+
+func BenchmarkSelect(b *testing.B) {
+	cases := []struct {
+		name    string
+		minutes int64
+		equal   []string
+	}{
+		{"1 series of 125 hosts, 1h", 60, []string{"__name__", "m0", "service", "1"}},
+		{"1 series of 125 hosts, 5m", 5, []string{"__name__", "m0", "service", "1"}},
+		{"25 series of 125 hosts, 1h", 60, []string{"__name__", "m12", "service", "1"}},
+		{"25 series of 125 hosts, 5m", 5, []string{"__name__", "m12", "service", "1"}},
+		{"5 series of 13 hosts, 30m", 30, []string{"__name__", "m2", "depot", "1"}},
+		{"all of 1 host, 1h", 60, []string{"instance", "host-7"}},
+	}
+	bothStores(b, func(s *benchShard, from storage.Queryable) {
+		s.checkpoints(31)
+		s.scrape(scrapesPerCheckpoint / 2)
+		for _, c := range cases {
+			var matchers []*labels.Matcher
+			for i := 0; i < len(c.equal); i += 2 {
+				matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, c.equal[i], c.equal[i+1]))
+			}
+			s.Run(c.name, func(b *testing.B) {
+				for b.Loop() {
+					q, err := from.Querier(s.t-c.minutes*60_000, s.t)
+					s.must(err)
+					var it chunkenc.Iterator
+					for set := q.Select(b.Context(), false, nil, matchers...); set.Next(); {
+						for it = set.At().Iterator(it); it.Next() != chunkenc.ValNone; {
+							it.At()
+						}
+					}
+					s.must(q.Close())
+				}
+			})
+		}
+	})
 }

@@ -20,8 +20,6 @@ const (
 	mostMergedTime           = 24 * hour
 	// spareRoom is for the log and the other shards, which write during a merge.
 	spareRoom = 64 << 20
-	// alwaysKept is safe from the limit on size, since every step of the summaries reads it.
-	alwaysKept = 2 * hour
 )
 
 // Compact writes out a full head, drops what is past retention and merges segments, if any of that
@@ -37,7 +35,7 @@ func (db *DB) Compact(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(db.closing, cancel)()
 
-	db.expire()
+	db.expire(time.Now())
 	err := db.spillOver(ctx, db.fullHead())
 	for err == nil {
 		inputs := db.dueForMerge()
@@ -50,39 +48,6 @@ func (db *DB) Compact(ctx context.Context) error {
 		return ErrClosed
 	}
 	return err
-}
-
-// newest is the time by which ages are measured. The caller holds the lock.
-func (db *DB) newest() int64 {
-	newest := int64(math.MinInt64 / 2)
-	for _, s := range db.segments {
-		newest = max(newest, s.Span.Last)
-	}
-	for _, h := range db.heads {
-		newest = max(newest, h.Span().Last)
-	}
-	return newest
-}
-
-// expire drops whole segments. Their series leave the catalog at the next Mark.
-func (db *DB) expire() {
-	db.mu.Lock()
-	newest, excess := db.newest(), -db.cfg.RetentionBytes
-	for _, s := range db.segments {
-		excess += s.Size
-	}
-	var dropped []*stored
-	db.segments = slices.DeleteFunc(db.segments, func(s *stored) bool {
-		old := db.cfg.Retention > 0 && s.Span.Last < newest-db.cfg.Retention.Milliseconds()
-		over := db.cfg.RetentionBytes > 0 && excess > 0 && s.Span.Last < newest-alwaysKept
-		if old || over {
-			db.horizon.Store(max(db.Horizon(), s.Span.Last+1))
-			dropped, excess = append(dropped, s), excess-s.Size
-		}
-		return old || over
-	})
-	db.mu.Unlock()
-	release(dropped)
 }
 
 // dueForMerge returns neighbouring segments that are worth making one, or none.
@@ -110,7 +75,7 @@ func (db *DB) dueForMerge() []*stored {
 			until, bytes = max(until, s.Span.Last), bytes+s.Size
 			samples, largest = samples+s.Samples, max(largest, s.Samples)
 			// A series is read whole, so the last hour, which is read most, is kept apart from older ones.
-			if bytes > mostBytes || until-from > mostTime || until-from > hour && until > newest-hour {
+			if s.doomed() || bytes > mostBytes || until-from > mostTime || until-from > hour && until > newest-hour {
 				break
 			}
 			if n+1 >= leastMerged && samples >= leastGrowth*largest {

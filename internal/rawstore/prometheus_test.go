@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -164,6 +165,7 @@ type pair struct {
 	kept            int // batches in the checkpoint
 	prometheus      *teststorage.TestStorage
 	refs, theirRefs map[string]storage.SeriesRef
+	into            []promql.Series
 }
 
 func (p *pair) restartPrometheus() {
@@ -219,6 +221,33 @@ func (p *pair) compare(span bundle.Span, matchers ...*labels.Matcher) {
 	}
 }
 
+// compareRead reads the series of a batch as a shard does, by reference or by labels.
+func (p *pair) compareRead(batch []labelled, through int64) {
+	var names []labels.Labels
+	var refs []storage.SeriesRef
+	var after []int64
+	for _, s := range batch[:min(len(batch), 80)] {
+		names, refs, after = append(names, s.labels), append(refs, p.refs[s.labels.String()]), append(after, through-p.Int64N(2*hour))
+	}
+	p.into = append(p.into, make([]promql.Series, len(names))...)[:len(names)]
+	p.must(p.db.Read(p.into, names, refs, after, through))
+	for i, l := range names {
+		if i%8 > 0 {
+			continue
+		}
+		want, err := dump(p.prometheus, bundle.Span{First: after[i] + 1, Last: through}, labels.MustNewMatcher(labels.MatchEqual, "n", l.Get("n")))
+		p.must(err)
+		var got []string
+		it := promql.NewStorageSeries(p.into[i]).Iterator(nil)
+		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+			got = append(got, describe(it, kind))
+		}
+		if !slices.Equal(got, want[l.String()]) {
+			p.Fatalf("read of %s gave\n%q, want\n%q", l, got, want[l.String()])
+		}
+	}
+}
+
 func (p *pair) listing(from storage.Queryable, matchers []*labels.Matcher) string {
 	q, err := from.Querier(math.MinInt64, math.MaxInt64)
 	p.must(err)
@@ -260,6 +289,7 @@ func FuzzSameAsPrometheus(f *testing.F) {
 			}
 			from := p.clock - p.Int64N(6*hour)
 			p.compare(bundle.Span{First: from, Last: from + p.Int64N(6*hour)}, p.selector()...)
+			p.compareRead(p.batch(), p.clock-p.Int64N(hour))
 		}
 		p.cutPower()
 		p.compare(bundle.Always, labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+"))

@@ -17,12 +17,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/rawstore/bundle"
 	"vouch/internal/rawstore/catalog"
 	"vouch/internal/rawstore/head"
 	"vouch/internal/rawstore/segment"
@@ -58,6 +60,7 @@ type DB struct {
 	catalog  atomic.Pointer[catalog.Catalog]
 	horizon  atomic.Int64
 	appender appender
+	reading  bundle.Reading // for Read
 
 	closing context.Context // ends at Close
 	stop    context.CancelFunc
@@ -71,6 +74,7 @@ type DB struct {
 	segments []*stored    // oldest written first
 	heads    []*head.Head // likewise, and never changed in place; the last takes the commits
 	spilled  int          // counts the heads that have become segments
+	dropped  int64        // the horizon of the segments that have gone since Open
 	marked   bool
 	spoiled  error // why no further checkpoint may be taken
 }
@@ -78,7 +82,7 @@ type DB struct {
 // Open restores the checkpoint in cfg.Dir, or starts empty if there is none. A damaged checkpoint
 // is set aside and reported as ErrDamaged, so the next Open starts empty.
 func Open(cfg Config) (*DB, State, error) {
-	db := &DB{cfg: cfg, heads: []*head.Head{head.New()}}
+	db := &DB{cfg: cfg, heads: []*head.Head{head.New()}, dropped: math.MinInt64}
 	db.appender.db = db
 	db.closing, db.stop = context.WithCancel(context.Background())
 	state, err := db.restore()
@@ -137,10 +141,6 @@ func (db *DB) enter() bool {
 
 // Series counts the series that have samples within retention.
 func (db *DB) Series() uint64 { return uint64(db.catalog.Load().Len()) }
-
-// Horizon is the time before which retention may have dropped samples, or math.MinInt64. It moves
-// before they go, so a query that asks when it has finished reading cannot be misled.
-func (db *DB) Horizon() int64 { return db.horizon.Load() }
 
 // Close turns new queries away, waits for those under way, and discards whatever is not in a
 // checkpoint. A Mark must have been saved first.

@@ -294,6 +294,10 @@ func TestRetention(t *testing.T) {
 			limit.set(&f.db.cfg, f.db.segments[1].Size)
 			f.hours(2, 12)
 			want := limit.horizon*hour - 60_000 + 1
+			if f.check(); f.db.Horizon() != want {
+				t.Errorf("the horizon is %d before the samples go, want %d", f.db.Horizon(), want)
+			}
+			f.db.expire(time.Now().Add(notice))
 			maps.DeleteFunc(f.points, func(p point, _ bool) bool { return p.t < want })
 			f.check()
 			f.save()

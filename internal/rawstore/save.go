@@ -22,28 +22,28 @@ type Mark struct {
 // appending goroutine must call it between commits, and then have Save called. Any error but
 // ErrBusy calls for a reopen.
 func (db *DB) Mark() (*Mark, error) {
-	m, err := db.mark()
+	head, dropped, err := db.mark()
 	if err != nil {
 		return nil, err
 	}
-	horizon, whole := db.Horizon(), false
-	if m.series, whole = db.catalog.Load().Snapshot(horizon); !whole {
-		rest, _ := db.catalog.Load().Snapshot(horizon)
+	series, whole := db.catalog.Load().Snapshot(dropped)
+	if !whole {
+		rest, _ := db.catalog.Load().Snapshot(dropped)
 		db.catalog.Store(rest.Catalog())
 	}
-	return m, nil
+	return &Mark{db, head, series}, nil
 }
 
-func (db *DB) mark() (*Mark, error) {
+func (db *DB) mark() (head int, dropped int64, _ error) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	if db.marked {
-		return nil, ErrBusy
+		return 0, 0, ErrBusy
 	} else if db.spoiled != nil {
-		return nil, db.spoiled
+		return 0, 0, db.spoiled
 	}
 	db.marked = true
-	return &Mark{db: db, head: db.freeze()}, nil
+	return db.freeze(), db.dropped, nil
 }
 
 // Save makes the samples as of the mark, and state, the DB's checkpoint: all or nothing, and

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/rawstore/segment"
 )
@@ -22,7 +23,8 @@ type stored struct {
 	file
 	open    *os.File
 	holders atomic.Int32
-	spill   int // the number of the last head that went into it, or zero if it was there at Open
+	spill   int       // the number of the last head that went into it, or zero if it was there at Open
+	goesAt  time.Time // zero until the horizon has passed it; guarded by the DB's lock
 }
 
 func hold(segments []*stored) []*stored {

@@ -91,8 +91,13 @@ func newProducer(id string, index int) *Producer {
 // Names returns the labels of the producer's series, and a number that changes when they do.
 func (p *Producer) Names() (names []labels.Labels, generation uint64) { return p.names, p.generation }
 
-// Renumbered changes when series move to other positions in Names. Otherwise they are only added.
-func (p *Producer) Renumbered() uint64 { return p.renumbered }
+// AppendRefs appends what the raw store last gave for each of Names, or zero.
+func (p *Producer) AppendRefs(refs []storage.SeriesRef) []storage.SeriesRef {
+	for i := range p.series {
+		refs = append(refs, p.series[i].ref)
+	}
+	return refs
+}
 
 // Find returns a series' position in Names.
 func (p *Producer) Find(l labels.Labels) (int32, bool) {

@@ -209,10 +209,5 @@ func (s *Shard) tidy() {
 			s.freeze(t)
 		}
 	}
-	for _, w := range s.workers {
-		if w.Saved().To < s.tidied-windowReach-windowIdle {
-			w.recent = nil
-		}
-	}
 	s.report()
 }

@@ -2,14 +2,12 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/batch"
 	"vouch/internal/roster"
@@ -25,13 +23,12 @@ const (
 // rawSamples is the shard's own way in and out of its raw store.
 type rawSamples struct {
 	store    Raw
-	label    string
 	appender storage.Appender
 
-	wanted   []int64
-	series   []promql.Series
-	points   []promql.FPoint
-	iterator chunkenc.Iterator
+	wanted []int64
+	refs   []storage.SeriesRef
+	series []promql.Series
+	points int // for which the series have room
 }
 
 // put adds a sample, which readers see after the next flush.
@@ -40,7 +37,7 @@ func (r *rawSamples) put(ref storage.SeriesRef, l labels.Labels, s *roster.Sampl
 		r.appender = r.store.Appender(context.Background())
 	}
 	if s.H != nil {
-		return r.appender.AppendHistogram(ref, l, s.T, nil, s.H.Copy())
+		return r.appender.AppendHistogram(ref, l, s.T, nil, s.H)
 	}
 	return r.appender.Append(ref, l, s.T, s.F)
 }
@@ -67,61 +64,47 @@ func (r *rawSamples) want(n int) []int64 {
 	return r.wanted
 }
 
-// each visits a producer's series that have samples in a span.
-func (r *rawSamples) each(producer string, span batch.Span, hints *storage.SelectHints, visit func(storage.Series) error) error {
+// read returns the wanted samples up to a time, indexed like names, which begin with the
+// producer's own. They last until the next call.
+func (r *rawSamples) read(p *roster.Producer, names []labels.Labels, through int64) ([]promql.Series, error) {
 	if err := r.flush(); err != nil {
-		return err
+		return nil, err
+	}
+	if r.points > keptPoints {
+		r.series, r.points = nil, 0
+	}
+	r.refs = p.AppendRefs(r.refs[:0])
+	r.refs = append(r.refs, make([]storage.SeriesRef, len(names)-len(r.refs))...)
+	r.series = append(r.series, make([]promql.Series, max(0, len(names)-len(r.series)))...)
+	series := r.series[:len(names)]
+	r.points -= room(series)
+	err := r.store.Read(series, names, r.refs, r.wanted, through)
+	if r.points += room(series); err != nil {
+		return nil, fmt.Errorf("cannot read raw samples: %w", err)
+	}
+	return series, nil
+}
+
+func room(series []promql.Series) (points int) {
+	for i := range series {
+		points += cap(series[i].Floats)
+	}
+	return points
+}
+
+// list returns the matching series that may have samples in a span.
+func (r *rawSamples) list(span batch.Span, matcher *labels.Matcher) (names []labels.Labels, _ error) {
+	if err := r.flush(); err != nil {
+		return nil, err
 	}
 	q, err := r.store.Querier(span.From+1, span.To)
 	if err != nil {
-		return fmt.Errorf("cannot read raw samples: %w", err)
+		return nil, fmt.Errorf("cannot list series: %w", err)
 	}
 	defer q.Close()
-	set := q.Select(context.Background(), false, hints, labels.MustNewMatcher(labels.MatchEqual, r.label, producer))
-	for set.Next() && err == nil {
-		err = visit(set.At())
+	set := q.Select(context.Background(), false, nil, matcher)
+	for set.Next() {
+		names = append(names, set.At().Labels())
 	}
-	if err = errors.Join(err, set.Err()); err != nil {
-		return fmt.Errorf("cannot read raw samples: %w", err)
-	}
-	return nil
-}
-
-// blank returns an empty series for each that could be wanted. They last until the next call.
-func (r *rawSamples) blank() []promql.Series {
-	clear(r.series)
-	r.series = slices.Grow(r.series[:0], len(r.wanted))[:len(r.wanted)]
-	if r.points = r.points[:0]; cap(r.points) > keptPoints {
-		r.points = nil
-	}
-	return r.series
-}
-
-// hold returns the points that fill appends, in memory that lasts like the series.
-func (r *rawSamples) hold(fill func([]promql.FPoint) []promql.FPoint) []promql.FPoint {
-	start := len(r.points)
-	r.points = fill(r.points)
-	return slices.Clip(r.points[start:])
-}
-
-// read fills in the wanted samples of the blank series, indexed as find says.
-func (r *rawSamples) read(producer string, find func(labels.Labels) (int32, bool), span batch.Span) error {
-	return r.each(producer, span, nil, func(s storage.Series) error {
-		i, ok := find(s.Labels())
-		if !ok || r.wanted[i] == unwanted {
-			return nil
-		}
-		it, start := s.Iterator(r.iterator), len(r.points)
-		for kind := it.Seek(r.wanted[i] + 1); kind != chunkenc.ValNone; kind = it.Next() {
-			if kind == chunkenc.ValFloat {
-				t, f := it.At()
-				r.points = append(r.points, promql.FPoint{T: t, F: f})
-			} else {
-				t, h := it.AtFloatHistogram(nil)
-				r.series[i].Histograms = append(r.series[i].Histograms, promql.HPoint{T: t, H: h})
-			}
-		}
-		r.series[i].Floats, r.iterator = slices.Clip(r.points[start:]), it
-		return it.Err()
-	})
+	return names, set.Err()
 }

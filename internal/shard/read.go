@@ -43,19 +43,22 @@ func (s *Shard) Slices(producer string) (version uint64, sent []*plan.Slice) {
 // collectorReach is the most history that a collector is asked to hold.
 const collectorReach = 3600_000
 
-// Status is how far a shard has come with the plan.
+// Status is how far a shard has come with the plan, and how far back it reaches.
 type Status struct {
 	Plan             uint64
 	Backfilling      bool
 	Bytes            int64
-	CollectorsBehind int // live, and on an older plan
+	CollectorsBehind int   // live, and on an older plan
+	Horizon          int64 // before which retention may have dropped samples; zero if it has dropped none
 }
 
-// Status may be half a minute old in its counts, but not in Plan and Backfilling.
+// Status may be half a minute old in its counts, but not in Plan, Backfilling and Horizon.
 func (s *Shard) Status() Status {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.status
+	status := s.status
+	status.Horizon = max(0, s.raw.store.Horizon())
+	return status
 }
 
 func (s *Shard) report() {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/batch"
@@ -28,6 +29,11 @@ import (
 type Raw interface {
 	storage.Appendable
 	storage.Queryable
+	// Read sets into[i] to the samples of series i after a time and through another, in into[i]'s
+	// memory. A reference is from Append, or zero.
+	Read(into []promql.Series, names []labels.Labels, refs []storage.SeriesRef, after []int64, through int64) error
+	// Horizon is the time before which retention may have dropped samples, and moves well before it does.
+	Horizon() int64
 }
 
 // Rules are the limits that a shard applies.
@@ -80,7 +86,7 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 }
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
-	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw, label: label}, budget: DefaultBudget(),
+	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}, budget: DefaultBudget(),
 		staged: map[cellKey]*cell{}, rebuilds: map[*table]batch.Span{}, tables: map[plan.ID]*table{}}
 	s.status.Backfilling = true
 	r.Publish()
@@ -136,15 +142,7 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	if err := s.settleDoubts(in); err != nil {
 		return v, 0, err
 	}
-	save := func() {
-		s.roster.Save(in, func(ref storage.SeriesRef, l labels.Labels, sample *roster.Sample) (storage.SeriesRef, error) {
-			ref, err := s.raw.put(ref, l, sample)
-			if err == nil {
-				w.keep(sample)
-			}
-			return ref, err
-		})
-	}
+	save := func() { s.roster.Save(in, s.raw.put) }
 	if span := in.Span(func(*roster.Sample) bool { return true }); span.From >= w.summarized {
 		save()
 	} else if err := s.revise(w, in.Samples, span, save); err != nil {
@@ -173,8 +171,7 @@ func (s *Shard) settleDoubts(in *roster.Intake) error {
 			want[sample.Series] = span.From
 		}
 	}
-	saved := s.raw.blank()
-	err := s.raw.read(in.Producer.ID, in.Producer.Find, span)
+	saved, err := s.raw.read(in.Producer, names, span.To)
 	if err == nil {
 		in.Settle(saved)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/batch"
 	"vouch/internal/engine"
@@ -30,12 +29,8 @@ type worker struct {
 
 	bound      bool
 	generation uint64
-	names      []labels.Labels  // the roster's, then any that it has forgotten but the plan still reads
-	recalled   map[string]int32 // those others
+	names      []labels.Labels // the roster's, then any that it has forgotten but the plan still reads
 	tasks      []task
-
-	recent     []recent // by series
-	renumbered uint64   // the roster's count, when recent was last checked against it
 }
 
 type task struct {
@@ -50,19 +45,7 @@ func (s *Shard) worker(p *roster.Producer) *worker {
 		p := s.roster.Producers()[len(s.workers)]
 		s.workers = append(s.workers, &worker{Producer: p, summarized: max(s.roster.Clock(), p.Settled(0)), exposed: batch.Never, trusted: batch.Never})
 	}
-	w := s.workers[p.Index]
-	if n := w.Renumbered(); n != w.renumbered {
-		w.recent, w.renumbered = nil, n
-	}
-	return w
-}
-
-func (w *worker) find(l labels.Labels) (int32, bool) {
-	if i, ok := w.Find(l); ok || w.recalled == nil {
-		return i, ok
-	}
-	i, ok := w.recalled[string(l.Bytes(nil))]
-	return i, ok
+	return s.workers[p.Index]
 }
 
 // bind works out a producer's tasks anew if its series have changed.
@@ -71,18 +54,16 @@ func (s *Shard) bind(w *worker) error {
 	if s.plan == nil || w.bound && generation == w.generation {
 		return nil
 	}
-	w.bound, w.generation, w.names, w.recalled, w.tasks = true, generation, slices.Clip(names), nil, nil
+	w.bound, w.generation, w.names, w.tasks = true, generation, slices.Clip(names), nil
 	if span := (batch.Span{From: s.horizon(), To: w.Forgotten()}); span.From < span.To {
-		w.recalled = map[string]int32{}
-		hints := &storage.SelectHints{Start: span.From + 1, End: span.To, Func: "series"}
-		if err := s.raw.each(w.ID, span, hints, func(series storage.Series) error {
-			if _, ok := w.Find(series.Labels()); !ok {
-				w.recalled[string(series.Labels().Bytes(nil))] = int32(len(w.names))
-				w.names = append(w.names, series.Labels())
-			}
-			return nil
-		}); err != nil {
+		saved, err := s.raw.list(span, labels.MustNewMatcher(labels.MatchEqual, s.label, w.ID))
+		if err != nil {
 			return err
+		}
+		for _, l := range saved {
+			if _, ok := w.Find(l); !ok {
+				w.names = append(w.names, l)
+			}
 		}
 	}
 	s.addTasks(w, s.plan.Index())
@@ -111,9 +92,8 @@ func (s *Shard) addTasks(w *worker, ix *plan.Index) {
 
 // An evaluator is the memory that evaluations share.
 type evaluator struct {
-	frame    partial.Frame
-	runs     []run
-	windowed []int32 // the series that load takes from windows
+	frame partial.Frame
+	runs  []run
 }
 
 type run struct {
@@ -156,6 +136,21 @@ func (s *Shard) evaluate(w *worker, choose func(*task) batch.Span, visit func(*t
 		rest = rest[n:]
 	}
 	return nil
+}
+
+// load gives the frame the samples that the runs need.
+func (s *Shard) load(w *worker, runs []run) error {
+	want, through := s.raw.want(len(w.names)), batch.Never
+	for _, r := range runs {
+		def := r.task.Slice.Def
+		through = max(through, r.grid.End-def.Lag)
+		for _, i := range r.task.Series {
+			want[i] = min(want[i], r.grid.Start-def.Reach)
+		}
+	}
+	series, err := s.raw.read(w.Producer, w.names, through)
+	s.evaluator.frame.Load(w.names, series)
+	return err
 }
 
 // run evaluates one task, and gives its table all that came of it but the rows.

@@ -105,17 +105,20 @@ func (d *directory) whileAlive(ctx context.Context, name string) (context.Contex
 	return ctx, func() { stop(); cancel() }
 }
 
-// statusOf gives how far the slowest of a shard's whole copies has come with the plan.
+// statusOf gives how far the slowest of a shard's whole copies has come with the plan, and the
+// latest horizon of any.
 func (d *directory) statusOf(index int) func() shard.Status {
 	return func() shard.Status {
 		status, found := shard.Status{Backfilling: true}, false
+		var horizon int64
 		for _, c := range d.copies(index) {
-			if c.Filled && !found {
+			if horizon = max(horizon, c.Status.Horizon); c.Filled && !found {
 				status, found = c.Status, true
 			} else if c.Filled {
 				status.Plan, status.Backfilling = min(status.Plan, c.Status.Plan), status.Backfilling || c.Status.Backfilling
 			}
 		}
+		status.Horizon = horizon
 		return status
 	}
 }

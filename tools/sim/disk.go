@@ -23,19 +23,19 @@ type disk interface {
 	close() error
 }
 
-type tsdbDisk struct {
+type realDisk struct {
 	dir      string
 	db       *rawstore.DB
 	position uint64
 }
 
-func (d *tsdbDisk) open() (_ shard.Raw, _ []byte, err error) {
+func (d *realDisk) open() (_ shard.Raw, _ []byte, err error) {
 	var state rawstore.State
 	d.db, state, err = rawstore.Open(rawstore.Config{Dir: d.dir, ProducerLabel: producerLabel})
 	return d.db, state.Data, err
 }
 
-func (d *tsdbDisk) save(position uint64, checkpoint []byte) error {
+func (d *realDisk) save(position uint64, checkpoint []byte) error {
 	if position == d.position {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (d *tsdbDisk) save(position uint64, checkpoint []byte) error {
 	return mark.Save(rawstore.State{Position: position, Data: checkpoint})
 }
 
-func (d *tsdbDisk) close() error { return d.db.Close() }
+func (d *realDisk) close() error { return d.db.Close() }
 
 type memoryDisk struct {
 	live, saved memory
@@ -69,7 +69,7 @@ func (d *memoryDisk) save(_ uint64, checkpoint []byte) error {
 
 func (*memoryDisk) close() error { return nil }
 
-// A memory is a raw store that is quicker to start than the TSDB, and less forgiving: a second
+// A memory is a raw store that is quicker to start than the real one, and less forgiving: a second
 // value for a time replaces the first.
 type memory struct {
 	series []promql.Series
@@ -89,6 +89,20 @@ func (m *memory) Querier(mint, maxt int64) (storage.Querier, error) {
 	return engine.Memory(m.series).Querier(mint, maxt)
 }
 
+func (m *memory) Read(into []promql.Series, names []labels.Labels, _ []storage.SeriesRef, after []int64, through int64) error {
+	for i := range into {
+		into[i] = promql.Series{}
+		if at, ok := m.index[names[i].Hash()]; ok && after[i] < through {
+			unwanted := func(t int64) bool { return t <= after[i] || t > through }
+			into[i].Floats = slices.DeleteFunc(slices.Clone(m.series[at].Floats), func(p promql.FPoint) bool { return unwanted(p.T) })
+			into[i].Histograms = slices.DeleteFunc(slices.Clone(m.series[at].Histograms), func(p promql.HPoint) bool { return unwanted(p.T) })
+		}
+	}
+	return nil
+}
+
+func (*memory) Horizon() int64 { return 0 }
+
 func (m *memory) Appender(context.Context) storage.Appender { return &appender{memory: m} }
 
 type appender struct {
@@ -104,7 +118,7 @@ func (a *appender) Append(_ storage.SeriesRef, l labels.Labels, t int64, f float
 }
 
 func (a *appender) AppendHistogram(_ storage.SeriesRef, l labels.Labels, t int64, _ *histogram.Histogram, h *histogram.FloatHistogram) (storage.SeriesRef, error) {
-	a.pending = append(a.pending, promql.Sample{Metric: l, T: t, H: h})
+	a.pending = append(a.pending, promql.Sample{Metric: l, T: t, H: h.Copy()})
 	return 0, nil
 }
 

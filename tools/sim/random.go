@@ -11,8 +11,8 @@ import (
 	"vouch/tools/sim/oracle"
 )
 
-// tsdbShare is one in how many seeds use the real TSDB, which takes several times as long.
-const tsdbShare = 16
+// realShare is one in how many seeds use the real raw store, which takes several times as long.
+const realShare = 16
 
 var expressions = []struct {
 	text   string
@@ -49,7 +49,7 @@ type scenario struct {
 }
 
 func newScenario(seed uint64, dir string) *scenario {
-	s := setup{seed: seed, shards: 1 + int(seed%2), servers: 2 + int(seed%5/4), rules: roster.DefaultRules(), tsdb: seed/2%tsdbShare == 0, dir: dir}
+	s := setup{seed: seed, shards: 1 + int(seed%2), servers: 2 + int(seed%5/4), rules: roster.DefaultRules(), realStore: seed/2%realShare == 0, dir: dir}
 	if seed%3 == 0 {
 		s.rules.Down, s.rules.Retire, s.rules.Late = time.Minute, 2*time.Minute, 3*time.Minute
 	}

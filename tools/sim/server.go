@@ -69,8 +69,8 @@ type held struct {
 func newServer(w *world, index int) *server {
 	s := &server{world: w, index: index, name: fmt.Sprint("server-", index), plan: w.plan, replicas: make([]*replica, w.shards)}
 	for i := range w.shards {
-		if w.tsdb && index == w.setup.servers-1 {
-			s.disks = append(s.disks, &tsdbDisk{dir: filepath.Join(w.dir, fmt.Sprint("shard-", i))})
+		if w.realStore && index == w.setup.servers-1 {
+			s.disks = append(s.disks, &realDisk{dir: filepath.Join(w.dir, fmt.Sprint("shard-", i))})
 		} else {
 			s.disks = append(s.disks, new(memoryDisk))
 		}

@@ -38,7 +38,7 @@ type setup struct {
 	seed            uint64
 	shards, servers int
 	rules           shard.Rules
-	tsdb            bool   // the last server keeps its samples in the real TSDB
+	realStore       bool   // the last server keeps its samples in the real raw store
 	dir             string // for that, and for spools
 }
 

@@ -1,4 +1,4 @@
-// Package shardtest gives the collector's tests a cluster of one real shard over a real TSDB.
+// Package shardtest gives the collector's tests a cluster of one real shard over a real raw store.
 // Only the log is left out: a request is applied as it arrives.
 package shardtest
 
@@ -15,12 +15,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"github.com/prometheus/prometheus/util/teststorage"
 
 	"vouch/internal/batch"
 	"vouch/internal/plan"
+	"vouch/internal/rawstore"
 	"vouch/internal/roster"
 	"vouch/internal/shard"
 )
@@ -44,7 +43,7 @@ type Cluster struct {
 	label string
 
 	mu       sync.Mutex // guards the rest
-	raw      *teststorage.TestStorage
+	raw      *rawstore.DB
 	shard    *shard.Shard
 	plan     *plan.Plan
 	fault    Fault
@@ -70,8 +69,12 @@ func New(t testing.TB, label string) *Cluster {
 func (c *Cluster) Wipe() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.raw = teststorage.New(c.t, func(o *tsdb.Options) { o.OutOfOrderTimeWindow = roster.DefaultRules().Late.Milliseconds() })
-	c.shard = shard.New(c.label, c.raw)
+	raw, _, err := rawstore.Open(rawstore.Config{Dir: c.t.TempDir(), ProducerLabel: c.label})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { raw.Close() })
+	c.raw, c.shard = raw, shard.New(c.label, raw)
 	c.apply(nil)
 	c.shard.SetPlan(c.plan)
 }

@@ -108,7 +108,7 @@ func (h *host) expectState(want roster.State) {
 	}
 }
 
-// expectAllSaved checks the samples in the TSDB against those that were scraped.
+// expectAllSaved checks the samples in the raw store against those that were scraped.
 func (h *host) expectAllSaved() {
 	h.Helper()
 	saved := h.cluster.Saved()

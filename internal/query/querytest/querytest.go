@@ -1,10 +1,11 @@
 // Package querytest runs the whole query path in one goroutine, on a simulated clock: real shards
-// over real TSDBs, a real plan and a real query engine. Only the log is left out: a Rig hands its
+// over real raw stores, a real plan and a real query engine. Only the log is left out: a Rig hands its
 // records to the shards itself.
 package querytest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -46,6 +47,7 @@ type Rig struct {
 	now        atomic.Int64
 	plan       atomic.Pointer[plan.Plan]
 	stores     []*rawstore.DB
+	dirs       []string // of the stores
 	collectors map[string]*collector
 
 	mu      sync.Mutex
@@ -58,8 +60,9 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	t.Helper()
 	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}, mirrors: map[int]*mirrortest.Mirror{}, seen: map[string]plan.Query{}}
 	logger := slog.New(slog.DiscardHandler)
-	for range shards {
-		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: Label})
+	for i := range shards {
+		r.dirs = append(r.dirs, t.TempDir())
+		db, _, err := rawstore.Open(rawstore.Config{Dir: r.dirs[i], ProducerLabel: Label})
 		r.must(err)
 		r.stores, r.Shards = append(r.stores, db), append(r.Shards, shard.New(Label, db))
 	}
@@ -80,7 +83,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	return r
 }
 
-// Close frees the TSDBs before the test ends.
+// Close frees the raw stores before the test ends.
 func (r *Rig) Close() {
 	for _, db := range r.stores {
 		r.must(db.Close())
@@ -229,6 +232,19 @@ func (r *Rig) Seen() []plan.Query {
 	defer r.mu.Unlock()
 	defer clear(r.seen)
 	return slices.SortedFunc(maps.Values(r.seen), plan.Query.Compare)
+}
+
+// Retain checkpoints the raw stores, and restarts with a limit on the age of their samples.
+func (r *Rig) Retain(retention time.Duration) {
+	for i, db := range r.stores {
+		mark, err := db.Mark()
+		r.must(err)
+		r.must(errors.Join(mark.Save(rawstore.State{}), db.Close()))
+		r.stores[i], _, err = rawstore.Open(rawstore.Config{Dir: r.dirs[i], ProducerLabel: Label, Retention: retention})
+		r.must(err)
+		r.must(r.stores[i].Compact(context.Background()))
+	}
+	r.Restart()
 }
 
 // Restart restores every shard from a checkpoint, and leaves its summaries to Backfill. No query may be running.

@@ -1,0 +1,66 @@
+package rawstore
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// alwaysKept is safe from the limit on size, since every step of the summaries reads it.
+	alwaysKept = 2 * hour
+	// notice is how long samples stay after the horizon has passed them, so that every server that
+	// answers for them hears of it first.
+	notice = 20 * time.Second
+)
+
+// Horizon is the time before which retention may have dropped samples, or math.MinInt64.
+func (db *DB) Horizon() int64 { return db.horizon.Load() }
+
+// newest is the time by which ages are measured. The caller holds the lock.
+func (db *DB) newest() int64 {
+	newest := int64(math.MinInt64 / 2)
+	for _, s := range db.segments {
+		newest = max(newest, s.Span.Last)
+	}
+	for _, h := range db.heads {
+		newest = max(newest, h.Span().Last)
+	}
+	return newest
+}
+
+func (s *stored) doomed() bool { return !s.goesAt.IsZero() }
+
+// expire drops the segments whose notice has run out. Their series leave the catalog at the next Mark.
+func (db *DB) expire(now time.Time) {
+	var dropped []*stored
+	db.mu.Lock()
+	db.doom(now.Add(notice))
+	db.segments = slices.DeleteFunc(db.segments, func(s *stored) bool {
+		goes := s.doomed() && !now.Before(s.goesAt)
+		if goes {
+			dropped, db.dropped = append(dropped, s), max(db.dropped, s.Span.Last+1)
+		}
+		return goes
+	})
+	db.mu.Unlock()
+	release(dropped)
+}
+
+// doom moves the horizon past the segments that are too old or too much. The caller holds the lock.
+func (db *DB) doom(goesAt time.Time) {
+	newest, excess := db.newest(), -db.cfg.RetentionBytes
+	for _, s := range db.segments {
+		if !s.doomed() {
+			excess += s.Size
+		}
+	}
+	for _, s := range db.segments {
+		old := db.cfg.Retention > 0 && s.Span.Last < newest-db.cfg.Retention.Milliseconds()
+		over := db.cfg.RetentionBytes > 0 && excess > 0 && s.Span.Last < newest-alwaysKept
+		if (old || over) && !s.doomed() {
+			db.horizon.Store(max(db.Horizon(), s.Span.Last+1))
+			s.goesAt, excess = goesAt, excess-s.Size
+		}
+	}
+}
