@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"vouch/internal/access"
@@ -25,6 +26,9 @@ func (a *API) batches(c *call) error {
 	verdicts, err := submitPermitted(c.r.Context(), b, encoded)
 	if err != nil {
 		return err
+	}
+	if layout := b.Log.Layout(); layout.Version > 0 {
+		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(layout.Turnover())}
 	}
 	c.send(http.StatusOK, binaryType, batch.AppendVerdicts(nil, verdicts))
 	a.metrics.batches.Observe(time.Since(began).Seconds())

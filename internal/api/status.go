@@ -30,9 +30,10 @@ const (
 // Status is the cluster as one server sees it: the data of /api/v1/status/cluster.
 type Status struct {
 	Settings
-	Copies  int            `json:"copies"` // of each acknowledged sample in the log
-	Self    string         `json:"self"`
-	Servers []ServerStatus `json:"servers"`
+	Copies   int            `json:"copies"` // of each acknowledged sample in the log
+	Self     string         `json:"self"`
+	Servers  []ServerStatus `json:"servers"`
+	Turnover int            `json:"-"` // no newer than Servers
 
 	Placement *Placement `json:"placement,omitempty"` // once Self has started
 
@@ -55,9 +56,10 @@ type ServerStatus struct {
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
-	Servers []string `json:"servers"`           // but for those that are joining or leaving
-	Holders [][]int  `json:"holders,omitempty"` // of each shard, as places in Servers, the one to write to first
-	State   State    `json:"state"`             // of the server that was asked, like the rest
+	Servers  []string `json:"servers"`           // but for those that are joining or leaving
+	Holders  [][]int  `json:"holders,omitempty"` // of each shard, as places in Servers, the one to write to first
+	Turnover int      `json:"turnover"`          // see batch.TurnoverHeader
+	State    State    `json:"state"`             // of the server that was asked, like the rest
 
 	Serving   bool `json:"serving"`   // collectors may move to it
 	Holding   int  `json:"holding"`   // shards that it keeps a copy of
@@ -76,7 +78,7 @@ func (a *API) status(c *call) error {
 
 func (a *API) describe() Directory {
 	status := a.Node.Status()
-	d, places := Directory{Settings: status.Settings}, map[string]int{}
+	d, places := Directory{Settings: status.Settings, Turnover: status.Turnover}, map[string]int{}
 	for _, s := range status.Servers {
 		if !s.Joining && !s.Leaving {
 			places[s.Name], d.Servers = len(d.Servers), append(d.Servers, s.URL)

@@ -30,6 +30,10 @@ func SplitRequest(body []byte) ([][]byte, error) {
 	return encoded, nil
 }
 
+// TurnoverHeader comes with verdicts once the cluster's servers have changed. It is a number that grows with
+// each change, so that a collector learns of new servers before the last one that it knows has gone.
+const TurnoverHeader = "Vouch-Turnover"
+
 // AppendVerdicts appends the encoding of a request's verdicts to dst.
 func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
 	dst = appendCount(append(dst, version), len(verdicts))

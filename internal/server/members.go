@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,8 +15,9 @@ import (
 
 // members is the cluster's servers: at first those of --members, and then those of the log's layout.
 type members struct {
-	cfg     Config
-	changed chan struct{} // has room for one
+	cfg      Config
+	changed  chan struct{} // has room for one
+	turnover atomic.Int64  // of list
 
 	mu      sync.Mutex // guards the rest, whose slices are replaced and never modified
 	list    []layout.Member
@@ -49,6 +51,7 @@ func (m *members) follow(in layout.Layout) {
 		}
 	}
 	m.list, m.peers, m.removed = in.Members, peers, in.HasRemoved(m.cfg.Name)
+	m.turnover.Store(int64(in.Turnover()))
 	select {
 	case m.changed <- struct{}{}:
 	default:
@@ -81,6 +84,14 @@ func (m *members) peer(name string) *peer {
 		}
 	}
 	return nil
+}
+
+// answering ends when a member next fails a probe.
+func (m *members) answering(name string) context.Context {
+	if p := m.peer(name); p != nil {
+		return p.seen.Load().alive
+	}
+	return context.Background()
 }
 
 // urls gives each member's base URL by name, this server's included.

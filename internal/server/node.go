@@ -69,8 +69,9 @@ func (s *server) peerIn(state api.State) (picked api.Peer, ok bool) {
 
 // Status implements api.Node.
 func (s *server) Status() api.Status {
+	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := api.Status{Settings: s.cfg.Settings, Copies: min(layout.Copies, len(members)), Self: s.cfg.Name}
+	status := api.Status{Turnover: turnover, Settings: s.cfg.Settings, Copies: min(layout.Copies, len(members)), Self: s.cfg.Name}
 	for _, m := range members {
 		status.Servers = append(status.Servers, api.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: s.stateOf(m.Name), Joining: m.Joining, Leaving: m.Leaving,

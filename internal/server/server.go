@@ -139,7 +139,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, b.Log.Close()) }()
 
 	b.Store, err = store.Open(ctx, store.Config{
-		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, Peers: s.members.urls, Client: cfg.Port.Credentials.Client(),
+		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
+		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, BarrierReads: cfg.BarrierReads, Logger: s.log,
 	})

@@ -46,6 +46,11 @@ func (r *relay) send(ctx context.Context, name string, group []int) bool {
 	for _, i := range group {
 		request = batch.AppendRequest(request, r.encoded[i:i+1])
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.cfg.Answering != nil { // A store may be heard in the log, and yet be out of our reach.
+		defer context.AfterFunc(r.cfg.Answering(name), cancel)()
+	}
 	reply, err := r.exchange(ctx, name, http.MethodPost, "batches", request)
 	if err != nil {
 		return false

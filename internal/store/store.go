@@ -48,8 +48,10 @@ type Config struct {
 	Rules         shard.Rules
 	Budget        shard.Budget // of the plan, in each shard; zero for the default
 
-	Peers  func() map[string]string // each store's base URL by name, this node's included
-	Client *http.Client             // for fetching from peers; nil for the default
+	Peers func() map[string]string // each store's base URL by name, this node's included
+	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
+	Answering func(name string) context.Context
+	Client    *http.Client // for fetching from peers; nil for the default
 
 	Retention       time.Duration // zero keeps samples of any age
 	RetentionBytes  int64         // for all shards together; zero sets no limit

@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"vouch/internal/batch"
 )
 
 const (
 	// A request also goes to the next server once its own has said nothing to anyone for silentAfter.
 	// One that answers others is only busy, and a copy would add to the load, so it gets until stuckAfter.
-	// So does the second server: when two are slow, most likely all are.
+	// The second server may be silent for twice as long: when two are slow, most likely all are.
 	silentAfter = time.Second
 	stuckAfter  = 5 * time.Second
 	// maxTries is how many servers one request may burden, and one fewer while none has been answering.
@@ -77,7 +79,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 	for tryNext(); running > 0; {
 		select {
 		case <-hedge.C:
-			if running == 1 && latest.silence() >= req.patience || time.Since(started) >= stuckAfter {
+			if waited := time.Since(started); min(waited, latest.silence()) >= time.Duration(running)*req.patience || waited >= stuckAfter {
 				tryNext()
 			}
 		case a := <-finished:
@@ -134,5 +136,6 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 		return nil, fmt.Errorf("%s: %.200s", resp.Status, bytes.TrimSpace(reply))
 	}
 	s.heard()
+	u.hearTurnover(resp.Header.Get(batch.TurnoverHeader))
 	return reply, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -167,7 +168,7 @@ func (u *Uplink) discover(ctx context.Context) {
 			u.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
 		}
 		if u.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
-			pause.For(ctx, Jitter(refreshEvery))
+			u.awaitRefresh(ctx)
 			continue
 		}
 		if !backoff.Failing() && ctx.Err() == nil {
@@ -177,11 +178,34 @@ func (u *Uplink) discover(ctx context.Context) {
 	}
 }
 
+// awaitRefresh returns early if the servers have changed. Collectors hear of that with their verdicts, and so not all at once.
+func (u *Uplink) awaitRefresh(ctx context.Context) {
+	pause.For(ctx, Jitter(time.Second))
+	select {
+	case <-u.outdated:
+	case <-time.After(Jitter(refreshEvery)):
+	case <-ctx.Done():
+	}
+}
+
+func (u *Uplink) hearTurnover(header string) {
+	if header == "" {
+		return
+	}
+	if turnover, _ := strconv.ParseInt(header, 10, 64); turnover > u.turnover.Load() {
+		select {
+		case u.outdated <- struct{}{}:
+		default:
+		}
+	}
+}
+
 func (u *Uplink) learn(reply []byte) error {
 	var cluster struct {
 		ProducerLabel string   `json:"producer_label"`
 		Servers       []string `json:"servers"`
 		Holders       [][]int  `json:"holders"`
+		Turnover      int64    `json:"turnover"`
 		Serving       bool     `json:"serving"`
 		Producers     int64    `json:"producers"`
 	}
@@ -200,6 +224,7 @@ func (u *Uplink) learn(reply []byte) error {
 		}
 	}
 	u.servers.learn(cluster.Servers, holders)
+	u.turnover.Store(cluster.Turnover)
 	if u.ProducerLabel() == "" {
 		u.label.name = cluster.ProducerLabel
 		close(u.label.known)

@@ -35,6 +35,9 @@ type Uplink struct {
 	servers *servers
 	label   *label
 
+	turnover atomic.Int64  // of the cluster, when it listed its servers
+	outdated chan struct{} // it has grown since
+
 	counters counters
 	crowd    atomic.Int64
 	failing  atomic.Bool // the last exchange found no server that answered
@@ -66,7 +69,7 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	}
 	return &Uplink{
 		client: client, logger: logger, servers: newServers(seeds), label: &label{known: make(chan struct{})},
-		usual: newLane(usualLimits), bulk: newLane(bulkLimits), stopped: make(chan struct{}), started: time.Now(),
+		usual: newLane(usualLimits), bulk: newLane(bulkLimits), outdated: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(),
 	}, nil
 }
 

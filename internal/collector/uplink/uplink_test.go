@@ -26,6 +26,7 @@ type network struct {
 	mu         sync.Mutex
 	conditions map[string]condition
 	requests   []string // the host that each request with batches went to
+	joined     []string // URLs, besides those of a, b and c
 }
 
 const largeRequest = 20 << 10
@@ -61,7 +62,7 @@ func (n *network) take() (hosts []string) {
 
 func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	n.mu.Lock()
-	c := n.conditions[req.URL.Host]
+	c, servers := n.conditions[req.URL.Host], append([]string{"http://a", "http://b", "http://c"}, n.joined...)
 	if req.Method == http.MethodPost {
 		n.requests = append(n.requests, req.URL.Host)
 	}
@@ -77,7 +78,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	case c.status != 0:
 		w.WriteHeader(c.status)
 	case req.Method == http.MethodGet:
-		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": true, "servers": []string{"http://a", "http://b", "http://c"}})
+		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": true, "servers": servers, "turnover": len(servers)})
 	default:
 		body, _ := io.ReadAll(req.Body)
 		encoded, err := batch.SplitRequest(body)
@@ -92,6 +93,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 			}
 			verdicts = append(verdicts, batch.Verdict{Outcome: max(c.outcome, batch.Saved), Seq: b.Seq})
 		}
+		w.Header().Set(batch.TurnoverHeader, fmt.Sprint(len(servers)))
 		_, _ = w.Write(batch.AppendVerdicts(nil, verdicts))
 	}
 	return w.Result(), nil
@@ -201,6 +203,31 @@ func TestTheUplinkReturnsToItsOwnServer(t *testing.T) {
 		n.set(condition{}, own)
 		if host := settled(); host != own {
 			t.Errorf("it stays with %s, and not %s", host, own)
+		}
+	})
+}
+
+func TestANewServerIsKnownBeforeTheOldOnesHaveGone(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		n.mu.Lock()
+		n.joined = []string{"http://d"}
+		n.mu.Unlock()
+		mustSave(t, u, 1)
+		time.Sleep(3 * time.Second)
+		n.set(unready, "a", "b", "c")
+		_, _ = u.Send(t.Context(), [][]byte{numbered(2)}) // It tries only three.
+		mustSave(t, u, 2)
+	})
+}
+
+// A host's batch may come five seconds after its seal, and the host is absent after ten.
+func TestTwoFrozenServersMakeNobodyOverdue(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		for _, s := range u.servers.fromPreferred()[:2] {
+			n.set(paused, s.url[len("http://"):])
+		}
+		if took := mustSave(t, u, 1); took >= 5*time.Second {
+			t.Errorf("the batch took %s", took)
 		}
 	})
 }

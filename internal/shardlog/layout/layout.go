@@ -67,6 +67,19 @@ func First(members []Member, streams, light []string) Layout {
 
 func byName(a, b Member) int { return strings.Compare(a.Name, b.Name) }
 
+// Turnover grows whenever a member has joined or begins to leave, and not as copies move.
+func (l Layout) Turnover() int {
+	n := 2 * len(l.Removed)
+	for _, m := range l.Members {
+		if m.Leaving {
+			n += 2
+		} else if !m.Joining {
+			n++
+		}
+	}
+	return n
+}
+
 // Clone returns a copy that shares nothing.
 func (l Layout) Clone() Layout {
 	l.Members, l.Streams, l.Removed = slices.Clone(l.Members), slices.Clone(l.Streams), slices.Clone(l.Removed)
