@@ -14,7 +14,7 @@ var ofChanges = []scenario{
 	{name: "replace", about: "one of five is gone for good, is removed, and a new one joins", script: replace, servers: 5, shards: 10, demands: oneOfManyLost},
 	{name: "replace-kill", about: "likewise, but in mid-move another is killed, and then the new one", script: replaceKill, servers: 5, shards: 10, demands: healthyFleet},
 	{name: "rolling", about: "six are restarted, each as soon as status says that it is safe", script: rolling(false), servers: 6, shards: 12, demands: oneOfManyLost},
-	{name: "rolling-kill", about: "likewise while a sixth joins, and each is killed as it catches up", script: joining(rolling(true)), servers: 5, shards: 12, demands: oneOfManyLost},
+	{name: "rolling-kill", about: "likewise after a sixth has joined, and each is killed as it catches up", script: joining(rolling(true)), servers: 5, shards: 12, demands: oneOfManyLost},
 }
 
 // operate runs a command against each running server in turn until it succeeds.
@@ -30,7 +30,7 @@ func (s *stage) settle() { s.operate("status", "--wait", "30s") }
 // midMove waits until a shard is being moved.
 func (s *stage) midMove() {
 	s.await("a shard is moving", func() bool {
-		return slices.ContainsFunc(s.Servers, func(p *rig.Process) bool { return p.Running() && len(s.placement(p).Moves) > 0 })
+		return slices.ContainsFunc(s.Servers, func(p *rig.Process) bool { return p.Running() && len(s.status(p).Placement.Moves) > 0 })
 	})
 }
 
@@ -38,7 +38,7 @@ func (s *stage) midMove() {
 func (s *stage) join() *rig.Process {
 	p := s.AddJoiner()
 	s.Start(p)
-	s.await(p.Name+" is a member", func() bool { return len(s.placement(p).Servers) > 0 })
+	s.await(p.Name+" is a member", func() bool { return len(s.status(p).Placement.Servers) > 0 })
 	s.load.Enlist(p.URL)
 	return p
 }

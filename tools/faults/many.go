@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -30,29 +29,15 @@ var ofMany = []scenario{
 	{name: "many-alerts", about: "many-pause, with alerts pending and firing", script: withAlerts(pause), servers: 5, shards: 10, demands: oneOfManyLost},
 }
 
-// A placement is what a server says of where the shards are.
-type placement struct {
-	Servers []struct {
-		Name    string
-		Streams []string
-	}
-	Moves []json.RawMessage
-}
-
-func (s *stage) placement(asked *rig.Process) placement {
-	var status struct{ Data struct{ Placement placement } }
-	_ = json.Unmarshal([]byte(s.load.Get(s.ctx, asked.URL+"/api/v1/status/cluster").Body), &status) // Then it is empty.
-	return status.Data.Placement
-}
-
-// holding returns the founding servers whose streams are as wanted. With too few, the scenario tests nothing.
+// holding returns the servers whose streams are as wanted. With too few, the scenario tests nothing.
 func (s *stage) holding(atLeast int, wanted func(streams []string) bool) (servers []*rig.Process) {
-	for _, placed := range s.placement(s.Servers[0]).Servers {
-		if wanted(placed.Streams) {
-			servers = append(servers, s.Servers[slices.IndexFunc(s.Servers, func(p *rig.Process) bool { return p.Name == placed.Name })])
+	placement := s.status(s.Servers[0]).Placement
+	for _, server := range s.Servers {
+		if wanted(placement.streamsOf(server.Name)) {
+			servers = append(servers, server)
 		}
 	}
-	if len(servers) < atLeast {
+	if len(servers) < atLeast || len(placement.Servers) == 0 {
 		s.err = errors.Join(s.err, errors.New("the shards are not placed as the scenario needs"))
 		return s.Servers[:atLeast]
 	}
@@ -104,7 +89,7 @@ func cutFrom(traffic rig.Traffic) func(*stage) {
 func manyTwo(s *stage) {
 	first := s.holding(3, has("shard-0"))
 	var theirs []string
-	for _, placed := range s.placement(s.Servers[0]).Servers {
+	for _, placed := range s.status(s.Servers[0]).Placement.Servers {
 		if has("shard-0")(placed.Streams) {
 			theirs = append(theirs, placed.Streams...)
 		}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -103,18 +102,17 @@ func (s *stage) trim() {
 		s.revive(i)
 		s.wait(3)
 	}
-	s.await("the log is trimmed", func() bool {
-		type stream struct {
-			Name  string
-			First uint64
-		}
-		var status struct {
-			Data struct{ Log struct{ Streams []stream } }
-		}
-		err := json.Unmarshal([]byte(s.load.Get(s.ctx, s.servers[0]+"/api/v1/status/cluster").Body), &status)
-		streams := status.Data.Log.Streams
-		return err == nil && len(streams) > 0 &&
-			!slices.ContainsFunc(streams, func(s stream) bool { return strings.HasPrefix(s.Name, "shard-") && s.First <= 1 })
+	for _, server := range s.Servers {
+		s.await(server.Name+" has its log trimmed", func() bool { return s.trimmed(server) })
+	}
+}
+
+// trimmed reports whether each shard's log that a server holds has lost its start.
+func (s *stage) trimmed(server *rig.Process) bool {
+	status := s.status(server)
+	held := status.Placement.streamsOf(server.Name)
+	return len(held) > 0 && len(status.Log.Streams) > 0 && !slices.ContainsFunc(status.Log.Streams, func(s stream) bool {
+		return strings.HasPrefix(s.Name, "shard-") && slices.Contains(held, s.Name) && s.First <= 1
 	})
 }
 

@@ -73,7 +73,7 @@ func buildPatched(ctx context.Context, dir, patch string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	if err := command(ctx, ".", "cp", "-r", "go.mod", "go.sum", "cmd", "internal", "examples", patch, dir); err != nil {
+	if err := command(ctx, ".", "cp", "-r", "go.mod", "go.sum", "cmd", "internal", "docs", "examples", patch, dir); err != nil {
 		return err
 	}
 	if err := command(ctx, dir, "patch", "-p1", "-i", filepath.Base(patch)); err != nil {
