@@ -32,6 +32,9 @@ type Catalog struct {
 	shapes    []labels.Labels
 	series    int
 
+	indexing sync.Mutex // guards indexes among those who hold mu for reading
+	indexes  map[string]*index
+
 	byLabels map[labels.Labels]shape
 	bundles  map[bundle.ID]*members
 	newest   bundle.ID
@@ -145,7 +148,7 @@ func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
 	if p == nil {
 		p = &producer{ID: l.Get(c.label)}
 		l.Range(func(label labels.Label) { p.Common = append(p.Common, label) })
-		c.producers, c.byID[p.ID] = append(c.producers, p), p
+		c.producers, c.byID[p.ID], c.indexes = append(c.producers, p), p, nil
 	}
 	rest, shared := c.without(l, p.Common)
 	if shared < len(p.Common) {
@@ -178,7 +181,7 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 	for _, e := range p.byShape {
 		c.bundles[e.bundle].Shapes[e.slot] = c.intern(join(&c.builder, c.shapes[e.shape], moved))
 	}
-	p.Common = kept
+	p.Common, c.indexes = kept, nil
 	p.index()
 }
 

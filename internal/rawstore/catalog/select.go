@@ -83,20 +83,6 @@ func (c *Catalog) match(ctx context.Context, span bundle.Span, matchers []*label
 	return nil
 }
 
-func (c *Catalog) candidates(matchers []*labels.Matcher) []*producer {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	for _, m := range matchers {
-		if m.Name == c.label && m.Type == labels.MatchEqual {
-			if p := c.byID[m.Value]; p != nil {
-				return []*producer{p}
-			}
-			return nil
-		}
-	}
-	return c.producers
-}
-
 // A selection goes from one producer to the next.
 type selection struct {
 	span     bundle.Span
