@@ -23,6 +23,10 @@ func (a *API) batches(c *call) error {
 	if err != nil {
 		return badRequest("cannot read the batches: %v", err)
 	}
+	// A gateway that has turned senders away says so. One host may not keep the others from being declared absent.
+	if c.r.URL.RawQuery == "deaf" && access.GrantOf(c.r.Context()).Has(access.Write) {
+		b.Store.TurnedAway()
+	}
 	verdicts, err := submitPermitted(c.r.Context(), b, encoded)
 	if err != nil {
 		return err

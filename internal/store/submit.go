@@ -80,6 +80,13 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 	return r.verdicts, nil
 }
 
+// TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
+func (s *Store) TurnedAway() {
+	for _, t := range s.seats {
+		t.replica.writer.deafen()
+	}
+}
+
 // Producers is about how many have lately submitted batches to this server.
 func (s *Store) Producers() (n int) {
 	for _, t := range s.seats {

@@ -141,6 +141,12 @@ func (w *writer) queuedBytes() int {
 	return w.lineup.queue.Bytes()
 }
 
+func (w *writer) deafen() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lineup.turnedAway = now()
+}
+
 func (w *writer) producers() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()

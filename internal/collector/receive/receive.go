@@ -33,6 +33,7 @@ const (
 type Cluster interface {
 	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
 	ProducerLabel() string
+	TurnedAway()
 }
 
 // A protocol is one way of pushing.
@@ -105,6 +106,9 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		body, err := readBody(w, req, &held)
 		if err == nil {
 			saved, err = r.forward(req.Context(), proto, body, &held)
+		}
+		if errors.Is(err, errBusy) {
+			r.cluster.TurnedAway()
 		}
 		if proto.report != nil {
 			proto.report(w.Header(), saved)

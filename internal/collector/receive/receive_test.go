@@ -188,6 +188,8 @@ func TestAPushTooLargeForOneBatchIsSplit(t *testing.T) {
 // clusterFunc is for the replies that a shard never gives.
 type clusterFunc func(encoded [][]byte) ([]batch.Verdict, error)
 
+func (clusterFunc) TurnedAway() {}
+
 func (clusterFunc) ProducerLabel() string { return "instance" }
 
 func (f clusterFunc) Send(_ context.Context, encoded [][]byte) ([]batch.Verdict, error) {

@@ -108,6 +108,9 @@ func (c *Cluster) Declare(exprs ...string) {
 // ProducerLabel is as for uplink.Uplink.
 func (c *Cluster) ProducerLabel() string { return c.label }
 
+// TurnedAway is as for uplink.Uplink. This cluster is never deaf.
+func (c *Cluster) TurnedAway() {}
+
 // Crowd is as for uplink.Uplink.
 func (c *Cluster) Crowd() int { return 0 }
 

@@ -84,7 +84,7 @@ func (l *lane) send(ctx context.Context, o *order, rank share.Rank, stopped <-ch
 			return o.verdicts, o.err
 		case <-tooLong.C:
 			if l.withdraw(o) {
-				return nil, ErrOverloaded
+				return nil, errNoRoom
 			}
 		case <-stopped:
 			l.withdraw(o)
@@ -100,7 +100,7 @@ func (l *lane) push(o *order, rank share.Rank) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue.Push(o, rank, o.bytes+orderOverhead)
-	l.queue.Shed(l.queueBytes, func(last *order) { last.finish(nil, ErrOverloaded) })
+	l.queue.Shed(l.queueBytes, func(last *order) { last.finish(nil, errNoRoom) })
 	if l.queue.Len() == 1 || l.full() {
 		select {
 		case l.wake <- struct{}{}:

@@ -26,6 +26,8 @@ const crowdedFor = 3 * time.Second
 // ErrOverloaded means that the cluster asked for less traffic.
 var ErrOverloaded = errors.New("the cluster is overloaded; send again later")
 
+var errNoRoom = fmt.Errorf("too much is waiting to be sent: %w", ErrOverloaded)
+
 var errStopped = errors.New("the collector is shutting down; send to another")
 
 // An Uplink sends batches for as long as Run runs. It is safe for concurrent use.
@@ -48,7 +50,8 @@ type Uplink struct {
 
 	mu           sync.Mutex // guards the rest
 	meter        share.Meter
-	crowdedUntil time.Duration
+	crowdedUntil time.Duration // batches have lately had to be sent again
+	deafUntil    time.Duration // this collector has itself lately turned senders away
 }
 
 // New returns an uplink to the cluster that the given servers belong to. The client may be nil;
@@ -88,6 +91,9 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 			lane = u.bulk
 		}
 		got, err := lane.send(ctx, o, rank, u.stopped)
+		if errors.Is(err, errNoRoom) {
+			u.TurnedAway()
+		}
 		u.counters.count(len(o.encoded), got, err)
 		if u.refund(o.encoded, got, err); err != nil {
 			return nil, err
@@ -124,6 +130,23 @@ func (u *Uplink) refund(encoded [][]byte, verdicts []batch.Verdict, err error) {
 	}
 }
 
+// TurnedAway has the next requests tell the cluster that a sender was refused here. It cannot know
+// otherwise, and would hold the silence against that sender's producers.
+func (u *Uplink) TurnedAway() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.deafUntil = time.Since(u.started) + crowdedFor
+}
+
+func (u *Uplink) batchesPath() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Since(u.started) < u.deafUntil {
+		return "/internal/v1/batches?deaf"
+	}
+	return "/internal/v1/batches"
+}
+
 // Run sends what is queued, and keeps up with the cluster's servers, until ctx ends.
 func (u *Uplink) Run(ctx context.Context) {
 	var wg sync.WaitGroup
@@ -139,7 +162,7 @@ func (u *Uplink) Run(ctx context.Context) {
 var errUndecided = errors.New("some batches got no verdict in time")
 
 func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, patience time.Duration) (verdicts []batch.Verdict, err error) {
-	err = u.exchange(ctx, u.servers.fromPreferred(), request{"/internal/v1/batches", body, patience}, func(reply []byte) error {
+	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(), body, patience}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err

@@ -27,6 +27,7 @@ type network struct {
 	conditions map[string]condition
 	requests   []string // the host that each request with batches went to
 	joined     []string // URLs, besides those of a, b and c
+	deaf       bool     // one of them said that senders had been turned away
 }
 
 const largeRequest = 20 << 10
@@ -64,7 +65,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	n.mu.Lock()
 	c, servers := n.conditions[req.URL.Host], append([]string{"http://a", "http://b", "http://c"}, n.joined...)
 	if req.Method == http.MethodPost {
-		n.requests = append(n.requests, req.URL.Host)
+		n.requests, n.deaf = append(n.requests, req.URL.Host), n.deaf || req.URL.Query().Has("deaf")
 	}
 	n.mu.Unlock()
 	if c.largeDelay > 0 && req.ContentLength > largeRequest {
@@ -309,6 +310,9 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 		wg.Wait()
 		if hosts := slices.Compact(n.take()); refused.Load() < 500 || len(hosts) != 1 {
 			t.Errorf("%d were turned away, and requests went to %v", refused.Load(), hosts)
+		}
+		if !n.deaf {
+			t.Error("the cluster was not told, and would declare them absent")
 		}
 	})
 }
