@@ -57,5 +57,6 @@ func TestLiveRulesPageWhileOthersCatchUpTenHours(t *testing.T) {
 	if harness.Must(t, err); len(fired.Data.Series) != 1 || fired.Data.Series[0].Values[0].Value != rules {
 		t.Errorf("each rule should have fired at the one step of the spike: %v", fired.Data.Series)
 	}
+	w.await(t, "firing Slow") // The rest can be over before its `for` is.
 	w.checkBeats(from, to, steady)
 }

@@ -41,6 +41,7 @@ func TestTheWebhookHearsEveryBeatOnceWhileServersComeAndGo(t *testing.T) {
 	w.join("replacement")
 	w.leave("remove", "server-1")
 	w.wait(4 * time.Second)
+	w.await(t, "firing Slow") // The rest can be over before its `for` is.
 	w.checkBeats(from, time.Now(), steady)
 
 	up, err := w.Ask(2, "vouch_server_up")
