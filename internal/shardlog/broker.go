@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -101,6 +102,23 @@ func (b *broker) options(members []Member) (*server.Options, error) {
 		opts.Routes = append(opts.Routes, &url.URL{Scheme: "nats-route", Host: b.cfg.addrOf(m)})
 	}
 	return opts, nil
+}
+
+// dialOnly ends the attempts to reach members that were removed: another cluster
+// may come to have their addresses. ReloadOptions would set up the accounts anew as well.
+func (b *broker) dialOnly(members []Member) {
+	s := b.running.Load()
+	if s == nil {
+		return
+	}
+	stale := func(route *url.URL) bool {
+		return !slices.ContainsFunc(members, func(m Member) bool { return b.cfg.addrOf(m) == route.Host })
+	}
+	if opts := serverOptions(s); slices.ContainsFunc(opts.Routes, stale) {
+		next := *opts
+		next.Routes = slices.DeleteFunc(slices.Clone(opts.Routes), stale)
+		setServerOptions(s, &next)
+	}
 }
 
 func (b *broker) connect() (*nats.Conn, error) {

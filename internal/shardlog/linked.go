@@ -45,6 +45,12 @@ func streamRaftNode(stream unsafe.Pointer) server.RaftNode
 //go:linkname peerID github.com/nats-io/nats-server/v2/server.getHash
 func peerID(name string) string
 
+//go:linkname serverOptions github.com/nats-io/nats-server/v2/server.(*Server).getOpts
+func serverOptions(s *server.Server) *server.Options
+
+//go:linkname setServerOptions github.com/nats-io/nats-server/v2/server.(*Server).setOpts
+func setServerOptions(s *server.Server, opts *server.Options)
+
 //go:linkname serverJetStream github.com/nats-io/nats-server/v2/server.(*Server).getJetStream
 func serverJetStream(s *server.Server) (js unsafe.Pointer)
 

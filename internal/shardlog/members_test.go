@@ -1,11 +1,13 @@
 package shardlog
 
 import (
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"vouch/internal/shardlog/layout"
 )
@@ -64,6 +66,8 @@ var changes = map[string]struct {
 		}
 		d := cl.join(m[0], "d")
 		cl.leave(m[0], m[1])
+		cl.awaitSettled(m[0], m[2], d)
+		expectNoCalls(cl.t, m[1].cfg.self().Addr)
 		return []*process{m[0], m[2], d}
 	}},
 	"the destination of a move is lost for good": {3, func(cl *cluster, m []*process) []*process {
@@ -132,6 +136,18 @@ var changes = map[string]struct {
 		start(m[3], m[4])
 		return m
 	}},
+}
+
+// expectNoCalls fails if the cluster still dials a removed member, whose address another cluster may come to use.
+func expectNoCalls(t testing.TB, addr string) {
+	time.Sleep(3 * tickInterval)
+	ln, err := net.Listen("tcp", addr)
+	must(t, err)
+	time.AfterFunc(3*time.Second, func() { ln.Close() }) // NATS dials once a second.
+	if conn, err := ln.Accept(); err == nil {
+		conn.Close()
+		t.Error("a removed member's address is still being dialled")
+	}
 }
 
 // enrol makes a new member known to the cluster. It takes load once it is started.

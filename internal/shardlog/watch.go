@@ -30,6 +30,7 @@ func (l *Log) watch() {
 	for l.pause(l.life, tickInterval) == nil {
 		running := l.broker.running.Load()
 		snapshotted = snapshotted || snapshotMetadata(running, len(l.streams))
+		l.broker.dialOnly(l.Members())
 		groups := raftGroups(running)
 		holedFor = streak(holedFor, l.hasHole(running))
 		haltedFor = streak(haltedFor, l.isHalted(running, len(groups)))
