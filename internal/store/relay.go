@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"vouch/internal/batch"
 )
@@ -51,7 +52,11 @@ func (r *relay) send(ctx context.Context, name string, group []int) bool {
 	if r.cfg.Answering != nil { // A store may be heard in the log, and yet be out of our reach.
 		defer context.AfterFunc(r.cfg.Answering(name), cancel)()
 	}
-	reply, err := r.exchange(ctx, name, http.MethodPost, "batches", request)
+	path := "batches"
+	if now() < time.Duration(r.deafUntil.Load()) {
+		path += "/deaf"
+	}
+	reply, err := r.exchange(ctx, name, http.MethodPost, path, request)
 	if err != nil {
 		return false
 	}

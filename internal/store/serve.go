@@ -40,6 +40,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/slices", s.ofShard(serveSlices))
 	mux.HandleFunc("POST "+PathPrefix+"excerpts", exchanges(s.serveExcerpts))
 	mux.HandleFunc("POST "+PathPrefix+"batches", exchanges(s.serveBatches))
+	mux.HandleFunc("POST "+PathPrefix+"batches/deaf", exchanges(s.serveDeafBatches))
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {
 		if core := s.copyAt(ctx, shard.Place{Shard: index, Position: position}, rawWait); core != nil {
 			return core, nil
@@ -115,6 +116,12 @@ func (s *Store) serveBatches(ctx context.Context, request []byte) ([]byte, error
 	}
 	verdicts, err := s.submit(ctx, encoded, false)
 	return batch.AppendVerdicts(nil, verdicts), err
+}
+
+// serveDeafBatches takes batches from a store whose gateways are turning senders away.
+func (s *Store) serveDeafBatches(ctx context.Context, request []byte) ([]byte, error) {
+	s.deafen()
+	return s.serveBatches(ctx, request)
 }
 
 func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {

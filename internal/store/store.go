@@ -81,6 +81,7 @@ type Store struct {
 
 	plan      atomic.Pointer[plan.Plan]
 	bulkTurns chan struct{} // held while a record with bulk is applied
+	deafUntil atomic.Int64  // one of our gateways has lately turned senders away
 
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a seat changes hands
 	readersMu sync.Mutex                     // orders those replacements

@@ -82,6 +82,11 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 
 // TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
 func (s *Store) TurnedAway() {
+	s.deafUntil.Store(int64(now() + deafFor))
+	s.deafen()
+}
+
+func (s *Store) deafen() {
 	for _, t := range s.seats {
 		t.replica.writer.deafen()
 	}
