@@ -25,4 +25,4 @@ we wrote by hand the worst input that fits each cap, and measured all that decod
   given back before the reply is written, or a slow reader could hold it.
 
 The worst that is left is 336 MiB allocated for one push (4 million empty samples), and a gateway decodes up to 8 at once. A server
-reads bodies of up to 64 MiB, and nothing limits how many it holds at once.
+reads bodies of up to 64 MiB, and nothing limits how many it holds at once. Both were bounded later: see [fairness.md](fairness.md).

@@ -54,3 +54,9 @@ servers, so about every two minutes each goes back to its own, chosen at random.
 A 400 says that the rest is saved, so it is given only when every batch has a verdict. Any doubt is a 503, even if the push
 also had a bad series. OTLP deltas are refused: adding them up needs state, and then it would matter which gateway got a
 push, and how often. Exemplars are dropped, and remote write 2.0's header says so.
+
+## Where the rest of the process goes
+
+At the yardstick's 833 pushes a second, a quarter of a gateway's profile was decoding, a fifth Go's scheduler waking and parking threads, and
+most of the rest `net/http` and its system calls. Reading the usual label without a general walk, and reusing the decoder that was used last, took the
+benchmark's first row from 71 to 43 µs, and the process from 0.38 to 0.32 cores. Each is one run, on a machine with a load average of 50 to 70.
