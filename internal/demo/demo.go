@@ -4,11 +4,13 @@
 package demo
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"embed"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,6 +24,9 @@ import (
 	"vouch/internal/cluster"
 	"vouch/internal/web"
 )
+
+// maxBody is far more than the page ever sends.
+const maxBody = 4 << 20
 
 //go:embed ui
 var overlay embed.FS
@@ -113,11 +118,22 @@ func proxy(m cluster.Manifest, credentials *access.Credentials) http.Handler {
 		transport.TLSClientConfig = &tls.Config{RootCAs: credentials.WithMembers().RootCAs}
 	}
 	first, _ := url.Parse(m.Query[0]) // The cluster has just answered there.
-	return &httputil.ReverseProxy{
+	forward := &httputil.ReverseProxy{
 		Transport: transport,
+		ErrorLog:  slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug), // The page says so, and `up` reports a death.
 		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(first) },
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			refuse(w, r, http.StatusBadGateway, fmt.Errorf("cannot reach a server (%w); cluster.json says how to start one again", err))
 		},
 	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// net/http closes a body once the reply starts. If the transport is still reading it, the reply is cut short.
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+		if err != nil {
+			refuse(w, r, http.StatusBadRequest, fmt.Errorf("cannot read the request (%w); send it to a server's own port", err))
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		forward.ServeHTTP(w, r)
+	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // The grid is finer and shorter than the Grafana dashboard's, for someone who has only minutes.
-const step, span = 5 * time.Second, 15 * time.Minute
+const step, span = 5 * time.Second, 5 * time.Minute
 
 // rateInterval is four scrapes, as Grafana would have it.
 const rateInterval = "20s"

@@ -51,6 +51,8 @@ func TestBreakingTheDemo(t *testing.T) {
 	b.click("button", "Verify")
 	b.expect(".verification", "Verified", "no difference")
 	b.screenshot("query-withheld")
+	b.click("button", "Table")
+	b.expect("tbody tr:first-child", "saltmarsh", "withheld")
 
 	b.click("nav a", "Tallowmere")
 	b.press(`[aria-label="Reconnect saltmarsh"]`)
@@ -73,6 +75,7 @@ func TestBreakingTheDemo(t *testing.T) {
 	b.screenshot("cluster-degraded")
 	c.Kill("server-1")
 	b.expect(".headline", "2 of 2 shards cannot be read")
+	b.expect("main", "nobody unknown")
 	b.screenshot("cluster-down")
 }
 

@@ -53,9 +53,9 @@ func TestPagesOfOneServer(t *testing.T) {
 
 	b.click("nav a", "Plan")
 	harness.Eventually(t, func() error {
-		_, err := c.Ask(0, "parcels * on (depot) group_left count_values by (depot) (\"n\", sum by (depot) (parcels @ 1))")
+		_, err := c.Ask(0, "sum(parcels @ 1)")
 		harness.Must(t, err)
-		return b.shows("main", "count_values", "Summaries cannot answer this query")
+		return b.shows("main", "sum(parcels @ 1)", "Summaries cannot answer this query")
 	})
 	b.screenshot("plan")
 
@@ -154,6 +154,9 @@ func failures(b tab, ask func(expr, more string)) {
 	ask("no_such_metric", "")
 	b.expect(".result", "No series match")
 	b.screenshot("query-nothing")
+	ask("sum(parcels offset -1m)", "")
+	b.expect(".result .notice", "reads past the watermark")
+	b.expect(".certificate", "See the warning")
 	ask("sum(parcels", "")
 	b.expect(".result", "cannot be run", "unclosed left parenthesis")
 	b.screenshot("query-error")

@@ -11,6 +11,9 @@ export function grid(end, range, step = steps.find(step => range / step <= mostP
   return { start: last - Math.ceil(range / step) * step, end: last, step };
 }
 
+const truncation = 'results truncated due to limit';
+const repeatsCertificate = /^Vouch: (answered from|\d+ (producer|group)s? (is|are) (absent|withheld))/; // for clients that cannot read it
+
 // ask sends the API's parameters: a range query if they have a step. Each series of the answer has
 // a Map of points, from a time to the value as the server wrote it, or to a histogram.
 export async function ask(params, signal) {
@@ -21,9 +24,8 @@ export async function ask(params, signal) {
     name: seriesName(metric),
     points: new Map([value, histogram].filter(Boolean).concat(values, histograms)),
   }));
-  // Vouch's own remarks only repeat the certificate, for clients that cannot read it.
-  const remarks = [...warnings, ...infos].filter(text => !text.startsWith('Vouch: '));
-  return { params, series, certificate, remarks, truncated: remarks.some(text => text.includes('truncated')) };
+  const remarks = [...warnings, ...infos].filter(text => text !== truncation && !repeatsCertificate.test(text));
+  return { params, series, certificate, remarks, truncated: warnings.includes(truncation) };
 }
 
 export const toNumber = value => (typeof value === 'string' ? Number(value.replace('Inf', 'Infinity')) : NaN);

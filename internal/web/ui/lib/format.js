@@ -17,8 +17,8 @@ export const clock = t => (day(t) === day(Date.now() / 1000) ? second(t) : `${da
 export const unix = rfc3339 => Date.parse(rfc3339) / 1000;
 
 export function duration(seconds) {
-  if (seconds > 0 && seconds < 1) return `${Math.ceil(seconds * 1000)} ms`;
-  const [size, unit] = [[86400, 'days'], [3600, 'h'], [60, 'min']].find(([size]) => seconds >= 2 * size) ?? [1, 's'];
+  if (seconds > 0 && seconds < 1) return `${Number((seconds * 1000).toPrecision(2))} ms`;
+  const [size, unit] = [[86400, 'd'], [3600, 'h'], [60, 'min']].find(([size]) => seconds >= 2 * size || seconds === size) ?? [1, 's'];
   return `${Math.round(Math.max(seconds, 0) / size)} ${unit}`;
 }
 

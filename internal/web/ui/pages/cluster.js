@@ -7,6 +7,7 @@ import { badge, card, headline, live, meter, table } from '../parts/widgets.js';
 const tones = { ready: 'good', serving: 'good', unreachable: 'bad', failed: 'bad', stopped: 'bad' };
 const toneOf = state => tones[state] ?? 'warn';
 const nothing = () => h('span.muted', '–');
+const records = lag => (Number.isNaN(lag) ? h('span.muted', 'unknown') : count(lag, 'record'));
 const sum = values => values.reduce((a, b) => a + b, 0);
 
 export function clusterPage(route, signal) {
@@ -36,26 +37,30 @@ function describeServer(server, reports, placement) {
   };
 }
 
-// describeShard lists the copies that should be there, and how many of the log's records each has yet to apply.
+// describeShard lists the copies that should be there, and how many of the log's records each has yet to
+// apply. That is NaN if nobody who is in touch with the log can say.
 function describeShard(index, servers) {
   const name = `shard-${index}`;
   const streamOf = server => server.streams.find(stream => stream.name === name);
+  const copyAt = server => server.copies.find(copy => copy.shard === index);
+  const serving = servers.filter(server => copyAt(server)?.state === 'serving');
   const copies = servers.flatMap(server => {
-    const copy = server.copies.find(copy => copy.shard === index);
+    const copy = copyAt(server);
     if (server.place ? !server.place.streams.includes(name) && copy?.state !== 'serving' : !copy) return [];
     if (!copy) return { server: server.name, state: server.state === 'ready' ? 'arriving' : server.state, lag: 0, series: 0 };
     // Servers answer at slightly different moments, so one that serves is judged by what it has itself heard of.
-    const judges = copy.state === 'serving' ? [server] : servers;
-    return { ...copy, server: server.name, lag: Math.max(0, ...judges.map(judge => (streamOf(judge)?.committed ?? 0) - copy.position)) };
+    const judges = copy.state === 'serving' ? [server] : serving;
+    const lag = judges.length ? Math.max(0, ...judges.map(judge => streamOf(judge)?.committed - copy.position)) : NaN;
+    return { ...copy, server: server.name, lag };
   });
   return { index, copies, leader: servers.find(server => streamOf(server)?.leading)?.name };
 }
 
-function summary({ copies, placement }, servers, shards) {
+function summary({ copies, placement, self }, servers, shards) {
   const unready = servers.filter(server => server.state !== 'ready');
   const unserved = shards.filter(shard => !shard.copies.some(copy => copy.state === 'serving')).length;
   const who = unready.map(server => `${server.name} is ${server.state}. `);
-  if (unserved) return headline('bad', `${whole(unserved)} of ${count(shards.length, 'shard')} cannot be read`, who, 'Queries are refused, and collectors keep their samples until this is over.');
+  if (unserved) return headline('bad', `${whole(unserved)} of ${count(shards.length, 'shard')} cannot be read`, who, `If ${self} is the one that is cut off, the others may be well. Collectors keep what they cannot send.`);
   if (unready.length) return headline('warn', `${whole(unready.length)} of ${count(servers.length, 'server')} ${unready.length === 1 ? 'is' : 'are'} not ready`, who, 'Every shard is still served.');
   if (placement?.unsettled) return headline('warn', 'The cluster is settling', `Every shard is served, but ${placement.unsettled}.`);
   return headline('good', servers.length === 1 ? 'The server is ready' : `All ${servers.length} servers are ready`,
@@ -70,7 +75,7 @@ function serverTable(servers, shards, self) {
     ['State', s => h('span', { title: s.error }, badge(toneOf(s.state), s.state), s.joining && ' joining', s.leaving && ' leaving')],
     ['Safe to stop', s => (!s.place || s.state === 'unreachable' ? nothing() : s.place.safe_to_stop ? 'Yes' : [h('b.warn.tinted', 'No'), `: ${s.place.risk}`]), 'wide'],
     ['Shards served', known(s => `${held(s).filter(copy => copy.state === 'serving').length} of ${held(s).length}`), 'number'],
-    ['Lag', known(s => count(sum(held(s).map(copy => copy.lag)), 'record')), 'number'],
+    ['Lag', known(s => records(sum(held(s).map(copy => copy.lag)))), 'number'],
     ['Writes queued', known(s => bytes(sum(s.copies.map(copy => copy.queued_bytes)))), 'number'],
     ['Series', known(s => whole(sum(s.copies.map(copy => copy.series)))), 'number'],
     ['Log', known(s => bytes(sum(s.streams.map(stream => stream.bytes)))), 'number'],
@@ -105,7 +110,7 @@ function shardTable(shards) {
       copies.map(copy => copy.error && h('p.muted', `${copy.server}: ${sentence(copy.error)}`)),
     ], 'wide'],
     ['Log led by', shard => shard.leader ?? h('b.bad.tinted', 'nobody')],
-    ['Worst lag', shard => count(most(shard, 'lag'), 'record'), 'number'],
+    ['Worst lag', shard => records(most(shard, 'lag')), 'number'],
     ['Series', shard => whole(most(shard, 'series')), 'number'],
   ], shards));
 }

@@ -17,12 +17,14 @@ export const producerBadge = (state, text = state) => badge(states[state].tone, 
 
 export function fleetPage(route, signal) {
   const grouping = h('select', { name: 'by', onchange: ({ target }) => (location.hash = route.with({ by: target.value, group_offset: 0 })) });
+  const groupBy = names => patch(grouping, choices([['', 'Nothing'], ...names.map(name => [name, name])], route.params.by ?? ''));
+  groupBy(route.params.by ? [route.params.by] : []);
   const { trouble, regions: [top, lists], refresh } = live({
     signal,
     regions: [h('div.stack'), h('div.stack')],
-    load: signal => get('fleet/overview', { ...route.params, limit: pageSize, offset: route.params.offset || '' }, signal),
+    load: signal => get('fleet/overview', { ...route.params, limit: pageSize }, signal),
     render({ data: fleet }) {
-      patch(grouping, choices([['', 'Nothing'], ...fleet.labels.map(name => [name, name])], route.params.by ?? ''));
+      groupBy(fleet.labels);
       return [
         [summary(fleet, route.params), stateTiles(route, states, fleet.states)],
         [route.params.by && fleet.group_count > 0 && groups(fleet, route, refresh), producers(fleet, route, refresh)],
@@ -58,9 +60,9 @@ function groups({ groups, group_count: size, now }, route, refresh) {
   const counted = state => [state, g => (g.states[state] ? h(`b.${states[state].tone}.tinted`, whole(g.states[state])) : h('span.muted', '–')), 'number'];
   return card(`By ${by}`, null, table([
     ['Group', ({ value = '' }) => h('a', { href: route.with({ match: within(value), by: '', offset: 0, group_offset: 0 }) }, value || '(none)')],
-    ['', g => meter(['live', 'late', 'absent', 'down'].map(state => [states[state].tone, g.states[state]]), total(g.states)), 'wide'],
     ['live', g => whole(g.states.live), 'number'], counted('late'), counted('absent'), counted('down'),
     ['Watermark', g => (g.watermark ? `${age(now - g.watermark)} ago` : h('span.muted', 'none')), 'number'],
+    ['', g => meter(['live', 'late', 'absent', 'down'].map(state => [states[state].tone, g.states[state]]), total(g.states)), 'wide'],
   ], groups), pager(route, 'group_offset', size, refresh));
 }
 

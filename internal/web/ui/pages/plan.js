@@ -50,7 +50,7 @@ function stillExact({ data: { count: size, queries }, warnings = [] }) {
 
 function costliest(definitions) {
   const largest = Math.max(1, ...definitions.map(d => d.bytes));
-  return definitions.length > 0 && card('The costliest definitions', 'By the memory that their summaries take on this server.', table([
+  return definitions.length > 0 && card('The costliest definitions', 'By the memory that their summaries take on this server, measured twice a minute.', table([
     ['Definition', d => [
       h('code.expr', d.expr),
       h('p.muted', d.merge, d.lifted && `, for each ${d.lifted.join(' and ')} that is asked about`),

@@ -1,8 +1,8 @@
 // One query, as a graph or a table, beside its certificate.
-import { ask, grid } from '../lib/answer.js';
+import { ask, grid, toNumber } from '../lib/answer.js';
 import { now } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
-import { clock, duration, sentence } from '../lib/format.js';
+import { clock, duration, percent, sentence, seriesName } from '../lib/format.js';
 import { link } from '../lib/route.js';
 import { certificateFacts, refusals, verdict } from '../parts/certificate.js';
 import { Chart } from '../parts/chart.js';
@@ -12,13 +12,14 @@ import { badge, choices, empty, field, notice, table } from '../parts/widgets.js
 
 const defaultRange = 3600;
 const ranges = [300, 900, 3600, 3 * 3600, 6 * 3600, 86400, 7 * 86400];
-const mostSeries = 500;
+const mostSeries = 200;
+const mostRows = 2000;
 
 // What a query may demand, by the API's name for it. The empty choice is the cluster's default.
 const demands = {
   source: ['Source', [['', 'Best'], ['summary', 'Summaries only'], ['exact', 'Raw samples only']]],
   min_coverage: ['Withhold groups', [['', 'As usual'], ['1', 'If anyone is missing'], ['0', 'Never']]],
-  max_staleness: ['Accept data as old as', [['', 'Usual'], ['15s', '15 s'], ['5m', '5 min'], ['1d', '1 day']]],
+  max_staleness: ['Accept data as old as', [['', 'Usual'], ['15s', '15 s'], ['5m', '5 min'], ['1d', '1 d']]],
 };
 
 const examples = ['count by (job) (up)', 'vouch_producer_absent', 'ALERTS'];
@@ -26,6 +27,7 @@ const examples = ['count by (job) (up)', 'vouch_producer_absent', 'ALERTS'];
 export function queryPage(route, signal) {
   const editor = new Editor(route.params.expr ?? '', () => change({}));
   const chart = new Chart(signal, {
+    label: ({ name }) => (name === '{}' ? 'the result' : name),
     onZoom: (from, to) => change({ range: Math.max(60, Math.round(to - from)), end: Math.ceil(to) }),
   });
   const [toolbar, result, aside] = [h('div.toolbar'), h('section.card.result'), h('aside.card.certificate')];
@@ -47,7 +49,7 @@ export function queryPage(route, signal) {
     outcome.ariaBusy = 'true';
     try {
       const answer = await ask(request(route.params, end), superseded);
-      show([answer.remarks.map(remark => notice('warn', sentence(remark))), values(answer, chart)], certificate(answer, end, superseded));
+      show([remarks(answer), values(answer, chart)], certificate(answer, end, superseded));
       if (answer.params.step) chart.show(answer, answer.params.start, end);
     } catch (error) {
       if (!superseded.aborted) show(failure(error, change), error.certificate?.cut && certificate(error, end));
@@ -108,27 +110,36 @@ async function share(route, button) {
   }
 }
 
+const remarks = answer => [
+  answer.truncated && notice('warn', `Only the first ${mostSeries} series are shown. Aggregate, or add a matcher.`),
+  answer.remarks.map(remark => notice('warn', sentence(remark.replace(/^Vouch: /, '')))),
+];
+
 function values({ series, params, certificate }, chart) {
   if (!series.length) {
     return certificate.withheld_count
       ? empty('Nothing to show, but some groups are withheld', 'They might have matched. The certificate names them.')
-      : empty('No series match', 'Check the names and matchers, or look further back.');
+      : empty('No series match', 'Check the names and matchers, or try another range.');
   }
   if (params.step) {
-    const histograms = series.some(s => [...s.points.values()].some(value => typeof value === 'object'));
-    return [histograms && notice('warn', 'Histograms are not drawn', 'Use histogram_quantile, or the table.'), chart.element];
+    const undrawn = series.some(s => [...s.points.values()].some(value => !Number.isFinite(toNumber(value))));
+    return [chart.element, undrawn && h('p.muted', 'Some values are NaN, infinite or histograms. They are not drawn, but the table has them.')];
   }
-  const rows = series.flatMap(({ name, points }) => [...points].map(([time, value]) => ({ name, time, value })));
+  const margin = certificate.error.kind === 'relative' && ` ± ${percent(certificate.error.bound)}`;
+  const rows = [
+    ...certificate.withheld.slice(0, mostSeries).map(({ labels, to }) => ({ name: seriesName(labels), time: to, value: badge('warn', 'withheld') })),
+    ...series.flatMap(({ name, points }) => [...points].map(([time, value]) => ({ name, time, value: [written(value), h('span.muted', margin)] }))),
+  ];
   return [
-    table([['Series', row => h('code', row.name), 'wide'], ['Time', row => clock(row.time)], ['Value', row => written(row.value), 'number']], rows.slice(0, 4 * mostSeries)),
-    rows.length > 4 * mostSeries && notice('warn', `Only the first ${4 * mostSeries} samples are listed.`),
+    table([['Series', row => h('code', row.name), 'wide'], ['Time', row => clock(row.time)], ['Value', row => row.value, 'number']], rows.slice(0, mostRows)),
+    rows.length > mostRows && notice('warn', `Only the first ${mostRows} samples are listed.`),
   ];
 }
 
 function certificate(answer, end, signal) {
   const c = answer.certificate;
   return [
-    h('div.row', h('h2', 'Certificate'), badge(...verdict(c))),
+    h('div.row', h('h2', 'Certificate'), badge(...verdict(c, answer.remarks?.some(remark => remark.startsWith('Vouch: '))))),
     c.cut && c.source && c.source !== 'exact' && verification(answer, signal),
     certificateFacts(c, end),
   ];
@@ -144,7 +155,7 @@ const overrulings = {
 
 function failure({ message, certificate }, change) {
   const reason = certificate?.refused;
-  if (!reason) return notice('bad', certificate ? 'This query cannot be run' : 'No answer', sentence(message.replace(/^invalid parameter "query": /, '')));
+  if (!reason) return notice('bad', certificate ? 'This query cannot be run' : 'No answer', sentence(message.replace(/^.*?(\d+):(\d+): parse error:/, 'line $1, character $2:')));
   const [text, changes] = overrulings[reason] ?? ['Try again', {}];
   return [
     notice('bad', `Refused: ${refusals[reason]?.toLowerCase() ?? reason}`, sentence(message)),

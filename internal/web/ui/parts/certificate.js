@@ -1,7 +1,6 @@
 // A certificate in plain words.
-import { now } from '../lib/api.js';
 import { h } from '../lib/dom.js';
-import { age, clock, count, percent, sentence, seriesName, whole } from '../lib/format.js';
+import { clock, count, duration, percent, sentence, seriesName, whole } from '../lib/format.js';
 import { link } from '../lib/route.js';
 
 const mostNamed = 6;
@@ -19,12 +18,13 @@ export const refusals = {
 // whyExact leaves off the advice to ask for an exact answer, since that is what was given.
 export const whyExact = detail => sentence(detail.replace(/; use source=auto.*/, '').replace(/PUT \/api\/v1\/plan\/sets\/<name>/, 'vouch plan apply'));
 
-// verdict sums a certificate up in a tone and a few words.
-export function verdict({ refused, withheld_count: withheld, producers }) {
+// verdict sums a certificate up in a tone and a few words. An answer is `qualified` if the server has
+// warned of something that its certificate does not cover, such as the end of the retention.
+export function verdict({ refused, withheld_count: withheld, producers }, qualified) {
   if (refused) return ['bad', 'Refused'];
   if (withheld) return ['warn', `${count(withheld, 'group')} withheld`];
   if (producers.absent_count) return ['warn', `${count(producers.absent_count, 'producer')} missing`];
-  return ['good', 'Complete'];
+  return qualified ? ['warn', 'See the warning'] : ['good', 'Complete'];
 }
 
 // certificateFacts explains a certificate for a query up to the time `asked`.
@@ -54,7 +54,7 @@ function source(c) {
 function freshness({ watermark }, asked) {
   if (watermark <= 0) return 'Nothing is complete yet.';
   if (watermark >= asked) return 'Complete for all of the time asked about.';
-  return ['Complete up to ', h('b', clock(watermark)), `, which was ${age(now() - watermark)} ago. Nothing later is shown.`];
+  return ['Complete up to ', h('b', clock(watermark)), `, ${duration(Math.ceil(asked - watermark))} short of the time asked about. Nothing later is shown.`];
 }
 
 function producers({ required, absent_count: missing, absent }) {

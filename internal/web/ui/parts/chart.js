@@ -1,10 +1,10 @@
 // A plot with what makes it usable: a legend, values under the pointer, and zooming.
 import { toNumber } from '../lib/answer.js';
 import { h, patch } from '../lib/dom.js';
-import { clock, number, whole } from '../lib/format.js';
+import { clock, number } from '../lib/format.js';
 import { interval, plot } from './plot.js';
 
-const mostLines = 100;
+const mostRemembered = 1000; // labels, in a palette
 const mostReadings = 12;
 const colours = 10; // in chart.css
 const leastDrag = 8; // pixels
@@ -29,7 +29,7 @@ export class Chart {
   #dragFrom;
 
   // Charts that are given the same palette, a Map, give the same colour to the same label.
-  constructor(signal, { format = number, label = series => series.name, palette = new Map(), onZoom } = {}) {
+  constructor(signal, { format = number, label, palette = new Map(), onZoom }) {
     this.#options = { format, label, palette, onZoom };
     const resizing = new ResizeObserver(() => this.#draw());
     resizing.observe(this.#area);
@@ -38,9 +38,9 @@ export class Chart {
 
   show(answer, from, to) {
     const { label, palette } = this.#options;
-    if (palette.size > 10 * mostLines) palette.clear();
-    this.#view = { certificate: answer.certificate, step: answer.params.step, from, to, total: answer.series.length };
-    this.#series = answer.series.slice(0, mostLines).map(series => {
+    if (palette.size > mostRemembered) palette.clear();
+    this.#view = { certificate: answer.certificate, step: answer.params.step, from, to };
+    this.#series = answer.series.map(series => {
       const text = label(series);
       if (!palette.has(text)) palette.set(text, `var(--series-${palette.size % colours})`);
       return { ...series, text, colour: palette.get(text) };
@@ -57,9 +57,8 @@ export class Chart {
     const { picture, frame } = plot({ ...this.#view, series: this.#series.filter(this.#isShown), format: this.#options.format, width, height });
     this.#frame = frame;
     this.#area.replaceChildren(picture);
-    patch(this.#legend,
-      this.#view.total > mostLines && h('span.cut', `Only ${mostLines} of ${whole(this.#view.total)} series are drawn. Aggregate, or add a matcher.`),
-      this.#series.map(series => h('button', { 'aria-pressed': String(this.#isShown(series)), onclick: () => this.#pick(series) }, swatch(series), series.text)));
+    patch(this.#legend, this.#series.map(series =>
+      h('button', { 'aria-pressed': String(this.#isShown(series)), onclick: () => this.#pick(series) }, swatch(series), series.text)));
     this.#point(this.#pointer);
   }
 
