@@ -69,8 +69,13 @@ func TestARefreshSeesARevisionFromWhileItsSliceWasAway(t *testing.T) {
 	before := refresh()
 	r.SetPlan()
 	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a",late="1"} 10 10`)...)
-	if after := refresh(); after == before {
-		t.Errorf("the answer is still %s", after)
+	after := refresh()
+	exact, err := r.Ask(`sum(x)`, engine.Grid{Start: epoch - step, End: epoch, Step: step}, querytest.From(certificate.Exact))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want := string(promjson.AppendData(nil, exact.Value)); after != want || after == before {
+		t.Errorf("the answer went from %s to %s, and not to %s", before, after, want)
 	}
 }
 

@@ -66,10 +66,13 @@ func TestWriterSendsAtOnceWhenIdleAndGathersUnderLoad(t *testing.T) {
 		offer(w, []byte("1"))
 		wantSent(t, w, 0, 1)
 
-		offer(w, []byte("2"), []byte("3"))
+		reused := []byte("2")
+		tickets, _ := offer(w, reused, []byte("3"))
 		wantQuiet(t, w, recordSpacing)
 		time.Sleep(recordSpacing)
-		if p := wantSent(t, w, 0, 2); !bytes.Equal(p.body, []byte("\x012\x013")) {
+		p := wantSent(t, w, 0, 2)
+		tickets[0].waiting.Wait() // From then on, the buffer is the caller's again.
+		if reused[0] = '!'; !bytes.Equal(p.body, []byte("\x012\x013")) {
 			t.Errorf("the record holds %q", p.body)
 		}
 
