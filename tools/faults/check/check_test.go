@@ -1,0 +1,61 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/workload"
+)
+
+// These are the corners of the checks that no scenario or seeded bug reaches.
+
+func second(n float64) time.Time { return time.UnixMilli(int64(n * 1000)) }
+
+func checkerOf(r record.Record) *checker {
+	return &checker{Record: &r, Report: Report{Broken: map[Check][]string{}}, begin: second(0), end: second(100)}
+}
+
+func TestAWithheldStretchRunsFromOneStepToAnother(t *testing.T) {
+	f := func(from, to int, wantBroken bool) {
+		t.Helper()
+		c, certificate := checkerOf(record.Record{}), new(record.Certificate)
+		if err := json.Unmarshal(fmt.Appendf(nil, `{"withheld": [{"from": %d, "to": %d}]}`, from, to), certificate); err != nil {
+			t.Fatal(err)
+		}
+		dead := &history{Producer: workload.Producer{ID: "dead", Pushes: true}}
+		c.withheld(&answer{
+			Query: record.Query{Exchange: record.Exchange{URL: "http://a"}}, Certificate: certificate, expr: &parser.NumberLiteral{},
+			grid: grid{10_000, 50_000, 5000}, through: map[string]int64{"dead": 0}, feeders: []*history{dead},
+		})
+		if broken := len(c.Broken) > 0; broken != wantBroken {
+			t.Errorf("from %d to %d: %v", from, to, c.Broken)
+		}
+	}
+	f(20, 50, false)
+	f(20, 20, false)
+	f(30, 20, true)
+	f(20, 32, true)
+	f(22, 30, true)
+	f(20, 55, true)
+}
+
+func TestATwinExcusesOnlyTheScrapesThatItFenced(t *testing.T) {
+	c := checkerOf(record.Record{
+		Events: []record.Event{{At: second(5), Kind: record.AtRisk, Subject: "h"}, {At: second(20), Kind: record.Contested, Subject: "h"}},
+		Queries: []record.Query{{
+			Exchange: record.Exchange{Status: 200, Done: second(30), Body: `{"certificate": {"watermark": 25}}`},
+			Params:   url.Values{"query": {workload.ReadBack.Expr}},
+		}},
+	})
+	for at, want := range map[float64]bool{10: false, 18: true} {
+		if got := c.mayBeLost(record.Scrape{At: second(at), Producer: "h", Collector: "h"}, nil); got != want {
+			t.Errorf("the scrape at %v may be lost: %t", at, got)
+		}
+	}
+}
