@@ -99,11 +99,19 @@ func meterCommand(f *flag.FlagSet) func(context.Context) error {
 
 func reportCommand(f *flag.FlagSet) func(context.Context) error {
 	plot := f.String("plot", "", "an SVG `file` to draw the run in")
+	var marks []record.Mark
+	f.Func("mark", "a fault that came from outside, as `from,to,name` in Unix seconds; a server's restart needs none", func(text string) error {
+		var from, to int64
+		_, err := fmt.Sscanf(text, "%d,%d,", &from, &to)
+		marks = append(marks, record.Mark{Name: text[strings.LastIndex(text, ",")+1:], From: time.Unix(from, 0), To: time.Unix(to, 0)})
+		return err
+	})
 	return func(context.Context) error {
 		r, err := record.Read(f.Args()...)
 		if err != nil {
 			return err
 		}
+		r.Marks = append(r.Marks, marks...)
 		rep := report.New(r)
 		rep.Markdown(os.Stdout)
 		if *plot != "" {

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -48,5 +49,5 @@ func run(ctx context.Context, args []string) error {
 		}
 		usage += fmt.Sprintf("\n  %-8s %s", c.name, c.summary)
 	}
-	return fmt.Errorf("%s", usage)
+	return errors.New(usage)
 }

@@ -102,8 +102,8 @@ func (a *answer) agree(got, want float64) bool {
 	return got == want || math.IsNaN(got) && math.IsNaN(want) || math.Abs(got-want) <= tolerance*math.Abs(want)
 }
 
-// upIsUncertain reports whether a host's last `up` is about to leave the lookback, or its first
-// is about to come. The collector stamps that series itself, so we know its times only to within world.Lead.
+// upIsUncertain reports whether a host's last `up` is about to leave the lookback, or its first may be
+// yet to come. The collector stamps that series itself, so we know its times only roughly.
 func (a *answer) upIsUncertain(t int64) bool {
 	slack, edge := world.Lead.Milliseconds()+world.Interval, t-lookback.Milliseconds()
 	return slices.ContainsFunc(a.feeders, func(p *producer) bool {
@@ -111,6 +111,6 @@ func (a *answer) upIsUncertain(t int64) bool {
 		if through, absent := a.through[p.Name]; absent {
 			end = min(end, through)
 		}
-		return len(p.saved(edge+slack, min(end, t))) == 0 && len(p.saved(edge-slack, end)) > 0
+		return t < p.ledger.Began+slack || len(p.saved(edge+slack, min(end, t))) == 0 && len(p.saved(edge-slack, end)) > 0
 	})
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,7 @@ func account(r *record.Record, h world.Host, entries []host.Entry) {
 	waiting := map[int64]time.Time{} // since each was first sent
 	for _, e := range entries {
 		at := time.UnixMicro(e.Micros)
+		ledger.Began = cmp.Or(ledger.Began, at.UnixMilli())
 		sent, waits := waiting[e.N]
 		switch {
 		case e.Event == host.Sent && !waits && !ledger.Has(e.N):

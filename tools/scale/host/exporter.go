@@ -14,7 +14,7 @@ import (
 )
 
 // An exporter serves history through the collector, several scrapes at a time. So the collector
-// ends up with the same window, in one epoch, as if it had been running all along.
+// ends up with the same window, in one epoch, as if it had been running all along. Only `up` has no history.
 type exporter struct {
 	host  world.Host
 	pace  int64
@@ -24,8 +24,6 @@ type exporter struct {
 	lines []line
 	next  int64 // the first scrape that has not been served
 	live  bool  // the history is behind it
-	// All the history of `up` is in the first scrape, since the collector then goes on with that series.
-	up, upUntil int64
 }
 
 type line struct {
@@ -36,7 +34,6 @@ type line struct {
 
 func newExporter(h world.Host, cfg Config, brisk func() bool) *exporter {
 	e := &exporter{host: h, pace: cfg.Pace, brisk: brisk, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
-	e.up, e.upUntil = e.next, h.ScrapeAt(time.Now().UnixMilli())
 	for i := range world.Metrics {
 		e.lines = append(e.lines, line{Series: h.Series(&world.Metrics[i]), generation: -1})
 	}
@@ -49,9 +46,6 @@ func (e *exporter) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4")
 	out := bufio.NewWriterSize(w, 32<<10)
 	defer out.Flush()
-	for ; e.up < e.upUntil; e.up++ {
-		fmt.Fprintf(out, "up 1 %d\n", e.host.TimeOf(e.up))
-	}
 	for scrape, last := e.due(time.Now()); scrape <= last; scrape++ {
 		for i := range e.lines {
 			out.Write(e.lines[i].appendTo(out.AvailableBuffer(), scrape, e.host.TimeOf(scrape)))
@@ -70,7 +64,7 @@ func (e *exporter) due(now time.Time) (first, last int64) {
 	case e.brisk():
 		last = first + e.pace - 1
 	default:
-		last = first
+		last = first + 1
 	}
 	e.next = max(e.next, last+1)
 	return first, last

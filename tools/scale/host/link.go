@@ -19,8 +19,9 @@ import (
 const (
 	replayOneIn  = 1000
 	replayWithin = time.Minute
-	// briskAck is the slowest ack after which more history is offered.
-	briskAck = 700 * time.Millisecond
+	// briskAck is the slowest ack after which history goes on at full pace. A fleet sends in bursts,
+	// so acks take most of a second even while the servers are mostly idle.
+	briskAck = 2500 * time.Millisecond
 )
 
 // A link is a host's way to the servers.

@@ -31,7 +31,8 @@ func Prepare(ctx context.Context, cluster api.Cluster, f *world.Fleet, progress 
 	if err := declare(ctx, cluster, "scale", []world.Panel{{Expr: "count(last_over_time(up[30m]))", Instant: true}}); err != nil {
 		return err
 	}
-	if err := awaitHistory(ctx, cluster, f, say); err != nil {
+	history := history{cluster: cluster, hosts: f.Size, say: say}
+	if err := history.await(ctx, f.Size-f.Size/100); err != nil {
 		return err
 	}
 	panels, rules := panelsOf(f.Dashboards()), f.Rules()
@@ -46,20 +47,25 @@ func Prepare(ctx context.Context, cluster api.Cluster, f *world.Fleet, progress 
 		return err
 	}
 	say("summaries cover the plan")
-	return nil
+	return history.await(ctx, f.Size) // One that is still loading calls itself complete, and would spoil the run.
 }
 
-// awaitHistory waits for every host, since one that is still loading calls itself complete.
-func awaitHistory(ctx context.Context, cluster api.Cluster, f *world.Fleet, say func(string, ...any)) error {
-	// Some always straggle, so it is enough that each has reached the time when most had caught up.
-	var most time.Time
+// A history follows the hosts as they load theirs.
+type history struct {
+	cluster api.Cluster
+	hosts   int
+	say     func(format string, args ...any)
+	most    time.Time // when half had caught up. Some always straggle, so reaching this is enough.
+}
+
+func (h *history) await(ctx context.Context, hosts int) error {
 	for {
 		recent := 2 * world.Interval * time.Millisecond
-		if !most.IsZero() {
-			recent += time.Since(most)
+		if !h.most.IsZero() {
+			recent += time.Since(h.most)
 		}
-		expr := fmt.Sprintf("count(last_over_time(release_info[%dms])) or vector(0)", recent.Milliseconds())
-		reply, err := cluster.Exact(ctx, api.Query{Expr: expr, End: time.Now().UnixMilli()})
+		expr := fmt.Sprintf("count(last_over_time(release_info[%dms]))", recent.Milliseconds())
+		reply, err := h.cluster.Exact(ctx, api.Query{Expr: expr, End: time.Now().UnixMilli()})
 		if err != nil {
 			return err
 		}
@@ -67,13 +73,13 @@ func awaitHistory(ctx context.Context, cluster api.Cluster, f *world.Fleet, say 
 		for _, s := range reply.Data.Result {
 			current = int(s.Values[0].V)
 		}
-		if say("%d of %d hosts have loaded their history", current, f.Size); current == f.Size {
+		if h.most.IsZero() && current > h.hosts/2 {
+			h.most = time.Now()
+		}
+		if h.say("%d of %d hosts have loaded their history", current, h.hosts); current >= hosts {
 			return nil
 		}
-		if most.IsZero() && current > f.Size/2 {
-			most = time.Now()
-		}
-		if !pause.For(ctx, min(15*time.Second, time.Second+time.Duration(f.Size)*10*time.Millisecond)) {
+		if !pause.For(ctx, min(10*time.Second, time.Second+time.Duration(h.hosts)*10*time.Millisecond)) {
 			return ctx.Err()
 		}
 	}

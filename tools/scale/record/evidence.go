@@ -14,6 +14,7 @@ const OnTime = 6000
 // A Ledger says which of a host's scrapes are saved, and since when that is known.
 type Ledger struct {
 	Host    int
+	Began   int64           // when it first sent anything
 	Saved   []Scrapes       // in order
 	Late    map[int64]int64 // when each was acknowledged, if that was during the run and not on time
 	Unacked []int64         // sent, but with no verdict. The audit adds to Saved those that it finds

@@ -42,7 +42,7 @@ func New(r *record.Record) *Report {
 	event("plan rolls out", r.Rollout, world.RolloutSpread)
 	event(fmt.Sprintf("%d collectors restart", (r.Fleet().Size+38)/40), r.Restart, time.Second)
 	event("depot is cut off", r.Cutoff, r.CutoffFor)
-	r.Marks = append(r.Marks, rep.servers.outages()...)
+	r.Marks = append(r.Marks, rep.servers.outages(r.End())...)
 	slices.SortFunc(r.Marks, func(a, b record.Mark) int { return cmp.Or(a.From.Compare(b.From), b.To.Compare(a.To)) })
 	return rep
 }

@@ -32,12 +32,15 @@ func serversOf(r *record.Record) (all servers) {
 	return all
 }
 
-// outages returns the times when a server's process was replaced.
-func (s servers) outages() (marks []record.Mark) {
+// outages returns the times when a server had no process, up to the run's end.
+func (s servers) outages(end time.Time) (marks []record.Mark) {
 	for _, readings := range s {
+		if last := readings[len(readings)-1]; end.Sub(last.At) > 2*record.Tick {
+			marks = append(marks, record.Mark{Name: last.Server + " is gone", From: last.At, To: last.At.Add(record.Tick)})
+		}
 		for i, r := range readings[1:] {
 			if last := readings[i]; r.Pid != last.Pid {
-				marks = append(marks, record.Mark{Name: r.Server + " is lost", From: last.At, To: r.At})
+				marks = append(marks, record.Mark{Name: r.Server + " is down", From: last.At, To: r.At})
 			}
 		}
 	}
