@@ -130,6 +130,33 @@ func BenchmarkOpen(b *testing.B) {
 	}
 }
 
+// BenchmarkSelectInABigProducer finds one metric of a thousand among 200,000 series.
+func BenchmarkSelectInABigProducer(b *testing.B) {
+	bothStores(b, func(s *benchShard, from storage.Queryable) {
+		app := s.to.Appender(s.Context())
+		for i := range 200_000 {
+			_, err := app.Append(0, labels.FromStrings("__name__", "m"+strconv.Itoa(i/200), "n", strconv.Itoa(i)), 0, 0)
+			s.must(err)
+		}
+		s.must(app.Commit())
+		for s.Loop() {
+			s.scan(from, 0, labels.MustNewMatcher(labels.MatchEqual, "__name__", "m7"))
+		}
+	})
+}
+
+func (s *benchShard) scan(from storage.Queryable, minutes int64, matchers ...*labels.Matcher) {
+	q, err := from.Querier(s.t-minutes*60_000, s.t)
+	s.must(err)
+	var it chunkenc.Iterator
+	for set := q.Select(s.Context(), false, nil, matchers...); set.Next(); {
+		for it = set.At().Iterator(it); it.Next() != chunkenc.ValNone; {
+			it.At()
+		}
+	}
+	s.must(q.Close())
+}
+
 func BenchmarkSelect(b *testing.B) {
 	cases := []struct {
 		name    string
@@ -153,15 +180,7 @@ func BenchmarkSelect(b *testing.B) {
 			}
 			s.Run(c.name, func(b *testing.B) {
 				for b.Loop() {
-					q, err := from.Querier(s.t-c.minutes*60_000, s.t)
-					s.must(err)
-					var it chunkenc.Iterator
-					for set := q.Select(b.Context(), false, nil, matchers...); set.Next(); {
-						for it = set.At().Iterator(it); it.Next() != chunkenc.ValNone; {
-							it.At()
-						}
-					}
-					s.must(q.Close())
+					s.scan(from, c.minutes, matchers...)
 				}
 			})
 		}

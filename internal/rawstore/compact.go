@@ -17,6 +17,7 @@ const (
 	// A merge takes at least so many segments, and its result is at least so many times the largest.
 	leastMerged, leastGrowth = 4, 3
 	mostMergedBytes          = 1 << 30
+	mostMergedMemory         = 64 << 20
 	mostMergedTime           = 24 * hour
 	// spareRoom is for the log and the other shards, which write during a merge.
 	spareRoom = 64 << 20
@@ -70,12 +71,14 @@ func (db *DB) dueForMerge() []*stored {
 	for i, first := range db.segments {
 		from = max(from, first.Span.First)
 		var run []*stored
-		until, bytes, samples, largest := from, int64(0), int64(0), int64(0)
+		var bytes, memory, samples, largest int64
+		until := from
 		for n, s := range db.segments[i:] {
-			until, bytes = max(until, s.Span.Last), bytes+s.Size
+			until, bytes, memory = max(until, s.Span.Last), bytes+s.Size, memory+s.Heaviest
 			samples, largest = samples+s.Samples, max(largest, s.Samples)
 			// A series is read whole, so the last hour, which is read most, is kept apart from older ones.
-			if s.doomed() || bytes > mostBytes || until-from > mostTime || until-from > hour && until > newest-hour {
+			tooLong := until-from > mostTime || until-from > hour && until > newest-hour
+			if s.doomed() || tooLong || bytes > mostBytes || memory > mostMergedMemory {
 				break
 			}
 			if n+1 >= leastMerged && samples >= leastGrowth*largest {

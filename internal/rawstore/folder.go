@@ -108,11 +108,8 @@ func sweep(dir string, listed []file) error {
 	for _, f := range listed {
 		paths = slices.DeleteFunc(paths, func(path string) bool { return path == f.in(dir) })
 	}
-	if err != nil || len(paths) == 0 {
-		return err
-	}
-	// Else a power cut could bring back an older manifest, without its files.
-	if err := syncDirs(dir); err != nil {
+	// Without the sync, a power cut could bring back an older manifest.
+	if err = errors.Join(err, syncDirs(dir)); err != nil {
 		return err
 	}
 	for _, path := range paths {

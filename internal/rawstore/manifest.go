@@ -17,7 +17,7 @@ import (
 // A manifest's file is this line, a zstd frame of its gob and the owner's state, and a checksum of
 // both. The version covers the segments too. Every version must keep the line and the checksum, by
 // which another format is told from damage.
-const manifestVersion = "vouch checkpoint 2\n"
+const manifestVersion = "vouch checkpoint 3\n"
 
 const maxManifestBytes = 1 << 30
 

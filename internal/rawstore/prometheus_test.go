@@ -73,7 +73,7 @@ func commit(to storage.Appendable, samples []labelled, refs map[string]storage.S
 		} else {
 			refs[name], err = app.Append(refs[name], s.labels, s.T, s.F)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, storage.ErrDuplicateSampleForTimestamp) { // Prometheus's word for some repeats.
 			return errors.Join(err, app.Rollback())
 		}
 	}

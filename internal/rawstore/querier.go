@@ -2,6 +2,7 @@ package rawstore
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -14,9 +15,14 @@ import (
 	"vouch/internal/rawstore/catalog"
 )
 
-// readAhead bounds the memory of a querier: it is the most time, added up over series, that it
-// reads before it is asked to.
-const readAhead = bundle.Size * 4 * 3600_000
+// These bound the memory of a querier's samples: those that it reads before it is asked to, and
+// those of one series.
+const (
+	readAheadBytes  = 8 << 20
+	mostSeriesBytes = 512 << 20
+)
+
+var errSeriesTooLong = errors.New("one series has too many samples in the query's range to read at once; narrow the range")
 
 var readings = sync.Pool{New: func() any { return new(bundle.Reading) }}
 
@@ -78,8 +84,7 @@ func (q *querier) LabelValues(ctx context.Context, name string, _ *storage.Label
 	return values, nil, err
 }
 
-// take gives p the samples of a set's series, and keeps p's memory in exchange. It reads the
-// series that follow in the same bundle too, since they are likely to be next.
+// take gives p the samples of a set's series, and keeps p's memory in exchange.
 func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -89,18 +94,8 @@ func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 	}
 	id, slot := bundle.Of(set.found[i].Ref)
 	if q.ahead != set || r.ID != id || !q.unused.Has(slot) {
-		r.Start(id)
-		var total float64
-		for _, s := range set.found[i:] {
-			next, slot := bundle.Of(s.Ref)
-			if next != id || total > readAhead {
-				break
-			}
-			r.Want(slot, s.Span)
-			total += float64(s.Span.Last) - float64(s.Span.First)
-		}
 		q.ahead = nil
-		if err := q.db.read(r); err != nil {
+		if err := q.readAhead(set.found[i:]); err != nil {
 			return err
 		}
 		q.ahead, q.unused = set, r.Wanted
@@ -108,6 +103,26 @@ func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 	q.unused &^= 1 << slot
 	*p, r.Points[slot] = r.Points[slot], *p
 	return nil
+}
+
+// readAhead reads the first of some series, and as many as fit of those that follow in its bundle.
+func (q *querier) readAhead(series []catalog.Series) error {
+	r := q.reading
+	id, first := bundle.Of(series[0].Ref)
+	r.Start(id)
+	for _, s := range series {
+		next, slot := bundle.Of(s.Ref)
+		if next != id {
+			break
+		}
+		r.Want(slot, s.Span)
+	}
+	return q.db.read(r, func() error {
+		if r.Shed(first, readAheadBytes); r.Points[first].Bytes() > mostSeriesBytes {
+			return errSeriesTooLong
+		}
+		return nil
+	})
 }
 
 type seriesSet struct {

@@ -383,7 +383,7 @@ func TestDamageWhileOpenFailsTheQueryAndTheNextCheckpoint(t *testing.T) {
 }
 
 func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
-	for name, contents := range map[string][]byte{"checkpoint-7": nil, manifestFile: seal([]byte("vouch checkpoint 3\n..."))} {
+	for name, contents := range map[string][]byte{"checkpoint-7": nil, manifestFile: seal([]byte("vouch checkpoint 99\n..."))} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, name)
 		if err := os.WriteFile(path, contents, 0o666); err != nil {
@@ -497,6 +497,38 @@ func TestHistoryTakesBoundedMemoryEvenIfTheDiskFails(t *testing.T) {
 	f.add(batch...)
 	f.save()
 	f.crash()
+}
+
+func TestALongQueryHoldsLittleAtATime(t *testing.T) {
+	const series, each = 16, readAheadBytes / 16 / 8
+	f := start(t)
+	for n := range series {
+		app, l := f.db.Appender(t.Context()), labels.FromStrings("__name__", "m", "n", strconv.Itoa(n))
+		var ref storage.SeriesRef
+		for at := range int64(each) {
+			ref, _ = app.Append(ref, l, at, float64(n))
+		}
+		f.must(app.Commit())
+	}
+	f.spill()
+	q, err := f.db.Querier(0, each)
+	f.must(err)
+	defer q.Close()
+	found := 0
+	for set := q.Select(t.Context(), false, nil); set.Next(); {
+		it, name := set.At().Iterator(nil), set.At().Labels().Get("n")
+		if bytes := q.(*querier).reading.Bytes(); bytes > readAheadBytes {
+			t.Fatalf("%d bytes are read ahead", bytes)
+		}
+		for ; it.Next() != chunkenc.ValNone; found++ {
+			if _, v := it.At(); strconv.Itoa(int(v)) != name {
+				t.Fatalf("series %s has a sample of %v", name, v)
+			}
+		}
+	}
+	if found != series*each {
+		t.Errorf("found %d samples, want %d", found, series*each)
+	}
 }
 
 func TestReadersSeeEveryCommittedSample(t *testing.T) {

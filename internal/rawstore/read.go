@@ -18,7 +18,7 @@ func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.S
 	r := &db.reading
 	var owners [bundle.Size]*promql.Series
 	finish := func() error {
-		err := db.read(r)
+		err := db.read(r, func() error { return nil })
 		for slot := range r.Wanted.All() {
 			owners[slot].Floats, owners[slot].Histograms = r.Points[slot].Floats, r.Points[slot].Histograms
 			r.Points[slot] = bundle.Points{}
@@ -54,8 +54,8 @@ func (db *DB) find(ref storage.SeriesRef, l labels.Labels) storage.SeriesRef {
 	return series.Find(l)
 }
 
-// read fills a reading with every sample committed so far.
-func (db *DB) read(r *bundle.Reading) error {
+// read fills a reading with every sample committed so far. It calls check after each segment.
+func (db *DB) read(r *bundle.Reading, check func() error) error {
 	span := bundle.Never
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])
@@ -75,6 +75,8 @@ func (db *DB) read(r *bundle.Reading) error {
 	for _, s := range segments {
 		if err := s.Read(r); err != nil {
 			return db.spoilIfDamaged(fmt.Errorf("cannot read %s: %w", s.open.Name(), err))
+		} else if err := check(); err != nil {
+			return err
 		}
 	}
 	for _, h := range heads {

@@ -110,6 +110,24 @@ func (r *Reading) During(span Span) (slots Slots) {
 	return slots
 }
 
+// Bytes is about the memory that the samples so far take.
+func (r *Reading) Bytes() (bytes int) {
+	for slot := range r.Wanted.All() {
+		bytes += r.Points[slot].Bytes()
+	}
+	return bytes
+}
+
+// Shed gives up series, from the last slot down, until the rest fit in so many bytes or only one is left.
+func (r *Reading) Shed(keep, limit int) {
+	for slot, bytes := Size-1, r.Bytes(); slot >= 0 && bytes > limit; slot-- {
+		if slot != keep && r.Wanted.Has(slot) {
+			bytes -= r.Points[slot].Bytes()
+			r.Wanted, r.Points[slot] = r.Wanted&^(1<<slot), Points{}
+		}
+	}
+}
+
 // Finish puts each series in order of time. Of two samples at one time, the first written stays.
 func (r *Reading) Finish() {
 	for slot := range r.Wanted.All() {
@@ -127,9 +145,10 @@ func inOrder[P any](points []P, time func(P) int64) []P {
 
 // Points are samples of one series.
 type Points struct {
-	Floats     []promql.FPoint
-	Histograms []promql.HPoint
-	disordered bool
+	Floats         []promql.FPoint
+	Histograms     []promql.HPoint
+	disordered     bool
+	histogramBytes int
 }
 
 // Reset leaves no points.
@@ -137,6 +156,9 @@ func (p *Points) Reset() { *p = Points{Floats: p.Floats[:0]} }
 
 // Len counts the points.
 func (p *Points) Len() int { return len(p.Floats) + len(p.Histograms) }
+
+// Bytes is about the memory that the points take.
+func (p *Points) Bytes() int { return 16*p.Len() + p.histogramBytes }
 
 // Span bounds the points, which must be in order.
 func (p *Points) Span() Span {
@@ -174,4 +196,5 @@ func (p *Points) AddHistogram(t int64, h *histogram.FloatHistogram) {
 		p.disordered = true
 	}
 	p.Histograms = append(p.Histograms, promql.HPoint{T: t, H: h})
+	p.histogramBytes += h.Size()
 }

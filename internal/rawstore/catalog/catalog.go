@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
@@ -56,6 +58,16 @@ type members struct {
 	ID     bundle.ID
 	Shapes []shape
 	Spans  []bundle.Span // of their samples
+
+	metrics filter // of the metric names in their shapes
+}
+
+// A filter is a Bloom filter. A metric's series come together, so a bundle has few names.
+type filter uint64
+
+func filterOf(metric string) filter {
+	hash := xxhash.Sum64String(metric)
+	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
 }
 
 type entry struct {
@@ -162,6 +174,7 @@ func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
 	m, s := p.Bundles[len(p.Bundles)-1], c.intern(rest)
 	slot := len(m.Shapes)
 	m.Shapes, m.Spans = append(m.Shapes, s), append(m.Spans, bundle.Never)
+	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
 	at, _ := p.search(s)
 	p.byShape = slices.Insert(p.byShape, at, entry{s, m.ID, uint8(slot)})
 	c.series++
@@ -181,17 +194,23 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 	for _, e := range p.byShape {
 		c.bundles[e.bundle].Shapes[e.slot] = c.intern(join(&c.builder, c.shapes[e.shape], moved))
 	}
+<<<<<<< HEAD
 	p.Common, c.indexes = kept, nil
 	p.index()
+=======
+	p.Common = kept
+	c.index(p)
+>>>>>>> e43f5ec (mine)
 }
 
-// index fills byShape.
-func (p *producer) index() {
+// index works out the fields that a snapshot leaves out.
+func (c *Catalog) index(p *producer) {
 	p.byShape = p.byShape[:0]
 	for _, m := range p.Bundles {
 		for slot, s := range m.Shapes {
 			if s != vacant {
 				p.byShape = append(p.byShape, entry{s, m.ID, uint8(slot)})
+				m.metrics |= filterOf(c.shapes[s].Get(model.MetricNameLabel))
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
@@ -109,6 +110,9 @@ func (s *selection) search(p *producer, shapes []labels.Labels) {
 	}
 	sieve.verdicts = append(sieve.verdicts, make([]verdict, len(shapes)-len(sieve.verdicts))...)
 	for _, m := range p.Bundles {
+		if m.metrics&sieve.metric != sieve.metric {
+			continue
+		}
 		for slot, shape := range m.Shapes {
 			if sieve.verdicts[shape] == untested {
 				sieve.verdicts[shape] = sieve.test(shapes[shape])
@@ -135,7 +139,7 @@ func (s *selection) sieveFor(common []labels.Label) *sieve {
 		found = &sieve{verdicts: []verdict{vacant: fails}}
 		for i, m := range s.matchers {
 			if s.open[i] == 1 {
-				found.matchers = append(found.matchers, m)
+				found.add(m)
 			}
 		}
 		s.sieves[string(s.open)] = found
@@ -146,7 +150,14 @@ func (s *selection) sieveFor(common []labels.Label) *sieve {
 // A sieve remembers which shapes pass some matchers.
 type sieve struct {
 	matchers []*labels.Matcher
+	metric   filter    // of the one name that they allow, or zero
 	verdicts []verdict // by shape
+}
+
+func (s *sieve) add(m *labels.Matcher) {
+	if s.matchers = append(s.matchers, m); m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+		s.metric = filterOf(m.Value)
+	}
 }
 
 type verdict uint8

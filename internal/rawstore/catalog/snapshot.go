@@ -27,7 +27,7 @@ func (c *Catalog) Snapshot(since int64) (_ *Snapshot, whole bool) {
 	for _, p := range c.producers {
 		kept := &producer{ID: p.ID, Common: p.Common}
 		for _, m := range p.Bundles {
-			copied, before := &members{m.ID, make([]shape, len(m.Shapes)), slices.Clone(m.Spans)}, series
+			copied, before := &members{ID: m.ID, Shapes: make([]shape, len(m.Shapes)), Spans: slices.Clone(m.Spans)}, series
 			for slot, old := range m.Shapes {
 				if span := m.Spans[slot]; old == vacant || span.Empty() || span.Last < since {
 					continue
@@ -58,7 +58,7 @@ func (s *Snapshot) Catalog() *Catalog {
 		c.byLabels[l] = shape(i + 1)
 	}
 	for _, p := range c.producers {
-		p.index()
+		c.index(p)
 		c.byID[p.ID], c.series = p, c.series+len(p.byShape)
 		for _, m := range p.Bundles {
 			c.bundles[m.ID] = m

@@ -68,7 +68,7 @@ func (e *Encoder) emit(h header, body []byte) {
 // A Decoder holds memory for reuse. The zero value is ready.
 type Decoder struct {
 	times, values [maxSamples]int64
-	padded        [groupSize*8 + 8]byte
+	padded        padded
 }
 
 // Decode adds the samples within a span to p.

@@ -87,21 +87,27 @@ func (d *Decoder) column(r *reader, values []int64) {
 		if width > maxPacked {
 			width = 64
 		}
-		// Loads reach past the group. What they meet there is masked out.
 		packed := r.bytes(int64(uint(len(group))*width+7) / 8)
 		if r.failed {
 			return
-		} else if cap(packed) < len(packed)+8 {
+		} else if cap(packed) < len(padded{}) {
 			packed = d.padded[:copy(d.padded[:], packed)]
 		}
-		v = unpack(group, packed[:cap(packed)], v, least, width, shift)
+		v = unpack(group, (*padded)(packed[:cap(packed)]), v, least, width, shift)
 	}
 }
 
-func unpack(group []int64, packed []byte, v, least int64, width uint, shift byte) int64 {
-	mask, at := uint64(1)<<width-1, uint(0)
+// padded is a group's bits and whatever follows them, so long that no load needs its bounds checked.
+type padded [1<<8 + 8]byte
+
+// unpack returns the last value. Inlined, its variables would not fit in registers.
+//
+//go:noinline
+func unpack(group []int64, packed *padded, v, least int64, width uint, shift byte) int64 {
+	mask, scale, at := uint64(1)<<width-1, uint64(1)<<shift, uint(0)
 	for i := range group {
-		v += least + int64(binary.LittleEndian.Uint64(packed[at/8:at/8+8])>>(at%8)&mask<<(shift%64))
+		start := int(uint8(at / 8))
+		v += least + int64(binary.LittleEndian.Uint64(packed[start:start+8])>>(at%8)&mask*scale)
 		group[i], at = v, at+width
 	}
 	return v

@@ -2,7 +2,7 @@ package chunk
 
 import (
 	"math"
-	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -58,51 +58,55 @@ func (e *Encoder) floats(points []promql.FPoint) {
 }
 
 func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.Span) bool {
-	r, kind := reader{rest: body}, h.kind&^uneven
-	times := d.times[:h.count]
+	r, kind, times := reader{rest: body}, h.kind&^uneven, d.times[:h.count]
 	if h.kind&uneven != 0 {
 		d.column(&r, times)
-		for i := range times {
-			times[i] += h.span.First
-		}
-	} else {
-		t, interval := h.span.First, h.interval()
-		for i := range times {
-			times[i], t = t, t+interval
-		}
-	}
-	from := 0
-	if h.span.Last > within.Last {
-		to, _ := slices.BinarySearch(times, within.Last+1)
-		times = times[:to]
-	}
-	if h.span.First < within.First {
-		from, _ = slices.BinarySearch(times, within.First)
 	}
 	if d.column(&r, d.values[:h.count]); r.failed || kind > floatBits {
 		return false
 	}
-	if from < len(times) {
-		fill(p.AddFloats(times[from], len(times)-from), times[from:], d.values[from:], kind)
+	first, interval := h.span.First, h.interval()
+	at := func(i int) int64 {
+		if h.kind&uneven != 0 {
+			return first + times[i]
+		}
+		return first + int64(i)*interval
+	}
+	from, to := 0, h.count
+	if h.span.Last > within.Last {
+		to = sort.Search(to, func(i int) bool { return at(i) > within.Last })
+	}
+	if first < within.First {
+		from = sort.Search(to, func(i int) bool { return at(i) >= within.First })
+	}
+	if from == to {
+		return true
+	}
+	points := p.AddFloats(at(from), to-from)
+	if fill(points, at(from), interval, d.values[from:], kind); h.kind&uneven != 0 {
+		for i := range points {
+			points[i].T = at(from + i)
+		}
 	}
 	return true
 }
 
-func fill(points []promql.FPoint, times, values []int64, kind byte) {
-	times, values = times[:len(points)], values[:len(points)]
+// fill gives the points values, and even times from t on.
+func fill(points []promql.FPoint, t, interval int64, values []int64, kind byte) {
+	values = values[:len(points)]
 	switch kind {
 	case 0:
-		for i := range points {
-			points[i] = promql.FPoint{T: times[i], F: float64(values[i])}
+		for i, v := range values {
+			points[i], t = promql.FPoint{T: t, F: float64(v)}, t+interval
 		}
 	case floatBits:
-		for i := range points {
-			points[i] = promql.FPoint{T: times[i], F: math.Float64frombits(uint64(values[i]))}
+		for i, v := range values {
+			points[i], t = promql.FPoint{T: t, F: math.Float64frombits(uint64(v))}, t+interval
 		}
 	default:
 		scale := scales[kind]
-		for i := range points {
-			points[i] = promql.FPoint{T: times[i], F: float64(values[i]) / scale}
+		for i, v := range values {
+			points[i], t = promql.FPoint{T: t, F: float64(v) / scale}, t+interval
 		}
 	}
 }

@@ -4,7 +4,7 @@
 //	part       | directory | series | series | ... |     one bundle's samples, as package chunk has them
 //	directory  for each series: where it ends in the part, and its checksum
 //	index      for each part: its bundle, slots, times, size, and its directory's checksum
-//	trailer    the counts of parts and samples, the base of times, and the checksum of it and the index
+//	trailer    some totals, the base of times, and the checksum of these and the index
 //
 // The index stays in memory, so some series of a bundle take one pread or two, and all that is read
 // is checked. The format's version is that of the manifest that lists the file.
@@ -46,13 +46,14 @@ type part struct {
 }
 
 type trailer struct {
-	Parts, Samples, Base int64
+	Parts, Samples, Heaviest, Base int64
 }
 
 // A Segment is safe for concurrent use.
 type Segment struct {
-	Span    bundle.Span
-	Samples int64
+	Span     bundle.Span
+	Samples  int64
+	Heaviest int64 // the most memory that one bundle takes when it is read
 
 	file  io.ReaderAt
 	base  int64
@@ -79,7 +80,7 @@ func Open(file io.ReaderAt, size int64) (*Segment, error) {
 	if err := check(index[:len(index)-crc32.Size], order.Uint32(index[len(index)-crc32.Size:])); err != nil {
 		return nil, err
 	}
-	s := &Segment{Span: bundle.Never, Samples: t.Samples, file: file, base: t.Base, parts: make([]part, t.Parts)}
+	s := &Segment{Span: bundle.Never, Samples: t.Samples, Heaviest: t.Heaviest, file: file, base: t.Base, parts: make([]part, t.Parts)}
 	if _, err := binary.Decode(index, order, s.parts); err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func TestEveryByteIsChecked(t *testing.T) {
 // The index gets a right checksum, or the fuzzer would never get past it.
 func FuzzReadNeverPanics(f *testing.F) {
 	_, file := example(f, 8)
-	const indexBytes = 2*48 + 24
+	const indexBytes = 2*48 + 32
 	end := len(file) - crc32.Size
 	f.Add(file[:end-indexBytes], file[end-indexBytes:end])
 	f.Fuzz(func(t *testing.T, parts, index []byte) {

@@ -80,6 +80,7 @@ func (w *writer) writePart() (err error) {
 		order.PutUint32(entry[4:], crc32.Checksum(w.data[start:], castagnoli))
 		p.Span, w.trailer.Samples = p.Span.Union(points.Span()), w.trailer.Samples+int64(points.Len())
 	}
+	w.trailer.Heaviest = max(w.trailer.Heaviest, int64(w.reading.Bytes()))
 	w.size += int64(len(w.data))
 	p.End, p.DirectoryCRC = w.size, crc32.Checksum(w.data[:directory], castagnoli)
 	w.parts = append(w.parts, p)
