@@ -194,13 +194,8 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 	for _, e := range p.byShape {
 		c.bundles[e.bundle].Shapes[e.slot] = c.intern(join(&c.builder, c.shapes[e.shape], moved))
 	}
-<<<<<<< HEAD
 	p.Common, c.indexes = kept, nil
-	p.index()
-=======
-	p.Common = kept
 	c.index(p)
->>>>>>> e43f5ec (mine)
 }
 
 // index works out the fields that a snapshot leaves out.
