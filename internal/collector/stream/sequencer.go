@@ -64,7 +64,8 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 
 	boundary := now.Add(-s.delay).Truncate(period)
 	late := now.Sub(boundary) - s.delay
-	target := boundary.UnixMilli()
+	// A host that cuts late seals late too, or its place in the crowd would use up the time until it is overdue.
+	target := boundary.Add(s.delay.Truncate(time.Second)).UnixMilli()
 	switch {
 	case !s.outbox.scraping:
 	case s.finished:

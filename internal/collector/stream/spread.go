@@ -14,9 +14,10 @@ import (
 var retries = uplink.Backoff{First: time.Second, Limit: 4 * time.Second}
 
 // cutDelay is how long after each boundary a collector cuts its batches, given its place from 0 to 1.
-// A server gets about 2,500 a second, for which a large fleet's watermark is up to 3 s older.
+// Three servers apply each batch, so each applies about 2,500 a second, which takes two cores. For that,
+// a large fleet's watermark is up to 4 s older.
 func cutDelay(place float64, crowd int) time.Duration {
-	spread := min(max(300*time.Millisecond, time.Duration(crowd)*400*time.Microsecond), 3*time.Second)
+	spread := min(max(300*time.Millisecond, time.Duration(crowd)*1200*time.Microsecond), 4*time.Second)
 	return 50*time.Millisecond + time.Duration(place*float64(spread))
 }
 

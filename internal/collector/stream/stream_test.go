@@ -514,3 +514,20 @@ func TestAStaleMarkerAloneMakesNoSeries(t *testing.T) {
 		t.Errorf("the window holds %v", w.series)
 	}
 }
+
+func TestTheLastInACrowdIsNoNearerToBeingOverdue(t *testing.T) {
+	sp, err := spool.Open(t.TempDir(), 1<<20, 0, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Unix(1_800_000_000, 0)
+	s := NewSequencer("a", sp.Queue("a"), cutDelay(1, 1e6), now, rand.New(rand.NewPCG(1, 1)), slog.New(slog.DiscardHandler))
+	for i := range 5 {
+		scrape := Scrape{Samples: []Sample{{Labels: labels.FromStrings("__name__", "x", "instance", "a"), T: now.UnixMilli()}}}
+		wait := s.Advance(now, []Scrape{scrape}, math.MaxInt64, false)
+		if lag := now.Sub(time.UnixMilli(s.seal)); i > 0 && (lag <= 0 || lag > time.Second) {
+			t.Errorf("cut %d is sealed through %s before it", i, lag)
+		}
+		now = now.Add(wait)
+	}
+}
