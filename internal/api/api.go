@@ -31,8 +31,8 @@ type Node interface {
 	Backend() *Backend
 	// Ready is false while a peer would answer better.
 	Ready() bool
-	// Peer picks another server that is ready, if there is one.
-	Peer() (Peer, bool)
+	// Peers lists the other servers that are ready, in a random order.
+	Peers() []Peer
 	Status() Status
 }
 
@@ -180,11 +180,11 @@ func (a *API) once(serve func(context.Context, *call, *Backend) error) http.Hand
 	return handle(func(c *call) error {
 		ctx, cancel := context.WithTimeout(c.r.Context(), changeTimeout)
 		defer cancel()
-		if peer, ok := a.peerFor(c); ok && !a.Node.Ready() {
-			if a.forwardTo(ctx, c, peer) {
+		if peers := a.peersFor(c); len(peers) > 0 && !a.Node.Ready() {
+			if a.forwardTo(ctx, c, peers[0], false) {
 				return nil
 			}
-			return certificate.Refuse(certificate.Unavailable, "%s did not confirm the change; send it again", peer.URL)
+			return certificate.Refuse(certificate.Unavailable, "%s did not confirm the change; send it again", peers[0].URL)
 		}
 		if b := a.Node.Backend(); b != nil {
 			return serve(ctx, c, b)

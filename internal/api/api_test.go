@@ -92,10 +92,10 @@ func TestGzipOnlyIfAsked(t *testing.T) {
 // starting is a server that never gets any further.
 type starting struct{ peer Peer }
 
-func (*starting) Backend() *Backend    { return nil }
-func (*starting) Ready() bool          { return false }
-func (*starting) Status() Status       { return Status{} }
-func (s *starting) Peer() (Peer, bool) { return s.peer, true }
+func (*starting) Backend() *Backend { return nil }
+func (*starting) Ready() bool       { return false }
+func (*starting) Status() Status    { return Status{} }
+func (s *starting) Peers() []Peer   { return []Peer{s.peer} }
 
 func TestARequestMakesOneHopAtMost(t *testing.T) {
 	node := &starting{}

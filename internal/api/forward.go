@@ -6,7 +6,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
+
+	"vouch/internal/certificate"
 )
 
 // forwardedHeader marks a request that has had its one hop.
@@ -29,20 +32,25 @@ func newPeerTransport() *http.Transport {
 	}
 }
 
-func (a *API) peerFor(c *call) (Peer, bool) {
+func (a *API) peersFor(c *call) []Peer {
 	if c.r.Header.Get(forwardedHeader) != "" {
-		return Peer{}, false
+		return nil
 	}
-	return a.Node.Peer()
+	return a.Node.Peers()
 }
 
 // forward has a ready peer serve the call. If it returns false, nothing has been sent to the client.
 func (a *API) forward(ctx context.Context, c *call) bool {
-	peer, ok := a.peerFor(c)
-	return ok && a.forwardTo(ctx, c, peer)
+	peers := a.peersFor(c)
+	return len(peers) > 0 && a.forwardTo(ctx, c, peers[0], false)
 }
 
-func (a *API) forwardTo(ctx context.Context, c *call, peer Peer) bool {
+// forwardOldCut looks for a peer that keeps a cut from before this server joined or restarted.
+func (a *API) forwardOldCut(ctx context.Context, c *call) bool {
+	return slices.ContainsFunc(a.peersFor(c), func(peer Peer) bool { return a.forwardTo(ctx, c, peer, true) })
+}
+
+func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(peer.Alive, cancel)()
@@ -62,6 +70,9 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer) bool {
 	// The reply is read whole first, so that a peer that dies midway leaves the call to us.
 	body := bytes.NewBuffer(make([]byte, 0, min(resp.ContentLength, maxPooled)+bytes.MinRead))
 	if _, err := io.Copy(body, resp.Body); err != nil {
+		return false
+	}
+	if needsCut && resp.StatusCode != http.StatusOK && bytes.Contains(body.Bytes(), []byte(`"refused":"`+certificate.CutExpired+`"`)) {
 		return false
 	}
 	if after, ok := resp.Header["Retry-After"]; ok {

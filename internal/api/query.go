@@ -26,7 +26,7 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		ctx, cancel := context.WithTimeout(r.Context(), timeout)
 		defer cancel()
 		early := !a.Node.Ready()
-		if early && a.forward(ctx, c) {
+		if early && (req.Cut == "" && a.forward(ctx, c) || req.Cut != "" && a.forwardOldCut(ctx, c)) {
 			return
 		}
 
@@ -36,9 +36,9 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		answer, err := a.answer(ctx, req)
 		if err != nil {
 			f := classify(err)
-			// A restart loses this server's cuts, but not its peers'.
-			local := f.refused == certificate.Unavailable || f.refused == certificate.CutExpired
-			if early || !local || !a.forward(ctx, c) {
+			passedOn := !early && (f.refused == certificate.Unavailable && a.forward(ctx, c) ||
+				f.refused == certificate.CutExpired && a.forwardOldCut(ctx, c))
+			if !passedOn {
 				a.fail(c, f, answer.Certificate)
 			}
 			return

@@ -46,6 +46,14 @@ func New(cfg Config) *Shard {
 	return s
 }
 
+// Frozen returns a mirror of a roster that has stopped, for the cuts that it still keeps.
+func Frozen(cfg Config, r *roster.Roster, position uint64) *Shard {
+	s := &Shard{cfg: cfg}
+	s.roster.Store(r)
+	s.position.Store(position)
+	return s
+}
+
 // Apply publishes a delta. After an error, nothing has changed.
 func (s *Shard) Apply(d roster.Delta) error {
 	err := s.mirror.Apply(d)

@@ -31,7 +31,9 @@ type Config struct {
 	Shards func(context.Context) ([]shard.Reader, error)
 	// Distant adds to each ask's excerpt the shards that Shards gave mirrors of.
 	Distant func(context.Context, []shard.Place, []shard.Ask, []shard.Excerpt) error
-	Plan    func() *plan.Plan
+	// Former, if not nil, may have a reader for a position from before its shard moved.
+	Former func(shard.Place) shard.Reader
+	Plan   func() *plan.Plan
 	// Saw hears of each query that summaries could answer. key names the slices that it needs.
 	Saw func(key string, q plan.Query)
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.

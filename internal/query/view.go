@@ -125,6 +125,14 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 			time.Sleep(pause)
 		}
 	}
+	for i, position := range a.cut.positions {
+		if a.cfg.Former != nil && !a.shards[i].Roster().Keeps(position) {
+			if former := a.cfg.Former(shard.Place{Shard: i, Position: position}); former != nil {
+				a.shards = slices.Clone(a.shards)
+				a.shards[i] = former
+			}
+		}
+	}
 	return nil
 }
 

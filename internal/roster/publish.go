@@ -119,6 +119,14 @@ func (p *Producer) expire(oldest uint64) {
 	}
 }
 
+// Keeps reports whether a position can be read.
+func (r *Roster) Keeps(position uint64) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	_, ok := r.at(position)
+	return ok
+}
+
 func (r *Roster) at(position uint64) (moment, bool) {
 	i, ok := len(r.moments)-1, true
 	if i < 0 || r.moments[i].position != position {

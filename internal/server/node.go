@@ -46,25 +46,23 @@ func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
 	}
 }
 
-// Peer implements api.Node. A peer that is backfilling will do if this server cannot answer at all.
-func (s *server) Peer() (api.Peer, bool) {
-	peer, ok := s.peerIn(api.Ready)
-	if !ok && s.state() != api.Backfilling {
-		return s.peerIn(api.Backfilling)
+// Peers implements api.Node. Those that are backfilling will do if this server cannot answer at all.
+func (s *server) Peers() []api.Peer {
+	peers := s.peersIn(api.Ready)
+	if len(peers) == 0 && s.state() != api.Backfilling {
+		peers = s.peersIn(api.Backfilling)
 	}
-	return peer, ok
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers
 }
 
-func (s *server) peerIn(state api.State) (picked api.Peer, ok bool) {
-	n := 0
+func (s *server) peersIn(state api.State) (peers []api.Peer) {
 	for _, p := range s.members.others() {
 		if seen := p.seen.Load(); seen.state == state {
-			if n++; rand.IntN(n) == 0 {
-				picked = api.Peer{URL: p.url, Alive: seen.alive}
-			}
+			peers = append(peers, api.Peer{URL: p.url, Alive: seen.alive})
 		}
 	}
-	return picked, n > 0
+	return peers
 }
 
 // Status implements api.Node.

@@ -155,7 +155,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
+		Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
 		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{

@@ -131,6 +131,10 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 		}
 	}
 
+	before := map[*node]Status{}
+	for _, n := range nodes {
+		before[n] = n.store.Load().Status()
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var balancing sync.WaitGroup
 	defer balancing.Wait()
@@ -150,6 +154,13 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 	for _, n := range staying {
 		if n.store.Load().Holding() != 2 {
 			t.Errorf("%s has not got both shards", n.cfg.Name)
+		}
+	}
+	for n, status := range before {
+		for i, r := range *n.store.Load().readers.Load() {
+			if at := status.Shards[i].Position; !r.Roster().Keeps(at) && n.store.Load().Former(shard.Place{Shard: i, Position: at}) == nil {
+				t.Errorf("%s has lost its cut at %d of shard %d", n.cfg.Name, at, i)
+			}
 		}
 	}
 	if _, err := os.Stat(leaving.store.Load().seats[0].replica.dir); err == nil {

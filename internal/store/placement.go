@@ -29,6 +29,7 @@ func (t *seat) place(ctx context.Context) {
 		p.startCopy(ctx)
 	}
 	for running := true; running; running = pause.For(ctx, placeEvery) {
+		t.forgetFormer()
 		switch {
 		case slices.Contains(t.store.cfg.Log.Holders(t.stream), t.store.cfg.Name):
 			p.hold(ctx)

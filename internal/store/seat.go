@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/mirror"
+	"vouch/internal/roster"
 	"vouch/internal/shard"
 )
 
@@ -32,6 +35,13 @@ type seat struct {
 	reader shard.Reader
 	heir   shard.Reader // takes over once it has reached floor; until then, nobody speaks for the seat
 	floor  uint64       // the furthest that an earlier reader had come
+	former []former
+}
+
+// A former reader is kept for the cuts that it gave out, since its heir's roster starts later.
+type former struct {
+	*mirror.Shard
+	until time.Duration
 }
 
 func newSeat(s *Store, index int, stream string) *seat {
@@ -86,9 +96,30 @@ func (t *seat) has(r shard.Reader) bool {
 
 func (t *seat) speaks(r shard.Reader) bool {
 	if r == t.heir && r.Position() >= t.floor {
+		frozen := mirror.Frozen(t.mirrorConfig(), t.reader.Roster(), t.reader.Position())
+		t.former = append(t.former, former{frozen, now() + roster.CutLife})
 		t.seatReader(r)
 	}
 	return r == t.reader && t.heir == nil
+}
+
+// Former returns a reader that this node had for a shard before it moved, if one keeps the position.
+func (s *Store) Former(p shard.Place) shard.Reader {
+	t := s.seats[p.Shard]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range t.former {
+		if f.Roster().Keeps(p.Position) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (t *seat) forgetFormer() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.former = slices.DeleteFunc(t.former, func(f former) bool { return f.until < now() })
 }
 
 func (t *seat) empty() bool {

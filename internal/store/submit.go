@@ -81,6 +81,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 }
 
 // TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
+// The stores that we relay to are told as well, and pass it no further.
 func (s *Store) TurnedAway() {
 	s.deafUntil.Store(int64(now() + deafFor))
 	s.deafen()

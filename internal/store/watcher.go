@@ -34,12 +34,11 @@ type watcher struct {
 	reported    uint64                                  // belongs to the goroutine that follows
 }
 
-func newWatcher(t *seat) *watcher {
+func newWatcher(t *seat) *watcher { return &watcher{seat: t, Shard: mirror.New(t.mirrorConfig())} }
+
+func (t *seat) mirrorConfig() mirror.Config {
 	s := t.store
-	return &watcher{seat: t, Shard: mirror.New(mirror.Config{
-		Index: t.index, ProducerLabel: s.cfg.ProducerLabel, Budget: s.cfg.Budget, Raw: s.raw,
-		Status: s.directory.statusOf(t.index),
-	})}
+	return mirror.Config{Index: t.index, ProducerLabel: s.cfg.ProducerLabel, Budget: s.cfg.Budget, Raw: s.raw, Status: s.directory.statusOf(t.index)}
 }
 
 func (w *watcher) run(ctx context.Context) {
