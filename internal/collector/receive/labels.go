@@ -43,8 +43,8 @@ func splitLabel(wire []byte) (name, value []byte, err error) {
 
 func appendLabel[T string | []byte](dst []byte, name, value T) []byte {
 	size := 2 + protowire.SizeBytes(len(name)) + protowire.SizeBytes(len(value))
-	if cap(dst)-len(dst) < size {
-		dst = slices.Grow(dst, len(dst)+size) // Series keep every outgrown array alive, so have few.
+	if room := 1 + protowire.SizeBytes(size); cap(dst)-len(dst) < room {
+		dst = append(make([]byte, 0, 2*len(dst)+room), dst...) // Series keep every outgrown array alive, so have few.
 	}
 	dst = protowire.AppendVarint(append(dst, byte(seriesLabel)), uint64(size))
 	dst = append(protowire.AppendVarint(append(dst, byte(labelName)), uint64(len(name))), name...)
