@@ -5,6 +5,8 @@ package promjson
 import (
 	"encoding/json"
 	"fmt"
+	"runtime"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -59,8 +61,23 @@ func appendSample(dst []byte, s promql.Sample) []byte {
 	return append(dst, '}')
 }
 
+// makeRoom doubles a large buffer before append has to. The runtime cannot interrupt append's copy, so a
+// collection that began during one would stop every other query until it ended.
+func makeRoom(dst []byte) []byte {
+	const piece = 256 << 10
+	if len(dst) < 4*piece || cap(dst)-len(dst) > len(dst)/8 {
+		return dst
+	}
+	grown := make([]byte, 0, 2*len(dst))
+	for part := range slices.Chunk(dst, piece) {
+		grown = append(grown, part...)
+		runtime.Gosched()
+	}
+	return grown
+}
+
 func appendSeries(dst []byte, s promql.Series) []byte {
-	dst = AppendLabels(append(dst, `{"metric":`...), s.Metric)
+	dst = AppendLabels(append(makeRoom(dst), `{"metric":`...), s.Metric)
 	if len(s.Floats) > 0 {
 		dst = AppendArray(append(dst, `,"values":`...), s.Floats, func(dst []byte, p promql.FPoint) []byte {
 			return AppendPoint(dst, p.T, p.F)
