@@ -14,7 +14,7 @@ func servers(w io.Writer, s api.Status) {
 	t := newTable(w)
 	defer t.Flush()
 	t.row("SERVER\tURL\tSTATE\tSAFE TO STOP\tSHARDS")
-	for _, server := range s.Servers {
+	for _, server := range slices.SortedFunc(slices.Values(s.Servers), byNumberedName) {
 		state, safe, shards := string(server.State), "unknown", []string{}
 		if server.Joining {
 			state += ", joining"
@@ -29,6 +29,12 @@ func servers(w io.Writer, s api.Status) {
 		}
 		t.row("%s\t%s\t%s\t%s\t%s", server.Name, server.URL, state, safe, cmp.Or(strings.Join(shards, " "), "-"))
 	}
+}
+
+// byNumberedName puts server-2 before server-10.
+func byNumberedName(a, b api.ServerStatus) int {
+	stemA, stemB := strings.TrimRight(a.Name, "0123456789"), strings.TrimRight(b.Name, "0123456789")
+	return cmp.Or(strings.Compare(stemA, stemB), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 }
 
 func safety(s api.ServerPlacement) string {

@@ -124,7 +124,7 @@ func metaNode(s *server.Server) server.RaftNode {
 // snapshotMetadata compacts the server's metadata log once it knows all the
 // streams, and says whether it did. NATS exports this for the leader only, and
 // gets to it by itself after a minute. Until then, members with empty disks that
-// replay the log take the streams for new, and may elect one of themselves.
+// replay the log take a stream that was created or moved for new, and may elect one of themselves.
 func snapshotMetadata(s *server.Server, streams int) bool {
 	js, group := serverJetStream(s), metaNode(s)
 	if js == nil || group == nil {

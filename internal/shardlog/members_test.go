@@ -129,6 +129,36 @@ var changes = map[string]struct {
 		m[3].resume()
 		return m
 	}},
+	"two that took over the copies are wiped and joined by force": {3, func(cl *cluster, m []*process) []*process {
+		d, e := cl.join(m[0], "d"), cl.join(m[0], "e")
+		cl.leave(d, m[1])
+		cl.leave(d, m[2])
+		cl.awaitSettled(m[0], d, e)
+		cl.stopLoad()
+		cl.check("ReadOwn", m[0])
+		time.Sleep(2 * tickInterval) // The survivor must have compacted the moves out of its metadata log.
+		kill(d, e)
+		for _, p := range []*process{d, e} {
+			p.wipe()
+			p.cfg.ForceJoin = true
+		}
+		start(d, e)
+		cl.startLoad()
+		return []*process{m[0], d, e}
+	}},
+	"of six, two of one three are wiped and joined by force": {6, func(cl *cluster, m []*process) []*process {
+		cl.stopLoad()
+		cl.checkStream("ReadOwn", "x", m[5])
+		cl.checkStream("ReadOwn", "z", m[5])
+		kill(m[3], m[4])
+		for _, p := range m[3:5] {
+			p.wipe()
+			p.cfg.ForceJoin = true
+		}
+		start(m[3], m[4])
+		cl.startLoad()
+		return m
+	}},
 	"of six, two of one three are moved to new disks": {6, func(cl *cluster, m []*process) []*process {
 		kill(m[3], m[4])
 		m[3].backUp(false)()

@@ -26,10 +26,12 @@ const (
 func (l *Log) watch() {
 	var holedFor, haltedFor, leaderlessFor, calmFor int
 	var rebuilt time.Time
-	var snapshotted bool
+	var snapshotDue uint64 // The version of the layout from which the metadata needs a new snapshot.
 	for l.pause(l.life, tickInterval) == nil {
 		running := l.broker.running.Load()
-		snapshotted = snapshotted || snapshotMetadata(running, len(l.streams))
+		if version := l.Layout().Version; version >= snapshotDue && snapshotMetadata(running, len(l.streams)) {
+			snapshotDue = version + 1
+		}
 		l.broker.dialOnly(l.Members())
 		groups := raftGroups(running)
 		holedFor = streak(holedFor, l.hasHole(running))

@@ -47,7 +47,8 @@ type Layout struct {
 }
 
 // First deals the streams out three members at a time, round and round. So a
-// number of members that three divides falls into disjoint triples.
+// number of members that three divides falls into disjoint triples. A cluster
+// that has never changed works this out at every start, so it must stay as it is.
 func First(members []Member, streams, light []string) Layout {
 	l := Layout{Members: slices.SortedFunc(slices.Values(members), byName)}
 	n, copies := len(members), min(Copies, len(members))
