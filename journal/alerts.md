@@ -98,3 +98,51 @@ and a sum that lacks a host pages too. The speaker is killed, frozen for 35 s an
 | one host of three dies | `HostDead` after 20 s, and another page names it as absent |
 
 The fault suite also gained `alerts-one-way`, `alerts-old-disk` and `alerts-flood`.
+
+## Catching up all the way
+
+Catching up stopped at 6 hours because it took one query and one commit for each step: a day of 20,000 rules is 115 million of each.
+A rule that is over a minute behind now asks one range query for up to 512 steps, and runs the state machine over the answer. Steps at
+which nothing happens become one decision. A query that fails is tried on a quarter of the steps, down to the one that is to blame.
+
+- Only two workers on each server catch up from raw samples, and their stride grows only while queries take under a second.
+- A long catch-up would replay hours of pages in seconds. So an alert is held until its rule is within 15 minutes of now.
+- An overloaded server used to record a step as unknown after a minute. That was a skip by another name; it now waits.
+- The limit was first `now - retention`. It is now the stores' own horizon, which covers retention by size and what is kept longer.
+
+Nine simulated hours give the same `ALERTS` whether they are decided live or afterwards. On three real servers, 300 rules over 100 hosts
+caught up 10 hours, 720,000 steps, in 6 to 12 s in three runs, while the pages of live rules came at most 1.6 s after their steps, as at rest.
+That test failed twice first. Once the system was wrong ([bugs.md](bugs.md), a shortened offset). Once the test was: it ended 67 s into a `for` of 70 s
+and demanded the page. It now waits for that page, and then makes the same comparison.
+
+## A server that is cut off
+
+It cannot tell its own partition from the death of all the others, and only one of those should page. Turned down on paper: asking its peers
+(it cannot reach them); keeping quiet (losing the majority would page nobody); an inhibition (every user must configure it).
+Both sides can reach Alertmanager, if a page matters at all, and every notification has a watermark. So it reads the alerts there, and keeps quiet while one is fresh.
+
+With the speaker cut off for 165 s by a firewall, the webhook heard all 204 pages once, at most 3.5 s after their steps, and nothing else.
+Without the question it heard `VouchBlind` too. With two servers dead, `VouchBlind` still came, after 122 s.
+Through three joins, two drains, a kill and a replacement, it heard all 40 pages once, at most 3.7 s after their steps.
+
+## What grows with the roster
+
+`BenchmarkRoster`: one step of one rule, with ten hosts dead. Single runs on a busy machine, so trust only the large ratios.
+
+| | 1,000 hosts | 40,000 | 40,000, before |
+| --- | --- | --- | --- |
+| a service of 5 hosts | 47 µs | 67 µs | 19 µs, when no shard was read through a mirror |
+| `HostDead` | 46 µs | 66 µs | 30 ms |
+| `DepotDark` | 0.35 ms | 11 ms | 160 ms |
+| a sum over the whole fleet | 83 µs | 2.0 ms | 1.4 ms |
+
+The roster now lists who is or was lately absent. For the first 15 minutes after hosts join, all are on that list, and `HostDead` took 2.3 ms.
+Under `max by`, one live host stands for its group. The last two rows still look at every host that they match: 0.2% of one core for `DepotDark`,
+and 1.3% for a hundred fleet-wide rules. Other uses of `vouch_producer_up` cost what `DepotDark` did.
+
+One step of 20,000 rules with 400 alerts is 353 kB of log, and 70 to 105 ms to encode, decode and apply (`BenchmarkStep`), whatever the roster.
+A server writes at most 20 records a second. A rule that moves is rechecked over 15 minutes, which was more than its summaries held, so each
+change of servers meant an exact query for each rule that moved. Rules now keep 16 minutes.
+
+`BenchmarkRules` after all this, with 3 steps and 16 flooding clients: none skipped, and p99 under 0.5 s at rest, 0.75 s in the flood and 5 s with a kill.
+With 2 cores a server instead of 4, and the machine at a load of 50 to 77, it **missed** the second: under 1.5 s, 2 s and 5 s.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/alert"
 	"vouch/internal/certificate"
@@ -70,21 +71,16 @@ func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, sou
 	if err != nil {
 		return nil, errTooFar
 	}
-	g := engine.Grid{Start: r.Next(s.Last), End: r.Next(s.Last)}
-	// A rule that reads further back than half of what is kept must make do with less, as it does when live.
-	from, _ := engine.Span(expr, g, 0)
-	if oldest := now - e.retention + min(max(g.Start-from, 0), e.retention/2); e.retention > 0 && r.Next(g.Start) <= oldest {
-		return []alert.Decision{{
-			Rule: r.ID, After: s.Last, Step: r.Next(oldest-1) - r.Group.Interval, Lost: true,
-			Refused: fmt.Sprintf("steps before %s cannot be caught up: their samples are beyond the retention of %s", clock(oldest), millis(e.retention)),
-		}}, nil
+	if d, ok := e.lost(ctx, r, expr, s, now); ok {
+		return []alert.Decision{d}, nil
 	}
 	if engine.DependsOnGrid(expr) {
 		return nil, errTooFar // `@ end()` and the like mean something else in a range.
 	}
 	for slot.stride = cmp.Or(slot.stride, firstStride); slot.stride > 1; slot.stride = max(1, slot.stride/4) {
 		began := time.Now()
-		g.Step, g.End = r.Group.Interval, min(g.Start+(slot.stride-1)*r.Group.Interval, now-r.Group.Offset)
+		g := engine.Grid{Start: r.Next(s.Last), Step: r.Group.Interval}
+		g.End = min(g.Start+(slot.stride-1)*g.Step, now-r.Group.Offset)
 		found, err := e.decideRange(ctx, r, s, g, source)
 		if err == nil && (slot.stride < firstStride || time.Since(began) < quickStride) {
 			slot.stride = min(2*slot.stride, maxStride)
@@ -98,6 +94,26 @@ func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, sou
 	}
 	slot.stride = 2
 	return nil, errTooFar
+}
+
+// lost passes over the steps that would read samples which retention has dropped.
+func (e *evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s *alert.State, now int64) (_ alert.Decision, ok bool) {
+	var horizon int64
+	shards, _ := e.engine.Shards(ctx) // The query meets the same refusal.
+	for _, shard := range shards {
+		horizon = max(horizon, shard.Status().Horizon)
+	}
+	step := r.Next(s.Last)
+	from, to := engine.Span(expr, engine.Grid{Start: step, End: step}, 0)
+	if horizon == 0 || from > to {
+		return alert.Decision{}, false
+	}
+	// A rule that reads further back than half of what is kept must make do with less, as it does when live.
+	oldest := min(horizon+min(step-from, (now-horizon)/2), now-r.Group.Offset)
+	return alert.Decision{
+		Rule: r.ID, After: s.Last, Step: r.Next(oldest-1) - r.Group.Interval, Lost: true,
+		Refused: fmt.Sprintf("steps before %s cannot be caught up: their samples are beyond the retention", clock(oldest)),
+	}, step < oldest
 }
 
 // decideRange decides g's steps from one answer, as far as its watermark and as fit in a record.

@@ -83,15 +83,18 @@ func TestQuietStepsAreCaughtUpInFewRecords(t *testing.T) {
 func TestStepsBeyondRetentionAreLostOpenly(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, epoch)
-	d.evaluator.retention = time.Hour.Milliseconds()
 	d.load("f", "groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'sum(count_over_time(x[10m])) > 0'}]}]")
 	d.live(10, func() { d.catchUp() })
-	d.live(170, func() {})
+	d.live(50, func() {})
+	d.Retain(time.Hour) // This closes a segment, which the next one drops.
+	d.live(120, func() {})
+	d.Retain(time.Hour)
+	d.Advance(time.Second)
 	d.catchUp()
-	// The first step that is decided again has the whole of its 10 minutes within the last hour.
+	// The first step that is decided again has the whole of its 10 minutes after the first hour.
 	_, s := d.named("A")
-	if s.Lost.From != epoch+11*60_000 || s.Lost.To != d.Now()-51*60_000 || s.Last != d.Now() || testutil.ToFloat64(d.metrics.skipped) != 119 {
-		t.Errorf("at %d, the state is %+v", d.Now(), s)
+	if s.Lost.From != epoch+11*60_000 || s.Lost.To != epoch+69*60_000 || s.Last != epoch+180*60_000 || testutil.ToFloat64(d.metrics.skipped) != 59 {
+		t.Errorf("the state is %+v", s)
 	}
 	if got := strings.Join(d.told, ","); got != "firing A " {
 		t.Errorf("told %q", got)

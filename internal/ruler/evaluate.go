@@ -37,7 +37,6 @@ var (
 type evaluator struct {
 	engine         *query.Engine
 	options        query.Options
-	retention      int64 // 0 for ever
 	externalLabels map[string]string
 	externalURL    *url.URL
 }
@@ -45,7 +44,7 @@ type evaluator struct {
 func newEvaluator(cfg Config, external labels.Labels) evaluator {
 	cfg.Options.Class = exact.Alert
 	parsed, _ := url.Parse(cfg.ExternalURL) // The settings have been checked.
-	return evaluator{cfg.Engine, cfg.Options, cfg.Retention.Milliseconds(), external.Map(), parsed}
+	return evaluator{cfg.Engine, cfg.Options, external.Map(), parsed}
 }
 
 func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source) (*query.Answer, error) {

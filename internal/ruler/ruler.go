@@ -47,14 +47,13 @@ type Settings struct {
 // Config ties a ruler to its server. All of it is required.
 type Config struct {
 	Settings
-	Name      string
-	Members   func() []string // all servers' names
-	Log       control.Log
-	Control   *control.Control
-	Engine    *query.Engine
-	Options   query.Options // the cluster's defaults
-	Overdue   time.Duration // of a producer
-	Retention time.Duration // of raw samples; 0 for ever
+	Name    string
+	Members func() []string // all servers' names
+	Log     control.Log
+	Control *control.Control
+	Engine  *query.Engine
+	Options query.Options // the cluster's defaults
+	Overdue time.Duration // of a producer
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
 	Registry prometheus.Registerer
