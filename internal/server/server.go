@@ -162,7 +162,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters,
-		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Rules.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
+		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Rules.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err
