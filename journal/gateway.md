@@ -60,3 +60,4 @@ push, and how often. Exemplars are dropped, and remote write 2.0's header says s
 At the yardstick's 833 pushes a second, a quarter of a gateway's profile was decoding, a fifth Go's scheduler waking and parking threads, and
 most of the rest `net/http` and its system calls. Reading the usual label without a general walk, and reusing the decoder that was used last, took the
 benchmark's first row from 71 to 43 µs, and the process from 0.38 to 0.32 cores. Each is one run, on a machine with a load average of 50 to 70.
+A later run, at a load average of 110, took 0.35. With `GOMAXPROCS=2` it took 0.31, which is too little to give up the other cores for.
