@@ -26,6 +26,7 @@ var ofMany = []scenario{
 	{name: "many-shard-lost", about: "of seven, two holders of a shard are killed, and later all three", script: manyShardLost, servers: 7, shards: 14, demands: healthyFleet},
 	{name: "many-kill-all", about: "kill-all, on six", script: killAll, servers: 6, shards: 12},
 	{name: "many-depot", about: "a depot backfills while a server that only mirrors is frozen", script: manyDepot, servers: 7, shards: 2, needsRoot: true},
+	{name: "many-storm", about: "write-storm, on five, which relay most of it", script: writeStorm, servers: 5, shards: 10, demands: overloaded},
 	{name: "many-alerts", about: "many-pause, with alerts pending and firing", script: withAlerts(pause), servers: 5, shards: 10, demands: oneOfManyLost},
 }
 

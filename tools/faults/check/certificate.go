@@ -53,16 +53,29 @@ func (c *checker) refusal(q record.Query, reply record.Reply) {
 		c.broke(Explicit, q.Sent, "question %d to %s: %d %s", q.Question, q.URL, q.Status, q.Body)
 		return
 	}
-	if reply.Certificate.Refused == "cut_expired" && !c.serversMayHaveDied(q.Done) {
+	if reply.Certificate.Refused == "cut_expired" && !c.mayForget(span{c.answered[q.Repeats].Sent, q.Done}) {
 		c.broke(Cut, q.Sent, "question %d to %s: %s", q.Question, q.URL, reply.Error)
 	}
 }
 
-// serversMayHaveDied is true also if the servers ran elsewhere. Cuts are not promised across a restart.
-func (c *checker) serversMayHaveDied(by time.Time) bool {
-	return !c.happened(record.Started, "server-0", time.Time{}, c.begin) || slices.ContainsFunc(c.Events, func(e record.Event) bool {
-		return strings.HasPrefix(e.Subject, "server") && (e.Kind == record.Killed || e.Kind == record.DiskFull) && e.At.Before(by)
-	})
+// mayForget reports whether a cut may be gone by the end of its life so far. One restart is no excuse, since
+// a server asks the others. It is true also if the servers ran elsewhere, where we cannot see their faults.
+func (c *checker) mayForget(life span) bool {
+	const catchingUp = 10 * time.Second
+	died, harmed := false, map[string]bool{}
+	for _, e := range c.Events {
+		if !strings.HasPrefix(e.Subject, "server") || e.At.After(life.to) {
+			continue
+		}
+		died = died || e.Kind == record.Killed || e.Kind == record.DiskFull
+		switch {
+		case e.Kind == record.Killed || e.Kind == record.DiskFull || e.Kind == record.Started && e.At.After(life.from.Add(-catchingUp)):
+			harmed[e.Subject] = true
+		case e.Kind == record.Started:
+			delete(harmed, e.Subject)
+		}
+	}
+	return died && len(harmed) > 1 || !c.happened(record.Started, "server-0", time.Time{}, c.begin)
 }
 
 // named requires that nobody is counted complete who had not sent, and that what is said of the absent is true.
