@@ -23,7 +23,9 @@ func account(r *record.Record, h world.Host, entries []host.Entry) {
 	waiting := map[int64]time.Time{} // since each was first sent
 	for _, e := range entries {
 		at := time.UnixMicro(e.Micros)
-		ledger.Began = cmp.Or(ledger.Began, at.UnixMilli())
+		if e.Event == host.Sent {
+			ledger.Began = cmp.Or(ledger.Began, at.UnixMilli())
+		}
 		sent, waits := waiting[e.N]
 		switch {
 		case e.Event == host.Sent && !waits && !ledger.Has(e.N):
@@ -50,9 +52,31 @@ func account(r *record.Record, h world.Host, entries []host.Entry) {
 			r.Add(record.Replays, at, 1)
 		}
 	}
+	if lost := dropped(entries, h.ScrapeAt(r.End().UnixMilli())); len(lost) > 0 {
+		r.Broken = append(r.Broken, fmt.Sprintf("saved: the collector of %s never delivered %d scrapes, from %d on", h.Name, len(lost), h.TimeOf(slices.Min(lost))))
+	}
 	if !ackedPast(h, entries, r.End()) {
 		r.Broken = append(r.Broken, fmt.Sprintf("recovers: %s had no ack for a scrape after the run's end", h.Name))
 	}
 	ledger.Unacked = slices.Sorted(maps.Keys(waiting))
 	r.Ledgers = append(r.Ledgers, ledger)
+}
+
+// inHand is how long before its restart a collector's scrapes may die with it, not yet being spooled.
+const inHand = 15 * time.Second
+
+// dropped returns the scrapes, up to the last, that a collector took and then lost without being killed.
+func dropped(entries []host.Entry, last int64) []int64 {
+	served := map[int64]int64{} // when
+	for _, e := range entries {
+		switch {
+		case e.Event == host.Served && e.N <= last:
+			served[e.N] = e.Micros
+		case e.Event == host.Acked:
+			delete(served, e.N)
+		case e.Event == host.Started:
+			maps.DeleteFunc(served, func(_, at int64) bool { return e.Micros-at < inHand.Microseconds() })
+		}
+	}
+	return slices.Collect(maps.Keys(served))
 }

@@ -17,6 +17,7 @@ import (
 // ends up with the same window, in one epoch, as if it had been running all along. Only `up` has no history.
 type exporter struct {
 	host  world.Host
+	log   *log
 	pace  int64
 	brisk func() bool // whether the cluster is keeping up
 
@@ -32,8 +33,8 @@ type line struct {
 	prefix     string
 }
 
-func newExporter(h world.Host, cfg Config, brisk func() bool) *exporter {
-	e := &exporter{host: h, pace: cfg.Pace, brisk: brisk, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
+func newExporter(h world.Host, cfg Config, log *log, brisk func() bool) *exporter {
+	e := &exporter{host: h, log: log, pace: cfg.Pace, brisk: brisk, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
 	for i := range world.Metrics {
 		e.lines = append(e.lines, line{Series: h.Series(&world.Metrics[i]), generation: -1})
 	}
@@ -47,6 +48,7 @@ func (e *exporter) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	out := bufio.NewWriterSize(w, 32<<10)
 	defer out.Flush()
 	for scrape, last := e.due(time.Now()); scrape <= last; scrape++ {
+		e.log.add(Served, scrape)
 		for i := range e.lines {
 			out.Write(e.lines[i].appendTo(out.AvailableBuffer(), scrape, e.host.TimeOf(scrape)))
 		}

@@ -2,7 +2,7 @@
 // can be computed again and a link that misbehaves and keeps a log of what crosses it.
 //
 //	exporter <- scrapes -- collector -- batches -> link -> servers
-//	                                                 '-> log of what was sent and acknowledged
+//	   '-> log of what was served, sent and acknowledged <-'
 package host
 
 import (
@@ -52,7 +52,7 @@ func Run(ctx context.Context, h world.Host, cfg Config) error {
 		return err
 	}
 	defer log.file.Close()
-	if !fresh {
+	if log.add(Started, 0); !fresh {
 		cfg.History = 0
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -60,7 +60,7 @@ func Run(ctx context.Context, h world.Host, cfg Config) error {
 		return err
 	}
 	link := newLink(h, log)
-	server := &http.Server{Handler: newExporter(h, cfg, link.brisk.Load), ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Handler: newExporter(h, cfg, log, link.brisk.Load), ReadHeaderTimeout: time.Minute}
 
 	var wg sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)

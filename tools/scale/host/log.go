@@ -7,22 +7,24 @@ import (
 	"time"
 )
 
-const logFile = "link.log"
+const logFile = "host.log"
 
-// An Event is what an entry of a link's log tells of.
+// An Event is what an entry of a host's log tells of.
 type Event uint8
 
-// Entry.N is a scrape for the first three, and a size in bytes for the rest.
+// Entry.N is a scrape for the first four, and a size in bytes for the next three.
 const (
-	Sent Event = iota
+	Served Event = iota
+	Sent
 	Acked
 	Refused
 	Requested
 	Replied
 	Replayed
+	Started
 )
 
-// An Entry is one record of a link's log.
+// An Entry is one record of a host's log.
 type Entry struct {
 	Event  Event
 	Micros int64 // since 1970
