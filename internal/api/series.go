@@ -85,7 +85,7 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	}
 	var sets []storage.SeriesSet
 	for _, matchers := range l.selectors {
-		sets = append(sets, l.Select(ctx, true, &storage.SelectHints{Start: l.start, End: l.end, Func: "series"}, matchers...))
+		sets = append(sets, l.Select(ctx, true, &storage.SelectHints{Start: l.start, End: l.end, Func: "series", Limit: l.limit + 1}, matchers...))
 	}
 	found, all := []labels.Labels{}, storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
 	for len(found) <= l.limit && all.Next() {

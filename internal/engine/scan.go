@@ -16,8 +16,12 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// maxScanSteps is more than the API allows. A subquery may have billions, of which few have a point.
-const maxScanSteps = 1 << 14
+const (
+	// maxScanSteps is more than the API allows. A subquery may have billions, of which few have a point.
+	maxScanSteps = 1 << 14
+	// keptPoints bounds the memory that a scan leaves for the next.
+	keptPoints = 1 << 20
+)
 
 // A scan evaluates a selector, or a function of a range selector, over floats. These are the leaves
 // of a query and most of its work. But for steadyIncrease the functions are Prometheus's own: a scan
@@ -92,8 +96,9 @@ func (s *scan) bind(call *parser.Call) {
 var windowFunctions = []string{"rate", "irate", "increase", "delta", "idelta", "deriv", "predict_linear", "changes", "resets"}
 
 func (s *scan) recycle() {
-	*s = scan{points: s.points, samples: s.samples}
-	scans.Put(s)
+	if *s = (scan{points: s.points, samples: s.samples}); cap(s.points)+cap(s.samples) <= keptPoints {
+		scans.Put(s)
+	}
 }
 
 // scan returns a nil matrix, and no error, if the expression is for the stock engine after all.
@@ -122,7 +127,7 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 		return nil, err
 	}
 	defer q.Close()
-	m, set := promql.Matrix{}, q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
+	m, ends, set := promql.Matrix{}, []int{0}, q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
 	for it := chunkenc.Iterator(nil); set.Next(); {
 		series, before, onlyFloats := set.At(), len(s.points), false
 		it, s.input[0].Metric = series.Iterator(it), series.Labels()
@@ -133,7 +138,7 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 		if s.slide(s.samples); len(s.points) > ev.in.MaxSamples {
 			return nil, promql.ErrTooManySamples("query execution")
 		} else if len(s.points) > before {
-			m = append(m, s.name(promql.Series{Metric: series.Labels(), Floats: s.points[before:]}))
+			m, ends = append(m, s.name(promql.Series{Metric: series.Labels()})), append(ends, len(s.points))
 		}
 	}
 	if err := set.Err(); err != nil {
@@ -142,9 +147,8 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	if s.call != nil && m.ContainsSameLabelset() { // The stock engine knows when that is an error.
 		return nil, nil
 	}
-	for i, rest := 0, s.points; i < len(m); i++ { // The points may have moved as they grew.
-		n := len(m[i].Floats)
-		m[i].Floats, rest = rest[:n:n], rest[n:]
+	for i := range m { // Only now have the points stopped moving.
+		m[i].Floats = slices.Clip(s.points[ends[i]:ends[i+1]])
 	}
 	s.notes.Merge(set.Warnings())
 	return m, nil

@@ -35,6 +35,8 @@ const (
 	cheapCost   = 10_000_000 // up to here, a query gives its slot back within a second
 	spareCost   = 50_000_000
 	largestCost = 1_000_000_000 // half a minute
+
+	shortQueue = 40 // the panels of two dashboards
 )
 
 // Config sizes a Budget. A zero field takes its default.
@@ -42,6 +44,8 @@ type Config struct {
 	// Slots is how many queries run at once: a quarter of the cores, at least 2. Costly queries
 	// leave one slot to cheap ones.
 	Slots int
+	// Reserve is how many more cores queries may borrow, but only while the queue is short: a quarter.
+	Reserve int
 	// Samples limits the estimates of the costly queries in flight, added up: 250 million a slot,
 	// at least a billion. Cheap queries are limited by the slots alone.
 	Samples int64
@@ -55,11 +59,13 @@ type Config struct {
 type Budget struct {
 	mu        sync.Mutex
 	scheduler scheduler // guarded by mu, except for its Config
+	lent      int       // of the reserve; guarded by mu
 }
 
 // NewBudget returns a budget with nothing in flight.
 func NewBudget(c Config) *Budget {
 	c.Slots = cmp.Or(c.Slots, max(2, runtime.GOMAXPROCS(0)/4))
+	c.Reserve = cmp.Or(c.Reserve, runtime.GOMAXPROCS(0)/4)
 	c.Samples = cmp.Or(c.Samples, max(largestCost, int64(c.Slots)*largestCost/4))
 	c.Queue = cmp.Or(c.Queue, 1024)
 	c.Wait = cmp.Or(c.Wait, 10*time.Second)
@@ -111,16 +117,34 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 
 func (b *Budget) acquireSpare(samples int64) (release func(), err error) {
 	if samples <= spareCost {
-		if release, ok := b.Borrow(); ok {
+		if release, ok := b.takeIdle(); ok {
 			return release, nil
 		}
 	}
 	return nil, certificate.Refuse(certificate.Overloaded, "the exact path has no room to spare for %d samples", samples)
 }
 
-// Borrow lends an idle slot to a query that is running, for one piece of its work. It never waits,
-// and never takes a slot that anyone is waiting for.
+// Borrow lends a core to a query that is running, for one piece of its work. It never waits. The
+// reserve gets a new dashboard done sooner, and is closed in a flood, which would never give it back.
 func (b *Budget) Borrow() (release func(), ok bool) {
+	if release, ok = b.takeIdle(); ok {
+		return release, true
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.lent >= b.scheduler.Reserve || b.scheduler.waiting() > shortQueue {
+		return nil, false
+	}
+	b.lent++
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.lent--
+	}, true
+}
+
+// takeIdle never takes a slot that anyone is waiting for.
+func (b *Budget) takeIdle() (release func(), ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := &b.scheduler

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -57,13 +58,21 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 	}
 	results := make([]result, len(pieces)*len(from))
 	sourceOf := func(i int) source { return from[i%len(from)] }
+	var held atomic.Int64
 	err := spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.cfg.Budget, func(ctx context.Context, i int) (err error) {
 		s, p := sourceOf(i), pieces[i/len(from)]
+		most := min(in.MaxSamples, 2*in.MaxSamples/len(results))
+		if p.Condense { // Its operand is gone before the others' results have come.
+			most = max(most, in.MaxSamples/8)
+		}
 		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
 		results[i].matrix, results[i].notes, err = s.Evaluate(ctx, shard.Evaluation{
 			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
-			Grid: a.grid, Lookback: in.Lookback, MaxSamples: min(in.MaxSamples, 2*in.MaxSamples/len(results)),
+			Grid: a.grid, Lookback: in.Lookback, MaxSamples: most,
 		})
+		if held.Add(int64(results[i].matrix.TotalSamples())) > 2*int64(in.MaxSamples) {
+			return promql.ErrTooManySamples("query execution")
+		}
 		return err
 	})
 	if err != nil {

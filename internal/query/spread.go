@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// borrowEvery is how often a query with jobs left looks for a slot that has become idle.
+	// borrowEvery is how often a query with jobs left tries to borrow more.
 	borrowEvery = 5 * time.Millisecond
 	// remoteJobs is how many of one query's jobs may be with other servers at once.
 	remoteJobs = 64
@@ -17,7 +17,7 @@ const (
 
 // spread does n jobs, and returns the first error, at which it cancels the rest. Those that other
 // servers do run side by side. This server's run one after another on the caller's own slot, and
-// beside that on what the lender, which may be nil, has idle.
+// beside that on what the lender, which may be nil, can spare.
 func spread(ctx context.Context, n int, elsewhere func(int) bool, lender *exact.Budget, job func(context.Context, int) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -59,8 +59,7 @@ func spread(ctx context.Context, n int, elsewhere func(int) bool, lender *exact.
 	return context.Cause(ctx)
 }
 
-// borrow starts a worker on each slot that is idle. It gives the slot back between jobs, and keeps
-// it only if nobody has come to wait for it.
+// borrow starts a worker on each core that it can borrow. A worker gives its core back between jobs.
 func borrow(lender *exact.Budget, jobs chan int, allTaken <-chan struct{}, workers *sync.WaitGroup, take func(chan int) bool) {
 	for {
 		for range len(jobs) {

@@ -1,0 +1,30 @@
+package exact
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+)
+
+func TestTheReserveIsLentOnlyWhileTheQueueIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(Config{Slots: 3, Reserve: 2})
+		lendable := func() (n int) {
+			for release, ok := b.Borrow(); ok; release, ok = b.Borrow() {
+				defer release()
+				n++
+			}
+			return n
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for _, c := range []struct{ arrive, lendable int }{{1, 3}, {1, 2}, {shortQueue, 2}, {1, 0}} {
+			for range c.arrive {
+				go b.Acquire(ctx, Person, true, 2*cheapCost)
+			}
+			if synctest.Wait(); lendable() != c.lendable {
+				t.Errorf("with %+v, %d cores can be borrowed, want %d", b.Usage(), lendable(), c.lendable)
+			}
+		}
+	})
+}
