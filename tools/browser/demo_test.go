@@ -44,7 +44,7 @@ func TestBreakingTheDemo(t *testing.T) {
 	b.click("nav a", "Tallowmere")
 	b.expect(".headline", "goes on without saltmarsh")
 	b.expect(".panel:first-child", "1 group withheld", "2 hosts complete, 1 missing")
-	b.expect(".panel:first-child .withheld rect")
+	b.expect(".panel:first-child rect.withheld")
 	b.screenshot("demo-cut")
 	b.click(".panel a", "Requests by depot")
 	b.expect(".certificate", "1 missing, and 2 complete", "host-1 absent", `depot="saltmarsh"`, "none of its producers")

@@ -55,6 +55,7 @@ export function plot({ series, certificate, step, from, to, format, width, heigh
     y: value => frame.bottom - ((frame.bottom - frame.top) * (value - ticks[0])) / (ticks.at(-1) - ticks[0]),
     time: x => from + (to - from) * Math.min(1, Math.max(0, (x - frame.left) / (frame.right - frame.left))),
   };
+  const gaps = withheldSpans(certificate.withheld, step).filter(span => span.to >= from).map(span => gap(frame, span, step, certificate.watermark));
   const picture = svg('svg', { width, height, role: 'img', 'aria-label': `A graph of ${count(series.length, 'series', 'series')}` },
     hatching(),
     ticks.map((tick, i) => [
@@ -62,9 +63,10 @@ export function plot({ series, certificate, step, from, to, format, width, heigh
       svg('text.end', { x: frame.left - 8, y: frame.y(tick) + 4 }, texts[i])]),
     timeAxis(from, to, width / 100).map(({ t, text }) =>
       frame.x(t) < width - 24 && svg('text.middle', { x: frame.x(t), y: height - 5 }, text)),
-    withheldSpans(certificate.withheld, step).filter(span => span.to >= from).map(span => gap(frame, span, step, certificate.watermark)),
+    gaps.map(gap => gap.area),
     certificate.error.kind === 'relative' && lines.map(line => band(frame, line, certificate.error)),
     lines.map(line => stroke(frame, line)),
+    gaps.map(gap => gap.caption),
     certificate.watermark <= to && certificate.watermark >= from && watermark(frame, certificate.watermark));
   return { picture, frame };
 }
@@ -91,9 +93,10 @@ function gap(frame, { from, to, groups }, step, watermark) {
   const [only] = groups;
   const texts = [groups.size > 1 ? `${groups.size} groups withheld` : `${only} withheld`, 'withheld'];
   const text = texts.find(text => text.length * charWidth < right - left - 8);
-  return svg('g.withheld',
-    svg('rect', { x: left, y: frame.top, width: Math.max(right - left, 2), height: frame.bottom - frame.top, fill: 'url(#hatch)' }),
-    text && svg('text', { x: left + 5, y: frame.top + 14 }, text));
+  return {
+    area: svg('rect.withheld', { x: left, y: frame.top, width: Math.max(right - left, 2), height: frame.bottom - frame.top, fill: 'url(#hatch)' }),
+    caption: text && svg('text.withheld', { x: left + 5, y: frame.top + 14 }, text),
+  };
 }
 
 function watermark(frame, t) {
