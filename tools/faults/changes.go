@@ -11,6 +11,7 @@ var ofChanges = []scenario{
 	{name: "renew", about: "three servers join three, and then the first three are drained", script: renew, demands: oneOfManyLost},
 	{name: "join-kill", about: "servers join; in mid-move the new one is killed, and then an old one", script: joinKill, servers: 4, shards: 12, demands: oneOfManyLost},
 	{name: "drain-kill", about: "servers are drained; in mid-move that one is killed, and then another", script: drainKill, servers: 6, shards: 12, demands: oneOfManyLost},
+	{name: "move-cut-off", about: "in mid-move a joining server is cut off, and then a draining one frozen", script: moveCutOff, servers: 5, shards: 12, demands: oneOfManyLost, needsRoot: true},
 	{name: "replace", about: "one of five is gone for good, is removed, and a new one joins", script: replace, servers: 5, shards: 10, demands: oneOfManyLost},
 	{name: "replace-kill", about: "likewise, but in mid-move another is killed, and then the new one", script: replaceKill, servers: 5, shards: 10, demands: healthyFleet},
 	{name: "rolling", about: "six are restarted, each as soon as status says that it is safe", script: rolling(false), servers: 6, shards: 12, demands: oneOfManyLost},
@@ -89,6 +90,21 @@ func drainKill(s *stage) {
 	})
 	s.drain(s.Servers[0], func() { s.killInMidMove(s.Servers[3]) })
 	s.lean(1)
+}
+
+func moveCutOff(s *stage) {
+	s.join()
+	s.midMove()
+	s.Separate(rig.Everything, s.Servers[5:], s.rest(5))
+	s.healAfter(15)
+	s.settle()
+	s.drain(s.Servers[2], func() {
+		s.midMove()
+		s.Pause(s.Servers[2])
+		s.wait(15)
+		s.Resume(s.Servers[2])
+	})
+	s.lean(0)
 }
 
 func (s *stage) loseForGood(p *rig.Process) {
