@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 )
 
@@ -42,5 +43,28 @@ func TestARevisionDoesNotTakeBackAHistogramThatWasNeverAdded(t *testing.T) {
 	push(`instance="a",s="2"`, 1)
 	if got, want := sum(certificate.Summary), sum(certificate.Exact); got.Count != 59 || got.CounterResetHint != want.CounterResetHint {
 		t.Errorf("summaries have %v with the hint %d, and raw samples %v with %d", got, got.CounterResetHint, want, want.CounterResetHint)
+	}
+}
+
+// Storage hints that a histogram is no reset by the sample before it, which a cut may hide.
+func TestALateHistogramDoesNotHideAResetFromAnEarlierCut(t *testing.T) {
+	const now = epoch + 30*minute
+	r := querytest.New(t, 1, now)
+	push := func(ago int64, count int) {
+		r.Push(querytest.Series(t, now-ago*minute, time.Second, fmt.Sprintf(`h{instance="a"} {{count:%d buckets:[%[1]d]}}`, count))...)
+	}
+	resets := func(options ...querytest.Option) (float64, string) {
+		a, err := question{r, `resets(h[5m])`, now, options}.ask(certificate.Exact)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a.Value.(promql.Vector)[0].F, a.Certificate.Cut
+	}
+	push(2, 10)
+	push(0, 5)
+	before, cut := resets()
+	push(1, 1)
+	if after, _ := resets(func(r *query.Request) { r.Cut = cut }); before != 1 || after != 1 {
+		t.Errorf("%v resets, and %v at the same cut after a late sample; want 1", before, after)
 	}
 }

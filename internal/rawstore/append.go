@@ -19,8 +19,8 @@ const (
 	headBytesPerSeries = 192
 	leastHeadBytes     = 2 << 20
 	mostHeadBytes      = 256 << 20
-	// keptPending bounds the memory that one commit keeps for the next.
-	keptPending = 1 << 16
+	// keptPending bounds the memory that a small commit keeps for the next.
+	keptPending = 1 << 14
 )
 
 // Appender implements storage.Appendable, for samples alone. Only one appender may be in use at a
@@ -76,10 +76,11 @@ func (a *appender) Commit() error {
 }
 
 func (a *appender) Rollback() error {
-	clear(a.pending)
-	if a.pending = a.pending[:0]; cap(a.pending) > keptPending {
+	if n := len(a.pending); n > 0 && cap(a.pending) > max(keptPending, 8*n) {
 		a.pending = nil
 	}
+	clear(a.pending)
+	a.pending = a.pending[:0]
 	return nil
 }
 

@@ -12,12 +12,14 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
+
+	"vouch/internal/rawstore/catalog"
 )
 
-// A manifest's file is this line, a zstd frame of its gob and the owner's state, and a checksum of
-// both. The version covers the segments too. Every version must keep the line and the checksum, by
-// which another format is told from damage.
-const manifestVersion = "vouch checkpoint 3\n"
+// A manifest's file is this line, a zstd frame of its gob, the owner's state and the catalog, and a
+// checksum of both. The version covers the segments too. Every version must keep the line and the
+// checksum, by which another format is told from damage.
+const manifestVersion = "vouch checkpoint 4\n"
 
 const maxManifestBytes = 1 << 30
 
@@ -25,12 +27,13 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A manifest describes a checkpoint.
 type manifest struct {
-	Position uint64
-	Horizon  int64
-	Files    []file // oldest written first
-	Catalog  []byte
+	Position  uint64
+	Horizon   int64
+	Files     []file // oldest written first
+	DataBytes int
 
-	data []byte // the owner's
+	data    []byte // the owner's
+	catalog []byte // set only by decoding
 }
 
 // A file holds a segment. Its ID is random, so the same name on a peer means the same contents.
@@ -54,17 +57,19 @@ func (f file) copy(w io.Writer, r io.Reader) error {
 	return err
 }
 
-func (m manifest) encode() ([]byte, error) {
+func (m manifest) encode(series *catalog.Snapshot) ([]byte, error) {
 	out := bytes.NewBufferString(manifestVersion)
-	w, err := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+	w, err := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
 	if err != nil {
 		return nil, err
 	}
+	m.DataBytes = len(m.data)
 	if err := gob.NewEncoder(w).Encode(m); err != nil {
 		return nil, err
 	}
 	_, err = w.Write(m.data)
-	if err = errors.Join(err, w.Close()); err != nil {
+	if err = errors.Join(err, series.Encode(w), w.Close()); err != nil {
 		return nil, err
 	}
 	return seal(out.Bytes()), nil
@@ -97,12 +102,13 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 	if err != nil {
 		return manifest{}, fmt.Errorf("%w: manifest: %w", ErrDamaged, err)
 	}
-	if slices.ContainsFunc(m.Files, func(f file) bool { return f.Size < 0 }) {
-		return manifest{}, fmt.Errorf("%w: its manifest lists a file of negative size", ErrDamaged)
+	if m.DataBytes < 0 || m.DataBytes > rest.Len() || slices.ContainsFunc(m.Files, func(f file) bool { return f.Size < 0 }) {
+		return manifest{}, fmt.Errorf("%w: its manifest has an impossible size", ErrDamaged)
 	}
-	if rest.Len() > 0 {
-		m.data = rest.Bytes()
+	if m.DataBytes > 0 {
+		m.data = slices.Clip(rest.Next(m.DataBytes))
 	}
+	m.catalog = rest.Bytes()
 	return m, nil
 }
 

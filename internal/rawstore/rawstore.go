@@ -108,7 +108,7 @@ func (db *DB) restore() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	series, err := catalog.Decode(db.cfg.ProducerLabel, m.Catalog)
+	series, err := catalog.Decode(db.cfg.ProducerLabel, m.catalog)
 	if err != nil {
 		return State{}, asDamage(err)
 	}

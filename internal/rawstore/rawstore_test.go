@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/rawstore/bundle"
+	"vouch/internal/rawstore/catalog"
 )
 
 // A point is a series and a time. Every third series holds histograms.
@@ -432,7 +433,8 @@ func TestImageIsInstalledWholeOrNotAtAll(t *testing.T) {
 }
 
 func FuzzManifest(f *testing.F) {
-	encoded, err := manifest{Position: 1, Files: []file{{1, 2, 3}}, data: []byte("state")}.encode()
+	none, _ := catalog.New("instance").Snapshot(0)
+	encoded, err := manifest{Position: 1, Files: []file{{1, 2, 3}}, data: []byte("state")}.encode(none)
 	if err != nil {
 		f.Fatal(err)
 	}

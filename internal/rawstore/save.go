@@ -85,11 +85,8 @@ func (m *Mark) save(state State) error {
 }
 
 // commit completes a manifest with its catalog, and makes it the checkpoint in a folder.
-func (m manifest) commit(dir string, series *catalog.Snapshot) (err error) {
-	if m.Catalog, err = series.Encode(); err != nil {
-		return err
-	}
-	encoded, err := m.encode()
+func (m manifest) commit(dir string, series *catalog.Snapshot) error {
+	encoded, err := m.encode(series)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"strconv"
 	"testing"
 
@@ -31,11 +32,11 @@ func TestHostsShareShapesAndOldOnesGo(t *testing.T) {
 
 func FuzzDecodeNeverPanics(f *testing.F) {
 	s, _ := hosts(2).Snapshot(6)
-	data, err := s.Encode()
-	if err != nil {
+	var data bytes.Buffer
+	if err := s.Encode(&data); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(data)
+	f.Add(data.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, err := Decode("instance", data)
 		if err != nil {

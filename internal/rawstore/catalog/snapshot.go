@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -67,23 +69,28 @@ func (s *Snapshot) Catalog() *Catalog {
 	return c
 }
 
-// encoded is a snapshot as gob can take it.
-type encoded struct {
-	Label     string
-	Newest    bundle.ID
-	Shapes    [][]labels.Label // without the vacant one
-	Producers []*producer
+// An encoded snapshot is the gob of this, and then one for each shape but the vacant one and for
+// each producer. Taken one at a time, they need no large buffer.
+type header struct {
+	Label             string
+	Newest            bundle.ID
+	Shapes, Producers int
 }
 
-// Encode returns what Decode takes.
-func (s *Snapshot) Encode() ([]byte, error) {
-	e := encoded{s.label, s.newest, make([][]labels.Label, len(s.shapes)-1), s.producers}
-	for i, l := range s.shapes[1:] {
-		l.Range(func(label labels.Label) { e.Shapes[i] = append(e.Shapes[i], label) })
+// Encode writes what Decode takes.
+func (s *Snapshot) Encode(w io.Writer) error {
+	e := gob.NewEncoder(w)
+	err := e.Encode(header{s.label, s.newest, len(s.shapes) - 1, len(s.producers)})
+	var list []labels.Label
+	for _, l := range s.shapes[1:] {
+		list = list[:0]
+		l.Range(func(label labels.Label) { list = append(list, label) })
+		err = cmp.Or(err, e.Encode(&list))
 	}
-	var out bytes.Buffer
-	err := gob.NewEncoder(&out).Encode(e)
-	return out.Bytes(), err
+	for _, p := range s.producers {
+		err = cmp.Or(err, e.Encode(p))
+	}
+	return err
 }
 
 // ErrMalformed is returned for what Encode cannot have written.
@@ -91,23 +98,39 @@ var ErrMalformed = errors.New("malformed catalog")
 
 // Decode returns the catalog of an encoded snapshot.
 func Decode(producerLabel string, data []byte) (*Catalog, error) {
-	var e encoded
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&e); err != nil {
+	s, err := decode(gob.NewDecoder(bytes.NewReader(data)))
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if e.Label != producerLabel {
-		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", e.Label, producerLabel)
-	}
-	s := &Snapshot{e.Label, e.Newest, []labels.Labels{vacant: {}}, e.Producers}
-	for _, l := range e.Shapes {
-		s.shapes = append(s.shapes, labels.New(l...))
-	}
-	for _, p := range s.producers {
-		if slices.ContainsFunc(p.Bundles, s.malformed) {
-			return nil, ErrMalformed
-		}
+	if s.label != producerLabel {
+		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", s.label, producerLabel)
 	}
 	return s.Catalog(), nil
+}
+
+func decode(d *gob.Decoder) (*Snapshot, error) {
+	var h header
+	if err := d.Decode(&h); err != nil {
+		return nil, err
+	}
+	s := &Snapshot{label: h.Label, newest: h.Newest, shapes: []labels.Labels{vacant: {}}}
+	for range h.Shapes {
+		var list []labels.Label
+		if err := d.Decode(&list); err != nil {
+			return nil, err
+		}
+		s.shapes = append(s.shapes, labels.New(list...))
+	}
+	for range h.Producers {
+		p := new(producer)
+		if err := d.Decode(p); err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(p.Bundles, s.malformed) {
+			return nil, fmt.Errorf("producer %q has an impossible bundle", p.ID)
+		}
+		s.producers = append(s.producers, p)
+	}
+	return s, nil
 }
 
 func (s *Snapshot) malformed(m *members) bool {
