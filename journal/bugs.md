@@ -218,3 +218,9 @@ the catch-up. Those steps are now unknown (`TestADepotIsNotDarkAtStepsWhosePrese
 
 The new steps since the rule's last were overdue at once, by up to the old interval. Found by the test of a ten-hour catch-up, which
 takes an offset away. Blindness now counts from the edit (`TestAShorterIntervalIsNotBlindAtOnce`).
+
+## A server that had just started took a newcomer for a dead host
+
+**Found** when the ruler's tests began to read through mirrors, which start from a snapshot. A host that is still sending its history is absent, but no news until it
+falls silent. Telling the two apart needed the roster's own history, which a restarted or joining server lacks, so `HostDead` could page. The test's rig was first changed to
+start its mirrors early, which hid it. **Fixed** by keeping in the checkpoint when a newcomer was last heard from. The test now restarts the server in the middle.

@@ -24,7 +24,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 			return nil, batch.Verdict{Outcome: batch.Gap}, 0
 		}
 		p = r.add(b.Producer)
-		p.heard = r.clock
+		p.heard, p.arrived = r.clock, r.clock
 	}
 	outcome := batch.Saved
 	switch {

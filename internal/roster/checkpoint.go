@@ -13,11 +13,11 @@ import (
 	"vouch/internal/codec"
 )
 
-const checkpointFormat = 1
+const checkpointFormat = 2
 
 // times lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) times() []*int64 {
-	return []*int64{&p.seal, &p.due, &p.sealed, &p.through, &p.earliest, &p.heard, &p.interval, &p.foreign, &p.forgotten}
+	return []*int64{&p.seal, &p.due, &p.sealed, &p.through, &p.earliest, &p.heard, &p.arrived, &p.interval, &p.foreign, &p.forgotten}
 }
 
 func (r *Rules) durations() []*time.Duration {

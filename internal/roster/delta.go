@@ -96,7 +96,7 @@ func (b *bulletin) encode(after uint64, has []published) Delta {
 		if old == nil {
 			e.PutUvarintStr(item.producer.ID)
 		}
-		for _, t := range []int64{item.Seal, item.Through, item.forgotten, item.earliest} {
+		for _, t := range []int64{item.Seal, item.Through, item.forgotten, item.earliest, item.arrived} {
 			e.PutVarint64(b.clock - t)
 		}
 		e.PutVarint64(int64(item.interval))

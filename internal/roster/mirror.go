@@ -87,7 +87,7 @@ func (d *deltaDecoder) bulletin(has []published) (b bulletin) {
 			return b
 		}
 		item.position = b.position
-		for _, t := range []*int64{&item.Seal, &item.Through, &item.forgotten, &item.earliest} {
+		for _, t := range []*int64{&item.Seal, &item.Through, &item.forgotten, &item.earliest, &item.arrived} {
 			*t = b.clock - d.Varint64()
 		}
 		item.interval = int32(d.Varint64())

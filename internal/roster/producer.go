@@ -32,6 +32,7 @@ type Producer struct {
 	through           int64 // its newest saved sample
 	earliest          int64 // its oldest
 	heard             int64 // the log time of its last news
+	arrived           int64 // the same until it is first live, and from then on just before that
 	interval          int64 // the shortest usual interval among the series that it pushes
 	foreign           int64 // the newest sample that its collector's epoch and the shard may disagree on
 	forgotten         int64 // the newest sample of any series that the roster has dropped
@@ -215,13 +216,17 @@ func (r *Roster) reseal(p *Producer, now int64) {
 
 // welcome is called on news from a producer. It is required again once it has caught up.
 func (r *Roster) welcome(p *Producer) {
-	p.heard = r.clock
+	newcomer := p.arrived == p.heard
+	if p.heard = r.clock; newcomer {
+		p.arrived = r.clock
+	}
 	if p.state == Retired {
 		r.setState(p, Absent)
 	}
 	r.reseal(p, p.through)
 	if p.state == Absent && r.clock < p.due+r.rules.Overdue.Milliseconds()*3/4 {
 		r.setState(p, Live)
+		p.arrived = min(p.arrived, r.clock-1)
 	}
 }
 

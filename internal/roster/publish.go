@@ -21,6 +21,7 @@ type Standing struct {
 type published struct {
 	Standing
 	earliest int64
+	arrived  int64
 	catalog  *Catalog
 	producer *Producer
 }
@@ -46,7 +47,7 @@ type bulletin struct {
 func (r *Roster) Publish() {
 	b := bulletin{moment{r.position, r.clock, r.rules.Down.Milliseconds()}, r.items[:0], r.revised, r.described}
 	for _, p := range r.touched {
-		item := published{Standing{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}, p.earliest, nil, p}
+		item := published{Standing{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}, p.earliest, p.arrived, nil, p}
 		if p.recatalog {
 			item.catalog = p.catalog()
 		} else {

@@ -106,22 +106,22 @@ func (r *Roster) appendChanges(changes []Change, p *published, position uint64, 
 			break
 		}
 		if s.State != first.State {
-			changes = append(changes, r.changeTo(first, last, s.State == Live, overdue))
+			changes = append(changes, r.changeTo(p, first, last, s.State == Live, overdue))
 			if last = s; first.position <= position {
 				return changes
 			}
 		}
 		first = s
 	}
-	return append(changes, r.changeTo(first, last, false, overdue))
+	return append(changes, r.changeTo(p, first, last, false, overdue))
 }
 
-func (r *Roster) changeTo(first, last Standing, wasLive bool, overdue int64) Change {
+func (r *Roster) changeTo(p *published, first, last Standing, wasLive bool, overdue int64) Change {
 	c := Change{r.clockAt(first.position), first.State}
 	switch {
 	case c.State != Absent:
 	case first.position <= r.moments[0].position: // It began before all that is kept.
-		c.At = min(c.At, first.Through+overdue)
+		c.At = max(min(c.At, first.Through+overdue), p.arrived+overdue)
 	case !wasLive: // A newcomer is absent until it has caught up, which is no news unless it falls silent.
 		c.At = r.clockAt(last.position) + overdue
 	}

@@ -191,10 +191,16 @@ func TestANewcomerIsNotAbsent(t *testing.T) {
 	for minute := range int64(10) { // It takes its time over its history.
 		d.Push(querytest.Series(t, epoch-(10-minute)*60_000, 15*time.Second, `x{instance="a"} 1x3`)...)
 		expect(0)
+		if minute%3 == 1 { // A server that has just started has not seen it come.
+			d.Restart()
+			expect(0)
+		}
 		d.Advance(4 * time.Second)
 		expect(0)
 	}
 	d.Advance(10 * time.Second) // It stops before it has caught up.
+	expect(1)
+	d.Restart()
 	expect(1)
 	d.Advance(20 * time.Minute)
 	expect(1)
