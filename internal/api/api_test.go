@@ -116,6 +116,28 @@ func TestARequestMakesOneHopAtMost(t *testing.T) {
 	}
 }
 
+// cutOff is one of two servers.
+type cutOff struct{ starting }
+
+func (*cutOff) Status() Status { return Status{Servers: make([]ServerStatus, 2)} }
+
+func TestACutIsGoneOnlyIfAPeerSaysSoToo(t *testing.T) {
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"certificate":{"refused":"cut_expired"}}`, http.StatusUnprocessableEntity)
+	}))
+	a := New(Config{Node: &cutOff{starting{Peer{URL: peer.URL, Alive: t.Context()}}}, Registry: prometheus.NewRegistry()})
+	gone := func() bool {
+		c := &call{w: httptest.NewRecorder(), r: httptest.NewRequest("GET", "/api/v1/query", nil)}
+		return !a.forwardOldCut(t.Context(), c) && !a.peersMayKeepCut(c)
+	}
+	if !gone() {
+		t.Error("the peer lacks it too, and it is not gone")
+	}
+	if peer.Close(); gone() {
+		t.Error("it is gone, though no peer could be asked")
+	}
+}
+
 // BenchmarkSend replies with a panel of about 40 KB over loopback. The time includes the client's.
 func BenchmarkSend(b *testing.B) {
 	rng, panel := rand.New(rand.NewPCG(1, 0)), []byte{}

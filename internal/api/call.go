@@ -37,6 +37,8 @@ type call struct {
 	w    http.ResponseWriter
 	r    *http.Request
 	body []byte
+
+	cutDenied bool // a peer has said that it does not keep the cut either
 }
 
 // readBody must come before anything that looks at the body.

@@ -50,6 +50,11 @@ func (a *API) forwardOldCut(ctx context.Context, c *call) bool {
 	return slices.ContainsFunc(a.peersFor(c), func(peer Peer) bool { return a.forwardTo(ctx, c, peer, true) })
 }
 
+// peersMayKeepCut reports whether forwardOldCut had peers to ask, and reached none.
+func (a *API) peersMayKeepCut(c *call) bool {
+	return !c.cutDenied && c.r.Header.Get(forwardedHeader) == "" && len(a.Node.Status().Servers) > 1
+}
+
 func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -73,6 +78,7 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) 
 		return false
 	}
 	if needsCut && resp.StatusCode != http.StatusOK && bytes.Contains(body.Bytes(), []byte(`"refused":"`+certificate.CutExpired+`"`)) {
+		c.cutDenied = true
 		return false
 	}
 	if after, ok := resp.Header["Retry-After"]; ok {

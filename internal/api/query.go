@@ -38,6 +38,9 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 			f := classify(err)
 			passedOn := !early && (f.refused == certificate.Unavailable && a.forward(ctx, c) ||
 				f.refused == certificate.CutExpired && a.forwardOldCut(ctx, c))
+			if f.refused == certificate.CutExpired && a.peersMayKeepCut(c) {
+				f = classify(certificate.Refuse(certificate.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
+			}
 			if !passedOn {
 				a.fail(c, f, answer.Certificate)
 			}

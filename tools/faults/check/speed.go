@@ -43,6 +43,9 @@ func (c *checker) speed() {
 		}
 	}
 	c.figure("summary answers at p99: %v for %d under overload, %v otherwise; the bystander's %v", p99(during), len(during), p99(otherwise), p99(idle))
+	if p99(idle) > limit {
+		c.figure("the bystander itself was over %v, so this run says little of speed", limit)
+	}
 	if len(during) == 0 {
 		c.broke(Speed, c.end, "no summary answer was given under overload")
 	} else if p99(during) > limit+p99(idle) {
