@@ -47,4 +47,4 @@ A query with no summaries yet reads raw samples, on one core. The dashboard of t
 hour) took 5.2 s on one server. Now a costly query evaluates its producer-local pieces shard by shard, on slots that the exact budget
 has idle: 2.3 s on three servers of a busy machine, and 0.11 s for a depot's. The two runs differ in servers too, so they do not
 isolate the change. The aim of 2 s is still missed for the largest service. Kernels would cut the work itself, but the exact path
-would then share its arithmetic with the summaries that it is used to check.
+would then share its arithmetic with the summaries that it is used to check. [exact-path.md](exact-path.md) takes this further.
