@@ -42,7 +42,7 @@ A shard is not asked if its roster shows no matching producer with samples in th
 ## Where the time went
 
 One-off queries took 8.4 ms at the median, to Prometheus's 8.0. We suspected our own additions: the roster was 6% of a query's CPU and
-the mask about as much. Nine tenths were inside Prometheus's engine and storage, so matching Prometheus meant doing less than it does.
+the mask about as much. Nine tenths, the mask included, were spent under Prometheus's engine, so matching Prometheus meant doing less than it does.
 
 `BenchmarkExact`: 4,800 counters, an hour of 6 s scrapes, one core, the new raw store. One run each, in ms, at load 110:
 
@@ -59,7 +59,7 @@ tested against Prometheus's for every bit. Summaries still call Prometheus's, so
 Tried and removed: an instant selector that looked back 20 s first, and five minutes only if it had to. It suited the TSDB. The new
 store decodes a select's whole span at once, and would have read it twice.
 
-With that store, a quarter of a small query went into testing each producer's labels. It now has an index.
+With that store, a quarter of these queries' CPU went into selecting, mostly by a pass over all producers. It now has an index.
 
 ## One-off queries
 
