@@ -84,6 +84,23 @@ var changes = map[string]struct {
 		kill(m[3])
 		return m[:3]
 	}},
+	"a holder that was to stay is lost for good as a move begins": {3, func(cl *cluster, m []*process) []*process {
+		d := cl.enrol(m[0], "d")
+		d.start()
+		var s Survey
+		await(cl.t, "a move is decided", func() bool {
+			s = Survey{}
+			return m[0].call("Survey", Request{}, &s) == nil && s.Layout.Uses("d")
+		})
+		kill(cl.members...) // NATS places nothing on a member that it has not heard from since it started.
+		moving := s.Layout.Streams[slices.IndexFunc(s.Layout.Streams, layout.Stream.Moving)]
+		lost := cl.named(moving.Holders...)[0]
+		left := slices.DeleteFunc(slices.Clone(cl.members), func(p *process) bool { return p == lost })
+		start(left...)
+		d.awaitOpen()
+		cl.leave(d, lost)
+		return left
+	}},
 	"the destination of a move is wiped": {3, func(cl *cluster, m []*process) []*process {
 		d := cl.enrol(m[0], "d")
 		d.start()

@@ -20,12 +20,27 @@ type Move struct{ Stream, From, To string }
 
 // Plan starts the moves that are due and safe.
 func (l *Layout) Plan(h Health) {
+	for i := range l.Streams {
+		l.keepSource(&l.Streams[i], h)
+	}
 	for {
 		moves := l.candidates(h)
 		if len(moves) == 0 {
 			return
 		}
 		l.start(l.best(moves))
+	}
+}
+
+// keepSource lets a move replace a holder that has been given up for lost, in
+// place of its source. Otherwise the move would wait for that holder for ever.
+func (l Layout) keepSource(s *Stream, h Health) {
+	for _, name := range s.Holders {
+		lost := name != s.To && l.Member(name).Leaving && !slices.Contains(h.Up, name)
+		if s.Moving() && lost && slices.Contains(h.Whole[s.Name], s.From) {
+			s.Holders, s.From = replaced(s.Holders, Move{From: name, To: s.From}), name
+			return
+		}
 	}
 }
 

@@ -167,6 +167,13 @@ func FuzzMovesAreSafeAndEndInBalance(f *testing.F) {
 			for i, s := range l.Streams {
 				was := before.Streams[i]
 				staying := slices.DeleteFunc(slices.Clone(s.Holders), func(name string) bool { return name == s.To })
+				if was.Moving() && s.From != was.From && s.From == down && slices.Contains(s.Holders, was.From) && was.To != down {
+					// A lost holder has traded places with the source, which adds no member and drops none.
+					if !l.Member(down).Leaving || !slices.Contains(h.Whole[s.Name], was.From) {
+						t.Fatalf("seed %d: %+v became %+v with %+v", seed, was, s, h)
+					}
+					was.Holders = replaced(was.Holders, Move{From: down, To: was.From})
+				}
 				if setOf(s.Holders) != setOf(was.Holders) {
 					if !s.Light {
 						started++
