@@ -173,7 +173,7 @@ func (c *checker) possibleCuts(a *answer) iter.Seq[map[*write]bool] {
 			case w.t > a.grid.end:
 			case p.Pushes && i%2 == 1 && inFlight(w) && (absent && w.t == through || a.returned.Sub(p.writes[i-1].sent) > overdue):
 				racing[""] = append(racing[""], w)
-			case contested && a.asked.Sub(w.sent) < 2*interval:
+			case contested && c.stillInHand(w, a.asked):
 				racing[w.collector] = append(racing[w.collector], w)
 			}
 		}
@@ -181,7 +181,30 @@ func (c *checker) possibleCuts(a *answer) iter.Seq[map[*write]bool] {
 			queues = append(queues, queue)
 		}
 	}
-	return func(yield func(map[*write]bool) bool) { eachCut(queues, map[*write]bool{}, yield) }
+	return func(yield func(map[*write]bool) bool) {
+		eachCut(queues, map[*write]bool{}, func(hidden map[*write]bool) bool { return bothTwinsLack(hidden) || yield(hidden) })
+	}
+}
+
+// stillInHand reports whether a scrape may not have left its collector yet. One that is frozen sends nothing.
+func (c *checker) stillInHand(w *write, at time.Time) bool {
+	due := w.sent.Add(inHand)
+	if !c.happened(record.Paused, w.collector, w.sent, due) {
+		return at.Before(due)
+	}
+	return !c.happened(record.Resumed, w.collector, w.sent, at.Add(-interval))
+}
+
+// bothTwinsLack rules a cut out: one of a host's collectors made it complete, and so had delivered everything.
+func bothTwinsLack(hidden map[*write]bool) bool {
+	lacking := map[*history]string{}
+	for w := range hidden {
+		if other, ok := lacking[w.producer]; ok && other != w.collector {
+			return true
+		}
+		lacking[w.producer] = w.collector
+	}
+	return false
 }
 
 // eachCut hides every combination of the queues' tails in turn, since each queue is saved in order.
