@@ -15,7 +15,7 @@ type hole struct{ from, to, interval int64 }
 // noteHole is called before a replica's sample becomes its series' newest. A series keeps its longest hole.
 func (p *Producer) noteHole(sample *Sample) {
 	s := &p.series[sample.Series]
-	h, old := hole{s.last, sample.T, s.usual(0)}, p.holes[sample.Series]
+	h, old := hole{s.last, sample.T, s.interval()}, p.holes[sample.Series]
 	if h.interval == 0 || s.flags&stale != 0 || h.to-h.from <= max(h.interval*3/2, old.to-old.from) {
 		return
 	}

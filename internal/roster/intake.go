@@ -231,7 +231,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		if state.last != batch.Never && state.replica != in.batch.Replica {
 			flags, p.handover = inherited, max(p.handover, s.T)
 		} else if state.last != batch.Never {
-			state.gaps = [2]int32{int32(min(s.T-state.last, maxInterval)), state.gaps[0]}
+			state.gaps = [2]int32{int32(min(s.T-state.last, maxGap)), state.gaps[0]}
 		}
 		if state.replica = in.batch.Replica; in.batch.Kind == batch.Push {
 			flags |= pushed

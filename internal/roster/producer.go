@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxInterval caps a pusher's usual interval: a longer gap is a pause, not a rhythm.
+	// maxInterval caps how long a pusher's next sample is waited for: a longer gap may be a pause.
 	maxInterval = 5 * 60_000
+	// maxGap is the longest interval at which replicas are told apart.
+	maxGap = 24 * 3600_000
 	// oneRound is how far apart a pusher may stamp the samples that it takes together.
 	oneRound   = 1000
 	maxLayouts = 4
@@ -149,13 +151,17 @@ func (p *Producer) Vouches(after int64) bool { return after >= p.foreign }
 // SetRepaired records whether the cluster, rather than a collector, computed its latest partials.
 func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }
 
-// usual is the time that a pushed series is expected to take for its next sample. It takes the
-// shorter of two gaps, so that one missed scrape does not seal the time of the next.
+// usual is the time that a pushed series is expected to take for its next sample.
 func (s *series) usual(otherwise int64) int64 {
-	switch {
-	case s.gaps[0] == 0:
+	if s.gaps[0] == 0 {
 		return otherwise
-	case s.gaps[1] == 0:
+	}
+	return min(s.interval(), maxInterval)
+}
+
+// interval is the shorter of two gaps, so that one missed scrape does not seal the time of the next. It is 0 if unknown.
+func (s *series) interval() int64 {
+	if s.gaps[1] == 0 {
 		return int64(s.gaps[0])
 	}
 	return int64(min(s.gaps[0], s.gaps[1]))

@@ -110,15 +110,17 @@ const (
 // weigh also says from when to count the sample's series as late.
 func (e election) weigh(h heldSample) (due int64, _ need) {
 	s := &e.series[h.Series]
-	interval := cmp.Or(s.ownInterval(), e.rhythms[replicaSeries{h.replica, h.Series}].gap)
+	own, shown := s.ownInterval(), e.rhythms[replicaSeries{h.replica, h.Series}].gap
+	interval := min(cmp.Or(own, shown), cmp.Or(shown, own))
+	sameTurn := h.T <= s.last+interval/2
 	switch {
 	case h.T <= s.last, s.flags&stale != 0 && h.isMarker():
 		return 0, notNeeded
 	case s.flags&stale != 0:
 		return s.last, neededNow
-	case interval == 0:
-		return h.T + maxInterval, undecided
-	case h.T <= s.last+interval/2:
+	case interval == 0, sameTurn && shown == 0 && own > maxInterval: // That may have been a pause.
+		return h.T + maxGap, undecided
+	case sameTurn:
 		return 0, notNeeded
 	}
 	return s.last + interval, neededWhenLate
@@ -130,7 +132,7 @@ func (s *series) ownInterval() int64 {
 	if s.flags&inherited != 0 {
 		return 0
 	}
-	return s.usual(0)
+	return s.interval()
 }
 
 type replicaSeries struct {
@@ -140,10 +142,10 @@ type replicaSeries struct {
 
 type rhythm struct{ last, gap int64 }
 
-// heldRhythms finds the intervals that the held samples show, for the series that do not know their own.
+// heldRhythms finds the intervals that the held samples show, for the series that cannot be sure of their own.
 func (p *Producer) heldRhythms() (rhythms map[replicaSeries]rhythm) {
 	for _, h := range p.held {
-		if p.series[h.Series].ownInterval() != 0 {
+		if own := p.series[h.Series].ownInterval(); own != 0 && own <= maxInterval {
 			continue
 		}
 		if rhythms == nil {
@@ -153,7 +155,7 @@ func (p *Producer) heldRhythms() (rhythms map[replicaSeries]rhythm) {
 		if before, ok := rhythms[key]; !ok {
 			rhythms[key] = rhythm{last: h.T}
 		} else if h.T > before.last {
-			rhythms[key] = rhythm{last: h.T, gap: min(h.T-before.last, maxInterval)}
+			rhythms[key] = rhythm{last: h.T, gap: min(h.T-before.last, cmp.Or(before.gap, maxGap))}
 		}
 	}
 	return rhythms

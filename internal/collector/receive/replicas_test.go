@@ -102,6 +102,39 @@ func TestAPairIsCountedOnceThroughFailovers(t *testing.T) {
 	}
 }
 
+// Replica 1 dies after some scrapes. Its only long gap may be a pause, which must not cost the other's samples.
+func TestLongIntervalsAreCountedOnce(t *testing.T) {
+	f := func(interval, phase time.Duration, scrapes int) {
+		t.Run(fmt.Sprint(interval, " ", phase, " ", scrapes), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, death := newGateway(t), time.Duration(scrapes)*interval
+				end := death + 4*interval
+				g.play(end, func(time.Duration) {}, g.scrapes("x", 1, 0, death, interval, 0), g.scrapes("x", 2, phase, end, interval, 0))
+				if got := g.expectOnce("x", interval, end); !slices.Equal(got, []float64{1, 2}) {
+					t.Errorf("it followed the replicas %v", got)
+				}
+			})
+		})
+	}
+	f(5*time.Minute, 2*time.Minute, 4)
+	f(10*time.Minute, 4*time.Minute, 4)
+	f(10*time.Minute, 7*time.Minute, 4)
+	f(20*time.Minute, 8*time.Minute, 1)
+	f(20*time.Minute, 15*time.Minute, 2)
+
+	t.Run("a pause", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const interval, pause = 15 * time.Second, 20 * time.Minute
+			g := newGateway(t)
+			g.play(pause+2*time.Minute, func(time.Duration) {},
+				g.scrapes("x", 1, 0, pause+1, pause, 0), g.scrapes("x", 2, pause+10*time.Second, pause+time.Minute, interval, 0))
+			if x := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats; len(x) != 2+4 {
+				t.Errorf("x is saved as %v", x)
+			}
+		})
+	})
+}
+
 func TestReplicasThatReplayAnOutageSideBySideAreCountedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, rng := newGateway(t), rand.New(rand.NewPCG(1, 0))
