@@ -1,5 +1,8 @@
 # Checkpoints are folders of hard links
 
+The TSDB and its hard links have since given way to [a store of our own](raw-store.md), which keeps the promises made here.
+Trimming the log is as it was.
+
 ## The problem
 
 The log cannot be kept for ever, so at some point a shard's TSDB becomes the only home of a sample. Prometheus's TSDB is

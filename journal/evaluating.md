@@ -34,6 +34,7 @@ first, as it needs no second copy. The baseline's profile had it at 1.05 of 2.0 
 
 Loading fell from 1.05 cores to 0.07, and the three servers and gateway from 7.05 to 4.65, in runs that also changed the heap's
 room (see [memory.md](memory.md)). A window is only a cache: a late sample or a histogram drops it, and the TSDB is read again.
+The windows went with the TSDB: [our own store](raw-store.md) gives the same samples for 0.14 cores.
 
 ## At the gateway or at the store
 

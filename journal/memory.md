@@ -1,7 +1,7 @@
 # Memory
 
 **Problem.** The baseline took 20 GiB for three servers at one eighth of the fleet. The aim is twice the peer's, about 10 to 12.
-It is not reached. This is what was tried.
+With the TSDB it was not reached, and this is what was tried. [Replacing the TSDB](raw-store.md) then brought three servers to 4.8 GiB.
 
 | change | peak RSS, MiB | |
 | --- | --- | --- |
