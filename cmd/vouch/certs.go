@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 func certsCommand() *cobra.Command {
 	var dir string
+	var asJSON bool
 	var servers, gateways, hosts []string
 	cmd := &cobra.Command{
 		Use: "certs --dir DIR", GroupID: "run", Args: arguments(0, 0),
@@ -36,6 +38,9 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 				holders = append(holders, access.ForHost(producer))
 			}
 			made, err := access.Issue(dir, append(members, holders...)...)
+			if asJSON {
+				return errors.Join(err, printJSON(cmd, append([]string{}, made...)))
+			}
 			for _, folder := range made {
 				fmt.Fprintln(cmd.OutOrStdout(), "Made", folder)
 			}
@@ -51,6 +56,7 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 	f.StringSliceVar(&servers, "servers", nil, "servers, as `name=host`, with the host of --members; repeat a name to give it more")
 	f.StringSliceVar(&gateways, "gateways", nil, "gateways, as `name=host`, likewise")
 	f.StringSliceVar(&hosts, "hosts", nil, "values of the producer label, each to get a token that writes only that `producer`")
+	f.BoolVar(&asJSON, "json", false, "print the folders that were made as JSON")
 	cmd.MarkFlagRequired("dir")
 	return cmd
 }

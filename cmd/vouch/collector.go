@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"math"
+
 	"github.com/spf13/cobra"
 
 	"vouch/internal/collector"
@@ -10,6 +13,7 @@ import (
 func collectorCommand() *cobra.Command {
 	var cfg collector.Config
 	var spoolMiB int64
+	var logs *logging
 	cmd := &cobra.Command{
 		Use: "collector", GroupID: "run", Args: arguments(0, 0),
 		Short: "Scrape targets, take pushes, or both",
@@ -19,7 +23,10 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
   vouch collector --servers https://10.0.0.1:9090 --credentials certs/gateways/edge --listen :9190
   vouch collector --listen 127.0.0.1:9190`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg.Logger, cfg.SpoolLimit = logger(cmd), spoolMiB<<20
+			if spoolMiB < 1 || spoolMiB > math.MaxInt64>>20 {
+				return errors.New("--spool-mib must be at least 1, and fit a disk")
+			}
+			cfg.Logger, cfg.SpoolLimit = logs.logger(cmd), spoolMiB<<20
 			return collector.Run(cmd.Context(), cfg)
 		},
 	}
@@ -30,7 +37,8 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.StringVar(&cfg.ReplicaLabel, "replica-label", receive.DefaultReplicaLabel, "`label` that tells apart senders of the same series, which are then counted once; the same on every gateway")
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml")
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away")
-	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait there")
+	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait in --dir")
 	portFlags(f, &cfg.Port)
+	logs = newLogging(cmd)
 	return cmd
 }

@@ -37,7 +37,8 @@ func durationVar(f *pflag.FlagSet, d *time.Duration, name, usage string) {
 // remote is the flags of every command that asks a cluster.
 type remote struct {
 	client.Client
-	json bool
+	json    bool
+	connect func() error // once the flags are parsed
 }
 
 func newRemote(cmd *cobra.Command) *remote {
@@ -47,21 +48,26 @@ func newRemote(cmd *cobra.Command) *remote {
 	server := f.String("server", cmp.Or(os.Getenv("VOUCH_SERVER"), defaultAddress), "`URL` of any server; also $VOUCH_SERVER")
 	folder := f.String("credentials", os.Getenv("VOUCH_CREDENTIALS"), "the read or admin `folder` from vouch certs; also $VOUCH_CREDENTIALS")
 	f.BoolVar(&r.json, "json", false, "print JSON")
-	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
+	r.connect = func() error {
 		credentials, err := access.Load(*folder)
 		r.Client = client.New(*server, credentials)
 		return err
 	}
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return r.connect() }
 	return r
 }
 
 // show prints v as JSON or for a person, as the flags say.
 func show[T any](cmd *cobra.Command, r *remote, v T, forPerson func(io.Writer, T)) error {
 	if r.json {
-		out := json.NewEncoder(cmd.OutOrStdout())
-		out.SetIndent("", "  ")
-		return out.Encode(v)
+		return printJSON(cmd, v)
 	}
 	forPerson(cmd.OutOrStdout(), v)
 	return nil
+}
+
+func printJSON(cmd *cobra.Command, v any) error {
+	out := json.NewEncoder(cmd.OutOrStdout())
+	out.SetIndent("", "  ")
+	return out.Encode(v)
 }

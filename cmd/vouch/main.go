@@ -4,12 +4,14 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"vouch/internal/api"
 )
 
 func main() {
@@ -29,18 +31,24 @@ func rootCommand() *cobra.Command {
 answered from summaries, and every answer says how fresh, complete and accurate it is.`,
 		Example: `  vouch up --dir data --hosts 20
   vouch query 'sum by (region) (rate(http_requests_total[1m]))'`,
+		Version:      version(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddGroup(&cobra.Group{ID: "run", Title: "Run Vouch:"}, &cobra.Group{ID: "ask", Title: "Ask a cluster:"})
-	root.AddCommand(upCommand(), serverCommand(), collectorCommand(), certsCommand(), queryCommand(), verifyCommand(), statusCommand(), drainCommand(), removeCommand(), planCommand(), rulesCommand())
+	root.AddCommand(upCommand(), serverCommand(), collectorCommand(), certsCommand(), queryCommand(), verifyCommand(), statusCommand(), drainCommand(), removeCommand(), planCommand(), rulesCommand(), backupCommand())
+	completeFlags(root)
 	return root
 }
 
-func logger(cmd *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+func version() string {
+	name := "unknown"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		name = info.Main.Version
+	}
+	return fmt.Sprintf("%s, format %d", name, api.Format)
 }
 
 // arguments accepts from least to most arguments, or any number from least if most is negative.

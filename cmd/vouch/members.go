@@ -43,6 +43,7 @@ lost its disk needs none of this: start it again with an empty folder.`,
 func leaveCommand(leave func(client.Client, context.Context, string) error, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = arguments(1, 1)
 	r := newRemote(cmd)
+	cmd.ValidArgsFunction = fromCluster(r, serverNames)
 	var wait time.Duration
 	durationVar(cmd.Flags(), &wait, "wait", "wait up to this long until it is removed, and fail if it is not")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -23,7 +23,8 @@ func planCommand() *cobra.Command {
 		Short: "Declare recurring queries, and see where their answers will come from",
 		Long: `Queries that keep coming are planned without being asked for. Declaring them, in named sets,
 has their summaries ready before anyone looks.`,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		Example: "  vouch plan apply tallowmere examples/tallowmere-dashboard.json\n  vouch plan show",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	r := newRemote(cmd)
 	cmd.AddCommand(applyCommand(r), explainCommand(r), showCommand(r), deleteCommand(r))
@@ -129,7 +130,7 @@ func explainCommand(r *remote) *cobra.Command {
 
 func showCommand(r *remote) *cobra.Command {
 	return &cobra.Command{
-		Use: "show [SET]", Args: arguments(0, 1),
+		Use: "show [SET]", Args: arguments(0, 1), ValidArgsFunction: fromCluster(r, setNames),
 		Short:   "Show the plan and its sets, or one set's queries",
 		Example: "  vouch plan show\n  vouch plan show tallowmere --json > tallowmere.json",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -161,7 +162,7 @@ func showCommand(r *remote) *cobra.Command {
 
 func deleteCommand(r *remote) *cobra.Command {
 	return &cobra.Command{
-		Use: "delete SET", Args: arguments(1, 1),
+		Use: "delete SET", Args: arguments(1, 1), ValidArgsFunction: fromCluster(r, setNames),
 		Short:   "Take a set out of the plan",
 		Example: "  vouch plan delete tallowmere",
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,7 +17,8 @@ import (
 func rulesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "rules", Args: arguments(0, 0),
-		Short: "Load Prometheus rule files, and see their alerts",
+		Short:   "Load Prometheus rule files, and see their alerts",
+		Example: "  vouch rules\n  vouch rules apply examples/rules/*.yml",
 	}
 	r := newRemote(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -31,25 +33,33 @@ func rulesCommand() *cobra.Command {
 		Short:   "Load each file under its base name; rules that stay keep their alerts",
 		Example: "  vouch rules apply examples/rules/*.yml",
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			var loaded []string
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				if err == nil {
 					err = r.PutRules(cmd.Context(), filepath.Base(path), content)
 				}
 				if err != nil {
-					return err
+					return fmt.Errorf("%w (%s loaded before it)", err, render.Count(len(loaded), "file"))
 				}
-				fmt.Fprintf(cmd.OutOrStdout(), "Loaded %s.\n", filepath.Base(path))
+				loaded = append(loaded, filepath.Base(path))
 			}
-			return nil
+			return showFiles(cmd, r, "Loaded", loaded)
 		},
 	}, &cobra.Command{
 		Use: "delete NAME", Args: arguments(1, 1),
-		Short: "Remove a file's rules, and resolve their alerts",
-		RunE:  func(cmd *cobra.Command, args []string) error { return r.DeleteRules(cmd.Context(), args[0]) },
+		Short:   "Remove a file's rules, and resolve their alerts",
+		Example: "  vouch rules delete fleet.yml",
+		RunE: func(cmd *cobra.Command, names []string) error {
+			if err := r.DeleteRules(cmd.Context(), names[0]); err != nil {
+				return err
+			}
+			return showFiles(cmd, r, "Deleted", names)
+		},
 	}, &cobra.Command{
 		Use: "corrections", Args: arguments(0, 0),
-		Short: "List the decisions that late samples have contradicted",
+		Short:   "List the decisions that late samples have contradicted",
+		Example: "  vouch rules corrections --json",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			corrections, err := r.Corrections(cmd.Context())
 			if err != nil {
@@ -59,6 +69,14 @@ func rulesCommand() *cobra.Command {
 		},
 	})
 	return cmd
+}
+
+func showFiles(cmd *cobra.Command, r *remote, verb string, names []string) error {
+	return show(cmd, r, names, func(w io.Writer, names []string) {
+		for _, name := range names {
+			fmt.Fprintf(w, "%s %s.\n", verb, name)
+		}
+	})
 }
 
 func alertingFlags(f *pflag.FlagSet, s *ruler.Settings) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"strings"
 
@@ -13,12 +14,15 @@ import (
 	"vouch/internal/server"
 )
 
+const restoreUsage = "`folder` of a backup with which a new cluster begins; for all its servers, until it is ready"
+
 func serverCommand() *cobra.Command {
 	cfg := server.Config{Tuning: server.Defaults()}
 	var members, join []string
 	var advertise string
 	tuning := tuningFlags(&cfg.Tuning)
 	var cores int
+	var logs *logging
 	cmd := &cobra.Command{
 		Use: "server --dir DIR", GroupID: "run", Args: arguments(0, 0),
 		Short: "Run one server: its part of the log, its store and the query API",
@@ -38,7 +42,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 				cfg.Members = append(cfg.Members, m)
 			}
 			if len(join) > 0 {
-				if err := joinCluster(cmd, &cfg, tuning, join, cmp.Or(advertise, cfg.Listen)); err != nil {
+				if err := joinCluster(cmd, &cfg, tuning, join, cmp.Or(advertise, cfg.Listen), logs.logger(cmd)); err != nil {
 					return err
 				}
 			}
@@ -48,7 +52,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 				cfg.Exact.Slots = cmp.Or(cfg.Exact.Slots, max(2, min(runtime.GOMAXPROCS(0)/4, cores/2)))
 				runtime.GOMAXPROCS(cores)
 			}
-			return server.Run(cmd.Context(), cfg, logger(cmd))
+			return server.Run(cmd.Context(), cfg, logs.logger(cmd))
 		},
 	}
 	f := cmd.Flags()
@@ -61,22 +65,25 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
 	portFlags(f, &cfg.Port)
 	f.IntVar(&cores, "cores", 0, "the most cores to use at once, on a machine that is shared (default: all)")
+	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
 	f.BoolVar(&cfg.ForceJoin, "force-join", false, "after losing most disks: start anyway, without what only they held")
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")
+	logs = newLogging(cmd)
 	cmd.MarkFlagRequired("dir")
 	cmd.MarkFlagsMutuallyExclusive("members", "join")
+	cmd.MarkFlagsMutuallyExclusive("restore", "join")
 	f.AddFlagSet(tuning)
 	return cmd
 }
 
 // joinCluster makes the server a member, and gives it the cluster's value of each flag that it was not given itself.
-func joinCluster(cmd *cobra.Command, cfg *server.Config, tuning *pflag.FlagSet, through []string, address string) error {
+func joinCluster(cmd *cobra.Command, cfg *server.Config, tuning *pflag.FlagSet, through []string, address string, log *slog.Logger) error {
 	if !cmd.Flags().Changed("name") || address == "" {
 		return errors.New("--join needs a --name that is new to the cluster, and a --listen address")
 	}
 	cfg.Members = []server.Member{{Name: cfg.Name, Addr: address}}
-	ticket, err := server.Join(cmd.Context(), *cfg, through, logger(cmd))
+	ticket, err := server.Join(cmd.Context(), *cfg, through, log)
 	if err != nil {
 		return err
 	}
@@ -109,7 +116,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever")
-	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk that a server's raw samples may take; 0 for no limit")
+	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one copy of all raw samples, in equal parts for the shards; 0 for no limit")
 
 	durationVar(f, &t.Rules.Overdue, "overdue", "how late a producer may be before it is absent")
 	durationVar(f, &t.Rules.Down, "down-after", "the silence after which a producer no longer counts against coverage")

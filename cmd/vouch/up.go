@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -39,6 +40,7 @@ them all, and up on the same DIR resumes with its data.`,
 	f.IntVar(&cfg.Hosts, "hosts", 0, "simulated hosts of Tallowmere Logistics")
 	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 and 250 above")
 	f.BoolVar(&cfg.Secure, "secure", false, "use TLS and tokens everywhere, made under DIR/credentials; an existing DIR stays secure")
+	restore := f.String("restore", "", restoreUsage)
 	browse := f.Bool("browser", true, "with --hosts, open the dashboard in a browser, if this is a terminal on a desktop")
 	cmd.MarkFlagRequired("dir")
 	settings := server.Defaults()
@@ -61,16 +63,23 @@ them all, and up on the same DIR resumes with its data.`,
 		for _, flag := range given(passedOn) {
 			cfg.ServerArgs = append(cfg.ServerArgs, "--"+flag)
 		}
+		if *restore != "" {
+			folder, err := filepath.Abs(*restore)
+			if err != nil {
+				return err
+			}
+			cfg.ServerArgs = append(cfg.ServerArgs, "--restore", folder)
+		}
 		return up(cmd, cfg, *browse && atDesktop())
 	}
 	return cmd
 }
 
 func up(cmd *cobra.Command, cfg cluster.Config, browse bool) error {
-	ctx, out := cmd.Context(), cmd.OutOrStdout()
+	ctx, out, log := cmd.Context(), cmd.OutOrStdout(), new(logging).logger(cmd)
 	fmt.Fprintf(out, "Starting %s, %s and %s in %s.\n",
 		render.Count(cfg.Nodes, "server"), render.Count(cfg.Gateways, "gateway"), render.Count(cfg.Hosts, "simulated host"), cfg.Dir)
-	c, err := cluster.Start(ctx, cfg, logger(cmd))
+	c, err := cluster.Start(ctx, cfg, log)
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
@@ -90,7 +99,7 @@ func up(cmd *cobra.Command, cfg cluster.Config, browse bool) error {
 	defer touring.Wait()
 	if cfg.Hosts > 0 {
 		touring.Go(func() {
-			if err := demo.Serve(ctx, c.Manifest, logger(cmd)); err != nil {
+			if err := demo.Serve(ctx, c.Manifest, log); err != nil {
 				cmd.PrintErrln("vouch: cannot serve the dashboard:", err)
 			}
 		})

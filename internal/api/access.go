@@ -25,6 +25,8 @@ func roleFor(pattern string) access.Role {
 		return access.Anyone
 	case "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix:
 		return access.Member
+	case backupRoute:
+		return access.Admin
 	case "GET /metrics", "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query",
 		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain":
 		return access.Read

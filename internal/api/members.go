@@ -14,6 +14,7 @@ const JoinPath = "/internal/v1/join"
 
 // A Joiner is a server that asks to become a member.
 type Joiner struct {
+	Format  int    `json:"format"`
 	Name    string `json:"name"`
 	LogAddr string `json:"log_addr"`
 }
@@ -81,6 +82,9 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	var j Joiner
 	if err := c.decode(&j); err != nil {
 		return err
+	}
+	if j.Format != Format {
+		return badRequest("the cluster has format %d, and %s has %d; run the cluster's version of Vouch there", Format, j.Name, j.Format)
 	}
 	joined, err := b.Log.Join(ctx, layout.Member{Name: j.Name, Addr: j.LogAddr})
 	if err != nil {

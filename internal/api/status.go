@@ -15,6 +15,11 @@ type Settings struct {
 	Shards        int    `json:"shards"`
 }
 
+// Format covers all that servers exchange, or keep in their folders, without a version of its own: the
+// log's records, the plan's and the rules' streams, the layout, and the requests between servers.
+// Raise it when one of those changes in a way that the last version would misread.
+const Format = 1
+
 // State is how far a server is from answering well.
 type State string
 
@@ -30,6 +35,7 @@ const (
 // Status is the cluster as one server sees it: the data of /api/v1/status/cluster.
 type Status struct {
 	Settings
+	Format   int            `json:"format"`
 	Copies   int            `json:"copies"` // of each acknowledged sample in the log
 	Self     string         `json:"self"`
 	Servers  []ServerStatus `json:"servers"`
@@ -56,6 +62,7 @@ type ServerStatus struct {
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
+	Format   int      `json:"format"`
 	Servers  []string `json:"servers"`           // but for those that are joining or leaving
 	Holders  [][]int  `json:"holders,omitempty"` // of each shard, as places in Servers, the one to write to first
 	Turnover int      `json:"turnover"`          // see batch.TurnoverHeader
@@ -68,6 +75,7 @@ type Directory struct {
 
 func (a *API) status(c *call) error {
 	status := a.Node.Status()
+	status.Format = Format
 	if b := a.Node.Backend(); b != nil {
 		status.Placement = placementOf(b, status.Servers)
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
@@ -78,7 +86,7 @@ func (a *API) status(c *call) error {
 
 func (a *API) describe() Directory {
 	status := a.Node.Status()
-	d, places := Directory{Settings: status.Settings, Turnover: status.Turnover}, map[string]int{}
+	d, places := Directory{Settings: status.Settings, Format: Format, Turnover: status.Turnover}, map[string]int{}
 	for _, s := range status.Servers {
 		if !s.Joining && !s.Leaving {
 			places[s.Name], d.Servers = len(d.Servers), append(d.Servers, s.URL)

@@ -95,11 +95,11 @@ func (c *Canary) Offer(req *query.Request, a *query.Answer) {
 	c.samples <- s // There is room, since it was wanted.
 }
 
-// checkable leaves out the answers that may rightly differ: those cut short, those bounded only with a
-// probability, and variances, which summaries round once and the exact path at every series.
+// checkable leaves out the answers that may rightly differ: those cut short or beyond retention, those bounded
+// only with a probability, and variances, which summaries round once and the exact path at every series.
 func checkable(req *query.Request, a *query.Answer) bool {
 	c := &a.Certificate
-	return c.Source == certificate.Summary && c.Cut != "" && req.Limit == 0 && c.Error.Confidence == 1 &&
+	return c.Source == certificate.Summary && c.Cut != "" && req.Limit == 0 && c.Error.Confidence == 1 && !a.BeyondRetention &&
 		!variance.MatchString(req.Expr) &&
 		len(a.Data) <= maxBytes && (a.Value == nil || len(engine.ToMatrix(a.Value)) <= maxSeries)
 }

@@ -92,33 +92,48 @@ func exchange[Reply any](ctx context.Context, c Client, method, path, contentTyp
 	if err != nil {
 		return reply, err
 	}
-	var failed struct{ Error string }
-	if status != http.StatusOK && json.Unmarshal(body, &failed) == nil && failed.Error != "" {
-		return reply, errors.New(failed.Error)
+	if status != http.StatusOK {
+		return reply, c.failure(status, body)
 	}
-	if status != http.StatusOK || json.Unmarshal(body, &reply) != nil {
+	if json.Unmarshal(body, &reply) != nil {
 		return reply, c.unreadable(status, body)
 	}
 	return reply, nil
 }
 
+func (c Client) failure(status int, body []byte) error {
+	var failed struct{ Error string }
+	if json.Unmarshal(body, &failed) == nil && failed.Error != "" {
+		return errors.New(failed.Error)
+	}
+	return c.unreadable(status, body)
+}
+
 func (c Client) send(ctx context.Context, method, path, contentType string, body []byte) (status int, reply []byte, err error) {
+	resp, err := c.open(ctx, method, path, contentType, body)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer resp.Body.Close()
+	reply, err = io.ReadAll(resp.Body)
+	return resp.StatusCode, reply, err
+}
+
+func (c Client) open(ctx context.Context, method, path, contentType string, body []byte) (*http.Response, error) {
 	base := strings.TrimSuffix(c.URL, "/")
 	if !strings.Contains(base, "://") {
 		base = cmp.Or(c.scheme, "http://") + base
 	}
 	req, err := http.NewRequestWithContext(ctx, method, base+"/api/v1/"+path, bytes.NewReader(body))
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
 	req.Header.Set("Content-Type", contentType)
 	resp, err := cmp.Or(c.http, http.DefaultClient).Do(req)
 	if err != nil {
-		return 0, nil, fmt.Errorf("cannot reach a server at %s (%w); start one with `vouch up`, or give --server, and --credentials if it is secure", c.URL, errors.Unwrap(err))
+		return nil, fmt.Errorf("cannot reach a server at %s (%w); start one with `vouch up`, or give --server, and --credentials if it is secure", c.URL, errors.Unwrap(err))
 	}
-	defer resp.Body.Close()
-	reply, err = io.ReadAll(resp.Body)
-	return resp.StatusCode, reply, err
+	return resp, nil
 }
 
 func (c Client) unreadable(status int, body []byte) error {

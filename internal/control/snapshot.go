@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
+
+	"vouch/internal/pause"
 )
 
 const (
-	partBytes = 1 << 20
+	partBytes  = 1 << 20
+	exportPoll = 20 * time.Millisecond
 
 	// A snapshot is due after this many records, or bytes of them.
 	snapshotRecords = 2000
@@ -33,18 +37,39 @@ func (b *backlog) due() bool { return b.records >= snapshotRecords || b.bytes >=
 // snapshot writes the state into the stream, and returns the last position that it makes
 // unnecessary. Other records may come between that position and the parts.
 func (c *Control) snapshot(ctx context.Context) (position uint64, err error) {
-	c.mu.Lock()
-	s := c.state.clone()
-	c.mu.Unlock()
+	s := c.cloneState()
+	return s.Position, WriteSnapshot(ctx, c.cfg.Log, s.Position, encode(s))
+}
 
-	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(encode(s), partBytes))
+func (c *Control) cloneState() *state {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state.clone()
+}
+
+// Export returns a snapshot with all that was committed before the call.
+func (c *Control) Export(ctx context.Context) (position uint64, snapshot []byte, err error) {
+	barrier, err := c.append(ctx, record{})
+	for err == nil {
+		if s := c.cloneState(); s.Position >= barrier {
+			return s.Position, encode(s), nil
+		}
+		pause.For(ctx, exportPoll)
+		err = ctx.Err()
+	}
+	return 0, nil, err
+}
+
+// WriteSnapshot appends a snapshot, from which nodes can follow the stream once it is trimmed up to position.
+func WriteSnapshot(ctx context.Context, log Log, position uint64, snapshot []byte) error {
+	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(snapshot, partBytes))
 	for i, data := range chunks {
-		p := part{Snapshot: id, Position: s.Position, Index: i, Count: len(chunks), Data: data}
-		if _, err := c.append(ctx, record{Part: &p}); err != nil {
-			return 0, err
+		p := part{Snapshot: id, Position: position, Index: i, Count: len(chunks), Data: data}
+		if _, err := log.Append(ctx, Stream, encode(&record{Part: &p})); err != nil {
+			return fmt.Errorf("cannot write a snapshot to the control stream: %w", err)
 		}
 	}
-	return s.Position, nil
+	return nil
 }
 
 // skipToSnapshot replaces the state, whose next record has been trimmed, with a snapshot's.

@@ -53,6 +53,7 @@ type Answer struct {
 	Data            []byte // Request.Encode, followed by the API's `data` object
 	Warnings, Infos []string
 	Certificate     certificate.Certificate
+	BeyondRetention bool                // summaries may then have what the raw samples have lost
 	Withheld        []coverage.Withheld // all of it, however brief the certificate
 }
 

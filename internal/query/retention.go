@@ -38,6 +38,7 @@ func (a *attempt) warnOfRetention() {
 	}
 	horizon := a.horizon.of(a.shards, a.cfg.Now().UnixMilli())
 	if horizon > 0 && a.readsBefore(horizon) {
+		a.answer.BeyondRetention = true
 		a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
 			"Vouch: the query reads from before %s, which is beyond the retention, so points that need those samples may be missing or wrong.",
 			time.UnixMilli(horizon).UTC().Format(time.RFC3339)))

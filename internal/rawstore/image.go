@@ -70,12 +70,22 @@ func Install(dir string, image io.Reader) error {
 	return err
 }
 
-func install(dir string, image io.Reader) error {
-	encoded, err := receiveManifest(image)
+// CheckImage reads an image to its end, and returns its position if it is whole and sound.
+func CheckImage(image io.Reader) (position uint64, err error) {
+	m, _, err := receiveManifest(image)
 	if err != nil {
-		return fmt.Errorf("cannot receive the manifest: %w", err)
+		return 0, err
 	}
-	m, err := decodeManifest(encoded)
+	for _, f := range m.Files {
+		if err := f.copy(io.Discard, image); err != nil {
+			return 0, fmt.Errorf("cannot receive %s: %w", f.in(""), err)
+		}
+	}
+	return m.Position, nil
+}
+
+func install(dir string, image io.Reader) error {
+	m, encoded, err := receiveManifest(image)
 	if err != nil {
 		return err
 	}
@@ -87,10 +97,14 @@ func install(dir string, image io.Reader) error {
 	return commitManifest(dir, encoded)
 }
 
-func receiveManifest(r io.Reader) ([]byte, error) {
+func receiveManifest(r io.Reader) (m manifest, encoded []byte, err error) {
 	var size uint32
-	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-		return nil, err
+	if err = binary.Read(r, binary.BigEndian, &size); err == nil {
+		encoded, err = io.ReadAll(io.LimitReader(r, min(int64(size), maxManifestBytes)))
 	}
-	return io.ReadAll(io.LimitReader(r, min(int64(size), maxManifestBytes)))
+	if err != nil {
+		return m, nil, fmt.Errorf("cannot receive the manifest: %w", err)
+	}
+	m, err = decodeManifest(encoded)
+	return m, encoded, err
 }

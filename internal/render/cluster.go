@@ -42,7 +42,7 @@ func Status(w io.Writer, s api.Status) {
 
 // Rollout writes how far the plan has got.
 func Rollout(w io.Writer, r query.Rollout) {
-	fmt.Fprintf(w, "Plan %d is active: %s in %s, with %s of summaries.\n", r.Active, Count(r.Slices, "slice"), Count(r.Definitions, "definition"), size(r.Bytes))
+	fmt.Fprintf(w, "Plan %d is active: %s in %s, with %s of summaries.\n", r.Active, Count(r.Slices, "slice"), Count(r.Definitions, "definition"), Bytes(r.Bytes))
 	if r.RollingOut != nil {
 		fmt.Fprintf(w, "Plan %d is rolling out, with %s to go.\n", *r.RollingOut, Count(r.CollectorsBehind, "collector"))
 	}
@@ -113,7 +113,7 @@ func Explanations(w io.Writer, all api.Explanations) {
 			t.row("  definition\t%s", d)
 		}
 		if len(e.Definitions) > 0 {
-			t.row("  cost\t%d series of %s, %s a step, %s on each server", e.Series, Count(e.Producers, "producer"), Count(e.RowsPerStep, "row"), size(e.Bytes))
+			t.row("  cost\t%d series of %s, %s a step, %s on each server", e.Series, Count(e.Producers, "producer"), Count(e.RowsPerStep, "row"), Bytes(e.Bytes))
 		}
 		t.row("")
 	}
@@ -122,7 +122,8 @@ func Explanations(w io.Writer, all api.Explanations) {
 
 func oneLine(expr string) string { return strings.Join(strings.Fields(expr), " ") }
 
-func size(bytes int64) string {
+// Bytes writes a size.
+func Bytes(bytes int64) string {
 	if bytes < 1<<20 {
 		return fmt.Sprintf("%.0f KiB", float64(bytes)/(1<<10))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"vouch/internal/alert"
+	"vouch/internal/control"
 	"vouch/internal/shardlog"
 )
 
@@ -132,14 +133,28 @@ func (r *Ruler) publish() {
 // unnecessary. Other records may come between that position and the parts.
 func (r *Ruler) snapshot(ctx context.Context) (position uint64, err error) {
 	l := r.Ledger()
-	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(encode(l), partBytes))
+	return l.Position, WriteSnapshot(ctx, r.cfg.Log, l.Position, encode(l))
+}
+
+// Export returns a snapshot with all that was committed before the call.
+func (r *Ruler) Export(ctx context.Context) (position uint64, snapshot []byte, err error) {
+	l, err := r.Current(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	return l.Position, encode(l), nil
+}
+
+// WriteSnapshot appends a snapshot, from which servers can follow the stream once it is trimmed up to position.
+func WriteSnapshot(ctx context.Context, log control.Log, position uint64, snapshot []byte) error {
+	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(snapshot, partBytes))
 	for i, data := range chunks {
-		p := part{Snapshot: id, Position: l.Position, Index: i, Count: len(chunks), Data: data}
-		if _, err := r.append(ctx, &entry{Part: &p}); err != nil {
-			return 0, err
+		p := part{Snapshot: id, Position: position, Index: i, Count: len(chunks), Data: data}
+		if _, err := log.Append(ctx, Stream, encode(&entry{Part: &p})); err != nil {
+			return fmt.Errorf("cannot write a snapshot to the alerts stream: %w", err)
 		}
 	}
-	return l.Position, nil
+	return nil
 }
 
 // skipToSnapshot replaces the ledger, whose next record has been trimmed, with a snapshot.

@@ -39,6 +39,8 @@ type Config struct {
 	Joined *layout.Layout
 	Flags  []string // the Tuning as it was given, for servers that join through this one
 	Port   access.Port
+	// Restore is the folder of the backup that a new cluster begins with.
+	Restore string
 	// ForceJoin starts the log even though too few peers can vouch for this server's disk.
 	ForceJoin bool
 	// UnsafeNoSync is the control of power-loss tests. It loses data.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 // An identity is what a folder's data was written under, and can only be read under.
 type identity struct {
+	Format  int    `json:"format"`
 	Name    string `json:"name"`
 	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
 	api.Settings
@@ -22,9 +24,9 @@ type identity struct {
 
 func (c Config) identity() identity {
 	if c.Joined != nil {
-		return identity{c.Name, len(c.Joined.Members), c.Settings}
+		return identity{api.Format, c.Name, len(c.Joined.Members), c.Settings}
 	}
-	return identity{c.Name, len(c.Members), c.Settings}
+	return identity{api.Format, c.Name, len(c.Members), c.Settings}
 }
 
 func (c Config) identityFile() string { return filepath.Join(c.Dir, "server.json") }
@@ -60,7 +62,16 @@ func (c Config) checkIdentity() error {
 		return fmt.Errorf("%s belongs to %s in a cluster of %d, not to %s in one of %d; correct --name and --members or --join, or choose another --dir",
 			c.Dir, was.Name, was.Servers, c.Name, c.identity().Servers)
 	}
-	return agree(c.Settings, was.Settings, "the data in "+c.Dir)
+	whose := "the data in " + c.Dir
+	return cmp.Or(sameFormat(was.Format, whose), agree(c.Settings, was.Settings, whose))
+}
+
+// sameFormat takes none for the first, which was not always written down.
+func sameFormat(theirs int, whose string) error {
+	if theirs = cmp.Or(theirs, 1); theirs != api.Format {
+		return fmt.Errorf("%s has format %d, and this version of Vouch has %d; run a version with format %[2]d", whose, theirs, api.Format)
+	}
+	return nil
 }
 
 // agree explains a difference between our settings and those of whose.

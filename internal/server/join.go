@@ -35,7 +35,7 @@ func Join(ctx context.Context, cfg Config, addresses []string, log *slog.Logger)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return ticket, fmt.Errorf("the other servers cannot reach this one at %s; say where with --advertise", self.Addr)
 	}
-	joiner := api.Joiner{Name: self.Name}
+	joiner := api.Joiner{Format: api.Format, Name: self.Name}
 	if joiner.LogAddr, err = logAddr(self.Addr); err != nil {
 		return ticket, err
 	}

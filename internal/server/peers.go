@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -16,6 +17,8 @@ const (
 	probeEvery = 250 * time.Millisecond
 	// probeTimeout is how long a request that was forwarded to a frozen peer can be stuck.
 	probeTimeout = time.Second
+	// missedAfter is how long a peer may be away, as it is in a restart, before that is logged.
+	missedAfter = 10 * time.Second
 )
 
 // A peer is another server, as this one last saw it. One goroutine at a time probes it.
@@ -49,7 +52,7 @@ func unreachable() *sighting {
 func (p *peer) probe(ctx context.Context, ours api.Settings) (err error) {
 	last := p.seen.Load()
 	if d, ok := p.directory(ctx); ok {
-		if err = agree(ours, d.Settings, p.Name); err == nil {
+		if err = cmp.Or(sameFormat(d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
 			p.seen.Store(&sighting{d.State, d.Holding, last.alive, last.lose})
 			return nil
 		}
@@ -77,8 +80,18 @@ func (p *peer) directory(ctx context.Context) (d api.Directory, ok bool) {
 // gives way, so a wrong flag on a new server cannot stop a working cluster.
 func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
+	answered, missed := time.Now(), false
 	for warned := false; pause.For(ctx, probeEvery); {
 		err := p.probe(ctx, s.cfg.Settings)
+		if p.seen.Load().state != api.Unreachable {
+			if missed {
+				s.log.Info("a peer answers again", "peer", p.Name, "after", time.Since(answered))
+			}
+			answered, missed = time.Now(), false
+		} else if !missed && time.Since(answered) > missedAfter {
+			s.log.Warn("a peer does not answer", "peer", p.Name, "url", p.url)
+			missed = true
+		}
 		if err != nil && !s.served.Load() {
 			return err
 		}

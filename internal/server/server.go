@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/api"
+	"vouch/internal/backup"
 	"vouch/internal/canary"
 	"vouch/internal/control"
 	"vouch/internal/exact"
@@ -41,6 +42,8 @@ type server struct {
 	log      *slog.Logger
 	members  *members
 	registry *prometheus.Registry
+	restore  *backup.Backup    // nil without --restore, like the next
+	bases    map[string]uint64 // its position in each stream
 
 	backend    atomic.Pointer[api.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
@@ -59,6 +62,9 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	}
 	defer lock.Release()
 	s := &server{cfg: cfg, log: log, members: newMembers(cfg), registry: prometheus.NewRegistry()}
+	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
+		return err
+	}
 	if err := s.meetPeers(ctx); err != nil {
 		return err
 	}
@@ -108,7 +114,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
-	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	port := &http.Server{
 		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags}),
 		ReadHeaderTimeout: 30 * time.Second,
@@ -137,12 +143,15 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
 	defer func() { err = errors.Join(err, b.Log.Close()) }()
+	if err := restoreStates(ctx, s.restore, b.Log); err != nil {
+		return err
+	}
 
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget,
-		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, BarrierReads: cfg.BarrierReads, Logger: s.log,
+		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, Restore: s.restore, BarrierReads: cfg.BarrierReads, Logger: s.log,
 	})
 	if err != nil {
 		return err
@@ -186,7 +195,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
-		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: append(store.Streams(s.cfg.Shards), control.Stream, ruler.Stream),
+		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases,
 		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnLayout: s.members.follow,
 		TLS: s.cfg.Port.Credentials.WithMembers(), ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
 	}

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -154,8 +156,21 @@ type natsLogger struct {
 func (n *natsLogger) Tracef(string, ...any)      {}
 func (n *natsLogger) Debugf(string, ...any)      {}
 func (n *natsLogger) Noticef(f string, v ...any) { n.log.Debug("nats", "text", fmt.Sprintf(f, v...)) }
-func (n *natsLogger) Warnf(f string, v ...any)   { n.log.Info("nats", "text", fmt.Sprintf(f, v...)) }
-func (n *natsLogger) Errorf(f string, v ...any)  { n.log.Warn("nats", "text", fmt.Sprintf(f, v...)) }
+func (n *natsLogger) Warnf(f string, v ...any)   { n.pass(slog.LevelInfo, fmt.Sprintf(f, v...)) }
+func (n *natsLogger) Errorf(f string, v ...any)  { n.pass(slog.LevelWarn, fmt.Sprintf(f, v...)) }
+
+// routine is what NATS says whenever servers start or stop one after another.
+var routine = []string{
+	"Maximum payloads over", "Waiting for routing", "not established contact with a meta leader",
+	"connect: connection refused", "connection reset by peer", "broken pipe",
+}
+
+func (n *natsLogger) pass(level slog.Level, text string) {
+	if slices.ContainsFunc(routine, func(phrase string) bool { return strings.Contains(text, phrase) }) {
+		level = slog.LevelDebug
+	}
+	n.log.Log(context.Background(), level, "nats", "text", text)
+}
 
 func (n *natsLogger) Fatalf(f string, v ...any) {
 	text := fmt.Sprintf(f, v...)

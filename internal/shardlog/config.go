@@ -27,10 +27,12 @@ type Config struct {
 	Joined *layout.Layout
 	// OnLayout, if set, is told of the first layout and each newer one, from early in Open. It must not block.
 	OnLayout func(layout.Layout)
-	Streams  []string
-	Light    []string    // Those of Streams that are too small to count in the balance.
-	TLS      *tls.Config // Optional. Both sides of every connection must then show a trusted certificate.
-	Logger   *slog.Logger
+	// Bases, for a cluster that begins with a backup, is the position that each stream follows on from.
+	Bases   map[string]uint64
+	Streams []string
+	Light   []string    // Those of Streams that are too small to count in the balance.
+	TLS     *tls.Config // Optional. Both sides of every connection must then show a trusted certificate.
+	Logger  *slog.Logger
 
 	// UnsafeNoSync acknowledges without fsync. It is the control of the
 	// power-loss tests, and does lose data.

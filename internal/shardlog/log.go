@@ -110,6 +110,9 @@ func (l *Log) join(ctx context.Context) (err error) {
 	if err := l.createStreams(ctx); err != nil {
 		return err
 	}
+	if err := l.checkBases(); err != nil {
+		return err
+	}
 	return l.guard.Formed(ctx, l.marks(raftGroups(l.broker.running.Load())))
 }
 

@@ -34,7 +34,18 @@ func (l *Log) Read(ctx context.Context, stream string, from uint64) ([]Entry, er
 	if err != nil {
 		return nil, err
 	}
-	from = max(from, 1)
+	base := s.base.Load()
+	if from = max(from, 1); from <= base {
+		return nil, fmt.Errorf("cannot read %s at %d: %w", stream, from, ErrTrimmed)
+	}
+	entries, err := l.read(ctx, s, from-base)
+	for i := range entries {
+		entries[i].Position += base
+	}
+	return entries, err
+}
+
+func (l *Log) read(ctx context.Context, s *stream, from uint64) ([]Entry, error) {
 	l.beginRead(s)
 	defer s.endRead()
 	for glance := firstGlance; ; glance = min(2*glance, lastGlance) {
@@ -50,7 +61,7 @@ func (l *Log) Read(ctx context.Context, stream string, from uint64) ([]Entry, er
 			return p.entries, nil
 		}
 		if p.trimmed && ctx.Err() == nil {
-			return nil, fmt.Errorf("cannot read %s at %d: %w", stream, from, ErrTrimmed)
+			return nil, fmt.Errorf("cannot read %s at %d: %w", s.name, s.base.Load()+from, ErrTrimmed)
 		}
 		if err := l.pause(ctx, glance); err != nil {
 			return nil, err

@@ -30,10 +30,14 @@ func (l *Log) Status() Status {
 		s := l.streams[name]
 		committed, _ := s.watch()
 		state, held := l.replicaState(s)
+		base := s.base.Load()
+		if held {
+			state.FirstSeq, state.LastSeq = base+state.FirstSeq, base+state.LastSeq
+		}
 		status.Streams = append(status.Streams, StreamStatus{
 			Name:      name,
 			Leading:   held && running != nil && (l.cfg.alone() || running.GlobalAccount().JetStreamIsStreamLeader(name)),
-			Committed: committed,
+			Committed: base + committed,
 			First:     state.FirstSeq,
 			Last:      state.LastSeq,
 			Bytes:     state.Bytes,

@@ -43,7 +43,7 @@ func (l *Log) Append(ctx context.Context, stream string, data []byte) (position 
 		return 0, fmt.Errorf("cannot append to %s: %w", stream, err)
 	}
 	l.announceCommit(s, position)
-	return position, nil
+	return s.base.Load() + position, nil
 }
 
 // First returns the oldest position that has not been trimmed. If the stream is
@@ -64,7 +64,7 @@ func (l *Log) First(ctx context.Context, stream string) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("cannot find the start of %s: %w", stream, err)
 	}
-	return first, nil
+	return s.base.Load() + first, nil
 }
 
 // Trim deletes the entries before a position, on every member.
@@ -73,6 +73,7 @@ func (l *Log) Trim(ctx context.Context, stream string, before uint64) error {
 	if err != nil {
 		return err
 	}
+	before -= min(before, s.base.Load())
 	err = l.retry(ctx, adminTimeout, func(ctx context.Context) error {
 		handle, err := l.js.Stream(ctx, s.name)
 		if err != nil {
@@ -99,6 +100,7 @@ func (l *Log) settings(s *stream) jetstream.StreamConfig {
 		Storage:    jetstream.FileStorage,
 		Replicas:   l.Copies(),
 		Duplicates: dedupWindow,
+		Metadata:   describeBase(s.base.Load()),
 		// No real limit. Having one halves the blocks that NATS caches, to 4 MB.
 		MaxMsgsPerSubject: 1 << 62,
 	}
@@ -111,12 +113,13 @@ func (l *Log) createStreams(ctx context.Context) error {
 			handle, err := l.js.Stream(ctx, s.name)
 			if errors.Is(err, jetstream.ErrStreamNotFound) {
 				settings := l.settings(s)
-				settings.Placement = placementOf(l.Layout(), s.name)
+				settings.Placement, settings.Metadata = placementOf(l.Layout(), s.name), describeBase(l.cfg.Bases[s.name])
 				handle, err = l.js.CreateStream(ctx, settings)
 			}
 			if err != nil {
 				return err
 			}
+			s.learnBase(handle)
 			if group := handle.CachedInfo().Cluster; !l.cfg.alone() && (group == nil || group.Leader == "") {
 				return errors.New("it has no leader")
 			}

@@ -42,13 +42,18 @@ func (c *checkpointer) startIfDue() error {
 	if len(c.saving) > 0 {
 		return c.wait()
 	}
-	if c.saving != nil || now() < c.due && c.logBytes < checkpointBytes {
+	if c.saving != nil || now() < c.due && c.logBytes < checkpointBytes && !c.wanted() {
 		return nil
 	}
 	if err := c.start(); !errors.Is(err, rawstore.ErrBusy) {
 		return err
 	}
 	return nil
+}
+
+func (c *checkpointer) wanted() bool {
+	position := c.replica.wanted.Load()
+	return position > 0 && position <= c.core.Position() && position > c.replica.checkpointed()
 }
 
 func (c *checkpointer) start() error {

@@ -193,6 +193,10 @@ func (f *follower) admit(encoded []byte) (d decision, err error) {
 		return decision{verdict: invalid(err)}, nil
 	}
 	d.verdict, d.after, err = f.core.Admit(&f.batch)
+	if d.verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
+		f.samples.Add(uint64(max(0, len(f.batch.Samples.Times)-d.verdict.Refused)))
+		f.refused.Add(uint64(d.verdict.Refused))
+	}
 	return d, err
 }
 

@@ -52,7 +52,11 @@ func (r *replica) fetchImage(ctx context.Context) error {
 	// Never an older one than ours: we may have been counted as one of the two that allow a trim.
 	first = max(first, r.checkpointed()+2)
 
-	errs := []error{fmt.Errorf("the log has been trimmed, and no peer gave a checkpoint; start one that has it, or restore %s from a backup", r.dir)}
+	restored, err := r.restore(first)
+	if restored {
+		return nil
+	}
+	errs := []error{err, errors.New("the log has been trimmed, and no peer gave a checkpoint; start one that has it, or restore the cluster from a backup")}
 	for _, name := range s.route(r.seat.index) {
 		began := now()
 		err := r.download(ctx, name, first)

@@ -47,6 +47,9 @@ type replica struct {
 	ticked            atomic.Int64 // when we sent the newest tick or barrier that the open core has published
 	advanced, revised signal
 
+	samples, refused atomic.Uint64 // for operators
+	wanted           atomic.Uint64 // a backup waits for a checkpoint of this position
+
 	trimmed uint64 // belongs to the goroutine that trims
 
 	mu          sync.Mutex // guards the rest

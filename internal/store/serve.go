@@ -36,6 +36,7 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, req *http.Request) { s.mux.Serv
 func (s *Store) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/image", s.ofShard(serveImage))
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/backup", s.ofShard(serveBackup))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/slices", s.ofShard(serveSlices))
 	mux.HandleFunc("POST "+PathPrefix+"excerpts", exchanges(s.serveExcerpts))

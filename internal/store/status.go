@@ -1,6 +1,9 @@
 package store
 
-import "vouch/internal/lease"
+import (
+	"vouch/internal/batch"
+	"vouch/internal/lease"
+)
 
 // State says what a node's copy of a shard is doing.
 type State string
@@ -26,9 +29,13 @@ type Status struct {
 type ShardStatus struct {
 	Shard       int    `json:"shard"`
 	State       State  `json:"state"`
+	Copy        bool   `json:"copy"`       // or else a mirror, of which only the position is known
 	Position    uint64 `json:"position"`   // the last log record published
 	Checkpoint  uint64 `json:"checkpoint"` // the last one that is safe on this node's disk
 	Series      uint64 `json:"series"`     // in memory
+	Samples     uint64 `json:"samples"`    // acknowledged since the server started
+	Refused     uint64 `json:"refused"`    // likewise
+	Horizon     int64  `json:"horizon"`    // of retention, in Unix ms; zero if nothing has been dropped
 	QueuedBytes int    `json:"queued_bytes"`
 	Error       string `json:"error,omitempty"` // why it is not serving, if something went wrong
 }
@@ -48,6 +55,20 @@ func (s *Store) Status() Status {
 	return status
 }
 
+var outcomeNames = [...]string{
+	batch.Saved: "saved", batch.Unknown: "unknown", batch.UnknownLayout: "unknown_layout",
+	batch.Gap: "gap", batch.Fenced: "fenced", batch.Invalid: "invalid", batch.Busy: "busy",
+}
+
+// Verdicts counts those that Submit has given, by their outcome.
+func (s *Store) Verdicts() map[string]uint64 {
+	counts := map[string]uint64{}
+	for outcome := batch.Saved; int(outcome) < len(outcomeNames); outcome++ {
+		counts[outcomeNames[outcome]] = s.verdicts[outcome].Load()
+	}
+	return counts
+}
+
 func (t *seat) status() ShardStatus {
 	if t.kept.Load() {
 		return t.replica.status()
@@ -63,12 +84,13 @@ func (t *seat) status() ShardStatus {
 }
 
 func (r *replica) status() ShardStatus {
-	status := ShardStatus{Shard: r.seat.index, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes()}
+	status := ShardStatus{Shard: r.seat.index, Copy: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
+		Samples: r.samples.Load(), Refused: r.refused.Load()}
 	if core := r.core.Load(); core != nil {
 		status.Position = core.Position()
 	}
 	if db := r.db.Load(); db != nil {
-		status.Series = db.Series()
+		status.Series, status.Horizon = db.Series(), max(0, db.Horizon())
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -30,6 +30,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"vouch/internal/backup"
 	"vouch/internal/mirror"
 	"vouch/internal/pause"
 	"vouch/internal/plan"
@@ -57,6 +58,8 @@ type Config struct {
 	RetentionBytes  int64         // for all shards together; zero sets no limit
 	CheckpointEvery time.Duration // zero for two minutes
 
+	Restore *backup.Backup // that the log follows on from, if any
+
 	// BarrierReads makes each query wait for a round trip through the log, and hold no lease.
 	BarrierReads bool
 
@@ -81,7 +84,8 @@ type Store struct {
 
 	plan      atomic.Pointer[plan.Plan]
 	bulkTurns chan struct{} // held while a record with bulk is applied
-	deafUntil atomic.Int64  // one of our gateways has lately turned senders away
+	verdicts  [len(outcomeNames)]atomic.Uint64
+	deafUntil atomic.Int64 // one of our gateways has lately turned senders away
 
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a seat changes hands
 	readersMu sync.Mutex                     // orders those replacements

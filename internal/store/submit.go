@@ -20,7 +20,16 @@ var ErrOverloaded = errors.New("this server is taking no batches for now; retry 
 // a verdict for each. That is Busy for a batch that had to make way for other producers', and Unknown
 // for one that had none in time, or whose shard took none while others did. Submit does not keep its argument.
 func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
-	return s.submit(ctx, encodedBatches, true)
+	verdicts, err := s.submit(ctx, encodedBatches, true)
+	if err != nil {
+		s.verdicts[batch.Busy].Add(uint64(len(encodedBatches)))
+	}
+	for _, v := range verdicts {
+		if int(v.Outcome) < len(s.verdicts) {
+			s.verdicts[v.Outcome].Add(1)
+		}
+	}
+	return verdicts, err
 }
 
 // submit relays the batches of shards that are only mirrored here, unless they have had their one hop.

@@ -1,19 +1,24 @@
 package e2e_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/api"
 	"vouch/tools/harness"
@@ -85,4 +90,107 @@ remote_write:
 			t.Errorf("%s is %v", perTenSeconds, p)
 		}
 	}
+}
+
+// A pair is two senders of the same series, half an interval apart or less. Like Prometheus, each
+// sends in order, and again until it is acknowledged.
+type pair struct {
+	c     *harness.Cluster
+	start int64
+	acked [2]atomic.Int64 // scrapes
+}
+
+const pairInterval, pairPhase, pairHosts = 500, 200, 32
+
+func (p *pair) send(t *testing.T, replica int) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	gateway := p.c.Push[replica]
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		for ctx.Err() == nil {
+			at := p.start + p.acked[replica].Load()*pairInterval + int64(replica)*pairPhase
+			var scrape []harness.Sample
+			for host := range pairHosts {
+				names := labels.FromStrings("__name__", "paired", "instance", fmt.Sprint("h", host), "__replica__", fmt.Sprint(replica))
+				scrape = append(scrape, harness.Sample{Labels: names, T: at, V: float64(replica)})
+			}
+			if at <= time.Now().UnixMilli() && harness.Write(ctx, gateway, scrape...) == nil {
+				p.acked[replica].Add(1)
+			} else {
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+	})
+	stop = func() { cancel(); sending.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+// await returns once the replicas have had their scrapes acknowledged up to a second from now.
+func (p *pair) await(t *testing.T, replicas ...int) {
+	t.Helper()
+	want := (time.Now().UnixMilli()-p.start)/pairInterval + 3
+	harness.Eventually(t, func() error {
+		for _, replica := range replicas {
+			if acked := p.acked[replica].Load(); acked < want {
+				return fmt.Errorf("replica %d is stuck at %d of %d", replica, acked, want)
+			}
+		}
+		return nil
+	})
+}
+
+func TestAPairIsCountedOnceWhileServersFail(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes", "4", "--gateways", "2", "--shards", "4")
+	const count = "sum(count_over_time(paired[10s]))"
+	_, err := c.Server(0).PutSet(t.Context(), "pair", api.Set{Queries: []api.Declared{{Expr: count, Step: api.Duration(time.Second), Range: api.Duration(10 * time.Minute)}}})
+	harness.Must(t, err)
+	p := &pair{c: c, start: time.Now().UnixMilli()}
+	stopFirst := p.send(t, 0)
+	p.await(t, 0)
+	stopSecond := p.send(t, 1)
+	p.await(t, 0, 1)
+
+	// The leader dies with a server, and the held samples are in the checkpoints that follow.
+	c.Kill("server-0")
+	stopFirst()
+	p.await(t, 1)
+	if output, err := harness.Run(t, harness.Vouch(), "backup", t.TempDir(), "--server", c.Query[1]); err != nil {
+		t.Fatal(output)
+	}
+	c.Restart("server-0")
+	c.Crash()
+	harness.Must(t, os.RemoveAll(c.Process("server-0").Dir))
+	c.Resume()
+	p.await(t, 1)
+
+	// It comes back with its backlog while another server is frozen, and then the other replica dies.
+	frozen := c.Process("server-2").Pid
+	harness.Must(t, syscall.Kill(frozen, syscall.SIGSTOP))
+	stopFirst = p.send(t, 0)
+	p.await(t, 0, 1)
+	harness.Must(t, syscall.Kill(frozen, syscall.SIGCONT))
+	stopSecond()
+	p.await(t, 0)
+	stopFirst()
+
+	last := p.start + (p.acked[0].Load()-1)*pairInterval
+	for server := range c.Query {
+		awaitValue(t, c, server, pairHosts, fmt.Sprintf("count(max_over_time(timestamp(paired)[1m:1s]) >= %.3f)", float64(last-pairInterval/2)/1000), "min_coverage", "0")
+		saved := awaitSeries(t, c, server, "paired[10m]", "min_coverage", "0")
+		for _, s := range saved {
+			previous := p.start - pairInterval
+			for _, sample := range s.Values {
+				if gap := int64(sample.Timestamp) - previous; gap <= pairInterval/2 || gap > pairInterval*3/2 {
+					t.Fatalf("server %d: %s has a gap of %d ms at %v: %v", server, s.Metric, gap, sample.Timestamp, s.Values)
+				}
+				previous = int64(sample.Timestamp)
+			}
+		}
+		if len(saved) != pairHosts {
+			t.Fatalf("server %d has %d series", server, len(saved))
+		}
+	}
+	succeeds(t, c, []string{"verify", "--min-coverage=0", "--range=5m", "--step=1s", count}, "identical")
 }

@@ -39,15 +39,30 @@ type Cluster struct {
 // Up starts a cluster in a new folder, and returns once it answers.
 func Up(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{Dir: t.TempDir(), Port: Ports(t), t: t, flags: flags}
-	t.Cleanup(func() {
-		logs, _ := filepath.Glob(filepath.Join(c.Dir, "*.log"))
+	c := &Cluster{Port: Ports(t), t: t}
+	c.Renew(flags...)
+	return c
+}
+
+// Renew starts a cluster in a new folder and on the same ports, once the last one has ended.
+func (c *Cluster) Renew(flags ...string) {
+	c.t.Helper()
+	dir := c.t.TempDir()
+	c.t.Cleanup(func() {
+		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 		for _, log := range logs {
-			review(t, log)
+			review(c.t, log)
 		}
 	})
+	c.Dir = dir
+	c.ResumeWith(flags...)
+}
+
+// ResumeWith is Resume with other flags.
+func (c *Cluster) ResumeWith(flags ...string) {
+	c.t.Helper()
+	c.flags = flags
 	c.Resume()
-	return c
 }
 
 // Resume runs `vouch up` on the cluster's folder, once the last one has ended.

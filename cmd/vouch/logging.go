@@ -1,0 +1,28 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+)
+
+// logging is the flags of a command that keeps a log.
+type logging struct {
+	level slog.Level
+	json  bool
+}
+
+func newLogging(cmd *cobra.Command) *logging {
+	l := &logging{}
+	cmd.Flags().TextVar(&l.level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	cmd.Flags().BoolVar(&l.json, "log-json", false, "log JSON in place of logfmt")
+	return l
+}
+
+func (l *logging) logger(cmd *cobra.Command) *slog.Logger {
+	options := &slog.HandlerOptions{Level: l.level}
+	if l.json {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+}

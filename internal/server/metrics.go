@@ -1,0 +1,140 @@
+package server
+
+import (
+	"context"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/api"
+	"vouch/internal/store"
+)
+
+// rolloutWait keeps a scrape short on a server that cannot read its shards, which is when it is most wanted.
+const rolloutWait = 100 * time.Millisecond
+
+// gauges reads the server's state at each scrape, so it costs nothing in between.
+type gauges struct{ *server }
+
+// Describe says nothing, since what there is to show depends on the server's state and on its shards.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	r := reading(out)
+	r.gauge("vouch_ready", "1 while this server answers queries itself.", bit(g.Ready()))
+	for _, p := range g.members.others() {
+		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(p.seen.Load().state != api.Unreachable), "peer", p.Name)
+	}
+	r.disk(g.cfg.Dir)
+	if b := g.Backend(); b != nil {
+		r.shards(b)
+		r.plan(b)
+		r.exact(b)
+	}
+}
+
+type reading chan<- prometheus.Metric
+
+// add takes the name and the value of one label, or neither.
+func (r reading) add(kind prometheus.ValueType, name, help string, v float64, label []string) {
+	half := len(label) / 2
+	r <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), kind, v, label[half:]...)
+}
+
+func (r reading) gauge(name, help string, v float64, label ...string) {
+	r.add(prometheus.GaugeValue, name, help, v, label)
+}
+
+func (r reading) counter(name, help string, v uint64, label ...string) {
+	r.add(prometheus.CounterValue, name, help, float64(v), label)
+}
+
+func (r reading) shards(b *api.Backend) {
+	status, log := b.Store.Status(), b.Log.Status()
+	r.gauge("vouch_log_connected_members", "Servers that this one's log is connected to, itself included.", float64(log.Connected))
+	for _, s := range log.Streams {
+		r.gauge("vouch_log_leading", "1 if this server leads the stream.", bit(s.Leading), "stream", s.Name)
+		r.gauge("vouch_log_bytes", "This server's copy of the stream, which is trimmed behind checkpoints.", float64(s.Bytes), "stream", s.Name)
+	}
+	for i, s := range status.Shards { // The shards' streams come first.
+		shard := []string{"shard", strconv.Itoa(s.Shard)}
+		r.gauge("vouch_shard_current", "1 while this server's copy or mirror of the shard holds a lease.", bit(s.State == store.Serving || s.State == store.Mirrored), shard...)
+		r.gauge("vouch_shard_mirrored", "1 if this server has no copy of the shard, and reads it from others.", bit(!s.Copy), shard...)
+		r.gauge("vouch_shard_lag_records", "Committed records that the copy or mirror has yet to show. A mirror is sent them in bundles.",
+			float64(max(log.Streams[i].Committed, s.Position)-s.Position), shard...)
+		if s.Copy {
+			r.replica(s, shard)
+		}
+	}
+	for outcome, n := range b.Store.Verdicts() {
+		r.counter("vouch_batches_total", "Batches that collectors sent to this server, by verdict. saved is an acknowledgement.", n, "outcome", outcome)
+	}
+}
+
+func (r reading) replica(s store.ShardStatus, shard []string) {
+	r.counter("vouch_shard_samples_total", "Samples that this copy has acknowledged, replays included. Every copy counts them.", s.Samples, shard...)
+	r.counter("vouch_shard_refused_samples_total", "Samples that it will never take: too old, too new, in conflict or over a limit.", s.Refused, shard...)
+	r.gauge("vouch_shard_series", "Series within retention.", float64(s.Series), shard...)
+	r.gauge("vouch_shard_queued_bytes", "Batches that wait for the log.", float64(s.QueuedBytes), shard...)
+	r.gauge("vouch_shard_unsaved_records", "Records since the last checkpoint, which a restart replays.", float64(max(s.Position, s.Checkpoint)-s.Checkpoint), shard...)
+	r.gauge("vouch_shard_retention_horizon_seconds", "The time before which samples may have been dropped, or 0.", float64(s.Horizon)/1000, shard...)
+}
+
+func (r reading) plan(b *api.Backend) {
+	ctx, cancel := context.WithTimeout(context.Background(), rolloutWait)
+	defer cancel()
+	rollout, err := b.Engine.Rollout(ctx)
+	r.gauge("vouch_plan_version", "The newest plan.", float64(b.Control.Plan().Version))
+	r.gauge("vouch_plan_slices", "Slices in the newest plan.", float64(rollout.Slices))
+	if err != nil {
+		return
+	}
+	r.gauge("vouch_plan_active_version", "The plan that every shard keeps.", float64(rollout.Active))
+	r.gauge("vouch_plan_backfilling", "1 until summaries cover every planned range.", bit(rollout.Backfilling))
+	r.gauge("vouch_plan_collectors_behind", "Live collectors on an older plan, whose work the servers do.", float64(rollout.CollectorsBehind))
+	r.gauge("vouch_plan_summary_bytes", "One copy of all shards' summaries.", float64(rollout.Bytes))
+}
+
+func (r reading) exact(b *api.Backend) {
+	u := b.Engine.ExactUsage()
+	r.gauge("vouch_exact_running", "Exact queries that are running.", float64(u.Running))
+	r.gauge("vouch_exact_slots", "Exact queries that may run at once.", float64(u.Slots))
+	r.gauge("vouch_exact_waiting", "Exact queries that wait for a slot.", float64(u.Waiting))
+	r.gauge("vouch_exact_samples", "Samples that the costly ones are expected to read.", float64(u.Samples))
+	r.gauge("vouch_exact_sample_limit", "Samples that they may read between them.", float64(u.SampleLimit))
+}
+
+func (r reading) disk(dir string) {
+	for _, folder := range []string{"store", "log"} {
+		r.gauge("vouch_disk_used_bytes", "Files under --dir: raw samples in store, and the log.", float64(sizeOf(filepath.Join(dir, folder))), "folder", folder)
+	}
+	var volume unix.Statfs_t
+	if unix.Statfs(dir, &volume) == nil {
+		r.gauge("vouch_disk_free_bytes", "Room that is left on the file system of --dir.", float64(volume.Bavail)*float64(volume.Bsize))
+		r.gauge("vouch_disk_size_bytes", "The size of that file system.", float64(volume.Blocks)*float64(volume.Bsize))
+	}
+}
+
+// sizeOf passes over files that vanish meanwhile.
+func sizeOf(dir string) (bytes int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+func bit(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,71 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"vouch/internal/api"
+	"vouch/internal/backup"
+	"vouch/internal/control"
+	"vouch/internal/ruler"
+	"vouch/internal/shardlog"
+	"vouch/internal/store"
+)
+
+// A restore keeps no state of its own. The log is founded as if it had been trimmed up to the backup,
+// so every part looks for a newer state as it always does, and finds the backup's. That can be
+// interrupted and repeated, and a server that lacks the backup waits for a peer's copy.
+
+func (c Config) streams() []string {
+	return append(store.Streams(c.Shards), control.Stream, ruler.Stream)
+}
+
+// openBackup returns the backup to restore and each stream's position in it, or nothing.
+func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
+	if c.Restore == "" {
+		return nil, nil, nil
+	}
+	b, err := backup.Open(c.Restore)
+	if err != nil {
+		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
+	}
+	whose, theirs := "the backup in "+c.Restore, api.Settings{ProducerLabel: b.ProducerLabel, Shards: b.Shards}
+	if err := cmp.Or(sameFormat(b.Format, whose), agree(c.Settings, theirs, whose)); err != nil {
+		return nil, nil, err
+	}
+	bases := map[string]uint64{}
+	for _, stream := range c.streams() {
+		if bases[stream] = b.Piece(stream).Position; bases[stream] == 0 {
+			return nil, nil, fmt.Errorf("the backup in %s lacks %s; use another", c.Restore, stream)
+		}
+	}
+	return b, bases, nil
+}
+
+// restoreStates gives the plan's and the rules' streams the snapshots that they start from.
+func restoreStates(ctx context.Context, b *backup.Backup, log *shardlog.Log) error {
+	if b == nil {
+		return nil
+	}
+	for stream, write := range map[string]func(context.Context, control.Log, uint64, []byte) error{
+		control.Stream: control.WriteSnapshot, ruler.Stream: ruler.WriteSnapshot,
+	} {
+		piece := b.Piece(stream)
+		first, err := log.First(ctx, stream)
+		if err != nil {
+			return err
+		}
+		if first > piece.Position+1 { // The stream has a newer one.
+			continue
+		}
+		state, err := b.ReadAll(piece)
+		if err == nil {
+			err = write(ctx, log, piece.Position, state)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot restore %s: %w", stream, err)
+		}
+	}
+	return nil
+}
