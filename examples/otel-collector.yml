@@ -1,0 +1,23 @@
+# For an OpenTelemetry Collector. Vouch refuses delta temporality, so sums are made cumulative here.
+receivers:
+  otlp:
+    protocols:
+      grpc: {endpoint: 127.0.0.1:4317}
+
+processors:
+  deltatocumulative: {}
+  batch: {timeout: 1s, send_batch_max_size: 20000} # A push may have 80,000 points and 8 MiB.
+
+exporters:
+  otlphttp/vouch:
+    endpoint: https://push.example.com:9190
+    headers: {Authorization: "Bearer ${env:VOUCH_WRITE_TOKEN}"}
+    tls: {ca_file: /etc/vouch/write/ca.crt}
+    sending_queue: {num_consumers: 1} # in order, so that samples are not late
+
+service:
+  pipelines:
+    metrics:
+      receivers: [otlp]
+      processors: [deltatocumulative, batch]
+      exporters: [otlphttp/vouch]
