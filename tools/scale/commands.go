@@ -64,7 +64,7 @@ func watchCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
 	dir := f.String("dir", "hosts", "the `folder` that was given to the hosts")
 	return func(ctx context.Context) error {
-		r, err := fleet.Machine{Dir: *dir, Hosts: run.Fleet().Hosts(*share)}.Watch(ctx, *run)
+		r, err := fleet.Machine{Dir: *dir, Hosts: run.Fleet().Hosts(*share)}.Watch(ctx, *servers, *run)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/tools/scale/api"
 	"vouch/tools/scale/host"
 	"vouch/tools/scale/record"
 	"vouch/tools/scale/world"
@@ -18,7 +19,7 @@ func ackedPast(h world.Host, entries []host.Entry, t time.Time) bool {
 }
 
 // account adds a host's log to the record, as a ledger and on the timeline.
-func account(r *record.Record, h world.Host, entries []host.Entry) {
+func account(r *record.Record, h world.Host, entries []host.Entry, skew api.Skew) {
 	ledger := record.Ledger{Host: h.Index, Late: map[int64]int64{}}
 	waiting := map[int64]time.Time{} // since each was first sent
 	for _, e := range entries {
@@ -36,9 +37,9 @@ func account(r *record.Record, h world.Host, entries []host.Entry) {
 			if at.After(r.Start) {
 				r.Add(record.Acked, at, 1)
 				r.Observe(record.Ack, sent, at.Sub(sent).Seconds())
-				if at.UnixMilli() >= h.TimeOf(e.N)+record.OnTime {
-					ledger.Late[e.N] = at.UnixMilli() + 1
-				}
+			}
+			if latest := at.Add(skew.Most).UnixMilli() + 1; latest > max(h.TimeOf(e.N)+record.OnTime, r.Start.Add(-time.Second).UnixMilli()) {
+				ledger.Late[e.N] = latest
 			}
 		case e.Event == host.Refused:
 			r.Broken = append(r.Broken, fmt.Sprintf("verdicts: the good samples of %s at %d were refused", h.Name, h.TimeOf(e.N)))

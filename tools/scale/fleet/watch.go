@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/pause"
+	"vouch/tools/scale/api"
 	"vouch/tools/scale/host"
 	"vouch/tools/scale/meter"
 	"vouch/tools/scale/record"
@@ -17,11 +18,15 @@ import (
 const settleWithin = 150 * time.Second
 
 // Watch takes the hosts, which must be running, through a run, and records their ledgers and cost.
-func (m Machine) Watch(ctx context.Context, run record.Run) (*record.Record, error) {
+func (m Machine) Watch(ctx context.Context, cluster api.Cluster, run record.Run) (*record.Record, error) {
 	r := record.New(run)
 	var wg sync.WaitGroup
 	wg.Go(func() { m.measure(ctx, r) })
 	m.disturb(ctx, run, &wg)
+	during, stop := context.WithDeadline(ctx, run.End())
+	defer stop()
+	skew := cluster.WatchClock(during)
+	r.Skews = append(r.Skews, skew)
 	wg.Wait()
 
 	deadline := time.Now().Add(settleWithin)
@@ -32,7 +37,7 @@ func (m Machine) Watch(ctx context.Context, run record.Run) (*record.Record, err
 				return nil, err
 			}
 			if ackedPast(h, entries, run.End()) || time.Now().After(deadline) || !pause.For(ctx, time.Second) {
-				account(r, h, entries)
+				account(r, h, entries, skew)
 				break
 			}
 		}

@@ -62,8 +62,13 @@ func Run(ctx context.Context, cfg Config) *record.Record {
 	others.Go(func() { l.rollOut(during) })
 	others.Go(func() { l.probeRules(during) })
 	others.Go(func() { l.narrate(during) })
+	skew := cfg.Servers.WatchClock(during)
 	refreshes.Wait()
 	others.Wait()
+	l.record.Skews = append(l.record.Skews, skew)
+	for i, a := range l.record.Answers {
+		l.record.Answers[i].Asked = a.Asked.Add(skew.Least)
+	}
 	return l.record
 }
 

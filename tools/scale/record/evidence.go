@@ -16,7 +16,7 @@ type Ledger struct {
 	Host    int
 	Began   int64           // when it first sent anything
 	Saved   []Scrapes       // in order
-	Late    map[int64]int64 // when each was acknowledged, if that was during the run and not on time
+	Late    map[int64]int64 // the latest, by the first server's clock, that each was acknowledged, if that was in the run and not on time
 	Unacked []int64         // sent, but with no verdict. The audit adds to Saved those that it finds
 }
 
@@ -52,7 +52,7 @@ type Answer struct {
 	api.Query
 	api.Reply
 	Server    string
-	Asked     time.Time
+	Asked     time.Time // the earliest, by the first server's clock
 	NearFault bool
 	Steps     []int64
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"vouch/tools/scale/api"
 	"vouch/tools/scale/world"
 )
 
@@ -36,7 +37,8 @@ type Record struct {
 	Answers  []Answer
 	Readings []Reading
 	Marks    []Mark
-	Broken   []string // promises, with the evidence
+	Skews    []api.Skew // of the machines that send and ask
+	Broken   []string   // promises, with the evidence
 }
 
 // A Mark is something that happened to the cluster.
@@ -115,6 +117,7 @@ func (r *Record) merge(part *Record) {
 	r.Ledgers = append(r.Ledgers, part.Ledgers...)
 	r.Answers = append(r.Answers, part.Answers...)
 	r.Readings = append(r.Readings, part.Readings...)
+	r.Skews = append(r.Skews, part.Skews...)
 	r.Marks = append(r.Marks, part.Marks...)
 	r.Broken = append(r.Broken, part.Broken...)
 }

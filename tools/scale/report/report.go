@@ -167,5 +167,10 @@ func (r *Report) correctness(t table) {
 	t.head("checked", "")
 	t.row("answers", "%d, with %d values; %d drawn near faults, %d with absent producers, %d with withheld groups", v.Answers, v.Values, v.NearFaults, v.WithAbsent, v.WithWithheld)
 	t.row("audited", "%.0f samples of %d hosts", r.Sum(record.Audited, r.whole), len(r.Ledgers))
+	var ahead, behind, doubt time.Duration
+	for _, s := range r.Skews {
+		ahead, behind, doubt = max(ahead, -s.Least), max(behind, s.Most), max(doubt, s.Most-s.Least)
+	}
+	t.row("clocks, against the first server's", "up to %d ms ahead and %d behind; each known to within %d", ahead.Milliseconds(), behind.Milliseconds(), doubt.Milliseconds())
 	t.row("broken promises", "**%d**", len(v.Broken))
 }
