@@ -96,7 +96,7 @@ func (r reading) plan(b *api.Backend) {
 	r.gauge("vouch_plan_active_version", "The plan that every shard keeps.", float64(rollout.Active))
 	r.gauge("vouch_plan_backfilling", "1 until summaries cover every planned range.", bit(rollout.Backfilling))
 	r.gauge("vouch_plan_collectors_behind", "Live collectors on an older plan, whose work the servers do.", float64(rollout.CollectorsBehind))
-	r.gauge("vouch_plan_summary_bytes", "One copy of all shards' summaries.", float64(rollout.Bytes))
+	r.gauge("vouch_plan_memory_bytes", "One copy of all shards' summaries.", float64(rollout.Bytes))
 }
 
 func (r reading) exact(b *api.Backend) {

@@ -161,7 +161,7 @@ func (n *natsLogger) Errorf(f string, v ...any)  { n.pass(slog.LevelWarn, fmt.Sp
 
 // routine is what NATS says whenever servers start or stop one after another.
 var routine = []string{
-	"Maximum payloads over", "Waiting for routing", "not established contact with a meta leader",
+	"Maximum payloads over", "Waiting for routing", "not established contact with a meta leader", "Metalayer blocking snapshot",
 	"connect: connection refused", "connection reset by peer", "broken pipe",
 }
 
