@@ -38,6 +38,9 @@ went to the next server, and then the third.
 
 One run each. The storm gets more done on one core than it did on two.
 
+**Lightest first starved some.** With 8,000 collectors loading history on real machines, about 8 hosts in 100 waited over 170 s: a refused
+request grows, and so is refused again. They were not absent either, so fleet-wide queries were stale. Bulk now counts as lighter the longer its producer has had nothing taken.
+
 ## Memory
 
 A server's request bodies share 256 MiB, and a gateway's pushes likewise; a large one must leave room for smaller ones. The worst push in

@@ -57,3 +57,6 @@ The same person read two changes to the checker. These verdicts come from readin
 | `161c624`: scrapes just before a twin starts | Stricter in today's scenarios. But an answer given after a twin starts no longer vouches for any earlier scrape, so a scenario that also killed the first collector, or harmed its spool, could excuse more than before. `twins` does neither. |
 | `161c624`: a withheld stretch at every step | Stricter for a stretch that runs forwards from one step to another, as Vouch's do. **Not for a malformed one**: an end between steps, or a stretch that ends before it starts, used to be tested and now is not. Every withheld step is still checked. |
 | `161c624`: the largest entry, flipped lengths, OpenTelemetry's counter | Stricter: a harder input, more bits, one more assertion. |
+
+**A second reading of `9a75ce7`** (twins). A fenced twin's scrape is not acknowledged, so no promise covers it for as long as its collector may hold it, which is
+the 5 s between batches and not the 4 s that the check allowed. The new check also forbids an answer to lack scrapes of both twins, which the old one let pass. Accepted.

@@ -10,7 +10,11 @@ import (
 const (
 	maxQueuedBytes = 16 << 20 // submitted to a shard and not yet sent
 	ticketBytes    = 128      // what a batch counts for there, besides its own
-	expireEvery    = 100 * time.Millisecond
+	// A producer that keeps being refused counts as half as heavy after this, a third after twice this, and
+	// so on. Its request grows meanwhile, so that it would otherwise never be the lightest.
+	ageingSpan  = 4 * time.Second
+	maxRefused  = 100_000
+	expireEvery = 100 * time.Millisecond
 )
 
 // A ticket is one submitted batch. Once it has left the lineup, it says where its verdict will be.
@@ -30,8 +34,9 @@ type ticket struct {
 // A lineup is the batches that wait for a shard's log: those within their producers' usual shares
 // first, and then the lightest producers'. The writer's lock guards it.
 type lineup struct {
-	meter share.Meter
-	queue share.Queue[*ticket]
+	meter   share.Meter
+	queue   share.Queue[*ticket]
+	refused map[string]time.Duration // since when each has had nothing taken
 
 	expired    time.Duration // when the queue was last searched for batches that waited too long
 	turnedAway time.Duration
@@ -43,6 +48,9 @@ func (l *lineup) deaf(t time.Duration) bool { return t < l.turnedAway+deafFor }
 
 func (l *lineup) add(k *ticket, t time.Duration) {
 	rank := l.meter.Charge(k.producer, len(k.encoded), t, l.deaf(t))
+	if since, ok := l.refused[k.producer]; ok {
+		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
+	}
 	k.queued, k.bulk = t, rank.Bulk
 	k.waiting.Add(1)
 	l.queue.Push(k, rank, len(k.encoded)+ticketBytes)
@@ -62,7 +70,9 @@ func (l *lineup) expire(t time.Duration) {
 	if t < l.expired+expireEvery {
 		return
 	}
-	l.expired = t
+	if l.expired = t; t > l.turnedAway+time.Minute {
+		l.refused = nil
+	}
 	l.drop(func(k *ticket) bool {
 		if t-k.queued <= maxLag {
 			return false
@@ -86,6 +96,12 @@ func (l *lineup) drop(chosen func(*ticket) bool) {
 
 func (l *lineup) dismiss(k *ticket) {
 	l.meter.Refund(k.producer, len(k.encoded))
+	if l.refused == nil {
+		l.refused = map[string]time.Duration{}
+	}
+	if _, already := l.refused[k.producer]; !already && len(l.refused) < maxRefused {
+		l.refused[k.producer] = k.queued
+	}
 	k.waiting.Done()
 }
 
@@ -100,6 +116,7 @@ func (l *lineup) fill(p *parcel, bulkRoom int) {
 			p.bulk += len(k.encoded)
 		}
 		k.parcel, k.slot = p, p.batches
+		delete(l.refused, k.producer)
 		p.body = appendField(p.body, k.encoded)
 		p.batches++
 		k.waiting.Done()

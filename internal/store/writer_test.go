@@ -216,3 +216,24 @@ func TestBacklogWaitsInTheQueueAndTicksPassIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeavyProducerIsNotRefusedForEver(t *testing.T) {
+	var l lineup
+	var waiting sync.WaitGroup
+	// In each round there is room for one batch, and a new producer comes with a quarter of the bytes.
+	for round := range 15 {
+		at := time.Duration(round) * 2 * time.Second
+		heavy := &ticket{encoded: make([]byte, 64<<10), producer: "heavy", waiting: &waiting}
+		l.add(heavy, at)
+		l.add(&ticket{encoded: make([]byte, 16<<10), producer: fmt.Sprint(round), waiting: &waiting}, at)
+		if l.fill(new(parcel), 1); heavy.parcel != nil {
+			if round < 2 {
+				t.Errorf("it went first in round %d already", round)
+			}
+			return
+		}
+		l.drop(func(*ticket) bool { return true })
+		l.turnedAway = at
+	}
+	t.Error("it has had no turn in half a minute")
+}
