@@ -64,6 +64,11 @@ func (l *Log) balanceOnce(ctx context.Context, meta server.RaftNode, keepers Kee
 			next.Member(m.Name).Joining = false
 		}
 	}
+	for _, name := range base.Removed {
+		// NATS takes back any server that answers, as one does that starts just as it is removed.
+		_, err := l.dismiss(ctx, meta, name)
+		errs = append(errs, err)
+	}
 	next.Plan(health)
 
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)

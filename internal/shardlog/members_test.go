@@ -101,6 +101,18 @@ var changes = map[string]struct {
 		cl.leave(d, lost)
 		return left
 	}},
+	"a removed member gets back into the metadata's group": {4, func(cl *cluster, m []*process) []*process {
+		cl.leave(m[0], m[3])
+		cl.awaitSettled(m[:3]...)
+		kill(m...) // NATS forgets whom it removed.
+		start(m[:3]...)
+		cl.awaitSettled(m[:3]...)
+		m[3].wipe()
+		m[3].cfg.ForceJoin = true // As if the guard had let it in a moment before its removal.
+		m[3].start()
+		time.Sleep(3 * tickInterval)
+		return m[:3]
+	}},
 	"the destination of a move is wiped": {3, func(cl *cluster, m []*process) []*process {
 		d := cl.enrol(m[0], "d")
 		d.start()
