@@ -224,3 +224,16 @@ takes an offset away. Blindness now counts from the edit (`TestAShorterIntervalI
 **Found** when the ruler's tests began to read through mirrors, which start from a snapshot. A host that is still sending its history is absent, but no news until it
 falls silent. Telling the two apart needed the roster's own history, which a restarted or joining server lacks, so `HostDead` could page. The test's rig was first changed to
 start its mirrors early, which hid it. **Fixed** by keeping in the checkpoint when a newcomer was last heard from. The test now restarts the server in the middle.
+
+## Collectors were stranded when the servers that they knew were all drained
+
+A collector listed the servers every two minutes. The fault scenario `renew` joins three and drains the founders in 35 s, after which no collector
+or gateway could deliver again. Replies to batches now carry a number that grows when servers join or leave, and a collector lists them again when it
+does (`TestANewServerIsKnownBeforeTheOldOnesHaveGone`). One that is cut off for the whole change, or restarts with only drained addresses, is still stranded.
+[faults-at-scale.md](faults-at-scale.md) has this and six more that cost time or availability.
+
+## A pair that scrapes less often than every 5 minutes was counted twice, or lost
+
+Intervals were capped at 5 minutes. At 10 minutes, each gap passed for a hole and was filled from the standby. And if the leader died after one sample, each of the
+standby's was dropped before its next could show the interval, so the series never went on. Known as a limit, and then shown by `TestLongIntervalsAreCountedOnce`.
+Gaps are now kept up to a day; see [replicas.md](replicas.md).

@@ -29,4 +29,9 @@ longest hole for two hours, and any replica may fill it.
 
 **Checks.** `internal/collector/receive/replicas_test.go` plays pairs against a real shard on a fake clock, and demands that every gap is between
 half an interval and one and a half. Four bugs put in by hand each failed it: no timer, no half interval, replays from another's time, no holes.
-`tools/e2e` runs two real Prometheus servers into two gateways, and kills one. Not measured: the cost at scale. Not run: a pair while servers fail.
+`tools/e2e` runs two real Prometheus servers into two gateways, and kills one. It also runs a scripted pair for 32 producers on four servers: the leader dies with
+a server, all are killed and one loses its disk, and the leader's backlog comes while a server is frozen. Every gap was within the same bounds, on every server.
+Not measured: the cost at scale.
+
+**Long intervals.** Gaps were capped at 5 minutes, so at 10 minutes every gap looked like a hole, and the standby filled it. The cap now applies only to how long
+a series is waited for. A long gap may be a pause, so it does not by itself drop a standby's sample: that waits for the standby's own rhythm, or for the leader's next sample.

@@ -132,6 +132,21 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 	return batch.Verdict{Outcome: batch.Saved, Epoch: p.epoch, Seq: p.seq, Refused: in.refused, Detail: in.detail()}, p.revisedAt
 }
 
+// LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
+// it will not send again, so none is complete from where it had got to until the restore.
+func (r *Roster) LoseUntil(restored int64) {
+	for _, p := range r.producers {
+		from := r.clock
+		if r.clock <= p.through+r.rules.Down.Milliseconds() {
+			from = min(from, p.seal)
+		}
+		if p.state != Retired {
+			p.addGap(batch.Span{From: from, To: restored})
+			r.touch(p)
+		}
+	}
+}
+
 func (p *Producer) addGap(lost batch.Span) {
 	if lost.From >= lost.To || lost.From < batch.Never || lost.To > -batch.Never {
 		return

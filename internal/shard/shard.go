@@ -115,6 +115,9 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 	}
 }
 
+// Restored comes before the first record after a backup, with its time.
+func (s *Shard) Restored(logTime int64) { s.roster.LoseUntil(logTime) }
+
 // Tick applies a server's tick. A deaf server has lately turned producers away.
 func (s *Shard) Tick(rules Rules, deaf bool) { s.roster.Tick(rules, deaf) }
 

@@ -26,6 +26,9 @@ func (s *stream) learnBase(handle jetstream.Stream) {
 	s.base.Store(base)
 }
 
+// Base is the position in the backup that a stream began with, or 0.
+func (l *Log) Base(stream string) uint64 { return l.streams[stream].base.Load() }
+
 func (l *Log) checkBases() error {
 	for name, want := range l.cfg.Bases {
 		if base := l.streams[name].base.Load(); base != want {

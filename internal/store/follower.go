@@ -26,6 +26,7 @@ type follower struct {
 	*replica
 	core         *shard.Shard
 	checkpointer checkpointer
+	base         uint64 // of the stream
 
 	caughtUp     bool // it has published a tick that was sent since the opening
 	plan         *plan.Plan
@@ -48,7 +49,7 @@ type applied struct {
 }
 
 func newFollower(r *replica, db *rawstore.DB, core *shard.Shard) *follower {
-	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core)}
+	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core), base: r.store.cfg.Log.Base(r.stream)}
 }
 
 // run returns nil when ctx ends. After an error, the core is of no further use.
@@ -152,6 +153,9 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
 func (f *follower) applyRecord(e shardlog.Entry) error {
+	if f.base > 0 && e.Position == f.base+1 {
+		f.core.Restored(e.Time)
+	}
 	r := &f.record
 	err := r.decode(e.Data)
 	if err == nil && r.has(fromMirror) {

@@ -147,14 +147,15 @@ func TestAScrapingCollectorCarriesOnAfterARestore(t *testing.T) {
 		fmt.Sprintf("{global: {scrape_interval: 1s}, scrape_configs: [{job_name: j, static_configs: [{targets: [%q]}]}]}", gateway.Host)))
 	awaitScrapeAfter := func(at time.Time) {
 		t.Helper()
-		awaitValue(t, c, 0, 1, fmt.Sprintf("timestamp(up) > bool %d", at.Unix()+1))
+		awaitValue(t, c, 0, 1, fmt.Sprintf("timestamp(up) > bool %d", at.Unix()+1), "source", "exact")
 	}
 	began := time.Now()
 	awaitScrapeAfter(began)
 	before := awaitSeries(t, c, 0, "up[10m]")[0].Values
 	dir := filepath.Join(t.TempDir(), "backup")
 	succeeds(t, c, []string{"backup", dir})
-	awaitScrapeAfter(time.Now())
+	backedUp := time.Now()
+	awaitScrapeAfter(backedUp.Add(6 * time.Second))
 
 	c.Crash()
 	c.Renew("--nodes", "1", "--restore", dir)
@@ -163,6 +164,14 @@ func TestAScrapingCollectorCarriesOnAfterARestore(t *testing.T) {
 	if len(after) <= len(before) || !reflect.DeepEqual(after[:len(before)], before) {
 		t.Fatalf("it had %v, and has %v", before, after)
 	}
+	// Scrapes that were acknowledged after the backup are gone, and no answer may hide that.
+	lost := strconv.FormatInt(backedUp.Unix()+6, 10)
+	for _, source := range []string{"auto", "exact"} {
+		reply, _ := c.Ask(0, expr, "time", lost, "source", source)
+		harness.Must(t, lacks(string(reply.JSON), `"state":"gap"`, gateway.Host))
+	}
+	partial, _ := c.Ask(0, "sum(count_over_time(scrape_duration_seconds[1m]))", "time", lost) // up is never withheld.
+	harness.Must(t, lacks(string(partial.JSON), `"refused":"incomplete"`))
 	for i := 1; i < len(after); i++ {
 		if after[i].Timestamp-after[i-1].Timestamp < 400 {
 			t.Fatalf("sample %d of %v is a double", i, after)
