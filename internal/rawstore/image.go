@@ -100,7 +100,7 @@ func install(dir string, image io.Reader) error {
 func receiveManifest(r io.Reader) (m manifest, encoded []byte, err error) {
 	var size uint32
 	if err = binary.Read(r, binary.BigEndian, &size); err == nil {
-		encoded, err = io.ReadAll(io.LimitReader(r, min(int64(size), maxManifestBytes)))
+		encoded, err = io.ReadAll(io.LimitReader(r, int64(size)))
 	}
 	if err != nil {
 		return m, nil, fmt.Errorf("cannot receive the manifest: %w", err)

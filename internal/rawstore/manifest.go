@@ -21,8 +21,6 @@ import (
 // checksum, by which another format is told from damage.
 const manifestVersion = "vouch checkpoint 4\n"
 
-const maxManifestBytes = 1 << 30
-
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A manifest describes a checkpoint.
@@ -89,7 +87,8 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 		line, _, _ := bytes.Cut(encoded[:end], []byte{'\n'})
 		return m, wrongVersion(string(line))
 	}
-	r, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxManifestBytes))
+	// No limit on size: the log is trimmed behind whatever Save wrote, so that must be read.
+	r, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return m, err
 	}

@@ -589,3 +589,15 @@ func TestCloseWaitsForQueries(t *testing.T) {
 	f.must(q.Close())
 	f.must(<-closed)
 }
+
+// The log takes samples up to its leader's time, so one machine's clock could date one years ahead.
+func TestASampleFromTheFutureAgesNoOther(t *testing.T) {
+	f, now := start(t), time.Now().UnixMilli()
+	f.db.cfg.Retention = 4 * time.Hour
+	f.scrape(now-hour, now)
+	f.spill()
+	f.add(point{0, now + 1000*hour})
+	f.compact()
+	f.db.expire(time.Now().Add(notice))
+	f.check()
+}

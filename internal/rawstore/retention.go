@@ -35,7 +35,7 @@ func (s *stored) doomed() bool { return !s.goesAt.IsZero() }
 func (db *DB) expire(now time.Time) {
 	var dropped []*stored
 	db.mu.Lock()
-	db.doom(now.Add(notice))
+	db.doom(now)
 	db.segments = slices.DeleteFunc(db.segments, func(s *stored) bool {
 		goes := s.doomed() && !now.Before(s.goesAt)
 		if goes {
@@ -48,8 +48,9 @@ func (db *DB) expire(now time.Time) {
 }
 
 // doom moves the horizon past the segments that are too old or too much. The caller holds the lock.
-func (db *DB) doom(goesAt time.Time) {
-	newest, excess := db.newest(), -db.cfg.RetentionBytes
+func (db *DB) doom(now time.Time) {
+	// Another machine's clock may have dated a sample far ahead.
+	newest, excess := min(db.newest(), now.UnixMilli()), -db.cfg.RetentionBytes
 	for _, s := range db.segments {
 		if !s.doomed() {
 			excess += s.Size
@@ -60,7 +61,7 @@ func (db *DB) doom(goesAt time.Time) {
 		over := db.cfg.RetentionBytes > 0 && excess > 0 && s.Span.Last < newest-alwaysKept
 		if (old || over) && !s.doomed() {
 			db.horizon.Store(max(db.Horizon(), s.Span.Last+1))
-			s.goesAt, excess = goesAt, excess-s.Size
+			s.goesAt, excess = now.Add(notice), excess-s.Size
 		}
 	}
 }
