@@ -22,7 +22,11 @@ func Parse(text string) (parser.Expr, error) {
 	if err := checkSize(text); err != nil {
 		return nil, err
 	}
-	return language.ParseExpr(text)
+	expr, err := language.ParseExpr(text)
+	if err == nil {
+		parser.Inspect(expr, spellOut)
+	}
+	return expr, err
 }
 
 // ParseSelector parses the match[] parameter of a lookup.

@@ -115,6 +115,9 @@ func summarizable(expr parser.Expr) (why error) {
 	if engine.DependsOnGrid(expr) {
 		return errors.New("it depends on the request's own start, end or step")
 	}
+	if !engine.Printable(expr) {
+		return errors.New("it has a fraction of a millisecond, or a label named like a number or a keyword")
+	}
 	if expr.Type() == parser.ValueTypeMatrix {
 		if _, raw := engine.Unwrap(expr).(*parser.MatrixSelector); raw {
 			return errors.New("it asks for raw samples")
