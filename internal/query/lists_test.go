@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"regexp"
@@ -14,9 +15,13 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
+	"vouch/internal/exact"
+	"vouch/internal/mirror/mirrortest"
 	"vouch/internal/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/roster"
+	"vouch/internal/shard"
 )
 
 func hostName(i int) string { return fmt.Sprintf("host-%d.example.com:9100", i) }
@@ -181,4 +186,48 @@ func BenchmarkListOf40000Hosts(b *testing.B) {
 	run("refresh", func(int) string { return listed })
 	run("new panel", func(i int) string { return fmt.Sprintf(format, list, fmt.Sprint(" + ", i)) })
 	run("new list", func(i int) string { return fmt.Sprintf(format, hostList(0, 40_002+i), "") })
+}
+
+// A restarting mirror has its roster replaced by a snapshot after some reads.
+type restartingMirror struct {
+	shard.Reader
+	reads    int
+	snapshot *roster.Roster
+}
+
+func (m *restartingMirror) Roster() *roster.Roster {
+	if m.reads--; m.reads < 0 {
+		return m.snapshot
+	}
+	return m.Reader.Roster()
+}
+
+// A snapshot knows nothing of the positions before it, which is not to say that nobody was there.
+func TestASnapshotInMidQueryHidesNoStrayFromAList(t *testing.T) {
+	t.Parallel()
+	const format = `sum(requests_total{instance=~%s})`
+	r := querytest.New(t, 1, epoch)
+	r.Push(requests(t, 0, 40, epoch-minute, 5)...)
+	general := []plan.Query{{Expr: fmt.Sprintf(format, `".+"`), Range: time.Minute}}
+	r.Declare(general...)
+	holder := func() *shard.Shard { return r.Shards[0] }
+	before, after := mirrortest.New(querytest.Label, holder), mirrortest.New(querytest.Label, holder)
+	err := before.CatchUp(holder())
+	if r.Advance(time.Second); err != nil || after.CatchUp(holder()) != nil {
+		t.Fatal(err)
+	}
+	want, _ := answerFrom(t, r, certificate.Exact, fmt.Sprintf(format, hostList(1, 40)), querytest.At(epoch))
+	p := plan.Build(1, general, querytest.Label, nil)
+	for reads := range 6 {
+		m := &restartingMirror{before, reads, after.Roster()}
+		e := query.New(query.Config{
+			ProducerLabel: querytest.Label, Shards: func(context.Context) ([]shard.Reader, error) { return []shard.Reader{m}, nil },
+			Distant: mirrortest.Client(func(int) *shard.Shard { return holder() }).Read, Plan: func() *plan.Plan { return p },
+			Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}), Now: func() time.Time { return time.UnixMilli(r.Now()) },
+		})
+		a, err := e.Query(t.Context(), query.Request{Expr: fmt.Sprintf(format, hostList(1, 40)), Grid: querytest.At(epoch), Options: query.Defaults()})
+		if got := querytest.Flatten(a.Value); err == nil && len(got.Differences(want, 0)) > 0 {
+			t.Errorf("after %d reads, the answer is %v from %s, want %v", reads, got, a.Certificate.Source, want)
+		}
+	}
 }

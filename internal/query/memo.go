@@ -23,6 +23,7 @@ const maxMemos = 8
 type memo struct {
 	mu        sync.Mutex
 	positions []uint64       // the cut at which its points were last known to hold; nil if they are not to be kept
+	taken     int64          // when that cut was
 	notes     []partial.Note // on the slices that they came from
 
 	grid   engine.Grid
@@ -114,7 +115,7 @@ func (a *attempt) trim(m *memo) (fresh engine.Grid) {
 	} else {
 		m.keep(first, end)
 	}
-	m.positions = a.cut.positions
+	m.positions, m.taken = a.cut.positions, a.cut.taken
 	return engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}
 }
 
@@ -146,7 +147,8 @@ func (a *attempt) refresh(ctx context.Context, m *memo) error {
 
 // validSteps counts the memo's steps up to the first that a revision has touched since.
 func (a *attempt) validSteps(m *memo) int {
-	if m.positions == nil {
+	// A revision is found by its producer's series, which the roster may forget a CutLife later.
+	if m.positions == nil || a.cut.taken-m.taken > idleFor {
 		return 0
 	}
 	stable := -batch.Never

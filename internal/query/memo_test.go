@@ -112,3 +112,24 @@ func (w *world) compareRefresh(t *testing.T, expr string, g engine.Grid, coverag
 	}
 	return "refreshes from summaries"
 }
+
+// The roster finds a revision's queries by its producer's series, and in time forgets those.
+func TestARefreshSeesARevisionOfSeriesThatAreForgottenSince(t *testing.T) {
+	t.Parallel()
+	r, g := querytest.New(t, 1, epoch), engine.Grid{Start: epoch - step, End: epoch, Step: step}
+	r.Rules.Late, r.Rules.Retire = time.Minute, time.Minute
+	r.Declare(plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Hour})
+	ask := func(source certificate.Source) string {
+		a, err := r.Ask(`sum(x)`, g, querytest.MinCoverage(0), querytest.From(source), func(r *query.Request) { r.Encode = []byte{} })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(a.Data)
+	}
+	before := ask(certificate.Summary)
+	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a"} 10`)...)
+	r.Advance(20 * time.Minute)
+	if got, want := ask(certificate.Summary), ask(certificate.Exact); got != want || got == before {
+		t.Errorf("the answer went from %s to %s, and not to %s", before, got, want)
+	}
+}

@@ -86,11 +86,12 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (
 
 // Overlaps reports whether, at a position, a producer in the scope had samples in a span, retired
 // or not. Up to the time forgotten, there may be others in series that the roster has dropped.
+// At a position that is no longer kept, anybody may have had some.
 func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps bool, forgotten int64) {
 	members := s.refresh(r)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return slices.ContainsFunc(members, func(m member) bool {
+	return position < r.oldest || slices.ContainsFunc(members, func(m member) bool {
 		p := &r.published[m.producer]
 		standing, ok := p.at(position)
 		return ok && m.since <= position && standing.Through > span.From && p.earliest <= span.To
@@ -100,9 +101,7 @@ func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps 
 // Lacks reports whether it is certain that, at a position, the scope had no sample in a span.
 func (r *Roster) Lacks(s *Scope, position uint64, span batch.Span) bool {
 	overlaps, forgotten := r.Overlaps(s, position, span)
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return !overlaps && forgotten <= span.From && position >= r.oldest
+	return !overlaps && forgotten <= span.From
 }
 
 // forgottenSeal returns the lowest seal among the live producers that have forgotten series with
