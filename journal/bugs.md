@@ -237,3 +237,33 @@ does (`TestANewServerIsKnownBeforeTheOldOnesHaveGone`). One that is cut off for 
 Intervals were capped at 5 minutes. At 10 minutes, each gap passed for a hole and was filled from the standby. And if the leader died after one sample, each of the
 standby's was dropped before its next could show the interval, so the series never went on. Known as a limit, and then shown by `TestLongIntervalsAreCountedOnce`.
 Gaps are now kept up to a day; see [replicas.md](replicas.md).
+
+## A checkpoint of over 1 GiB was saved, and then called damaged
+
+**Found** by reading: only the manifest's reader had a limit. The log is trimmed behind what `Save` wrote, and all copies have the same roster, so at their
+next starts all three would have set the shard aside. By estimate, one producer's 200,000 series with 3 kB of labels each are enough. **Fixed** by taking the limit off a
+file that has passed its checksum (`TestACheckpointOfAnySizeOpens`).
+
+## `x * 1001ms` was answered as `x * 1s`, and `rate(x[60.0009])` spoiled `rate(x[60])`
+
+Slices are named by their text, and pieces of exact queries now travel as text, but Prometheus prints durations cut off at the millisecond. So two queries
+shared a slice, and shards on other servers computed another number than those here. `x[0.0005]` and `on ("nan")` print as text that does not parse, and one of those
+in the plan made it unreadable for every collector that it matched. **Found** by reading the printer. Such numbers are now spelled out, and the rest is
+answered from raw samples, unscattered (`TestAnExpressionMeansTheSameWhereverItsTextGoes`). A query with a recorded name is still cut to whole milliseconds, from either source.
+
+## A mirror's snapshot in mid-query could let a list count hosts that it left out
+
+A query asks a mirror for its roster more than once, and a snapshot between two asks replaces it by one that knows nothing of the cut. Asked for hosts outside a
+`=~` list, that one said "none", and the sum for `.+` went out as the list's. **Found** by reading; the window is microseconds. At a position that it does not keep,
+a roster now says that anybody may be there (`TestASnapshotInMidQueryHidesNoStrayFromAList`).
+
+## A kept point outlived a revision whose series had been forgotten
+
+A revision is matched to a query through its producer's series, and the roster drops those after a day. Points that nobody asked for in between stayed as they were,
+if another use of the expression, such as a rule, kept it in the cache. **Found** by looking for what the list of revisions leaves out. Points are now
+dropped after ten idle minutes, as the expression is (`TestARefreshSeesARevisionOfSeriesThatAreForgottenSince`).
+
+## One sample from the future would have deleted a shard's history
+
+Retention measured age from the newest sample, and the log admits samples up to its leader's clock. **Found** by reading. Age is now measured from the copy's own clock,
+if that is earlier (`TestASampleFromTheFutureAgesNoOther`). A leader whose clock is far ahead still moves the shard's clock for good.
