@@ -29,7 +29,7 @@ func hostFlags(f *flag.FlagSet) (*record.Run, func() host.Config) {
 	run, servers, cfg := fleetFlags(f), serversFlag(f), new(host.Config)
 	f.StringVar(&cfg.Dir, "dir", "hosts", "the `folder` for spools and logs; a host that finds its own there loads no history")
 	f.DurationVar(&cfg.History, "history", 30*time.Minute, "how much history to load; under an hour")
-	f.Int64Var(&cfg.Pace, "pace", 12, "how many `times` the live rate to load it at, while the cluster keeps up")
+	f.Int64Var(&cfg.Pace, "pace", 12, "how many `times` the live rate to load it at, if the cluster keeps up")
 	return run, func() host.Config {
 		cfg.Servers = *servers
 		return *cfg

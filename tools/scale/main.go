@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 )
 
@@ -39,7 +40,7 @@ func main() {
 }
 
 func run(ctx context.Context, args []string) error {
-	usage := "give one of these commands, and -h for its flags:"
+	usage := []string{"give one of these commands, and -h for its flags:"}
 	for _, c := range commands {
 		if len(args) > 0 && args[0] == c.name {
 			flags := flag.NewFlagSet("scale "+c.name, flag.ExitOnError)
@@ -47,7 +48,7 @@ func run(ctx context.Context, args []string) error {
 			flags.Parse(args[1:])
 			return do(ctx)
 		}
-		usage += fmt.Sprintf("\n  %-8s %s", c.name, c.summary)
+		usage = append(usage, fmt.Sprintf("  %-8s %s", c.name, c.summary))
 	}
-	return errors.New(usage)
+	return errors.New(strings.Join(usage, "\n"))
 }

@@ -13,18 +13,22 @@ import (
 	"vouch/tools/scale/world"
 )
 
+// giveUpAfter is how long history waits for the ack of its last piece, which a failed scrape never gets.
+const giveUpAfter = 2 * time.Minute
+
 // An exporter serves history through the collector, several scrapes at a time. So the collector
 // ends up with the same window, in one epoch, as if it had been running all along. Only `up` has no history.
 type exporter struct {
 	host  world.Host
 	log   *log
 	pace  int64
-	brisk func() bool // whether the cluster is keeping up
+	acked func() int64 // the newest scrape that the cluster has saved
 
 	mu    sync.Mutex // guards the rest
 	lines []line
-	next  int64 // the first scrape that has not been served
-	live  bool  // the history is behind it
+	next  int64     // the first scrape that has not been served
+	fed   time.Time // when history was last served
+	live  bool      // the history is behind it
 }
 
 type line struct {
@@ -33,8 +37,8 @@ type line struct {
 	prefix     string
 }
 
-func newExporter(h world.Host, cfg Config, log *log, brisk func() bool) *exporter {
-	e := &exporter{host: h, log: log, pace: cfg.Pace, brisk: brisk, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
+func newExporter(h world.Host, cfg Config, log *log, acked func() int64) *exporter {
+	e := &exporter{host: h, log: log, pace: cfg.Pace, acked: acked, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
 	for i := range world.Metrics {
 		e.lines = append(e.lines, line{Series: h.Series(&world.Metrics[i]), generation: -1})
 	}
@@ -63,10 +67,10 @@ func (e *exporter) due(now time.Time) (first, last int64) {
 		first = max(first, e.host.ScrapeAt(now.UnixMilli())+1)
 	case last < first+e.pace:
 		e.live = true
-	case e.brisk():
-		last = first + e.pace - 1
-	default:
-		last = first + 1
+	case e.acked() == first-1 || now.Sub(e.fed) > giveUpAfter:
+		last, e.fed = first+e.pace-1, now
+	default: // More would only pile up, and a busy cluster serves the largest requests last.
+		last = first - 1
 	}
 	e.next = max(e.next, last+1)
 	return first, last

@@ -60,7 +60,7 @@ func Run(ctx context.Context, h world.Host, cfg Config) error {
 		return err
 	}
 	link := newLink(h, log)
-	server := &http.Server{Handler: newExporter(h, cfg, log, link.brisk.Load), ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Handler: newExporter(h, cfg, log, link.acked.Load), ReadHeaderTimeout: time.Minute}
 
 	var wg sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)

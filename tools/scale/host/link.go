@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -19,9 +20,6 @@ import (
 const (
 	replayOneIn  = 1000
 	replayWithin = time.Minute
-	// briskAck is the slowest ack after which history goes on at full pace. A fleet sends in bursts,
-	// so acks take most of a second even while the servers are mostly idle.
-	briskAck = 2500 * time.Millisecond
 )
 
 // A link is a host's way to the servers.
@@ -31,8 +29,9 @@ type link struct {
 	wire    http.RoundTripper
 	replays chan replay
 
-	cut, brisk atomic.Bool
-	planAfter  atomic.Int64
+	cut       atomic.Bool
+	acked     atomic.Int64 // the newest scrape
+	planAfter atomic.Int64
 }
 
 type replay struct {
@@ -60,7 +59,6 @@ func (l *link) RoundTrip(req *http.Request) (*http.Response, error) {
 	for _, scrapes := range batches {
 		l.log.add(Sent, scrapes...)
 	}
-	began := time.Now()
 	resp, err := l.wire.RoundTrip(req)
 	if err != nil {
 		return nil, err
@@ -71,7 +69,6 @@ func (l *link) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	l.log.add(Replied, int64(len(reply)))
 	if len(batches) > 0 {
-		l.brisk.Store(resp.StatusCode == http.StatusOK && time.Since(began) < briskAck)
 		l.settle(batches, resp.StatusCode, reply)
 		l.sometimesReplay(replay{req.URL.String(), body})
 	}
@@ -92,7 +89,7 @@ func readAll(body *io.ReadCloser) ([]byte, error) {
 // await returns once the link carries traffic.
 func (l *link) await(ctx context.Context) error {
 	for l.cut.Load() || time.Now().Before(l.host.StalledUntil(time.Now())) {
-		if l.brisk.Store(false); !pause.For(ctx, 200*time.Millisecond) {
+		if !pause.For(ctx, 200*time.Millisecond) {
 			return ctx.Err()
 		}
 	}
@@ -129,6 +126,7 @@ func (l *link) settle(batches [][]int64, status int, reply []byte) {
 			l.log.add(Refused, batches[i]...)
 		case v.Outcome == batch.Saved:
 			l.log.add(Acked, batches[i]...)
+			l.acked.Store(slices.Max(append(batches[i], l.acked.Load())))
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (r *Report) charts() []chart {
 	}
 }
 
-// SVG draws the run over time, with its faults marked.
+// SVG draws the run over time, with its faults marked. Each point is over one round of refreshes.
 func (r *Report) SVG(w io.Writer) {
 	charts := r.charts()
 	bottom := top + len(charts)*(chartHeight+gap) - gap
@@ -90,7 +90,7 @@ func (r *Report) draw(w io.Writer, c chart, y0 float64) {
 	values, highest := make([][]float64, len(c.lines)), 1.0
 	for i, l := range c.lines {
 		for tick := range r.whole.To {
-			v := l.value(record.Span{From: tick, To: tick + 1})
+			v := l.value(r.roundAt(tick))
 			if values[i] = append(values[i], v); v > highest && !math.IsInf(v, 1) {
 				highest = v
 			}

@@ -106,6 +106,12 @@ func (r *Report) answered(spans ...record.Span) float64 {
 	return r.Sum(record.Answered, spans...) / (r.Sum(record.Asked, spans...) - r.Sum(record.Excused, spans...))
 }
 
+// roundAt returns the 15 s around a tick. Work comes in steps of that length, so a shorter time would show only its phase.
+func (r *Report) roundAt(tick int) record.Span {
+	from := max(0, min(tick-1, r.whole.To-3))
+	return record.Span{From: from, To: from + 3}
+}
+
 // around returns a fault's time and its grace.
 func (r *Report) around(m record.Mark) record.Span {
 	return record.Span{From: r.TickOf(m.From), To: min(r.TickOf(m.To.Add(grace))+1, r.whole.To)}
@@ -131,7 +137,7 @@ func (r *Report) faults(t table) {
 			if r.answered(one) < 0.99 {
 				unanswered += one.Seconds()
 			}
-			if r.Histogram(record.Dashboard, one).Quantile(0.99) > slow {
+			if r.Histogram(record.Dashboard, r.roundAt(tick)).Quantile(0.99) > slow {
 				slowed, last = slowed+one.Seconds(), record.Span{To: one.To}.Seconds()
 			}
 		}
