@@ -91,6 +91,7 @@ An answer that reads from before any shard's horizon carries a warning, whether 
 `FuzzSameAsPrometheus` gives the same scrapes, history and late samples to both stores, among merges, checkpoints and restarts that spoil every file
 that the manifest does not list. It compares every bit, and label lists. About 400 seeds found no difference. Each decoder was fuzzed for a minute or more,
 except Prometheus's for histograms, which allocates what its input says and has only the checksum before it. No test drops a real unsynced write.
+The fault scenarios `flip`, `full-disk`, `old-disk`, `wipe-trimmed`, `second-failure`, `kill-all` and `cardinality` pass unchanged.
 
 ## Limits
 
