@@ -82,17 +82,17 @@ func TestAWellClusterIsQuietAndShowsItsState(t *testing.T) {
 	stop := tr.run(t)
 	tr.awaitMore(t)
 	stop()
-	var pages string
+	var pages strings.Builder
 	for _, url := range c.Query {
 		page, err := harness.Do(t.Context(), "GET", url+"/metrics", nil)
 		harness.Must(t, errors.Join(err, lacks(page.Text, "vouch_plan_version 1", "vouch_exact_slots", `vouch_disk_used_bytes{folder="log"}`, `vouch_shard_lag_records{shard="1"}`)))
-		pages += page.Text
+		pages.WriteString(page.Text)
 	}
-	if mirrors := strings.Count(pages, `vouch_shard_mirrored{shard="0"} 1`); mirrors != 1 {
+	if mirrors := strings.Count(pages.String(), `vouch_shard_mirrored{shard="0"} 1`); mirrors != 1 {
 		t.Errorf("%d servers mirror shard 0", mirrors)
 	}
 	for _, counter := range []string{`vouch_batches_total{outcome="saved"} `, `vouch_shard_samples_total{shard="0"} `} {
-		if strings.Count(pages, counter) == strings.Count(pages, counter+"0\n") {
+		if strings.Count(pages.String(), counter) == strings.Count(pages.String(), counter+"0\n") {
 			t.Errorf("%s is 0 everywhere", counter)
 		}
 	}
