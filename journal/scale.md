@@ -1,0 +1,60 @@
+# Showing the fleet on real machines
+
+**Problem.** 40,000 real collectors on 400 machines take billions of samples in a run. No record of those can be carried to one place,
+yet answers have to be checked against them. And a run cannot spend half an hour on gathering history. The results are in [docs/scale.md](../docs/scale.md).
+
+## Samples that can be computed again
+
+A value is a function of the seed, host, series and scrape, with no loop over the past, and nothing transcendental, whose last bit can depend on the processor.
+A real scrape's timestamp cannot be computed, so the exporter gives its own. They lie up to 7 s *ahead*: one behind could be under a seal that the
+collector had already given, and we would be causing the revisions that we then blamed on the servers. What remains to record is which scrapes were
+saved. A log at each host's link has that, and 100 hosts' ledgers and timeline come to about 32 kB for 15 minutes. The oracle stores nothing, and checked 4,532
+answers about 8,000 hosts in 58 s on six cores.
+
+## History through the collector
+
+A collector's partial counts only if its whole window came in its own epoch. History pushed through a gateway would leave the servers summarizing every
+30-minute window for 30 minutes. So the exporter serves the history, twelve scrapes in one, while a plan of one query tells collectors to keep 30 minutes.
+It took three attempts.
+
+| attempt | what happened |
+| --- | --- |
+| all of `up`'s history in the first scrape; full pace while acks took under 0.7 s | 4,000 hosts loaded in 393 s, with the servers 75% idle: the fleet's burst alone made acks take 0.5 s. And **100% were repaired** for the whole run. Before its plan came, each collector trimmed `up` to six minutes, and so could vouch for nothing older. A local run with 4 minutes of history had not shown it |
+| no history of `up`; full pace under 2.5 s, else two scrapes | 1.3% repaired on one machine. But 8,000 hosts saturated half of the shards, and some starved, as below. They loaded in 345 s, and 11% were repaired |
+| more only once the last is acknowledged | run on one machine only, and not against saturated servers |
+
+## What the rehearsals found in Vouch
+
+- **The tail was the fleet's burst.** At a tenth, servers used 0.8 of 4 cores and the median was 8 ms, but the p99 was 133 ms. A probe on a server's own loopback
+  was slow only from 0.3 to 1.5 s after each 15 s step, when all 4,000 batches with partials came within half a second. The spread was sized by the batches that a server
+  *receives*, but it applies three times as many. With it three times as wide, and twice the fleet on twice the servers, the p99 away from faults was 76 ms and that of acks
+  fell from 1,195 to 240 ms. Other things changed between those runs too.
+- **Lightest first can starve.** While history saturated the servers, a collector that was turned away came back with a larger request, and was turned away again. Of one machine's
+  100 hosts, about 8 waited over 170 s. They were not declared absent, so a query over the whole fleet was refused as `stale` for over three minutes. At `8593e01` that is not fixed.
+- **Cores did not scale freely.** Twice the load on twice the servers took 2.6 times the cores (2.50 and 6.43), and the median doubled. Three servers hold every shard, and six must ask each other.
+
+## Can the checker fail?
+
+The test in `tools/scale` spoils a real run's record in eight ways, down to one bit of a sum, and its ledgers in two. We also built Vouch with six of the fault suite's seeded bugs,
+and gave each three minutes with 40 hosts and about 2,900 checked answers.
+
+| bug | broken | by |
+| --- | --- | --- |
+| the absent are not named | 1,442 | `named` |
+| nothing is withheld | 1,089 | `withheld` |
+| a dead host is not repaired | 379 | `values` |
+| cached points outlive a revision | 220 | `values` |
+| the watermark ignores one host | 8 | `values` |
+| the spool is not resent | **0** | |
+
+The last had been built into the server and not the hosts, but thinking about it showed a real hole: the ledger began at the link, so a scrape that a collector took and never sent
+looked like one that was missed. Now the exporter logs too. With the bug in the hosts and 160 of them, 52 promises broke, and none without it. The tenth ran before that check existed.
+
+## Four answers that we cannot judge
+
+At a tenth, four answers lacked a straggler's scrape that had been acknowledged 4, 9, 15 and 25 ms before the question was sent. But the ack was timed on one machine and the
+question on another, and on the next cluster such clocks differed by up to 88 ms. Sixteen more fell in the 100 ms on the allowed side, at about the same density, which is what a
+skewed clock would give. The first cluster was gone by then, so this is not proven.
+
+A fixed allowance would hide a real fault of that size. Instead each machine now bounds its clock against the first server's once a minute, and an ack counts as earlier only if it is so
+for certain. The fifth had no such answer. Its widest bound was 25 ms, so a briefer fault could still pass here; the fault suite, which has one clock, would see it.
