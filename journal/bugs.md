@@ -267,3 +267,9 @@ dropped after ten idle minutes, as the expression is (`TestARefreshSeesARevision
 
 Retention measured age from the newest sample, and the log admits samples up to its leader's clock. **Found** by reading. Age is now measured from the copy's own clock,
 if that is earlier (`TestASampleFromTheFutureAgesNoOther`). A leader whose clock is far ahead still moves the shard's clock for good.
+
+## Two changes of members that never finished
+
+**Found** by a loop of random joins, drains and faults on the log. Neither lost anything, but each left less room for the next failure. A move waited for ever,
+on two copies, for a holder that died as it began; and a removed server could remain a voter in NATS's metadata. **Fixed** in `layout.keepSource` and `Log.balanceOnce`,
+each with a scenario of `TestMembership`. See [membership.md](membership.md).

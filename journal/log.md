@@ -38,8 +38,8 @@ The barrier is a purge that matches nothing, so readers never see it. The rules 
 - A Raft log that loses only its last second, cut exactly at the end of a record or of a 512-byte sector.
 - Two or three doubtful disks that all answer, none of them known to be old, are trusted.
 
-A single member has no witness: it refuses a damaged disk, but cannot know an old or empty one. The list of members is
-fixed. Power loss and partitions were tested later, with the whole system: see [real-machines.md](real-machines.md).
+A single member has no witness: it refuses a damaged disk, but cannot know an old or empty one. More members, and changing
+them, came later: see [membership.md](membership.md). Power loss and partitions were tested later, with the whole system: see [real-machines.md](real-machines.md).
 
 ## Reading
 The plan was direct get. But it always prefers the local replica, so it cannot "read another" at a hole. We read the local
