@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"slices"
+	"strings"
 
 	"vouch/internal/batch"
 )
@@ -73,6 +74,23 @@ func (q *Queue) write(name string, b []byte, mode int) error {
 	return errors.Join(err, f.Close())
 }
 
+// checkFormat fails if a sound record holds a batch that this program cannot read. It writes nothing.
+func (q *Queue) checkFormat() error {
+	files, _ := os.ReadDir(q.path("")) // load warns of a folder that it cannot read.
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), lostName) { // It, and a draft of it, hold a span and no batch.
+			continue
+		}
+		records, _ := q.read(file.Name())
+		for _, r := range records {
+			if _, err := batch.ProducerOf(r.batch); err != nil {
+				return fmt.Errorf("%s: %w", q.path(file.Name()), err)
+			}
+		}
+	}
+	return nil
+}
+
 // load finds the segments of an earlier run. What is damaged in one may reach to the start of the next.
 func (q *Queue) load(now int64) {
 	if records, _ := q.read(lostName); len(records) > 0 {
@@ -88,7 +106,7 @@ func (q *Queue) load(now int64) {
 		}
 		q.spool.nextID = max(q.spool.nextID, s.id+1)
 		if !q.scan(&s) {
-			q.spool.logger.Warn("part of the spool is damaged or of another format; its samples are lost", "file", q.path(s.name))
+			q.spool.logger.Warn("part of the spool is damaged; its samples are lost", "file", q.path(s.name))
 			q.lose(batch.Span{From: min(s.span.To, until-1), To: max(s.span.To, until)})
 		}
 		until = s.span.From
@@ -107,11 +125,8 @@ func (q *Queue) scan(s *segment) bool {
 	s.span.To = s.span.From
 	records, whole := q.read(s.name)
 	for _, r := range records {
-		producer, err := batch.ProducerOf(r.batch)
-		if err != nil {
-			return false
-		}
-		q.producer, s.span = producer, hull(s.span, r.span)
+		q.producer, _ = batch.ProducerOf(r.batch) // checkFormat has read it.
+		s.span = hull(s.span, r.span)
 		s.records++
 		s.bytes += int64(headerBytes + len(r.batch))
 	}

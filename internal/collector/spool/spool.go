@@ -7,7 +7,8 @@
 //	record:              length (4) | CRC-32C of the rest (4) | from (8) | to (8) | batch
 //
 // Nothing here has been acknowledged, so nothing is synced, and no damage is an error:
-// what cannot be written or read back is reported as lost.
+// what cannot be written or read back is reported as lost. Sound batches of another format are
+// not damage, since another version can still send them: Open refuses them and changes nothing.
 package spool
 
 import (
@@ -15,8 +16,10 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 )
 
@@ -49,9 +52,14 @@ func Open(dir string, limit int64, now int64, logger *slog.Logger) (*Spool, erro
 	for _, folder := range folders {
 		if folder.IsDir() {
 			q := &Queue{spool: s, folder: folder.Name()}
+			if err := q.checkFormat(); err != nil {
+				return nil, fmt.Errorf("cannot use the spool: %w, or run the version that wrote it until it is sent, or delete %s to give up its samples", err, dir)
+			}
 			s.queues[q.folder] = q
-			q.load(now)
 		}
+	}
+	for _, folder := range slices.Sorted(maps.Keys(s.queues)) {
+		s.queues[folder].load(now)
 	}
 	s.shrink()
 	return s, nil

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"vouch/internal/batch"
@@ -140,6 +141,47 @@ func TestDamageAnywhereIsReportedAsLost(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASpoolOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, 16_000)
+	for _, producer := range []string{"a", "b", "c"} {
+		fill(s.Queue(producer), 0, 8)
+	}
+	paths, _ := segmentFiles(t, dir)
+	newer := (&batch.Batch{Producer: "newer"}).AppendTo(nil)
+	newer[0]++
+	// Opening would delete the first file as damaged, and the second as beyond the limit.
+	want := map[string][]byte{paths[0]: []byte("torn"), paths[2]: encodeRecord(newer, batch.Span{To: 10})}
+	want[paths[1]], _ = os.ReadFile(paths[1])
+	for path, content := range want {
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, err := Open(dir, 8, now, slog.New(slog.DiscardHandler))
+	if err == nil || !strings.Contains(err.Error(), "has format 2 and this program reads 1") || !strings.Contains(err.Error(), "delete "+dir) {
+		t.Errorf("Open returned %v", err)
+	}
+	for path, content := range want {
+		if got, _ := os.ReadFile(path); !slices.Equal(got, content) {
+			t.Errorf("%s has changed", path)
+		}
+	}
+	if files, _ := filepath.Glob(filepath.Join(dir, "*", "*")); len(files) != len(want) {
+		t.Errorf("the spool has the files %q", files)
+	}
+}
+
+func TestACrashWhileNotingALossIsNoOtherFormat(t *testing.T) {
+	dir := t.TempDir()
+	q := open(t, dir, 1000).Queue("h")
+	fill(q, 0, 2)
+	if err := q.write(lostName+".new", encodeRecord(nil, batch.Span{To: 10}), os.O_TRUNC); err != nil {
+		t.Fatal(err)
+	}
+	checkAccounted(t, open(t, dir, 1000).Queue("h"), 2)
 }
 
 func TestASpoolThatVanishesOrCannotBeWrittenLosesOnlyThoseTimes(t *testing.T) {
