@@ -21,7 +21,7 @@ It took three attempts.
 | --- | --- |
 | all of `up`'s history in the first scrape; full pace while acks took under 0.7 s | 4,000 hosts loaded in 393 s, with the servers 75% idle: the fleet's burst alone made acks take 0.5 s. And **100% were repaired** for the whole run. Before its plan came, each collector trimmed `up` to six minutes, and so could vouch for nothing older. A local run with 4 minutes of history had not shown it |
 | no history of `up`; full pace under 2.5 s, else two scrapes | 1.3% repaired on one machine. But 8,000 hosts saturated half of the shards, and some starved, as below. They loaded in 345 s, and 11% were repaired |
-| more only once the last is acknowledged | run on one machine only, and not against saturated servers |
+| one scrape at first, and more only once the last is acknowledged | 0.4% repaired, with 80 hosts. Run on one machine only, and not against saturated servers |
 
 ## What the rehearsals found in Vouch
 
@@ -30,7 +30,7 @@ It took three attempts.
   *receives*, but it applies three times as many. With it three times as wide, and twice the fleet on twice the servers, the p99 away from faults was 76 ms and that of acks
   fell from 1,195 to 240 ms. Other things changed between those runs too.
 - **Lightest first can starve.** While history saturated the servers, a collector that was turned away came back with a larger request, and was turned away again. Of one machine's
-  100 hosts, about 8 waited over 170 s. They were not declared absent, so a query over the whole fleet was refused as `stale` for over three minutes. At `8593e01` that is not fixed.
+  100 hosts, about 8 waited over 170 s. They were not declared absent, so a query over the whole fleet was refused as `stale` for over three minutes. `1391a5b` answers that, and has not been run at this size.
 - **Cores did not scale freely.** Twice the load on twice the servers took 2.6 times the cores (2.50 and 6.43), and the median doubled. Three servers hold every shard, and six must ask each other.
 
 ## Can the checker fail?
