@@ -12,6 +12,7 @@ import (
 	"vouch/internal/api"
 	"vouch/internal/client"
 	"vouch/internal/demo"
+	"vouch/internal/pause"
 	"vouch/internal/planfile"
 	"vouch/internal/render"
 )
@@ -72,10 +73,8 @@ func firstAnswer(ctx context.Context, c client.Client, hosts int) (*client.Reply
 		if err == nil && rated(ctx, c, reply.Certificate.Watermark) >= hosts || time.Since(began) > 90*time.Second {
 			return reply, err
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, 500*time.Millisecond) {
 			return nil, ctx.Err()
-		case <-time.After(500 * time.Millisecond):
 		}
 	}
 }

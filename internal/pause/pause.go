@@ -6,12 +6,15 @@ import (
 	"time"
 )
 
-// For reports whether d passed before ctx ended.
-func For(ctx context.Context, d time.Duration) bool {
+// For waits for d, and reports false if ctx has ended.
+func For(ctx context.Context, d time.Duration) bool { return Until(ctx, nil, d) }
+
+// Until waits for a signal, but no longer than d, and reports false if ctx has ended.
+func Until(ctx context.Context, signal <-chan struct{}, d time.Duration) bool {
 	select {
 	case <-time.After(d):
-		return true
+	case <-signal:
 	case <-ctx.Done():
-		return false
 	}
+	return ctx.Err() == nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/alert"
+	"vouch/internal/pause"
 )
 
 const (
@@ -36,7 +37,7 @@ func (r *Ruler) commit(ctx context.Context) {
 		}
 		failing = err != nil
 		r.settle(batch, !failing)
-		sleep(ctx, recordEvery-time.Since(sent), nil)
+		pause.For(ctx, recordEvery-time.Since(sent))
 		batch = r.gather(ctx, batch[:0])
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"vouch/internal/alert"
+	"vouch/internal/pause"
 	"vouch/internal/query"
 	"vouch/internal/rule"
 	"vouch/internal/shardlog"
@@ -176,7 +177,7 @@ func (r *Ruler) watchFiles(ctx context.Context) {
 				loaded = now
 			}
 		}
-		if !sleep(ctx, filesEvery, nil) {
+		if !pause.For(ctx, filesEvery) {
 			return
 		}
 	}

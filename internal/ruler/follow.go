@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/alert"
 	"vouch/internal/control"
+	"vouch/internal/pause"
 	"vouch/internal/shardlog"
 )
 
@@ -77,7 +78,7 @@ func (r *Ruler) follow(ctx context.Context) {
 		if err != nil && !failing {
 			r.cfg.Logger.Warn("cannot follow the alerts stream; retrying", "err", err)
 		}
-		if failing = err != nil; failing && !sleep(ctx, retryAfter, nil) {
+		if failing = err != nil; failing && !pause.For(ctx, retryAfter) {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/alert"
 	"vouch/internal/batch"
+	"vouch/internal/pause"
 	"vouch/internal/roster"
 	"vouch/internal/shard"
 )
@@ -26,7 +27,7 @@ type rechecker struct {
 
 func (r *Ruler) recheck(ctx context.Context) {
 	c := rechecker{Ruler: r}
-	for r.awaitAlerting(ctx) && sleep(ctx, recheckEvery, nil) {
+	for r.awaitAlerting(ctx) && pause.For(ctx, recheckEvery) {
 		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
 			// In this order, a decision that was on its way when a revision came has landed by its review.
 			c.review(ctx)

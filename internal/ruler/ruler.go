@@ -237,16 +237,6 @@ func (r *Ruler) speaking() bool {
 	return r.confirmedLately() && len(live) > 0 && live[0] == r.cfg.Name
 }
 
-// sleep waits for d or a signal, which may be nil. It reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration, signal <-chan struct{}) bool {
-	select {
-	case <-time.After(d):
-	case <-signal:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 func nudge(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:

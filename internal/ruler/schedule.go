@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/alert"
 	"vouch/internal/certificate"
+	"vouch/internal/pause"
 	"vouch/internal/query"
 	"vouch/internal/rule"
 	"vouch/internal/shard"
@@ -65,7 +66,7 @@ func (r *Ruler) schedule(ctx context.Context) {
 		if r.sightless.Store(err != nil); err == nil {
 			wait = r.dispatch(shards)
 		}
-		if !sleep(ctx, wait, r.freed) {
+		if !pause.Until(ctx, r.freed, wait) {
 			return
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/alert"
 	"vouch/internal/certificate"
+	"vouch/internal/pause"
 )
 
 const (
@@ -59,7 +60,7 @@ func (r *Ruler) speak(ctx context.Context) {
 	busy := func(l *alert.Ledger) bool {
 		return len(l.States)+len(r.outbox) > 0 || s.blind != nil || l.Mismatch.Fires(time.Now().UnixMilli())
 	}
-	for r.await(ctx, busy) == nil && sleep(ctx, speakEvery, r.news) {
+	for r.await(ctx, busy) == nil && pause.Until(ctx, r.news, speakEvery) {
 		s.round(ctx, time.Now())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/alert"
+	"vouch/internal/pause"
 	"vouch/internal/plan"
 	"vouch/internal/rule"
 )
@@ -32,7 +33,7 @@ func (r *Ruler) upkeep(ctx context.Context) {
 	due := func(l *alert.Ledger) bool {
 		return len(l.Files) > 0 || l.Rules() != declaredRules || r.backlog >= snapshotBacklog
 	}
-	for r.await(ctx, due) == nil && sleep(ctx, upkeepEvery, nil) {
+	for r.await(ctx, due) == nil && pause.For(ctx, upkeepEvery) {
 		rules, p := r.rules.Load(), r.cfg.Control.Plan()
 		if !r.cfg.Control.Ready() || len(rules.Alerting) > 0 && !r.speaking() {
 			continue
@@ -105,7 +106,7 @@ func (r *Ruler) compact(ctx context.Context) error {
 		return nil
 	}
 	position, err := r.snapshot(ctx)
-	if err != nil || !sleep(ctx, trimDelay, nil) {
+	if err != nil || !pause.For(ctx, trimDelay) {
 		return err
 	}
 	return r.cfg.Log.Trim(ctx, Stream, position+1)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/lease"
+	"vouch/internal/pause"
 )
 
 // A progress tells a shard's copies how far another node has come. It may be lost: that delays
@@ -73,10 +74,6 @@ func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint
 		if wait <= 0 || ctx.Err() != nil {
 			return wait <= 0
 		}
-		select {
-		case <-reported:
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+		pause.Until(ctx, reported, wait)
 	}
 }

@@ -118,11 +118,7 @@ func (w *watcher) tick(ctx context.Context) {
 			w.seat.confirm(w, sent)
 			w.seat.report(w)
 		}
-		select {
-		case <-time.After(sent + tickEvery - now()):
-		case <-w.seat.barrier:
-		case <-ctx.Done():
-		}
+		pause.Until(ctx, w.seat.barrier, sent+tickEvery-now())
 	}
 }
 

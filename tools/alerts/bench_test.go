@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/client"
+	"vouch/internal/pause"
 	"vouch/tools/harness"
 )
 
@@ -48,7 +49,7 @@ func BenchmarkRules(b *testing.B) {
 	for host := range *benchHosts {
 		load.Go(func() { pushQueues(ctx, c.Push[0], host) })
 	}
-	sleep(ctx, benchStep)
+	pause.For(ctx, benchStep)
 	began := time.Now()
 	harness.Must(b, c.Server(0).PutRules(ctx, "many", manyRules(*benchRules)))
 	b.Logf("loading took %s", time.Since(began))
@@ -59,7 +60,7 @@ func BenchmarkRules(b *testing.B) {
 		return nil
 	})
 	b.Logf("planned after %s", time.Since(began))
-	sleep(ctx, 2*benchStep)
+	pause.For(ctx, 2*benchStep)
 
 	measure(b, "rest", c.Query, func() {})
 	var answered atomic.Int64
@@ -80,7 +81,7 @@ func BenchmarkRules(b *testing.B) {
 	b.Logf("the flood got %.0f answers a second", float64(answered.Load())/time.Since(began).Seconds())
 	ebb()
 	measure(b, "kill", c.Query[1:], func() {
-		sleep(ctx, benchStep/3-time.Second/2) // The worst moment is just before a step.
+		pause.For(ctx, benchStep/3-time.Second/2) // The worst moment is just before a step.
 		c.Kill("server-0")
 	})
 }
@@ -88,10 +89,10 @@ func BenchmarkRules(b *testing.B) {
 // measure starts and ends between two steps, so that it can count on every decision.
 func measure(b *testing.B, phase string, servers []string, fault func()) {
 	start := time.Now().Truncate(benchStep).Add(benchStep + 2*benchStep/3)
-	sleep(b.Context(), time.Until(start))
+	pause.For(b.Context(), time.Until(start))
 	before := scrape(b, servers)
 	fault()
-	sleep(b.Context(), time.Until(start.Add(time.Duration(*benchSteps)*benchStep)))
+	pause.For(b.Context(), time.Until(start.Add(time.Duration(*benchSteps)*benchStep)))
 	after := scrape(b, servers)
 	gained := func(name string) float64 { return after[name] - before[name] }
 
@@ -176,7 +177,7 @@ func pushQueues(ctx context.Context, gateway string, host int) {
 	}
 	var unsent []harness.Sample
 	first := time.Now().Add(rand.N(benchStep))
-	for n, at := 0.0, first.Add(-5*time.Minute); sleep(ctx, time.Until(at)); n, at = n+1, at.Add(benchStep) {
+	for n, at := 0.0, first.Add(-5*time.Minute); pause.For(ctx, time.Until(at)); n, at = n+1, at.Add(benchStep) {
 		for i, l := range series {
 			unsent = append(unsent, harness.Sample{Labels: l, T: at.UnixMilli(), V: []float64{150 * n, n, 1000 * rand.Float64()}[i%3]})
 		}

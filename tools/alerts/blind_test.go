@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/pause"
 	"vouch/tools/harness"
 )
 
@@ -32,7 +33,7 @@ func newWard(t *testing.T) *ward {
 	return &ward{harness.Up(t, "--alertmanager", "http://"+p.address), p, t}
 }
 
-func (w *ward) wait(d time.Duration) { sleep(w.t.Context(), d) }
+func (w *ward) wait(d time.Duration) { pause.For(w.t.Context(), d) }
 
 func (w *ward) signal(server int, signal syscall.Signal) {
 	harness.Must(w.t, syscall.Kill(w.Process(fmt.Sprint("server-", server)).Pid, signal))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/pause"
 	"vouch/tools/harness"
 )
 
@@ -60,7 +61,7 @@ func startFleet(t *testing.T, urls ...string) *fleet {
 		wg.Go(func() { f.forward(t.Context(), r) })
 	}
 	wg.Go(func() {
-		for at := time.Now().Add(-time.Minute); sleep(t.Context(), time.Until(at)); at = at.Add(pushEvery) {
+		for at := time.Now().Add(-time.Minute); pause.For(t.Context(), time.Until(at)); at = at.Add(pushEvery) {
 			f.do(func() { f.scrape(at.UnixMilli()) })
 		}
 	})
@@ -107,7 +108,7 @@ func (f *fleet) scrape(at int64) {
 }
 
 func (f *fleet) forward(ctx context.Context, r *relay) {
-	for sleep(ctx, 20*time.Millisecond) {
+	for pause.For(ctx, 20*time.Millisecond) {
 		var due [][]harness.Sample
 		f.do(func() {
 			if !r.depot.cutOff {
@@ -131,12 +132,4 @@ func (f *fleet) replay(ctx context.Context) {
 			}
 		}
 	})
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/api"
+	"vouch/internal/pause"
 	"vouch/tools/harness"
 )
 
@@ -97,7 +98,7 @@ func (w *world) settle(d time.Duration) {
 		}
 		return err
 	})
-	sleep(w.t.Context(), 3*time.Second)
+	pause.For(w.t.Context(), 3*time.Second)
 }
 
 // expect holds Vouch to exactly these pages, beside the jams, and logs how Prometheus did.
@@ -193,11 +194,11 @@ func TestAKilledServerChangesNoPage(t *testing.T) {
 	w := newWorld(t)
 	w.do(func() { w.depots[2].failing = 0.5 })
 	pending := w.awaitAlert("ErrorSpike", "pending")
-	sleep(t.Context(), 4*time.Second)
+	pause.For(t.Context(), 4*time.Second)
 	w.vouch.Kill("server-0") // The speaker.
 	w.prometheus.Stop(syscall.SIGKILL)
 	w.do(func() { w.depots[2].failing = 0 }) // The spike stays in the window for 14 s more.
-	sleep(t.Context(), 8*time.Second)
+	pause.For(t.Context(), 8*time.Second)
 	w.prometheus = harness.Start(t, w.prometheusArgv...)
 
 	if p := w.pager.await(t, "firing ErrorSpike c"); !p.StartsAt.Equal(pending.ActiveAt.Add(12 * time.Second)) {

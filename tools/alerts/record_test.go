@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/pause"
 	"vouch/tools/harness"
 )
 
@@ -39,7 +40,7 @@ func (w *ward) startBeats() page {
 	}
 	for _, i := range []int{0, 1, 2, 0, 1, 2} {
 		load.Go(func() {
-			for sleep(t.Context(), 50*time.Millisecond) {
+			for pause.For(t.Context(), 50*time.Millisecond) {
 				expr := fmt.Sprintf("sum by (phase) (avg_over_time(beat[%dms]))", 10_000+rand.IntN(50_000))
 				_, _ = w.Server(i).Query(t.Context(), url.Values{"query": {expr}}) // It is only load.
 			}
@@ -131,7 +132,7 @@ func beatAge(beat, t int64) int64 { return (t + beat*beatEvery) % beatCycle }
 
 func pushBeats(ctx context.Context, gateway string, host int) {
 	const every = beatEvery * time.Second
-	for at := time.Now().Truncate(every).Add(-2 * every); sleep(ctx, time.Until(at)+rand.N(every/4)); {
+	for at := time.Now().Truncate(every).Add(-2 * every); pause.For(ctx, time.Until(at)+rand.N(every/4)); {
 		var samples []harness.Sample
 		for ; at.Before(time.Now()); at = at.Add(every) {
 			for beat := range int64(beats) {
@@ -142,7 +143,7 @@ func pushBeats(ctx context.Context, gateway string, host int) {
 				samples = append(samples, s)
 			}
 		}
-		for harness.Write(ctx, gateway, samples...) != nil && sleep(ctx, 100*time.Millisecond) {
+		for harness.Write(ctx, gateway, samples...) != nil && pause.For(ctx, 100*time.Millisecond) {
 		}
 	}
 }

@@ -181,11 +181,7 @@ func (u *Uplink) discover(ctx context.Context) {
 // awaitRefresh returns early if the servers have changed. Collectors hear of that with their verdicts, and so not all at once.
 func (u *Uplink) awaitRefresh(ctx context.Context) {
 	pause.For(ctx, Jitter(time.Second))
-	select {
-	case <-u.outdated:
-	case <-time.After(Jitter(refreshEvery)):
-	case <-ctx.Done():
-	}
+	pause.Until(ctx, u.outdated, Jitter(refreshEvery))
 }
 
 func (u *Uplink) hearTurnover(header string) {

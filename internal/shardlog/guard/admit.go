@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"vouch/internal/pause"
 )
 
 const (
@@ -86,8 +88,8 @@ func (g *Guard) awaitGrounds(ctx context.Context) (rebuild bool, err error) {
 			g.cfg.Logger.Warn("held back from the log", "why", why)
 			complained = time.Now()
 		}
-		if err := pause(ctx); err != nil {
-			return false, fmt.Errorf("%s is held back from the log: %v: %w", g.cfg.Name, why, err)
+		if !pause.For(ctx, pollInterval) {
+			return false, fmt.Errorf("%s is held back from the log: %v: %w", g.cfg.Name, why, ctx.Err())
 		}
 	}
 }
@@ -113,8 +115,8 @@ func (g *Guard) announce(ctx context.Context) error {
 		if v := g.exchange(ctx, pathRemember); v.ownVote()+len(v.peers) >= v.majority() || g.cfg.Force {
 			return nil
 		}
-		if err := pause(ctx); err != nil {
-			return fmt.Errorf("cannot reach a majority of the log's members: %w", err)
+		if !pause.For(ctx, pollInterval) {
+			return fmt.Errorf("cannot reach a majority of the log's members: %w", ctx.Err())
 		}
 	}
 }
@@ -135,13 +137,4 @@ func (g *Guard) setAside() error {
 	g.holed = false
 	g.mu.Unlock()
 	return syncDir(g.cfg.Dir)
-}
-
-func pause(ctx context.Context) error {
-	select {
-	case <-time.After(pollInterval):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
