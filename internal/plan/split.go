@@ -53,13 +53,8 @@ func (h *Hole) Grid(g engine.Grid) engine.Grid {
 // Nested reports whether the hole is on a subquery's grid rather than the request's.
 func (h *Hole) Nested() bool { return len(h.subqueries) > 0 }
 
-// SplitQuery finds the largest parts of expr that producers can evaluate alone. Its error says
+// SplitVariant finds the largest parts of expr that producers can evaluate alone. Its error says
 // why the query must always be answered from exact data.
-func SplitQuery(expr parser.Expr, producerLabel string) (*Split, error) {
-	return SplitVariant(expr, producerLabel, Variant{})
-}
-
-// SplitVariant is SplitQuery for any variant.
 func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (*Split, error) {
 	if !engine.DependsOnGrid(expr) {
 		var err error

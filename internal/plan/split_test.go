@@ -15,7 +15,7 @@ func parts(t *testing.T, text string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	split, err := plan.SplitQuery(expr, "instance")
+	split, err := plan.SplitVariant(expr, "instance", plan.Variant{})
 	if err != nil {
 		return "exact: " + err.Error()
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+
+	"vouch/internal/codec"
 )
 
 const cutFormat = 1
@@ -35,24 +37,17 @@ func parseCut(text string, shards int) (c cut, err error) {
 	if err != nil || len(b) < 5 || b[0] != cutFormat || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
 		return c, errCut
 	}
-	b = b[1 : len(b)-4]
+	d := codec.NewDecoder(b[1 : len(b)-4])
 	var times [2]int64
 	for i := range times {
-		v, n := binary.Varint(b)
-		if n <= 0 || v > 1<<50 || v < -1<<50 {
-			return c, errCut
-		}
-		times[i], b = v, b[n:]
+		times[i] = d.Varint64()
+		d.Require(-1<<50 <= times[i] && times[i] <= 1<<50)
 	}
 	c.taken, c.ceiling = times[0], times[0]-times[1]
-	for len(b) > 0 {
-		p, n := binary.Uvarint(b)
-		if n <= 0 {
-			return c, errCut
-		}
-		c.positions, b = append(c.positions, p), b[n:]
+	for range shards {
+		c.positions = append(c.positions, d.Uvarint64())
 	}
-	if len(c.positions) != shards {
+	if d.End() != nil {
 		return c, errCut
 	}
 	return c, nil

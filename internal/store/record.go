@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"vouch/internal/codec"
 	"vouch/internal/shard"
 )
 
@@ -64,33 +65,20 @@ func (r *record) decode(src []byte) error {
 		return errBadRecord
 	}
 	r.flags, r.nonce = recordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
-	field, src, ok := cutField(src[fixedHeader:])
-	if !ok {
-		return errBadRecord
-	}
-	r.writer = string(field)
+	d := codec.NewDecoder(src[fixedHeader:])
+	r.writer = d.Text()
 	if r.has(isTick) {
-		if field, src, ok = cutField(src); !ok || json.Unmarshal(field, &r.rules) != nil {
-			return errBadRecord
-		}
+		d.Require(json.Unmarshal(d.Bytes(), &r.rules) == nil)
 	}
-	for len(src) > 0 {
-		if field, src, ok = cutField(src); !ok {
-			return errBadRecord
-		}
-		r.batches = append(r.batches, field)
+	for d.Len() > 0 && d.Err() == nil {
+		r.batches = append(r.batches, d.Bytes())
+	}
+	if d.Err() != nil {
+		return errBadRecord
 	}
 	return nil
 }
 
 func appendField(dst, field []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
-}
-
-func cutField(src []byte) (field, rest []byte, ok bool) {
-	size, n := binary.Uvarint(src)
-	if n <= 0 || size > uint64(len(src)-n) {
-		return nil, nil, false
-	}
-	return src[n:][:size], src[n:][size:], true
 }
