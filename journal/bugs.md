@@ -273,3 +273,11 @@ if that is earlier (`TestASampleFromTheFutureAgesNoOther`). A leader whose clock
 **Found** by a loop of random joins, drains and faults on the log. Neither lost anything, but each left less room for the next failure. A move waited for ever,
 on two copies, for a holder that died as it began; and a removed server could remain a voter in NATS's metadata. **Fixed** in `layout.keepSource` and `Log.balanceOnce`,
 each with a scenario of `TestMembership`. See [membership.md](membership.md).
+
+## A shard that took longer to send than the log is kept never arrived
+
+The log spares a slow copy five checkpoints, about ten minutes. An image that took longer was of no use on arrival, and was fetched whole again, for ever: a join or a
+replaced disk would not have ended, with the shard on two copies meanwhile. **Found** by reading. With a slow link, the test saw eight transfers of 10 s each before it gave up.
+Holding the trim back would let a stuck copy fill the log's disks. Instead, a copy now goes back to the same peer and names the segments that it has, and the second transfer
+took 18 and 521 ms in two runs (`TestAShardArrivesThoughItTakesLongerThanTheLogIsKept`). One that breaks off still starts from nothing.
+A crash while a moved copy was being deleted also left its files for good; they now go at the next start.

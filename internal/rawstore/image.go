@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 )
 
 // An Image is a checkpoint on its way to a peer. As a stream it is the manifest's length in four
-// bytes, the manifest, and each file in the manifest's order.
+// bytes, the manifest, and each file in the manifest's order, but for those that the peer has.
 type Image struct {
 	Position uint64 // zero if the shard has saved nothing
 
@@ -37,12 +38,24 @@ func OpenImage(dir string) (*Image, error) {
 	return image, nil
 }
 
-// Send writes the image to w, once.
-func (m *Image) Send(w io.Writer) error {
+// Segments names those of the checkpoint in a shard's folder.
+func Segments(dir string) (ids []uint64, _ error) {
+	m, _, err := loadManifest(dir)
+	for _, f := range m.Files {
+		ids = append(ids, f.ID)
+	}
+	return ids, err
+}
+
+// Send writes the image to w, once. It leaves out the Segments that the receiver has.
+func (m *Image) Send(w io.Writer, has ...uint64) error {
 	if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(m.manifest))), m.manifest...)); err != nil {
 		return err
 	}
 	for i, f := range m.files {
+		if slices.Contains(has, f.ID) {
+			continue
+		}
 		if _, err := io.CopyN(w, m.open[i], f.Size); err != nil {
 			return fmt.Errorf("cannot send %s: %w", m.open[i].Name(), err)
 		}
@@ -58,12 +71,12 @@ func (m *Image) Close() {
 }
 
 // Install verifies an image and makes it the checkpoint in a shard's folder, which no DB may be
-// using. If it fails, the folder keeps the checkpoint that it had.
-func Install(dir string, image io.Reader) error {
+// using. has is what Send was given. If it fails, the folder keeps the checkpoint that it had.
+func Install(dir string, image io.Reader, has ...uint64) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
-	err := install(dir, image)
+	err := install(dir, image, has)
 	if m, _, unreadable := loadManifest(dir); unreadable == nil {
 		err = errors.Join(err, sweep(dir, m.Files))
 	}
@@ -84,12 +97,15 @@ func CheckImage(image io.Reader) (position uint64, err error) {
 	return m.Position, nil
 }
 
-func install(dir string, image io.Reader) error {
+func install(dir string, image io.Reader, has []uint64) error {
 	m, encoded, err := receiveManifest(image)
 	if err != nil {
 		return err
 	}
 	for _, f := range m.Files {
+		if slices.Contains(has, f.ID) {
+			continue
+		}
 		if err := replace(f.in(dir), func(w io.Writer) error { return f.copy(w, image) }); err != nil {
 			return fmt.Errorf("cannot receive %s: %w", f.in(dir), err)
 		}

@@ -72,6 +72,7 @@ type node struct {
 	store  atomic.Pointer[Store]
 	link   link
 	images atomic.Int32 // requests for them
+	pace   atomic.Int64 // how long it takes to send each byte of one
 }
 
 // startCluster returns once every node is ready. adjust may be nil.
@@ -123,12 +124,25 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 func (n *node) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	if strings.HasSuffix(req.URL.Path, "/image") {
 		n.images.Add(1)
+		w = slowWriter{w, time.Duration(n.pace.Load())}
 	}
 	if s := n.store.Load(); s != nil {
 		s.ServeHTTP(w, req)
 	} else {
 		http.Error(w, "stopped", http.StatusServiceUnavailable)
 	}
+}
+
+type slowWriter struct {
+	http.ResponseWriter
+	pace time.Duration
+}
+
+func (w slowWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w slowWriter) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(len(p)) * w.pace)
+	return w.ResponseWriter.Write(p)
 }
 
 func (n *node) start() {

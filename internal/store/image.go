@@ -2,9 +2,12 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,9 +18,12 @@ import (
 const imageStall = 10 * time.Second
 
 // serveImage sends a shard's checkpoint, if a log that starts at the position "first" follows on from it.
+// The request's body names the segments to leave out, in eight bytes each.
 func serveImage(w http.ResponseWriter, req *http.Request, r *replica) {
 	first, err := strconv.ParseUint(req.FormValue("first"), 10, 64)
-	if err != nil {
+	body, unread := io.ReadAll(http.MaxBytesReader(w, req.Body, maxPeerBody))
+	has := make([]uint64, len(body)/8)
+	if _, malformed := binary.Decode(body, binary.BigEndian, has); errors.Join(err, unread, malformed) != nil {
 		http.Error(w, "want first=POSITION", http.StatusBadRequest)
 		return
 	}
@@ -35,7 +41,7 @@ func serveImage(w http.ResponseWriter, req *http.Request, r *replica) {
 		http.Error(w, fmt.Sprintf("its checkpoint is at %d, and the log starts at %d", image.Position, first), http.StatusNotFound)
 		return
 	}
-	if err := image.Send(impatientWriter{w}); err != nil {
+	if err := image.Send(impatientWriter{w}, has...); err != nil {
 		r.logger.Warn("cannot send an image to a peer", "err", err)
 	}
 }
@@ -57,10 +63,15 @@ func (r *replica) fetchImage(ctx context.Context) error {
 		return nil
 	}
 	errs := []error{err, errors.New("the log has been trimmed, and no peer gave a checkpoint; start one that has it, or restore the cluster from a backup")}
-	for _, name := range s.route(r.seat.index) {
+	// The log may be trimmed past a large image while that is on its way. From the same peer, the
+	// next is only what has changed, and so gets here in time.
+	names := slices.Clone(s.route(r.seat.index))
+	slices.SortStableFunc(names, func(a, b string) int { return trueFirst(a == r.source, b == r.source) })
+	for _, name := range names {
 		began := now()
 		err := r.download(ctx, name, first)
 		if err == nil {
+			r.source = name
 			r.logger.Info("installed a peer's checkpoint", "peer", name, "took", now()-began)
 			return nil
 		}
@@ -70,15 +81,20 @@ func (r *replica) fetchImage(ctx context.Context) error {
 }
 
 func (r *replica) download(ctx context.Context, name string, first uint64) error {
+	has, err := rawstore.Segments(r.dir)
+	if err != nil {
+		return err
+	}
+	body, _ := binary.Append(nil, binary.BigEndian, has) // Plain numbers cannot fail.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(imageStall, func() { cancel(fmt.Errorf("nothing came for %s", imageStall)) })
 	defer watchdog.Stop()
 
-	image, err := r.store.open(ctx, name, http.MethodGet, fmt.Sprintf("shards/%d/image?first=%d", r.seat.index, first), nil)
+	image, err := r.store.open(ctx, name, http.MethodGet, fmt.Sprintf("shards/%d/image?first=%d", r.seat.index, first), body)
 	if err != nil {
 		return err
 	}
 	defer image.Close()
-	return rawstore.Install(r.dir, &impatientReader{image, watchdog, imageStall, imageStall})
+	return rawstore.Install(r.dir, &impatientReader{image, watchdog, imageStall, imageStall}, has...)
 }

@@ -25,6 +25,9 @@ func (t *seat) place(ctx context.Context) {
 		p.copying.stop()
 		p.mirroring.stop()
 	}()
+	if err := t.replica.sweep(); err != nil {
+		t.logger.Warn("cannot delete the copy of a shard that has moved away", "err", err)
+	}
 	if _, err := os.Stat(t.replica.dir); err == nil { // Even if it has been moved away, it may be needed.
 		p.startCopy(ctx)
 	}

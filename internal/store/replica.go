@@ -23,6 +23,8 @@ const (
 	maxReopenBackoff = 10 * time.Second
 	// compactEvery is short because full heads leave the heap then too, and history fills them fast.
 	compactEvery = 5 * time.Second
+
+	discarded = ".moved" // ends the name of a folder that is being deleted
 )
 
 // A replica is this node's copy of one shard. It lasts as long as the store, while its DB, core
@@ -51,6 +53,7 @@ type replica struct {
 	wanted           atomic.Uint64 // a backup waits for a checkpoint of this position
 
 	trimmed uint64 // belongs to the goroutine that trims
+	source  string // the peer that gave the last image; belongs to run
 
 	mu          sync.Mutex // guards the rest
 	state       State
@@ -74,12 +77,14 @@ func (r *replica) serving() bool { return time.Duration(r.ticked.Load()) > now()
 // discard deletes the closed copy, in such a way that a crash cannot leave half of one.
 func (r *replica) discard() error {
 	r.resetCheckpoints(0)
-	doomed := r.dir + ".moved"
-	if err := errors.Join(os.RemoveAll(doomed), os.Rename(r.dir, doomed)); err != nil {
+	if err := errors.Join(r.sweep(), os.Rename(r.dir, r.dir+discarded)); err != nil {
 		return err
 	}
-	return os.RemoveAll(doomed)
+	return r.sweep()
 }
+
+// sweep deletes what is left of a discarded copy.
+func (r *replica) sweep() error { return os.RemoveAll(r.dir + discarded) }
 
 func (r *replica) setState(state State, trouble error) {
 	r.mu.Lock()

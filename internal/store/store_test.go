@@ -14,6 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/batch"
 	"vouch/internal/certificate"
 	"vouch/internal/shard"
@@ -176,6 +179,30 @@ func TestNodeRecoversFromAPeer(t *testing.T) {
 	}
 }
 
+// The log is trimmed past a large image while that is on its way, and would be past the next.
+func TestAShardArrivesThoughItTakesLongerThanTheLogIsKept(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, eager)
+	a, b, c := nodes[0], nodes[1], nodes[2]
+	c.stop()
+	history, points := batch.Batch{Producer: "old", Kind: batch.Push}, make([]promql.FPoint, 150_000)
+	for i, start := 0, time.Now().Add(-time.Hour).UnixMilli(); i < len(points); i++ {
+		points[i] = promql.FPoint{T: start + int64(i), F: rand.Float64()}
+	}
+	history.Samples.Add(labels.FromStrings("__name__", "history", "instance", "old"), points, nil)
+	eventually(t, "the history is saved", func() bool {
+		verdicts, err := a.store.Load().Submit(t.Context(), [][]byte{history.AppendTo(nil)})
+		return err == nil && verdicts[0].Outcome == batch.Saved
+	})
+	saved := a.save("host-", 4)
+	a.awaitTrimmed(a.store.Load().Status())
+
+	a.pace.Store(int64(9 * time.Microsecond))
+	b.pace.Store(a.pace.Load())
+	c.start()
+	c.wantAtOnce(saved)
+}
+
 func TestPausedNodeFindsTheLogTrimmed(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3, eager)
@@ -188,6 +215,18 @@ func TestPausedNodeFindsTheLogTrimmed(t *testing.T) {
 	c.wantAtOnce(saved)
 	if a.images.Load()+b.images.Load() == 0 {
 		t.Fatal("no image was fetched: the test proves nothing")
+	}
+}
+
+func TestACopyThatWasBeingDeletedIsGoneAfterARestart(t *testing.T) {
+	t.Parallel()
+	var remains string
+	startCluster(t, 1, func(cfg *Config) {
+		remains = filepath.Join(cfg.Dir, "shard-0.moved")
+		must(t, os.Mkdir(remains, 0o777))
+	})
+	if _, err := os.Stat(remains); err == nil {
+		t.Error("it still takes room")
 	}
 }
 
