@@ -24,6 +24,7 @@ import (
 	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/roster"
+	"vouch/internal/testkit"
 )
 
 // serve returns the address of a server that lasts as long as the test.
@@ -67,14 +68,7 @@ func start(t *testing.T, cfg Config) (stop func()) {
 	return stop
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
+var eventually = testkit.Within(time.Minute)
 
 // expectEveryScrape checks that a target's counter is saved as 1, 2, 3 and on. Its last scrape may have been cut off.
 func expectEveryScrape(t *testing.T, cluster *shardtest.Cluster, series string, scrapes int64) {

@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/plan"
 	"vouch/internal/shardlog"
+	"vouch/internal/testkit"
 )
 
 // patience detects a hang, not slowness.
@@ -27,14 +28,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !ok(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting until %s", what)
-		}
-	}
-}
+var eventually = testkit.Within(patience)
 
 func openLog(t *testing.T) *shardlog.Log {
 	t.Parallel()

@@ -20,17 +20,10 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/shardlog"
+	"vouch/internal/testkit"
 )
 
-// eventually detects a hang, not slowness.
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !ok(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting until %s", what)
-		}
-	}
-}
+var eventually = testkit.Within(2 * time.Minute)
 
 func openLog(t *testing.T) *shardlog.Log {
 	t.Parallel()

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"vouch/internal/shardlog/layout"
+	"vouch/internal/testkit"
 )
 
 // process is one member, which a test may start and kill many times.
@@ -113,14 +114,7 @@ func (p *process) awaitOpen() {
 	await(p.t, p.cfg.Name+" opens", p.isOpen)
 }
 
-func await(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
+var await = testkit.Within(patience)
 
 // cluster is a set of members, and the record of all that they acknowledged.
 type cluster struct {

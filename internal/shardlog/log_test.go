@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"vouch/internal/testkit"
 )
 
 // patience bounds every wait in these tests. It detects a hang, not slowness.
@@ -30,30 +31,10 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// freeAddr returns an address whose port, and the guard's above it, are free.
-// They lie below the ephemeral range, so no connection takes them while a member is down.
-func freeAddr(t testing.TB) string {
-	reserve := func(addr string) bool {
-		claim, err := net.ListenPacket("udp", addr) // Tells other tests, in any process, to keep off.
-		if err != nil {
-			return false
-		}
-		t.Cleanup(func() { claim.Close() })
-		ln, err := net.Listen("tcp", addr)
-		return err == nil && ln.Close() == nil
-	}
-	for {
-		addr := "127.0.0.1:" + strconv.Itoa(21000+rand.N(8000))
-		if guard, _ := guardAddr(addr); reserve(addr) && reserve(guard) {
-			return addr
-		}
-	}
-}
-
 func testConfigs(t testing.TB, n int, streams ...string) []Config {
 	var members []Member
 	for i := range n {
-		members = append(members, Member{Name: string(rune('a' + i)), Addr: freeAddr(t)})
+		members = append(members, Member{Name: string(rune('a' + i)), Addr: testkit.LogAddress(t)})
 	}
 	var configs []Config
 	for _, m := range members {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/shardlog/layout"
+	"vouch/internal/testkit"
 )
 
 // TestMembership runs each scenario on processes under load. Afterwards each stream
@@ -211,7 +212,7 @@ func expectNoCalls(t testing.TB, addr string) {
 
 // enrol makes a new member known to the cluster. It takes load once it is started.
 func (c *cluster) enrol(through *process, name string) *process {
-	self, joined := Member{Name: name, Addr: freeAddr(c.t)}, new(layout.Layout)
+	self, joined := Member{Name: name, Addr: testkit.LogAddress(c.t)}, new(layout.Layout)
 	through.awaitOpen()
 	must(c.t, through.call("Join", Request{Member: self}, joined))
 	cfg := Config{Name: name, Dir: filepath.Join(filepath.Dir(through.cfg.Dir), name), Members: []Member{self}, Joined: joined, Streams: through.cfg.Streams}

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,6 +22,7 @@ import (
 	"vouch/internal/plan"
 	"vouch/internal/roster"
 	"vouch/internal/shardlog"
+	"vouch/internal/testkit"
 )
 
 // patience bounds every wait in these tests. It detects a hang, not slowness.
@@ -37,33 +35,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
-
-var takenPorts sync.Map
-
-// freeLogAddr returns an address whose port, and the log's second port 50 above it, are free.
-// They lie below the ephemeral range, so that no connection takes them first.
-func freeLogAddr() string {
-	free := func(port int) bool {
-		if _, taken := takenPorts.LoadOrStore(port, true); taken {
-			return false
-		}
-		ln, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-		return err == nil && ln.Close() == nil
-	}
-	for {
-		if port := 12000 + rand.N(4000); free(port) && free(port+50) {
-			return "127.0.0.1:" + strconv.Itoa(port)
-		}
-	}
-}
+var eventually = testkit.Within(patience)
 
 // A node is a member of the log, and a store that can be stopped and started beside it.
 type node struct {
@@ -94,7 +66,7 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 		server := httptest.NewServer(n)
 		t.Cleanup(server.Close)
 		urls[name] = server.URL
-		nodes, members = append(nodes, n), append(members, shardlog.Member{Name: name, Addr: freeLogAddr()})
+		nodes, members = append(nodes, n), append(members, shardlog.Member{Name: name, Addr: testkit.LogAddress(t)})
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), patience)

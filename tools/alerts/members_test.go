@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
 // join adds a server, which takes its flags from the cluster, and waits until it has some of the rules.
 func (w *ward) join(name string) {
-	address := harness.Address(harness.Ports(w.t))
+	address := testkit.Address(testkit.Ports(w.t))
 	harness.Start(w.t, harness.Vouch(), "server", "--dir", w.t.TempDir(), "--name", name, "--listen", address, "--cores", "2",
 		"--join", strings.TrimPrefix(w.Query[2], "http://"))
 	harness.Eventually(w.t, func() error {

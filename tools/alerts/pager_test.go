@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
@@ -38,7 +39,7 @@ type pager struct {
 }
 
 func startPager(t *testing.T) *pager {
-	p := &pager{address: harness.Address(harness.Ports(t))}
+	p := &pager{address: testkit.Address(testkit.Ports(t))}
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var message struct{ Alerts []page }
 		if json.NewDecoder(r.Body).Decode(&message) != nil {

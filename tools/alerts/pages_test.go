@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/api"
 	"vouch/internal/pause"
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
@@ -61,7 +62,7 @@ func newWorld(t *testing.T) *world {
 	t.Parallel()
 	w := &world{t: t, pager: startPager(t), theirs: startPager(t)}
 	w.vouch = harness.Up(t, "--rules", "../../examples/rules/fleet.yml", "--alertmanager", "http://"+w.pager.address)
-	address, rules := harness.Address(harness.Ports(t)), harness.File(t, "service.yml", "groups: []")
+	address, rules := testkit.Address(testkit.Ports(t)), harness.File(t, "service.yml", "groups: []")
 	w.prometheusArgv = []string{
 		harness.Installed(t, "prometheus"), "--web.listen-address", address, "--storage.tsdb.path", t.TempDir(),
 		"--web.enable-remote-write-receiver", "--web.enable-lifecycle", "--config.file", harness.File(t, "prometheus.yml", fmt.Sprintf(`

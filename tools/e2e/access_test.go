@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/batch"
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
@@ -90,7 +91,7 @@ func (c caller) gets(want int, method, url string, body []byte, parts ...string)
 
 // isHeardAt reports whether a port of the log says anything after the handshake.
 func (c caller) isHeardAt(port int) bool {
-	conn, err := tls.Dial("tcp", harness.Address(port), c.tls)
+	conn, err := tls.Dial("tcp", testkit.Address(port), c.tls)
 	if err != nil {
 		return false
 	}
@@ -258,10 +259,10 @@ func TestASecureClusterGivesEachCallerOnlyItsDue(t *testing.T) {
 				t.Errorf("vouch %q: %v, %s", args, err, output)
 			}
 		}
-		read, clear := filepath.Join(c.Credentials, "read"), "http://"+harness.Address(c.Port)
+		read, clear := filepath.Join(c.Credentials, "read"), "http://"+testkit.Address(c.Port)
 		succeeds(t, c, []string{"plan", "delete", "x", "--credentials", filepath.Join(c.Credentials, "admin")}, "has no set")
 		succeeds(t, c, []string{"status", "--credentials", read}, "server-2")
-		refused("needs an admin token", "plan", "delete", "x", "--server", harness.Address(c.Port), "--credentials", read)
+		refused("needs an admin token", "plan", "delete", "x", "--server", testkit.Address(c.Port), "--credentials", read)
 		refused("--credentials", "status", "--server", c.Query[0])
 		refused("never sent in the clear", "status", "--server", clear, "--credentials", read)
 		refused("not one of the cluster's servers", "status", "--server", c.Push[0], "--credentials", read)
@@ -293,7 +294,7 @@ func TestASecureClusterGivesEachCallerOnlyItsDue(t *testing.T) {
 func TestPrometheusWritesWithATokenOverTLS(t *testing.T) {
 	t.Parallel()
 	prometheus := harness.Installed(t, "prometheus")
-	c, address := harness.Up(t, "--secure", "--nodes", "1"), harness.Address(harness.Ports(t))
+	c, address := harness.Up(t, "--secure", "--nodes", "1"), testkit.Address(testkit.Ports(t))
 	certs(t, c.Credentials, "--hosts", "mine")
 	config := fmt.Appendf(nil, "global: {scrape_interval: 1s}\nscrape_configs: [{job_name: self, static_configs: [{targets: [%q], labels: {instance: mine}}]}]\nremote_write:\n", address)
 	for via, auth := range map[string]string{
@@ -317,7 +318,7 @@ func TestPrometheusWritesWithATokenOverTLS(t *testing.T) {
 
 func TestWithoutCredentialsANodeStaysOnLoopbackUnlessOpen(t *testing.T) {
 	t.Parallel()
-	port, credentials := harness.Ports(t), t.TempDir()
+	port, credentials := testkit.Ports(t), t.TempDir()
 	everywhere := fmt.Sprint(":", port)
 	certs(t, credentials, "--hosts", "mine")
 	for _, args := range [][]string{
@@ -333,7 +334,7 @@ func TestWithoutCredentialsANodeStaysOnLoopbackUnlessOpen(t *testing.T) {
 	for _, args := range [][]string{{"server", "--dir", t.TempDir()}, {"collector"}} {
 		node := harness.Start(t, slices.Concat([]string{harness.Vouch()}, args, []string{"--listen", everywhere, "--open"})...)
 		harness.Eventually(t, func() error {
-			_, err := harness.Do(t.Context(), "GET", "http://"+harness.Address(port)+"/-/ready", nil)
+			_, err := harness.Do(t.Context(), "GET", "http://"+testkit.Address(port)+"/-/ready", nil)
 			return err
 		})
 		node.Stop(syscall.SIGTERM)

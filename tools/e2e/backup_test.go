@@ -16,6 +16,7 @@ import (
 
 	"vouch/internal/api"
 	"vouch/internal/backup"
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
@@ -202,7 +203,7 @@ func TestABadBackupIsNeverTakenForAWholeOne(t *testing.T) {
 	fails("is not empty", "backup", dir, "--server", c.Query[0])
 	c.Up.Stop(syscall.SIGINT)
 	restore := func(into, shards string) []string {
-		return []string{"server", "--dir", into, "--shards", shards, "--restore", dir, "--listen", harness.Address(c.Port)}
+		return []string{"server", "--dir", into, "--shards", shards, "--restore", dir, "--listen", testkit.Address(c.Port)}
 	}
 	fails("did not begin with that backup", restore(c.Process("server-0").Dir, "1")...)
 	fails("start it with --shards 1", restore(t.TempDir(), "8")...)

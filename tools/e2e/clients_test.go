@@ -18,6 +18,7 @@ import (
 	"go.opentelemetry.io/otel/sdk/resource"
 
 	"vouch/internal/api"
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
@@ -35,7 +36,7 @@ func TestNodeExporterIsScrapedAndReadBack(t *testing.T) {
 	_, err := c.Server(0).PutSet(ctx, "node", api.Set{Queries: []api.Declared{{Expr: cpus}}})
 	harness.Must(t, err)
 
-	target := harness.Address(harness.Ports(t))
+	target := testkit.Address(testkit.Ports(t))
 	harness.Start(t, exporter, "--web.listen-address", target, "--collector.disable-defaults", "--collector.cpu", "--collector.meminfo")
 	harness.Start(t, harness.Vouch(), "collector", "--servers", c.Query[1], "--dir", t.TempDir(), "--config", harness.File(t, "prometheus.yml", fmt.Sprintf(`
 global: {scrape_interval: 1s}
@@ -77,7 +78,7 @@ func TestPrometheusWritesAndBothAnswerAlike(t *testing.T) {
 	t.Parallel()
 	prometheus := harness.Installed(t, "prometheus")
 	c, ctx := harness.Up(t), t.Context()
-	address := harness.Address(harness.Ports(t))
+	address := testkit.Address(testkit.Ports(t))
 	harness.Start(t, prometheus, "--web.listen-address", address, "--storage.tsdb.path", t.TempDir(), "--config.file", harness.File(t, "prometheus.yml", fmt.Sprintf(`
 global: {scrape_interval: 1s}
 scrape_configs:

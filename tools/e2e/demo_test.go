@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"vouch/internal/client"
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
@@ -58,7 +59,7 @@ func TestBadCommandsSayWhatToDo(t *testing.T) {
 			t.Errorf("vouch %q ended with %v, want a failure that says %q:\n%s", args, err, want, output)
 		}
 	}
-	dir, port := t.TempDir(), harness.Ports(t)
+	dir, port := t.TempDir(), testkit.Ports(t)
 	refused("unknown command", "down")
 	refused("see `vouch up --help`", "up", "--dri", dir)
 	refused(`"dir" not set`, "up")
@@ -71,10 +72,10 @@ func TestBadCommandsSayWhatToDo(t *testing.T) {
 	refused("nothing to do", "collector")
 	refused("scrape_confgs", "collector", "--dir", dir, "--config", harness.File(t, "bad.yml", "scrape_confgs: []"))
 	refused("usage: vouch query", "query", "sum", "(up)")
-	refused("start one with `vouch up`", "query", "up", "--server", harness.Address(port))
+	refused("start one with `vouch up`", "query", "up", "--server", testkit.Address(port))
 	refused("rules.yml", "plan", "apply", "a", harness.File(t, "rules.yml", "groups: [{name: a, rules: [{alert: A, expr: 'sum('}]}]"))
 
-	busy, err := net.Listen("tcp", harness.Address(port+201))
+	busy, err := net.Listen("tcp", testkit.Address(port+201))
 	harness.Must(t, err)
 	defer busy.Close()
 	refused(fmt.Sprintf("port %d is not free", port+201), "up", "--dir", dir, "--port", strconv.Itoa(port))

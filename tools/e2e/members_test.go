@@ -19,6 +19,7 @@ import (
 	"vouch/internal/api"
 	"vouch/internal/client"
 	"vouch/internal/pause"
+	"vouch/internal/testkit"
 	"vouch/tools/harness"
 )
 
@@ -44,7 +45,7 @@ func underLoad(t *testing.T, flags ...string) *changing {
 	ctx, cancel := context.WithCancel(t.Context())
 	var asking sync.WaitGroup
 	for i := range 4 {
-		server := client.New(harness.Address(c.Port+i), nil)
+		server := client.New(testkit.Address(c.Port+i), nil)
 		asking.Go(func() {
 			for n := 0; pause.For(ctx, 200*time.Millisecond); n++ {
 				if err := c.check(ctx, server, []string{"summary", "exact"}[n%2]); err != nil {
@@ -91,7 +92,7 @@ func (c *changing) finish(servers ...int) {
 	succeeds(c.t, c.Cluster, []string{"status", waitFlag}, "safe to stop any one server")
 	var want, got []string
 	for _, i := range servers {
-		want = append(want, "http://"+harness.Address(c.Port+i))
+		want = append(want, "http://"+testkit.Address(c.Port+i))
 	}
 	status, shards := c.status(), []int{}
 	for i, s := range status.Servers {
@@ -131,7 +132,7 @@ func (c *changing) awaitMove() {
 func joinArgv(t *testing.T, c *harness.Cluster, i int) []string {
 	return []string{
 		harness.Vouch(), "server", "--dir", t.TempDir(), "--name", fmt.Sprint("server-", i),
-		"--listen", harness.Address(c.Port + i), "--join", harness.Address(c.Port),
+		"--listen", testkit.Address(c.Port + i), "--join", testkit.Address(c.Port),
 	}
 }
 
@@ -231,6 +232,6 @@ func TestOnlyAServersCredentialsCanJoinASecureCluster(t *testing.T) {
 	harness.Start(t, append(joinArgv(t, c, 3), "--credentials", filepath.Join(c.Credentials, holder.Folder))...)
 	harness.Eventually(t, func() error {
 		output, _ := c.Vouch("status", "--credentials", admin)
-		return lacks(output, "https://"+harness.Address(c.Port+3), "safe to stop any one server")
+		return lacks(output, "https://"+testkit.Address(c.Port+3), "safe to stop any one server")
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/access"
 	"vouch/internal/client"
 	"vouch/internal/cluster"
+	"vouch/internal/testkit"
 )
 
 // A Cluster is a running `vouch up`.
@@ -39,7 +40,7 @@ type Cluster struct {
 // Up starts a cluster in a new folder, and returns once it answers.
 func Up(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{Port: Ports(t), t: t}
+	c := &Cluster{Port: testkit.Ports(t), t: t}
 	c.Renew(flags...)
 	return c
 }

@@ -6,8 +6,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -80,42 +78,6 @@ func Eventually(t testing.TB, try func() error) {
 	}
 	Must(t, err)
 }
-
-// Ports reserves a block of 300 ports on loopback and returns the first. A cluster's ports are
-// counted up from one, so the kernel cannot pick them. The blocks lie below the kernel's own
-// range, and listening on a block's last port keeps other tests out of it.
-func Ports(t testing.TB) int {
-	t.Helper()
-	const first, size, blocks = 12000, 300, 64
-	for _, block := range rand.Perm(blocks) {
-		base := first + block*size
-		token, err := net.Listen("tcp", Address(base+size-1))
-		if err != nil {
-			continue
-		}
-		if free(base, base+size-1) {
-			t.Cleanup(func() { token.Close() })
-			return base
-		}
-		token.Close()
-	}
-	t.Fatal("no block of ports is free")
-	return 0
-}
-
-func free(from, to int) bool {
-	for port := from; port < to; port++ {
-		l, err := net.Listen("tcp", Address(port))
-		if err != nil {
-			return false
-		}
-		l.Close()
-	}
-	return true
-}
-
-// Address is a port on loopback.
-func Address(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
 // File writes a temporary file and returns its path.
 func File(t testing.TB, name, content string) string {
