@@ -55,6 +55,8 @@ func dispatch(ctx context.Context, args []string) error {
 		return runSeeded(ctx, args[1:])
 	case playCommand:
 		return play(ctx, args[1:])
+	case floodCommand:
+		return flood(ctx, args[1:])
 	default:
 		return runSuite(ctx, args)
 	}

@@ -349,11 +349,11 @@ func clocks(s *stage) {
 	s.wait(5)
 }
 
-func queryFlood(s *stage) { s.load.FloodQueries(s.ctx, 24*time.Second) }
+func queryFlood(s *stage) { s.startFlood("queries")() }
 
 func dashboards(s *stage) {
 	for range 2 {
-		s.load.OpenDashboards(s.ctx, 1600)
+		s.startFlood("dashboards")()
 		s.wait(10)
 	}
 }
@@ -367,6 +367,6 @@ func cardinality(s *stage) {
 	s.Kill(wild)
 }
 
-func writeFlood(s *stage) { s.load.FloodWrites(s.ctx, 1000, 100, 50, 20*time.Second) }
+func writeFlood(s *stage) { s.startFlood("writes")() }
 
-func writeStorm(s *stage) { s.load.FloodWrites(s.ctx, 3000, 10, 2000, 20*time.Second) }
+func writeStorm(s *stage) { s.startFlood("storm")() }

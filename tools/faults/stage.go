@@ -95,7 +95,7 @@ func (s *stage) perform(scenario scenario) error {
 	if scenario.cast != nil {
 		scenario.cast(s.fleet)
 	}
-	path := filepath.Join(s.dir, "record.jsonl")
+	path := s.recordPath()
 	var err error
 	if s.record, err = record.Create(path, record.Header{Servers: s.servers, Fleet: s.fleet, Demands: scenario.demands}); err != nil {
 		return err
@@ -106,6 +106,8 @@ func (s *stage) perform(scenario scenario) error {
 	}
 	return errors.Join(judge(path), s.err)
 }
+
+func (s *stage) recordPath() string { return filepath.Join(s.dir, "record.jsonl") }
 
 func (s *stage) run(scenario scenario) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,7 @@ func New(servers, gateways []string, fleet []workload.Producer, w *record.Writer
 		client: newClient(), dashboards: newClient(),
 	}
 	l.asked.Store(&servers)
+	l.questions.Store(int64(os.Getpid()) * 1e9) // Several processes write one record.
 	for _, p := range fleet {
 		if p.Pushes {
 			l.pushers = append(l.pushers, &pusher{Producer: p})

@@ -21,13 +21,23 @@ type Writer struct {
 
 // Create starts a record.
 func Create(path string, h Header) (*Writer, error) {
-	file, err := os.Create(path)
+	if err := os.WriteFile(path, nil, 0o644); err != nil {
+		return nil, err
+	}
+	w, err := Open(path)
+	if err == nil {
+		w.Add(h)
+	}
+	return w, err
+}
+
+// Open appends to a record that another process may be writing too. Each entry is one write, so they do not mix.
+func Open(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file}
-	w.Add(h)
-	return w, nil
+	return &Writer{file: file}, nil
 }
 
 // Add writes an Event, Scrape, Push, Query, Plan or Probe under the name of its type.
