@@ -31,3 +31,16 @@ func TestEveryAlertAndRefusalHasAnEntry(t *testing.T) {
 	f("../internal/alert/*.go", `"(Vouch\w+)"`)
 	f("../internal/certificate/*.go", `Reason = "(\w+)"`)
 }
+
+func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
+	index, err := os.ReadFile("../journal/README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries, _ := filepath.Glob("../journal/*.md")
+	for _, entry := range entries {
+		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(string(index), "]("+name+")") {
+			t.Errorf("journal/README.md has no line for %s", name)
+		}
+	}
+}

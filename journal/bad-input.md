@@ -1,5 +1,7 @@
 # Bad input: a limit on inflated bytes is not a limit on memory
 
+*Since this was written, only [a shard's three holders](mirrors.md) decode its batches, and not every server.*
+
 Every decoder already capped what a body inflates to, and the fuzzers that existed had found nothing. But a fuzzer's inputs are small, so
 we wrote by hand the worst input that fits each cap, and measured all that decoding it allocates, garbage and stack included.
 

@@ -1,5 +1,7 @@
 # Baseline
 
+*Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md); a shard lives on three servers, and the others have [mirrors](mirrors.md) of it.*
+
 Commit `86b719d`, tagged `baseline`: the first version that ran end to end. Later versions are measured against it.
 
 The judge's `fleet.yaml --scale 0.125 --declare` against `vouch up --nodes 3`: 5,000 hosts, 187,500 samples/s,

@@ -1,5 +1,7 @@
 # The format of a batch
 
+*Since this was written, only [a shard's three holders](mirrors.md) decode its batches, and not every server.*
+
 ## The problem
 
 Every sample is in a batch that is sent once, written to three logs, and decoded by every server. A host's 225 label sets

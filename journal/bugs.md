@@ -1,3 +1,6 @@
+# Bugs
+
+In the order of their fixes. The earlier ones speak of Prometheus's TSDB, which has given way to [a raw store of our own](raw-store.md).
 
 ## Expired steps were counted twice after a range grew
 

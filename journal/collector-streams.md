@@ -1,5 +1,7 @@
 # Seals, epochs and the spool
 
+*Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
+
 ## The problem
 
 A seal promises that nothing more will come up to a time. A collector has to keep that promise through outages, restarts,

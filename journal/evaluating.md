@@ -1,5 +1,7 @@
 # Evaluating a producer's partials
 
+*Since this was written, the TSDB and the servers' windows have given way to [a raw store of our own](raw-store.md), and only [a shard's holders](mirrors.md) evaluate its pushers.*
+
 Every producer's slices are evaluated at every step: by its collector, or for a pusher by each server. At one eighth of the
 fleet that is 333 producer-steps a second on each server, of about 80 slices each.
 

@@ -1,5 +1,7 @@
 # Reads under a lease, or behind a barrier
 
+*Since this was written, a shard lives on three servers, and the others have [mirrors](mirrors.md) of it, under the same leases.*
+
 ## The problem
 
 An acknowledged sample must be in every later answer, whichever server gives it. Each server answers from its own copy

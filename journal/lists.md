@@ -1,5 +1,7 @@
 # Grafana's lists of values
 
+*Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
+
 ## The problem
 
 A variable's "All", and any multiple choice, arrives as `l=~"(v1|v2|...)"`. Taken literally, every change of the list is a new

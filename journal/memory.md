@@ -33,3 +33,5 @@ pressure. Unmapping them would lower the figure without freeing anything, and ex
 
 **Next.** Keep raw samples and windows for each shard on two servers of three, with summaries sent to the third. That is the same
 work as spreading shards over more servers, which is not built yet.
+
+*It has been since: see [mirrors.md](mirrors.md).*

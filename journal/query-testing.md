@@ -1,5 +1,7 @@
 # How we know that a summary answer is right
 
+*Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
+
 A summary answer passes through a planner, hand-written kernels, retraction of late samples, backfill and a
 memo of finished JSON. Any of them can give a plausible wrong number, and a cluster is too slow a place to look
 for one. So `internal/query/querytest` runs real shards, TSDBs, plans and the query engine in one process on a

@@ -1,5 +1,7 @@
 # A simulation of the core, and what it found
 
+*Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
+
 Tests on real processes meet a rare interleaving once, and cannot repeat it. `tools/sim` runs the collector's sequencer and
 spool, the shards, the lease rule and the query engine in one goroutine, and a seed decides everything else.
 

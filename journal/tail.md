@@ -1,5 +1,7 @@
 # The slowest dashboards
 
+*Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md); a shard lives on three servers, and the others have [mirrors](mirrors.md) of it.*
+
 **Problem.** With three servers on one machine, a dashboard's p99 was 12 to 17 ms, and with one server 7 to 8, at the same median of 2.2 ms.
 Three servers each answer a third of the queries, so it was not the work.
 

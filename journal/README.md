@@ -1,0 +1,71 @@
+# Journal
+
+One entry for each decision: the problem, what was tried, what was measured, and why we chose as we did. Entries are history, and one that has been
+overtaken points to what replaced it. [docs/architecture.md](../docs/architecture.md) says how things are now.
+
+## The idea
+
+- [completeness](completeness.md): up to when an answer is complete, when some producer is always late
+- [derived-summaries](derived-summaries.md): why summaries are never saved, and are made again from raw samples
+- [leases](leases.md): how an acknowledged sample gets into every later answer, on any server
+- [mirrors](mirrors.md): shards on three servers, and answers from any
+
+## Getting samples in
+
+- [batch-format](batch-format.md): what a producer sends, with its labels only once
+- [collector-streams](collector-streams.md): seals, epochs and the spool
+- [gateway](gateway.md): taking pushes while keeping nothing
+- [evaluating](evaluating.md): computing a producer's partials: kernels, or Prometheus's engine
+- [replicas](replicas.md): counting a pair of Prometheus servers once
+- [stampedes](stampedes.md): keeping 40,000 collectors out of step
+- [fairness](fairness.md): making a write storm cost only those who make it
+- [bad-input](bad-input.md): the worst input that fits each limit
+
+## Keeping them
+
+- [log](log.md): JetStream, and the guard that makes it safe
+- [membership](membership.md): three copies on any number of servers, and moving them
+- [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
+- [checkpoints](checkpoints.md): trimming the log, and how checkpoints were made with the TSDB
+- [backup](backup.md): backup and restore
+
+## Arithmetic
+
+- [exact-sums](exact-sums.md): sums that do not depend on order
+- [engine](engine.md): getting those from Prometheus's engine without a fork
+- [sketches](sketches.md): quantiles with a bound on the value
+- [rank-sketch](rank-sketch.md): quantiles with a bound on the rank, on which replicas agree
+- [distinct-counts](distinct-counts.md): counting label values, exactly or by sketch
+
+## Answering
+
+- [control-stream](control-stream.md): plan sets and learning over one stream
+- [learning](learning.md): whether learning works on what clients really send
+- [variants](variants.md): one query, split in several ways
+- [lists](lists.md): Grafana's lists of values
+- [exact-budget](exact-budget.md): who gets the exact path
+- [exact-path](exact-path.md): reading raw samples on other servers, and faster
+- [replies](replies.md): writing JSON fast, and byte for byte
+- [forwarding](forwarding.md): what a server does until it is ready
+- [alerts](alerts.md): alerts as decisions in a log
+- [recording-rules](recording-rules.md): recording rules as views
+- [access](access.md): one authority, signed tokens, and certificates for members
+- [web](web.md): the web page
+
+## Speed and cost
+
+- [baseline](baseline.md): the first version that ran end to end
+- [memory](memory.md): where it went, with the TSDB
+- [tail](tail.md): the slowest dashboards
+- [scale](scale.md): showing the fleet on real machines
+
+## How we know
+
+- [query-testing](query-testing.md): summary answers against raw samples, from a seed
+- [simulation](simulation.md): the core in one goroutine, and what that found
+- [canary](canary.md): checking what a running server really sent
+- [fault-suite](fault-suite.md): real processes under load, judged from outside
+- [faults-at-scale](faults-at-scale.md): the same on more than three servers, and under overload
+- [real-machines](real-machines.md): power loss and partitions on separate machines
+- [final-check](final-check.md): the checks repeated after the last fixes
+- [bugs](bugs.md): each bug that mattered, how it was found, and its fix
