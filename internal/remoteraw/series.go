@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/batch"
+	"vouch/internal/codec"
 )
 
 // chunkHeader is the count of samples that an XOR chunk starts with.
@@ -61,14 +62,6 @@ func appendField(dst []byte, fill func([]byte) []byte) []byte {
 	return slices.Insert(dst, start, binary.AppendUvarint(length[:0], uint64(len(dst)-start))...)
 }
 
-func cutField(data []byte) (field, rest []byte, err error) {
-	size, n := binary.Uvarint(data)
-	if n <= 0 || size > uint64(len(data)-n) {
-		return nil, nil, errDamaged
-	}
-	return data[n:][:size], data[n:][size:], nil
-}
-
 // A packedSeries is a storage.Series whose samples are decoded each time they are read.
 type packedSeries struct {
 	labels  labels.Labels
@@ -76,35 +69,35 @@ type packedSeries struct {
 }
 
 func decodeSeries(data []byte, builder *labels.ScratchBuilder) (*packedSeries, error) {
-	pairs, samples, err := cutField(data)
-	for builder.Reset(); err == nil && len(pairs) > 0; {
-		var name, value []byte
-		if name, pairs, err = cutField(pairs); err == nil {
-			value, pairs, err = cutField(pairs)
-			builder.Add(string(name), string(value))
-		}
+	d := codec.NewDecoder(data)
+	pairs := codec.NewDecoder(d.Bytes())
+	for builder.Reset(); pairs.Len() > 0 && pairs.Err() == nil; {
+		builder.Add(pairs.Text(), pairs.Text())
 	}
-	if err != nil || len(data)-len(samples) >= maxLabels {
+	if !d.Require(pairs.Err() == nil && len(data)-d.Len() < maxLabels) {
 		return nil, errDamaged
 	}
-	return &packedSeries{builder.Labels(), samples}, nil
+	return &packedSeries{builder.Labels(), d.Get()}, nil
 }
 
 // maxLabels is the length of a label at which Prometheus's builder panics.
 const maxLabels = 1 << 24
 
 // unpack decodes the samples. It appends the floats to buffer.
-func (s *packedSeries) unpack(buffer []promql.FPoint) (promql.Series, error) {
-	series := promql.Series{Metric: s.labels, Floats: buffer}
-	chunks, histograms, err := cutField(s.samples)
-	for err == nil && len(chunks) > 0 {
-		var chunk []byte
-		if chunk, chunks, err = cutField(chunks); err == nil {
-			series.Floats, err = appendChunk(series.Floats, chunk)
+func (s *packedSeries) unpack(buffer []promql.FPoint) (series promql.Series, err error) {
+	series = promql.Series{Metric: s.labels, Floats: buffer}
+	d := codec.NewDecoder(s.samples)
+	for chunks := codec.NewDecoder(d.Bytes()); chunks.Len() > 0; {
+		// A length that is damaged gives no bytes, which are no chunk.
+		if series.Floats, err = appendChunk(series.Floats, chunks.Bytes()); err != nil {
+			return series, err
 		}
 	}
-	if err == nil && len(histograms) > 0 {
-		series.Histograms, err = decodeHistograms(histograms)
+	if d.Err() != nil {
+		return series, errDamaged
+	}
+	if d.Len() > 0 {
+		series.Histograms, err = decodeHistograms(d.Get())
 	}
 	return series, err
 }
@@ -125,19 +118,16 @@ func appendChunk(points []promql.FPoint, data []byte) ([]promql.FPoint, error) {
 }
 
 func decodeHistograms(data []byte) (points []promql.HPoint, err error) {
-	times, data, err := cutField(data)
-	if err != nil {
-		return nil, err
-	}
-	for t := int64(0); len(times) > 0; {
-		step, n := binary.Varint(times)
-		if n <= 0 {
-			return nil, errDamaged
-		}
-		t, times = t+step, times[n:]
+	d := codec.NewDecoder(data)
+	times := codec.NewDecoder(d.Bytes())
+	for t := int64(0); times.Len() > 0 && times.Err() == nil; {
+		t += times.Varint64()
 		points = append(points, promql.HPoint{T: t})
 	}
-	column, err := batch.DecodeHistograms(data, len(points))
+	if !d.Require(times.Err() == nil) {
+		return nil, errDamaged
+	}
+	column, err := batch.DecodeHistograms(d.Get(), len(points))
 	if err != nil {
 		return nil, errDamaged
 	}
