@@ -5,9 +5,14 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/batch"
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
 	"vouch/internal/plan"
@@ -132,4 +137,32 @@ func TestARefreshSeesARevisionOfSeriesThatAreForgottenSince(t *testing.T) {
 	if got, want := ask(certificate.Summary), ask(certificate.Exact); got != want || got == before {
 		t.Errorf("the answer went from %s to %s, and not to %s", before, got, want)
 	}
+}
+
+// A producer that is back has its seal behind steps that were answered without it, and what it sends
+// above its seal is no revision.
+func TestARefreshSeesWhatAProducerSendsAfterItsReturn(t *testing.T) {
+	t.Parallel()
+	r, g := querytest.New(t, 1, epoch-minute), engine.Grid{Start: epoch - step, End: epoch, Step: step}
+	r.Declare(plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Hour})
+	b := batch.Batch{Producer: "a", Kind: batch.Sequenced, Epoch: r.Send(&batch.Batch{Producer: "a", Kind: batch.Open}).Epoch}
+	send := func(seal int64, values ...promql.FPoint) {
+		if b.Seq, b.Seal, b.Samples = b.Seq+1, seal, (batch.Samples{}); len(values) > 0 {
+			b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), values, nil)
+		}
+		r.Send(&b)
+	}
+	want := func(point string) {
+		t.Helper()
+		a, err := r.Ask(`sum(x)`, g, querytest.MinCoverage(0), querytest.From(certificate.Summary), func(r *query.Request) { r.Encode = []byte{} })
+		if err != nil || !strings.Contains(string(a.Data), fmt.Sprintf(`[%d,"%s"]`, epoch/second, point)) {
+			t.Errorf("got %s, %v; want %s at the end", a.Data, err, point)
+		}
+	}
+	send(r.Now(), promql.FPoint{T: r.Now(), F: 1})
+	r.Advance(time.Minute)
+	want("1")
+	send(epoch - 2*second)
+	send(epoch, promql.FPoint{T: epoch - second, F: 2})
+	want("2")
 }
