@@ -37,7 +37,6 @@ them all, and up on the same DIR resumes with its data.`,
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for the cluster's data and logs (required)")
 	f.IntVar(&cfg.Nodes, "nodes", 3, "servers; an existing DIR keeps its number")
 	f.IntVar(&cfg.Gateways, "gateways", 1, "collectors that take remote write and OTLP")
-	f.BoolVar(&cfg.Summarize, "summarize", false, "have the gateways summarize pushes")
 	f.IntVar(&cfg.Hosts, "hosts", 0, "simulated hosts of Tallowmere Logistics")
 	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 and 250 above")
 	f.BoolVar(&cfg.Secure, "secure", false, "use TLS and tokens everywhere, made under DIR/credentials; an existing DIR stays secure")

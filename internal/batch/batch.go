@@ -49,8 +49,7 @@ type Batch struct {
 	Samples  Samples
 	Metadata []Metadata
 
-	// The rest belongs to Sequenced batches. A gateway that summarizes also numbers its pushes by Epoch
-	// and Seq, and gives them Since, Partials and, as Seal, the newest sample that it has seen.
+	// The rest belongs to Sequenced batches.
 	Seal     int64     // this epoch will send no further sample at or before this time
 	Lost     []Span    // times whose samples the collector dropped unsent
 	Plan     uint64    // the plan version that the collector runs

@@ -45,7 +45,6 @@ type Config struct {
 	Hosts      int
 	Port       int      // the first server's; all others are counted up from it
 	Secure     bool     // TLS and credentials on every port
-	Summarize  bool     // in the gateways
 	ServerArgs []string // further flags for every server
 }
 
@@ -139,11 +138,7 @@ func (c Config) layout() Manifest {
 	for i := range c.Gateways {
 		listen := loopback(c.Port + pushPorts + i)
 		m.Push = append(m.Push, scheme+listen)
-		argv := []string{c.Binary, "collector", "--listen", listen, "--servers", servers}
-		if c.Summarize {
-			argv = append(argv, "--summarize")
-		}
-		add(Gateway, i, argv...)
+		add(Gateway, i, c.Binary, "collector", "--listen", listen, "--servers", servers)
 	}
 	if c.Hosts > 0 {
 		m.Demo = scheme + loopback(c.Port+demoPort)

@@ -21,7 +21,6 @@ import (
 
 	"vouch/internal/access"
 	"vouch/internal/collector/receive"
-	"vouch/internal/collector/summarize"
 	"vouch/internal/collector/uplink"
 )
 
@@ -37,7 +36,6 @@ type Config struct {
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
 	Logger     *slog.Logger
 
-	Summarize    bool   // evaluate the plan over pushes here, and spare the servers
 	ReplicaLabel string // of pushed series; "" means receive.DefaultReplicaLabel
 }
 
@@ -72,13 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	status := newStatus(link)
 	if cfg.Listen != "" {
-		var cluster receive.Cluster = link
-		if cfg.Summarize {
-			summarizer := summarize.New(link)
-			wg.Go(func() { summarizer.Run(linkCtx) })
-			cluster = summarizer
-		}
-		pushes := receive.Handler(cluster, cmp.Or(cfg.ReplicaLabel, receive.DefaultReplicaLabel))
+		pushes := receive.Handler(link, cmp.Or(cfg.ReplicaLabel, receive.DefaultReplicaLabel))
 		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, status.routes(pushes)) })
 	}
 	if cfg.Status != "" {

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/batch"
-	"vouch/internal/engine"
 	"vouch/internal/plan"
 )
 
@@ -47,24 +46,19 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 	for i := range e.tasks {
 		t := &e.tasks[i]
 		def := t.Slice.Def
-		partials = e.frame.AppendPartials(partials, t, Steps(max(after, since+def.Reach-1, through-maxCatchUp), through, def.Step))
-	}
-	return partials
-}
-
-// AppendPartials evaluates a task for a batch.
-func (f *Frame) AppendPartials(partials []batch.Partial, t *Task, g engine.Grid) []batch.Partial {
-	if g.End < g.Start {
-		return partials
-	}
-	t.Rename()
-	r := f.Evaluate(t, g)
-	if r.Err != nil || len(r.rows) > maxRowBytes || slices.Contains(r.Notes, Unusual) {
-		return partials // The shard meets the same trouble when it repairs, and can record it.
-	}
-	groups := slices.Clone(r.Groups)
-	for step := range g.Len() {
-		partials = append(partials, batch.Partial{Slice: t.Slice.ID, Step: g.At(step), Groups: groups, Rows: slices.Clone(r.Rows(step))})
+		g := Steps(max(after, since+def.Reach-1, through-maxCatchUp), through, def.Step)
+		if g.End < g.Start {
+			continue
+		}
+		t.Rename()
+		r := e.frame.Evaluate(t, g)
+		if r.Err != nil || len(r.rows) > maxRowBytes || slices.Contains(r.Notes, Unusual) {
+			continue // The shard meets the same trouble when it repairs, and can record it.
+		}
+		groups := slices.Clone(r.Groups)
+		for step := range g.Len() {
+			partials = append(partials, batch.Partial{Slice: t.Slice.ID, Step: g.At(step), Groups: groups, Rows: slices.Clone(r.Rows(step))})
+		}
 	}
 	return partials
 }

@@ -43,7 +43,7 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 			part := sent[sentKey{t.Slice.ID, at}]
 			if part == nil {
 				break
-			} else if !s.accept(w, t, part, b) {
+			} else if !s.accept(w, t, part, b.Since) {
 				s.work.rejected.Add(1)
 				break
 			}
@@ -70,11 +70,9 @@ type sentKey struct {
 }
 
 // accept merges a collector's partial if it was computed from exactly the saved samples.
-func (s *Shard) accept(w *worker, t *task, part *batch.Partial, b *batch.Batch) bool {
+func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) bool {
 	def := t.Slice.Def
-	from := part.Step - def.Reach
-	vouched := b.Kind == batch.Sequenced && w.Vouches(from) || b.Kind == batch.Push && from >= w.gateway.foreign
-	if from < b.Since || !vouched || part.Step < s.since(t.table, w) {
+	if from := part.Step - def.Reach; from < since || !w.Vouches(from) || part.Step < s.since(t.table, w) {
 		return false
 	}
 	s.merger.Reset(def.Merge.Kind)

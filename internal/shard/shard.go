@@ -145,7 +145,6 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	if err := s.settleDoubts(in); err != nil {
 		return v, 0, err
 	}
-	before := p.Saved().To
 	save := func() { s.roster.Save(in, s.raw.put) }
 	if span := in.Span(func(*roster.Sample) bool { return true }); span.From >= w.summarized {
 		save()
@@ -155,9 +154,7 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	if v, after = s.roster.Finish(in); after == s.roster.Position() {
 		w.exposed = s.roster.Clock()
 	}
-	if w.gateway.follow(b, in.Samples, v.Refused > 0, before, p.Saved().To) && len(b.Partials) > 0 {
-		err = s.advance(p, b)
-	} else if b.Kind == batch.Sequenced {
+	if b.Kind == batch.Sequenced {
 		w.collectorPlan, w.hasCollector = b.Plan, true
 		err = s.advance(p, b)
 	}

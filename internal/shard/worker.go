@@ -24,7 +24,6 @@ type worker struct {
 	exposed    int64 // answers may have covered it up to here, from before they could match it
 	trusted    int64 // the last step at which its collector's partial was used
 
-	gateway       session
 	hasCollector  bool
 	collectorPlan uint64
 
@@ -44,7 +43,7 @@ func (s *Shard) worker(p *roster.Producer) *worker {
 	for len(s.workers) <= p.Index {
 		// No table holds anything of a producer that has no samples yet, or that no job has reached.
 		p := s.roster.Producers()[len(s.workers)]
-		s.workers = append(s.workers, &worker{Producer: p, summarized: max(s.roster.Clock(), p.Settled(0)), exposed: batch.Never, trusted: batch.Never, gateway: session{foreign: batch.Never}})
+		s.workers = append(s.workers, &worker{Producer: p, summarized: max(s.roster.Clock(), p.Settled(0)), exposed: batch.Never, trusted: batch.Never})
 	}
 	return s.workers[p.Index]
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"vouch/internal/batch"
 	"vouch/internal/lease"
-	"vouch/internal/shard"
 )
 
 // State says what a node's copy of a shard is doing.
@@ -39,8 +38,6 @@ type ShardStatus struct {
 	Horizon     int64  `json:"horizon"`    // of retention, in Unix ms; zero if nothing has been dropped
 	QueuedBytes int    `json:"queued_bytes"`
 	Error       string `json:"error,omitempty"` // why it is not serving, if something went wrong
-
-	Work shard.Work `json:"work"`
 }
 
 // Ready reports whether every shard has caught up with its log within the last lease term.
@@ -90,7 +87,6 @@ func (r *replica) status() ShardStatus {
 	status := ShardStatus{Shard: r.seat.index, Copy: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
 		Samples: r.samples.Load(), Refused: r.refused.Load()}
 	if core := r.core.Load(); core != nil {
-		status.Work = core.Work()
 		status.Position = core.Position()
 	}
 	if db := r.db.Load(); db != nil {
