@@ -31,7 +31,7 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges)
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{
@@ -111,8 +111,8 @@ func (s *stage) trim() {
 func (s *stage) trimmed(server *rig.Process) bool {
 	status := s.status(server)
 	held := status.Placement.streamsOf(server.Name)
-	return len(held) > 0 && len(status.Log.Streams) > 0 && !slices.ContainsFunc(status.Log.Streams, func(s stream) bool {
-		return strings.HasPrefix(s.Name, "shard-") && slices.Contains(held, s.Name) && s.First <= 1
+	return len(held) > 0 && !slices.ContainsFunc(held, func(name string) bool {
+		return strings.HasPrefix(name, "shard-") && !slices.ContainsFunc(status.Log.Streams, func(s stream) bool { return s.Name == name && s.First > 1 })
 	})
 }
 

@@ -70,6 +70,7 @@ func drive(ctx context.Context, args []string) error {
 	oneLost := flags.Bool("one-lost", false, "demand the progress that is promised with one server of three lost")
 	hosts := flags.Int("hosts", 9, "collectors to run on this machine")
 	pushers := flags.Int("pushers", 6, "producers that push")
+	steady := flags.Int("steady", 0, "more producers, which push 5,000 samples a second each, and are audited by count and sum")
 	flags.StringVar(&s.vouch, "vouch", "bin/vouch", "the `binary` for those collectors")
 	flags.StringVar(&s.dir, "dir", "faults", "new `folder` for the record and the collectors")
 	_ = flags.Parse(args) // It exits on an error.
@@ -79,7 +80,11 @@ func drive(ctx context.Context, args []string) error {
 	s.servers, s.gateways, s.fleet = strings.Split(*servers, ","), strings.Split(*gateways, ","), newFleet(*hosts, *pushers)
 	outside := scenario{script: func(s *stage) {
 		fmt.Printf("The cluster is warm. The load stays on until %s.\n", time.Now().Add(*lasting).Format(time.TimeOnly))
-		s.wait(lasting.Seconds())
+		if *steady > 0 {
+			s.load.PushSteadily(ctx, *steady, *lasting)
+		} else {
+			s.wait(lasting.Seconds())
+		}
 	}}
 	if *oneLost {
 		outside.demands = oneServerLost

@@ -90,6 +90,7 @@ func Run(r *record.Record) Report {
 	c.pushes()
 	if c.dumps() {
 		c.answers()
+		c.restored()
 	}
 	c.plans()
 	c.probes()

@@ -93,7 +93,9 @@ func (c *checker) dumps() (ok bool) {
 			c.oracle.add(c.late)
 			c.figure("sent: %d scrapes, %d pushes, %d late samples", len(c.Scrapes), len(c.Pushes), len(c.late))
 		}
-		c.compareDump(q, reply.Data.Result)
+		c.compareDump(q, reply.Data.Result, func(w *write) bool {
+			return w.t <= c.end.UnixMilli() && (!w.producer.Pushes || w.ackedBy(q.Sent))
+		})
 	}
 	if !ok {
 		c.broke(Recovers, c.end, "no server gave its raw samples, so no answer could be checked")
@@ -183,8 +185,34 @@ func (c *checker) vouchedFor(s record.Scrape, fenced bool) bool {
 	})
 }
 
-// compareDump requires a server to hold every acknowledged sample, and none that nobody sent.
-func (c *checker) compareDump(q record.Query, dump []record.Series) {
+// restored requires a cluster that began with a backup to hold what was acknowledged before that. Of scrapes,
+// those are the ones up to the watermark of an answer that lacked nobody.
+func (c *checker) restored() {
+	began, _ := c.since(record.BackingUp, "", "", c.end)
+	var complete int64
+	for _, q := range c.Queries {
+		if q.OK() && q.Done.Before(began) && q.Params.Get("query") == workload.ReadBack.Expr {
+			if certificate := q.Reply().Certificate; certificate != nil && certificate.Producers.AbsentCount == 0 {
+				complete = max(complete, record.Millis(certificate.Watermark))
+			}
+		}
+	}
+	for _, q := range c.Queries {
+		if q.Class != record.Restored {
+			continue
+		}
+		reply := q.Reply()
+		if !q.OK() || reply.Data == nil || reply.Certificate == nil {
+			c.broke(Recovers, q.Sent, "%s gives no raw samples: %d %s", q.URL, q.Status, q.Body)
+			continue
+		}
+		c.figure("restored: %s has %d series up to %.0f; the backup began at %d", q.URL, len(reply.Data.Result), reply.Certificate.Watermark, began.Unix())
+		c.compareDump(q, reply.Data.Result, func(w *write) bool { return w.ackedBy(began) || !w.producer.Pushes && w.t <= complete })
+	}
+}
+
+// compareDump requires a server to hold every sample that is due, and none that nobody sent.
+func (c *checker) compareDump(q record.Query, dump []record.Series, due func(*write) bool) {
 	got := map[sample]float64{}
 	for _, s := range dump {
 		name, series := s.Metric["__name__"], labels.FromMap(s.Metric).String()
@@ -202,8 +230,7 @@ func (c *checker) compareDump(q record.Query, dump []record.Series) {
 		for _, s := range stored.samples {
 			v, found := got[sample{series, s.t}]
 			delete(got, sample{series, s.t})
-			due := s.t <= c.end.UnixMilli() && !value.IsStaleNaN(s.v) && (!s.producer.Pushes || s.ackedBy(q.Sent))
-			if found && v != s.v || !found && due {
+			if found && v != s.v || !found && !value.IsStaleNaN(s.v) && due(s.write) {
 				c.broke(Saved, q.Sent, "%s has %v (found: %t) for %s at %d, not %v", q.URL, v, found, series, s.t, s.v)
 			}
 		}

@@ -56,19 +56,51 @@ func (l *Load) settled(ctx context.Context, since time.Time) error {
 
 // audit reads from every server all raw samples, each declared query from both sources, and the plan.
 func (l *Load) audit(ctx context.Context, end time.Time) {
-	whole := time.Duration(end.UnixMilli()-l.pushers[0].Origin)*time.Millisecond + History
-	dump := workload.Query{Expr: fmt.Sprintf(`{job=~"host|push"}[%ds]`, int(whole.Seconds()))}
+	whole := l.whole(end)
 	for server := range l.Servers() {
-		l.askOne(ctx, l.question(record.Dump, dump, end, "min_coverage", "0"), server, patience)
+		l.dump(ctx, record.Dump, server, end)
 		for _, q := range workload.Declared {
 			l.askOne(ctx, l.question(record.Audit, q, end), server, patience)
 			q.Step, q.Range = 5*time.Second, whole
 			l.askOne(ctx, l.question(record.Audit, q, end, "source", "exact"), server, patience)
 		}
-		e := l.Get(ctx, l.set(server, "recurring"))
-		var set struct{ Queries []any }
-		_ = json.Unmarshal([]byte(e.Body), &set) // An unreadable set is an empty one.
-		want := float64(len(workload.Declared))
-		l.record.Add(record.Probe{Exchange: e, Kind: "the declared set", Required: true, Got: float64(len(set.Queries)), Min: want, Max: want})
+		l.auditSet(ctx, server)
 	}
+}
+
+// AuditRestored reads all raw samples and the plan from the servers of a cluster that began with a backup of this one.
+func (l *Load) AuditRestored(ctx context.Context, servers []string) {
+	other := New(servers, nil, l.fleet, l.record)
+	other.questions.Store(-other.questions.Load())
+	now := time.Now()
+	for server := range servers {
+		// Nothing after the watermark is shown, and that stands still until the producers have been declared absent.
+		_ = await(ctx, func() error { // If it never moves, the dump lacks samples.
+			e := other.send(ctx, other.question(record.Other, workload.ReadBack, time.Now(), "min_coverage", "0"), server, queryTimeout)
+			if c := e.Reply().Certificate; c == nil || record.Millis(c.Watermark) < now.UnixMilli() {
+				return failure(e)
+			}
+			return nil
+		})
+		other.dump(ctx, record.Restored, server, now)
+		other.auditSet(ctx, server)
+	}
+}
+
+// whole is a range that reaches from end to before the first sample.
+func (l *Load) whole(end time.Time) time.Duration {
+	return time.Duration(end.UnixMilli()-l.pushers[0].Origin)*time.Millisecond + History
+}
+
+func (l *Load) dump(ctx context.Context, class string, server int, end time.Time) {
+	all := workload.Query{Expr: fmt.Sprintf(`{job=~"host|push"}[%ds]`, int(l.whole(end).Seconds()))}
+	l.askOne(ctx, l.question(class, all, end, "min_coverage", "0"), server, patience)
+}
+
+func (l *Load) auditSet(ctx context.Context, server int) {
+	e := l.Get(ctx, l.set(server, "recurring"))
+	var set struct{ Queries []any }
+	_ = json.Unmarshal([]byte(e.Body), &set) // An unreadable set is an empty one.
+	want := float64(len(workload.Declared))
+	l.record.Add(record.Probe{Exchange: e, Kind: "the declared set", Required: true, Got: float64(len(set.Queries)), Min: want, Max: want})
 }

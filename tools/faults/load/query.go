@@ -122,6 +122,13 @@ func (l *Load) set(server int, name string) string {
 }
 
 func (l *Load) declare(ctx context.Context, server int, name string, queries []workload.Query) record.Exchange {
+	e := l.declareQuietly(ctx, server, name, queries)
+	l.record.Add(record.Plan{Exchange: e})
+	return e
+}
+
+// declareQuietly is for a set that changes beside the recorded ones, whose versions are checked in order.
+func (l *Load) declareQuietly(ctx context.Context, server int, name string, queries []workload.Query) record.Exchange {
 	var list []map[string]string
 	for _, q := range queries {
 		entry := map[string]string{"expr": q.Expr}
@@ -131,7 +138,5 @@ func (l *Load) declare(ctx context.Context, server int, name string, queries []w
 		list = append(list, entry)
 	}
 	body, _ := json.Marshal(map[string]any{"queries": list}) // Strings always encode.
-	e := exchange(ctx, l.client, queryTimeout, http.MethodPut, l.set(server, name), body, "Content-Type", "application/json")
-	l.record.Add(record.Plan{Exchange: e})
-	return e
+	return exchange(ctx, l.client, queryTimeout, http.MethodPut, l.set(server, name), body, "Content-Type", "application/json")
 }

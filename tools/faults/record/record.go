@@ -63,6 +63,7 @@ const (
 	Dismissed = "dismissed" // clients no longer ask the server with this URL
 	Overload  = "overload"  // one begins
 	Relief    = "relief"    // it is over
+	BackingUp = "backup"    // a backup of the cluster begins
 )
 
 // A Scrape is one reply of a target to a collector.
@@ -118,9 +119,10 @@ type Query struct {
 const (
 	Recurring = "recurring"
 	Other     = "other"
-	Burst     = "burst" // must be answered, or refused explicitly
-	Audit     = "audit" // after the run: must be answered
-	Dump      = "dump"  // after the run: every raw sample
+	Burst     = "burst"    // must be answered, or refused explicitly
+	Audit     = "audit"    // after the run: must be answered
+	Dump      = "dump"     // after the run: every raw sample
+	Restored  = "restored" // likewise, of a cluster that began with the backup
 )
 
 // A Plan is one change of a set of queries.

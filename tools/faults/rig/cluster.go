@@ -14,6 +14,7 @@ const Ports = 300
 
 // Where processes listen, counted from the cluster's first port.
 const (
+	restorerPorts = 20
 	bystanderPort = 40
 	gatewayPorts  = 100
 )
@@ -67,6 +68,21 @@ func (r *Rig) addServer(flags ...string) *Process {
 	p.ports[Everything] = append(p.ports[HTTP], p.ports[Log]...)
 	r.Servers = append(r.Servers, p)
 	return p
+}
+
+// AddRestorers adds the founders of a second cluster, which begins with a backup, without starting them.
+func (r *Rig) AddRestorers(backup string, count int) (servers []*Process) {
+	var members []string
+	for i := range count {
+		members = append(members, fmt.Sprintf("restored-%d=%s", i, loopback(r.port+restorerPorts+i)))
+	}
+	for _, member := range members {
+		name, address, _ := strings.Cut(member, "=")
+		p := r.add(name, "server", "--name", name, "--members", strings.Join(members, ","), "--restore", backup)
+		p.URL = "http://" + address
+		servers = append(servers, p)
+	}
+	return servers
 }
 
 // AddBystander adds a server that has nothing to do with the cluster, without starting it.

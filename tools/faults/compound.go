@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"path/filepath"
+	"sync"
+
+	"vouch/tools/faults/load"
+	"vouch/tools/faults/record"
+)
+
+// ofCompounds are the scenarios in which a server fails while something else is going on.
+var ofCompounds = []scenario{
+	{name: "storm-kill", about: "a server is killed in write-storm, and catches up in it", script: stormKill, demands: oneServerLost},
+	{name: "many-storm-kill", about: "likewise, on five", script: stormKill, servers: 5, shards: 10, demands: oneOfManyLost},
+	{name: "backup", about: "a server of four is killed during a backup, which five empty ones then restore", script: backUp, servers: 4, demands: oneOfManyLost},
+	{name: "pair", about: "a pair of Prometheus servers fails over as a server is killed, and back as one is frozen", script: pair, servers: 4, demands: oneOfManyLost},
+}
+
+func stormKill(s *stage) {
+	defer s.startFlood("storm")()
+	s.wait(4)
+	s.Kill(s.Servers[1])
+	s.wait(11)
+	s.revive(1)
+}
+
+// backUp leaves the old cluster running, so that its record is checked as usual.
+func backUp(s *stage) {
+	folder := filepath.Join(s.dir, "backup")
+	s.wait(20)
+	s.record.Note(record.BackingUp, "", "")
+	var backing sync.WaitGroup
+	var made bool
+	backing.Go(func() { made = s.Operate(s.ctx, s.Servers[0], "backup", folder) })
+	s.await("the backup has begun", func() bool {
+		pieces, _ := filepath.Glob(filepath.Join(folder, "*")) // The pattern is sound.
+		return len(pieces) > 0
+	})
+	s.Kill(s.Servers[0])
+	backing.Wait()
+	s.wait(13)
+	s.revive(0)
+	if !made {
+		s.err = errors.Join(s.err, errors.New("the backup failed"))
+		return
+	}
+	restored := s.AddRestorers(folder, 5)
+	s.Start(restored...)
+	s.wait(0.3)
+	s.Kill(restored[0])
+	s.Start(restored...)
+	var urls []string
+	for _, server := range restored {
+		urls = append(urls, server.URL)
+	}
+	s.await("the restored cluster is settled", func() bool { return s.Operate(s.ctx, restored[0], "status", "--wait", "30s") })
+	s.load.AuditRestored(s.ctx, urls)
+}
+
+func pair(s *stage) {
+	s.load.WithPair(s.ctx, func(p *load.Pair) {
+		p.Held[0].Store(true)
+		s.lean(0)
+		s.wait(12)
+		p.Held[0].Store(false)
+		s.wait(25)
+		p.Dead[1].Store(true)
+		s.wait(4)
+		s.Pause(s.Servers[2])
+		s.wait(15)
+		s.Resume(s.Servers[2])
+		s.wait(10)
+	})
+}
