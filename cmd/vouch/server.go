@@ -115,7 +115,6 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.SortFlags = false
 	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
-	f.StringVar(&t.PlaceBy, "place-by", "", "a `label`, such as depot, whose producers share a shard; fixed once there is data")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever")
 	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one copy of all raw samples, in equal parts for the shards; 0 for no limit")
 

@@ -13,7 +13,6 @@ import (
 type Settings struct {
 	ProducerLabel string `json:"producer_label"`
 	Shards        int    `json:"shards"`
-	PlaceBy       string `json:"place_by,omitempty"`
 }
 
 // Format covers all that servers exchange, or keep in their folders, without a version of its own: the

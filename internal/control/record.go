@@ -10,13 +10,11 @@ import (
 )
 
 // A record is an entry of the control stream, as zstd-compressed JSON. It has at most one of Edit,
-// Learn, Part and Claims. With none, it is a barrier, which only lets log time pass.
+// Learn and Part. With none, it is a barrier, which only lets log time pass.
 type record struct {
 	Edit  *edit  `json:",omitempty"`
 	Learn *learn `json:",omitempty"`
 	Part  *part  `json:",omitempty"`
-	// Claims proposes a shard for each of some producers. The first claim for a producer stands for ever.
-	Claims map[string]int `json:",omitempty"`
 }
 
 // An edit puts or deletes a set.

@@ -29,7 +29,6 @@ type state struct {
 	Sets    map[string]set
 	Deleted uint64 // the position of the last delete, which counts as a write to every set not in Sets
 	Learned map[keyID]learned
-	Places  map[string]int // each producer's shard, if producers are placed by a label
 
 	// The plan's content is the keys of holders. The values count the sets and keys that want each.
 	holders      map[plan.Query]int
@@ -48,7 +47,7 @@ type learned struct {
 }
 
 func newState() *state {
-	return &state{Sets: map[string]set{}, Learned: map[keyID]learned{}, Places: map[string]int{}, holders: map[plan.Query]int{}}
+	return &state{Sets: map[string]set{}, Learned: map[keyID]learned{}, holders: map[plan.Query]int{}}
 }
 
 // restore rebuilds a state from its encoding.
@@ -73,7 +72,7 @@ func restore(snapshot []byte) (*state, error) {
 func (s *state) clone() *state {
 	return &state{
 		Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version,
-		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned), Places: maps.Clone(s.Places),
+		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned),
 	}
 }
 
@@ -86,8 +85,6 @@ func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
 		edited = s.edit(r.Edit)
 	case r.Learn != nil:
 		s.learn(r.Learn)
-	default:
-		s.claim(r.Claims)
 	}
 	s.sweep()
 

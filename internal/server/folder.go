@@ -79,9 +79,6 @@ func agree(ours, theirs api.Settings, whose string) error {
 	if ours == theirs {
 		return nil
 	}
-	if ours.PlaceBy != theirs.PlaceBy {
-		return fmt.Errorf("%s places producers by another label, which cannot change; start this server with --place-by=%s", whose, theirs.PlaceBy)
-	}
 	return fmt.Errorf("%s has %d shards by the label %q, and this server was given %d by %q; they cannot change, so start it with --shards %[2]d --producer-label %[3]s",
 		whose, theirs.Shards, theirs.ProducerLabel, ours.Shards, ours.ProducerLabel)
 }

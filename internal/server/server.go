@@ -162,7 +162,6 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	b.Store.PlaceBy(cfg.PlaceBy, b.Control)
 	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,

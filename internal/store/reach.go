@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"vouch/internal/batch"
 	"vouch/internal/certificate"
 	"vouch/internal/mirror"
 	"vouch/internal/plan"
@@ -41,11 +42,7 @@ func (s *Store) ReadDistant(ctx context.Context, places []shard.Place, asks []sh
 
 // Slices returns, encoded, what a producer's collector should evaluate.
 func (s *Store) Slices(ctx context.Context, producer string) ([]byte, error) {
-	index, placed := s.shardOf(producer)
-	if !placed {
-		return nil, certificate.Refuse(certificate.Unavailable, "this server does not know the shard of %q yet; retry shortly", producer)
-	}
-	t := s.seats[index]
+	t := s.seats[batch.ShardOf(producer, len(s.seats))]
 	if core := t.local(); core != nil && t.replica.serving() {
 		return plan.Encode(core.Slices(producer)), nil
 	}

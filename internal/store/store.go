@@ -77,9 +77,6 @@ func Streams(shards int) []string {
 
 // A Store is this node's copy or mirror of every shard. It is an http.Handler for the paths under PathPrefix.
 type Store struct {
-	placeBy string
-	places  Places
-
 	cfg   Config
 	seats []*seat
 	mux   *http.ServeMux

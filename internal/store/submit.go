@@ -34,9 +34,6 @@ func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Ve
 
 // submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
 func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bool) ([]batch.Verdict, error) {
-	if s.place(ctx, encodedBatches) != nil {
-		return nil, ErrOverloaded
-	}
 	var (
 		r       = relay{s, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
 		tickets = make([]ticket, len(encodedBatches))
@@ -51,7 +48,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 			r.verdicts[i] = invalid(err)
 			continue
 		}
-		index, _ := s.shardOf(producer)
+		index := batch.ShardOf(producer, len(s.seats))
 		r.shards[i], r.verdicts[i].Outcome = index, batch.Unknown
 		if _, mirrored := readers[index].(*watcher); mirrored || !s.seats[index].kept.Load() {
 			distant = append(distant, i)
