@@ -59,6 +59,7 @@ type Tuning struct {
 	Exact          exact.Config
 	PlanBudget     shard.Budget
 	BarrierReads   bool
+	HomeQueries    bool
 	Alerting       ruler.Settings
 }
 
