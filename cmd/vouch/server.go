@@ -131,7 +131,6 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.Float64Var(&t.Defaults.MinCoverage, "min-coverage", t.Defaults.MinCoverage, "a query's min_coverage, unless it gives one")
 	durationVar(f, &t.QueryTimeout, "query-timeout", "the longest that a query may take")
 	f.BoolVar(&t.BarrierReads, "barrier-reads", false, "confirm each query through the log, in place of holding a lease")
-	f.BoolVar(&t.HomeQueries, "home-queries", false, "pass each query to one server, chosen by its expression, so that only that one keeps its points")
 
 	alertingFlags(f, &t.Alerting)
 

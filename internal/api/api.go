@@ -54,8 +54,6 @@ type Config struct {
 	Registry *prometheus.Registry
 	Port     access.Port
 	Flags    []string // the tuning that servers take over when they join
-	// Home, if not nil, names the peer that answers an expression, unless that is this server.
-	Home func(expr string) (Peer, bool)
 }
 
 // An API is an http.Handler.

@@ -45,16 +45,6 @@ func (a *API) forward(ctx context.Context, c *call) bool {
 	return len(peers) > 0 && a.forwardTo(ctx, c, peers[0], false)
 }
 
-// sendHome has an expression answered where its points are kept. Any server can answer it, so
-// nothing is lost if its home fails, or if two servers disagree on where that is.
-func (a *API) sendHome(ctx context.Context, c *call, expr string) bool {
-	if a.Home == nil || c.r.Header.Get(forwardedHeader) != "" {
-		return false
-	}
-	home, elsewhere := a.Home(expr)
-	return elsewhere && a.forwardTo(ctx, c, home, false)
-}
-
 // forwardOldCut looks for a peer that keeps a cut from before this server joined or restarted.
 func (a *API) forwardOldCut(ctx context.Context, c *call) bool {
 	return slices.ContainsFunc(a.peersFor(c), func(peer Peer) bool { return a.forwardTo(ctx, c, peer, true) })
@@ -83,10 +73,7 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) 
 	}
 	defer resp.Body.Close()
 	// The reply is read whole first, so that a peer that dies midway leaves the call to us.
-	buf := replies.Get().(*[]byte)
-	defer replies.Put(buf)
-	*buf = slices.Grow((*buf)[:0], int(min(resp.ContentLength, maxPooled))+bytes.MinRead)
-	body := bytes.NewBuffer(*buf)
+	body := bytes.NewBuffer(make([]byte, 0, min(resp.ContentLength, maxPooled)+bytes.MinRead))
 	if _, err := io.Copy(body, resp.Body); err != nil {
 		return false
 	}

@@ -29,9 +29,6 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		if early && (req.Cut == "" && a.forward(ctx, c) || req.Cut != "" && a.forwardOldCut(ctx, c)) {
 			return
 		}
-		if !early && req.Cut == "" && a.sendHome(ctx, c, req.Expr) {
-			return
-		}
 
 		buf := replies.Get().(*[]byte)
 		defer replies.Put(buf)

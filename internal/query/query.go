@@ -38,10 +38,8 @@ type Config struct {
 	Saw func(key string, q plan.Query)
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
-	// Foreign, if not nil, reports whether another server usually answers an expression.
-	Foreign func(expr string) bool
-	Budget  *exact.Budget
-	Logger  *slog.Logger
+	Budget   *exact.Budget
+	Logger   *slog.Logger
 	// Now is time.Now, unless time is simulated.
 	Now func() time.Time
 }

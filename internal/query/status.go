@@ -60,10 +60,3 @@ func (e *Engine) Rollout(ctx context.Context) (Rollout, error) {
 	}
 	return r, err
 }
-
-// KeptBytes is the memory of prepared queries and their points, as of the last sweep.
-func (e *Engine) KeptBytes() int64 {
-	e.cache.mu.RLock()
-	defer e.cache.mu.RUnlock()
-	return e.cache.bytes
-}

@@ -60,7 +60,7 @@ func (e *Engine) warm(ctx context.Context, queries []plan.Query) {
 		})
 	}
 	for _, q := range queries {
-		if ctx.Err() == nil && (e.cfg.Foreign == nil || !e.cfg.Foreign(q.Expr)) {
+		if ctx.Err() == nil {
 			work <- q
 		}
 	}

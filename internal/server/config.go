@@ -59,7 +59,6 @@ type Tuning struct {
 	Exact          exact.Config
 	PlanBudget     shard.Budget
 	BarrierReads   bool
-	HomeQueries    bool
 	Alerting       ruler.Settings
 }
 

@@ -116,7 +116,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	port := &http.Server{
-		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Home: s.home}),
+		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags}),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
@@ -166,11 +166,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Engine = query.New(query.Config{
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
-		Budget: exact.NewBudget(cfg.Exact), Logger: s.log, Foreign: s.foreign,
+		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
 	})
-	s.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "vouch_kept_bytes", Help: "Memory of prepared queries and their kept points.",
-	}, func() float64 { return float64(b.Engine.KeptBytes()) }))
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters,
