@@ -60,3 +60,46 @@ The same person read two changes to the checker. These verdicts come from readin
 
 **A second reading of `9a75ce7`** (twins). A fenced twin's scrape is not acknowledged, so no promise covers it for as long as its collector may hold it, which is
 the 5 s between batches and not the 4 s that the check allowed. The new check also forbids an answer to lack scrapes of both twins, which the old one let pass. Accepted.
+
+## The check of the second round
+
+By someone who had written none of the system, nor of the suite until then. The promises were listed again from the design, the interface, the requirements
+and `docs/`. [guarantees.md](../docs/guarantees.md) gained the backup, the pair and a fault in an overload, four things that are not promised, and more that nothing checks.
+
+### `write-storm`'s `speed`: the test was wrong
+
+In the record that failed ([faults-at-scale.md](faults-at-scale.md), 9), one of the client's two timers did not fire for a whole second, while the other fired 28 times.
+A machine that stalls would stop both. So the storm was run **with no Vouch at all**: a sink for a gateway, and an idle HTTP server to time, on four cores.
+
+| the storm's senders are | the slowest of 113 requests to the idle server, three runs |
+| --- | --- |
+| in the process that times | 879, 1,044, 290 ms |
+| in a child | 5, 7, 4 ms |
+
+Floods now come from a child, with the same functions, arguments and limits (`f0447c8`). That is stricter, since the bystander's p99 is added to the limit:
+in `dashboards` it fell from 262 ms to 2, and the summaries' from 210 to 39. The old record cannot say how quick the servers were in those three seconds.
+
+### New scenarios
+
+| scenario | on `f0447c8` | a seeded bug |
+| --- | --- | --- |
+| `storm-kill`, `many-storm-kill` | passed: acks within 6.4 and 6.2 s, all recurring questions from summaries, nobody absent | none |
+| `pair` | passed: 455 answers, all within one sample | the gateway forgets the replica: caught, 420 sightings |
+| `backup` | **its first draft failed `saved`**, and then passed twice | the backup takes an old checkpoint: **not caught at first**, then 2,190 sightings |
+
+- The draft was wrong. It read the restored cluster at once, when the watermark stood half a second short of the last samples, which were rightly not shown.
+  It now waits until the watermark has passed, and demands the same samples.
+- The seeded bug had no old checkpoint to take, so early in a run. An earlier backup now leaves some.
+
+### Changed tests, read a second time
+
+| change | as strict? |
+| --- | --- |
+| `70e1873`: `trim()` asks each server about the logs that it holds | Stricter on three servers, where it asked only one. But a held shard that the status left out passed. **Now** it must be listed. |
+| `74543df`: the end-to-end rolling restart has four servers, not six | **No.** Each now lacks one shard of four, not half of them, and there are four restarts. It was cut for time and not for a failure. Only `rolling`, outside CI, still has six. Asking four ports in place of seven loses nothing, as no test there has more. |
+| `TestNodeRecoversFromAPeer` cuts `segment-*` short | Yes: those files hold the samples now, and it still fails if it finds none, or if no image is fetched. |
+| `ecb1773`: a scraping collector after a restore | Stricter: it demands the gap from both sources. Only its wait for a scrape is now `source=exact`. |
+| `efa3c5b`: `absent-not-named.patch` | The same bug; only its context moved. |
+| `ece9e3e`, `af45f2d`, `618c925`: ports, waits, and the test of access in parts | Compared by their removed lines, not read whole: helpers moved, and no limit that was seen changed. |
+
+The other changes that authors listed have their verdicts above and in [faults-at-scale.md](faults-at-scale.md).

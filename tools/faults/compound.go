@@ -28,7 +28,9 @@ func stormKill(s *stage) {
 // backUp leaves the old cluster running, so that its record is checked as usual.
 func backUp(s *stage) {
 	folder := filepath.Join(s.dir, "backup")
-	s.wait(20)
+	s.wait(10)
+	s.operate("backup", folder+"-earlier") // It leaves checkpoints, which will be too old for the next.
+	s.wait(10)
 	s.record.Note(record.BackingUp, "", "")
 	var backing sync.WaitGroup
 	var made bool
