@@ -284,3 +284,10 @@ replaced disk would not have ended, with the shard on two copies meanwhile. **Fo
 Holding the trim back would let a stuck copy fill the log's disks. Instead, a copy now goes back to the same peer and names the segments that it has, and the second transfer
 took 18 and 521 ms in two runs (`TestAShardArrivesThoughItTakesLongerThanTheLogIsKept`). One that breaks off still starts from nothing.
 A crash while a moved copy was being deleted also left its files for good; they now go at the next start.
+
+## One server with a clock far ahead ruined its shards for good
+
+**Found** by reading. A shard's clock is the greatest time in its log, and the log's leader dates the records. After one record dated two days ahead, every copy refused the
+present as too old, and would have until then. **Fixed** by having the stores agree on the median of their clocks and put that in each record, which then counts as no
+more than a second from it. The test gives one store of three a clock two days off; the log's own clock cannot be set there, so that half is tested as arithmetic only.
+A server alone has nobody to outvote it, and the plan's and the alerts' streams still take the leader's word.

@@ -18,7 +18,7 @@ type Settings struct {
 // Format covers all that servers exchange, or keep in their folders, without a version of its own: the
 // log's records, the plan's and the rules' streams, the layout, and the requests between servers.
 // Raise it when one of those changes in a way that the last version would misread.
-const Format = 1
+const Format = 2
 
 // State is how far a server is from answering well.
 type State string

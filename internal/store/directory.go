@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/pause"
@@ -24,6 +25,7 @@ const (
 // and trimming, sends reads the long way round, and does no other harm.
 type inventory struct {
 	Store  string           `json:"store"`
+	Time   int64            `json:"time"`   // by its own clock
 	Copies map[int]copyInfo `json:"copies"` // those that are open, by shard
 }
 
@@ -38,6 +40,9 @@ func (c copyInfo) whole() bool { return c.Serving && c.Filled }
 
 // A directory is the newest inventory of each store, this one included.
 type directory struct {
+	epoch atomic.Int64 // the agreed time at which our monotonic clock read zero; 0 until there is one
+
+	quorum int // of the stores, for agreeing on that
 	mu     sync.Mutex
 	stores map[string]*listing
 }
@@ -46,6 +51,7 @@ type listing struct {
 	inventory
 	alive  context.Context // ends when the inventory is too old, which frees those who wait for its store
 	expiry *time.Timer
+	epoch  int64 // by its clock
 }
 
 func (d *directory) hear(data []byte) {
@@ -64,8 +70,9 @@ func (d *directory) list(heard inventory) {
 		l = &listing{alive: alive, expiry: time.AfterFunc(inventoryLife, end)}
 		d.stores[heard.Store] = l
 	}
-	l.inventory = heard
+	l.inventory, l.epoch = heard, heard.Time-now().Milliseconds()
 	l.expiry.Reset(inventoryLife)
+	d.agree()
 }
 
 // copyOf reports false unless the store has lately said that it has the shard open.
@@ -133,7 +140,7 @@ func (s *Store) Copies(shard int) []string {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Copies: map[int]copyInfo{}}
+		own := inventory{Store: s.cfg.Name, Time: s.cfg.Now().UnixMilli(), Copies: map[int]copyInfo{}}
 		for i, t := range s.seats {
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
 				own.Copies[i] = copyInfo{r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}

@@ -153,12 +153,16 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
 func (f *follower) applyRecord(e shardlog.Entry) error {
+	r := &f.record
+	err := r.decode(e.Data)
+	listened := err == nil && !r.has(fromMirror)
+	if listened {
+		e.Time = within(e.Time, r.time)
+	}
 	if f.base > 0 && e.Position == f.base+1 {
 		f.core.Restored(e.Time)
 	}
-	r := &f.record
-	err := r.decode(e.Data)
-	if err == nil && r.has(fromMirror) {
+	if !listened {
 		e.Time = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
 	if f.core.Begin(e.Position, e.Time); err != nil {

@@ -11,13 +11,14 @@ import (
 
 // A record is one entry of a shard's log. A field is a uvarint length and that many bytes.
 //
-//	version  flags  nonce    writer  rules, in a tick  batches
-//	1 byte   1      8        field   field, JSON       a field each, to the end
+//	version  flags  nonce  time  writer  rules, in a tick  batches
+//	1 byte   1      8      8     field   field, JSON       a field each, to the end
 //
 // A record with no batches that is not a tick is a barrier.
 type record struct {
 	flags   recordFlags
 	nonce   uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	time    int64  // when it was sent, by most servers' clocks
 	writer  string
 	rules   shard.Rules
 	batches [][]byte
@@ -34,8 +35,8 @@ const (
 )
 
 const (
-	recordVersion = 1
-	fixedHeader   = 10
+	recordVersion = 2
+	fixedHeader   = 18
 	headerRoom    = 4 << 10 // what a record leaves free for all that precedes its batches
 )
 
@@ -50,6 +51,7 @@ func isBulk(src []byte) bool { return len(src) >= fixedHeader && recordFlags(src
 func (r *record) appendHeader(dst []byte) []byte {
 	dst = append(dst, recordVersion, byte(r.flags))
 	dst = binary.BigEndian.AppendUint64(dst, r.nonce)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(r.time))
 	dst = appendField(dst, []byte(r.writer))
 	if r.has(isTick) {
 		rules, _ := json.Marshal(r.rules) // Plain numbers cannot fail.
@@ -65,6 +67,7 @@ func (r *record) decode(src []byte) error {
 		return errBadRecord
 	}
 	r.flags, r.nonce = recordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
+	r.time = int64(binary.BigEndian.Uint64(src[10:]))
 	d := codec.NewDecoder(src[fixedHeader:])
 	r.writer = d.Text()
 	if r.has(isTick) {

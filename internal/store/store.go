@@ -64,6 +64,7 @@ type Config struct {
 	BarrierReads bool
 
 	Logger *slog.Logger
+	Now    func() time.Time // this machine's clock; nil for time.Now
 }
 
 // Streams names the log's streams, one to a shard.
@@ -108,6 +109,9 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	}
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
 	cfg.Budget = cmp.Or(cfg.Budget, shard.DefaultBudget())
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
 		return nil, fmt.Errorf("cannot create the store's folder: %w", err)
@@ -117,7 +121,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
 	}
 
-	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}}, bulkTurns: newBulkTurns()}
+	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}, quorum: min(2, len(cfg.Peers()))}, bulkTurns: newBulkTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.seats = append(s.seats, newSeat(s, i, stream))
@@ -148,10 +152,11 @@ func (s *Store) Run(ctx context.Context) error {
 	defer stopListening()
 
 	var wg sync.WaitGroup
+	wg.Go(func() { s.takeInventory(ctx) })
+	s.awaitAgreement(ctx)
 	for _, t := range s.seats {
 		wg.Go(func() { t.place(ctx) })
 	}
-	wg.Go(func() { s.takeInventory(ctx) })
 	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
 	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
 	wg.Wait()

@@ -377,3 +377,23 @@ func BenchmarkRevision(b *testing.B) {
 		})
 	}
 }
+
+func TestOneWrongClockDoesNotMoveAShards(t *testing.T) {
+	t.Parallel()
+	if got := within(48*3600_000, 5000); got != 5000+clockSlack {
+		t.Errorf("a leader that is two days ahead dates a record at %d", got)
+	}
+	for name, off := range map[string]time.Duration{"ahead": 48 * time.Hour, "behind": -48 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := startCluster(t, 3, func(cfg *Config) {
+				if cfg.Name == "b" {
+					cfg.Now = func() time.Time { return time.Now().Add(off) }
+				}
+			})
+			for _, n := range nodes {
+				n.wantAtOnce(n.save(n.cfg.Name, 4)) // It fails on a sample that is refused as too old, or too new.
+			}
+		})
+	}
+}

@@ -59,6 +59,7 @@ type writer struct {
 	stream string
 	logger *slog.Logger
 	peers  *peers
+	clock  func() int64
 	wake   chan struct{}
 
 	mu      sync.Mutex // guards the rest
@@ -72,9 +73,9 @@ type writer struct {
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 }
 
-func newWriter(cfg *Config, stream string, peers *peers, logger *slog.Logger) *writer {
+func newWriter(cfg *Config, stream string, peers *peers, clock func() int64, logger *slog.Logger) *writer {
 	return &writer{
-		cfg: cfg, stream: stream, peers: peers, logger: logger, wake: make(chan struct{}, 1),
+		cfg: cfg, stream: stream, peers: peers, clock: clock, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
 		lineup: lineup{expired: never, turnedAway: never, settled: never}, window: bulkWindow{cleared: never},
 	}
@@ -181,7 +182,7 @@ func (w *writer) next() (p *parcel, wait time.Duration) {
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	p = &parcel{done: make(chan struct{}), header: record{nonce: rand.Uint64(), writer: w.cfg.Name, rules: w.cfg.Rules}}
+	p = &parcel{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.clock(), writer: w.cfg.Name, rules: w.cfg.Rules}}
 	if w.sendable(t) {
 		w.lineup.fill(p, w.window.room(t))
 		w.lastData = t
