@@ -34,7 +34,7 @@ type changing struct {
 	answers atomic.Int64
 }
 
-// underLoad asks on the ports of four servers, whichever of them exist.
+// underLoad asks on the ports of seven servers, whichever of them exist.
 func underLoad(t *testing.T, flags ...string) *changing {
 	c := &changing{Cluster: harness.Up(t, flags...), t: t}
 	c.traffic = newTraffic(t, c.Cluster)
@@ -44,7 +44,7 @@ func underLoad(t *testing.T, flags ...string) *changing {
 	c.traffic.awaitMore(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	var asking sync.WaitGroup
-	for i := range 4 {
+	for i := range 7 {
 		server := client.New(testkit.Address(c.Port+i), nil)
 		asking.Go(func() {
 			for n := 0; pause.For(ctx, 200*time.Millisecond); n++ {
@@ -201,17 +201,17 @@ func TestADeadServerIsReplacedThoughAnotherIsKilledInMidMove(t *testing.T) {
 	harness.Must(t, lacks(output, "removed from the cluster"))
 }
 
-func TestFourServersAreRestartedOneAtATime(t *testing.T) {
+func TestSixServersAreRestartedOneAtATime(t *testing.T) {
 	t.Parallel()
-	c := underLoad(t, "--nodes=4", "--shards=4")
-	for i := range 4 {
+	c := underLoad(t, "--nodes=6", "--shards=4")
+	for i := range 6 {
 		succeeds(t, c.Cluster, []string{"status", waitFlag}, "safe to stop any one server")
 		name := fmt.Sprint("server-", i)
 		c.Kill(name)
 		c.traffic.awaitMore(t)
 		c.Restart(name)
 	}
-	c.finish(0, 1, 2, 3)
+	c.finish(0, 1, 2, 3, 4, 5)
 }
 
 func TestOnlyAServersCredentialsCanJoinASecureCluster(t *testing.T) {
