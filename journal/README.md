@@ -15,6 +15,8 @@ overtaken points to what replaced it. [docs/architecture.md](../docs/architectur
 - [batch-format](batch-format.md): what a producer sends, with its labels only once
 - [collector-streams](collector-streams.md): seals, epochs and the spool
 - [gateway](gateway.md): taking pushes while keeping nothing
+- [summarizing-pushes](summarizing-pushes.md): at the store, or in the gateway
+- [placement](placement.md): producers in shards by hash, or by depot
 - [evaluating](evaluating.md): computing a producer's partials: kernels, or Prometheus's engine
 - [replicas](replicas.md): counting a pair of Prometheus servers once
 - [stampedes](stampedes.md): keeping 40,000 collectors out of step
@@ -47,6 +49,7 @@ overtaken points to what replaced it. [docs/architecture.md](../docs/architectur
 - [exact-path](exact-path.md): reading raw samples on other servers, and faster
 - [replies](replies.md): writing JSON fast, and byte for byte
 - [forwarding](forwarding.md): what a server does until it is ready
+- [home-servers](home-servers.md): every server answering everything, or each expression at one
 - [alerts](alerts.md): alerts as decisions in a log
 - [recording-rules](recording-rules.md): recording rules as views
 - [access](access.md): one authority, signed tokens, and certificates for members
