@@ -58,3 +58,8 @@ skewed clock would give. The first cluster was gone by then, so this is not prov
 
 A fixed allowance would hide a real fault of that size. Instead each machine now bounds its clock against the first server's once a minute, and an ack counts as earlier only if it is so
 for certain. The fifth had no such answer. Its widest bound was 25 ms, so a briefer fault could still pass here; the fault suite, which has one clock, would see it.
+
+## The whole fleet
+
+The first plan was 416 machines, with 100 hosts on each small one. The request for them waited 15 minutes and was refused. The second has the same cores in 64 machines,
+with 800 hosts on each large one. Tried first on one machine, 800 hosts took 6 threads and 17 descriptors each, their supervisor 806 threads, and their audit 8 s.
