@@ -291,3 +291,8 @@ A crash while a moved copy was being deleted also left its files for good; they 
 present as too old, and would have until then. **Fixed** by having the stores agree on the median of their clocks and put that in each record, which then counts as no
 more than a second from it. The test gives one store of three a clock two days off; the log's own clock cannot be set there, so that half is tested as arithmetic only.
 A server alone has nobody to outvote it, and the plan's and the alerts' streams still take the leader's word.
+
+## Two empty disks, forced in just after a cluster was founded, outvoted the survivor
+
+**Found** by CI: positions were acknowledged twice, in 5 of 20 runs of that scenario. The metadata's first snapshot, which keeps such members from taking the streams for new,
+came a second after appends had begun. **Fixed** by having founders take it before they are ready: 0 of 20. The same second is still open after a move, and needs `--force-join` on two servers within it.

@@ -1,3 +1,7 @@
+//go:build !race
+
+// The race detector's own runtime has crashed under these thousands of timers on a fake clock.
+
 package collector
 
 import (

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vouch/internal/alert"
 	"vouch/internal/control"
 	"vouch/internal/plan"
 	"vouch/internal/query"
@@ -77,7 +78,8 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 		t.Errorf("it fired at %d, and now the ledger is %+v", firedAt(a), l)
 	}
 	up := serverTimelines(b.Ledger(), b.cfg.Members())
-	if at := b.Ledger().Now + 1; up[0].points(at, at+presenceEvery)[0].F != 0 || !slices.ContainsFunc(up[1].spells, func(s spell) bool { return s.value == 1 && s.until > at }) {
+	graceOver := b.Ledger().Began + alert.Silence + 1 // Until then, every member counts as up.
+	if at := b.Ledger().Now + 1; up[0].points(max(at, graceOver), max(at, graceOver)+presenceEvery)[0].F != 0 || !slices.ContainsFunc(up[1].spells, func(s spell) bool { return s.value == 1 && s.until > at }) {
 		t.Errorf("servers: %+v", up)
 	}
 }

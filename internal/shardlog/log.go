@@ -54,6 +54,8 @@ type Log struct {
 	layout  atomic.Pointer[layout.Layout]
 	census  census
 
+	compacted atomic.Bool // The metadata has had a snapshot since Open.
+
 	life    context.Context // Ends at Close.
 	end     context.CancelFunc
 	workers sync.WaitGroup
@@ -88,6 +90,7 @@ func (l *Log) join(ctx context.Context) (err error) {
 	if err := l.guard.Admit(ctx); err != nil {
 		return err
 	}
+	founding := l.guard.FirstBoot() && !l.cfg.alone()
 	if err := l.broker.start(l.Members()); err != nil {
 		return err
 	}
@@ -112,6 +115,12 @@ func (l *Log) join(ctx context.Context) (err error) {
 	}
 	if err := l.checkBases(); err != nil {
 		return err
+	}
+	// Nothing may be acknowledged while a member with an empty disk could still take the streams for new.
+	for began := time.Now(); founding && time.Since(began) < foundingWait && !l.compacted.Load() && !snapshotMetadata(l.broker.running.Load(), len(l.streams)); {
+		if err := l.pause(ctx, retryPause); err != nil {
+			return fmt.Errorf("cannot compact the log's metadata: %w", err)
+		}
 	}
 	return l.guard.Formed(ctx, l.marks(raftGroups(l.broker.running.Load())))
 }
@@ -145,7 +154,9 @@ const (
 	// attemptTimeout is how long a request may go unanswered before we suspect
 	// that it went to a leader that is no more.
 	attemptTimeout = 500 * time.Millisecond
-	retryPause     = 25 * time.Millisecond
+	// foundingWait bounds the wait for a snapshot of the metadata: a member that was sent one has nothing to compact.
+	foundingWait = 3 * time.Second
+	retryPause   = 25 * time.Millisecond
 )
 
 // retry calls try, with a timeout each time, until it succeeds or ctx or the log ends.

@@ -31,6 +31,7 @@ func (l *Log) watch() {
 		running := l.broker.running.Load()
 		if version := l.Layout().Version; version >= snapshotDue && snapshotMetadata(running, len(l.streams)) {
 			snapshotDue = version + 1
+			l.compacted.Store(true)
 		}
 		l.broker.dialOnly(l.Members())
 		groups := raftGroups(running)

@@ -139,6 +139,9 @@ func (g *Guard) Started() {
 	g.running = true
 }
 
+// FirstBoot says whether, as far as this member has heard, the cluster has never been ready for appends.
+func (g *Guard) FirstBoot() bool { return !g.report().Formed }
+
 // Formed must return before the member's first append. From then on, empty disks
 // are no longer taken for a first boot.
 func (g *Guard) Formed(ctx context.Context, marks natsdisk.Marks) error {
