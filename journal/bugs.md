@@ -296,3 +296,13 @@ A server alone has nobody to outvote it, and the plan's and the alerts' streams 
 
 **Found** by CI: positions were acknowledged twice, in 5 of 20 runs of that scenario. The metadata's first snapshot, which keeps such members from taking the streams for new,
 came a second after appends had begun. **Fixed** by having founders take it before they are ready: 0 of 20. The same second is still open after a move, and needs `--force-join` on two servers within it.
+
+## A power cut of all holders, after a trim, stopped the cluster for good
+
+Found by cutting the power of five separate machines under load ([real-machines.md](real-machines.md)). After the third cut no server became ready again.
+NATS syncs a replicated stream only at a Raft snapshot, and after a crash replays the rest from its Raft log. Our trim had passed that snapshot, and so deleted
+every synced block. All three copies of one shard came back empty, and each waited for a leader to send it entries that had been trimmed. The later entries were still in the Raft logs.
+
+Syncing before a trim would not be enough, since each start after a crash cuts the stream back and replays it, unsynced. So a copy that is empty, behind its snapshot and
+without a leader for 5 s now skips to that snapshot, once both other holders have said that they lack its last entry (`shardlog/skip.go`). The test is `TestFaults`,
+"all lose power after a trim past their snapshots". **Left:** if one of the three never returns, or one still has that entry and cannot be elected, the others go on waiting.

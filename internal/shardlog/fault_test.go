@@ -161,6 +161,22 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 			cl.t.Errorf("reading a trimmed entry: %v", err)
 		}
 	},
+	"all lose power after a trim past their snapshots": func(cl *cluster, a, b, c *process) {
+		for _, p := range cl.members {
+			p.snapshot()
+		}
+		cl.progress(10, a, b, c)
+		cl.mu.Lock()
+		cl.trimmed["x"] = uint64(len(cl.acks["x"]))
+		cl.mu.Unlock()
+		must(cl.t, a.call("Trim", Request{Stream: "x", From: cl.trimmed["x"]}, new(bool)))
+		cl.progress(3, a, b, c)
+		kill(a, b, c)
+		for _, p := range cl.members { // What was synced has been trimmed, and the rest is only in the Raft log.
+			must(cl.t, os.RemoveAll(filepath.Join(p.cfg.Dir, filepath.Dir(streamBlock))))
+		}
+		start(a, b, c)
+	},
 	"one is wiped and another dies as it catches up": func(cl *cluster, a, b, c *process) {
 		kill(b)
 		b.wipe()

@@ -14,7 +14,7 @@ import (
 // it always prefers the local one.
 //
 //	request: from (8 bytes), stream name
-//	reply:   trimmed (1 byte), then for each entry: time (8), length (4), data
+//	reply:   1 if trimmed, 2 if short (1 byte), then for each entry: time (8), length (4), data
 const (
 	entryHeader  = 12
 	fetchTimeout = time.Second
@@ -24,18 +24,11 @@ func fetchSubject(member string) string { return "fetch." + hex.EncodeToString([
 
 // fetch asks each peer that may have a copy in turn, until one has the entry at from.
 func (l *Log) fetch(ctx context.Context, s *stream, from uint64) (result page) {
-	request := append(binary.BigEndian.AppendUint64(nil, from), s.name...)
-	peers := slices.DeleteFunc(slices.Clone(l.Layout().Stream(s.name).Group()), func(name string) bool { return name == l.cfg.Name })
+	peers := l.peersOf(s)
 	start := int(s.source.Load())
 	for i := range peers {
 		source := (start + i) % len(peers)
-		attempt, cancel := context.WithTimeout(ctx, fetchTimeout)
-		reply, err := l.conn.RequestWithContext(attempt, fetchSubject(peers[source]), request)
-		cancel()
-		if err != nil {
-			continue
-		}
-		p := decodePage(reply.Data, from)
+		p := l.fetchFrom(ctx, peers[source], s, from)
 		if len(p.entries) > 0 {
 			s.source.Store(uint32(source))
 			return p
@@ -43,6 +36,21 @@ func (l *Log) fetch(ctx context.Context, s *stream, from uint64) (result page) {
 		result.trimmed = result.trimmed || p.trimmed
 	}
 	return result
+}
+
+func (l *Log) peersOf(s *stream) []string {
+	return slices.DeleteFunc(slices.Clone(l.Layout().Stream(s.name).Group()), func(name string) bool { return name == l.cfg.Name })
+}
+
+// fetchFrom returns an empty page if the peer does not answer.
+func (l *Log) fetchFrom(ctx context.Context, peer string, s *stream, from uint64) page {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	reply, err := l.conn.RequestWithContext(ctx, fetchSubject(peer), append(binary.BigEndian.AppendUint64(nil, from), s.name...))
+	if err != nil {
+		return page{}
+	}
+	return decodePage(reply.Data, from)
 }
 
 func (l *Log) serveFetches() error {
@@ -62,6 +70,8 @@ func (p page) encode() []byte {
 	out := []byte{0}
 	if p.trimmed {
 		out[0] = 1
+	} else if p.short {
+		out[0] = 2
 	}
 	for _, e := range p.entries {
 		if len(out)+entryHeader+len(e.Data) > maxPayload {
@@ -79,7 +89,7 @@ func decodePage(reply []byte, from uint64) page {
 	if len(reply) == 0 {
 		return page{}
 	}
-	p := page{trimmed: reply[0] == 1}
+	p := page{trimmed: reply[0] == 1, short: reply[0] == 2}
 	for rest := reply[1:]; len(rest) > 0; from++ {
 		if len(rest) < entryHeader {
 			return page{}

@@ -23,6 +23,7 @@ const (
 type page struct {
 	entries []Entry
 	trimmed bool // The replica begins after the position asked for.
+	short   bool // The replica ends before the position.
 	distant bool // Waiting for this replica is useless: it is missing, far behind or has a hole.
 }
 
@@ -96,7 +97,7 @@ func (l *Log) readReplica(s *stream, from uint64) page {
 	var state server.StreamState
 	store.FastState(&state)
 	if from > state.LastSeq {
-		return page{distant: from > state.LastSeq+1}
+		return page{short: true, distant: from > state.LastSeq+1}
 	}
 	if from < state.FirstSeq {
 		return page{trimmed: true}

@@ -61,7 +61,7 @@ func (l *Log) watch() {
 			l.cfg.Logger.Error("the log's server has halted; restarting it")
 			l.restart()
 			haltedFor = 0
-		case advice.StepDown && leaderlessFor >= haltTicks && l.mend(running):
+		case leaderlessFor >= haltTicks && (advice.StepDown && l.mend(running) || l.skipTrimmed(running)):
 			l.restart()
 			leaderlessFor = 0
 		case advice.Rebuild && leaderlessFor == 0 && time.Since(rebuilt) > rebuildInterval:
