@@ -306,3 +306,4 @@ every synced block. All three copies of one shard came back empty, and each wait
 Syncing before a trim would not be enough, since each start after a crash cuts the stream back and replays it, unsynced. So a copy that is empty, behind its snapshot and
 without a leader for 5 s now skips to that snapshot, once both other holders have said that they lack its last entry (`shardlog/skip.go`). The test is `TestFaults`,
 "all lose power after a trim past their snapshots". **Left:** if one of the three never returns, or one still has that entry and cannot be elected, the others go on waiting.
+A second reader found no way for the skip to drop an entry that a store still needs: it passes only what no holder has, and a reader that lacks it is told that it was trimmed.

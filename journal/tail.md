@@ -21,3 +21,22 @@ met. Steps with such a tie are left whole. The gain was not measured on its own.
 [leases.md](leases.md). A paused server holds the requests that it has accepted, so there the client's patience is the p99.
 
 **Next.** Fewer pointers for the collector to follow. Most are the TSDB's, about ten for each series.
+
+## After the raw store: what is left is mostly not ours
+
+With a fifth of the heap's objects, the slowest dashboard on a quiet machine came back from 138-217 ms to 36-54, with the share of cores and the return of free pages both
+still in place. So neither suspect was told apart, and neither matters now. The p99 hardly moved: 12 to 16 ms, against the peer's 15 to 17.
+
+To find the floor, we put a server that does nothing in Vouch's place. It fetched each expression's reply from Vouch once, and from then on sent those bytes back from a map, with its
+collector off. Both were under the yardstick's queries on the same machine in the same five minutes, a minute at a time:
+
+| | dashboard p50, ms | p99 |
+| --- | --- | --- |
+| canned replies | 2.1, 2.1, 2.2 | 11.2, 10.7, 11.6 |
+| Vouch, one server | 2.1, 2.2, 2.2, 2.4 | 9.2, 8.7, 6.6, 11.0 |
+
+The judge used more CPU against the canned server, which it drives as a peer, so this does not put Vouch below the floor. It does say that the judge's timers (3 ms late at p99), its parsing of
+replies of up to 160 kB inside the timing, and the machine are most of the figure. In that run's quietest minute Vouch's p99 was 4.1 ms. Inside the server a summary answer takes 0.18 ms of CPU, and 0.3% take over 4 ms.
+
+**Next.** Half of the peer's p99 is under this floor, and the peer's panels have a twentieth of our points. What is ours: a collection every 10 s, which more spare heap would halve now that memory is
+cheap, and the first time that an absentee makes a query work out every host's groups (a tenth of all allocation).
