@@ -103,3 +103,11 @@ in `dashboards` it fell from 262 ms to 2, and the summaries' from 210 to 39. The
 | `ece9e3e`, `af45f2d`, `618c925`: ports, waits, and the test of access in parts | Compared by their removed lines, not read whole: helpers moved, and no limit that was seen changed. |
 
 The other changes that authors listed have their verdicts above and in [faults-at-scale.md](faults-at-scale.md).
+
+`71bd2c2` was read too. `TestANewServerTakesOverFromASnapshot` now looks for the dead server's 0 only after the 3 s in which every member counts as up: the old test was wrong there, and the demand is the same.
+`TestAFleetDoesNotStampede` keeps its assertions, but **has lost the race detector**, and only `.ci/run` runs it, no longer `./test`.
+
+### Power loss found a bug
+
+On `bf87d72`, a power cut of all servers left the cluster down for good ([real-machines.md](real-machines.md)). The checker wrote the fix, `73ba13e`, and so is no independent judge of it.
+Its test failed before, with the same messages from NATS as on the real machines, and passed three times of three after.

@@ -45,3 +45,23 @@ from their start, with no operator. The five clean records also pass the checker
 The load is light (15 or 39 producers) and each run is short, so no power cut met a compaction, and few can have met a
 checkpoint being written. Lost writes were whole blocks of 4 KiB, never torn ones. The gateways and collectors never lost power.
 The servers' memory was not measured.
+
+# Again, with the raw store and more than three servers
+
+By someone who had written none of the system. Commit `bf87d72`: three clusters side by side on 16 virtual machines, for 5.4 core-hours, each run once, without TLS.
+The first two had servers of 2 cores, 18 collectors and 18 pushers with the suite's whole load, and `drive -steady 40`: 200,000 samples a second more, audited by count and sum on every server.
+
+Left alone a shard is checkpointed every two minutes, so each server was asked for a piece of a backup every second. That brought checkpoints, merges and trims every few seconds.
+Most cuts were **aimed**: a watcher froze the server as it created a manifest's draft, wrote a segment over 2.5 times the size of the last (taken for a merge) or deleted one, and then its power went.
+
+| run | faults | result |
+| --- | --- | --- |
+| one of four lost, 310 s, `-one-lost` | power three times: in a merge and silently, in a checkpoint and for 49 s, as a segment was deleted. Four partitions of 15 s: from its peers, each way alone, from everyone | **Passed.** 17,310 answers, 99.75% from summaries, nobody absent; waits of 0.5 s for an answer and 6.2 s for an ack; 62 million steady samples exact. Eight checkpoints came from peers, behind trimmed logs |
+| five, 310 s | one server's power three times; all five's six times, one as a server installed checkpoints and one with four of them in merges | **Failed.** They were ready within 4 s of starting after the first two losses of all, and **never after the third** |
+| **control**: four, 70 s, `--unsafe-no-sync` | the disks are flushed, and 10 s later all lose power | Lost data, as it must: `saved` 437, `values` 2,329, `cut` 215, `withheld` 32, `plans` 2 |
+
+**The failure** is in [bugs.md](bugs.md): a trim had deleted all that NATS had synced of one shard's stream, on all three holders. The run was stopped after 4.5 minutes of that.
+With no server to read from, its answers and samples were never checked, so **it says nothing of the raw store under a loss of all**.
+The frequent trims made it likelier, but any trim past a Raft snapshot opens the same window, until the kernel writes the rest back.
+
+Also seen: twice, a server took the unsynced end of a stream for damage ("a record is cut short") and logged an error, and one of them rebuilt its whole log from its peers. That costs time only, and is not fixed.
