@@ -119,6 +119,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags}),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
+		ConnState:         newConnections(connectionLimit()).track,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
 	defer port.Close() // Clients that get no reply ask again.
