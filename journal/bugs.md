@@ -307,3 +307,13 @@ Syncing before a trim would not be enough, since each start after a crash cuts t
 without a leader for 5 s now skips to that snapshot, once both other holders have said that they lack its last entry (`shardlog/skip.go`). The test is `TestFaults`,
 "all lose power after a trim past their snapshots". **Left:** if one of the three never returns, or one still has that entry and cannot be elected, the others go on waiting.
 A second reader found no way for the skip to drop an entry that a store still needs: it passes only what no holder has, and a reader that lacks it is told that it was trimmed.
+
+## Running out of file descriptors was taken for a damaged disk
+
+**Found** in the run of the whole fleet ([scale.md](scale.md)). With every descriptor spent on collectors' connections, the log restarted, could not open its files, and recorded its disk as damaged.
+Ten of twelve servers did so together, which no restart cures. **Fixed** by waiting and looking again on such errors. The test lowers the process's limit; this was not tried again at that size.
+
+## A query over every series stalled summary answers again
+
+**Found** by `query-flood` and `alerts-flood`, at 151 and 115 ms against a limit of 100, on a quiet machine. We had put an earlier failure down to the machine's load. A trace showed the engine's new scan
+running for 119 ms without a break, while a collection waited for it on the other core: it kept all its points in one slice, and `append` was copying 100 MB. **Fixed** by taking slabs, as the reply's buffer had been.

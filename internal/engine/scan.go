@@ -127,18 +127,20 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 		return nil, err
 	}
 	defer q.Close()
-	m, ends, set := promql.Matrix{}, []int{0}, q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
+	m, total, set := promql.Matrix{}, 0, q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
 	for it := chunkenc.Iterator(nil); set.Next(); {
+		s.makeRoom()
 		series, before, onlyFloats := set.At(), len(s.points), false
 		it, s.input[0].Metric = series.Iterator(it), series.Labels()
 		s.samples, onlyFloats = AppendFloats(s.samples[:0], it)
 		if err := cmp.Or(it.Err(), ev.ctx.Err()); err != nil || !onlyFloats {
 			return nil, err
 		}
-		if s.slide(s.samples); len(s.points) > ev.in.MaxSamples {
+		s.slide(s.samples)
+		if total += len(s.points) - before; total > ev.in.MaxSamples {
 			return nil, promql.ErrTooManySamples("query execution")
 		} else if len(s.points) > before {
-			m, ends = append(m, s.name(promql.Series{Metric: series.Labels()})), append(ends, len(s.points))
+			m = append(m, s.name(promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:])}))
 		}
 	}
 	if err := set.Err(); err != nil {
@@ -147,11 +149,17 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	if s.call != nil && m.ContainsSameLabelset() { // The stock engine knows when that is an error.
 		return nil, nil
 	}
-	for i := range m { // Only now have the points stopped moving.
-		m[i].Floats = slices.Clip(s.points[ends[i]:ends[i+1]])
-	}
 	s.notes.Merge(set.Warnings())
 	return m, nil
+}
+
+// makeRoom starts a new slab if the next series' points might not fit. Growing one would copy it, which
+// the runtime cannot interrupt: a collection then stops every other query for as long.
+func (s *scan) makeRoom() {
+	const slabPoints = 1 << 16
+	if steps := s.grid.Len(); cap(s.points)-len(s.points) < min(steps, slabPoints) {
+		s.points = make([]promql.FPoint, 0, max(min(steps, slabPoints), min(2*cap(s.points), 4*slabPoints)))
+	}
 }
 
 // slide appends the results for the samples of one series.

@@ -32,8 +32,13 @@ func (g *Guard) Admit(ctx context.Context) error {
 	again := g.running
 	g.running = false
 	g.mu.Unlock()
-	if again {
-		g.inspect()
+	for again {
+		err := g.inspect()
+		if again = err != nil; again {
+			if g.cfg.Logger.Warn("held back from the log", "why", err); !pause.For(ctx, time.Second) {
+				return err
+			}
+		}
 	}
 	defer func() { g.cfg.Force = false }()
 

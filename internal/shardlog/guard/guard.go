@@ -20,6 +20,7 @@ package guard
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -28,6 +29,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"vouch/internal/shardlog/layout"
 	"vouch/internal/shardlog/natsdisk"
@@ -96,7 +98,9 @@ func Open(cfg Config) (*Guard, error) {
 	}
 	g := &Guard{cfg: cfg, ledger: l}
 	cfg.OnLayout(l.Layout)
-	g.inspect()
+	if err := g.inspect(); err != nil {
+		return nil, err
+	}
 	if err := g.listen(); err != nil {
 		return nil, err
 	}
@@ -110,13 +114,19 @@ func (g *Guard) Close() {
 	g.client.CloseIdleConnections()
 }
 
-// inspect checks the files of the stopped server.
-func (g *Guard) inspect() {
+// inspect checks the files of the stopped server. It fails if this process lacks the means to look, which says
+// nothing about them: taken for damage on most members at once, that would hold them all back for good.
+func (g *Guard) inspect() error {
 	g.saving.Lock() // Or a write under way would bring the former condition back.
 	defer g.saving.Unlock()
 	data := DataDir(g.cfg.Dir)
 	isCut, raftErr := natsdisk.CheckRaft(data, g.ledger.Marks)
 	streamErr := natsdisk.CheckStreams(data)
+	for _, lack := range []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		if err := errors.Join(raftErr, streamErr); errors.Is(err, lack) {
+			return fmt.Errorf("cannot check the log's files: %w", err)
+		}
+	}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -130,6 +140,7 @@ func (g *Guard) inspect() {
 		g.cfg.Logger.Error("a replica of the log is damaged", "err", streamErr)
 		g.holed = true
 	}
+	return nil
 }
 
 // Started says that the member's NATS server is up, and can pass barriers.
