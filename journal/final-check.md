@@ -111,3 +111,24 @@ The other changes that authors listed have their verdicts above and in [faults-a
 
 On `bf87d72`, a power cut of all servers left the cluster down for good ([real-machines.md](real-machines.md)). The checker wrote the fix, `73ba13e`, and so is no independent judge of it.
 Its test failed before, with the same messages from NATS as on the real machines, and passed three times of three after.
+
+### The whole suite, once, on `73ba13e`
+
+Built from an archive of that commit. Twelve scenarios at a time (load average up to 75), and then the nine with floods one at a time (12 to 20).
+
+| check | result |
+| --- | --- |
+| the 46 scenarios without a flood | all passed |
+| `-long depot`, ten minutes dark | passed: 26,314 answers, 20,438 with withheld groups |
+| `tools/sim`, 10,000 seeds | passed |
+| `write-storm`, `many-storm`, `write-flood`, `dashboards`, `cardinality` | passed: summary p99 21, 47, 18, 50 and 2 ms, the bystander's at most 4 |
+| `storm-kill`, `many-storm-kill` | passed: acks within 6.3 s |
+| **`query-flood`, `alerts-flood`** | **failed `speed`: 151 and 115 ms**, against 100 and the bystander's 1. Nothing else was broken |
+| five servers all killed 8 times, with what the kernel had not written back cut off their files; 200,000 samples a second | passed: 14,869 answers, 54 million steady samples exact |
+| the same load, killed twice, with 7 and then 13 copies emptied that had been trimmed past their snapshots | passed: 7,248 answers |
+
+**The two failures are the system's**, and not a busy machine's, as was thought before. Every slow answer came while a query over every series for a day ran on that server, which stood still for up to 400 ms.
+A trace of a lone server showed `engine.(*scan).run` holding one of the two cores for 388 ms without yielding, while a collector's worker held the other, probably waiting to stop it.
+
+The last two rows stand in for power loss on one machine. Neither emptied all three copies of a shard, so **only its own test has run the fix in `skip.go`**, and it has not been on separate machines.
+The older seeded bugs were not run again, and commits after `73ba13e` were not checked.
