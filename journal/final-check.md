@@ -132,3 +132,8 @@ A trace of a lone server showed `engine.(*scan).run` holding one of the two core
 
 The last two rows stand in for power loss on one machine. Neither emptied all three copies of a shard, so **only its own test has run the fix in `skip.go`**, and it has not been on separate machines.
 The older seeded bugs were not run again, and commits after `73ba13e` were not checked.
+
+### After the fix for that, on `2ed606e`
+
+Someone else fixed the scan, which copied its growing result in one piece. Run once each, at a load average of 11 to 18, **`query-flood` and `alerts-flood` passed**, with 41 and 83 ms.
+The longest waits for an answer were still 448 and 485 ms, so stalls are rarer, and not gone.
