@@ -317,3 +317,8 @@ Ten of twelve servers did so together, which no restart cures. **Fixed** by wait
 
 **Found** by `query-flood` and `alerts-flood`, at 151 and 115 ms against a limit of 100, on a quiet machine. We had put an earlier failure down to the machine's load. A trace showed the engine's new scan
 running for 119 ms without a break, while a collection waited for it on the other core: it kept all its points in one slice, and `append` was copying 100 MB. **Fixed** by taking slabs, as the reply's buffer had been.
+
+## A slow minute brought every collector's connection to every server
+
+**Found** in the run of the whole fleet ([scale.md](scale.md)), where it spent all 20,000 descriptors of each server and stopped the log. Nothing bounded the port's connections.
+**Fixed** in `server/connections.go`, which held for the rest of that run. **Left:** the slow minute itself, which is a plan's backfill, and that 40,000 spools do not drain after an outage.

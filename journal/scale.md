@@ -63,3 +63,39 @@ for certain. The fifth had no such answer. Its widest bound was 25 ms, so a brie
 
 The first plan was 416 machines, with 100 hosts on each small one. The request for them waited 15 minutes and was refused. The second has the same cores in 64 machines,
 with 800 hosts on each large one. Tried first on one machine, 800 hosts took 6 threads and 17 descriptors each, their supervisor 806 threads, and their audit 8 s.
+
+It was run once, and failed. [docs/scale.md](../docs/scale.md) has the figures and the order of events. This is what each step taught.
+
+**One query slowed the history sixfold.** The slowest shards took 118,000 samples a second, under twice the live rate. Three quarters of a server's time was `Shard.rebuild`, for the one
+query that tells collectors to keep their window. A revision of a step that a collector has summarized rebuilds that step from every producer in the shard, and an overloaded shard
+has many revisions. With a query that matches no series in its place, the same shards took 733,000: 17.6 million a second in all, on 24 cores. But that was half a mistake. A collector is sent only the slices
+that match it, so most likely they all trimmed their windows, and that is why 100% were repaired. The tool still declares the first query, and the rebuild is as it was.
+
+**We predicted the wrong risk.** From the fifth we expected 32-41 cores and feared the average. It was 28. What we had not listed was descriptors. A server has 3,300 collectors of its own, but when acks slow down they
+try others, and keep those connections: one server had 19,950 from hosts. The smaller fleets could not reach the limit of 20,000 at all. `server/connections.go` now gives the port half of the limit,
+and closes the connection that has been idle longest to make room. Refusing newcomers would have been simpler, but idle collectors would then shut out peers and queries. With it, servers
+held 8,000-14,000 descriptors through worse than the rollout, and none ran out.
+
+**The way back was worse than the fall.** After the forced restart, all 40,000 collectors had four minutes in their spools.
+
+| what the servers had to do | samples a second for each shard; 62,500 arrive |
+| --- | --- |
+| backfill the whole plan, for four minutes | about 4,000 |
+| keep the summaries, and refuse 4,000 queries a second | 40,000-140,000 |
+| nothing else, with the plan's budget at one byte | about 350,000, replays included |
+
+Even the last did not drain them. After four minutes, seven hosts in ten had not caught up. On one machine the median was 13 minutes behind, and falling further back. Servers used 2.5 of 5 cores. The causes that we saw, none of them fixed:
+
+- A restarted server knows nobody's habit, so everything is bulk. The bulk window shrinks while records are slow to apply, as they are throughout a backfill.
+- Each writer's queue was full at 16 MB, and there were seven `busy` verdicts for each `saved`. Inserting into that queue, a sorted slice, was a fifth of a server's time.
+- Much of what got through seems to have been replays. One server's shards counted 131 million samples each, where under 60 million were owed, and in one short profile 30% of the time went on settling doubts from raw samples.
+
+Deleting the plan did not shed the work either: the dashboards' queries were learned within 15 s. We think that a collector which is turned away must back off for much longer and resend less, so that few drain at a time. That is untested.
+
+**The audit.** It waits for every host to be complete, which never came. So we cut all the links, and audited with a copy of the tool that does not wait, and that settles a host's unacknowledged scrapes
+by their count, in order, where the tool asks for each. The counts and sums that it then requires are the same. Of 4,346 million samples none was lost or doubled, despite the forced join. What was still in the spools was not audited.
+
+One answer at first failed `values`, 11,132 against 11,126, because we had stopped the first audit before it settled anything. One host of that depot had two scrapes saved and never
+acknowledged. With those, all 1,485 pass. Only 405 of them were asked after the rollout began.
+
+The same records gave the figures for the first three minutes, and the plot, in which we merged the marks of twelve servers' restarts by hand. The run took 273 core-hours.
