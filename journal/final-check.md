@@ -137,3 +137,5 @@ The older seeded bugs were not run again, and commits after `73ba13e` were not c
 
 Someone else fixed the scan, which copied its growing result in one piece. Run once each, at a load average of 11 to 18, **`query-flood` and `alerts-flood` passed**, with 41 and 83 ms.
 The longest waits for an answer were still 448 and 485 ms, so stalls are rarer, and not gone.
+Their fixer ran them too, at about the same time: 42 and 68 ms. The 46 scenarios without a flood **all passed** again, 16 at a time.
+The power loss of all five machines **passed** on this commit, and ran the fix in `skip.go` ([real-machines.md](real-machines.md#after-the-fix)).

@@ -65,3 +65,12 @@ With no server to read from, its answers and samples were never checked, so **it
 The frequent trims made it likelier, but any trim past a Raft snapshot opens the same window, until the kernel writes the rest back.
 
 Also seen: twice, a server took the unsynced end of a stream for damage ("a record is cut short") and logged an error, and one of them rebuilt its whole log from its peers. That costs time only, and is not fixed.
+
+## After the fix
+
+The run of five was made once more on `2ed606e`, with the same load and schedule, for 1.6 core-hours. **It passed**: 14,291 answers checked, and every server had exactly the 62 million steady samples.
+The aimed cuts met five checkpoints, five merges and a server that was installing its peers' checkpoints.
+
+**The bug came again, and the fix met it.** After the third loss of all, two holders of one shard were empty and skipped to their snapshots. The cluster was ready 18 s after its start, against 3 to 7 s
+the other times. The longest waits were 26.5 s for an answer and 28.5 s for an ack, and 186 answers named producers absent; this run demands no progress.
+The false alarm of damage came nine times, and caused one rebuild.
