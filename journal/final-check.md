@@ -139,5 +139,5 @@ Someone else fixed the scan, which copied its growing result in one piece. Run o
 The longest waits for an answer were still 448 and 485 ms, so stalls are rarer, and not gone.
 Their fixer ran them too, at about the same time: 42 and 68 ms. The 46 scenarios without a flood **all passed** again, 16 at a time.
 The power loss of all five machines **passed** on this commit, and ran the fix in `skip.go` ([real-machines.md](real-machines.md#after-the-fix)).
-`write-storm`, `many-storm`, `write-flood` and `dashboards` passed with 24, 39, 24 and 29 ms. `storm-kill` passed too; `cardinality` gave no pass in time.
-**Not run on this commit**, for lack of time: `many-storm-kill`, `-long` and the simulation's seeds, which passed on `73ba13e`; and the older seeded bugs.
+`write-storm`, `many-storm`, `write-flood` and `dashboards` passed with 24, 39, 24 and 29 ms. So did `cardinality`, `storm-kill` and `many-storm-kill`, which makes **all 55**.
+**Not run on this commit**, for lack of time: `-long` and the simulation's seeds, which passed on `73ba13e`; and the older seeded bugs.
