@@ -141,3 +141,7 @@ Their fixer ran them too, at about the same time: 42 and 68 ms. The 46 scenarios
 The power loss of all five machines **passed** on this commit, and ran the fix in `skip.go` ([real-machines.md](real-machines.md#after-the-fix)).
 `write-storm`, `many-storm`, `write-flood` and `dashboards` passed with 24, 39, 24 and 29 ms. So did `cardinality`, `storm-kill` and `many-storm-kill`, which makes **all 55**.
 **Not run on this commit**, for lack of time: `-long` and the simulation's seeds, which passed on `73ba13e`; and the older seeded bugs.
+
+**Second readings, by someone who did not write the change.** `f0447c8` (floods in a child) keeps the functions, arguments and limits. `23212b5` adds scenarios and tightens `trimmed`.
+`1dafcc4` orders acks and questions by measured bounds on the clocks, not by an allowance. `526f3a7` adds an earlier backup within the same 20 s, so that a stale checkpoint shows.
+All four are accepted. The rolling restart that had shrunk to four servers was not as strict, and has six again. The audit of the whole fleet that did not wait for spools had no second reader.

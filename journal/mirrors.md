@@ -56,3 +56,9 @@ a case that this missed in 1 seed of 200: a host that gains a matching series wh
 
 Every query test reads all shards but one through a mirror and the wire format. In the simulation half of the seats are mirrors, fed by whichever copy
 has the next delta. The store's tests cut a mirror's feed and require it to have stopped answering before the revision is acknowledged.
+
+## Two things that followed
+
+**A new query looked at every host.** Producers are now indexed by their common labels. In a shard of 5,000 hosts, finding one depot's went from 235 µs to 2.6 (`BenchmarkNewScope`, one run each).
+
+**A move ended every earlier cut**, since the newcomer's roster has no past. The fault suite found that, not we. A seat now keeps its former roster for 15 minutes, and a server that lacks a cut asks each peer in turn.
