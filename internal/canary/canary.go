@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,8 +40,6 @@ const (
 	differed = "differed"
 	skipped  = "skipped" // there was no exact answer, mostly for lack of an idle slot
 )
-
-var variance = regexp.MustCompile(`(?i)\bstd(dev|var)\b`)
 
 // A Report raises the alarm on a query whose answers differ at a cut.
 type Report func(ctx context.Context, expr, cut, detail string) error
@@ -95,12 +92,11 @@ func (c *Canary) Offer(req *query.Request, a *query.Answer) {
 	c.samples <- s // There is room, since it was wanted.
 }
 
-// checkable leaves out the answers that may rightly differ: those cut short or beyond retention, those bounded
-// only with a probability, and variances, which summaries round once and the exact path at every series.
+// checkable leaves out the answers that may rightly differ: those cut short or beyond retention, and those
+// bounded only with a probability.
 func checkable(req *query.Request, a *query.Answer) bool {
 	c := &a.Certificate
 	return c.Source == certificate.Summary && c.Cut != "" && req.Limit == 0 && c.Error.Confidence == 1 && !a.BeyondRetention &&
-		!variance.MatchString(req.Expr) &&
 		len(a.Data) <= maxBytes && (a.Value == nil || len(engine.ToMatrix(a.Value)) <= maxSeries)
 }
 

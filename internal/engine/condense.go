@@ -29,7 +29,7 @@ func Condensable(agg *parser.AggregateExpr) bool {
 //
 // A sum cannot be rounded twice, so it comes as a few series that add up to it exactly.
 func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) (promql.Matrix, annotations.Annotations, error) {
-	if asSum(agg) == nil {
+	if agg.Op != parser.SUM && agg.Op != parser.AVG {
 		v, notes, err := Eval(ctx, agg, g, in)
 		return ToMatrix(v), notes, err
 	}
@@ -51,7 +51,7 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 	block := make([]summary.State, min(g.Len(), blockSteps))
 	for _, group := range groupsOf(agg, m) {
 		e := expansion{labels: group.labels}
-		addUp(group.members, g, block, e.add)
+		addUp(summary.Sum, group.members, g, block, e.add)
 		if condensed = append(condensed, e.terms...); agg.Op == parser.AVG {
 			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(headcount, "1").Labels(), Floats: e.others})
 		}

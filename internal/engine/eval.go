@@ -3,9 +3,9 @@
 // A hole is a node that stands for a vector computed elsewhere, which lets the stock engine finish
 // a query whose lower parts came from summaries.
 //
-// Every sum and avg operator is computed from an exact sum of its operand's floats, so its result
-// does not depend on their order, and agrees bit for bit with one merged from summaries. The stock
-// engine evaluates the operand, this package adds it up, and the result goes back in as a hole.
+// A merge is a sum, avg, min, max, stddev or stdvar. Each is computed from a summary of its operand, so
+// its result does not depend on the order of series, and agrees bit for bit with one merged from producers'
+// summaries. The stock engine evaluates the operand, and the result goes back in as a hole.
 //
 // A scan evaluates a query's leaves over floats, with Prometheus's functions but less copying.
 //
@@ -68,7 +68,7 @@ type evaluation struct {
 	ctx         context.Context
 	in          Input
 	annotations annotations.Annotations
-	held        int      // samples in sums that wait for the expression around them
+	held        int      // samples in merges that wait for the expression around them
 	infoDepth   int      // how many calls of info() enclose the current node
 	borrowed    []func() // give back the memory of the holes that it has filled
 
@@ -98,8 +98,8 @@ func (ev *evaluation) value(expr parser.Expr, g Grid) (parser.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	if agg := asSum(expr); agg != nil {
-		m, err := ev.sum(agg, g)
+	if agg := asMerge(expr); agg != nil {
+		m, err := ev.merge(agg, g)
 		if err != nil {
 			return nil, err
 		}
@@ -125,8 +125,8 @@ func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle
 		m, err = ev.hole(hole, g)
 		return m, func() {}, err
 	}
-	if agg := asSum(expr); agg != nil {
-		m, err = ev.sum(agg, g)
+	if agg := asMerge(expr); agg != nil {
+		m, err = ev.merge(agg, g)
 		return m, func() {}, err
 	}
 	if m, recycle, err = ev.scan(expr, g); m != nil || err != nil {
@@ -140,20 +140,20 @@ func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle
 }
 
 // substitute makes a prepared expression ready for the stock engine: it fills the holes, and turns
-// each sum, avg and scan into one.
+// each merge and scan into one.
 func (ev *evaluation) substitute(expr *parser.Expr, g Grid) error {
 	if hole := asHole(*expr); hole != nil {
 		m, err := ev.hole(hole, g)
 		fill(hole, m, g)
 		return err
 	}
-	if agg := asSum(*expr); agg != nil {
+	if agg := asMerge(*expr); agg != nil {
 		var ref reference
 		if ev.infoDepth > 0 {
 			ref, _ = referenceOf(agg)
 		}
 		position := (*expr).PositionRange()
-		m, err := ev.sum(agg, g)
+		m, err := ev.merge(agg, g)
 		*expr = standIn(ref.hole(m, g), position)
 		return cmp.Or(err, ev.hold(m))
 	}
@@ -215,9 +215,9 @@ func readsItsSelector(call *parser.Call) bool {
 	return ok && !isHole(selector.LabelMatchers)
 }
 
-// dependsOnOrder is true of topk and bottomk, whose ties go to the first, and of a variance's last bits.
+// dependsOnOrder is true of the aggregations that choose, and take the first of equals, such as 0 and -0.
 func dependsOnOrder(op parser.ItemType) bool {
-	return op == parser.TOPK || op == parser.BOTTOMK || op == parser.STDDEV || op == parser.STDVAR
+	return op == parser.TOPK || op == parser.BOTTOMK || op == parser.LIMITK || op == parser.QUANTILE
 }
 
 // lineUp orders an aggregation's operand. Prometheus leaves that to its storage, but ours must come
@@ -266,9 +266,11 @@ func asHole(expr parser.Expr) *parser.VectorSelector {
 	return nil
 }
 
-func asSum(expr parser.Expr) *parser.AggregateExpr {
-	if n, ok := Unwrap(expr).(*parser.AggregateExpr); ok && (n.Op == parser.SUM || n.Op == parser.AVG) {
-		return n
+func asMerge(expr parser.Expr) *parser.AggregateExpr {
+	if n, ok := Unwrap(expr).(*parser.AggregateExpr); ok {
+		if _, ok := merges[n.Op]; ok {
+			return n
+		}
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A reference is the offset and @ modifier at which an expression reads its samples. If all of its
-// first argument has the same one, info() looks up labels there, so a sum that stands in that
+// first argument has the same one, info() looks up labels there, so a merge that stands in that
 // argument must pass its reference on to its hole.
 type reference struct {
 	at    int64 // a time if fixed, or else the distance from each step

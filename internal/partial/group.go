@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/engine"
 	"vouch/internal/summary"
 )
 
@@ -41,23 +42,8 @@ func (k *groupKernel) eval(f *Frame, t int64) []cell {
 			}
 		}
 		if !state.Empty() {
-			out[i] = cell{Finish(k.op.Op, &state), true}
+			out[i] = cell{engine.Finish(k.op.Op, &state), true}
 		}
 	}
 	return out
-}
-
-// Finish returns the value that sum, avg, count, group, min or max takes over a group of floats.
-func Finish(op parser.ItemType, s *summary.State) float64 {
-	switch op {
-	case parser.SUM:
-		return s.Sum()
-	case parser.AVG:
-		return s.Avg()
-	case parser.COUNT:
-		return float64(s.Count())
-	case parser.GROUP:
-		return 1
-	}
-	return s.Extreme()
 }

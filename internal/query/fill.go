@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/engine"
 	"vouch/internal/partial"
 	"vouch/internal/plan"
 	"vouch/internal/summary"
@@ -140,21 +141,20 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 		v, lo, hi = s.Distinct()
 		f.addEnds(series, t, lo, hi)
 	case h.Op == parser.COUNT || h.Op == parser.GROUP:
-		v, ok = partial.Finish(h.Op, s), true
+		v, ok = engine.Finish(h.Op, s), true
 	case !ok && (h.Op == parser.SUM || h.Op == parser.AVG):
 		hist, ok = finishHistogram(h, s)
 	case !ok:
 	case h.Op == parser.STDVAR || h.Op == parser.STDDEV:
-		if v, ok = s.Variance(); h.Op == parser.STDDEV {
+		if v, ok = s.Variance(); h.Op == parser.STDDEV { // It is not ok if no floats could have these moments.
 			v = math.Sqrt(v)
 		}
-		ok = ok && !math.IsInf(v, 0) // How the engine overflows depends on the order of series.
 	case h.Op == parser.QUANTILE:
 		var lo, hi float64
 		v, lo, hi = s.Quantile(h.Rank)
 		f.addEnds(series, t, lo, hi)
 	default:
-		v = partial.Finish(h.Op, s)
+		v = engine.Finish(h.Op, s)
 	}
 	if out := &f.values[series]; hist != nil {
 		out.Histograms = append(out.Histograms, promql.HPoint{T: t, H: hist})

@@ -127,9 +127,6 @@ func randomQueries(w *world) (queries []plan.Query) {
 		if len(queries)%2 == 0 {
 			expr = smith.WalkRangeQuery().String()
 		}
-		if strings.Contains(expr, "count_values") && rounded.MatchString(expr) {
-			continue // It would make a label of the last bit.
-		}
 		if parsed, err := engine.Parse(expr); err == nil && len(parser.ExtractSelectors(parsed)) > 0 {
 			queries = append(queries, plan.Query{Expr: expr, Step: millis(step), Range: 4 * time.Minute})
 		}
@@ -153,9 +150,6 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 	v, _, wantErr := engine.Eval(t.Context(), expr, g, engine.Input{Raw: engine.Memory(saved)})
 	want := querytest.Flatten(v)
 	got, tolerance := querytest.Flatten(a.Value), a.Certificate.Error.Bound
-	if rounded.MatchString(text) {
-		tolerance += 1e-9
-	}
 	switch {
 	case err != nil && wantErr != nil:
 		return "errors on both sides", ""
@@ -192,9 +186,4 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 	return outcome, difference
 }
 
-var (
-	// Summaries work these out exactly, and the engine rounds along the way.
-	rounded = regexp.MustCompile(`std(dev|var)[ (]`)
-	// Of 0 and -0, the engine's min and max take whichever comes first.
-	ordered = regexp.MustCompile(`topk|bottomk|(min|max|quantile)[ (]|` + rounded.String())
-)
+var ordered = regexp.MustCompile(`topk|bottomk`)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,20 +12,49 @@ import (
 	"vouch/internal/summary"
 )
 
-// sum evaluates a prepared sum or avg operator. The caller owns the result.
-func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, error) {
+// merges gives the summary that an aggregation is computed from, for each whose result in the stock
+// engine depends on the order of series: in the last bits, or for min and max in the sign of a zero.
+var merges = map[parser.ItemType]summary.Kind{
+	parser.SUM: summary.Sum, parser.AVG: summary.Sum, parser.MIN: summary.Min, parser.MAX: summary.Max,
+	parser.STDDEV: summary.Moments, parser.STDVAR: summary.Moments,
+}
+
+// Finish returns an aggregation's value from the summary of a group. It takes count, group and the merges.
+func Finish(op parser.ItemType, s *summary.State) float64 {
+	switch op {
+	case parser.SUM:
+		return s.Sum()
+	case parser.AVG:
+		return s.Avg()
+	case parser.COUNT:
+		return float64(s.Count())
+	case parser.GROUP:
+		return 1
+	case parser.MIN, parser.MAX:
+		return s.Extreme()
+	}
+	variance, _ := s.Variance()
+	if op == parser.STDDEV {
+		return math.Sqrt(variance)
+	}
+	return variance
+}
+
+// merge evaluates a prepared aggregation that is among the merges. The caller owns the result.
+func (ev *evaluation) merge(agg *parser.AggregateExpr, g Grid) (promql.Matrix, error) {
 	if g.Len() == 0 {
 		return promql.Matrix{}, nil
 	}
 	position, held := agg.Expr.PositionRange(), ev.held
+	ev.aggregating = agg
 	operand, recycle, err := ev.matrix(agg.Expr, g)
 	if err != nil {
 		return nil, err
 	}
 	defer recycle()
-	ev.held = held // The sums inside the operand are done with.
+	ev.held = held // The results inside the operand are done with.
 
-	sums := make(promql.Matrix, 0)
+	results := make(promql.Matrix, 0)
 	block := make([]summary.State, min(g.Len(), blockSteps))
 	groups := groupsOf(agg, operand)
 	for _, group := range groups {
@@ -32,15 +62,15 @@ func (ev *evaluation) sum(agg *parser.AggregateExpr, g Grid) (promql.Matrix, err
 			return nil, err
 		}
 		if points := addFloats(agg.Op, group, g, block); len(points) > 0 {
-			sums = append(sums, promql.Series{Metric: group.labels, Floats: points})
+			results = append(results, promql.Series{Metric: group.labels, Floats: points})
 		}
 	}
 	if hasHistograms(operand) {
 		members := slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(headcount) })
 		agg.Expr = standIn(filled(members, g), position)
-		return ev.withHistograms(agg, sums, groups, g)
+		return ev.withHistograms(agg, results, groups, g)
 	}
-	return sums, nil
+	return results, nil
 }
 
 func hasHistograms(m promql.Matrix) bool {
@@ -53,25 +83,25 @@ const blockSteps = 1024
 // addFloats aggregates the floats of one group, which it uses up.
 func addFloats(op parser.ItemType, group group, g Grid, block []summary.State) []promql.FPoint {
 	points := make([]promql.FPoint, 0, min(len(group.members[0]), len(block)))
-	addUp(group.members, g, block, func(t int64, sum *summary.State) {
-		if op == parser.SUM {
-			points = append(points, promql.FPoint{T: t, F: sum.Sum()})
+	addUp(merges[op], group.members, g, block, func(t int64, state *summary.State) {
+		if len(group.headcounts) == 0 {
+			points = append(points, promql.FPoint{T: t, F: Finish(op, state)})
 			return
 		}
-		members := int64(sum.Count())
+		members := int64(state.Count())
 		for i, others := range group.headcounts {
 			if len(others) > 0 && others[0].T == t {
 				members, group.headcounts[i] = members+int64(others[0].F), others[1:]
 			}
 		}
-		points = append(points, promql.FPoint{T: t, F: sum.SumOver(uint64(members))})
+		points = append(points, promql.FPoint{T: t, F: state.SumOver(uint64(members))})
 	})
 	return points
 }
 
-// addUp visits the exact sum of the members, which it uses up, at each step where they have one.
+// addUp visits the summary of the members, which it uses up, at each step where they have one.
 // The states in block are scratch space.
-func addUp(members [][]promql.FPoint, g Grid, block []summary.State, visit func(t int64, sum *summary.State)) {
+func addUp(kind summary.Kind, members [][]promql.FPoint, g Grid, block []summary.State, visit func(t int64, state *summary.State)) {
 	for {
 		members = slices.DeleteFunc(members, func(floats []promql.FPoint) bool { return len(floats) == 0 })
 		if len(members) == 0 {
@@ -79,7 +109,7 @@ func addUp(members [][]promql.FPoint, g Grid, block []summary.State, visit func(
 		}
 		g.Start = slices.MinFunc(members, func(a, b []promql.FPoint) int { return cmp.Compare(a[0].T, b[0].T) })[0].T
 		for i := range block {
-			block[i].Reset(summary.Sum)
+			block[i].Reset(kind)
 		}
 		for m, floats := range members {
 			for last := g.At(len(block) - 1); len(floats) > 0 && floats[0].T <= last; floats = floats[1:] {
@@ -96,14 +126,14 @@ func addUp(members [][]promql.FPoint, g Grid, block []summary.State, visit func(
 }
 
 // withHistograms lets the stock engine aggregate an operand that has histograms, and decide what to
-// drop and what to warn of. Its floats are then replaced from sums, and its histograms added up anew.
-func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, sums promql.Matrix, groups []group, g Grid) (promql.Matrix, error) {
+// drop and what to warn of. Its floats are then replaced with ours, and its histograms added up anew.
+func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, floats promql.Matrix, groups []group, g Grid) (promql.Matrix, error) {
 	v, _, err := ev.run(agg, g)
 	if err != nil {
 		return nil, err
 	}
-	exact := make(map[string][]promql.FPoint, len(sums))
-	for _, s := range sums {
+	exact := make(map[string][]promql.FPoint, len(floats))
+	for _, s := range floats {
 		exact[string(s.Metric.Bytes(nil))] = s.Floats
 	}
 	histograms := make(map[string][][]promql.HPoint, len(groups))
