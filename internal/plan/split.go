@@ -151,16 +151,16 @@ func through(b *parser.BinaryExpr, t tolerance) tolerance {
 }
 
 func (s *splitter) call(c *parser.Call, t tolerance) parser.Expr {
-	switch name := c.Func.Name; name {
-	case "absent", "absent_over_time":
+	switch name := c.Func.Name; {
+	case name == "absent" || name == "absent_over_time":
 		if arg := engine.Unwrap(c.Args[0]); s.local(arg) {
 			return s.absent(arg)
 		}
 		t = noBound
-	case "histogram_count", "histogram_sum", "histogram_avg":
+	case readsStatsOnly(name):
 		defer func(was bool) { s.statsOnly = was }(s.statsOnly)
 		s.statsOnly, t = true, noBound
-	case "sort", "sort_desc":
+	case name == "sort" || name == "sort_desc":
 	default:
 		t = noBound
 	}
