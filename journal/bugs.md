@@ -322,3 +322,15 @@ running for 119 ms without a break, while a collection waited for it on the othe
 
 **Found** in the run of the whole fleet ([scale.md](scale.md)), where it spent all 20,000 descriptors of each server and stopped the log. Nothing bounded the port's connections.
 **Fixed** in `server/connections.go`, which held for the rest of that run. **Left:** the slow minute itself, which is a plan's backfill, and that 40,000 spools do not drain after an outage.
+
+## `min` and `max` of 0 and -0 differed between the sources, and so did variances
+
+Summaries take -0 for less than 0 and round a variance once. The exact path left both to Prometheus, which takes the first zero that it meets and rounds at every series.
+So `1 / min(x)` could be `-Inf` from one source and `+Inf` from the other, under a bound of 0, and the canary would have paged. Found by its fuzzer ([canary.md](canary.md)).
+**Fixed:** the exact path computes `min`, `max`, `stddev` and `stdvar` from the same summaries, as it did sums, and orders the operands of `quantile` and `limitk`.
+A variance that overflows is now `+Inf` from both.
+
+## At an earlier cut, a counter reset of a native histogram was missed behind a stale marker
+
+`rate` came out negative. The raw store hints that a histogram is no reset by the one before it, and the mask takes the hint back if the cut hides that one. But it forgot the
+hidden one at the next sample, even if that was a stale marker. Found by seed 307 of the canary's fuzzer. **Fixed** in `shard/masked.go`: only a histogram ends the gap.

@@ -48,23 +48,25 @@ func TestARevisionDoesNotTakeBackAHistogramThatWasNeverAdded(t *testing.T) {
 
 // Storage hints that a histogram is no reset by the sample before it, which a cut may hide.
 func TestALateHistogramDoesNotHideAResetFromAnEarlierCut(t *testing.T) {
-	const now = epoch + 30*minute
-	r := querytest.New(t, 1, now)
-	push := func(ago int64, count int) {
-		r.Push(querytest.Series(t, now-ago*minute, time.Second, fmt.Sprintf(`h{instance="a"} {{count:%d buckets:[%[1]d]}}`, count))...)
-	}
-	resets := func(options ...querytest.Option) (float64, string) {
-		a, err := question{r, `resets(h[5m])`, now, options}.ask(certificate.Exact)
-		if err != nil {
-			t.Fatal(err)
+	for _, between := range []string{"_", "stale"} {
+		const now = epoch + 30*minute
+		r := querytest.New(t, 1, now)
+		push := func(ago int64, value string) {
+			r.Push(querytest.Series(t, now-ago*minute, time.Minute, `h{instance="a"} `+value)...)
 		}
-		return a.Value.(promql.Vector)[0].F, a.Certificate.Cut
-	}
-	push(2, 10)
-	push(0, 5)
-	before, cut := resets()
-	push(1, 1)
-	if after, _ := resets(func(r *query.Request) { r.Cut = cut }); before != 1 || after != 1 {
-		t.Errorf("%v resets, and %v at the same cut after a late sample; want 1", before, after)
+		counting := func(n int) string { return fmt.Sprintf(`{{count:%d buckets:[%[1]d]}}`, n) }
+		resets := func(options ...querytest.Option) (float64, string) {
+			a, err := question{r, `resets(h[5m])`, now, options}.ask(certificate.Exact)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return a.Value.(promql.Vector)[0].F, a.Certificate.Cut
+		}
+		push(3, counting(10)+" _ "+between+" "+counting(5))
+		before, cut := resets()
+		push(2, counting(1))
+		if after, _ := resets(func(r *query.Request) { r.Cut = cut }); before != 1 || after != 1 {
+			t.Errorf("with %s between: %v resets, and %v at the same cut after a late sample; want 1", between, before, after)
+		}
 	}
 }

@@ -95,21 +95,21 @@ type maskedIterator struct {
 	series *maskedSeries
 	labels labels.Labels
 	done   bool
-	gap    bool // the sample before the current one is hidden
+	gap    bool // a sample since the last histogram that was shown is hidden
+	closed bool // the current sample is a histogram, which ends the gap
 	err    error
 }
 
-func (it *maskedIterator) Next() chunkenc.ValueType { return it.skipHidden(it.Iterator.Next()) }
-
-func (it *maskedIterator) Seek(t int64) chunkenc.ValueType {
-	gap := it.gap // Seek may stay where it is.
-	kind := it.skipHidden(it.Iterator.Seek(t))
-	it.gap = it.gap || gap
-	return kind
+func (it *maskedIterator) Next() chunkenc.ValueType {
+	it.gap = it.gap && !it.closed
+	return it.skipHidden(it.Iterator.Next())
 }
 
+// Seek leaves a gap open, since it may stay where it is.
+func (it *maskedIterator) Seek(t int64) chunkenc.ValueType { return it.skipHidden(it.Iterator.Seek(t)) }
+
 func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType {
-	for it.gap = false; kind != chunkenc.ValNone && !it.done; kind, it.gap = it.Iterator.Next(), true {
+	for ; kind != chunkenc.ValNone && !it.done; kind, it.gap = it.Iterator.Next(), true {
 		t := it.AtT()
 		if t > it.series.through {
 			break
@@ -118,6 +118,7 @@ func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType
 		if it.err = err; err != nil {
 			break
 		} else if !hidden.Has(t) {
+			it.closed = kind != chunkenc.ValFloat
 			return kind
 		}
 	}
