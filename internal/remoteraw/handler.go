@@ -138,16 +138,8 @@ func sendSamples(ctx context.Context, set storage.SeriesSet, out *replyWriter) e
 	var s promql.Series
 	for set.Next() {
 		series := set.At()
-		s, it = promql.Series{Metric: series.Labels(), Floats: s.Floats[:0]}, series.Iterator(it)
-		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-			if kind == chunkenc.ValFloat {
-				t, f := it.At()
-				s.Floats = append(s.Floats, promql.FPoint{T: t, F: f})
-			} else {
-				t, h := it.AtFloatHistogram(nil)
-				s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: h})
-			}
-		}
+		it = series.Iterator(it)
+		s = engine.AppendSamples(promql.Series{Metric: series.Labels(), Floats: s.Floats[:0]}, it)
 		if err := cmp.Or(it.Err(), ctx.Err()); err != nil {
 			return err
 		}

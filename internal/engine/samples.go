@@ -23,3 +23,17 @@ func AppendFloats(dst []promql.FPoint, it chunkenc.Iterator) (_ []promql.FPoint,
 	}
 	return dst, kind == chunkenc.ValNone
 }
+
+// AppendSamples uses up a fresh iterator, whose Err the caller then checks.
+func AppendSamples(s promql.Series, it chunkenc.Iterator) promql.Series {
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		if kind == chunkenc.ValFloat {
+			t, f := it.At()
+			s.Floats = append(s.Floats, promql.FPoint{T: t, F: f})
+		} else {
+			t, h := it.AtFloatHistogram(nil)
+			s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: h})
+		}
+	}
+	return s
+}
