@@ -5,12 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"sync"
+
+	"vouch/internal/codec"
 
 	"github.com/klauspost/compress/gzip"
 )
@@ -43,18 +44,16 @@ type call struct {
 
 // readBody must come before anything that looks at the body.
 func (c *call) readBody() error {
+	body, size := c.r.Body, c.r.ContentLength
+	if size < 0 {
+		body = http.MaxBytesReader(c.w, body, maxBody)
+	}
 	var err error
-	switch size := c.r.ContentLength; {
-	case size > maxBody:
-		err = &http.MaxBytesError{Limit: maxBody}
-	case size >= 0 && size <= maxPooled:
-		c.body = make([]byte, size)
-		_, err = io.ReadFull(c.r.Body, c.body)
-	default: // Memory for a large body is taken only as it arrives.
-		c.body, err = io.ReadAll(http.MaxBytesReader(c.w, c.r.Body, maxBody))
+	if size <= maxBody {
+		c.body, err = codec.ReadAll(body, size, maxPooled)
 	}
 	switch {
-	case isA[*http.MaxBytesError](err):
+	case size > maxBody || isA[*http.MaxBytesError](err):
 		return &failure{status: http.StatusRequestEntityTooLarge, kind: "bad_data",
 			message: fmt.Sprintf("the request is larger than %d MiB; split it", maxBody>>20)}
 	case errors.Is(err, errNoRoom):

@@ -1,15 +1,17 @@
-// Package codec adds to Prometheus's decoder the checks that untrusted lengths need.
+// Package codec reads bytes whose lengths cannot be trusted.
 package codec
 
 import (
 	"errors"
+	"io"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 )
 
 var errDamaged = errors.New("it is cut short or damaged")
 
-// A Decoder gives only zeros after its first error, so that callers check once, with End.
+// A Decoder is Prometheus's, with checks on lengths. It gives only zeros after its first error, so that
+// callers check once, with End.
 type Decoder struct{ encoding.Decbuf }
 
 // NewDecoder reads b, which its results may alias.
@@ -47,3 +49,14 @@ func (d *Decoder) Bytes() []byte {
 
 // Text reads what PutUvarintStr wrote.
 func (d *Decoder) Text() string { return string(d.Bytes()) }
+
+// ReadAll is io.ReadAll for a body that declares its size, or else -1. Up to trusted bytes, it takes
+// the memory at once; for a larger body, only as that arrives.
+func ReadAll(r io.Reader, size, trusted int64) ([]byte, error) {
+	if size < 0 || size > trusted {
+		return io.ReadAll(r)
+	}
+	body := make([]byte, size)
+	_, err := io.ReadFull(r, body)
+	return body, err
+}

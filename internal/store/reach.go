@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/batch"
 	"vouch/internal/certificate"
+	"vouch/internal/codec"
 	"vouch/internal/mirror"
 	"vouch/internal/plan"
 	"vouch/internal/remoteraw"
@@ -66,7 +67,7 @@ func (s *Store) exchange(ctx context.Context, name, method, path string, body []
 		return nil, err
 	}
 	defer reply.Close()
-	return readAll(reply, reply.size)
+	return codec.ReadAll(reply, reply.size, maxPeerBody)
 }
 
 type replyBody struct {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
 	"vouch/internal/batch"
+	"vouch/internal/codec"
 	"vouch/internal/exact"
 	"vouch/internal/mirror"
 	"vouch/internal/plan"
@@ -65,7 +65,7 @@ func (s *Store) ofShard(serve func(http.ResponseWriter, *http.Request, *replica)
 // exchanges serves one body for another.
 func exchanges(serve func(ctx context.Context, request []byte) ([]byte, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
-		body, err := readAll(http.MaxBytesReader(w, req.Body, maxPeerBody), req.ContentLength)
+		body, err := codec.ReadAll(http.MaxBytesReader(w, req.Body, maxPeerBody), req.ContentLength, maxPeerBody)
 		if err == nil {
 			body, err = serve(req.Context(), body)
 		}
@@ -76,16 +76,6 @@ func exchanges(serve func(ctx context.Context, request []byte) ([]byte, error)) 
 		w.Header()["Content-Length"], w.Header()["Content-Type"], w.Header()["Date"] = []string{strconv.Itoa(len(body))}, nil, nil
 		w.Write(body)
 	}
-}
-
-// readAll is io.ReadAll for a body whose size may be known.
-func readAll(r io.Reader, size int64) ([]byte, error) {
-	if size < 0 || size > maxPeerBody {
-		return io.ReadAll(r)
-	}
-	body := make([]byte, size)
-	_, err := io.ReadFull(r, body)
-	return body, err
 }
 
 // copyAt returns this node's copy of a shard if that reaches a position in time. It needs no lease:
