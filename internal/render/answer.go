@@ -38,14 +38,16 @@ func Count(n int, noun string) string {
 	}
 }
 
+// local writes every time in one way: on the reader's clock, and with its zone.
+func local(t time.Time) string { return t.Local().Format("2006-01-02 15:04:05.999 MST") }
+
+// moment is local for a certificate's time.
 func moment(seconds float64) string {
 	if seconds <= 0 {
 		return "never"
 	}
-	return time.UnixMilli(int64(math.Round(seconds * 1000))).Format("2006-01-02 15:04:05.999 MST")
+	return local(time.UnixMilli(int64(math.Round(seconds * 1000))))
 }
-
-func seconds(t model.Time) float64 { return float64(t) / 1000 }
 
 // Reply writes an answer and its certificate, or the certificate of a refusal.
 func Reply(w io.Writer, r *client.Reply) {
@@ -183,7 +185,7 @@ func Verification(w io.Writer, v *verify.Verification) {
 		t.row("\nSERIES\tTIME\tSUMMARY\tEXACT")
 	}
 	for _, d := range v.Differences[:min(len(v.Differences), most)] {
-		t.row("%s\t%s\t%s\t%s", d.Series, moment(seconds(d.Time)), d.Summary, d.Exact)
+		t.row("%s\t%s\t%s\t%s", d.Series, local(d.Time.Time()), d.Summary, d.Exact)
 	}
 	if len(v.Differences) > most {
 		t.row("and %d more, which --json lists", len(v.Differences)-most)

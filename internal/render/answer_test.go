@@ -1,6 +1,12 @@
 package render
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/api"
+)
 
 func TestCount(t *testing.T) {
 	for want, got := range map[string]string{
@@ -9,5 +15,16 @@ func TestCount(t *testing.T) {
 		if got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
+	}
+}
+
+func TestRulesSayWhenAnAlertIsUnknown(t *testing.T) {
+	at := time.Unix(1_800_000_000, 0).UTC()
+	var out strings.Builder
+	Rules(&out, []api.RuleGroup{{Rules: []api.Rule{{Alerting: &api.Alerting{Alerts: []api.Alert{
+		{State: "firing", ActiveAt: at, UnknownSince: at.Add(time.Minute)},
+	}}}}}})
+	if want := "since " + moment(1_800_000_000) + ", but unknown since " + moment(1_800_000_060) + "\n"; !strings.HasSuffix(out.String(), want) {
+		t.Errorf("got %q, want it to end in %q", out.String(), want)
 	}
 }

@@ -3,13 +3,11 @@ package render
 import (
 	"fmt"
 	"io"
-	"text/tabwriter"
-	"time"
 
 	"vouch/internal/api"
 )
 
-// Rules prints how many rules each group has, and whichever of them need attention.
+// Rules writes how many rules each group has, and whichever of them need attention.
 func Rules(w io.Writer, groups []api.RuleGroup) {
 	if len(groups) == 0 {
 		fmt.Fprintln(w, "There are no rules. Load some with `vouch rules apply FILE`.")
@@ -21,25 +19,29 @@ func Rules(w io.Writer, groups []api.RuleGroup) {
 				continue
 			}
 			if !r.BlindSince.IsZero() {
-				fmt.Fprintf(w, "  blind    %s since %s  %s\n", r.Name, r.BlindSince.Format(time.TimeOnly), r.LastError)
+				fmt.Fprintf(w, "  blind    %s since %s  %s\n", r.Name, local(r.BlindSince), r.LastError)
 			}
 			for _, a := range r.Alerts {
-				fmt.Fprintf(w, "  %-8s %s since %s\n", a.State, a.Labels, a.ActiveAt.Format(time.TimeOnly))
+				fmt.Fprintf(w, "  %-8s %s since %s", a.State, a.Labels, local(a.ActiveAt))
+				if !a.UnknownSince.IsZero() {
+					fmt.Fprintf(w, ", but unknown since %s", local(a.UnknownSince))
+				}
+				fmt.Fprintln(w)
 			}
 		}
 	}
 }
 
-// Corrections prints one line for each.
+// Corrections writes one line for each.
 func Corrections(w io.Writer, corrections []api.Correction) {
 	if len(corrections) == 0 {
 		fmt.Fprintln(w, "No late sample has contradicted a decision.")
 		return
 	}
-	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	t := newTable(w)
 	defer t.Flush()
-	fmt.Fprintln(t, "rule\tseries\tfrom\tto\twas\tis")
+	t.row("RULE\tSERIES\tFROM\tTO\tWAS\tIS")
 	for _, c := range corrections {
-		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\n", c.Rule, c.Series, c.From.Format(time.DateTime), c.To.Format(time.TimeOnly), c.Was, c.Is)
+		t.row("%s\t%s\t%s\t%s\t%s\t%s", c.Rule, c.Series, local(c.From), local(c.To), c.Was, c.Is)
 	}
 }
