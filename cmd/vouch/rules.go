@@ -86,7 +86,7 @@ func alertingFlags(f *pflag.FlagSet, s *ruler.Settings) {
 	f.StringVar(&s.ExternalURL, "external-url", "", "the `URL` that notifications link to (default: the sending server's)")
 }
 
-// A listFlag may be repeated or have commas, and that `up` can pass on as it prints.
+// A listFlag may be repeated or have commas. Unlike pflag's, it prints as it is set, so `up` can pass it on.
 type listFlag struct {
 	items   *[]string
 	resolve func(string) (string, error)

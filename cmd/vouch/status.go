@@ -34,7 +34,7 @@ func statusCommand() *cobra.Command {
 		Use: "status", Args: arguments(0, 0),
 		Short: "Show the servers and their shards, the plan and the producers that are missing",
 		Example: `  vouch status --server http://10.0.0.1:9090
-  vouch status --wait 30m && ssh server-2 systemctl restart vouch`,
+  vouch status --wait 30m && ssh server-2 systemctl restart vouch-server`,
 	}
 	r := newRemote(cmd)
 	limit := cmd.Flags().Int("limit", 20, "the most missing producers to list; 0 for all")

@@ -110,7 +110,7 @@ func (c *Credentials) CheckMember(host string) error {
 		return nil
 	}
 	if !c.isMember() {
-		return errors.New("the credentials are not a server's; give a folder from `vouch certs --server`")
+		return errors.New("the credentials are not a server's; give a folder from `vouch certs --servers`")
 	}
 	if err := c.certs[0].Leaf.VerifyHostname(host); err != nil && host != "" {
 		return fmt.Errorf("the credentials are another server's (%w); give this server's own folder", err)

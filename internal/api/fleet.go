@@ -28,6 +28,10 @@ type Producer struct {
 	Series  int           `json:"series"`
 }
 
+func describeProducer(m *roster.Member, state string) Producer {
+	return Producer{m.ID, m.Labels, state, certificate.Seconds(max(m.Seal, 0)), certificate.Seconds(max(m.Through, 0)), m.Series}
+}
+
 // fleet lists producers: at most `limit` of them, in any of the given `state`s.
 func fleet(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
@@ -42,13 +46,12 @@ func fleet(ctx context.Context, c *call, b *Backend) error {
 	slices.SortFunc(members, func(a, b roster.Member) int {
 		return cmp.Or(cmp.Compare(a.Seal, b.Seal), cmp.Compare(a.ID, b.ID))
 	})
-	seconds := func(ms int64) float64 { return float64(max(ms, 0)) / 1000 }
 	f := Fleet{States: map[string]int{}, Producers: []Producer{}}
 	for _, m := range members {
 		state := m.State.String()
 		f.States[state]++
 		if (len(states) == 0 || slices.Contains(states, state)) && (limit == 0 || len(f.Producers) < limit) {
-			f.Producers = append(f.Producers, Producer{m.ID, m.Labels, state, seconds(m.Seal), seconds(m.Through), m.Series})
+			f.Producers = append(f.Producers, describeProducer(&m, state))
 		}
 	}
 	return c.sendData(f)

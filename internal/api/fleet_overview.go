@@ -103,8 +103,7 @@ type fleetView struct {
 }
 
 func (v fleetView) admits(m *roster.Member) bool {
-	return strings.Contains(m.ID, v.search) &&
-		!slices.ContainsFunc(v.matchers, func(l *labels.Matcher) bool { return !l.Matches(m.Labels.Get(l.Name)) })
+	return strings.Contains(m.ID, v.search) && engine.Matches(v.matchers, m.Labels)
 }
 
 type standingMember struct {
@@ -160,8 +159,7 @@ func gravestProducers(all []standingMember, offset, limit int) []Producer {
 	})
 	shown := []Producer{}
 	for _, m := range page(all, offset, limit) {
-		shown = append(shown, Producer{m.ID, m.Labels, standingNames[m.standing],
-			certificate.Seconds(max(m.Seal, 0)), certificate.Seconds(max(m.Through, 0)), m.Series})
+		shown = append(shown, describeProducer(m.Member, standingNames[m.standing]))
 	}
 	return shown
 }

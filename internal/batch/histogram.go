@@ -9,8 +9,9 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 )
 
-// appendHistograms writes each histogram after its index in the column plus one, and ends with a zero.
-func appendHistograms(dst []byte, column []*histogram.FloatHistogram) []byte {
+// AppendHistograms keeps every bit, and the hints. It writes each histogram that is not nil after its
+// index in the column plus one, and ends with a zero.
+func AppendHistograms(dst []byte, column []*histogram.FloatHistogram) []byte {
 	for i, h := range column {
 		if h == nil {
 			continue
@@ -113,11 +114,6 @@ func CheckHistogram(h *histogram.FloatHistogram) error {
 		return fmt.Errorf("the histogram's zero threshold is %v, and must be zero or more", h.ZeroThreshold)
 	}
 	return h.Validate()
-}
-
-// AppendHistograms appends an encoding of histograms that keeps every bit, and their hints.
-func AppendHistograms(dst []byte, all []*histogram.FloatHistogram) []byte {
-	return appendHistograms(dst, all)
 }
 
 // DecodeHistograms reads the n histograms that AppendHistograms wrote, and does not validate them.

@@ -65,7 +65,7 @@ func (s *Samples) appendTo(dst []byte) []byte {
 			dst = appendNumber(dst, f, &previous)
 		}
 	}
-	return appendHistograms(dst, s.Histograms)
+	return AppendHistograms(dst, s.Histograms)
 }
 
 func (s *Samples) decode(r *reader) {
