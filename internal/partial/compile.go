@@ -1,10 +1,12 @@
 package partial
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"unique"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -93,6 +95,7 @@ func (c *compiler) call(call *parser.Call) kernel {
 	if call.Func.Name == "rate" || call.Func.Name == "increase" {
 		c.noteNonCounters(k.series)
 	}
+	k.signature = unique.Make(fmt.Sprint(call.Func.Name, k.scalars, k.span, k.offset))
 	return k
 }
 

@@ -1,8 +1,6 @@
 package partial
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -65,62 +63,6 @@ func (k *instantKernel) eval(f *Frame, t int64) []cell {
 		}
 	}
 	return out
-}
-
-// rangeKernel hands each series' window to Prometheus's own function, such as rate.
-type rangeKernel struct {
-	series       []int32
-	call         *parser.Call
-	scalars      []promql.Vector
-	span, offset int64
-}
-
-// rangeCall is the memory that such calls share.
-type rangeCall struct {
-	helper   promql.EvalNodeHelper
-	window   [1]promql.Series
-	out      [1]promql.Sample
-	remarked bool
-}
-
-func (k *rangeKernel) width() int { return len(k.series) }
-
-func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
-	if name := k.call.Func.Name; name == "last_over_time" || name == "first_over_time" {
-		return series[k.series[i]]
-	}
-	return engine.DropName(series[k.series[i]])
-}
-
-func (k *rangeKernel) eval(f *Frame, t int64) []cell {
-	out, c := f.take(len(k.series)), &f.call
-	function := promql.FunctionCalls[k.call.Func.Name]
-	c.helper.Ts, c.helper.LookbackDelta = t, engine.Lookback
-	for i, s := range k.series {
-		points := f.withoutMarkers(s)
-		points = points[:through(points, t-k.offset)]
-		if points = points[through(points, t-k.offset-k.span):]; len(points) == 0 {
-			continue
-		}
-		c.window[0].Metric, c.window[0].Floats, c.helper.Out = f.names[s], points, c.out[:0]
-		result, notes := function(k.scalars, c.window[:], k.call.Args, &c.helper)
-		if len(result) > 0 {
-			out[i] = cell{result[0].F, true}
-		}
-		c.remarked = c.remarked || len(notes) > 0
-	}
-	return out
-}
-
-func (f *Frame) withoutMarkers(series int32) []promql.FPoint {
-	if f.live[series] == nil {
-		points, marker := f.series[series].Floats, func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
-		if slices.ContainsFunc(points, marker) {
-			points = slices.DeleteFunc(slices.Clone(points), marker)
-		}
-		f.live[series] = points
-	}
-	return f.live[series]
 }
 
 // pointKernel hands each value to one of Prometheus's functions of a number, such as abs.

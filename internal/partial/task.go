@@ -131,6 +131,10 @@ type Frame struct {
 	series []promql.Series
 	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for
 
+	sheets []sheet
+	shared []cell
+
+	grid    engine.Grid
 	cells   []cell
 	call    rangeCall
 	buckets promql.Buckets
@@ -142,7 +146,7 @@ type Frame struct {
 // Load points the frame at samples, which are in time order and include stale markers.
 // names are the labels that tasks were bound to, and series has an element for each.
 func (f *Frame) Load(names []labels.Labels, series []promql.Series) {
-	f.names, f.series = names, series
+	f.names, f.series, f.sheets, f.shared = names, series, f.sheets[:0], f.shared[:0]
 	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
 	clear(f.live)
 }
@@ -169,7 +173,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 	if n := len(t.groups) - len(f.states); n > 0 {
 		f.states = append(f.states, make([]summary.State, n)...)
 	}
-	f.call.remarked = false
+	f.grid, f.call.remarked = g, false
 	for at := g.Start; at <= g.End; at += g.Step {
 		for i := range t.groups {
 			f.states[i].Reset(merge.Kind)
