@@ -105,28 +105,31 @@ func (s *Shard) mayReport(w *worker, t *table, group uint64) bool {
 
 // revise calls save, which adds samples under steps that are already summarized, and replaces the
 // producer's partials there. The old ones are not kept, but computed again before the samples land.
-func (s *Shard) revise(w *worker, samples []roster.Sample, span batch.Span, save func()) error {
+func (s *Shard) revise(w *worker, samples []roster.Sample, save func()) error {
 	s.revising = true
 	s.work.revisions.Add(1)
-	changed := func(series int32) bool {
-		_, ok := slices.BinarySearchFunc(samples, series, func(s roster.Sample, i int32) int { return int(s.Series - i) })
-		return ok
-	}
+	added := spansBySeries(samples)
 	touched := func(t *task) batch.Span {
-		def := t.Slice.Def
-		if steps := partial.Steps(span.From+def.Lag, w.summarized, def.Step); steps.End < steps.Start || !slices.ContainsFunc(t.Series, changed) {
+		def, span := t.Slice.Def, nowhere
+		for _, i := range t.Series {
+			if a, ok := added[i]; ok {
+				span = widen(span, a.From+1, a.To)
+			}
+		}
+		if span == nowhere {
 			return nowhere
 		}
 		return batch.Span{From: span.From + def.Lag, To: min(w.summarized, span.To+def.Reach-1)}
 	}
-	old := map[cellKey]partial.Rows{}
+	type former struct {
+		rows    partial.Rows
+		fragile bool
+	}
+	old := map[cellKey]former{}
 	err := s.evaluate(w, touched, func(t *task, g engine.Grid, r *partial.Result) {
 		for i := range g.Len() {
-			// A collector on another kind of processor may have rounded differently.
-			if r.Fragile || g.At(i) <= w.trusted {
-				s.markRebuild(t.table, g.At(i))
-			} else if rows := r.Rows(i); len(rows) > 0 {
-				old[cellKey{t.table, g.At(i)}] = slices.Clone(rows)
+			if rows := r.Rows(i); len(rows) > 0 || r.Fragile {
+				old[cellKey{t.table, g.At(i)}] = former{slices.Clone(rows), r.Fragile}
 			}
 		}
 	})
@@ -136,11 +139,26 @@ func (s *Shard) revise(w *worker, samples []roster.Sample, span batch.Span, save
 	// Samples are only ever added, so this pass visits every step that the first one did.
 	return s.evaluate(w, touched, func(t *task, g engine.Grid, r *partial.Result) {
 		for i := range g.Len() {
-			if before := old[cellKey{t.table, g.At(i)}]; !bytes.Equal(before, r.Rows(i)) {
-				s.replace(t.table, g.At(i), before, r.Rows(i))
+			switch step, before := g.At(i), old[cellKey{t.table, g.At(i)}]; {
+			case !before.fragile && bytes.Equal(before.rows, r.Rows(i)):
+			case before.fragile || step <= w.trusted: // A collector on another kind of processor may have rounded differently.
+				s.markRebuild(t.table, step)
+			default:
+				s.replace(t.table, step, before.rows, r.Rows(i))
 			}
 		}
 	})
+}
+
+func spansBySeries(samples []roster.Sample) map[int32]batch.Span {
+	spans := map[int32]batch.Span{}
+	for i := 0; i < len(samples); {
+		first := samples[i]
+		for i++; i < len(samples) && samples[i].Series == first.Series; i++ {
+		}
+		spans[first.Series] = batch.Span{From: first.T - 1, To: samples[i-1].T}
+	}
+	return spans
 }
 
 func (s *Shard) markRebuild(t *table, step int64) {
@@ -159,13 +177,21 @@ func (s *Shard) rebuild() error {
 	}
 	defer clear(s.rebuilds)
 	s.work.rebuilds.Add(uint64(len(s.rebuilds)))
+	for _, p := range s.roster.Producers() { // Only then do the tables know all who feed them.
+		if err := s.bind(s.worker(p)); err != nil {
+			return err
+		}
+	}
+	var feeders []int32
 	for t, span := range s.rebuilds {
+		feeders = append(feeders, t.feeders...)
 		for g, i := partial.Steps(span.From, span.To, t.slice.Def.Step), 0; i < g.Len() && !t.closed; i++ {
 			s.set(t, s.edit(t, g.At(i)), nil)
 		}
 	}
-	for _, p := range s.roster.Producers() {
-		w := s.worker(p)
+	slices.Sort(feeders)
+	for _, i := range slices.Compact(feeders) {
+		w := s.workers[i]
 		if err := s.evaluate(w, func(t *task) batch.Span {
 			if span, ok := s.rebuilds[t.table]; ok {
 				return batch.Span{From: span.From, To: min(span.To, w.summarized)}

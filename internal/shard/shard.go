@@ -148,7 +148,7 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	save := func() { s.roster.Save(in, s.raw.put) }
 	if span := in.Span(func(*roster.Sample) bool { return true }); span.From >= w.summarized {
 		save()
-	} else if err := s.revise(w, in.Samples, span, save); err != nil {
+	} else if err := s.revise(w, in.Samples, save); err != nil {
 		return v, 0, err
 	}
 	if v, after = s.roster.Finish(in); after == s.roster.Position() {

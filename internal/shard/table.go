@@ -31,6 +31,7 @@ type table struct {
 	bytes   int64
 	renamed uint32           // counts the times that names was pruned
 	program *partial.Program // the last producer's, which the next one mostly shares
+	feeders []int32          // the workers that have ever had a task for it, in order
 	pruneAt int              // the size of names that calls for pruning
 
 	// Published. Cells before from are never read, so they are written without the lock.

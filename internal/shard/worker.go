@@ -84,6 +84,9 @@ func (s *Shard) addTasks(w *worker, ix *plan.Index) {
 		}
 		bound := partial.Bind(m, w.names, t.program)
 		w.tasks, w.next, t.program = append(w.tasks, task{Task: bound, table: t, namedAt: t.renamed}), batch.Never, bound.Program
+		if at, known := slices.BinarySearch(t.feeders, int32(w.Index)); !known {
+			t.feeders = slices.Insert(t.feeders, at, int32(w.Index))
+		}
 	}
 	if len(w.tasks) > len(had) {
 		w.tasks = slices.Clone(w.tasks) // There are many, and they stay for long.
