@@ -60,6 +60,7 @@ overtaken points to what replaced it. [docs/architecture.md](../docs/architectur
 - [baseline](baseline.md): the first version that ran end to end
 - [memory](memory.md): where it went, with the TSDB
 - [tail](tail.md): the slowest dashboards
+- [bursts](bursts.md): keeping queries quick through each step's burst, and through backfill
 - [scale](scale.md): showing the fleet on real machines
 
 ## How we know

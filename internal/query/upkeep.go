@@ -10,6 +10,7 @@ import (
 	"vouch/internal/engine"
 	"vouch/internal/partial"
 	"vouch/internal/plan"
+	"vouch/internal/spare"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 // Run keeps the cache small, and warm for newly planned queries, until ctx ends.
-func (e *Engine) Run(ctx context.Context) {
+func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 	upkeep, sweep := time.NewTicker(upkeepEvery), time.NewTicker(sweepEvery)
 	defer upkeep.Stop()
 	defer sweep.Stop()
@@ -32,7 +33,7 @@ func (e *Engine) Run(ctx context.Context) {
 		case <-upkeep.C:
 			if p := e.cfg.Plan(); p != warmed {
 				if r, err := e.Rollout(ctx); err == nil && !r.Backfilling {
-					e.warm(ctx, p.QueriesSince(warmed))
+					e.warm(ctx, cores, p.QueriesSince(warmed))
 					warmed = p
 				}
 			}
@@ -41,7 +42,7 @@ func (e *Engine) Run(ctx context.Context) {
 }
 
 // warm asks each query once, so that its first client finds its producers and its points ready.
-func (e *Engine) warm(ctx context.Context, queries []plan.Query) {
+func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Query) {
 	work := make(chan plan.Query)
 	var workers sync.WaitGroup
 	for range max(1, runtime.GOMAXPROCS(0)/4) {
@@ -55,7 +56,7 @@ func (e *Engine) warm(ctx context.Context, queries []plan.Query) {
 				if req.Grid = (engine.Grid{Start: end, End: end}); q.Range > 0 {
 					req.Grid = engine.Grid{Start: partial.Floor(end-q.Range.Milliseconds(), step), End: end, Step: step}
 				}
-				_ = e.newAttempt(req).run(ctx) // Its first client will hear of any refusal.
+				cores.Do(ctx, func() { _ = e.newAttempt(req).run(ctx) }) // Its first client will hear of any refusal.
 			}
 		})
 	}

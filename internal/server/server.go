@@ -31,6 +31,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/ruler"
 	"vouch/internal/shardlog"
+	"vouch/internal/spare"
 	"vouch/internal/store"
 )
 
@@ -148,10 +149,11 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return err
 	}
 
+	cores := spare.New()
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),
-		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget,
+		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget, Spare: cores,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, Restore: s.restore, BarrierReads: cfg.BarrierReads, Logger: s.log,
 	})
 	if err != nil {
@@ -186,7 +188,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer stop()
 	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
 	running.Go(func() { b.Control.Run(ctx) })
-	running.Go(func() { b.Engine.Run(ctx) })
+	running.Go(func() { b.Engine.Run(ctx, cores) })
 	running.Go(func() { fitHeap(ctx) })
 	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })

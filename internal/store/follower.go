@@ -15,11 +15,7 @@ import (
 	"vouch/internal/shardlog"
 )
 
-const (
-	// backfillPatience is the longest that ingest may keep backfill from taking a turn.
-	backfillPatience = 50 * time.Millisecond
-	readBackoff      = 200 * time.Millisecond
-)
+const readBackoff = 200 * time.Millisecond
 
 // A follower applies the log to one opening of a shard. It is the only goroutine that changes the core.
 type follower struct {
@@ -28,10 +24,10 @@ type follower struct {
 	checkpointer checkpointer
 	base         uint64 // of the stream
 
-	caughtUp     bool // it has published a tick that was sent since the opening
-	plan         *plan.Plan
-	mayBackfill  bool
-	lastBackfill time.Duration
+	caughtUp    bool // it has published a tick that was sent since the opening
+	plan        *plan.Plan
+	mayBackfill bool
+	rest        *time.Timer // until backfill may have a turn
 
 	reported  uint64 // the position that our peers were last told
 	reportDue bool
@@ -62,6 +58,8 @@ func (f *follower) run(ctx context.Context) error {
 	defer reader.Wait()
 	defer cancel(nil)
 	defer f.checkpointer.wait()
+	f.rest = time.NewTimer(0)
+	defer f.rest.Stop()
 
 	for ctx.Err() == nil {
 		if err := f.step(ctx, reads); err != nil {
@@ -95,25 +93,21 @@ func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlo
 	return nil
 }
 
-// step does one piece of work, ingest before backfill, and waits if there is none.
+// step does one piece of work, and waits if there is none.
 func (f *follower) step(ctx context.Context, reads <-chan []shardlog.Entry) error {
 	if p := f.store.plan.Load(); f.caughtUp && p != f.plan {
 		f.core.SetPlan(p)
 		f.plan, f.mayBackfill = p, true
 	}
+	var turn <-chan time.Time
 	if f.mayBackfill {
-		if now()-f.lastBackfill < backfillPatience {
-			select {
-			case entries := <-reads:
-				return f.apply(entries)
-			default:
-			}
-		}
-		return f.backfill()
+		turn = f.rest.C
 	}
 	select {
 	case entries := <-reads:
 		return f.apply(entries)
+	case <-turn:
+		return f.backfill()
 	case <-f.planChanged:
 	case <-ctx.Done():
 	}
@@ -121,10 +115,11 @@ func (f *follower) step(ctx context.Context, reads <-chan []shardlog.Entry) erro
 }
 
 func (f *follower) backfill() (err error) {
-	if f.mayBackfill, err = f.core.Backfill(); err != nil {
+	f.rest.Reset(f.store.cfg.Spare.Try(func() { f.mayBackfill, err = f.core.Backfill() }))
+	if err != nil {
 		return fmt.Errorf("cannot backfill: %w", err)
 	}
-	if f.lastBackfill = now(); !f.mayBackfill && f.plan != nil {
+	if !f.mayBackfill && f.plan != nil {
 		f.filled.Store(true)
 	}
 	return nil
@@ -147,7 +142,6 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 		f.reported, f.reportDue = f.seat.report(f.core), false
 	}
 	f.settle()
-	f.mayBackfill = f.caughtUp
 	return f.checkpointer.startIfDue()
 }
 

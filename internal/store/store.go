@@ -37,6 +37,7 @@ import (
 	"vouch/internal/remoteraw"
 	"vouch/internal/shard"
 	"vouch/internal/shardlog"
+	"vouch/internal/spare"
 )
 
 // Config describes a node's store. Shards and ProducerLabel must be the same on every node.
@@ -48,6 +49,7 @@ type Config struct {
 	ProducerLabel string
 	Rules         shard.Rules
 	Budget        shard.Budget // of the plan, in each shard; zero for the default
+	Spare         *spare.Cores // for backfill; nil if the store need not share them
 
 	Peers func() map[string]string // each store's base URL by name, this node's included
 	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
@@ -112,6 +114,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	cfg.Spare = cmp.Or(cfg.Spare, spare.New())
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
 		return nil, fmt.Errorf("cannot create the store's folder: %w", err)
