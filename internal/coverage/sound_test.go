@@ -20,8 +20,8 @@ import (
 
 var seeds = flag.Uint64("seeds", 10, "how many seeds the random test runs")
 
-// These are shown whoever is absent, or round by the order of series.
-var exempt = regexp.MustCompile(`absent|present_over_time|topk|bottomk|std(dev|var)[ (]`)
+// These are shown whoever is absent.
+var exempt = regexp.MustCompile(`absent|present_over_time|topk|bottomk|limitk`)
 
 // What min_coverage=1 shows while a host is absent must still be true once its backlog has come.
 func TestWhatStrictCoverageShowsIsFinal(t *testing.T) {

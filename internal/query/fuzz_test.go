@@ -7,7 +7,6 @@ import (
 	"math"
 	oldrand "math/rand"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +18,6 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
-	"vouch/internal/engine/enginetest"
 	"vouch/internal/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
@@ -149,7 +147,7 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 	saved := w.saved(watermark)
 	v, _, wantErr := engine.Eval(t.Context(), expr, g, engine.Input{Raw: engine.Memory(saved)})
 	want := querytest.Flatten(v)
-	got, tolerance := querytest.Flatten(a.Value), a.Certificate.Error.Bound
+	got := querytest.Flatten(a.Value)
 	switch {
 	case err != nil && wantErr != nil:
 		return "errors on both sides", ""
@@ -166,24 +164,8 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 	default:
 		outcome = fromSummaries
 	}
-	places := got.Differences(want, tolerance)
-	if len(places) == 0 && difference == "" {
-		return outcome, ""
-	}
-	// Where Prometheus's own answer depends on the order of series, as on a tie in topk, any will do.
-	shuffler, stock := rand.New(rand.NewPCG(0, 0)), enginetest.Stock(t)
-	for i := 0; i < 200 && ordered.MatchString(text); i++ {
-		shuffler.Shuffle(len(saved), func(i, j int) { saved[i], saved[j] = saved[j], saved[i] })
-		other, _, otherErr := stock(t.Context(), engine.Memory(saved), text, g)
-		unsteady := querytest.Flatten(other).Differences(want, 0)
-		if places = slices.DeleteFunc(places, func(p querytest.Place) bool { return slices.Contains(unsteady, p) }); len(places) == 0 && difference == "" || (otherErr == nil) != (wantErr == nil) {
-			return "differs only where the engine differs from itself", ""
-		}
-	}
-	if difference == "" {
+	if places := got.Differences(want, a.Certificate.Error.Bound); len(places) > 0 && difference == "" {
 		difference = got.Describe(want, places[0])
 	}
 	return outcome, difference
 }
-
-var ordered = regexp.MustCompile(`topk|bottomk`)

@@ -105,7 +105,7 @@ func (w *world) compareRefresh(t *testing.T, expr string, g engine.Grid, coverag
 	exact, err := w.Ask(expr, g, append(options, querytest.From(certificate.Exact), func(r *query.Request) { r.Cut = want.Certificate.Cut })...)
 	if want.Certificate.Error.Kind == certificate.None && err == nil {
 		from, to := querytest.Flatten(want.Value), querytest.Flatten(exact.Value)
-		if places := from.Differences(to, 1e-9); len(places) > 0 && !ordered.MatchString(expr) {
+		if places := from.Differences(to, 0); len(places) > 0 {
 			t.Errorf("%s, against exact data at its cut: %s", about, from.Describe(to, places[0]))
 		}
 		if !reflect.DeepEqual(want.Certificate.Withheld, exact.Certificate.Withheld) {

@@ -154,9 +154,6 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 		return y
 	}
 	tolerance := 1.02 * (x.Error.Bound + y.Error.Bound)
-	if strings.Contains(req.Expr, "stddev") && x.Answer.Source != y.Answer.Source {
-		tolerance = 1e-12 // Only sums are promised to the last bit: Prometheus's variance depends on the order of series.
-	}
 	same := func(a, b float64) bool {
 		return math.Float64bits(a) == math.Float64bits(b) || math.IsNaN(a) && math.IsNaN(b) || math.Abs(a-b) <= tolerance*math.Abs(a)
 	}

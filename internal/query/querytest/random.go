@@ -103,7 +103,7 @@ var productions = map[string][]string{
 		"(<vector>) <comparison> <number>", "<join>", "<join>", "<join>", "<call>", "<call>", "-(<vector>)", "<over>((<vector>)[<range>:<step>]<offset>)"},
 	"parameterized": {"topk <grouping> (<k>, <vector>)", "bottomk <grouping> (<k>, <vector>)", "quantile <grouping> (<rank>, <vector>)",
 		"quantile <grouping> (<rank>, <vector>)", `count_values <grouping> ("<target>", <vector>)`, "limit_ratio(0.5, <vector>)",
-		"stddev <grouping> (<leaf>)", "stdvar <grouping> (<leaf>)"},
+		"limitk <grouping> (<k>, <vector>)", "stddev <grouping> (<vector>)", "stdvar <grouping> (<vector>)"},
 	"join": {"(<vector>) <operator> (<vector>)", "(<vector>) <set> <matching> (<vector>)", "(<vector>) <set> <matching> (<vector>)", "(<vector>) <set> (<vector>)",
 		"(<aggregate> by (instance) (<vector>)) <operator> <matching> (<aggregate> by (instance, <label>) (<vector>))",
 		"(<vector>) <operator> on (instance) group_left (<label>) (<single>)", "(<single>) <operator> on (instance, job) group_right (version) (<vector>)",
