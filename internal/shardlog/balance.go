@@ -86,12 +86,14 @@ func (l *Log) balanceOnce(ctx context.Context, meta server.RaftNode, keepers Kee
 
 // Health says who is in touch with this member, and whose copies are whole both in the log and with the keepers.
 func (l *Log) Health(keepers Keepers) layout.Health {
-	h := layout.Health{Whole: map[string][]string{}}
+	h := layout.Health{Whole: map[string][]string{}, Holed: map[string][]string{}}
 	for _, t := range l.tallies() {
 		h.Up = append(h.Up, t.Member)
 		for stream, r := range t.Replicas {
 			if r.Whole && keepers.Ready(stream, t.Member) {
 				h.Whole[stream] = append(h.Whole[stream], t.Member)
+			} else if r.Holed {
+				h.Holed[stream] = append(h.Holed[stream], t.Member)
 			}
 		}
 	}

@@ -21,7 +21,8 @@ const (
 type Replica struct {
 	Member  string `json:"member"`
 	Leading bool   `json:"leading,omitempty"`
-	Whole   bool   `json:"whole"` // It follows a leader, and has all that was committed a moment ago.
+	Whole   bool   `json:"whole"`           // It follows a leader, and has all that was committed a moment ago.
+	Holed   bool   `json:"holed,omitempty"` // It would be whole, but that its member has a hole in some stream.
 	Entries uint64 `json:"entries"`
 }
 
@@ -97,8 +98,8 @@ func (l *Log) takeCensus() {
 			if state, held := l.replicaState(s); held {
 				led, leading := l.standing(name)
 				before, counted := due[name]
-				whole := led && counted && state.LastSeq >= before && !l.census.holed.Load()
-				t.Replicas[name] = Replica{Member: t.Member, Leading: leading, Whole: whole, Entries: state.Msgs}
+				current, holed := led && counted && state.LastSeq >= before, l.census.holed.Load()
+				t.Replicas[name] = Replica{Member: t.Member, Leading: leading, Whole: current && !holed, Holed: current && holed, Entries: state.Msgs}
 			}
 			due[name], _ = s.watch()
 		}

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"bytes"
 	"math"
 	"os"
 	"path/filepath"
@@ -88,10 +89,11 @@ func secondFailure(prepare func(b *process) (spoil func())) func(cl *cluster, a,
 }
 
 const (
-	streamBlock  = "data/jetstream/$G/streams/x/msgs/1.blk"
-	raftBlocks   = "data/jetstream/$SYS/_js_/S-*/msgs/*.blk"
-	snapshots    = "data/jetstream/$SYS/_js_/S-*/snapshots/snap.*"
-	guardsLedger = "guard.json"
+	streamBlock    = "data/jetstream/$G/streams/x/msgs/1.blk"
+	streamSettings = "data/jetstream/$G/streams/x/meta.inf"
+	raftBlocks     = "data/jetstream/$SYS/_js_/S-*/msgs/*.blk"
+	snapshots      = "data/jetstream/$SYS/_js_/S-*/snapshots/snap.*"
+	guardsLedger   = "guard.json"
 )
 
 var scenarios = map[string]func(cl *cluster, a, b, c *process){
@@ -120,9 +122,19 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 			start(a, b, c)
 			cl.progress(30, a, b, c)
 		}
-		if strings.Contains(cl.output.String(), "damaged") {
-			cl.t.Error("a crash was taken for damage")
+		cl.expectNoDamage()
+	},
+	"all are killed as they save a stream's settings": func(cl *cluster, a, b, c *process) {
+		for _, p := range cl.members {
+			p.snapshot() // Or the Raft log would make up for a replica that NATS dropped.
 		}
+		kill(a, b, c)
+		for _, p := range cl.members {
+			p.tearSettings()
+		}
+		start(a, b, c)
+		cl.progress(1, a, b, c)
+		cl.expectNoDamage()
 	},
 	"all are killed and one stays dead": func(cl *cluster, a, b, c *process) {
 		kill(a, b, c)
@@ -262,6 +274,21 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		cl.progress(5, a, c)
 		must(cl.t, b.call("LimitFiles", Request{Through: math.MaxUint64}, new(bool)))
 	},
+}
+
+func (c *cluster) expectNoDamage() {
+	c.t.Helper()
+	if strings.Contains(c.output.String(), "damaged") {
+		c.t.Error("a crash was taken for damage")
+	}
+}
+
+// tearSettings leaves what a kill does between the two writes of an update: new settings, and the checksum of the old.
+func (p *process) tearSettings() {
+	path := filepath.Join(p.cfg.Dir, streamSettings)
+	settings, err := os.ReadFile(path)
+	must(p.t, err)
+	must(p.t, os.WriteFile(path, bytes.Replace(settings, []byte("{"), []byte(`{"description":"new",`), 1), 0o600))
 }
 
 func (p *process) wipe() { must(p.t, os.RemoveAll(p.cfg.Dir)) }

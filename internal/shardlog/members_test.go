@@ -71,6 +71,20 @@ var changes = map[string]struct {
 		expectNoCalls(cl.t, m[1].cfg.self().Addr)
 		return []*process{m[0], m[2], d}
 	}},
+	"one of three is replaced after another was killed as it saved a stream's settings": {3, func(cl *cluster, m []*process) []*process {
+		m[2].snapshot()
+		kill(m[1], m[2])
+		m[2].tearSettings()
+		left := cl.replace(m[1], m[0], m[2])
+		cl.expectNoDamage()
+		return left
+	}},
+	"one of three is replaced while another has a damaged entry": {3, func(cl *cluster, m []*process) []*process {
+		m[2].snapshot()
+		kill(m[1], m[2])
+		m[2].damage(streamBlock, flipBit)
+		return cl.replace(m[1], m[0], m[2])
+	}},
 	"the destination of a move is lost for good": {3, func(cl *cluster, m []*process) []*process {
 		d := cl.enrol(m[0], "d")
 		d.start()
@@ -232,6 +246,16 @@ func (c *cluster) join(through *process, name string) *process {
 
 func (c *cluster) leave(through, leaver *process) {
 	must(c.t, through.call("Leave", Request{Member: Member{Name: leaver.cfg.Name}}, new(bool)))
+}
+
+// replace starts the killed member again, and has a new one take over from the lost one. It returns those that are left.
+func (c *cluster) replace(lost, running, killed *process) []*process {
+	killed.start()
+	killed.awaitOpen()
+	time.Sleep(2 * tickInterval) // It must have told the others what it makes of its disk.
+	d := c.join(running, "d")
+	c.leave(running, lost)
+	return []*process{running, killed, d}
 }
 
 func (c *cluster) named(names ...string) []*process {

@@ -121,7 +121,7 @@ func (g *Guard) inspect() error {
 	defer g.saving.Unlock()
 	data := DataDir(g.cfg.Dir)
 	isCut, raftErr := natsdisk.CheckRaft(data, g.ledger.Marks)
-	streamErr := natsdisk.CheckStreams(data)
+	streamErr := natsdisk.CheckStreams(data, g.alone())
 	for _, lack := range []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
 		if err := errors.Join(raftErr, streamErr); errors.Is(err, lack) {
 			return fmt.Errorf("cannot check the log's files: %w", err)

@@ -13,6 +13,7 @@ const maxMoves = 3
 type Health struct {
 	Up    []string            // The members that could take a copy.
 	Whole map[string][]string // By stream, the members whose copy lacks nothing.
+	Holed map[string][]string // By stream, those whose copy keeps up and votes, but who wait to be rebuilt.
 }
 
 // A Move hands one copy of a stream to another member.
@@ -36,12 +37,16 @@ func (l *Layout) Plan(h Health) {
 // place of its source. Otherwise the move would wait for that holder for ever.
 func (l Layout) keepSource(s *Stream, h Health) {
 	for _, name := range s.Holders {
-		lost := name != s.To && l.Member(name).Leaving && !slices.Contains(h.Up, name)
-		if s.Moving() && lost && slices.Contains(h.Whole[s.Name], s.From) {
+		if s.Moving() && name != s.To && l.isLost(name, h) && slices.Contains(h.Whole[s.Name], s.From) {
 			s.Holders, s.From = replaced(s.Holders, Move{From: name, To: s.From}), name
 			return
 		}
 	}
+}
+
+// isLost says whether a member has been given up.
+func (l Layout) isLost(name string, h Health) bool {
+	return l.Member(name).Leaving && !slices.Contains(h.Up, name)
 }
 
 // candidates lists the moves that empty a leaving member or even out two others.
@@ -74,9 +79,11 @@ func (l Layout) maySpare(s Stream, from string, h Health) bool {
 	if s.Moving() && (from != s.To || !l.Member(from).Leaving) {
 		return false
 	}
-	return !slices.ContainsFunc(s.Holders, func(other string) bool {
-		return other != from && !slices.Contains(h.Whole[s.Name], other)
+	lacking := slices.DeleteFunc(slices.Clone(s.Holders), func(other string) bool {
+		return other == from || slices.Contains(h.Whole[s.Name], other)
 	})
+	// A member with a hole is rebuilt only while all others run, so replacing a lost one cannot wait for that.
+	return len(lacking) == 0 || len(lacking) == 1 && l.isLost(from, h) && slices.Contains(h.Holed[s.Name], lacking[0])
 }
 
 // best prefers to empty a leaving member, then to fill the emptiest from the

@@ -139,6 +139,28 @@ func TestOnlyAMemberWhoseGroupsAreOtherwiseWholeIsSafeToStop(t *testing.T) {
 	f(h, "m0", "m3") // Any other would be the third, and take the majority with it.
 }
 
+func TestOnlyALostMembersCopiesMovePastAHole(t *testing.T) {
+	for what, c := range map[string]struct {
+		up, whole, holed []string
+		moves            bool
+	}{
+		"lost, and one has a hole":     {[]string{"m0", "m1", "new"}, []string{"m0"}, []string{"m1"}, true},
+		"lost, and both have one":      {[]string{"m0", "m1", "new"}, nil, []string{"m0", "m1"}, false},
+		"lost, and one is catching up": {[]string{"m0", "m1", "new"}, []string{"m0"}, nil, false},
+		"running, and one has a hole":  {[]string{"m0", "m1", "m2", "new"}, []string{"m0", "m2"}, []string{"m1"}, false},
+	} {
+		l := founded(3, 1)
+		if err := errors.Join(l.Join("new", "new"), l.Leave("m2")); err != nil {
+			t.Fatal(err)
+		}
+		l.Member("new").Joining = false
+		l.Plan(Health{Up: c.up, Whole: map[string][]string{"s0": c.whole}, Holed: map[string][]string{"s0": c.holed}})
+		if s := l.Stream("s0"); s.Moving() != c.moves {
+			t.Errorf("%s: %+v", what, s)
+		}
+	}
+}
+
 // Members come and go while others are down and moves are half done.
 func FuzzMovesAreSafeAndEndInBalance(f *testing.F) {
 	for seed := range uint64(30) {

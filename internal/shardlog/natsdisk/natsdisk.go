@@ -19,6 +19,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/minio/highwayhash"
 )
@@ -31,7 +33,7 @@ type Marks map[string]uint64
 // one. But if it ends where no crash would, cut says that more may be missing.
 func CheckRaft(dir string, marks Marks) (cut bool, err error) {
 	root := filepath.Join(dir, "jetstream", "$SYS", "_js_")
-	groups, err := list(root)
+	groups, err := listStores(root)
 	if err != nil {
 		return false, err
 	}
@@ -51,17 +53,19 @@ func CheckRaft(dir string, marks Marks) (cut bool, err error) {
 	return cut, nil
 }
 
-// CheckStreams fails if a stream under dir has damaged settings or entries, or a gap.
-func CheckStreams(dir string) error {
+// CheckStreams fails if a stream under dir has a damaged entry or a gap. Its settings count only on a server
+// that is alone. In a cluster NATS takes them from the metadata's Raft log if they fail their checksum,
+// as they do after a crash between the two writes of an update.
+func CheckStreams(dir string, alone bool) error {
 	root := filepath.Join(dir, "jetstream", "$G", "streams")
-	streams, err := list(root)
+	streams, err := listStores(root)
 	if err != nil {
 		return err
 	}
 	for _, name := range streams {
 		path := filepath.Join(root, name)
 		held, err := checkBlocks(path)
-		if err == nil && held.last > 0 {
+		if err == nil && alone && held.last > 0 {
 			err = checkSettings(path)
 		}
 		if err != nil {
@@ -126,6 +130,12 @@ func checkSettings(dir string) error {
 		return errors.New("meta.inf fails its checksum")
 	}
 	return nil
+}
+
+// listStores leaves out those that NATS was deleting, which it first renames with a leading dot.
+func listStores(dir string) ([]string, error) {
+	names, err := list(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") }), err
 }
 
 // list returns the names in a directory, and none if it does not exist.

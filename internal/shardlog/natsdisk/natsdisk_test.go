@@ -1,6 +1,7 @@
 package natsdisk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +44,7 @@ func writeBlock(t *testing.T, options ...nats.PubOpt) (dir string, block []byte)
 // A Raft log has the format of a stream, so the block is checked as group s.
 func TestEveryFlippedBitAndCutIsFoundButATornWriteIsNot(t *testing.T) {
 	dir, block := writeBlock(t)
-	if err := CheckStreams(dir); err != nil {
+	if err := CheckStreams(dir, true); err != nil {
 		t.Fatal(err)
 	}
 	var cut bool // What the last check said.
@@ -90,7 +91,7 @@ func TestEveryFlippedBitAndCutIsFoundButATornWriteIsNot(t *testing.T) {
 
 func TestEveryFlippedBitOfAnEntryWithAHeaderIsFound(t *testing.T) {
 	dir, block := writeBlock(t, nats.MsgId("id")) // The same ID, so one is kept.
-	if err := CheckStreams(dir); err != nil {
+	if err := CheckStreams(dir, true); err != nil {
 		t.Fatal(err)
 	}
 	for bit := range 8 * len(block) {
@@ -102,8 +103,31 @@ func TestEveryFlippedBitOfAnEntryWithAHeaderIsFound(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(dir, "jetstream/$G/streams/s/msgs/1.blk"), flipped, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if CheckStreams(dir) == nil {
+		if CheckStreams(dir, true) == nil {
 			t.Errorf("bit %d flipped unnoticed", bit)
 		}
+	}
+}
+
+func TestSettingsCountOnlyOnAServerThatIsAlone(t *testing.T) {
+	dir, _ := writeBlock(t)
+	if err := os.WriteFile(filepath.Join(dir, "jetstream/$G/streams/s/meta.inf"), []byte("{}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if alone, clustered := CheckStreams(dir, true), CheckStreams(dir, false); alone == nil || clustered != nil {
+		t.Errorf("alone: %v; in a cluster: %v", alone, clustered)
+	}
+}
+
+func TestAStoreThatWasBeingDeletedIsNoDamage(t *testing.T) {
+	dir, _ := writeBlock(t)
+	stream := filepath.Join(dir, "jetstream/$G/streams/s")
+	if err := errors.Join(os.CopyFS(filepath.Join(dir, "jetstream/$SYS/_js_/.s"), os.DirFS(stream)),
+		os.Rename(stream, filepath.Join(filepath.Dir(stream), ".s"))); err != nil {
+		t.Fatal(err)
+	}
+	_, err := CheckRaft(dir, nil)
+	if err := errors.Join(err, CheckStreams(dir, false)); err != nil {
+		t.Error(err)
 	}
 }
