@@ -127,6 +127,14 @@ func (r *Roster) Catalog(id string) *Catalog {
 	return nil
 }
 
+// IsLive reports whether a producer was waited for at the last published position.
+func (r *Roster) IsLive(id string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	p := r.byID[id]
+	return p != nil && p.Index < len(r.published) && r.published[p.Index].State == Live
+}
+
 // A Member is one line of the roster, for people.
 type Member struct {
 	ID            string

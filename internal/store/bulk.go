@@ -23,7 +23,8 @@ const (
 )
 
 // A bulkWindow bounds the bulk that a writer has sent and some copy of the shard has yet to apply.
-// It grows while that goes quickly and shrinks when it does not, since bytes say little about cost.
+// Bytes say little about cost, so it is as much as this copy has lately applied in bulkDelay. The time
+// for the whole way through the log is no guide: when something else makes that long, less bulk does not help.
 type bulkWindow struct {
 	bytes   int
 	out     []*parcel // oldest first
@@ -42,18 +43,18 @@ func (b *bulkWindow) room(t time.Duration) int {
 	return min(free, b.bytes/2)
 }
 
+func (b *bulkWindow) resize(applied int, took time.Duration) {
+	fitting := int(float64(applied) * float64(bulkDelay) / float64(max(took, time.Microsecond)))
+	b.bytes = max(minBulkWindow, min(fitting, b.bytes+applied, maxBulkWindow))
+}
+
 // clear takes off the parcels that every copy has applied.
 func (b *bulkWindow) clear(t time.Duration, everywhere func(uint64) bool) {
 	b.out = slices.DeleteFunc(b.out, func(p *parcel) bool {
-		took := t - p.appended
-		if p.position == 0 || took < bulkPatience && !everywhere(p.position) {
+		if p.position == 0 || t-p.appended < bulkPatience && !everywhere(p.position) {
 			return false
 		}
-		if b.cleared = t; took > bulkDelay {
-			b.bytes = max(minBulkWindow, b.bytes/2)
-		} else if took < bulkDelay/2 && p.bulk >= b.bytes/2 {
-			b.bytes = min(maxBulkWindow, b.bytes+b.bytes/4)
-		}
+		b.cleared = t
 		return true
 	})
 }
@@ -87,6 +88,7 @@ func (f *follower) applyInTurn(e shardlog.Entry) error {
 		defer func() { <-f.store.bulkTurns }()
 	case <-time.After(bulkPatience): // Another shard is stuck, and this one has ticks to apply.
 	}
+	defer func(began time.Duration) { f.writer.measure(len(e.Data), now()-began) }(now())
 	if err := f.applyRecord(e); err != nil {
 		return err
 	}

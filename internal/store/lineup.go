@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/batch"
 	"vouch/internal/share"
 )
 
@@ -15,20 +16,27 @@ const (
 	ageingSpan  = 4 * time.Second
 	maxRefused  = 100_000
 	expireEvery = 100 * time.Millisecond
+	// A collector sends once in five seconds, so this much in its epoch is usual whatever the meter knows.
+	// A server that has just started knows nobody's habit, and learns none while it is crowded.
+	modestBytes = 12 << 10
 )
 
 // A ticket is one submitted batch. Once it has left the lineup, it says where its verdict will be.
 type ticket struct {
 	encoded  []byte
 	producer string
+	kind     batch.Kind
+	knock    bool
 	waiting  *sync.WaitGroup // counts the tickets of its call that are still in a lineup
 
 	queued time.Duration
 	bulk   bool
+	last   bool // of its producer's in the call
 
-	parcel *parcel // nil if it was never sent
-	slot   int
-	busy   bool // it had to make way for others
+	parcel  *parcel // nil if it was never sent
+	slot    int
+	busy    bool // it had to make way for others
+	invited bool // it is a knock, and there is room
 }
 
 // A lineup is the batches that wait for a shard's log: those within their producers' usual shares
@@ -37,17 +45,49 @@ type lineup struct {
 	meter   share.Meter
 	queue   share.Queue[*ticket]
 	refused map[string]time.Duration // since when each has had nothing taken
+	door    door
+	absent  func(producer string) bool // it has been declared so already
 
 	expired    time.Duration // when the queue was last searched for batches that waited too long
-	turnedAway time.Duration
+	crowded    time.Duration // when anybody was last refused
+	turnedAway time.Duration // likewise, of those who could be declared absent for it
 	settled    time.Duration // when a record of ours last came back from the log
 }
 
 // deaf reports whether some producer's silence may be our own doing.
 func (l *lineup) deaf(t time.Duration) bool { return t < l.turnedAway+deafFor }
 
-func (l *lineup) add(k *ticket, t time.Duration) {
-	rank := l.meter.Charge(k.producer, len(k.encoded), t, l.deaf(t))
+// refuse notes that a ticket got nowhere. If the log has stood still, we are not busy but perhaps cut off,
+// and another server should be tried.
+func (l *lineup) refuse(k *ticket, t time.Duration) {
+	k.busy, l.crowded = t-l.settled < maxLag, t
+	if k.kind == batch.Push || !l.absent(k.producer) {
+		l.turnedAway = t
+	}
+}
+
+// addAll lines up the tickets of one call, and answers its knocks.
+func (l *lineup) addAll(tickets []*ticket, t time.Duration) {
+	for len(tickets) > 0 {
+		first, n, bytes := tickets[0], 1, len(tickets[0].encoded)
+		for ; n < len(tickets) && tickets[n].producer == first.producer; n++ {
+			bytes += len(tickets[n].encoded)
+		}
+		tickets[n-1].last = true
+		for _, k := range tickets[:n] {
+			if !k.knock {
+				l.add(k, t, bytes <= modestBytes && k.kind != batch.Push && k.kind != batch.Resend)
+			} else if k.invited = l.door.knock(k.producer, t); !k.invited {
+				l.refuse(k, t)
+			}
+		}
+		tickets = tickets[n:]
+	}
+}
+
+func (l *lineup) add(k *ticket, t time.Duration, modest bool) {
+	rank := l.meter.Charge(k.producer, len(k.encoded), t, t < max(l.crowded, l.turnedAway)+deafFor)
+	rank.Bulk = rank.Bulk && !modest
 	if since, ok := l.refused[k.producer]; ok {
 		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
 	}
@@ -55,7 +95,8 @@ func (l *lineup) add(k *ticket, t time.Duration) {
 	k.waiting.Add(1)
 	l.queue.Push(k, rank, len(k.encoded)+ticketBytes)
 	l.queue.Shed(maxQueuedBytes, func(last *ticket) {
-		last.busy, l.turnedAway = true, t
+		l.refuse(last, t)
+		last.busy = true
 		l.dismiss(last)
 	})
 }
@@ -70,15 +111,18 @@ func (l *lineup) expire(t time.Duration) {
 	if t < l.expired+expireEvery {
 		return
 	}
-	if l.expired = t; t > l.turnedAway+time.Minute {
+	if l.expired = t; t > max(l.crowded, l.turnedAway)+time.Minute {
 		l.refused = nil
 	}
 	l.drop(func(k *ticket) bool {
 		if t-k.queued <= maxLag {
 			return false
 		}
-		// If the log has stood still, we are not busy but perhaps cut off, and another server should be tried.
-		k.busy, l.turnedAway = k.bulk && t-l.settled < maxLag, t
+		if k.bulk {
+			l.refuse(k, t)
+		} else {
+			l.turnedAway = t
+		}
 		return k.bulk
 	})
 }
@@ -102,6 +146,13 @@ func (l *lineup) dismiss(k *ticket) {
 	if _, already := l.refused[k.producer]; !already && len(l.refused) < maxRefused {
 		l.refused[k.producer] = k.queued
 	}
+	l.release(k)
+}
+
+func (l *lineup) release(k *ticket) {
+	if k.last {
+		l.door.leave(k.producer)
+	}
 	k.waiting.Done()
 }
 
@@ -119,7 +170,7 @@ func (l *lineup) fill(p *parcel, bulkRoom int) {
 		delete(l.refused, k.producer)
 		p.body = appendField(p.body, k.encoded)
 		p.batches++
-		k.waiting.Done()
+		l.release(k)
 	}
 	p.size = len(p.body)
 }

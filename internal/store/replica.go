@@ -66,7 +66,7 @@ func newReplica(t *seat) *replica {
 		seat: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
 		planChanged: make(chan struct{}, 1), state: Loading,
 	}
-	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.store.directory.agreedTime, r.logger)
+	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.store.directory.agreedTime, r.absent, r.logger)
 	r.ticked.Store(int64(never))
 	return r
 }

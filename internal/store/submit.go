@@ -43,17 +43,17 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 		waiting sync.WaitGroup
 	)
 	for i, encoded := range encodedBatches {
-		producer, err := producerOf(encoded)
+		h, err := headerOf(encoded)
 		if err != nil {
 			r.verdicts[i] = invalid(err)
 			continue
 		}
-		index := batch.ShardOf(producer, len(s.seats))
+		index := batch.ShardOf(h.Producer, len(s.seats))
 		r.shards[i], r.verdicts[i].Outcome = index, batch.Unknown
 		if _, mirrored := readers[index].(*watcher); mirrored || !s.seats[index].kept.Load() {
 			distant = append(distant, i)
 		} else {
-			tickets[i] = ticket{encoded: encoded, producer: producer, waiting: &waiting}
+			tickets[i] = ticket{encoded: encoded, producer: h.Producer, kind: h.Kind, knock: batch.IsKnock(h, encoded), waiting: &waiting}
 			byShard[index] = append(byShard[index], &tickets[i])
 		}
 	}
@@ -110,23 +110,32 @@ func (s *Store) Producers() (n int) {
 	return n
 }
 
-func producerOf(encoded []byte) (string, error) {
+func headerOf(encoded []byte) (batch.Header, error) {
 	if len(encoded) > maxBatchBytes {
-		return "", fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), maxBatchBytes)
+		return batch.Header{}, fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), maxBatchBytes)
 	}
-	return batch.ProducerOf(encoded)
+	return batch.HeaderOf(encoded)
 }
 
 func invalid(err error) batch.Verdict {
 	return batch.Verdict{Outcome: batch.Invalid, Detail: err.Error()}
 }
 
+// absent reports whether this copy waits for nothing from a producer, so that refusing it cannot be held against it.
+func (r *replica) absent(producer string) bool {
+	core := r.core.Load()
+	return core != nil && !core.Roster().IsLive(producer)
+}
+
 // await returns a batch's verdict once it may be given.
 func (r *replica) await(ctx context.Context, k *ticket) batch.Verdict {
 	unknown := batch.Verdict{Outcome: batch.Unknown}
-	if k.busy {
+	switch {
+	case k.invited:
+		return batch.Verdict{Outcome: batch.Saved}
+	case k.busy:
 		return batch.Verdict{Outcome: batch.Busy}
-	} else if k.parcel == nil {
+	case k.parcel == nil:
 		return unknown
 	}
 	select {

@@ -73,11 +73,11 @@ type writer struct {
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 }
 
-func newWriter(cfg *Config, stream string, peers *peers, clock func() int64, logger *slog.Logger) *writer {
+func newWriter(cfg *Config, stream string, peers *peers, clock func() int64, absent func(string) bool, logger *slog.Logger) *writer {
 	return &writer{
 		cfg: cfg, stream: stream, peers: peers, clock: clock, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
-		lineup: lineup{expired: never, turnedAway: never, settled: never}, window: bulkWindow{cleared: never},
+		lineup: lineup{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: bulkWindow{cleared: never},
 	}
 }
 
@@ -91,10 +91,7 @@ func (w *writer) enqueue(tickets []*ticket) bool {
 		return false
 	}
 	idle := w.lineup.queue.Len() == 0
-	for _, k := range tickets {
-		w.lineup.add(k, t)
-	}
-	if idle || w.pressed() {
+	if w.lineup.addAll(tickets, t); idle && w.lineup.queue.Len() > 0 || w.pressed() {
 		nudge(w.wake)
 	}
 	return true
@@ -140,6 +137,13 @@ func (w *writer) queuedBytes() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.lineup.queue.Bytes()
+}
+
+// measure is told how long this copy took to apply a record with bulk, whoever wrote it.
+func (w *writer) measure(bytes int, took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.window.resize(bytes, took)
 }
 
 func (w *writer) deafen() {

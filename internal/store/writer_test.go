@@ -9,13 +9,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"vouch/internal/batch"
 )
 
 // withWriter hands f a writer whose first tick is settled. The test plays the log and the follower.
 func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
-		w := newWriter(&Config{Name: "a"}, "s", &peers{}, func() int64 { return 0 }, nil)
+		w := newWriter(&Config{Name: "a"}, "s", &peers{}, func() int64 { return 0 }, func(p string) bool { return p == "absent" }, nil)
 		w.start(0)
 		settle(w, wantSent(t, w, isTick|claimsLease, 0))
 		f(t, w)
@@ -224,8 +226,8 @@ func TestAHeavyProducerIsNotRefusedForEver(t *testing.T) {
 	for round := range 15 {
 		at := time.Duration(round) * 2 * time.Second
 		heavy := &ticket{encoded: make([]byte, 64<<10), producer: "heavy", waiting: &waiting}
-		l.add(heavy, at)
-		l.add(&ticket{encoded: make([]byte, 16<<10), producer: fmt.Sprint(round), waiting: &waiting}, at)
+		l.add(heavy, at, false)
+		l.add(&ticket{encoded: make([]byte, 16<<10), producer: fmt.Sprint(round), waiting: &waiting}, at, false)
 		if l.fill(new(parcel), 1); heavy.parcel != nil {
 			if round < 2 {
 				t.Errorf("it went first in round %d already", round)
@@ -236,4 +238,94 @@ func TestAHeavyProducerIsNotRefusedForEver(t *testing.T) {
 		l.turnedAway = at
 	}
 	t.Error("it has had no turn in half a minute")
+}
+
+func knock(w *writer, producer string) *ticket {
+	k := &ticket{encoded: batch.Knock(producer), producer: producer, kind: batch.Resend, knock: true, waiting: new(sync.WaitGroup)}
+	w.enqueue([]*ticket{k})
+	return k
+}
+
+func fillDoor(t *testing.T, w *writer) {
+	t.Helper()
+	for i := range maxGuests {
+		if !knock(w, fmt.Sprint(i)).invited {
+			t.Fatalf("guest %d is not invited", i)
+		}
+	}
+}
+
+func TestAFewCollectorsAtATimeBringTheirBacklogs(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		fillDoor(t, w)
+		offerAs(w, "0", make([]byte, minBulkWindow), make([]byte, minBulkWindow))
+		first := wantSent(t, w, hasBulk, 1)
+		if k := knock(w, "late"); k.invited || !k.busy {
+			t.Error("another was invited while a guest's backlog was still in line")
+		}
+		settle(w, first)
+		time.Sleep(recordSpacing)
+		wantSent(t, w, hasBulk, 1)
+		if !knock(w, "late").invited || knock(w, "later").invited {
+			t.Error("one guest left, and not one came in")
+		}
+	})
+}
+
+func TestGuestsWhoNeverComeDoNotKeepTheDoorShut(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		fillDoor(t, w)
+		time.Sleep(maxLag + 1)
+		if k := knock(w, "late"); k.invited || k.busy {
+			t.Error("the log has stood still, and the collector would not try another server")
+		}
+		time.Sleep(invitationLife - maxLag)
+		if !knock(w, "late").invited {
+			t.Error("the door is still shut")
+		}
+	})
+}
+
+func TestRefusingThoseWhoAreAbsentAlreadyLeavesAShardListening(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		fillDoor(t, w)
+		knock(w, "absent")
+		time.Sleep(tickEvery)
+		settle(w, wantSent(t, w, isTick|claimsLease, 0))
+		knock(w, "live")
+		time.Sleep(tickEvery)
+		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
+	})
+}
+
+func TestAHostThatHasCaughtUpIsUsualThoughNobodyKnowsItsHabit(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		w.deafen()
+		for _, size := range []int{100 << 10, 7 << 10} {
+			k := &ticket{encoded: make([]byte, size), producer: "host", kind: batch.Sequenced, waiting: new(sync.WaitGroup)}
+			if w.enqueue([]*ticket{k}); k.bulk != (size > modestBytes) {
+				t.Errorf("%d bytes: bulk is %v", size, k.bulk)
+			}
+		}
+	})
+}
+
+func TestTheBulkWindowFollowsTheCostOfApplyingAndNotTheLogsDelay(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		serve := func(perKiB time.Duration) (bulk int) {
+			for range 20 {
+				offerAs(w, "spool", slices.Repeat([][]byte{make([]byte, 4<<10)}, 100)...)
+				p, _ := w.next()
+				p.appended = now()
+				time.Sleep(3 * bulkDelay)
+				w.measure(p.size, perKiB*time.Duration(p.size>>10))
+				settle(w, p)
+				bulk = p.bulk
+			}
+			return bulk
+		}
+		if cheap, dear := serve(time.Millisecond), serve(10*time.Millisecond); cheap < 100<<10 || dear > 12<<10 {
+			t.Errorf("records took %d bytes of cheap bulk, and %d of dear", cheap, dear)
+		}
+	})
 }

@@ -15,9 +15,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/batch"
+	"vouch/internal/engine"
 	"vouch/internal/plan"
 	"vouch/internal/rawstore"
 	"vouch/internal/roster"
@@ -152,6 +152,10 @@ func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
 		if len(e) > batch.MaxBytes {
 			c.t.Errorf("a batch has %d bytes", len(e))
 		}
+		if h, _ := batch.HeaderOf(e); batch.IsKnock(h, e) {
+			verdicts = append(verdicts, batch.Verdict{Outcome: batch.Saved})
+			continue
+		}
 		a := Admission{At: now}
 		err := a.Decode(slices.Clone(e))
 		if err == nil {
@@ -257,16 +261,7 @@ func (c *Cluster) Saved() map[string]promql.Series {
 	saved := map[string]promql.Series{}
 	set := querier.Select(context.Background(), true, nil, everything)
 	for set.Next() {
-		s, it := promql.Series{Metric: set.At().Labels()}, set.At().Iterator(nil)
-		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-			if kind == chunkenc.ValFloat {
-				t, f := it.At()
-				s.Floats = append(s.Floats, promql.FPoint{T: t, F: f})
-			} else {
-				t, h := it.AtFloatHistogram(nil)
-				s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: h})
-			}
-		}
+		s := engine.AppendSamples(promql.Series{Metric: set.At().Labels()}, set.At().Iterator(nil))
 		saved[s.Metric.String()] = s
 	}
 	c.check(set.Err())

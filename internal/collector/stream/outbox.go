@@ -11,11 +11,16 @@ import (
 )
 
 const (
-	// An epoch outlasts an outage of up to maxWait, which spares the shard from repairing after it.
-	maxWait       = 2 * time.Minute
+	// An epoch outlasts an outage of up to maxWait, and the wait for a turn after it. A new one would have the
+	// shard summarize the producer until its longest window had passed, just when there is least to spare.
+	maxWait       = 20 * time.Minute
 	maxQueueBytes = 32 << 20
+	// maxUnspooledWait applies once the spool is full, so that its limit bounds all the queues together.
+	maxUnspooledWait = 2 * time.Minute
 	// spoolAfter is how long a batch may wait for its verdict before it is copied to disk.
 	spoolAfter = 3 * time.Second
+	// knockAfter is how old the oldest batch must be for the queue to be more than a server should have to refuse.
+	knockAfter = 2 * period
 	// maxRequestBytes is where a request stops taking further batches.
 	maxRequestBytes = 512 << 10
 	// knownLayouts is how many of a producer's layouts its shard remembers.
@@ -25,11 +30,13 @@ const (
 // An outbox holds a producer's unacknowledged batches, and decides what to send next. It has no
 // clock and no network. Its rules:
 //
-//  1. An epoch's batches wait in the queue, in order. Those that wait long are copied to the spool.
+//  1. An epoch's batches wait in the queue, in order. Those that wait long are copied to the spool,
+//     and joined unless they have been sent.
 //  2. Whenever the sequence cannot go on, the epoch is abandoned: the queue moves to the spool and
 //     becomes the backlog, which is sent as plain samples. No sequence number is ever used twice.
 //  3. No seal is sent while there is a backlog, and the first one after it reports what was lost.
 //  4. The producer signs off only when nothing is waiting and nothing lost is unreported.
+//  5. A backlog or a long queue is sent only if the last request got through. Until then, it knocks.
 type outbox struct {
 	producer string
 	spool    *spool.Queue
@@ -45,7 +52,9 @@ type outbox struct {
 	epoch   uint64 // 0 until Open is answered
 	seq     uint64 // of the last batch acknowledged
 	queue   []queued
+	sent    int // how many of the queue have been in a request, and so have their sequence numbers
 	backlog bool
+	welcome bool           // the last request got through
 	layouts []batch.Digest // that the shard should know, oldest first
 
 	reopenAt  time.Time // after being fenced
@@ -65,6 +74,7 @@ type Request struct {
 	Encoded [][]byte
 
 	kind    batch.Kind
+	knock   bool
 	era     uint64
 	segment uint64 // of the spool, for a Resend
 }
@@ -95,10 +105,11 @@ func (o *outbox) add(batches []batch.Batch, now time.Time) {
 	switch waited := now.Sub(o.queue[0].cutAt); {
 	case o.diverting(now):
 		o.divert() // none of the queue has been sent, so a granted epoch is still unused
-	case waited > maxWait || waiting > maxQueueBytes:
+	case waited > maxWait || waiting > maxQueueBytes || waited > maxUnspooledWait && o.spool.Lost() != nil:
 		o.abandon()
 	case waited > spoolAfter:
 		o.persist()
+		o.joinUnsent()
 	}
 }
 
@@ -116,7 +127,7 @@ func (o *outbox) persist() {
 
 func (o *outbox) divert() {
 	o.persist()
-	o.queue, o.backlog = nil, !o.spool.Empty()
+	o.queue, o.sent, o.backlog = nil, 0, !o.spool.Empty()
 	o.era++
 }
 
@@ -130,12 +141,21 @@ func (o *outbox) abandon() {
 
 // next returns the request to send, or nil if there is none for now.
 func (o *outbox) next(now time.Time) *Request {
+	req := o.choose(now)
+	o.welcome = o.welcome && req == nil
+	return req
+}
+
+func (o *outbox) choose(now time.Time) *Request {
 	if o.epoch == 0 && (o.scraping || len(o.queue) > 0) && !now.Before(o.reopenAt) {
 		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce})
 	}
+	if !o.welcome && (o.backlog || o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > knockAfter) {
+		return &Request{knock: true, Encoded: [][]byte{batch.Knock(o.producer)}}
+	}
 	if o.backlog {
 		if id, encoded, ok := o.spool.Oldest(); ok {
-			return &Request{kind: batch.Resend, Encoded: encoded, segment: id}
+			return &Request{kind: batch.Resend, Encoded: joinSpooled(o.producer, encoded), segment: id}
 		}
 		o.backlog = false
 	}
@@ -168,6 +188,7 @@ func (o *outbox) sequenced() *Request {
 		req.Encoded = append(req.Encoded, b.AppendTo(nil))
 		size += len(req.Encoded[i])
 	}
+	o.sent = max(o.sent, len(req.Encoded))
 	return req
 }
 

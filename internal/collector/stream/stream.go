@@ -113,11 +113,13 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 		}
 		return time.After(s.backoff.Next())
 	}
+	if s.busy = false; r.request.knock { // The backlog itself may yet be turned away.
+		return nil
+	}
 	if s.backoff.Failing() {
 		s.logger.Info("delivering samples again")
 	}
 	s.backoff.Reset()
-	s.busy = false
 	if last := r.verdicts[len(r.verdicts)-1]; !s.fetching && s.WantsPlan(last, time.Now()) {
 		s.fetching = true
 		s.calls.Go(func() { s.fetchPlan(ctx, last.PlanTag) })

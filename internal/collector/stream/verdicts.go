@@ -24,10 +24,17 @@ func undecided(v batch.Verdict) bool { return v.Outcome == batch.Unknown || v.Ou
 
 // settle acts on the verdicts for a request. After an error, the next request should wait.
 func (o *outbox) settle(req *Request, verdicts []batch.Verdict, now time.Time) error {
+	err := o.act(req, verdicts, now)
+	o.welcome = err == nil && req.kind != batch.Open // That is small enough to get through any crowd.
+	return err
+}
+
+func (o *outbox) act(req *Request, verdicts []batch.Verdict, now time.Time) error {
 	first := verdicts[0]
 	switch {
 	case undecided(first):
 		return errUndecided
+	case req.knock:
 	case req.kind == batch.Open:
 		if first.Outcome != batch.Saved {
 			return fmt.Errorf("the cluster refuses to open an epoch: %s", first.Detail)
@@ -83,7 +90,7 @@ func (o *outbox) settleSequenced(verdicts []batch.Verdict, now time.Time) error 
 
 func (o *outbox) acknowledge() {
 	o.layouts = withLayout(o.layouts, o.queue[0].batch.Samples.Digest)
-	o.seq++
+	o.seq, o.sent = o.seq+1, o.sent-1
 	o.queue = slices.Delete(o.queue, 0, 1)
 	if len(o.queue) == 0 || !o.queue[0].spooled {
 		o.spool.Clear() // it holds only copies of acknowledged batches, and losses that have been reported

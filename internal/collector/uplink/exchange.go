@@ -20,6 +20,9 @@ const (
 	// The second server may be silent for twice as long: when two are slow, most likely all are.
 	silentAfter = time.Second
 	stuckAfter  = 5 * time.Second
+	// A host hears nothing between its own requests, so it allows for how long they have lately taken, up to
+	// maxAllowance. Else a cluster whose acks came to take a second would at once get every batch twice.
+	maxAllowance = 2 * time.Second
 	// maxTries is how many servers one request may burden, and one fewer while none has been answering.
 	// Otherwise an outage would multiply a fleet's requests by the number of servers.
 	maxTries = 3
@@ -40,6 +43,7 @@ type attempt struct {
 	server *server
 	reply  []byte
 	err    error
+	took   time.Duration
 }
 
 // exchange tries the servers in order until accept takes a reply, and then prefers that server.
@@ -72,8 +76,9 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		order, latest, started, running, tries = order[1:], s, time.Now(), running+1, tries-1
 		hedge.Reset(req.patience)
 		wg.Go(func() {
+			began := time.Now()
 			reply, err := u.call(ctx, s, req.path, req.body)
-			finished <- attempt{s, reply, err}
+			finished <- attempt{s, reply, err, time.Since(began)}
 		})
 	}
 	for tryNext(); running > 0; {
@@ -88,8 +93,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 				a.err = accept(a.reply)
 			}
 			if a.err == nil {
-				u.servers.prefer(a.server)
-				u.failing.Store(false)
+				u.answered(a, req)
 				return nil
 			}
 			failure = fmt.Errorf("server %s: %w", a.server.url, a.err)
@@ -107,6 +111,16 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		}
 	}
 	return failure
+}
+
+func (u *Uplink) answered(a attempt, req request) {
+	if u.failing.Swap(false) {
+		a.server = u.servers.own() // After an outage it is chance who answers first, and most would have to relay.
+	}
+	u.servers.prefer(a.server)
+	if req.body != nil {
+		u.allowance.Store(int64(min(maxAllowance, max(a.took, time.Duration(u.allowance.Load())*3/4))))
+	}
 }
 
 func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) ([]byte, error) {

@@ -40,9 +40,10 @@ type Uplink struct {
 	turnover atomic.Int64  // of the cluster, when it listed its servers
 	outdated chan struct{} // it has grown since
 
-	counters counters
-	crowd    atomic.Int64
-	failing  atomic.Bool // the last exchange found no server that answered
+	counters  counters
+	crowd     atomic.Int64
+	failing   atomic.Bool  // the last exchange found no server that answered
+	allowance atomic.Int64 // how long verdicts have lately taken
 
 	usual, bulk *lane
 	stopped     chan struct{}
@@ -162,6 +163,7 @@ func (u *Uplink) Run(ctx context.Context) {
 var errUndecided = errors.New("some batches got no verdict in time")
 
 func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, patience time.Duration) (verdicts []batch.Verdict, err error) {
+	patience = max(patience, silentAfter+time.Duration(u.allowance.Load()))
 	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(), body, patience}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {

@@ -1,0 +1,77 @@
+package stream
+
+import (
+	"slices"
+
+	"vouch/internal/batch"
+)
+
+// Batches that have had to wait are joined. Each series is then named and looked up once, and a shard
+// that has summarized those steps without the producer revises them once, and not for every five seconds.
+
+// maxJoinedBytes is in memory. It is some minutes of a host, which a shard applies in tens of milliseconds.
+const maxJoinedBytes = 1 << 20
+
+// joinUnsent joins the batches in the queue that have no sequence number yet. All must be spooled.
+func (o *outbox) joinUnsent() {
+	for i := o.sent + 1; i < len(o.queue); {
+		first, second := &o.queue[i-1], &o.queue[i]
+		if first.bytes+second.bytes > maxJoinedBytes || revises(&second.batch, &first.batch) {
+			i++
+			continue
+		}
+		first.batch = joinSequenced(first.batch, second.batch)
+		first.bytes = memoryBytes(&first.batch)
+		o.queue = slices.Delete(o.queue, i, i+1)
+	}
+}
+
+// revises reports whether a batch has samples that an earlier one's partials should have seen.
+// Together, they would pass for partials of all the samples.
+func revises(later, earlier *batch.Batch) bool {
+	return len(later.Samples.Times) > 0 && slices.Min(later.Samples.Times) <= earlier.Seal
+}
+
+// joinSequenced keeps the first's Since. That is true of the second's partials too, as far as they
+// read, since none is made from a window that does not reach far enough back.
+func joinSequenced(first, second batch.Batch) batch.Batch {
+	first.Samples = batch.Join(&first.Samples, &second.Samples)
+	first.Metadata = within(maxMetadataBytes, slices.Concat(first.Metadata, second.Metadata), metadataBytes)
+	first.Partials = slices.Concat(first.Partials, second.Partials)
+	first.Seal, first.Plan = second.Seal, second.Plan
+	return first
+}
+
+// joinSpooled joins encoded Resend batches. One that cannot be read is left for the shard to refuse.
+func joinSpooled(producer string, encoded [][]byte) (joined [][]byte) {
+	var (
+		parts []*batch.Samples
+		bytes int
+	)
+	flush := func() {
+		if len(parts) > 0 {
+			b := batch.Batch{Producer: producer, Kind: batch.Resend, Samples: batch.Join(parts...)}
+			joined, parts, bytes = append(joined, b.AppendTo(nil)), nil, 0
+		}
+	}
+	var layout batch.Digest
+	for _, e := range encoded {
+		var b batch.Batch
+		err := b.Decode(e)
+		size := sampleBytes(&b.Samples)
+		if err != nil || size > maxJoinedBytes {
+			flush()
+			joined = append(joined, e)
+			continue
+		}
+		if bytes+size > maxJoinedBytes {
+			flush()
+		}
+		if len(parts) > 0 && b.Samples.Digest == layout {
+			size -= len(b.Samples.Layout)
+		}
+		parts, bytes, layout = append(parts, &b.Samples), bytes+size, b.Samples.Digest
+	}
+	flush()
+	return joined
+}
