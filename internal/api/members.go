@@ -54,7 +54,7 @@ type Move struct {
 }
 
 func placementOf(b *Backend, servers []ServerStatus) *Placement {
-	in, health := b.Log.Layout(), b.Log.Health(b.Keepers)
+	in, health := b.Log.Layout(), lessUnreachable(b.Log.Health(b.Keepers), servers)
 	p := &Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []Move{}, MovesDue: in.Due()}
 	if i := slices.IndexFunc(servers, func(s ServerStatus) bool { return s.State != Ready }); i >= 0 {
 		p.Unsettled = servers[i].Name + " is " + string(servers[i].State)
@@ -76,6 +76,19 @@ func placementOf(b *Backend, servers []ServerStatus) *Placement {
 		}
 	}
 	return p
+}
+
+// lessUnreachable leaves out the servers that have just stopped. The log takes seconds to miss one, in
+// which it would seem safe to stop another.
+func lessUnreachable(h layout.Health, servers []ServerStatus) layout.Health {
+	gone := func(name string) bool {
+		return slices.ContainsFunc(servers, func(s ServerStatus) bool { return s.Name == name && s.State == Unreachable })
+	}
+	h.Up = slices.DeleteFunc(h.Up, gone)
+	for stream, holders := range h.Whole {
+		h.Whole[stream] = slices.DeleteFunc(holders, gone)
+	}
+	return h
 }
 
 func (a *API) join(ctx context.Context, c *call, b *Backend) error {
