@@ -22,11 +22,12 @@ type Port struct {
 	Open        bool
 }
 
-func (p Port) secure() bool { return p.Credentials != nil && len(p.Credentials.certs) > 0 }
+// Secure reports whether the port speaks TLS, without which nobody can show it a token.
+func (p Port) Secure() bool { return p.Credentials != nil && len(p.Credentials.certs) > 0 }
 
 // Check refuses an address at which strangers could do as they like.
 func (p Port) Check(addr string) error {
-	if p.secure() || p.Open {
+	if p.Secure() || p.Open {
 		return nil
 	}
 	resolved, err := net.ResolveTCPAddr("tcp", addr)
@@ -46,7 +47,7 @@ func (p Port) Listen(addr string) (net.Listener, error) {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", addr)
-	if err != nil || !p.secure() {
+	if err != nil || !p.Secure() {
 		return listener, err
 	}
 	settings := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.Credentials.certs}
@@ -63,7 +64,7 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 		return next
 	}
 	identify := func(*http.Request) (Grant, error) { return p.Credentials.grant, nil } // Local senders act as the holder.
-	if p.secure() {
+	if p.Secure() {
 		identify = (&verifier{Credentials: p.Credentials, known: map[[sha256.Size]byte]Grant{}}).identify
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

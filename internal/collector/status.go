@@ -90,7 +90,7 @@ func guard(port access.Port, handler http.Handler) http.Handler {
 		switch path := r.URL.Path; {
 		case r.Method == http.MethodGet && (path == "/-/ready" || path == "/-/healthy"):
 			return access.Anyone
-		case path == "/metrics":
+		case path == "/metrics" && port.Secure(): // On any other port, whoever may push may read them.
 			return access.Read
 		case strings.HasPrefix(path, "/debug/"):
 			return access.Admin

@@ -1,0 +1,32 @@
+package collector
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"vouch/internal/access"
+)
+
+// A host's credentials have no certificate, so its port cannot ask for a read token.
+func TestMetricsNeedATokenOnlyWhereOneCanBeShown(t *testing.T) {
+	f := func(holder access.Holder, path string, want int) {
+		t.Helper()
+		dir := t.TempDir()
+		if _, err := access.Issue(dir, holder); err != nil {
+			t.Fatal(err)
+		}
+		credentials, err := access.Load(filepath.Join(dir, holder.Folder))
+		if err != nil {
+			t.Fatal(err)
+		}
+		w, ok := httptest.NewRecorder(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+		if guard(access.Port{Credentials: credentials}, ok).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil)); w.Code != want {
+			t.Errorf("%s of %s: %d, want %d", path, holder.Folder, w.Code, want)
+		}
+	}
+	f(access.ForHost("host-17"), "/metrics", http.StatusOK)
+	f(access.ForHost("host-17"), "/debug/pprof/", http.StatusForbidden)
+	f(access.ForGateway("edge", "127.0.0.1"), "/metrics", http.StatusUnauthorized)
+}
