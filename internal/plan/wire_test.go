@@ -28,7 +28,7 @@ func FuzzDecode(f *testing.F) {
 		`"Expr":"x offset -1m","Step":5000`, `"Expr":"x @ start()","Step":5000`, `"Expr":"vector(time())","Step":5000`,
 		`"Expr":"absent(x)","Step":5000`, `"Expr":"x","Step":1`, `"Expr":"info(x)","Step":5000`,
 	} {
-		f.Add([]byte(`{"Format":1,"Slices":[{` + slice + `}]}`))
+		f.Add([]byte(`{"Format":2,"Slices":[{` + slice + `}]}`))
 	}
 	const now = 1_800_000_000_000
 	points := []promql.FPoint{{T: now - 70_000, F: 4}, {T: now - 20_000, F: 5}, {T: now - 5000, F: 7}}
