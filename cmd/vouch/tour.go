@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
 	"time"
 
 	"vouch/examples"
@@ -45,13 +46,13 @@ func tour(ctx context.Context, out io.Writer, c client.Client, hosts int) error 
 	if err != nil {
 		return err
 	}
-	at := ""
+	self, at := os.Args[0], "" // It may not be on the PATH.
 	if c.URL != defaultServer {
 		at = " --server " + c.URL
 	}
-	fmt.Fprintf(out, "\n$ vouch query%s '%s'\n", at, firstQuery)
+	fmt.Fprintf(out, "\n$ %s query%s '%s'\n", self, at, firstQuery)
 	render.Reply(out, reply)
-	fmt.Fprintf(out, "\nIn another terminal, try:\n  vouch verify%s '%s'\n  vouch status%s\n", at, firstQuery, at)
+	fmt.Fprintf(out, "\nIn another terminal, try:\n  %s verify%s '%s'\n  %[1]s status%[2]s\n", self, at, firstQuery)
 	return nil
 }
 
@@ -70,7 +71,8 @@ func firstAnswer(ctx context.Context, c client.Client, hosts int) (*client.Reply
 		if err == nil {
 			err = reply.Err()
 		}
-		if err == nil && rated(ctx, c, reply.Certificate.Watermark) >= hosts || time.Since(began) > 90*time.Second {
+		whole := err == nil && reply.Certificate.Producers.Required >= hosts && rated(ctx, c, reply.Certificate.Watermark) >= hosts
+		if whole || time.Since(began) > 90*time.Second {
 			return reply, err
 		}
 		if !pause.For(ctx, 500*time.Millisecond) {

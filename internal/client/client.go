@@ -131,7 +131,7 @@ func (c Client) open(ctx context.Context, method, path, contentType string, body
 	req.Header.Set("Content-Type", contentType)
 	resp, err := cmp.Or(c.http, http.DefaultClient).Do(req)
 	if err != nil {
-		return nil, fmt.Errorf("cannot reach a server at %s (%w); start one with `vouch up`, or give --server, and --credentials if it is secure", c.URL, errors.Unwrap(err))
+		return nil, fmt.Errorf("cannot reach a server at %s (%w); name another with --server or start one with `vouch up`, and give --credentials if it is secure", c.URL, errors.Unwrap(err))
 	}
 	return resp, nil
 }

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -19,7 +20,7 @@ func Rules(w io.Writer, groups []api.RuleGroup) {
 				continue
 			}
 			if !r.BlindSince.IsZero() {
-				fmt.Fprintf(w, "  blind    %s since %s  %s\n", r.Name, local(r.BlindSince), r.LastError)
+				fmt.Fprintf(w, "  blind    %s since %s: %s\n", r.Name, local(r.BlindSince), cmp.Or(r.LastError, "some of its groups are withheld"))
 			}
 			for _, a := range r.Alerts {
 				fmt.Fprintf(w, "  %-8s %s since %s", a.State, a.Labels, local(a.ActiveAt))

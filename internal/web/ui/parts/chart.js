@@ -100,7 +100,7 @@ export class Chart {
     const { watermark, withheld, error } = this.#view.certificate;
     if (t > watermark) return h('p', 'Not complete yet');
     const groups = withheld.filter(group => group.from <= t && t <= group.to);
-    const isWithheld = ({ labels }) => groups.some(group => Object.entries(group.labels).every(([name, value]) => labels[name] === value));
+    const isWithheld = ({ labels }) => groups.some(group => Object.entries(group.labels).every(([name, value]) => (labels[name] ?? '') === value));
     const write = value => [...new Set(interval(value, error).map(end => this.#options.format(end, 4)))].join(' to ');
     const shown = this.#series.filter(this.#isShown);
     const rows = [
