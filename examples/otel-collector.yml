@@ -1,4 +1,5 @@
 # For an OpenTelemetry Collector. Vouch refuses delta temporality, so sums are made cumulative here.
+# Version 0.165 takes these names, but would rather have otlp_http and delta_to_cumulative.
 receivers:
   otlp:
     protocols:

@@ -15,12 +15,18 @@ points, would pass them all. A double-counted sum once did ([bugs.md](bugs.md)).
 **It fires.** A collector whose partials say 666 for samples of 1 is paged through a real Alertmanager within 4 s of the cluster's start, and the
 page's cut gives both numbers again.
 
-**It must not cry wolf**, so it is fuzzed on hostile fleets, with late samples between the answer and its check. That found two things:
+**It must not cry wolf**, so it is fuzzed on hostile fleets, with late samples between the answer and its check. That found four things. We first
+excused two of them, but each was a real difference between the sources ([bugs.md](bugs.md)):
 
 | difference | why | now |
 | --- | --- | --- |
-| `stddev` of timestamps, by 4e-9 | summaries round once, and Prometheus's running variance at every series | variances are not checked. `vouch verify` can still object to one |
-| `-Inf` for `+Inf`, in one of about 135 seeds of 300 queries | a division by the `min` of hostile values, probably 0 and -0, whose sign depends on the order | left: it would page |
+| `stddev` of timestamps, by 4e-9 | summaries round once, and Prometheus's running variance at every series | the exact path rounds once too |
+| `-Inf` for `+Inf`, in one of about 135 seeds of 300 queries | a division by the `min` of 0 and -0, of which Prometheus takes the first | -0 is the lesser on both |
+| other series from `limitk`, once the grammar had it | it takes the first that it meets | its operand is put in order |
+| a negative `rate` of a native histogram at the cut | a hidden late sample's hint passed a stale marker | the mask takes it back |
+
+A tolerance would have hidden the first, and no tolerance covers the second. With variances checked and `limitk` generated, 156 of 400 seeds paged before
+these fixes. After them none of 1,200 further seeds did, with every step checked.
 
 **Cost.** With 20,000 rules on three servers, it made 9 to 12 checks in 45 s, in 0.03 s or less in all. Rules answer in bursts, and it takes one
 of each. In a flood of exact queries it got no slot and checked nothing, which only `outcome="skipped"` shows. Not measured: under dashboards, or at 40,000 hosts.

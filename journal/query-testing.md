@@ -68,7 +68,8 @@ and 1e-9 on `stddev`.
 
 The first 100,000 had 16 differences. Some were ties that the oracle did not yet recognize; the others were two faults,
 in sums of histograms and in variances that overflow ([bugs.md](bugs.md)). Three runs since, on seeds 0 to 2,999, had none.
-`count_values` over a deviation is not generated, since it makes a label of the last bit.
+Since the exact path took over `min`, `max` and variances ([canary.md](canary.md)), the test excuses no order of series and no last bit:
+60,000 answers on seeds 0 to 299 had no difference.
 
 ## The other laws
 

@@ -34,7 +34,7 @@ Where a check has to allow what the interface's words do not, [guarantees.md](..
 
 | the check demanded | was that wrong? | is the new one as strict as the promise? |
 | --- | --- | --- |
-| `stddev` equal to the last bit on both paths | Only sums are promised correctly rounded, and Prometheus's variance depends on the order of series. But the certificate says `bound: 0`, so by the letter it was right. | It allowed 1e-12 between any two answers. **Now** only between the two sources, which found a bug (seed 4256). Listed as not promised. |
+| `stddev` equal to the last bit on both paths | Only sums are promised correctly rounded, and Prometheus's variance depends on the order of series. But the certificate says `bound: 0`, so by the letter it was right. | It allowed 1e-12 between any two answers. **Now** only between the two sources, which found a bug (seed 4256). Since then the exact path rounds once too, and the allowance is gone. |
 | an instant at most 15 s behind the watermark | Yes: only `max_staleness` is promised, and an unplanned instant may be served by another panel's grid. | It allowed a minute always. **Now** the coarsest step that is in the plan. |
 | summaries for every planned instant | Yes: with `max_staleness=20s` their newest step can be too old, and a failed check means exact data. | It believed any instant that said `fresh` had failed. **Now** the newest step must really be too old. |
 | a pusher's whole interval again after an outage | Yes: the timer stops, and the interval is no part of it. | It owed nothing to a pusher whose turn fell in an outage. **Now** the timer starts at its turn, and runs only while the log works. |
