@@ -37,13 +37,13 @@ type request struct {
 	path     string
 	body     []byte
 	patience time.Duration // with a server that is silent
+	first    time.Duration // likewise with the first, if that is longer
 }
 
 type attempt struct {
 	server *server
 	reply  []byte
 	err    error
-	took   time.Duration
 }
 
 // exchange tries the servers in order until accept takes a reply, and then prefers that server.
@@ -74,11 +74,11 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		}
 		s := order[0]
 		order, latest, started, running, tries = order[1:], s, time.Now(), running+1, tries-1
-		hedge.Reset(req.patience)
+		hedge.Reset(max(req.patience, req.first))
+		req.first = 0
 		wg.Go(func() {
-			began := time.Now()
 			reply, err := u.call(ctx, s, req.path, req.body)
-			finished <- attempt{s, reply, err, time.Since(began)}
+			finished <- attempt{s, reply, err}
 		})
 	}
 	for tryNext(); running > 0; {
@@ -93,7 +93,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 				a.err = accept(a.reply)
 			}
 			if a.err == nil {
-				u.answered(a, req)
+				u.answered(a.server)
 				return nil
 			}
 			failure = fmt.Errorf("server %s: %w", a.server.url, a.err)
@@ -113,14 +113,11 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 	return failure
 }
 
-func (u *Uplink) answered(a attempt, req request) {
+func (u *Uplink) answered(s *server) {
 	if u.failing.Swap(false) {
-		a.server = u.servers.own() // After an outage it is chance who answers first, and most would have to relay.
+		s = u.servers.own() // After an outage it is chance who answers first, and most would have to relay.
 	}
-	u.servers.prefer(a.server)
-	if req.body != nil {
-		u.allowance.Store(int64(min(maxAllowance, max(a.took, time.Duration(u.allowance.Load())*3/4))))
-	}
+	u.servers.prefer(s)
 }
 
 func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) ([]byte, error) {

@@ -163,8 +163,8 @@ func (u *Uplink) Run(ctx context.Context) {
 var errUndecided = errors.New("some batches got no verdict in time")
 
 func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, patience time.Duration) (verdicts []batch.Verdict, err error) {
-	patience = max(patience, silentAfter+time.Duration(u.allowance.Load()))
-	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(), body, patience}, func(reply []byte) error {
+	began, allowance := time.Now(), time.Duration(u.allowance.Load())
+	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(), body, patience, silentAfter + allowance}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err
@@ -181,6 +181,7 @@ func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, patience
 		return nil
 	})
 	if verdicts != nil {
+		u.allowance.Store(int64(min(maxAllowance, max(time.Since(began), allowance*3/4))))
 		return verdicts, nil
 	}
 	return nil, err

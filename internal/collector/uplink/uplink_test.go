@@ -259,6 +259,44 @@ func TestABusyServerIsNotHedged(t *testing.T) {
 	})
 }
 
+func TestAHostStopsSendingCopiesToAClusterThatIsSlow(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		send := func(batches int) (requests int, last time.Duration) {
+			for range batches {
+				time.Sleep(5 * time.Second)
+				last = mustSave(t, u, 1)
+			}
+			return len(n.take()), last
+		}
+		n.set(condition{delay: 2500 * time.Millisecond}, "a", "b", "c")
+		if requests, _ := send(10); requests > 11 {
+			t.Errorf("ten batches took %d requests", requests)
+		}
+		n.set(condition{}, "a", "b", "c")
+		send(10)
+		n.set(paused, u.servers.fromPreferred()[0].url[len("http://"):])
+		if _, took := send(1); took > silentAfter*5/4 {
+			t.Errorf("once it is quick again, a frozen server costs %s", took)
+		}
+	})
+}
+
+func TestAfterAnOutageAHostGoesBackToItsOwnServer(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		own := u.servers.own().url[len("http://"):]
+		n.set(unready, "a", "b", "c")
+		for u.servers.fromPreferred()[0] == u.servers.own() {
+			_, _ = u.Send(t.Context(), [][]byte{numbered(1)})
+		}
+		n.set(condition{}, "a", "b", "c")
+		mustSave(t, u, 1)
+		n.take()
+		if mustSave(t, u, 2); n.take()[0] != own {
+			t.Error("it stays with the first that answered")
+		}
+	})
+}
+
 func TestBusyIsNotPassedOn(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
 		n.set(condition{outcome: batch.Busy}, preferred)
