@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"net/url"
+	"strings"
 
 	"github.com/prometheus/common/model"
 
@@ -30,14 +32,20 @@ func (c Client) Verify(ctx context.Context, params url.Values) (*verify.Verifica
 			params.Set(name, watermark.String())
 		}
 	}
-	return verify.Answer(params.Get("query"), cert, summary.Data.Series, func(query string) (model.Matrix, error) {
+	var warnings []string
+	v, err := verify.Answer(params.Get("query"), cert, summary.Data.Series, func(query string) (model.Matrix, error) {
 		params.Set("query", query)
 		exact, err := c.answer(ctx, params, certificate.Exact)
 		if err != nil {
 			return nil, err
 		}
+		warnings = append(warnings, exact.Warnings...)
 		return exact.Data.Series, nil
 	})
+	if err == nil && len(v.Differences) > 0 && strings.Contains(strings.Join(warnings, " "), "beyond the retention") {
+		return nil, errors.New("cannot verify: the query reads beyond the retention, where summaries may have what the raw samples have lost")
+	}
+	return v, err
 }
 
 func (c Client) answer(ctx context.Context, params url.Values, source certificate.Source) (*Reply, error) {

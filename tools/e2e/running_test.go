@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -64,6 +65,13 @@ func TestRetentionDropsOldSamplesAndSaysSo(t *testing.T) {
 				if warns(server, short, "auto") == nil {
 					t.Errorf("server %d warns of a query within the retention", server)
 				}
+			}
+
+			params := url.Values{"query": {long}, "min_coverage": {"0"}, "time": {fmt.Sprint(time.Now().Unix())}}
+			if v, err := c.Server(0).Verify(t.Context(), params); err != nil {
+				harness.Must(t, lacks(err.Error(), beyond))
+			} else if len(v.Differences) > 0 {
+				t.Errorf("verify takes dropped samples for a bug: %+v", v.Differences)
 			}
 
 			// Summaries are kept for the range that was declared, and the rest is left to the raw samples.

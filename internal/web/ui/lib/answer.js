@@ -41,7 +41,11 @@ export async function verify(answer, signal) {
   const { cut, error } = answer.certificate;
   const exact = await ask({ ...upToWatermark(answer), source: 'exact', cut, limit: null }, signal);
   const shown = new Set(answer.series.map(s => s.name));
-  return compare(answer.series, exact.series.filter(s => !answer.truncated || shown.has(s.name)), error.bound);
+  const found = compare(answer.series, exact.series.filter(s => !answer.truncated || shown.has(s.name)), error.bound);
+  if (found.differences.length && exact.remarks.some(text => text.includes('beyond the retention'))) {
+    throw new Error('the query reads beyond the retention, where summaries may have what the raw samples have lost');
+  }
+  return found;
 }
 
 // rounding is how far two ways of computing the same thing may differ, relative to its size.
