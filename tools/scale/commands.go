@@ -63,12 +63,17 @@ func hostsCommand(f *flag.FlagSet) func(context.Context) error {
 func watchCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
 	dir := f.String("dir", "hosts", "the `folder` that was given to the hosts")
+	patience := f.Duration("audit-for", 5*time.Minute, "how long the audit may take; one that does not finish is a broken promise")
 	return func(ctx context.Context) error {
-		r, err := fleet.Machine{Dir: *dir, Hosts: run.Fleet().Hosts(*share)}.Watch(ctx, *servers, *run)
+		m := fleet.Machine{Dir: *dir, Hosts: run.Fleet().Hosts(*share)}
+		defer m.Mend()
+		r, err := m.Watch(ctx, *servers, *run)
 		if err != nil {
 			return err
 		}
 		began := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, *patience)
+		defer cancel()
 		if err := check.Audit(ctx, *servers, r); err != nil {
 			r.Broken = append(r.Broken, fmt.Sprintf("saved: the audit of the share %v did not finish: %v", share, err))
 		}

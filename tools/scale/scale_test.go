@@ -75,7 +75,7 @@ func TestASmallFleet(t *testing.T) {
 	rep.Markdown(&text)
 	rep.SVG(&plot)
 	harness.Must(t, xml.Unmarshal(plot.Bytes(), new(struct{})))
-	if v := rep.Verdict; len(v.Broken) > 0 || v.Values == 0 || v.WithAbsent == 0 || len(rep.Readings) == 0 {
+	if v := rep.Verdict; len(v.Broken) > 0 || v.Values == 0 || v.WithAbsent == 0 || len(rep.Readings) == 0 || len(rep.Slow) == 0 {
 		t.Fatal(text.String())
 	}
 	for _, s := range spoilers {

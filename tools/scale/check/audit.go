@@ -37,6 +37,7 @@ func Audit(ctx context.Context, cluster api.Cluster, r *record.Record) error {
 				return err
 			}
 		}
+		r.Add(record.AuditedHosts, r.Start, float64(len(some)))
 	}
 	return nil
 }
@@ -47,11 +48,11 @@ func (p *producer) settle(ctx context.Context, cluster api.Cluster, end int64) e
 		if p.TimeOf(scrape) > end {
 			continue
 		}
-		reply, err := cluster.Exact(ctx, api.Query{Expr: fmt.Sprintf("count_over_time(release_info{instance=%q}[1s])", p.Name), End: p.TimeOf(scrape)})
+		found, err := perHost(ctx, cluster, fmt.Sprintf("count_over_time(release_info{instance=%q}[1s])", p.Name), p.TimeOf(scrape))
 		if err != nil {
 			return err
 		}
-		if len(reply.Data.Result) > 0 {
+		if len(found) > 0 {
 			p.ledger.Save(scrape)
 		}
 	}

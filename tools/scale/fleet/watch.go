@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"syscall"
 	"time"
@@ -14,10 +15,15 @@ import (
 	"vouch/tools/scale/world"
 )
 
-// settleWithin is how long after a run its last scrapes may take to be acknowledged.
-const settleWithin = 150 * time.Second
+const (
+	// settleWithin is how long after a run its last scrapes may take to be acknowledged.
+	settleWithin = 150 * time.Second
+	// inFlight is how long a request may still be on its way once its link is cut.
+	inFlight = 30 * time.Second
+)
 
 // Watch takes the hosts, which must be running, through a run, and records their ledgers and cost.
+// It cuts off those that do not catch up: queries then stop waiting for them, and what they did deliver can be audited.
 func (m Machine) Watch(ctx context.Context, cluster api.Cluster, run record.Run) (*record.Record, error) {
 	r := record.New(run)
 	var wg sync.WaitGroup
@@ -29,20 +35,50 @@ func (m Machine) Watch(ctx context.Context, cluster api.Cluster, run record.Run)
 	r.Skews = append(r.Skews, skew)
 	wg.Wait()
 
+	behind, err := m.settle(ctx, r, skew)
+	if err != nil || len(behind.Hosts) == 0 {
+		return r, err
+	}
+	r.Add(record.Behind, r.Start, float64(len(behind.Hosts)))
+	r.Broken = append(r.Broken, fmt.Sprintf("recovers: %d hosts, such as %s, had not caught up %v after the run", len(behind.Hosts), behind.Hosts[0].Name, settleWithin))
+	behind.signal(host.Cut, everyHost)
+	pause.For(ctx, inFlight)
+	for _, h := range behind.Hosts {
+		entries, err := host.ReadLog(m.dirOf(h))
+		if err != nil {
+			return nil, err
+		}
+		account(r, h, entries, skew)
+	}
+	return r, nil
+}
+
+// Mend restores the links that Watch left cut.
+func (m Machine) Mend() { m.signal(host.Mend, everyHost) }
+
+func everyHost(world.Host) bool { return true }
+
+// settle accounts for the hosts that deliver the whole run in time, and returns the others.
+func (m Machine) settle(ctx context.Context, r *record.Record, skew api.Skew) (behind Machine, _ error) {
+	behind.Dir = m.Dir
 	deadline := time.Now().Add(settleWithin)
 	for _, h := range m.Hosts {
 		for {
 			entries, err := host.ReadLog(m.dirOf(h))
 			if err != nil {
-				return nil, err
+				return behind, err
 			}
-			if ackedPast(h, entries, run.End()) || time.Now().After(deadline) || !pause.For(ctx, time.Second) {
+			if ackedPast(h, entries, r.End()) {
 				account(r, h, entries, skew)
+				break
+			}
+			if time.Now().After(deadline) || !pause.For(ctx, time.Second) {
+				behind.Hosts = append(behind.Hosts, h)
 				break
 			}
 		}
 	}
-	return r, nil
+	return behind, nil
 }
 
 // disturb starts the schedule's events. Each is undone by the end, so that another run can follow.
@@ -59,7 +95,7 @@ func (m Machine) disturb(ctx context.Context, run record.Run, wg *sync.WaitGroup
 	at(0, syscall.SIGSTOP, world.Host.Dies)
 	at(run.Duration, syscall.SIGCONT, world.Host.Dies)
 	if run.Rollout > 0 {
-		at(run.Rollout, host.Rollout, func(world.Host) bool { return true })
+		at(run.Rollout, host.Rollout, everyHost)
 	}
 	if run.Restart > 0 {
 		at(run.Restart, syscall.SIGKILL, world.Host.Restarts)

@@ -102,19 +102,20 @@ func (l *load) refresh(ctx context.Context, d world.Dashboard, home int, due tim
 	}
 	wg.Wait()
 
-	slowest, excused := 0.0, sync.OnceValue(func() bool { return l.cutOff(d.Scope, due) })
+	slowest := record.Refresh{Due: due, Scope: d.Scope}
+	excused := sync.OnceValue(func() bool { return l.cutOff(d.Scope, due) })
 	for i := range outcomes {
 		o := &outcomes[i]
 		o.excused = o.claims.Refused == "incomplete" && excused()
-		if slowest = max(slowest, o.done.Sub(due).Seconds()); o.failure() != "" {
-			slowest = math.Inf(1)
+		if seconds := o.seconds(due); seconds > slowest.Seconds {
+			slowest.Seconds, slowest.Expr, slowest.Server, slowest.Failure = seconds, o.query.Expr, o.server.url, o.failure()
 		}
 		l.count(o, due)
 		l.keep(o)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.record.Observe(record.Dashboard, due, slowest)
+	l.record.Refreshed(slowest)
 	l.record.Observe(record.SentLate, due, sentLate.Seconds())
 }
 

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -48,6 +49,14 @@ func (o *outcome) failure() string {
 		return "answered, but stale"
 	}
 	return ""
+}
+
+// seconds is how long the panel's reader waited.
+func (o *outcome) seconds(due time.Time) float64 {
+	if o.failure() != "" {
+		return math.Inf(1)
+	}
+	return o.done.Sub(due).Seconds()
 }
 
 func (l *load) count(o *outcome, due time.Time) {

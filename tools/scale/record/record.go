@@ -37,8 +37,9 @@ type Record struct {
 	Answers  []Answer
 	Readings []Reading
 	Marks    []Mark
-	Skews    []api.Skew // of the machines that send and ask
-	Broken   []string   // promises, with the evidence
+	Slow     map[int][]Refresh // by tick
+	Skews    []api.Skew        // of the machines that send and ask
+	Broken   []string          // promises, with the evidence
 }
 
 // A Mark is something that happened to the cluster.
@@ -49,7 +50,7 @@ type Mark struct {
 
 // New returns an empty record.
 func New(run Run) *Record {
-	return &Record{Run: run, Timeline: Timeline{Origin: run.Start, Sums: map[Cell]float64{}, Histograms: map[Cell]Histogram{}}}
+	return &Record{Run: run, Slow: map[int][]Refresh{}, Timeline: Timeline{Origin: run.Start, Sums: map[Cell]float64{}, Histograms: map[Cell]Histogram{}}}
 }
 
 // Write replaces the named part in dir, all at once.
@@ -120,4 +121,7 @@ func (r *Record) merge(part *Record) {
 	r.Skews = append(r.Skews, part.Skews...)
 	r.Marks = append(r.Marks, part.Marks...)
 	r.Broken = append(r.Broken, part.Broken...)
+	for tick, refreshes := range part.Slow {
+		r.Slow[tick] = slowest(append(r.Slow[tick], refreshes...))
+	}
 }

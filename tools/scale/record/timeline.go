@@ -13,22 +13,24 @@ const Tick = 5 * time.Second
 
 // What a timeline sums.
 const (
-	Asked      = "asked" // panels
-	Answered   = "answered"
-	Summarized = "summarized" // of the answered
-	Excused    = "excused"    // refused, because their hosts were really cut off
-	Failed     = "failed: "   // followed by why
-	MovedOn    = "moved on"   // times that a panel tried another server
-	ReplyBytes = "reply bytes"
-	Required   = "required" // producers, over all certificates
-	Repaired   = "repaired"
-	Acked      = "acked scrapes"
-	Requests   = "requests"
-	Replays    = "replays"
-	BytesUp    = "bytes up"
-	BytesDown  = "bytes down"
-	HostCPU    = "host CPU seconds"
-	Audited    = "audited samples"
+	Asked        = "asked" // panels
+	Answered     = "answered"
+	Summarized   = "summarized" // of the answered
+	Excused      = "excused"    // refused, because their hosts were really cut off
+	Failed       = "failed: "   // followed by why
+	MovedOn      = "moved on"   // times that a panel tried another server
+	ReplyBytes   = "reply bytes"
+	Required     = "required" // producers, over all certificates
+	Repaired     = "repaired"
+	Acked        = "acked scrapes"
+	Requests     = "requests"
+	Replays      = "replays"
+	BytesUp      = "bytes up"
+	BytesDown    = "bytes down"
+	HostCPU      = "host CPU seconds"
+	Audited      = "audited samples"
+	AuditedHosts = "audited hosts"
+	Behind       = "hosts behind" // that had not caught up when the audit began
 )
 
 // What it keeps histograms of. Times are in seconds.

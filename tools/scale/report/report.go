@@ -52,7 +52,7 @@ func (r *Report) Markdown(w io.Writer) {
 	f := r.Fleet()
 	fmt.Fprintf(w, "Scale %v, seed %d: %d hosts, %d dashboards and %d rules on %d servers, for %v.\n",
 		r.Scale, r.Seed, f.Size, len(f.Dashboards()), len(f.Rules()), len(r.servers), r.Duration)
-	for _, write := range []func(table){r.queries, r.faults, r.costs, r.correctness} {
+	for _, write := range []func(table){r.queries, r.faults, r.tail, r.slowest, r.costs, r.correctness} {
 		fmt.Fprintln(w)
 		write(table{w})
 	}
@@ -73,8 +73,8 @@ func (t table) row(name, format string, args ...any) {
 }
 
 func (r *Report) queries(t table) {
-	both := func(name string, figure func(...record.Span) string) {
-		t.row(name, "%s | %s", figure(r.whole), figure(r.calm()...))
+	each := func(name string, figure func(...record.Span) string) {
+		t.row(name, "%s | %s | %s", figure(r.whole), figure(r.calm()...), figure(r.healthy()))
 	}
 	quantiles := func(histogram string, unit float64) func(...record.Span) string {
 		return func(spans ...record.Span) string {
@@ -87,19 +87,19 @@ func (r *Report) queries(t table) {
 			return fmt.Sprintf("%.3f%%", 100*r.Sum(part, spans...)/r.Sum(of, spans...))
 		}
 	}
-	t.head("p50 / p99 / p99.9", "the whole run", "but for faults and the minute after")
-	both("dashboard, ms", quantiles(record.Dashboard, 1000))
-	both("of which sent late, ms", quantiles(record.SentLate, 1000))
-	both("watermark age, s", quantiles(record.WatermarkAge, 1))
-	both("ack, ms", quantiles(record.Ack, 1000))
-	both("panels answered, of those not really cut off", func(spans ...record.Span) string {
+	t.head("p50 / p99 / p99.9", "the whole run", "but for faults and the minute after", "before the first fault")
+	each("dashboard, ms", quantiles(record.Dashboard, 1000))
+	each("of which sent late, ms", quantiles(record.SentLate, 1000))
+	each("watermark age, s", quantiles(record.WatermarkAge, 1))
+	each("ack, ms", quantiles(record.Ack, 1000))
+	each("panels answered, of those not really cut off", func(spans ...record.Span) string {
 		return fmt.Sprintf("%.3f%% of %.0f", 100*r.answered(spans...), r.Sum(record.Asked, spans...)-r.Sum(record.Excused, spans...))
 	})
-	both("refused, being really cut off", share(record.Excused, record.Asked))
-	both("answers from summaries", share(record.Summarized, record.Answered))
-	both("their producers that the servers summarized", share(record.Repaired, record.Required))
-	both("panels sent to another server", share(record.MovedOn, record.Asked))
-	t.row("failed", "%s | ", strings.Trim(fmt.Sprint(r.Failures(r.whole))[len("map"):], "[]"))
+	each("refused, being really cut off", share(record.Excused, record.Asked))
+	each("answers from summaries", share(record.Summarized, record.Answered))
+	each("their producers that the servers summarized", share(record.Repaired, record.Required))
+	each("panels sent to another server", share(record.MovedOn, record.Asked))
+	t.row("failed", "%s | | ", strings.Trim(fmt.Sprint(r.Failures(r.whole))[len("map"):], "[]"))
 }
 
 func (r *Report) answered(spans ...record.Span) float64 {
@@ -125,6 +125,9 @@ func (r *Report) calm() (spans []record.Span) {
 	}
 	return append(spans, record.Span{From: from, To: r.whole.To})
 }
+
+// healthy is the time before the first fault.
+func (r *Report) healthy() record.Span { return r.calm()[0] }
 
 // faults gives each the number of seconds, in ticks, that were bad from its start until a minute after its end.
 func (r *Report) faults(t table) {
@@ -158,6 +161,9 @@ func (r *Report) costs(t table) {
 		math.Ceil(s.shared(metric("vouch_rule_steps_skipped_total"), from, to)*r.Duration.Seconds()), s.rate(metric("vouch_rule_exact_evaluations_total"), from, to))
 	t.row("from complete to decided", "p50 at most %v s, p99 at most %v s", s.decisionQuantile(0.5, from, to), s.decisionQuantile(0.99, from, to))
 	t.row("servers' cores", "%.2f, and %.2f with all else on their machines", s.rate(cpu, from, to), s.rate(machineCPU, from, to))
+	if healthy := from.Add(time.Duration(r.healthy().To) * record.Tick); healthy.Before(to) {
+		t.row("the same, before the first fault", "%.2f, and %.2f", s.rate(cpu, from, healthy), s.rate(machineCPU, from, healthy))
+	}
 	t.row("their peak resident memory", "%s", s.peakText(resident, from, to))
 	t.row("less mapped files", "%s", s.peakText(private, from, to))
 	t.row("their machines' network", "%.1f MiB/s in, %.1f out", s.rate(received, from, to)/mib, s.rate(sent, from, to)/mib)
@@ -172,7 +178,8 @@ func (r *Report) correctness(t table) {
 	v := r.Verdict
 	t.head("checked", "")
 	t.row("answers", "%d, with %d values; %d drawn near faults, %d with absent producers, %d with withheld groups", v.Answers, v.Values, v.NearFaults, v.WithAbsent, v.WithWithheld)
-	t.row("audited", "%.0f samples of %d hosts", r.Sum(record.Audited, r.whole), len(r.Ledgers))
+	t.row("audited", "%.0f samples; %.0f of %d hosts in full; %.0f had more still to deliver",
+		r.Sum(record.Audited, r.whole), r.Sum(record.AuditedHosts, r.whole), r.Fleet().Size, r.Sum(record.Behind, r.whole))
 	var ahead, behind, doubt time.Duration
 	for _, s := range r.Skews {
 		ahead, behind, doubt = max(ahead, -s.Least), max(behind, s.Most), max(doubt, s.Most-s.Least)
