@@ -98,7 +98,7 @@ type Metadata struct{ Metric, Type, Unit, Help string }
 type Partial struct {
 	Slice  [16]byte
 	Step   int64
-	Groups []labels.Labels // the labels of the groups that Rows refers to
+	Groups []labels.Labels // the labels of the groups in Rows, unless they follow from the producer's series
 	Rows   []byte
 }
 

@@ -50,12 +50,14 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 		if g.End < g.Start {
 			continue
 		}
-		t.Rename()
 		r := e.frame.Evaluate(t, g)
 		if r.Err != nil || len(r.rows) > maxRowBytes || slices.Contains(r.Notes, Unusual) {
 			continue // The shard meets the same trouble when it repairs, and can record it.
 		}
-		groups := slices.Clone(r.Groups)
+		var groups []labels.Labels
+		if _, known := t.Yields(r.rows, e.names, nil); !known { // Only the engine gives such rows, and it names them all.
+			groups = slices.Clone(r.Groups)
+		}
 		for step := range g.Len() {
 			partials = append(partials, batch.Partial{Slice: t.Slice.ID, Step: g.At(step), Groups: groups, Rows: slices.Clone(r.Rows(step))})
 		}

@@ -41,6 +41,19 @@ func (r Rows) Groups(visit func(group uint64)) {
 	}
 }
 
+// Check decodes each row into scratch, and reports whether any has a float.
+func (r Rows) Check(kind summary.Kind, scratch *summary.State) (floats bool, err error) {
+	for len(r) > 0 && err == nil {
+		var state []byte
+		if _, state, r, err = r.cut(); err == nil {
+			scratch.Reset(kind)
+			err = scratch.Merge(state)
+			floats = floats || scratch.Floats() > 0
+		}
+	}
+	return floats, err
+}
+
 func (r Rows) append(group uint64, s *summary.State) Rows {
 	r = append(binary.LittleEndian.AppendUint64(r, group), 0)
 	start := len(r)

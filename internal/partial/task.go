@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -35,10 +36,10 @@ type Program struct {
 	// Notes are the annotations that follow from the labels alone, if the samples are floats.
 	Notes []Note
 
-	kernel  kernel   // nil if only the engine can evaluate it
-	groupOf []int32  // for each of the kernel's outputs
-	items   []uint64 // likewise, in a distinct count
-	groups  []taskGroup
+	kernel  kernel      // nil if only the engine can evaluate it
+	groupOf []int32     // for each of the kernel's outputs
+	items   []uint64    // likewise, in a distinct count
+	groups  []taskGroup // by hash
 }
 
 type taskGroup struct {
@@ -71,21 +72,43 @@ func newProgram(m plan.Match, series []labels.Labels) *Program {
 		return t
 	}
 	t.kernel, t.Notes, t.groupOf = k, c.notes, make([]int32, k.width())
-	positions := map[uint64]int32{}
-	for i := range t.groupOf {
-		hash := m.Slice.Def.Merge.Group(k.labels(i, series)).Hash()
-		at, ok := positions[hash]
-		if !ok {
-			at, positions[hash] = int32(len(t.groups)), int32(len(t.groups))
-			t.groups = append(t.groups, taskGroup{hash: hash, output: int32(i)})
-		}
-		t.groupOf[i] = at
+	hashes := make([]uint64, k.width())
+	for i := range hashes {
+		hashes[i] = m.Slice.Def.Merge.Group(k.labels(i, series)).Hash()
+		t.groups = append(t.groups, taskGroup{hash: hashes[i], output: int32(i)})
 		if merge := m.Slice.Def.Merge; merge.Kind == summary.Distinct {
 			t.items = append(t.items, merge.Item(k.labels(i, series)))
 		}
 	}
-	t.groups = slices.Clone(t.groups)
+	slices.SortStableFunc(t.groups, func(a, b taskGroup) int { return cmp.Compare(a.hash, b.hash) })
+	t.groups = slices.Clone(slices.CompactFunc(t.groups, func(a, b taskGroup) bool { return a.hash == b.hash }))
+	for i, hash := range hashes {
+		at, _ := t.find(hash)
+		t.groupOf[i] = int32(at)
+	}
 	return t
+}
+
+func (p *Program) find(group uint64) (at int, ok bool) {
+	return slices.BinarySearchFunc(p.groups, group, func(g taskGroup, hash uint64) int { return cmp.Compare(g.hash, hash) })
+}
+
+// Yields reports whether every row is of a group that is known to follow from the task's series.
+// Such rows need not come with labels: it appends those that the task has not given before.
+func (t *Task) Yields(rows Rows, series, unnamed []labels.Labels) (_ []labels.Labels, ok bool) {
+	ok = t.kernel != nil
+	rows.Groups(func(group uint64) {
+		if i, found := t.find(group); !found {
+			ok = false
+		} else if t.name(i) {
+			unnamed = append(unnamed, t.labelsOf(i, series))
+		}
+	})
+	return unnamed, ok
+}
+
+func (t *Task) labelsOf(group int, series []labels.Labels) labels.Labels {
+	return t.Slice.Def.Merge.Group(t.kernel.labels(int(t.groups[group].output), series))
 }
 
 // Rename makes the next results carry the labels of their groups again.
@@ -194,7 +217,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 			if group := &t.groups[i]; !f.states[i].Empty() {
 				r.rows = r.rows.append(group.hash, &f.states[i])
 				if t.name(i) {
-					r.Groups = append(r.Groups, merge.Group(t.kernel.labels(int(group.output), f.names)))
+					r.Groups = append(r.Groups, t.labelsOf(i, f.names))
 				}
 			}
 		}

@@ -28,8 +28,12 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 		return nil
 	}
 	s.revising = s.revising || span.From < w.exposed
-	sent := map[sentKey]*batch.Partial{}
+	sent := s.sent
+	defer clear(sent)
 	if b != nil {
+		if len(b.Partials) > maxKeptMap {
+			sent = map[sentKey]*batch.Partial{}
+		}
 		for i, part := range b.Partials {
 			sent[sentKey{part.Slice, part.Step}] = &b.Partials[i]
 		}
@@ -75,17 +79,9 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 	if from := part.Step - def.Reach; from < since || !w.Vouches(from) || part.Step < s.since(t.table, w) {
 		return false
 	}
-	s.merger.Reset(def.Merge.Kind)
-	if s.merger.Add(part.Rows) != nil {
+	floats, err := partial.Rows(part.Rows).Check(def.Merge.Kind, &s.state)
+	if err != nil || !s.admitGroups(w, t, part) {
 		return false
-	}
-	s.name(t.table, part.Groups)
-	floats := false
-	for i := range s.merger.Len() {
-		group, state := s.merger.At(i)
-		if floats = floats || state.Floats() > 0; !s.mayReport(w, t.table, group) {
-			return false
-		}
 	}
 	if floats {
 		s.note(t.table, t.Notes, engine.Grid{Start: part.Step, End: part.Step})
@@ -95,12 +91,22 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 	return true
 }
 
-// mayReport keeps a collector from speaking for another producer. A query that does rewrite the
-// producer label loses nothing but the collector's help.
-func (s *Shard) mayReport(w *worker, t *table, group uint64) bool {
-	name, known := t.names[group]
-	producer := name.Get(s.label)
-	return known && (producer == "" || producer == w.ID)
+// admitGroups gives the table the labels of a partial's groups, and keeps a collector from speaking
+// for another producer. A query that does rewrite the producer label may lose the collector's help.
+func (s *Shard) admitGroups(w *worker, t *task, part *batch.Partial) bool {
+	t.checkNames()
+	unnamed, ok := t.Yields(part.Rows, w.names, nil)
+	if s.name(t.table, unnamed); ok {
+		return true
+	}
+	s.name(t.table, part.Groups)
+	ok = true
+	partial.Rows(part.Rows).Groups(func(group uint64) {
+		name, known := t.table.names[group]
+		producer := name.Get(s.label)
+		ok = ok && known && (producer == "" || producer == w.ID)
+	})
+	return ok
 }
 
 // revise calls save, which adds samples under steps that are already summarized, and replaces the

@@ -23,6 +23,7 @@ import (
 	"vouch/internal/partial"
 	"vouch/internal/plan"
 	"vouch/internal/roster"
+	"vouch/internal/summary"
 )
 
 // Raw is the store of raw samples.
@@ -59,6 +60,8 @@ type Shard struct {
 	bytes         int64
 	tidied        int64
 	work          workCounters
+	sent          map[sentKey]*batch.Partial
+	state         summary.State
 	merger        partial.Merger
 	scratch       partial.Rows
 
@@ -87,7 +90,7 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
 	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}, budget: DefaultBudget(),
-		staged: map[cellKey]*cell{}, rebuilds: map[*table]batch.Span{}, tables: map[plan.ID]*table{}}
+		sent: map[sentKey]*batch.Partial{}, staged: map[cellKey]*cell{}, rebuilds: map[*table]batch.Span{}, tables: map[plan.ID]*table{}}
 	s.status.Backfilling = true
 	r.Publish()
 	s.position.Store(r.Position())

@@ -14,10 +14,14 @@ import (
 const (
 	// looseFor is how long after its step a cell is expected to keep growing.
 	looseFor    = 8000
-	looseAtOnce = 256
-	maxNotes    = 16
-	cellBytes   = 32
-	nameBytes   = 64 // besides the labels themselves
+	looseAtOnce = 1024
+	// A cell is merged down at this many times its merged size. A step's partials come in a burst,
+	// in which every copy would merge what few queries read. Backfill has many cells open, and no hurry.
+	livePile, backfillPile = 6, 2
+	maxKeptMap             = 4096 // clearing a map costs its largest size ever
+	maxNotes               = 16
+	cellBytes              = 32
+	nameBytes              = 64 // besides the labels themselves
 )
 
 // A table is one slice's summaries in this shard, a cell for each step.
@@ -151,7 +155,7 @@ func (s *Shard) commit() {
 		*c = *draft
 	}
 	s.undo.expire(clock)
-	if len(s.staged) > 4096 { // Clearing a map costs its largest size ever.
+	if len(s.staged) > maxKeptMap {
 		s.staged = map[cellKey]*cell{}
 	}
 	clear(s.staged)
@@ -182,18 +186,21 @@ func (t *table) room(c *cell, kept, more int) partial.Rows {
 }
 
 // add merges a partial into a cell. It only piles it on, and merges the pile down whenever that
-// has doubled, so that a cell with a row for each producer is not rewritten for each.
+// has grown severalfold, so that a cell with a row for each producer is not rewritten for each.
 func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 	if len(rows) == 0 || t.closed {
 		return
 	}
-	c := s.edit(t, step)
+	c, pile := s.edit(t, step), livePile
+	if c.unseen {
+		pile = backfillPile
+	}
 	switch {
 	case c.thinning == thinned:
 		s.markRebuild(t, step)
 	case len(c.rows) == 0:
 		s.set(t, c, rows)
-	case len(c.rows)+len(rows) >= 2*int(c.merged):
+	case len(c.rows)+len(rows) >= pile*int(c.merged):
 		s.merge(t, c, rows)
 	default:
 		s.charge(t, len(rows))

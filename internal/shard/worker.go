@@ -39,6 +39,14 @@ type task struct {
 	namedAt uint32 // table.renamed, when it last named its groups
 }
 
+// checkNames has the task name its groups again if its table may have forgotten some.
+func (t *task) checkNames() {
+	if t.namedAt != t.table.renamed {
+		t.Rename()
+		t.namedAt = t.table.renamed
+	}
+}
+
 func (s *Shard) worker(p *roster.Producer) *worker {
 	for len(s.workers) <= p.Index {
 		// No table holds anything of a producer that has no samples yet, or that no job has reached.
@@ -158,10 +166,7 @@ func (s *Shard) load(w *worker, runs []run) error {
 
 // run evaluates one task, and gives its table all that came of it but the rows.
 func (s *Shard) run(t *task, g engine.Grid) *partial.Result {
-	if t.namedAt != t.table.renamed {
-		t.Rename()
-		t.namedAt = t.table.renamed
-	}
+	t.checkNames()
 	r := s.evaluator.frame.Evaluate(&t.Task, g)
 	s.name(t.table, r.Groups)
 	s.note(t.table, r.Notes, g)
