@@ -88,6 +88,22 @@ func secondFailure(prepare func(b *process) (spoil func())) func(cl *cluster, a,
 	}
 }
 
+func losePowerAfterATrim(cl *cluster, a, b, c *process) {
+	for _, p := range cl.members {
+		p.snapshot()
+	}
+	cl.progress(10, a, b, c)
+	cl.mu.Lock()
+	cl.trimmed["x"] = uint64(len(cl.acks["x"]))
+	cl.mu.Unlock()
+	must(cl.t, a.call("Trim", Request{Stream: "x", From: cl.trimmed["x"]}, new(bool)))
+	cl.progress(3, a, b, c)
+	kill(a, b, c)
+	for _, p := range cl.members { // What was synced has been trimmed, and the rest is only in the Raft log.
+		must(cl.t, os.RemoveAll(filepath.Join(p.cfg.Dir, filepath.Dir(streamBlock))))
+	}
+}
+
 const (
 	streamBlock    = "data/jetstream/$G/streams/x/msgs/1.blk"
 	streamSettings = "data/jetstream/$G/streams/x/meta.inf"
@@ -174,20 +190,31 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		}
 	},
 	"all lose power after a trim past their snapshots": func(cl *cluster, a, b, c *process) {
+		losePowerAfterATrim(cl, a, b, c)
+		start(a, b, c)
+	},
+	"all lose power after such a trim, and one stays dead": func(cl *cluster, a, b, c *process) {
+		losePowerAfterATrim(cl, a, b, c)
+		start(a, b)
+		cl.progress(5, a, b)
+		cl.check("ReadOwn", a, b)
+		c.start()
+	},
+	"all lose power with several blocks unsynced": func(cl *cluster, a, b, c *process) {
 		for _, p := range cl.members {
 			p.snapshot()
 		}
-		cl.progress(10, a, b, c)
-		cl.mu.Lock()
-		cl.trimmed["x"] = uint64(len(cl.acks["x"]))
-		cl.mu.Unlock()
-		must(cl.t, a.call("Trim", Request{Stream: "x", From: cl.trimmed["x"]}, new(bool)))
-		cl.progress(3, a, b, c)
+		for range 2 { // Into a second block, and short of the next snapshot.
+			must(cl.t, cl.append(a, "x", 2<<20+1<<19, patience))
+		}
+		cl.check("ReadOwn", a, b, c)
 		kill(a, b, c)
-		for _, p := range cl.members { // What was synced has been trimmed, and the rest is only in the Raft log.
-			must(cl.t, os.RemoveAll(filepath.Join(p.cfg.Dir, filepath.Dir(streamBlock))))
+		for _, p := range cl.members {
+			p.damage(streamBlock, func(f *os.File, _ int64) error { return f.Truncate(1 << 20) })
 		}
 		start(a, b, c)
+		cl.progress(1, a, b, c)
+		cl.expectNoDamage()
 	},
 	"one is wiped and another dies as it catches up": func(cl *cluster, a, b, c *process) {
 		kill(b)

@@ -40,6 +40,9 @@ func streamStore(stream unsafe.Pointer) server.StreamStore
 //go:linkname streamRaftNode github.com/nats-io/nats-server/v2/server.(*stream).raftNode
 func streamRaftNode(stream unsafe.Pointer) server.RaftNode
 
+//go:linkname stopMonitoring github.com/nats-io/nats-server/v2/server.(*stream).stopMonitoring
+func stopMonitoring(stream unsafe.Pointer)
+
 // peerID returns a member's identity in Raft.
 //
 //go:linkname peerID github.com/nats-io/nats-server/v2/server.getHash
@@ -107,6 +110,14 @@ func raftNode(s *server.Server, name string) server.RaftNode {
 		return nil
 	}
 	return streamRaftNode(stream)
+}
+
+// detach takes a replica out of its Raft group until the server restarts, so that it may be
+// edited. NATS would delete the Raft log on finding a store that had changed under it.
+func detach(s *server.Server, name string) {
+	if stream, err := lookupStream(s.GlobalAccount(), name); err == nil {
+		stopMonitoring(stream)
+	}
 }
 
 // metaNode returns the server's part in the Raft group of the metadata, or nil if it has none.

@@ -61,7 +61,7 @@ func (l *Log) watch() {
 			l.cfg.Logger.Error("the log's server has halted; restarting it")
 			l.restart()
 			haltedFor = 0
-		case leaderlessFor >= haltTicks && (advice.StepDown && l.mend(running) || l.skipTrimmed(running)):
+		case leaderlessFor >= haltTicks && l.unstick(running, advice.StepDown):
 			l.restart()
 			leaderlessFor = 0
 		case advice.Rebuild && leaderlessFor == 0 && time.Since(rebuilt) > rebuildInterval:
@@ -78,33 +78,6 @@ func anyLeaderless(groups map[string]server.RaftzGroup) bool {
 		}
 	}
 	return false
-}
-
-// mend extends the local replicas with committed entries from peers, and says
-// whether it added any; the server must then restart to notice. NATS cuts a
-// replica off at a damaged entry and waits for a leader to refill it, but if the
-// only whole member has the shortest Raft log, there can be no leader.
-func (l *Log) mend(running *server.Server) (mended bool) {
-	for _, s := range l.streams {
-		store := replica(running, s.name)
-		for store != nil {
-			var state server.StreamState
-			store.FastState(&state)
-			entries := l.fetch(l.life, s, state.LastSeq+1).entries
-			if len(entries) == 0 || running.JetStreamIsStreamCurrent(server.DEFAULT_GLOBAL_ACCOUNT, s.name) {
-				break
-			}
-			for _, e := range entries {
-				const noHeaders = "NATS/1.0\r\n\r\n"
-				if store.StoreRawMsg(s.subject, []byte(noHeaders), e.Data, e.Position, time.UnixMilli(e.Time).UnixNano(), 0, false) != nil {
-					return mended // A leader is refilling it after all, or the disk fails.
-				}
-				mended = true
-			}
-			l.cfg.Logger.Warn("mended a replica of the log from a peer", "stream", s.name, "from", entries[0].Position, "entries", len(entries))
-		}
-	}
-	return mended
 }
 
 func streak(n int, goesOn bool) int {

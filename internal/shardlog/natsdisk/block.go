@@ -27,7 +27,10 @@ const (
 // sectorSize divides every place at which a kill, a power loss or a full disk can stop a write.
 const sectorSize = 512
 
-var errTorn = errors.New("a record is cut short")
+var (
+	errTorn = errors.New("a record is cut short")
+	errGap  = errors.New("records are missing")
+)
 
 // span is a run of consecutive sequences, all zero when empty.
 type span struct {
@@ -37,8 +40,9 @@ type span struct {
 	cut           bool // The last record is incomplete, and not in the way that a crash leaves it.
 }
 
-// checkBlocks verifies the blocks of a store, in order.
-func checkBlocks(dir string) (held span, err error) {
+// checkBlocks verifies the blocks of a store, in order, and shows the body of each record to visit, if that is
+// not nil. With an error about a record, it returns the span that precedes it.
+func checkBlocks(dir string, visit func([]byte)) (held span, err error) {
 	names, err := list(filepath.Join(dir, "msgs"))
 	if err != nil {
 		return span{}, err
@@ -56,16 +60,16 @@ func checkBlocks(dir string) (held span, err error) {
 		if err != nil {
 			return span{}, err
 		}
-		err = held.extend(block, keyedHash(fmt.Sprintf("%s-%d", filepath.Base(dir), n)))
+		err = held.extend(block, keyedHash(fmt.Sprintf("%s-%d", filepath.Base(dir), n)), visit)
 		if err != nil && (!errors.Is(err, errTorn) || i < len(numbers)-1) {
-			return span{}, fmt.Errorf("block %d, after sequence %d: %w", n, held.last, err)
+			return held, fmt.Errorf("block %d, after sequence %d: %w", n, held.last, err)
 		}
 		held.cut = err != nil && len(block)%sectorSize != 0
 	}
 	return held, nil
 }
 
-func (s *span) extend(block []byte, h hash.Hash) error {
+func (s *span) extend(block []byte, h hash.Hash, visit func([]byte)) error {
 	for len(block) > 0 {
 		r, err := checkRecord(block, h)
 		if err != nil {
@@ -79,7 +83,7 @@ func (s *span) extend(block []byte, h hash.Hash) error {
 		if s.last == 0 {
 			s.first = sequence
 		} else if sequence > s.last+1 {
-			return fmt.Errorf("the next is %d", sequence)
+			return fmt.Errorf("%w: the next is %d", errGap, sequence)
 		}
 		s.last = sequence
 		if r.sequence&erasedBit != 0 {
@@ -89,6 +93,9 @@ func (s *span) extend(block []byte, h hash.Hash) error {
 			return errors.New("a record has another subject")
 		}
 		s.hasSubject, s.subjectLength = true, r.subjectLength
+		if visit != nil {
+			visit(r.body)
+		}
 	}
 	return nil
 }
@@ -96,6 +103,7 @@ func (s *span) extend(block []byte, h hash.Hash) error {
 type record struct {
 	sequence              uint64
 	length, subjectLength int
+	body                  []byte
 }
 
 // checkRecord verifies the record at the start of block.
@@ -104,7 +112,7 @@ func checkRecord(block []byte, h hash.Hash) (record, error) {
 		return record{}, errTorn
 	}
 	word := le.Uint32(block)
-	r := record{le.Uint64(block[4:]), int(word &^ hasHeaderBit), int(le.Uint16(block[20:]))}
+	r := record{sequence: le.Uint64(block[4:]), length: int(word &^ hasHeaderBit), subjectLength: int(le.Uint16(block[20:]))}
 	if r.length > len(block) || r.length == 0 && len(bytes.TrimLeft(block, "\x00")) == 0 {
 		return record{}, errTorn
 	}
@@ -119,6 +127,7 @@ func checkRecord(block []byte, h hash.Hash) (record, error) {
 	if body > subjectEnd && int(le.Uint32(block[subjectEnd:])) != HeaderLength(block[body:end]) {
 		return record{}, errors.New("a record's header has the wrong length")
 	}
+	r.body = block[body:end]
 	return r, nil
 }
 

@@ -28,11 +28,13 @@ import (
 // Marks gives, for each Raft group, an index that its log is known to have reached.
 type Marks map[string]uint64
 
+func raftRoot(dir string) string { return filepath.Join(dir, "jetstream", "$SYS", "_js_") }
+
 // CheckRaft fails if a Raft log or snapshot under dir is damaged or falls short
 // of its mark. An incomplete last record is no damage, since a crash can leave
 // one. But if it ends where no crash would, cut says that more may be missing.
 func CheckRaft(dir string, marks Marks) (cut bool, err error) {
-	root := filepath.Join(dir, "jetstream", "$SYS", "_js_")
+	root := raftRoot(dir)
 	groups, err := listStores(root)
 	if err != nil {
 		return false, err
@@ -62,9 +64,13 @@ func CheckStreams(dir string, alone bool) error {
 	if err != nil {
 		return err
 	}
+	synced := syncedThrough(dir)
 	for _, name := range streams {
 		path := filepath.Join(root, name)
-		held, err := checkBlocks(path)
+		held, err := checkBlocks(path, nil)
+		if last, replayed := synced[name]; replayed && held.last >= last && (errors.Is(err, errTorn) || errors.Is(err, errGap)) {
+			continue // A power cut does this to what was never synced.
+		}
 		if err == nil && alone && held.last > 0 {
 			err = checkSettings(path)
 		}
@@ -77,11 +83,11 @@ func CheckStreams(dir string, alone bool) error {
 
 // checkGroup verifies a Raft log. The span's end takes the snapshot into account.
 func checkGroup(dir string) (span, error) {
-	compacted, err := checkSnapshot(dir)
+	compacted, _, err := readSnapshot(dir)
 	if err != nil {
 		return span{}, err
 	}
-	held, err := checkBlocks(dir)
+	held, err := checkBlocks(dir, nil)
 	if err != nil {
 		return span{}, err
 	}
@@ -92,11 +98,13 @@ func checkGroup(dir string) (span, error) {
 	return held, nil
 }
 
-// checkSnapshot returns the last index in a group's newest snapshot, or 0.
-func checkSnapshot(dir string) (uint64, error) {
+// readSnapshot verifies a group's newest snapshot, and returns its last index, or 0, and its contents:
+//
+//	term (8), index (8), length of the peers (4), peers, contents, checksum (8)
+func readSnapshot(dir string) (uint64, []byte, error) {
 	names, err := list(filepath.Join(dir, "snapshots"))
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	var newest string
 	var newestIndex uint64
@@ -107,17 +115,17 @@ func checkSnapshot(dir string) (uint64, error) {
 		}
 	}
 	if newest == "" {
-		return 0, nil
+		return 0, nil, nil
 	}
 	data, err := os.ReadFile(filepath.Join(dir, "snapshots", newest))
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	end := len(data) - checksumSize
-	if end < 0 || !bytes.Equal(checksum(keyedHash(filepath.Base(dir)), data[:end]), data[end:]) {
-		return 0, fmt.Errorf("%s fails its checksum", newest)
+	if end < snapshotHeader || !bytes.Equal(checksum(keyedHash(filepath.Base(dir)), data[:end]), data[end:]) {
+		return 0, nil, fmt.Errorf("%s fails its checksum", newest)
 	}
-	return newestIndex, nil
+	return newestIndex, data[min(end, snapshotHeader+int(le.Uint32(data[16:]))):end], nil
 }
 
 func checkSettings(dir string) error {
@@ -151,7 +159,7 @@ func list(dir string) ([]string, error) {
 	return names, err
 }
 
-const checksumSize = 8
+const checksumSize, snapshotHeader = 8, 20
 
 var le = binary.LittleEndian
 
