@@ -45,7 +45,10 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 // Decode replaces b with the batch in src. It reuses b's slices, and Layout and the partials'
 // Rows may alias src; strings, labels and histograms are the caller's to keep. The columns are sure
 // to agree with each other, but not with the layout, and histograms are not validated.
-func (b *Batch) Decode(src []byte) error {
+func (b *Batch) Decode(src []byte) error { return b.DecodeIn(nil, src) }
+
+// DecodeIn is Decode with room, which may be nil, for the partials' Rows. They last until it is used again.
+func (b *Batch) DecodeIn(room *[]byte, src []byte) error {
 	r := reader{rest: src}
 	h := r.header()
 	b.Producer, b.Kind, b.Replica, b.Epoch, b.Seq = h.Producer, h.Kind, h.Replica, h.Epoch, r.uvarint()
@@ -56,7 +59,7 @@ func (b *Batch) Decode(src []byte) error {
 		b.Lost = append(b.Lost, Span{From: r.varint(), To: r.varint()})
 	}
 	b.Plan, b.Since = r.uvarint(), r.varint()
-	b.Partials = r.partials(b.Partials[:0])
+	b.Partials = r.partials(b.Partials[:0], room)
 	if err := r.end(); err != nil {
 		return fmt.Errorf("cannot decode batch: %w", err)
 	}
@@ -117,7 +120,7 @@ func encodeMetadata(list []Metadata) (dst []byte) {
 }
 
 func (r *reader) metadata(dst []Metadata) []Metadata {
-	block := reader{rest: r.block()}
+	block := reader{rest: r.block(nil)}
 	for len(block.rest) > 0 {
 		dst = append(dst, Metadata{Metric: block.string(), Type: block.string(), Unit: block.string(), Help: block.string()})
 	}
@@ -139,8 +142,8 @@ func encodePartials(list []Partial) (dst []byte) {
 	return dst
 }
 
-func (r *reader) partials(dst []Partial) []Partial {
-	block := reader{rest: r.block()}
+func (r *reader) partials(dst []Partial, room *[]byte) []Partial {
+	block := reader{rest: r.block(room)}
 	var builder labels.ScratchBuilder
 	for len(block.rest) > 0 {
 		var p Partial

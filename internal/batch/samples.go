@@ -71,7 +71,7 @@ func (s *Samples) appendTo(dst []byte) []byte {
 func (s *Samples) decode(r *reader) {
 	s.Reset()
 	r.fill(s.Digest[:])
-	if layout := Layout(r.block()); len(layout) > 0 {
+	if layout := Layout(r.block(nil)); len(layout) > 0 {
 		s.Layout = layout
 		if layout.Digest() != s.Digest {
 			r.fail(errors.New("its digest is not that of its layout"))

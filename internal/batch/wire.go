@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -130,7 +131,8 @@ const (
 	maxInflated = 2 * MaxBytes
 	// maxRatio keeps the work of decoding in proportion to the bytes that queues and the log count.
 	// Every holder decodes a batch, again on each replay. A block that shrinks more is left uncompressed.
-	maxRatio = 256
+	maxRatio    = 256
+	maxKeptRoom = 256 << 10
 )
 
 var (
@@ -162,13 +164,21 @@ func appendBlock(dst, block []byte) []byte {
 	return appendBytes(append(dst, 0), block)
 }
 
-func (r *reader) block() []byte {
+// block returns a block's bytes. If they have to be inflated and room is not nil, that is done there.
+func (r *reader) block(room *[]byte) []byte {
 	size, stored := r.uvarint(), r.bytes()
 	if size == 0 {
 		return stored
 	}
 	if size <= uint64(min(maxInflated, maxRatio*len(stored))) {
-		block, err := decompressor.DecodeAll(stored, make([]byte, 0, size))
+		var dst []byte
+		if room != nil && size <= maxKeptRoom {
+			*room = slices.Grow((*room)[:0], int(size))
+			dst = (*room)[:0:size]
+		} else {
+			dst = make([]byte, 0, size)
+		}
+		block, err := decompressor.DecodeAll(stored, dst)
 		if err == nil && len(block) == int(size) {
 			return block
 		}

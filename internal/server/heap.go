@@ -60,7 +60,7 @@ func fitHeap(ctx context.Context) {
 		case look != lull:
 		case free > 2*spare: // Left alone, the runtime takes a minute to give back what a backfill has used.
 			debug.FreeOSMemory()
-		case garbage < room && used-live+garbage > room:
+		case garbage < spare && used-live+garbage > room:
 			runtime.GC()
 		}
 	}

@@ -204,6 +204,9 @@ func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 		s.merge(t, c, rows)
 	default:
 		s.charge(t, len(rows))
+		if full := min(pile*int(c.merged), len(t.feeders)*len(rows)); !c.unseen && cap(c.rows) < len(c.rows)+len(rows) {
+			c.rows = append(make(partial.Rows, 0, max(full+full/8, 2*len(c.rows))), c.rows...)
+		}
 		c.rows, c.thinning = append(t.room(c, len(c.rows), len(rows)), rows...), whole
 		if !c.loose && step >= t.from {
 			c.loose, s.loose = true, append(s.loose, cellKey{t, step})
