@@ -35,6 +35,7 @@ type follower struct {
 
 	record record
 	batch  batch.Batch
+	room   []byte // for decoding it
 }
 
 // applied is the outcome of a record that bears this node's name.
@@ -115,7 +116,7 @@ func (f *follower) step(ctx context.Context, reads <-chan []shardlog.Entry) erro
 }
 
 func (f *follower) backfill() (err error) {
-	f.rest.Reset(f.store.cfg.Spare.Try(func() { f.mayBackfill, err = f.core.Backfill() }))
+	f.rest.Reset(f.tryBackfill(func() { f.mayBackfill, err = f.core.Backfill() }))
 	if err != nil {
 		return fmt.Errorf("cannot backfill: %w", err)
 	}
@@ -191,7 +192,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 }
 
 func (f *follower) admit(encoded []byte) (d decision, err error) {
-	if err := f.batch.Decode(encoded); err != nil {
+	if err := f.batch.DecodeIn(&f.room, encoded); err != nil {
 		return decision{verdict: invalid(err)}, nil
 	}
 	d.verdict, d.after, err = f.core.Admit(&f.batch)
