@@ -334,3 +334,8 @@ A variance that overflows is now `+Inf` from both.
 
 `rate` came out negative. The raw store hints that a histogram is no reset by the one before it, and the mask takes the hint back if the cut hides that one. But it forgot the
 hidden one at the next sample, even if that was a stale marker. Found by seed 307 of the canary's fuzzer. **Fixed** in `shard/masked.go`: only a histogram ends the gap.
+
+## A collector that was short of descriptors deleted a sound part of its spool
+
+Any error in reading a segment was taken for damage. The time was reported as lost, so no answer was wrong, but the samples were gone. **Found** by reading, after the log had made the same mistake.
+**Fixed:** the segment is kept and read later, and a start that meets such an error fails. `TestALackOfDescriptorsIsNotDamage` has the first.

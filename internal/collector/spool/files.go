@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"vouch/internal/batch"
 )
@@ -47,9 +48,17 @@ func encodeRecord(encoded []byte, span batch.Span) []byte {
 	return b
 }
 
-// read returns a file's records up to the first damage, and whether that is all of it.
-func (q *Queue) read(name string) (records []record, whole bool) {
+// starved reports whether an error is for want of descriptors or memory, and so says nothing about the file.
+func starved(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// read returns a file's records up to the first damage, and whether that is all of it. It fails only if starved.
+func (q *Queue) read(name string) (records []record, whole bool, _ error) {
 	b, err := os.ReadFile(q.path(name))
+	if starved(err) {
+		return nil, false, err
+	}
 	for len(b) >= headerBytes {
 		end := headerBytes + int64(binary.LittleEndian.Uint32(b))
 		if end > int64(len(b)) || binary.LittleEndian.Uint32(b[4:]) != crc32.Checksum(b[8:end], castagnoli) {
@@ -58,7 +67,7 @@ func (q *Queue) read(name string) (records []record, whole bool) {
 		span := batch.Span{From: int64(binary.LittleEndian.Uint64(b[8:])), To: int64(binary.LittleEndian.Uint64(b[16:]))}
 		records, b = append(records, record{span, b[headerBytes:end]}), b[end:]
 	}
-	return records, err == nil && len(b) == 0 && len(records) > 0
+	return records, err == nil && len(b) == 0 && len(records) > 0, nil
 }
 
 func (q *Queue) write(name string, b []byte, mode int) error {
@@ -76,12 +85,12 @@ func (q *Queue) write(name string, b []byte, mode int) error {
 
 // checkFormat fails if a sound record holds a batch that this program cannot read. It writes nothing.
 func (q *Queue) checkFormat() error {
-	files, _ := os.ReadDir(q.path("")) // load warns of a folder that it cannot read.
+	files, _ := os.ReadDir(q.path("")) // load deals with what cannot be read.
 	for _, file := range files {
 		if strings.HasPrefix(file.Name(), lostName) { // It, and a draft of it, hold a span and no batch.
 			continue
 		}
-		records, _ := q.read(file.Name())
+		records, _, _ := q.read(file.Name())
 		for _, r := range records {
 			if _, err := batch.ProducerOf(r.batch); err != nil {
 				return fmt.Errorf("%s: %w", q.path(file.Name()), err)
@@ -92,11 +101,16 @@ func (q *Queue) checkFormat() error {
 }
 
 // load finds the segments of an earlier run. What is damaged in one may reach to the start of the next.
-func (q *Queue) load(now int64) {
-	if records, _ := q.read(lostName); len(records) > 0 {
+func (q *Queue) load(now int64) error {
+	if records, _, err := q.read(lostName); err != nil {
+		return err
+	} else if len(records) > 0 {
 		q.lost = &records[0].span
 	}
 	files, err := os.ReadDir(q.path(""))
+	if starved(err) {
+		return err
+	}
 	q.spool.warn(err)
 	until := now
 	for _, file := range slices.Backward(files) {
@@ -105,7 +119,9 @@ func (q *Queue) load(now int64) {
 			continue
 		}
 		q.spool.nextID = max(q.spool.nextID, s.id+1)
-		if !q.scan(&s) {
+		if whole, err := q.scan(&s); err != nil {
+			return err
+		} else if !whole {
 			q.spool.logger.Warn("part of the spool is damaged; its samples are lost", "file", q.path(s.name))
 			q.lose(batch.Span{From: min(s.span.To, until-1), To: max(s.span.To, until)})
 		}
@@ -118,17 +134,18 @@ func (q *Queue) load(now int64) {
 		q.spool.bytes += s.bytes
 	}
 	slices.Reverse(q.segments)
+	return nil
 }
 
 // scan fills in a segment from its file, and reports whether all of that can be sent.
-func (q *Queue) scan(s *segment) bool {
+func (q *Queue) scan(s *segment) (bool, error) {
 	s.span.To = s.span.From
-	records, whole := q.read(s.name)
+	records, whole, err := q.read(s.name)
 	for _, r := range records {
 		q.producer, _ = batch.ProducerOf(r.batch) // checkFormat has read it.
 		s.span = hull(s.span, r.span)
 		s.records++
 		s.bytes += int64(headerBytes + len(r.batch))
 	}
-	return whole
+	return whole, err
 }

@@ -44,13 +44,18 @@ func (q *Queue) Append(encoded []byte, span batch.Span) {
 }
 
 // Oldest returns the oldest batches, and an ID to Remove them by. It reports false if there are none.
+// If they cannot be read just now, it reports true and returns none.
 func (q *Queue) Oldest() (id uint64, encoded [][]byte, ok bool) {
 	q.spool.mu.Lock()
 	defer q.spool.mu.Unlock()
 	for len(q.segments) > 0 {
 		oldest := &q.segments[0]
 		oldest.open = false
-		records, _ := q.read(oldest.name)
+		records, _, err := q.read(oldest.name)
+		if err != nil {
+			q.spool.warn(err)
+			return 0, nil, true
+		}
 		if len(records) < oldest.records {
 			q.lose(oldest.span)
 		}

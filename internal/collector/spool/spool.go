@@ -59,7 +59,9 @@ func Open(dir string, limit int64, now int64, logger *slog.Logger) (*Spool, erro
 		}
 	}
 	for _, folder := range slices.Sorted(maps.Keys(s.queues)) {
-		s.queues[folder].load(now)
+		if err := s.queues[folder].load(now); err != nil {
+			return nil, fmt.Errorf("cannot read the spool: %w", err)
+		}
 	}
 	s.shrink()
 	return s, nil

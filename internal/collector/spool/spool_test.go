@@ -1,12 +1,14 @@
 package spool
 
 import (
+	"errors"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"vouch/internal/batch"
@@ -211,4 +213,20 @@ func TestRemovingWhatWasDroppedMeanwhileTakesNothingElse(t *testing.T) {
 	fill(q, 2, 50)
 	q.Remove(id, true)
 	checkAccounted(t, q, 50)
+}
+
+func TestALackOfDescriptorsIsNotDamage(t *testing.T) {
+	q := open(t, t.TempDir(), 1<<20).Queue("a")
+	fill(q, 0, 9)
+	var limit syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max})); err != nil {
+		t.Fatal(err)
+	}
+	_, encoded, more := q.Oldest()
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		t.Fatal(err)
+	}
+	if back := drain(t, q); encoded != nil || !more || len(back) != 10 || q.Lost() != nil {
+		t.Errorf("it gave %d batches and %v, and later %v; lost %v", len(encoded), more, back, q.Lost())
+	}
 }

@@ -142,7 +142,10 @@ func (o *outbox) abandon() {
 // next returns the request to send, or nil if there is none for now.
 func (o *outbox) next(now time.Time) *Request {
 	req := o.choose(now)
-	o.welcome = o.welcome && req == nil
+	if req == nil || len(req.Encoded) == 0 { // The latter if the spool cannot be read just now.
+		return nil
+	}
+	o.welcome = false
 	return req
 }
 
