@@ -17,6 +17,7 @@ what was lost. Nothing in the spool has been acknowledged, so it is not synced.
 The price is that the shard repairs a producer's partials until their windows lie within the new epoch: five minutes for
 `rate(x[5m])`. Paying that for a whole fleet after a 20 s outage would load the cluster just as it comes back. So batches
 also wait in memory for up to two minutes, and the spool has only copies; if the cluster is back by then, the epoch goes on.
+*That is now [twenty minutes](recovery.md).*
 
 A crash loses what was scraped since the last cut, and a batch whose verdict was not yet overdue: up to about 10 s. That
 time is not reported as lost, since nothing records it. Losses are kept as one span, which may cover saved samples too.

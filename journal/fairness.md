@@ -1,5 +1,7 @@
 # A write storm must cost only those who make it
 
+*The window for bulk, and who makes a shard deaf, have [changed since](recovery.md).*
+
 In `write-storm`, 3,000 senders push 20,000 samples at a time at three servers and two gateways of two cores each. Every promise held, but
 a healthy producer waited over 20 s for an ack, and queries took a hundred times as long.
 
