@@ -22,7 +22,8 @@ answers as well as it can, or refuses. A query that is refused as `unavailable` 
 - **Changes go to one place.** The first version treated `PUT` of a plan set like a read: try a peer, and on
   failure do it here. But a frozen peer could wake and apply the old `PUT` after the client, told of
   success, had made a newer one. Now a change that was forwarded is never also done locally.
-- **Bounded.** After two minutes of backfill a server takes its own share again, finished or not.
+- **Bounded.** After two minutes of backfill a server takes its own share again, finished or not. That was too short for the whole fleet, where a backfill
+  takes longer and the share would have gone to the exact path. So it is half an hour while peers that were ready before it still are.
 - **Batches are not forwarded.** Collectors know every server and move on by themselves.
 
 The same probe carries the shard count and the producer label. A server that has not yet served

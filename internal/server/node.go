@@ -12,9 +12,9 @@ import (
 	"vouch/internal/shardlog/layout"
 )
 
-// firstBackfill bounds how long a restarted server leaves its queries to its peers while it
-// rebuilds its summaries.
-const firstBackfill = 2 * time.Minute
+// A restarted server leaves its queries to its peers while it rebuilds its summaries, or they would
+// all go to the exact path. It waits longer if the cluster has been serving without it.
+const firstBackfill, relievedBackfill = 2 * time.Minute, 30 * time.Minute
 
 // Backend implements api.Node.
 func (s *server) Backend() *api.Backend { return s.backend.Load() }
@@ -101,8 +101,14 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 	s.log.Info("caught up with the log", "took", time.Since(began))
 
 	version := b.Control.Plan().Version
-	for deadline := time.Now().Add(firstBackfill); time.Now().Before(deadline); {
+	caughtUp, relieved := time.Now(), false
+	for {
 		if r, err := b.Engine.Rollout(ctx); err == nil && r.Active >= version && !r.Backfilling {
+			break
+		}
+		waited, others := time.Since(caughtUp), len(s.peersIn(api.Ready)) > 0
+		relieved = relieved || others && waited < firstBackfill/2 // Later, a peer may only have given up waiting.
+		if waited > relievedBackfill || waited > firstBackfill && !(relieved && others) {
 			break
 		}
 		if !pause.For(ctx, 4*poll) {
