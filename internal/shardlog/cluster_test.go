@@ -29,6 +29,7 @@ type process struct {
 	t      testing.TB
 	cfg    Config
 	socket string
+	stall  string // See stallEnv.
 	cmd    *exec.Cmd
 	output *lockedBuffer // The whole cluster's.
 }
@@ -61,7 +62,7 @@ func (p *process) start() {
 	must(p.t, err)
 	must(p.t, os.RemoveAll(p.socket))
 	p.cmd = exec.Command(os.Args[0])
-	p.cmd.Env = append(os.Environ(), memberEnv+"="+string(settings))
+	p.cmd.Env = append(os.Environ(), memberEnv+"="+string(settings), stallEnv+"="+p.stall)
 	p.cmd.Stderr = p.output
 	_, err = p.cmd.StdinPipe()
 	must(p.t, err)

@@ -88,6 +88,19 @@ func secondFailure(prepare func(b *process) (spoil func())) func(cl *cluster, a,
 	}
 }
 
+func damageTwoAheadOfTheThird(cl *cluster, a, b, c *process) {
+	a.snapshot()
+	b.snapshot()
+	cl.progress(2, c)
+	kill(c)
+	cl.progress(2, a, b)
+	kill(a, b)
+	for _, p := range []*process{a, b} {
+		p.damage(streamBlock, func(f *os.File, _ int64) error { return flipBit(f, 6000) })
+	}
+	start(a, b, c)
+}
+
 func losePowerAfterATrim(cl *cluster, a, b, c *process) {
 	for _, p := range cl.members {
 		p.snapshot()
@@ -195,6 +208,7 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 	},
 	"all lose power after such a trim, and one stays dead": func(cl *cluster, a, b, c *process) {
 		losePowerAfterATrim(cl, a, b, c)
+		a.stall = "a power cut emptied"
 		start(a, b)
 		cl.progress(5, a, b)
 		cl.check("ReadOwn", a, b)
@@ -271,17 +285,10 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		b.damage(streamBlock, flipBit)
 		start(a, b, c)
 	},
-	"bits flip in the entries of two and the third lags": func(cl *cluster, a, b, c *process) {
-		a.snapshot()
-		b.snapshot()
-		cl.progress(2, c)
-		kill(c)
-		cl.progress(2, a, b)
-		kill(a, b)
-		for _, p := range []*process{a, b} {
-			p.damage(streamBlock, func(f *os.File, _ int64) error { return flipBit(f, 6000) })
-		}
-		start(a, b, c)
+	"bits flip in the entries of two and the third lags": damageTwoAheadOfTheThird,
+	"two stall between mending their entries and restarting": func(cl *cluster, a, b, c *process) {
+		a.stall, b.stall = "mended a replica", "mended a replica"
+		damageTwoAheadOfTheThird(cl, a, b, c)
 	},
 	"a bit flips in the entries of one that runs": func(cl *cluster, a, b, c *process) {
 		for range 3 { // Fill the first block, and push it out of the cache.
@@ -320,8 +327,9 @@ func (p *process) tearSettings() {
 
 func (p *process) wipe() { must(p.t, os.RemoveAll(p.cfg.Dir)) }
 
+// snapshot asks until one is taken: NATS refuses while it takes its own, or sends one.
 func (p *process) snapshot() {
-	must(p.t, p.call("Snapshot", Request{Stream: "x"}, new(bool)))
+	await(p.t, p.cfg.Name+" takes a snapshot", func() bool { return p.call("Snapshot", Request{Stream: "x"}, new(bool)) == nil })
 }
 
 // backUp copies the member's directory, and returns what puts the copy in its

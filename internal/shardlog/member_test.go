@@ -11,6 +11,7 @@ import (
 	"net/rpc"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +22,16 @@ import (
 // The fault tests run each member in a process of its own: this test binary,
 // started again with a Config in memberEnv, and driven over a socket.
 const memberEnv = "SHARDLOG_TEST_MEMBER"
+
+// stallEnv names a part of a message. The goroutine that logs it stalls for longer than NATS waits for a leader.
+const stallEnv = "SHARDLOG_TEST_STALL"
+
+func stall(_ []string, a slog.Attr) slog.Attr {
+	if part := os.Getenv(stallEnv); part != "" && a.Key == slog.MessageKey && strings.Contains(a.Value.String(), part) {
+		time.Sleep(6 * time.Second)
+	}
+	return a
+}
 
 func TestMain(m *testing.M) {
 	if settings := os.Getenv(memberEnv); settings != "" {
@@ -40,7 +51,7 @@ func runMember(settings string) error {
 	if err := json.Unmarshal([]byte(settings), &cfg); err != nil {
 		return err
 	}
-	cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", cfg.Name)
+	cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: stall})).With("member", cfg.Name)
 	l, err := Open(context.Background(), cfg)
 	if err != nil {
 		return fmt.Errorf("%s cannot open: %w", cfg.Name, err)
