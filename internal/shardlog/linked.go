@@ -137,8 +137,12 @@ func metaNode(s *server.Server) server.RaftNode {
 // gets to it by itself after a minute. Until then, members with empty disks that
 // replay the log take a stream that was created or moved for new, and may elect one of themselves.
 func snapshotMetadata(s *server.Server, streams int) bool {
-	js, group := serverJetStream(s), metaNode(s)
-	if js == nil || group == nil {
+	group := metaNode(s)
+	if group == nil {
+		return false
+	}
+	js := serverJetStream(s)
+	if js == nil {
 		return false
 	}
 	checkpoint, err := group.CreateSnapshotCheckpoint(false)

@@ -212,3 +212,10 @@ func TestALoneMemberRefusesADiskItCannotTrust(t *testing.T) {
 	(&process{t: t, cfg: configs[0]}).damage(streamBlock, flipBit)
 	refuses(configs[0], "no other copy")
 }
+
+// Open asks for one while the watch may be restarting the server.
+func TestAStoppedServerTakesNoSnapshot(t *testing.T) {
+	if snapshotMetadata(nil, 1) {
+		t.Error("it says that it did")
+	}
+}

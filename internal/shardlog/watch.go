@@ -29,6 +29,9 @@ func (l *Log) watch() {
 	var snapshotDue uint64 // The version of the layout from which the metadata needs a new snapshot.
 	for l.pause(l.life, tickInterval) == nil {
 		running := l.broker.running.Load()
+		if running == nil { // It was removed while it restarted.
+			return
+		}
 		if version := l.Layout().Version; version >= snapshotDue && snapshotMetadata(running, len(l.streams)) {
 			snapshotDue = version + 1
 			l.compacted.Store(true)
