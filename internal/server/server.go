@@ -149,7 +149,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return err
 	}
 
-	cores := spare.New()
+	budget := exact.NewBudget(cfg.Exact)
+	cores := spare.New(func() bool { return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(api.Ready)) == 0 })
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),
@@ -169,7 +170,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Engine = query.New(query.Config{
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
-		Budget: exact.NewBudget(cfg.Exact), Logger: s.log,
+		Budget: budget, Logger: s.log,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,

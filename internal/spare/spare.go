@@ -18,6 +18,8 @@ import (
 const (
 	// The process is kept under most of its cores, but turns always get least of them.
 	most, least = 0.65, 0.1
+	// leastIfPressed keeps the work from being starved by what only it can end.
+	leastIfPressed = 0.5
 
 	measureEvery = 50 * time.Millisecond
 	saveFor      = 20 * time.Millisecond // rest earns no more than this much of a run
@@ -26,9 +28,10 @@ const (
 
 // Cores hands out turns. It is safe for concurrent use.
 type Cores struct {
-	cores float64
-	clock func() time.Duration
-	used  func() time.Duration // by the whole process, so far
+	cores   float64
+	clock   func() time.Duration
+	used    func() time.Duration // by the whole process, so far
+	pressed func() bool
 
 	mu      sync.Mutex // guards the rest
 	rate    float64    // in cores
@@ -40,14 +43,15 @@ type Cores struct {
 	spent              time.Duration // on turns, since then
 }
 
-// New returns the spare cores of this process.
-func New() *Cores {
+// New returns the spare cores of this process. pressed, which may be nil, says when others are
+// busy for want of the work, as the exact path is for want of summaries.
+func New(pressed func() bool) *Cores {
 	began := time.Now()
-	return newCores(runtime.GOMAXPROCS(0), func() time.Duration { return time.Since(began) }, processTime)
+	return newCores(runtime.GOMAXPROCS(0), func() time.Duration { return time.Since(began) }, processTime, pressed)
 }
 
-func newCores(cores int, clock, used func() time.Duration) *Cores {
-	return &Cores{cores: float64(cores), clock: clock, used: used, rate: least * float64(cores), usedThen: used()}
+func newCores(cores int, clock, used func() time.Duration, pressed func() bool) *Cores {
+	return &Cores{cores: float64(cores), clock: clock, used: used, pressed: pressed, rate: least * float64(cores), usedThen: used()}
 }
 
 func processTime() time.Duration {
@@ -81,6 +85,9 @@ func (c *Cores) begin() (now, rest time.Duration) {
 		used := c.used()
 		others := float64(used-c.usedThen-c.spent) / float64(elapsed)
 		c.rate = max(least*c.cores, most*c.cores-max(0, others))
+		if c.pressed != nil && c.pressed() {
+			c.rate = max(c.rate, leastIfPressed*c.cores)
+		}
 		c.measured, c.usedThen, c.spent = now, used, 0
 	}
 	c.credit = min(c.credit+scale(now-c.paid, c.rate), scale(saveFor, c.rate))

@@ -95,19 +95,3 @@ func (f *follower) applyInTurn(e shardlog.Entry) error {
 	f.reportDue = true // Its writer waits to hear of it.
 	return f.core.Publish()
 }
-
-// tryBackfill does a little backfill if it has a turn, and otherwise says when to try again. A copy that queries already
-// use, as after a restart, is filled as bulk. It cannot wait for spare cores, since until it is done the exact path takes them all.
-func (f *follower) tryBackfill(work func()) (rest time.Duration) {
-	if f.filled.Load() || !f.seat.has(f.core) {
-		return f.store.cfg.Spare.Try(work)
-	}
-	select {
-	case f.store.bulkTurns <- struct{}{}:
-		defer func() { <-f.store.bulkTurns }()
-		work()
-		return 0
-	default:
-		return peerPoll
-	}
-}

@@ -116,7 +116,7 @@ func (f *follower) step(ctx context.Context, reads <-chan []shardlog.Entry) erro
 }
 
 func (f *follower) backfill() (err error) {
-	f.rest.Reset(f.tryBackfill(func() { f.mayBackfill, err = f.core.Backfill() }))
+	f.rest.Reset(f.store.cfg.Spare.Try(func() { f.mayBackfill, err = f.core.Backfill() }))
 	if err != nil {
 		return fmt.Errorf("cannot backfill: %w", err)
 	}

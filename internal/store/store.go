@@ -114,7 +114,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	cfg.Spare = cmp.Or(cfg.Spare, spare.New())
+	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
 		return nil, fmt.Errorf("cannot create the store's folder: %w", err)
