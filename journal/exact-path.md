@@ -13,6 +13,8 @@ keeps the reply compressed until its end frame: at most 128 MiB a querier and 1 
 
 **Holders have a budget of their own.** A query keeps its slot while it waits for others. With one budget a server, two full servers
 would wait for each other. Reads carry their query's class, so alerts go first there too.
+That budget keeps its defaults whatever the `--exact-*` flags say. Following them could not deadlock, as a holder waits for nobody. But one query has up to
+64 reads out at once, so with one slot and a short queue or wait, its own reads could get it refused after it had its turn. This is from reading, not from a run.
 
 **Beats and a second ask, not a timeout.** A holder may rightly queue for 10 s, so it sends a beat every 100 ms. After 400 ms of silence
 the next holder is asked as well, and the first whole reply wins. Cancelling the silent one would turn a starved machine into refusals.

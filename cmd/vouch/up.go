@@ -51,7 +51,7 @@ them all, and up on the same DIR resumes with its data.`,
 		if cfg.Binary, err = os.Executable(); err != nil {
 			return err
 		}
-		if err := errors.Join(settings.Check(), settings.Alerting.Check()); err != nil {
+		if err := errors.Join(settings.Check(), settings.Alerting.Check(), settings.Alerting.CheckFiles()); err != nil {
 			return err
 		}
 		if n := cluster.Nodes(cfg.Dir); n > 0 && !f.Changed("nodes") {

@@ -105,25 +105,6 @@ func listen(ctx context.Context, cfg Config, address string, handler http.Handle
 	if err != nil {
 		return fmt.Errorf("cannot listen: %w", err)
 	}
-	server := &http.Server{
-		Handler:           guard(cfg.Port, handler),
-		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       5 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
-	}
 	cfg.Logger.Info("listening", "address", listener.Addr().String())
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
-	select {
-	case err := <-failed:
-		return errors.Join(fmt.Errorf("cannot serve %s: %w", address, err), server.Close())
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
-	defer cancel()
-	if server.Shutdown(grace) != nil {
-		_ = server.Close() // Senders that get no reply send again.
-	}
-	<-failed
-	return nil
+	return access.Serve(ctx, &http.Server{Handler: guard(cfg.Port, handler)}, listener, cfg.Logger)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -189,15 +188,8 @@ func TestAGatewayIsReadyOnceItCanForward(t *testing.T) {
 	t.Parallel()
 	cluster := shardtest.New(t, "instance")
 	cluster.SetFault(shardtest.Away)
-	cfg := Config{Servers: []string{"http://" + serve(t, cluster)}}
-	for _, address := range []*string{&cfg.Listen, &cfg.Status} {
-		free, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		*address = free.Addr().String()
-		free.Close()
-	}
+	port := testkit.Ports(t)
+	cfg := Config{Servers: []string{"http://" + serve(t, cluster)}, Listen: testkit.Address(port), Status: testkit.Address(port + 1)}
 	start(t, cfg)
 	status := func(resp *http.Response, err error) int {
 		if err != nil {

@@ -3,12 +3,10 @@
 //
 // Every change is a record in one stream of the log. Each node follows that stream through the same
 // state machine, so all of them give the same version to the same content, and none is in charge.
-// Now and then a node writes its state into the stream as a snapshot, and trims what came before.
 package control
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -17,23 +15,15 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"vouch/internal/plan"
-	"vouch/internal/shardlog"
+	"vouch/internal/statelog"
 )
 
 // Stream is the name of the log's stream that this package keeps to itself.
 const Stream = "control"
 
-// Log is the part of *shardlog.Log that is used.
-type Log interface {
-	Append(ctx context.Context, stream string, data []byte) (position uint64, err error)
-	Read(ctx context.Context, stream string, from uint64) ([]shardlog.Entry, error)
-	First(ctx context.Context, stream string) (uint64, error)
-	Trim(ctx context.Context, stream string, before uint64) error
-}
-
 // Config is what a Control needs. All of it is required.
 type Config struct {
-	Log           Log
+	Log           statelog.Log
 	ProducerLabel string
 	// OnPlan is called from Run with each plan that Plan returns from then on. Versions rise, and may
 	// skip. The first call, with the plan as found, comes before Ready.
@@ -44,6 +34,7 @@ type Config struct {
 // Control is one node's view of the plan. It is safe for concurrent use.
 type Control struct {
 	cfg     Config
+	stream  statelog.Stream
 	opened  time.Time
 	barrier uint64 // the node is ready once it has applied this position
 	ready   chan struct{}
@@ -59,7 +50,7 @@ type Control struct {
 // Open appends the barrier that the node must catch up with. Nothing else happens until Run.
 func Open(ctx context.Context, cfg Config) (*Control, error) {
 	c := &Control{
-		cfg: cfg, opened: time.Now(), ready: make(chan struct{}),
+		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream}, opened: time.Now(), ready: make(chan struct{}),
 		state: newState(), waiters: map[uint64]chan<- outcome{},
 	}
 	c.plan.Store(plan.Build(0, nil, cfg.ProducerLabel, nil))
@@ -109,9 +100,5 @@ func (c *Control) Saw(key string, q plan.Query) {
 }
 
 func (c *Control) append(ctx context.Context, r record) (uint64, error) {
-	position, err := c.cfg.Log.Append(ctx, Stream, encode(&r))
-	if err != nil {
-		return 0, fmt.Errorf("cannot write to the control stream: %w", err)
-	}
-	return position, nil
+	return c.stream.Append(ctx, statelog.Encode(&r))
 }

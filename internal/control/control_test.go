@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/plan"
 	"vouch/internal/shardlog"
+	"vouch/internal/statelog"
 	"vouch/internal/testkit"
 )
 
@@ -40,7 +41,7 @@ func openLog(t *testing.T) *shardlog.Log {
 }
 
 // startNode returns a ready node, and checks the versions that it announces.
-func startNode(t *testing.T, log Log) *Control {
+func startNode(t *testing.T, log statelog.Log) *Control {
 	var last *plan.Plan
 	c := must(Open(t.Context(), Config{
 		Log: log, ProducerLabel: "instance", Logger: slog.New(slog.DiscardHandler),
@@ -96,7 +97,7 @@ func TestFiftyThousandQueries(t *testing.T) {
 	}
 	began := time.Now()
 	must(c.Put(t.Context(), "all", queries))
-	t.Logf("took %s; the record has %d bytes", time.Since(began), len(encode(&record{Edit: &edit{Queries: queries}})))
+	t.Logf("took %s; the record has %d bytes", time.Since(began), len(statelog.Encode(&record{Edit: &edit{Queries: queries}})))
 	if n := len(c.Plan().QueriesSince(nil)); n != len(queries) {
 		t.Errorf("the plan has %d queries", n)
 	}
@@ -171,12 +172,12 @@ func TestNodesAgreeThroughRacesRetriesAndTrims(t *testing.T) {
 func TestBlankNodeStartsFromASnapshotOfManyParts(t *testing.T) {
 	log, ctx := openLog(t), t.Context()
 	c := startNode(t, log)
-	noise := make([]byte, 2*partBytes)
+	noise := make([]byte, 2*statelog.PartBytes)
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	must(c.Put(ctx, "big", []plan.Query{query(fmt.Sprintf("1 # %x", noise))}))
 
 	// A node died while writing this one.
-	half := must(c.append(ctx, record{Part: &part{Position: 2, Count: 2, Data: []byte("half")}}))
+	half := must(c.append(ctx, record{Part: &statelog.Part{Position: 2, Count: 2, Data: []byte("half")}}))
 	must(c.snapshot(ctx))
 	if err := log.Trim(ctx, Stream, half); err != nil {
 		t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/engine"
 	"vouch/internal/plan"
 	"vouch/internal/shardlog"
+	"vouch/internal/statelog"
 )
 
 const (
@@ -119,7 +120,7 @@ func (c *Control) attempt(ctx context.Context, e edit) outcome {
 		delete(c.waiters, e.ID)
 	}()
 
-	data := encode(&record{Edit: &e})
+	data := statelog.Encode(&record{Edit: &e})
 	if len(data) > shardlog.MaxEntry {
 		return outcome{err: invalid("the set takes %d MiB when compressed, and the limit is %d MiB; split it into several",
 			len(data)>>20, shardlog.MaxEntry>>20)}

@@ -2,36 +2,16 @@ package control
 
 import (
 	"context"
-	"errors"
-	"time"
 
-	"vouch/internal/pause"
 	"vouch/internal/plan"
 	"vouch/internal/shardlog"
+	"vouch/internal/statelog"
 )
-
-const retryAfter = 250 * time.Millisecond
 
 // follow applies the stream. It is the only writer of c.state, and so reads it without the lock.
 func (c *Control) follow(ctx context.Context) {
-	failing := false
-	for {
-		entries, err := c.cfg.Log.Read(ctx, Stream, c.state.Position+1)
-		if errors.Is(err, shardlog.ErrTrimmed) {
-			err = c.skipToSnapshot(ctx)
-		} else if err == nil {
-			c.apply(entries)
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		if err != nil && !failing {
-			c.cfg.Logger.Warn("cannot follow the control stream; retrying", "err", err)
-		}
-		if failing = err != nil; failing && !pause.For(ctx, retryAfter) {
-			return
-		}
-	}
+	position := func() uint64 { return c.state.Position }
+	c.stream.Follow(ctx, statelog.Machine{Position: position, Apply: c.apply, Load: c.load}, c.cfg.Logger)
 }
 
 func (c *Control) apply(entries []shardlog.Entry) {
@@ -41,7 +21,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 	)
 	for _, entry := range entries {
 		var r record
-		if err := decode(entry.Data, &r); err != nil {
+		if err := statelog.Decode(entry.Data, &r); err != nil {
 			// Every node passes over the same entry, so they still agree.
 			c.cfg.Logger.Error("skipping an unreadable control record", "position", entry.Position, "err", err)
 			r = record{}

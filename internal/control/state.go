@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/plan"
+	"vouch/internal/statelog"
 )
 
 const (
@@ -53,7 +54,7 @@ func newState() *state {
 // restore rebuilds a state from its encoding.
 func restore(snapshot []byte) (*state, error) {
 	s := newState()
-	if err := decode(snapshot, s); err != nil {
+	if err := statelog.Decode(snapshot, s); err != nil {
 		return nil, err
 	}
 	for _, set := range s.Sets {

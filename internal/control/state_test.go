@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/plan"
+	"vouch/internal/statelog"
 )
 
 func query(expr string) plan.Query { return plan.Query{Expr: expr, Step: plan.BaseStep} }
@@ -113,7 +114,7 @@ func FuzzVersionFollowsContent(f *testing.F) {
 			r, at := choices[rng.IntN(len(choices))], time.Duration(step+rng.IntN(3))*time.Minute
 			sent = append(sent, r)
 
-			twin, err := restore(encode(s.clone()))
+			twin, err := restore(statelog.Encode(s.clone()))
 			if err != nil {
 				t.Fatal(err)
 			}

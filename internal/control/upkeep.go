@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"vouch/internal/pause"
+	"vouch/internal/statelog"
 )
 
 const (
 	upkeepEvery   = 2 * time.Second
 	upkeepTimeout = 30 * time.Second
-	trimDelay     = 10 * time.Second // after a snapshot, so that nodes a little behind need not load it
 )
 
 // A trim is one that is yet to be made.
@@ -85,7 +85,7 @@ func (c *Control) compact(ctx context.Context, pending *trim) error {
 	}
 	position, err := c.snapshot(ctx)
 	if err == nil {
-		*pending = trim{before: position + 1, due: time.Now().Add(trimDelay)}
+		*pending = trim{before: position + 1, due: time.Now().Add(statelog.TrimDelay)}
 	}
 	return err
 }

@@ -211,7 +211,7 @@ func (s *scan) name(result promql.Series) promql.Series {
 	case "last_over_time", "first_over_time":
 		return result
 	case "rate", "increase":
-		if name := result.Metric.Get(model.MetricNameLabel); name != "" && !soundsLikeCounter(name) {
+		if name := result.Metric.Get(model.MetricNameLabel); DoubtfulCounter(name) {
 			s.notes.Add(annotations.NewPossibleNonCounterInfo(name, s.call.Args[0].PositionRange()))
 		}
 	}
@@ -219,7 +219,8 @@ func (s *scan) name(result promql.Series) promql.Series {
 	return result
 }
 
-func soundsLikeCounter(name string) bool {
+// DoubtfulCounter reports whether Prometheus remarks on the rate of a metric with this name.
+func DoubtfulCounter(name string) bool {
 	at := strings.LastIndexByte(name, '_')
-	return at >= 0 && slices.Contains([]string{"_total", "_sum", "_count", "_bucket"}, name[at:])
+	return name != "" && (at < 0 || !slices.Contains([]string{"_total", "_sum", "_count", "_bucket"}, name[at:]))
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"unique"
 
 	"github.com/prometheus/common/model"
@@ -147,8 +146,7 @@ func (c *compiler) partition(k kernel, group func(labels.Labels) labels.Labels) 
 func (c *compiler) noteNonCounters(series []int32) {
 	for _, i := range series {
 		name := c.all[i].Get(model.MetricNameLabel)
-		switch name[strings.LastIndexByte(name, '_')+1:] {
-		case "total", "sum", "count", "bucket", "":
+		if !engine.DoubtfulCounter(name) {
 			continue
 		}
 		if note := Note(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()); !slices.Contains(c.notes, note) {

@@ -1,4 +1,4 @@
-// Package pause sleeps without outliving a context.
+// Package pause sleeps without outliving a context, and wakes a sleeper.
 package pause
 
 import (
@@ -17,4 +17,12 @@ func Until(ctx context.Context, signal <-chan struct{}, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Nudge wakes the one receiver of signal, which has room for one. It never waits.
+func Nudge(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
 }

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,21 @@ func TestALateHistogramDoesNotHideAResetFromAnEarlierCut(t *testing.T) {
 		push(2, counting(1))
 		if after, _ := resets(func(r *query.Request) { r.Cut = cut }); before != 1 || after != 1 {
 			t.Errorf("with %s between: %v resets, and %v at the same cut after a late sample; want 1", between, before, after)
+		}
+	}
+}
+
+func TestBothSourcesDoubtTheSameCounters(t *testing.T) {
+	const now = epoch + 30*minute
+	for name, want := range map[string]bool{"x_total": false, "x_bucket": false, "total": true, "x_": true, "x": true} {
+		r, expr := querytest.New(t, 1, now), "sum(rate("+name+"[5m]))"
+		r.Push(querytest.Series(t, now-2*minute, time.Minute, name+`{instance="a"} 1 2 3`)...)
+		r.Declare(plan.Query{Expr: expr})
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			a, err := question{r, expr, now, nil}.ask(source)
+			if err != nil || strings.Contains(fmt.Sprint(a.Infos), "might not be a counter") != want {
+				t.Errorf("%s from %s: %q, %v", expr, source, a.Infos, err)
+			}
 		}
 	}
 }

@@ -68,8 +68,8 @@ func newLearner(t *testing.T) *learner {
 	t.Cleanup(running.Wait)
 	l := &learner{Rig: querytest.New(t, 2, now), control: c, series: requests(t, 0, 40, now-3600_000, 400)}
 	l.Engine = query.New(query.Config{
-		ProducerLabel: querytest.Label, Plan: c.Plan, Saw: c.Saw, Budget: exact.NewBudget(exact.Config{}), Logger: logger,
-		Shards: func(context.Context) ([]shard.Reader, error) { return shard.Readers(l.Shards), nil },
+		ProducerLabel: querytest.Label, Plan: c.Plan, Saw: c.Saw, Budget: exact.NewBudget(exact.Config{}),
+		Shards: func(context.Context) ([]shard.Reader, error) { return l.Readers(), nil },
 	})
 	l.Push(querytest.Between(l.series, 0, now)...)
 	return l

@@ -25,7 +25,7 @@ func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {
 	}
 	r.Push(series...)
 	e := query.New(query.Config{
-		Shards: func(context.Context) ([]shard.Reader, error) { return shard.Readers(r.Shards), nil },
+		Shards: func(context.Context) ([]shard.Reader, error) { return r.Readers(), nil },
 		Budget: exact.NewBudget(exact.Config{Slots: 1, Samples: 1_100_000, Wait: 10 * time.Millisecond}),
 	})
 	lookup := func(instance string) (func(), *certificate.Refusal) {

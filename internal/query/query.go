@@ -5,7 +5,6 @@ package query
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -39,7 +38,6 @@ type Config struct {
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
 	Budget   *exact.Budget
-	Logger   *slog.Logger
 	// Now is time.Now, unless time is simulated.
 	Now func() time.Time
 }

@@ -61,7 +61,7 @@ func newSpreadRig(t *testing.T, shards int, now int64) *spreadRig {
 	client := &remoteraw.Client{HTTP: &http.Client{Transport: transport}, Holders: func(i int) []string {
 		return slices.Concat(urls[i%holders:], urls[:i%holders])
 	}}
-	readers := shard.Readers(r.Shards)
+	readers := r.Readers()
 	for i := 1; i < shards; i++ {
 		readers[i] = mirror.New(mirror.Config{Index: i, ProducerLabel: querytest.Label, Raw: client, Status: r.Shards[i].Status})
 	}
@@ -77,7 +77,7 @@ func newSpreadRig(t *testing.T, shards int, now int64) *spreadRig {
 		}
 		return readers, err
 	})
-	r.whole = r.engine(func(context.Context) ([]shard.Reader, error) { return shard.Readers(r.Shards), nil })
+	r.whole = r.engine(func(context.Context) ([]shard.Reader, error) { return r.Readers(), nil })
 	r.whole.ScatterFrom(math.MaxInt64)
 	return r
 }

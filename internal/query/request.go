@@ -72,5 +72,5 @@ type Explanation struct {
 	Producers   int      `json:"producers"`
 	Series      int      `json:"series"`
 	RowsPerStep int      `json:"rows_per_step"`
-	Bytes       int64    `json:"bytes"` // of summaries, on each server
+	Bytes       int64    `json:"bytes"` // of one copy of the summaries, over all shards
 }

@@ -19,7 +19,7 @@ func TestAQueryUsesThePlanThatWasReadWhileItWaited(t *testing.T) {
 		ProducerLabel: querytest.Label,
 		Shards: func(context.Context) ([]shard.Reader, error) {
 			current = plan.Build(7, []plan.Query{{Expr: `sum(x)`}}, querytest.Label, nil)
-			return shard.Readers(r.Shards), nil
+			return r.Readers(), nil
 		},
 		Plan: func() *plan.Plan { return current },
 		Saw:  func(string, plan.Query) {},

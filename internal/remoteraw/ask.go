@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vouch/internal/exact"
+	"vouch/internal/pause"
 )
 
 // Silence is counted in ticks that the client was awake for, so that its own pause blames nobody.
@@ -104,10 +105,7 @@ type listener struct {
 func (l listener) Read(p []byte) (int, error) {
 	n, err := l.Reader.Read(p)
 	if n > 0 {
-		select {
-		case l.heard <- struct{}{}:
-		default:
-		}
+		pause.Nudge(l.heard)
 	}
 	return n, err
 }

@@ -113,7 +113,7 @@ func Explanations(w io.Writer, all api.Explanations) {
 			t.row("  definition\t%s", d)
 		}
 		if len(e.Definitions) > 0 {
-			t.row("  cost\t%d series of %s, %s a step, %s on each server", e.Series, Count(e.Producers, "producer"), Count(e.RowsPerStep, "row"), Bytes(e.Bytes))
+			t.row("  cost\t%d series of %s, %s a step, %s in each copy", e.Series, Count(e.Producers, "producer"), Count(e.RowsPerStep, "row"), Bytes(e.Bytes))
 		}
 		t.row("")
 	}

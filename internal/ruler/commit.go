@@ -63,7 +63,7 @@ func (r *Ruler) settle(batch []*slot, committed bool) {
 		s.release(0)
 	}
 	if len(batch) > 0 {
-		nudge(r.freed)
+		pause.Nudge(r.freed)
 	}
 }
 

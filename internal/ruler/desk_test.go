@@ -26,6 +26,7 @@ import (
 	"vouch/internal/rule"
 	"vouch/internal/shard"
 	"vouch/internal/shardlog"
+	"vouch/internal/statelog"
 )
 
 const epoch = querytest.Epoch
@@ -65,7 +66,7 @@ func newDesk(t testing.TB, start int64) *desk {
 }
 
 func (d *desk) record(r alert.Record) (bytes int) {
-	data := encode(&entry{Record: r})
+	data := statelog.EncodeQuickly(&entry{Record: r})
 	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Time: d.Now(), Data: data})
 	for _, e := range d.outbox {
 		d.told = append(d.told, news(e.EndedAt != 0, e.Labels))

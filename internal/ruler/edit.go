@@ -16,6 +16,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/rule"
 	"vouch/internal/shardlog"
+	"vouch/internal/statelog"
 )
 
 const (
@@ -93,7 +94,7 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		if err := check(before.Rules().With(e.Put, e.Remove)); err != nil {
 			return err
 		}
-		if size := len(encode(&entry{Record: alert.Record{Edit: &e}})); size > shardlog.MaxEntry {
+		if size := len(statelog.EncodeQuickly(&entry{Record: alert.Record{Edit: &e}})); size > shardlog.MaxEntry {
 			return Invalid{fmt.Errorf("the change takes %d MiB when compressed, and the limit is %d MiB; split it", size>>20, shardlog.MaxEntry>>20)}
 		}
 		position, err := r.write(ctx, alert.Record{Edit: &e})

@@ -13,7 +13,6 @@ package ruler
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -28,6 +27,7 @@ import (
 	"vouch/internal/control"
 	"vouch/internal/query"
 	"vouch/internal/rule"
+	"vouch/internal/statelog"
 )
 
 // Stream is the name of the log's stream that this package keeps to itself.
@@ -49,7 +49,7 @@ type Config struct {
 	Settings
 	Name    string
 	Members func() []string // all servers' names
-	Log     control.Log
+	Log     statelog.Log
 	Control *control.Control
 	Engine  *query.Engine
 	Options query.Options // the cluster's defaults
@@ -63,6 +63,7 @@ type Config struct {
 // A Ruler is safe for concurrent use.
 type Ruler struct {
 	cfg       Config
+	stream    statelog.Stream
 	alerting  *config.Config
 	evaluator evaluator
 	metrics   metrics
@@ -95,7 +96,8 @@ func Open(ctx context.Context, cfg Config) (*Ruler, error) {
 	}
 	cfg.ExternalURL = strings.TrimSuffix(cfg.ExternalURL, "/")
 	r := &Ruler{
-		cfg: cfg, alerting: alerting, opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
+		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream}, alerting: alerting,
+		opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
 		evaluator: newEvaluator(cfg, alerting.GlobalConfig.ExternalLabels),
 		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
 		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
@@ -109,11 +111,15 @@ func Open(ctx context.Context, cfg Config) (*Ruler, error) {
 	return r, nil
 }
 
-// Check reports what is wrong with the settings, or with the files that they name.
+// Check reports what would make Open fail. Rule files would not: a mistake in one leaves the old
+// rules running, and must not keep a server from restarting.
 func (s Settings) Check() error {
-	if _, err := s.alertingConfig(); err != nil {
-		return err
-	}
+	_, err := s.alertingConfig()
+	return err
+}
+
+// CheckFiles reports what is wrong with the rule files.
+func (s Settings) CheckFiles() error {
 	files, err := readFiles(s.Files)
 	if err != nil {
 		return err
@@ -200,11 +206,7 @@ func (r *Ruler) awaitAlerting(ctx context.Context) bool {
 }
 
 func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
-	position, err := r.cfg.Log.Append(ctx, Stream, encode(e))
-	if err != nil {
-		return 0, fmt.Errorf("cannot write to the alerts stream: %w", err)
-	}
-	return position, nil
+	return r.stream.Append(ctx, statelog.EncodeQuickly(e))
 }
 
 // write returns once the ledger has applied a record, and so everything committed before it.
@@ -235,11 +237,4 @@ func (r *Ruler) speaking() bool {
 	defer r.mu.RUnlock()
 	live, _ := r.ledger.Live()
 	return r.confirmedLately() && len(live) > 0 && live[0] == r.cfg.Name
-}
-
-func nudge(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

@@ -86,7 +86,10 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 
 func TestFilesAreReloadedAndBadOnesRefused(t *testing.T) {
 	log, dir := openLog(t), t.TempDir()
-	write := func(name, content string) { must(0, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644)) }
+	write := func(name, content string) { // The ruler may read at any time, and an empty file is a valid one.
+		must(0, os.WriteFile(filepath.Join(dir, "new"), []byte(content), 0o644))
+		must(0, os.Rename(filepath.Join(dir, "new"), filepath.Join(dir, name)))
+	}
 	has := func(r *Ruler, want int) func() bool { return func() bool { return len(r.Ledger().Files) == want } }
 	write("a.yml", always)
 	r, _ := start(t, log, "a", filepath.Join(dir, "*.yml"))

@@ -20,6 +20,8 @@ import (
 const (
 	// pollEvery is how often a step that is due is looked at until it is complete.
 	pollEvery = 25 * time.Millisecond
+	// retryAfter is how long a slot rests after a step that could not be taken.
+	retryAfter = 250 * time.Millisecond
 	// idleFor bounds the scheduler's sleep, and so the time to notice that a server has gone.
 	idleFor     = 250 * time.Millisecond
 	evalTimeout = 2 * time.Minute

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/pause"
 	"vouch/internal/plan"
 	"vouch/internal/rule"
+	"vouch/internal/statelog"
 )
 
 const (
@@ -22,7 +23,6 @@ const (
 	recordingHistory = time.Hour
 
 	upkeepEvery = time.Second
-	trimDelay   = 10 * time.Second // after a snapshot, so that servers a little behind need not load it
 )
 
 // upkeep keeps the plan in step with the rules, and the stream short. That is the speaker's job. With
@@ -106,7 +106,7 @@ func (r *Ruler) compact(ctx context.Context) error {
 		return nil
 	}
 	position, err := r.snapshot(ctx)
-	if err != nil || !pause.For(ctx, trimDelay) {
+	if err != nil || !pause.For(ctx, statelog.TrimDelay) {
 		return err
 	}
 	return r.cfg.Log.Trim(ctx, Stream, position+1)

@@ -176,5 +176,5 @@ func (c Config) complete() (Config, error) {
 		host = "" // No other server has to reach it, and it may listen on every address.
 	}
 	// The log's ports are on the same host, so this check is theirs too.
-	return c, cmp.Or(c.Check(), c.Port.Credentials.CheckMember(host), c.Port.Check(c.Listen))
+	return c, cmp.Or(c.Check(), c.Alerting.Check(), c.Port.Credentials.CheckMember(host), c.Port.Check(c.Listen))
 }

@@ -78,7 +78,7 @@ func (c Config) applyTo(ctx context.Context, addresses []string, joiner api.Join
 		if final || time.Now().After(deadline) || !pause.For(ctx, time.Second) {
 			return ticket, fmt.Errorf("cannot join through %s: %w", url, err)
 		}
-		log.Warn("cannot join the cluster; still trying", "through", url, "error", err)
+		log.Warn("cannot join the cluster; still trying", "through", url, "err", err)
 	}
 }
 

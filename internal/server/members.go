@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/pause"
 	"vouch/internal/shardlog"
 	"vouch/internal/shardlog/layout"
 	"vouch/internal/store"
@@ -52,10 +53,7 @@ func (m *members) follow(in layout.Layout) {
 	}
 	m.list, m.peers, m.removed = in.Members, peers, in.HasRemoved(m.cfg.Name)
 	m.turnover.Store(int64(in.Turnover()))
-	select {
-	case m.changed <- struct{}{}:
-	default:
-	}
+	pause.Nudge(m.changed)
 }
 
 func (m *members) all() []layout.Member {

@@ -96,7 +96,7 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 			return err
 		}
 		if err != nil && !warned {
-			s.log.Error("a peer has other settings, and is ignored", "peer", p.Name, "error", err)
+			s.log.Error("a peer has other settings, and is ignored", "peer", p.Name, "err", err)
 		}
 		warned = err != nil
 	}

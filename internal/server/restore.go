@@ -10,6 +10,7 @@ import (
 	"vouch/internal/control"
 	"vouch/internal/ruler"
 	"vouch/internal/shardlog"
+	"vouch/internal/statelog"
 	"vouch/internal/store"
 )
 
@@ -48,9 +49,7 @@ func restoreStates(ctx context.Context, b *backup.Backup, log *shardlog.Log) err
 	if b == nil {
 		return nil
 	}
-	for stream, write := range map[string]func(context.Context, control.Log, uint64, []byte) error{
-		control.Stream: control.WriteSnapshot, ruler.Stream: ruler.WriteSnapshot,
-	} {
+	for _, stream := range []string{control.Stream, ruler.Stream} {
 		piece := b.Piece(stream)
 		first, err := log.First(ctx, stream)
 		if err != nil {
@@ -61,7 +60,7 @@ func restoreStates(ctx context.Context, b *backup.Backup, log *shardlog.Log) err
 		}
 		state, err := b.ReadAll(piece)
 		if err == nil {
-			err = write(ctx, log, piece.Position, state)
+			err = statelog.Stream{Log: log, Name: stream}.WriteSnapshot(ctx, piece.Position, state)
 		}
 		if err != nil {
 			return fmt.Errorf("cannot restore %s: %w", stream, err)

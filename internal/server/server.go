@@ -17,12 +17,12 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/access"
 	"vouch/internal/api"
 	"vouch/internal/backup"
 	"vouch/internal/canary"
@@ -34,9 +34,6 @@ import (
 	"vouch/internal/spare"
 	"vouch/internal/store"
 )
-
-// drain is how long requests under way get to finish when the server is told to stop.
-const drain = 3 * time.Second
 
 type server struct {
 	cfg      Config
@@ -117,26 +114,10 @@ func (s *server) meetPeers(ctx context.Context) error {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	port := &http.Server{
-		Handler:           api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags}),
-		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       5 * time.Minute,
-		ConnState:         newConnections(connectionLimit()).track,
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		Handler:   api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags}),
+		ConnState: newConnections(connectionLimit()).track,
 	}
-	defer port.Close() // Clients that get no reply ask again.
-	failed := make(chan error, 1)
-	go func() { failed <- port.Serve(listener) }()
-	select {
-	case err := <-failed:
-		return fmt.Errorf("cannot serve %s: %w", s.cfg.Listen, err)
-	case <-ctx.Done():
-	}
-	s.log.Info("stopping")
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), drain)
-	defer cancel()
-	port.Shutdown(grace)
-	<-failed
-	return nil
+	return access.Serve(ctx, port, listener, s.log)
 }
 
 func (s *server) runBackend(ctx context.Context) (err error) {
@@ -170,7 +151,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Engine = query.New(query.Config{
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
-		Budget: budget, Logger: s.log,
+		Budget: budget,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -55,7 +54,7 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 	r.apply(t, start, nil, nil)
 	e := query.New(query.Config{ProducerLabel: label, Plan: current.Load, Saw: func(string, plan.Query) {},
 		Shards: func(context.Context) ([]shard.Reader, error) { return []shard.Reader{r.Shard}, nil },
-		Budget: exact.NewBudget(exact.Config{}), Logger: slog.New(slog.DiscardHandler), Now: func() time.Time { return time.UnixMilli(now.Load()) }})
+		Budget: exact.NewBudget(exact.Config{}), Now: func() time.Time { return time.UnixMilli(now.Load()) }})
 	ctx, stop := context.WithCancel(t.Context())
 	defer readers.Wait()
 	defer stop()

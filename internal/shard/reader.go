@@ -28,15 +28,6 @@ type Reader interface {
 	Evaluate(context.Context, Evaluation) (promql.Matrix, annotations.Annotations, error)
 }
 
-// Readers converts a list of shards.
-func Readers(shards []*Shard) []Reader {
-	readers := make([]Reader, len(shards))
-	for i, s := range shards {
-		readers[i] = s
-	}
-	return readers
-}
-
 // A Place is one shard of a cut.
 type Place struct {
 	Shard    int

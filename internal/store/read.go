@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/lease"
+	"vouch/internal/pause"
 	"vouch/internal/shard"
 )
 
@@ -48,7 +49,7 @@ func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration) ([]shar
 	if s.cfg.BarrierReads {
 		for _, t := range s.seats {
 			t.replica.writer.wantBarrier(since)
-			nudge(t.barrier)
+			pause.Nudge(t.barrier)
 		}
 	}
 	timeout := time.After(readWait)

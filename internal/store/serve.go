@@ -47,7 +47,7 @@ func (s *Store) newMux() *http.ServeMux {
 			return core, nil
 		}
 		return nil, errNotHere
-	}, exact.Config{}))
+	}, exact.Config{})) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
 	return mux
 }
 

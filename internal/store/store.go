@@ -187,7 +187,7 @@ func (s *Store) Close() error {
 func (s *Store) SetPlan(p *plan.Plan) {
 	s.plan.Store(p)
 	for _, t := range s.seats {
-		nudge(t.replica.planChanged)
+		pause.Nudge(t.replica.planChanged)
 	}
 }
 
@@ -206,14 +206,6 @@ var started = time.Now()
 
 // now reads the monotonic clock, in a form that fits an atomic.
 func now() time.Duration { return time.Since(started) }
-
-// nudge wakes the one receiver of c, which has room for one.
-func nudge(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
 
 // A signal wakes any number of waiters. Each takes next before it looks at what it waits for.
 type signal struct {

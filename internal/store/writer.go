@@ -92,7 +92,7 @@ func (w *writer) enqueue(tickets []*ticket) bool {
 	}
 	idle := w.lineup.queue.Len() == 0
 	if w.lineup.addAll(tickets, t); idle && w.lineup.queue.Len() > 0 || w.pressed() {
-		nudge(w.wake)
+		pause.Nudge(w.wake)
 	}
 	return true
 }
@@ -130,7 +130,7 @@ func (w *writer) wantBarrier(after time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.barrierAfter = max(w.barrierAfter, after)
-	nudge(w.wake)
+	pause.Nudge(w.wake)
 }
 
 func (w *writer) queuedBytes() int {
@@ -294,7 +294,7 @@ func (w *writer) start(base uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.active, w.base = true, base
-	nudge(w.wake)
+	pause.Nudge(w.wake)
 }
 
 // stop forgets every record, so that none that was sent before a shard is reopened can give it a lease.
@@ -321,7 +321,7 @@ func (w *writer) settle(a applied, hold lease.Hold) *parcel {
 	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
 	close(p.done)
 	if p.header.has(isTick) || w.lineup.queue.Len() > 0 {
-		nudge(w.wake)
+		pause.Nudge(w.wake)
 	}
 	return p
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"syscall"
@@ -69,6 +70,10 @@ func TestBadCommandsSayWhatToDo(t *testing.T) {
 	refused("--retention", "server", "--dir", dir, "--retention", "forever")
 	refused("is not like server-0=", "server", "--dir", dir, "--members", "10.0.0.1:9090")
 	refused("does not include this server's --name", "server", "--dir", dir, "--members", "a=10.0.0.1:9090")
+	refused("--alertmanager", "server", "--dir", dir, "--listen", testkit.Address(port), "--alertmanager", "10.0.0.9:9093")
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("commands that were refused left %v", left)
+	}
 	refused("nothing to do", "collector")
 	refused("scrape_confgs", "collector", "--dir", dir, "--config", harness.File(t, "bad.yml", "scrape_confgs: []"))
 	refused("usage: vouch query", "query", "sum", "(up)")

@@ -105,7 +105,7 @@ func (s *server) start() {
 	s.complete = nil
 	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards,
 		Distant: mirrortest.Client(func(i int) *shard.Shard { return s.replicas[i].holder() }).Read, Plan: func() *plan.Plan { return s.plan },
-		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}), Logger: discard,
+		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}),
 		Now: func() time.Time { return time.UnixMilli(s.now) }})
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"vouch/internal/batch"
 	"vouch/internal/collector/spool"
+	"vouch/internal/pause"
 )
 
 // A Cluster takes batches and hands out plans. See uplink.Uplink.
@@ -139,10 +140,7 @@ func (h *Hold) Commit(scrapes map[string]*Scrape) {
 	}
 	for _, in := range h.inboxes {
 		delete(in.holds, h)
-		select {
-		case in.wake <- struct{}{}:
-		default:
-		}
+		pause.Nudge(in.wake)
 	}
 }
 

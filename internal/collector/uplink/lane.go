@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/batch"
+	"vouch/internal/pause"
 	"vouch/internal/share"
 )
 
@@ -102,10 +103,7 @@ func (l *lane) push(o *order, rank share.Rank) {
 	l.queue.Push(o, rank, o.bytes+orderOverhead)
 	l.queue.Shed(l.queueBytes, func(last *order) { last.finish(nil, errNoRoom) })
 	if l.queue.Len() == 1 || l.full() {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		pause.Nudge(l.wake)
 	}
 }
 

@@ -189,10 +189,7 @@ func (u *Uplink) hearTurnover(header string) {
 		return
 	}
 	if turnover, _ := strconv.ParseInt(header, 10, 64); turnover > u.turnover.Load() {
-		select {
-		case u.outdated <- struct{}{}:
-		default:
-		}
+		pause.Nudge(u.outdated)
 	}
 }
 

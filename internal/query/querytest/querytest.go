@@ -6,7 +6,6 @@ package querytest
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -59,7 +58,6 @@ type Rig struct {
 func New(t testing.TB, shards int, start int64) *Rig {
 	t.Helper()
 	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}, mirrors: map[int]*mirrortest.Mirror{}, seen: map[string]plan.Query{}}
-	logger := slog.New(slog.DiscardHandler)
 	for i := range shards {
 		r.dirs = append(r.dirs, t.TempDir())
 		db, _, err := rawstore.Open(rawstore.Config{Dir: r.dirs[i], ProducerLabel: Label})
@@ -69,12 +67,11 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	t.Cleanup(r.Close)
 	r.Engine = query.New(query.Config{
 		ProducerLabel: Label,
-		Shards:        r.readers,
+		Shards:        r.mixed,
 		Distant:       mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] }).Read,
 		Plan:          r.plan.Load,
 		Saw:           r.saw,
 		Budget:        exact.NewBudget(exact.Config{}),
-		Logger:        logger,
 		Now:           func() time.Time { return time.UnixMilli(r.Now()) },
 	})
 	r.plan.Store(plan.Build(0, nil, Label, nil))
@@ -130,11 +127,20 @@ func (r *Rig) Send(b *batch.Batch) batch.Verdict {
 	return v
 }
 
-// readers gives the first shard as it is and the others through mirrors, so that every test covers both.
-func (r *Rig) readers(context.Context) ([]shard.Reader, error) {
+// Readers returns the shards themselves, and no mirrors.
+func (r *Rig) Readers() []shard.Reader {
+	readers := make([]shard.Reader, len(r.Shards))
+	for i, s := range r.Shards {
+		readers[i] = s
+	}
+	return readers
+}
+
+// mixed gives the first shard as it is and the others through mirrors, so that every test covers both.
+func (r *Rig) mixed(context.Context) ([]shard.Reader, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	readers := shard.Readers(r.Shards)
+	readers := r.Readers()
 	for i := 1; i < len(readers); i++ {
 		if r.mirrors[i] == nil {
 			r.mirrors[i] = mirrortest.New(Label, func() *shard.Shard { return r.Shards[i] })

@@ -1,0 +1,44 @@
+package statelog
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// maxDecoded bounds what a record or a snapshot may expand to.
+const maxDecoded = 1 << 30
+
+// No constructor can fail with these options.
+var (
+	thorough, _     = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	quick, _        = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(maxDecoded))
+)
+
+// A compressor makes a channel at its first use, which must not be in a test's synctest bubble.
+func init() { thorough.EncodeAll([]byte{0}, nil) }
+
+// Encode returns a record or a state as it is kept. v must hold only what JSON can express.
+func Encode(v any) []byte { return encode(thorough, v) }
+
+// EncodeQuickly is Encode for what is written many times a second.
+func EncodeQuickly(v any) []byte { return encode(quick, v) }
+
+func encode(compressor *zstd.Encoder, v any) []byte {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return compressor.EncodeAll(text, nil)
+}
+
+// Decode reads either encoding into v.
+func Decode(data []byte, v any) error {
+	text, err := decompressor.DecodeAll(data, nil)
+	if err != nil {
+		return fmt.Errorf("cannot decompress: %w", err)
+	}
+	return json.Unmarshal(text, v)
+}
