@@ -167,6 +167,9 @@ func (u *Uplink) discover(ctx context.Context) {
 		if newOwn := u.servers.own(); newOwn != own {
 			u.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
 		}
+		if u.label.name != "" && u.ProducerLabel() == "" {
+			close(u.label.known) // Not sooner, or the first batch could go to the seed, which would then stay preferred.
+		}
 		if u.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
 			u.awaitRefresh(ctx)
 			continue
@@ -220,7 +223,6 @@ func (u *Uplink) learn(reply []byte) error {
 	u.turnover.Store(cluster.Turnover)
 	if u.ProducerLabel() == "" {
 		u.label.name = cluster.ProducerLabel
-		close(u.label.known)
 	}
 	if !cluster.Serving {
 		return errors.New("it is not taking batches")
