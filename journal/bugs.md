@@ -339,3 +339,9 @@ hidden one at the next sample, even if that was a stale marker. Found by seed 30
 
 Any error in reading a segment was taken for damage. The time was reported as lost, so no answer was wrong, but the samples were gone. **Found** by reading, after the log had made the same mistake.
 **Fixed:** the segment is kept and read later, and a start that meets such an error fails. `TestALackOfDescriptorsIsNotDamage` has the first.
+
+## A collector's first batch could leave it with the seed
+
+The uplink said that it was connected before it had turned from the seed to its own server. A batch in between went to the seed, whose answer made it preferred again for about
+two minutes. Nothing was lost, but a fleet that starts at once leaned on its seeds. **Found** as two flaky tests, which failed 81 times in 6,000 under the race detector.
+**Fixed** in `uplink/servers.go`: it chooses first. The same tests, unchanged, then failed in none of 6,000.

@@ -145,3 +145,21 @@ The power loss of all five machines **passed** on this commit, and ran the fix i
 **Second readings, by someone who did not write the change.** `f0447c8` (floods in a child) keeps the functions, arguments and limits. `23212b5` adds scenarios and tightens `trimmed`.
 `1dafcc4` orders acks and questions by measured bounds on the clocks, not by an allowance. `526f3a7` adds an earlier backup within the same 20 s, so that a stale checkpoint shows.
 All four are accepted. The rolling restart that had shrunk to four servers was not as strict, and has six again. The audit of the whole fleet that did not wait for spools had no second reader.
+
+## Second readings of the tests that lost their allowances
+
+By someone who wrote none of these changes, from their diffs since `1f0335d`.
+
+| change | as strict? |
+| --- | --- |
+| `e8bc0e3`: `tools/sim` allows `stddev` no 1e-12 between the sources | Stricter. What is left is the declared bound, which is 0 for its only variance, `stddev(load)`. |
+| `e8bc0e3`, `e0a9f7a`: the query fuzz | Stricter: no 1e-9 on variances, no excuse from shuffled series, and `count_values` of a variance is no longer skipped. The grammar keeps all that it had, and gains `limitk` and variances of any vector. So each seed now means other expressions. |
+| `e8bc0e3`: a refresh against exact data | Stricter: equal, and not within 1e-9. |
+| `e8bc0e3`: strict coverage is final | Stricter: variances are checked. It passes over `limitk`, which was never generated before, and is shown whoever is absent, like `topk`. |
+| `4e5684a`: a late histogram at an earlier cut | Stricter: the same case a minute wider, and another with a stale marker. |
+| `190277f`: the seeds of the plan's decoder have format 2 | The same. With 1 they would be refused at the first field. |
+| `12499f2`: `remoteraw`'s tests read samples with `engine.AppendSamples` | **No.** The handler uses it too, so its mistakes would be on both sides. They have their own loop again. |
+
+The fuzz's oracle is Vouch's engine, which since `e0a9f7a` shares the arithmetic of `min`, `max` and variances with the summaries. So the fuzz cannot see a mistake in that
+arithmetic, as it never could in sums. Prometheus's own suite and the tests of `internal/summary` hold it to Prometheus.
+The test of refreshes still left out `topk`, `bottomk` and variances. It takes them now, and passed 40 seeds.

@@ -54,7 +54,7 @@ Four hosts push, or send partials as collectors do. They have resets, churn, sta
 floats; they fall silent, and up to 5% of their samples come late. Half of the queries are declared or learned at the start
 and half midway, with late samples landing in the backfill, and a quarter of the runs restart from a checkpoint. Each is asked as a
 range and as an instant, and must equal the engine with correctly rounded sums bit for bit, but for a sketch's declared bound
-and 1e-9 on `stddev`.
+and, when this table was made, 1e-9 on `stddev`. That allowance and the one for the order of series [are gone](final-check.md#second-readings-of-the-tests-that-lost-their-allowances).
 
 | of 200,000 answers to 100,000 expressions | |
 | --- | --- |

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -21,9 +20,6 @@ import (
 	"vouch/internal/query/querytest"
 )
 
-// Which of two tied series wins, and how a deviation rounds, can depend on which steps are evaluated together.
-var dependsOnOrder = regexp.MustCompile(`topk|bottomk|std(dev|var)[ (]`)
-
 // A refresh copies most of its points from the last one. Whatever has happened in between, it must
 // give the bytes and the certificate of a request that starts afresh.
 func TestRefreshesEqualFreshAnswers(t *testing.T) {
@@ -33,9 +29,8 @@ func TestRefreshesEqualFreshAnswers(t *testing.T) {
 		w := newWorld(t, rng, refreshes*15*time.Second)
 		var queries []plan.Query
 		for len(queries) < 30 {
-			if expr := querytest.RandomExpr(rng, 1+rng.IntN(2)); !dependsOnOrder.MatchString(expr) {
-				queries = append(queries, plan.Query{Expr: expr, Step: millis(step << rng.IntN(2)), Range: 4 * time.Minute})
-			}
+			expr := querytest.RandomExpr(rng, 1+rng.IntN(2))
+			queries = append(queries, plan.Query{Expr: expr, Step: millis(step << rng.IntN(2)), Range: 4 * time.Minute})
 		}
 		w.Declare(queries...)
 		for range refreshes {

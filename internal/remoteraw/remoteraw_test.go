@@ -70,8 +70,15 @@ func dump(ctx context.Context, from storage.Queryable, hints *storage.SelectHint
 	set := q.Select(ctx, true, hints, matchers...)
 	for set.Next() {
 		s := promql.Series{Metric: set.At().Labels()}
-		if it = set.At().Iterator(it); hints == nil || hints.Func != "series" {
-			s = engine.AppendSamples(s, it)
+		it = set.At().Iterator(it)
+		for kind := it.Next(); kind != chunkenc.ValNone && (hints == nil || hints.Func != "series"); kind = it.Next() {
+			if kind == chunkenc.ValFloat {
+				t, f := it.At()
+				s.Floats = append(s.Floats, promql.FPoint{T: t, F: f})
+			} else {
+				t, h := it.AtFloatHistogram(nil)
+				s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: h})
+			}
 		}
 		all, err = append(all, remoteraw.Bits(s)), errors.Join(err, it.Err())
 	}
