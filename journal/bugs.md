@@ -305,7 +305,7 @@ every synced block. All three copies of one shard came back empty, and each wait
 
 Syncing before a trim would not be enough, since each start after a crash cuts the stream back and replays it, unsynced. So a copy that is empty, behind its snapshot and
 without a leader for 5 s now skips to that snapshot, once both other holders have said that they lack its last entry (`shardlog/skip.go`). The test is `TestFaults`,
-"all lose power after a trim past their snapshots". **Left:** if one of the three never returns, or one still has that entry and cannot be elected, the others go on waiting.
+"all lose power after a trim past their snapshots". **Left:** if one of the three never returns, or one still has that entry and cannot be elected, the others go on waiting (since fixed: see below).
 A second reader found no way for the skip to drop an entry that a store still needs: it passes only what no holder has, and a reader that lacks it is told that it was trimmed.
 
 ## Running out of file descriptors was taken for a damaged disk
@@ -345,3 +345,30 @@ Any error in reading a segment was taken for damage. The time was reported as lo
 The uplink said that it was connected before it had turned from the seed to its own server. A batch in between went to the seed, whose answer made it preferred again for about
 two minutes. Nothing was lost, but a fleet that starts at once leaned on its seeds. **Found** as two flaky tests, which failed 81 times in 6,000 under the race detector.
 **Fixed** in `uplink/servers.go`: it chooses first. The same tests, unchanged, then failed in none of 6,000.
+
+## A kill as a move began kept a dead server from ever being replaced
+
+**Found** by CI, once: with one of three dead and another killed in mid-move, three moves never began. The "NO quorum" lines that ended its output misled us at first:
+they came from the test's own shutdown. NATS saves a stream's settings and their checksum in two writes, and every move and barrier changes them. We took a kill
+between the two for a hole. A member with a hole is rebuilt only while all others run, and a copy moved only while the two that stay had none: each waited for the other.
+CI kept only the end of that server's log, so this is the cause that gives the same picture, not one read from that run.
+
+**Fixed** twice. In a cluster the settings are not checked, as NATS takes them from the metadata anyway. And a lost member's copies move though one holder has a hole, which real damage needs.
+Stores that NATS was deleting are no longer checked either. The runs are in [membership.md](membership.md#a-kill-that-ci-found).
+
+## Mending or skipping a replica could make NATS delete its Raft log, and lose acknowledged entries
+
+**Found** by a new scenario, in 1 of 3 runs. Both repairs edited a replica while its server ran, and then restarted that. NATS retries such a replica every 5 s, the very time that we wait.
+If a retry fell between the edit and the restart, it found a "last sequence mismatch" and deleted the Raft log. With 6 s put between the two, mending had positions
+acknowledged twice in 3 of 3 runs, and skipping left the log down in 3 of 3. **Fixed** by detaching the replica from its group first (`shardlog/skip.go`), which can add some seconds to the outage.
+Two scenarios of `TestFaults` now stall there, and each failed 3 of 3 without the detaching.
+
+## After a power cut of all, two of three could not go on, and unsynced blocks were called damage
+
+The skip to a snapshot needed every holder's word. Now a trim past the snapshot in the replica's own Raft log is enough, since replay would delete those entries anyway.
+And a block that is cut short or missing is no damage if it lies past the snapshot, where NATS cuts the stream back and replays. A failed checksum there still counts.
+Each has a scenario in `TestFaults` that failed 3 of 3 before. Both imitate the power cut by cutting files; neither has run on separate machines.
+
+## A founder crashed if its log's server restarted just then
+
+**Found** once under stress, when thousands of stray connections held it up: it asked a stopped server for a snapshot. **Fixed**, as is the same crash in a member that learns of its removal while it restarts, which has no test.

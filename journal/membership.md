@@ -25,6 +25,7 @@ as a learner, adds it to the Raft group, and only then takes the old one out. We
 because NATS would drop it from them at once and choose the replacement itself.
 
 - A copy moves only while the two that stay are whole in both the log and the store, and three shards move at a time.
+  To replace a lost member, one of the two may have a hole.
 - Draining and removing are one state, *leaving*. We began with a second for the dead, and found nothing that it had to do differently.
 - Nothing is copied anew merely because a server is away: a reboot would start to move a whole disk.
 - A join moves only the newcomer's share. That costs triples: grown one at a time from 3 to 12, 24 shards end on 11 of them, not 4.

@@ -64,7 +64,7 @@ Most cuts were **aimed**: a watcher froze the server as it created a manifest's 
 With no server to read from, its answers and samples were never checked, so **it says nothing of the raw store under a loss of all**.
 The frequent trims made it likelier, but any trim past a Raft snapshot opens the same window, until the kernel writes the rest back.
 
-Also seen: twice, a server took the unsynced end of a stream for damage ("a record is cut short") and logged an error, and one of them rebuilt its whole log from its peers. That costs time only, and is not fixed.
+Also seen: twice, a server took the unsynced end of a stream for damage ("a record is cut short") and logged an error, and one of them rebuilt its whole log from its peers. That costs time only, and was fixed later ([bugs.md](bugs.md)).
 
 ## After the fix
 
