@@ -84,9 +84,10 @@ func (c *Cluster) start(ctx context.Context, cfg Config) error {
 	return c.Manifest.write(c.dir)
 }
 
-// checkFree gives the processes of a cluster that was just killed a moment to let go.
+// checkFree gives the processes of a cluster that was just killed a moment to let go. One that was syncing
+// to a busy disk can take seconds.
 func checkFree(ports []int) error {
-	deadline := time.Now().Add(time.Second)
+	deadline := time.Now().Add(5 * time.Second)
 	for len(ports) > 0 {
 		l, err := net.Listen("tcp", loopback(ports[0]))
 		switch {
