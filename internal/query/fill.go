@@ -18,9 +18,10 @@ import (
 
 // A result is the value of a query on some steps.
 type result struct {
-	value  parser.Value
-	notes  annotations.Annotations
-	bounds []stepBound // by step, if a sketch went into it
+	value   parser.Value
+	notes   annotations.Annotations
+	remarks []remark    // the same by step, for a memo, unless they are too many
+	bounds  []stepBound // by step, if a sketch went into it
 }
 
 // A filling is the value of a hole.

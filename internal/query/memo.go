@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/batch"
 	"vouch/internal/engine"
@@ -26,10 +27,11 @@ type memo struct {
 	taken     int64          // when that cut was
 	notes     []partial.Note // on the slices that they came from
 
-	grid   engine.Grid
-	series []*memoSeries // sorted by labels
-	bounds []stepBound   // by step, if there is a sketch
-	bytes  int64
+	grid    engine.Grid
+	series  []*memoSeries // sorted by labels
+	bounds  []stepBound   // by step, if there is a sketch
+	remarks []remark
+	bytes   int64
 }
 
 type memoKey struct {
@@ -111,7 +113,7 @@ func (a *attempt) trim(m *memo) (fresh engine.Grid) {
 	// One step before the start stays, for a viewer whose clock is a little behind.
 	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m)
 	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
-		m.grid, m.series, m.bounds = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil
+		m.grid, m.series, m.bounds, m.remarks = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil, nil
 	} else {
 		m.keep(first, end)
 	}
@@ -122,19 +124,21 @@ func (a *attempt) trim(m *memo) (fresh engine.Grid) {
 // refresh adds the fresh steps to a memo, and answers from it.
 func (a *attempt) refresh(ctx context.Context, m *memo) error {
 	g := a.grid
+	var unkept annotations.Annotations
 	if a.fresh.Len() > 0 {
-		r, err := a.evaluate(ctx)
+		r, err := a.evaluate(ctx, true)
 		if err != nil {
 			return err
 		}
 		m.extend(a.fresh, r)
-		if a.annotate(r.notes); len(r.notes) > 0 {
-			m.positions = nil // The engine's remarks are on all steps at once, so none can be kept.
+		if len(r.notes) > 0 && r.remarks == nil {
+			m.positions, unkept = nil, r.notes
 		}
 		bytes := m.size()
 		a.query.bytes.Add(bytes - m.bytes)
 		m.bytes = bytes
 	}
+	a.annotate(unkept.Merge(remarksOn(m.remarks, g)))
 	first := int((g.Start - m.grid.Start) / g.Step)
 	if m.bounds != nil {
 		a.bound(m.bounds[first : first+g.Len()])
@@ -179,12 +183,13 @@ func (m *memo) keep(first, end int) {
 		m.bounds = slices.Delete(m.bounds[:end], 0, first)
 	}
 	m.grid.Start, m.grid.End = m.grid.At(first), m.grid.At(end-1)
+	m.remarks = slices.DeleteFunc(m.remarks, func(r remark) bool { return r.step < m.grid.Start || r.step > m.grid.End })
 }
 
 // extend appends the result of the steps that follow the memo's.
 func (m *memo) extend(g engine.Grid, r result) {
 	m.grid.End = g.End
-	m.bounds = append(m.bounds, r.bounds...)
+	m.bounds, m.remarks = append(m.bounds, r.bounds...), append(m.remarks, r.remarks...)
 	step := func(t int64) int { return int((t - m.grid.Start) / g.Step) }
 	point := make([]byte, 0, 64)
 	for _, s := range r.value.(promql.Matrix) {
@@ -205,6 +210,9 @@ func (m *memo) extend(g engine.Grid, r result) {
 }
 
 func (m *memo) size() (bytes int64) {
+	for _, r := range m.remarks {
+		bytes += int64(512 * len(r.notes))
+	}
 	for _, s := range m.series {
 		bytes += int64(256 + cap(s.floats.text) + cap(s.histograms.text) + 4*cap(s.floats.ends))
 	}

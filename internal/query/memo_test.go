@@ -161,3 +161,42 @@ func TestARefreshSeesWhatAProducerSendsAfterItsReturn(t *testing.T) {
 	send(epoch, promql.FPoint{T: epoch - second, F: 2})
 	want("2")
 }
+
+// The engine's remark on one step must not cost a refresh all the others.
+func TestARefreshKeepsARemarkForAsLongAsItShowsItsStep(t *testing.T) {
+	t.Parallel()
+	const expr = `histogram_quantile(0.5, sum by (le) (x_bucket))`
+	r, declared := querytest.New(t, 1, epoch), plan.Query{Expr: expr, Step: millis(step), Range: time.Hour}
+	r.Declare(declared)
+	r.Push(querytest.Series(t, epoch-4*step, millis(step), `x_bucket{instance="a",le="1"} 1 9 9 1 1`+"\n"+`x_bucket{instance="a",le="+Inf"} 5 5 5 5 5`)...)
+	r.Advance(5 * time.Second)
+	remark := func(start int64) string {
+		t.Helper()
+		a, err := r.Ask(expr, engine.Grid{Start: start, End: start + 2*step, Step: step}, querytest.From(certificate.Summary), func(r *query.Request) { r.Encode = []byte{} })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Join(a.Infos[:len(a.Infos)-1], "")
+	}
+	between := func(from, to int64) string {
+		return fmt.Sprintf("from %s to %s", time.UnixMilli(from).UTC().Format(time.RFC3339), time.UnixMilli(to).UTC().Format(time.RFC3339))
+	}
+	first := remark(epoch - 4*step)
+	if want := between(epoch-3*step, epoch-2*step); !strings.Contains(first, want) {
+		t.Errorf("got %q, want a remark %s", first, want)
+	}
+	r.SetPlan()
+	r.SetPlan(declared) // With no backfill, only the memo can answer.
+	if again := remark(epoch - 4*step); again != first {
+		t.Errorf("got %q, and then %q", first, again)
+	}
+	r.Backfill()
+	if got, want := remark(epoch-2*step), between(epoch-2*step, epoch-2*step); !strings.Contains(got, want) {
+		t.Errorf("got %q, want a remark %s", got, want)
+	}
+	r.Push(querytest.Series(t, epoch+step, millis(step), `x_bucket{instance="a",le="1"} 1`+"\n"+`x_bucket{instance="a",le="+Inf"} 5`)...)
+	r.Advance(millis(step))
+	if got := remark(epoch - step); got != "" {
+		t.Errorf("got %q for steps that are in order", got)
+	}
+}

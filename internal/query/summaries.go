@@ -67,7 +67,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
 	if m != nil {
 		return a.refresh(ctx, m)
 	}
-	r, err := a.evaluate(ctx)
+	r, err := a.evaluate(ctx, false)
 	if err == nil {
 		a.annotate(r.notes)
 		a.bound(r.bounds)
@@ -77,7 +77,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
 }
 
 // evaluate fills the holes from the excerpts, and runs the rest of the query on the fresh steps.
-func (a *attempt) evaluate(ctx context.Context) (r result, err error) {
+func (a *attempt) evaluate(ctx context.Context, forMemo bool) (r result, err error) {
 	split, g := a.way.Split, a.fresh
 	var sketch *filling
 	in := engine.Input{Holes: make(map[string]promql.Matrix, len(split.Holes))}
@@ -94,7 +94,10 @@ func (a *attempt) evaluate(ctx context.Context) (r result, err error) {
 			sketch = &f
 		}
 	}
-	if r.value, r.notes, err = engine.Eval(ctx, split.Expr, g, in); err != nil || sketch == nil {
+	if r.value, r.notes, err = engine.Eval(ctx, split.Expr, g, in); err == nil && forMemo && len(r.notes) > 0 && len(r.notes) <= maxRemarks {
+		r.remarks, err = a.remarksByStep(ctx, in, r.notes)
+	}
+	if err != nil || sketch == nil {
 		return r, err
 	}
 	// The planner allows a sketch only under operators that keep the order of values, so the ends

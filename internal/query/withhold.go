@@ -111,9 +111,8 @@ func (a *attempt) deliver(value parser.Value) {
 }
 
 func (a *attempt) annotate(notes annotations.Annotations) {
-	const most = 10 // of each kind, as in Prometheus
 	if len(notes) > 0 {
-		warnings, infos := notes.AsStrings(a.req.Expr, most, most)
+		warnings, infos := notes.AsStrings(a.req.Expr, maxRemarks, maxRemarks)
 		a.answer.Warnings, a.answer.Infos = append(a.answer.Warnings, warnings...), append(a.answer.Infos, infos...)
 	}
 }
