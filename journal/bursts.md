@@ -1,1 +1,51 @@
 # Bursts and backfill
+
+**Problem.** The whole fleet's first run ([scale.md](scale.md)) used under half of its cores and had a p99 of 462 ms: 598 ms in the five seconds after each step, and 42 ms in the
+last five. Then a plan change brought it down. Both are work that is not answering taking every core for a while. Go has no priorities, and a query that asks
+several servers waits in line on each.
+
+**How we looked.** Four servers of two cores with 4,000 collectors have the whole fleet's burst for each core, and fit on one machine. Each figure below is one run of 75 to 120 s there,
+with other work on the machine's other cores, so a tenth either way means nothing. An execution trace, cut by half seconds of the step, showed what ran: applying
+batches took 0.6 to 0.95 of a core for 2.5 s, and **two collections of three began inside that burst**, since that is when garbage is made. We had guessed that it was the rules, which all
+fall due together. They were 0.03 of a core.
+
+## The burst
+
+| | dashboard p99, ms | p95 in a step's first three seconds | cores, four servers | applying batches, s in 30 |
+| --- | --- | --- | --- | --- |
+| before | 66; 84 | 84, 81, 37; 44, 78, 146 | 2.27; 2.34 | 4.09 |
+| the servers' side of the changes below, with collectors that still sent labels | 68 | 37, 75, 78 | 2.02 | 4.05 |
+| the same with six threads on the two cores, so that the kernel would favour queries | 64 | 52, 69, 65 | 2.03 | |
+| all of the changes below | **24** | 22, 24, 18 | 1.82 | 2.59 |
+
+The second row was a surprise, and the commit's message, which claims half the cost, was written before it. Decoding labels had grown to cover the gain, and a step's garbage was just too
+much to be put off until the lull. More threads did nothing for the p99, and were dropped.
+
+- **Partials travel without labels.** The shard has bound the same slice to the same series, so it knows every group that the collector can report, and names it itself. That is also a stricter
+  check that a collector speaks only for its own host. Labels still come where only Prometheus's engine can tell the groups.
+- **Cells are merged later.** A cell was merged whenever it doubled, which for one row for each group is at every partial, on all three copies, though most cells are read once. It now piles up sixfold, in memory
+  that is taken once, and is merged down after the burst.
+- **Garbage is collected in the lull**, 7.5 s after a step, if it would otherwise fall due before the next one. For that a step's garbage has to fit, so the room for it went from 35% of the heap to at most 80%.
+- Spreading batches over the whole step would flatten the burst completely, but add up to 15 s to the watermark's age, which has no such slack.
+
+With the burst gone, the slowest panels were all histogram quantiles. A counter reset on one host puts the summed buckets out of order for a step or two, and Prometheus's engine
+remarks on that. **A remark made the memo keep nothing**, for the hour that the step stayed on the graph: 12% of all garbage came from unpacking old cells for those panels. A memo now keeps remarks by step.
+
+## Backfill
+
+Each shard backfilled whenever it had no record to apply, and a server has more shards than cores. Package `spare` now hands out turns of one producer each, at a rate that keeps the whole process under 65% of its cores,
+measured every 50 ms. A server that was backfilling used 1.30 of its 2 cores, and the p99 of the two minutes after a plan change was 90 ms, beside 84 without one. Warming memos takes the same turns.
+
+| other ways | why not |
+| --- | --- |
+| threads of low priority | A starved thread holds up its shard's records, and every stop of the world. Not built |
+| a fixed quarter of the cores | Too much at a peak, and too slow for a new dashboard on an idle server. Not built |
+| a floor of a tenth of the cores, and no more | Built, and **it collapsed** after a restart: queries without summaries filled the exact path, which left nothing spare for the backfill that would have ended them. The floor is now half while exact queries wait, or no server is ready |
+| a restarted server backfills on three quarters of its cores | Built (`8b5490e`). It does not cover a new plan, and such a server still forwards its share of the dashboards |
+
+Backfill is cheaper too. A host's rate of one series feeds many slices, which differ only in grouping, and it is now computed once: range functions went from 59% of backfill's time to 30%. Collectors gain the same.
+
+## Rebuilds
+
+While history loaded, two thirds of a server's time went on rebuilding cells from every producer of a shard. A batch with old samples of some series and new ones of others counted as a revision of all of them from
+its oldest sample, and a step that a collector had summarized was rebuilt whether or not it had changed. Now each series has its own span, an unchanged partial is left alone, and a rebuild visits only the producers that feed the table.
