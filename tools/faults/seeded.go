@@ -27,6 +27,11 @@ func runSeeded(ctx context.Context, args []string) error {
 	if len(patches) == 0 {
 		return errors.Join(errors.New("no patches: run this in the repository's root"), err)
 	}
+	for _, name := range flags.Args() {
+		if !slices.Contains(patches, "tools/faults/testdata/"+name+".patch") {
+			return fmt.Errorf("there is no seeded bug %q: see tools/faults/testdata", name)
+		}
+	}
 	failures := make([]error, len(patches))
 	var running sync.WaitGroup
 	for i, patch := range patches {
