@@ -188,6 +188,16 @@ func (s *Slice) Selectors() [][]*labels.Matcher {
 	return all
 }
 
+// Excludes reports whether it is sure that no series with all of these labels feeds the slice.
+func (s *Slice) Excludes(common labels.Labels) bool {
+	for i, name := range s.Def.Lifted {
+		if v := common.Get(name); v != "" && v != s.Values[i] {
+			return true
+		}
+	}
+	return false
+}
+
 // Window says that at t, expr reads the samples in (t-reach, t-lag].
 func Window(expr parser.Expr) (reach, lag int64) {
 	from, to := engine.Span(expr, engine.Grid{}, engine.Lookback)

@@ -72,22 +72,32 @@ func (s *Shard) since(t *table, w *worker) int64 {
 // SetPlan starts to keep the plan's slices, and drops all others. Those that it already keeps are
 // not disturbed. It must follow Publish.
 func (s *Shard) SetPlan(p *plan.Plan) {
-	tables := make(map[plan.ID]*table, len(p.Entries))
+	s.plans++
+	var added []*table
 	for _, e := range p.Entries {
 		t := s.tables[e.ID]
 		if t == nil || t.closed && s.roster.Clock() > t.closedAt+retryClosed {
 			t = &table{slice: e.Slice, from: unwanted, failed: nowhere}
+			added = append(added, t)
 		}
-		t.history, t.urgent, tables[e.ID] = e.History, e.Urgent, t
+		t.history, t.urgent, t.planned = e.History, e.Urgent, s.plans
 		s.enqueue(t)
 	}
-	for id, t := range s.tables {
-		if tables[id] != t {
+	var dropped []*table
+	for _, t := range s.tables {
+		if t.planned != s.plans {
 			s.close(t, "")
+			dropped = append(dropped, t)
 		}
 	}
 	s.mu.Lock()
-	s.plan, s.tables = p, tables
+	for _, t := range dropped {
+		delete(s.tables, t.slice.ID)
+	}
+	for _, t := range added {
+		s.tables[t.slice.ID] = t
+	}
+	s.plan = p
 	s.mu.Unlock()
 	s.report()
 }
@@ -159,8 +169,10 @@ func (s *Shard) fill(j *job, p *roster.Producer) (worked bool, err error) {
 	if err := s.bind(w); err != nil {
 		return false, err
 	}
+	if j.next++; !s.mayFeed(w, j.tables) {
+		return false, nil
+	}
 	s.addTasks(w, j.index)
-	j.next++
 	err = s.evaluate(w, func(t *task) batch.Span {
 		if t.table.job != j {
 			return nowhere
@@ -169,6 +181,15 @@ func (s *Shard) fill(j *job, p *roster.Producer) (worked bool, err error) {
 		return batch.Span{From: batch.Never, To: min(t.table.from-1, w.summarized)}
 	}, s.addAll)
 	return worked, err
+}
+
+// mayFeed spares most producers a job that is for one depot or host.
+func (s *Shard) mayFeed(w *worker, tables []*table) bool {
+	c := s.roster.Catalog(w.ID)
+	if c == nil || len(c.Names()) != len(w.names) { // It does not speak for series that it has forgotten.
+		return true
+	}
+	return slices.ContainsFunc(tables, func(t *table) bool { return !t.slice.Excludes(c.Common) })
 }
 
 func (s *Shard) finishJob(j *job) {

@@ -58,6 +58,7 @@ type Shard struct {
 	loose         []cellKey // cells to merge down once their step is over
 	urgent, usual lane      // of backfill
 	bytes         int64
+	plans         uint64 // counts those that were set
 	tidied        int64
 	work          workCounters
 	sent          map[sentKey]*batch.Partial

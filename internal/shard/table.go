@@ -27,6 +27,7 @@ const (
 // A table is one slice's summaries in this shard, a cell for each step.
 type table struct {
 	slice   *plan.Slice
+	planned uint64 // Shard.plans, when it was last in one
 	history int64
 	urgent  bool  // a rule reads it
 	job     *job  // that is filling it
