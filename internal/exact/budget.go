@@ -37,6 +37,11 @@ const (
 	largestCost = 1_000_000_000 // half a minute
 
 	shortQueue = 40 // the panels of two dashboards
+
+	// Recurring queries that have piled up during a backfill are mostly waiting for it, and only it can serve them
+	// all. So after each, the rest wait restFactor times as long as it took, which leaves it their cores.
+	restFactor  = 4
+	longestRest = 3 * time.Second
 )
 
 // Config sizes a Budget. A zero field takes its default.
@@ -53,6 +58,8 @@ type Config struct {
 	Queue int
 	// Wait is how long a query may wait: 10s.
 	Wait time.Duration
+	// Backfilling, if not nil, reports whether summaries are being built.
+	Backfilling func() bool
 }
 
 // A Budget decides when exact queries run. It is safe for concurrent use.
@@ -108,11 +115,27 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 				"retry shortly, narrow it, or declare it in a plan set so that summaries answer it",
 			s.running, s.waiting(), time.Since(arrived).Round(time.Millisecond))
 	}
+	began := time.Now()
 	return sync.OnceFunc(func() {
+		giveWay := t.lane == recurring && s.Backfilling != nil && s.Backfilling()
 		b.mu.Lock()
 		defer b.mu.Unlock()
+		if giveWay && len(s.lanes[recurring]) > shortQueue {
+			b.rest(min(restFactor*time.Since(began), longestRest))
+		}
 		s.finish(t)
 	}), nil
+}
+
+// rest holds back the recurring queries for a while. The caller holds mu.
+func (b *Budget) rest(d time.Duration) {
+	b.scheduler.resting++
+	time.AfterFunc(d, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.scheduler.resting--
+		b.scheduler.dispatch()
+	})
 }
 
 func (b *Budget) acquireSpare(samples int64) (release func(), err error) {

@@ -50,6 +50,7 @@ type scheduler struct {
 	costlyRunning int
 	costlySamples int64
 	owed          int64 // samples that first-timers may read out of turn, for having been passed over
+	resting       int   // while it is not zero, no recurring query starts
 }
 
 func (s *scheduler) arrive(t *ticket) {
@@ -115,6 +116,9 @@ func (s *scheduler) next() *ticket {
 	// Once a costly query does not fit, no later costly one may take the room that it waits for.
 	reserved := s.costlyRunning >= max(1, s.Slots-1)
 	for _, l := range order {
+		if l == recurring && s.resting > 0 {
+			continue
+		}
 		for _, t := range s.lanes[l] {
 			if !t.costly() || !reserved && s.costlySamples+t.cost <= s.Samples {
 				return t

@@ -130,8 +130,10 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return err
 	}
 
-	budget := exact.NewBudget(cfg.Exact)
+	var budget *exact.Budget
 	cores := spare.New(func() bool { return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(api.Ready)) == 0 })
+	cfg.Exact.Backfilling = cores.Wanted
+	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),

@@ -24,6 +24,7 @@ const (
 	measureEvery = 50 * time.Millisecond
 	saveFor      = 20 * time.Millisecond // rest earns no more than this much of a run
 	shortestRest = 2 * time.Millisecond
+	wantedFor    = 2 * time.Second
 )
 
 // Cores hands out turns. It is safe for concurrent use.
@@ -38,6 +39,7 @@ type Cores struct {
 	credit  time.Duration
 	paid    time.Duration // when credit was last added
 	running int
+	wanted  time.Duration // until when somebody is taken to have more work
 
 	measured, usedThen time.Duration
 	spent              time.Duration // on turns, since then
@@ -77,10 +79,18 @@ func (c *Cores) Do(ctx context.Context, work func()) {
 	}
 }
 
+// Wanted reports whether anybody has lately asked for a turn.
+func (c *Cores) Wanted() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.clock() < c.wanted
+}
+
 func (c *Cores) begin() (now, rest time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now = c.clock()
+	c.wanted = now + wantedFor
 	if elapsed := now - c.measured; elapsed >= measureEvery {
 		used := c.used()
 		others := float64(used-c.usedThen-c.spent) / float64(elapsed)
