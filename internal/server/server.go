@@ -131,7 +131,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 
 	var budget *exact.Budget
-	cores := spare.New(func() bool { return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(api.Ready)) == 0 })
+	cores := spare.New(func() bool {
+		return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(api.Ready)) == 0
+	})
 	cfg.Exact.Backfilling = cores.Wanted
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
