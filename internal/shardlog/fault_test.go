@@ -302,6 +302,20 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 			return strings.Contains(cl.output.String(), "rebuilding the log")
 		})
 	},
+	"a peer stalls as one with a hole leaves to rebuild": func(cl *cluster, a, b, c *process) {
+		c.snapshot()
+		kill(c)
+		a.pause() // So that c passes no barrier, and starts with its hole.
+		c.damage(streamBlock, flipBit)
+		c.start()
+		time.Sleep(5 * time.Second)
+		a.resume()
+		await(cl.t, "c leaves", func() bool { return strings.Contains(cl.output.String(), "rebuild") })
+		a.pause()
+		time.Sleep(7 * time.Second)
+		a.resume()
+		await(cl.t, "c is rebuilt after all", func() bool { return strings.Contains(cl.output.String(), "rebuilding the log") })
+	},
 	"a disk takes no writes for a while": func(cl *cluster, a, b, c *process) {
 		must(cl.t, b.call("LimitFiles", Request{Through: 1}, new(bool)))
 		await(cl.t, "b notices", func() bool { return strings.Contains(cl.output.String(), "takes no writes") })

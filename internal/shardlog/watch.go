@@ -20,12 +20,15 @@ const (
 	calmTicks = 3
 	// rebuildInterval keeps a failing disk from taking its member out again and again.
 	rebuildInterval = 10 * time.Minute
+	// firstRebuildRetry follows an attempt whose barrier did not pass. It doubles up to rebuildInterval.
+	firstRebuildRetry = 2 * time.Second
 )
 
 // watch keeps the guard informed, and restarts the server when it needs it.
 func (l *Log) watch() {
 	var holedFor, haltedFor, leaderlessFor, calmFor int
-	var rebuilt time.Time
+	var rebuildDue time.Time
+	rebuildRetry := firstRebuildRetry
 	var snapshotDue uint64 // The version of the layout from which the metadata needs a new snapshot.
 	for l.pause(l.life, tickInterval) == nil {
 		running := l.broker.running.Load()
@@ -67,9 +70,14 @@ func (l *Log) watch() {
 		case leaderlessFor >= haltTicks && l.unstick(running, advice.StepDown):
 			l.restart()
 			leaderlessFor = 0
-		case advice.Rebuild && leaderlessFor == 0 && time.Since(rebuilt) > rebuildInterval:
+		case advice.Rebuild && leaderlessFor == 0 && time.Now().After(rebuildDue):
+			l.cfg.Logger.Warn("leaving the log to rebuild a replica that has a hole")
 			l.restart()
-			holedFor, rebuilt = 0, time.Now()
+			if holedFor = 0; l.guard.Holed() {
+				rebuildDue, rebuildRetry = time.Now().Add(rebuildRetry), min(2*rebuildRetry, rebuildInterval)
+			} else {
+				rebuildDue, rebuildRetry = time.Now().Add(rebuildInterval), firstRebuildRetry
+			}
 		}
 	}
 }

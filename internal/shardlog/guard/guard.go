@@ -153,6 +153,9 @@ func (g *Guard) Started() {
 // FirstBoot says whether, as far as this member has heard, the cluster has never been ready for appends.
 func (g *Guard) FirstBoot() bool { return !g.report().Formed }
 
+// Holed says whether the member has a hole that no rebuild has mended yet.
+func (g *Guard) Holed() bool { return g.report().Holed }
+
 // Formed must return before the member's first append. From then on, empty disks
 // are no longer taken for a first boot.
 func (g *Guard) Formed(ctx context.Context, marks natsdisk.Marks) error {
