@@ -59,3 +59,18 @@ func TestATwinExcusesOnlyTheScrapesThatItFenced(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAScrapeThatSharesItsStampAfterAThawMayBeMissing(t *testing.T) {
+	c := checkerOf(record.Record{Events: []record.Event{{At: second(10), Kind: record.Resumed, Subject: "h"}}})
+	f := func(n int, servedAt int64, want bool) {
+		t.Helper()
+		s := record.Scrape{At: time.UnixMilli(servedAt), Collector: "h", N: n}
+		if got := c.sharesStamp(s, map[int]int64{1: 10_000, 5: 20_000}); got != want {
+			t.Errorf("scrape %d at %d: %t", n, servedAt, got)
+		}
+	}
+	f(2, 10_001, true)
+	f(2, 10_002, false)
+	f(3, 10_001, false)
+	f(6, 20_001, false)
+}

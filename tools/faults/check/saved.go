@@ -142,7 +142,7 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 		case saved:
 			readings := append(whole(p.Scrape(s.N)), workload.Reading{Labels: p.Series("up"), V: 1})
 			p.writes = append(p.writes, &write{producer: p, t: t, readings: readings, sent: s.At, collector: s.Collector})
-		case s.At.Before(c.end) && !c.mayBeLost(s, failed):
+		case s.At.Before(c.end) && !c.mayBeLost(s, failed) && !c.sharesStamp(s, stamps):
 			c.broke(Saved, s.At, "scrape %d of %s by %s is lost", s.N, p.ID, s.Collector)
 		}
 	}
@@ -151,6 +151,13 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 
 func whole(halves [2][]workload.Reading) []workload.Reading {
 	return slices.Concat(halves[0], halves[1])
+}
+
+// sharesStamp reports whether a scrape began in the millisecond of the one before it, whose values then stay.
+// A collector that thaws takes two at once. A scrape is stamped before it is served, by up to a millisecond here.
+func (c *checker) sharesStamp(s record.Scrape, stamps map[int]int64) bool {
+	before, saved := stamps[s.N-1]
+	return saved && s.At.UnixMilli() <= before+1 && c.happened(record.Resumed, s.Collector, s.At.Add(-interval), s.At)
 }
 
 // inHand is how long a collector may keep a scrape in memory alone: it sends a batch every five seconds.
