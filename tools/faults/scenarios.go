@@ -22,6 +22,7 @@ type scenario struct {
 	short           bool
 	needsRoot       bool
 	smallDisks      bool
+	ownDisks        func(*stage) []*rig.Process // those whose power will be cut
 }
 
 var (
@@ -31,7 +32,7 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds)
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds, ofRecoveries)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{

@@ -139,6 +139,9 @@ func (s *stage) run(scenario scenario) error {
 			s.LimitDisk(server)
 		}
 	}
+	if scenario.ownDisks != nil {
+		s.GiveDisks(scenario.ownDisks(s)...)
+	}
 	var bystander *rig.Process
 	if scenario.demands.Speed > 0 {
 		bystander = s.AddBystander()

@@ -121,6 +121,8 @@ func (c *checker) events() {
 			c.end = e.At
 		case record.Unsettled:
 			c.broke(Recovers, e.At, "%s", e.Detail)
+		case record.Recovered:
+			c.figure("recovered under load in %s", e.Detail)
 		case record.Crashed:
 			c.broke(Survives, e.At, "%s: %s", e.Subject, e.Detail)
 		case record.Memory:

@@ -25,6 +25,24 @@ func (l *Load) warmUp(ctx context.Context) error {
 	return await(ctx, func() error { return l.settled(ctx, time.Time{}) })
 }
 
+// AwaitRecovery demands of a cluster that is still under load what is demanded of it after the run.
+func (l *Load) AwaitRecovery(ctx context.Context) { l.recover(ctx, func() error { return nil }) }
+
+func (l *Load) recover(ctx context.Context, besides func() error) {
+	since := time.Now()
+	err := await(ctx, func() error {
+		if err := besides(); err != nil {
+			return err
+		}
+		return l.settled(ctx, since)
+	})
+	if err != nil {
+		l.record.Note(record.Unsettled, "", "under load: "+err.Error())
+		return
+	}
+	l.record.Note(record.Recovered, "", time.Since(since).Round(100*time.Millisecond).String())
+}
+
 // settled is nil if every server is ready and answers every declared query from summaries, complete up
 // to since, with nobody absent whose clock is right.
 func (l *Load) settled(ctx context.Context, since time.Time) error {

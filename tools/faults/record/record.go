@@ -51,6 +51,7 @@ const (
 	Begin     = "begin"     // the cluster is warm, and questions start
 	End       = "end"       // they stop, and all faults are over
 	Unsettled = "unsettled" // the cluster did not recover
+	Recovered = "recovered" // it did, under load, in the time that is the detail
 	Started   = "start"     // a process
 	Killed    = "kill"      // a process
 	Paused    = "pause"     // a process

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -42,6 +43,20 @@ func (r *Rig) FlipBits(p *Process, seed uint64) {
 // CutShort takes the last third off each of a stopped process's data files.
 func (r *Rig) CutShort(p *Process) {
 	r.damage(p, "cut short", 32, func(content []byte) []byte { return content[:len(content)*2/3] })
+}
+
+// TearSettings leaves a stopped server as a kill does between the two writes of each stream's settings and their checksum.
+func (r *Rig) TearSettings(p *Process) {
+	r.record.Note("tear settings", p.Name, "")
+	paths, _ := filepath.Glob(filepath.Join(p.dir, "*/data/jetstream/$G/streams/*/meta.inf")) // The pattern is sound.
+	if len(paths) == 0 {
+		r.try(errors.New(p.Name + " has no settings to tear"))
+	}
+	for _, path := range paths {
+		settings, err := os.ReadFile(path)
+		r.try(err)
+		r.try(os.WriteFile(path, bytes.Replace(settings, []byte("{"), []byte(`{"description":"new",`), 1), 0o600))
+	}
 }
 
 // damage rewrites each file of over so many bytes, which spares those that only say whose folder it is.

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/tools/faults/record"
+	"vouch/tools/faults/rig"
+)
+
+// ofRecoveries are the scenarios in which the cluster must get back on its feet while the load stays on.
+var ofRecoveries = []scenario{
+	{name: "blackout", about: "all of four servers are down for three minutes, with rules and 400 heavy panels", script: withAlerts(blackout), servers: 4, demands: healthyFleet},
+	{name: "rollout", about: "those panels are asked before they are backfilled, beside the others", script: rollout, demands: overloaded},
+	{name: "power-cut", about: "all lose power and two return, three times", script: powerCut, ownDisks: func(s *stage) []*rig.Process { return s.Servers }, demands: healthyFleet, needsRoot: true},
+	{name: "silent-third", about: "one server stays silent while the other two restart, three times", script: silentThird, demands: healthyFleet},
+	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true},
+	{name: "backlogs", about: "collectors, and then servers, are killed as joined backlogs are delivered", script: backlogs, needsRoot: true},
+	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed between two writes", script: replaceTorn, shards: 12, demands: healthyFleet},
+}
+
+// blackout ends with the spools, the rules' missed steps, the backfill and the dashboards all due at once.
+func blackout(s *stage) {
+	wall := s.load.StockWall(s.ctx)
+	wall.Declare(s.ctx)
+	wall.AwaitBackfill(s.ctx, 0)
+	s.Kill(s.Servers...)
+	s.wait(180)
+	s.Start(s.Servers...)
+	for _, server := range s.Servers {
+		s.await(server.Name+" listens", func() bool { return s.load.Get(s.ctx, server.URL+"/-/healthy").OK() })
+	}
+	wall.Watch(s.ctx)
+}
+
+func rollout(s *stage) {
+	wall := s.load.StockWall(s.ctx)
+	wall.Declare(s.ctx)
+	defer s.load.Overload("panels that are not backfilled")()
+	var backfill sync.WaitGroup
+	defer backfill.Wait()
+	backfill.Go(func() { wall.AwaitBackfill(s.ctx, 0) })
+	wall.Watch(s.ctx)
+}
+
+// powerCut comes as a log has just been trimmed, with 100,000 samples a second on their way to the disks.
+func powerCut(s *stage) {
+	for i, lost := range s.Servers {
+		var steady sync.WaitGroup
+		steady.Go(func() { s.load.PushSteadily(s.ctx, 20, time.Minute) })
+		for began := time.Now(); time.Since(began) < 25*time.Second && s.ctx.Err() == nil; {
+			s.checkpoint()
+		}
+		before := s.status(lost).Log.Streams
+		s.await("a log is trimmed", func() bool {
+			return slices.ContainsFunc(s.status(lost).Log.Streams, func(now stream) bool { return !slices.Contains(before, now) })
+		})
+		s.CutPower(s.Servers...)
+		s.load.Dismiss(lost.URL)
+		s.Start(slices.Concat(s.Servers[:i], s.Servers[i+1:])...)
+		s.load.AwaitRecovery(s.ctx)
+		steady.Wait()
+		s.revive(i)
+		s.load.Enlist(lost.URL)
+		s.settle()
+	}
+}
+
+// checkpoint has each server make a backup, for the checkpoints that this takes.
+func (s *stage) checkpoint() {
+	folder := filepath.Join(s.dir, "backup")
+	for _, server := range s.Servers {
+		s.Operate(s.ctx, server, "backup", folder)
+		s.err = errors.Join(s.err, os.RemoveAll(folder))
+	}
+}
+
+// silentThird tempts collectors to go on waiting for the silent one, since the others have turned them down.
+func silentThird(s *stage) {
+	for i, silent := range s.Servers {
+		others := slices.Concat(s.Servers[:i], s.Servers[i+1:])
+		s.Pause(silent)
+		s.Kill(others...)
+		s.wait(5)
+		s.Start(others...)
+		s.wait(25)
+		s.Resume(silent)
+		s.load.AwaitRecovery(s.ctx)
+	}
+}
+
+// hostPowerCut takes one host's power as it has begun to spool, and others' once the kernel may have written some of that.
+func hostPowerCut(s *stage) {
+	hosts := s.Hosts[:3]
+	for _, host := range hosts {
+		s.record.Note(record.AtRisk, host.Name, "")
+	}
+	s.Separate(rig.Everything, hosts, s.Servers)
+	for _, host := range hosts {
+		s.wait(17)
+		s.CutPower(host)
+	}
+	s.Heal()
+	s.Start(hosts...)
+	s.load.AwaitRecovery(s.ctx)
+	s.wait(10)
+}
+
+// backlogs never harms a spool, so all that one held must be saved, once.
+func backlogs(s *stage) {
+	// Each lives a little longer every time, so that some kill falls between any two steps of the delivery.
+	s.Separate(rig.Everything, s.Hosts, s.Servers)
+	s.wait(30)
+	for _, host := range s.Hosts {
+		s.Kill(host)
+		s.wait(0.6)
+	}
+	s.Heal()
+	for i, host := range s.Hosts {
+		for life := 0.02 + 0.001*float64(i); life < 0.2; life += 0.009 {
+			s.Start(host)
+			s.wait(life)
+			s.Kill(host)
+		}
+		s.Start(host)
+	}
+	s.load.AwaitRecovery(s.ctx)
+
+	// Frozen servers hold requests that they may yet save, after their senders have joined more to the queue.
+	for _, server := range s.Servers {
+		s.Pause(s.Servers...)
+		s.wait(25)
+		s.Resume(s.Servers...)
+		s.wait(0.5)
+		s.Kill(server)
+		s.wait(3)
+		s.reviveAll(server)
+		s.load.AwaitRecovery(s.ctx)
+	}
+}
+
+func replaceTorn(s *stage) {
+	lost, torn := s.Servers[0], s.Servers[1]
+	s.Kill(lost)
+	s.Wipe(lost)
+	s.load.Dismiss(lost.URL)
+	s.wait(13)
+	s.join()
+	s.operate("remove", lost.Name)
+	s.midMove()
+	s.Kill(torn)
+	s.TearSettings(torn)
+	s.wait(5)
+	s.Start(torn)
+	s.load.AwaitRecovery(s.ctx)
+	s.settle()
+	s.lean(2)
+}
