@@ -163,3 +163,9 @@ By someone who wrote none of these changes, from their diffs since `1f0335d`.
 The fuzz's oracle is Vouch's engine, which since `e0a9f7a` shares the arithmetic of `min`, `max` and variances with the summaries. So the fuzz cannot see a mistake in that
 arithmetic, as it never could in sums. Prometheus's own suite and the tests of `internal/summary` hold it to Prometheus.
 The test of refreshes still left out `topk`, `bottomk` and variances. It takes them now, and passed 40 seeds.
+
+### A test that asked too soon
+
+Under the race detector on three crowded cores, `TestAScrapingCollectorCarriesOnAfterARestore` failed once. The collector took over 10 s to get a new seal to the restored server, and so was declared absent.
+Its spool was in, which ended the test's wait. The answer named it, rightly, as `absent`: `gap` is only for one that is back and is waited for. The test demanded `gap` at once.
+Now every answer must name it, and one from each source must come to say `gap`. **This change has had no second reader.**

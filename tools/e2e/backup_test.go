@@ -168,8 +168,11 @@ func TestAScrapingCollectorCarriesOnAfterARestore(t *testing.T) {
 	// Scrapes that were acknowledged after the backup are gone, and no answer may hide that.
 	lost := strconv.FormatInt(backedUp.Unix()+6, 10)
 	for _, source := range []string{"auto", "exact"} {
-		reply, _ := c.Ask(0, expr, "time", lost, "source", source)
-		harness.Must(t, lacks(string(reply.JSON), `"state":"gap"`, gateway.Host))
+		harness.Eventually(t, func() error { // Its spool comes before its next seal, and in between it may be named as absent.
+			reply, _ := c.Ask(0, expr, "time", lost, "source", source)
+			harness.Must(t, lacks(string(reply.JSON), `"absent":[{"id":"`+gateway.Host+`"`))
+			return lacks(string(reply.JSON), `"state":"gap"`)
+		})
 	}
 	partial, _ := c.Ask(0, "sum(count_over_time(scrape_duration_seconds[1m]))", "time", lost) // up is never withheld.
 	harness.Must(t, lacks(string(partial.JSON), `"refused":"incomplete"`))
