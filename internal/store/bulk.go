@@ -83,12 +83,13 @@ func (f *follower) applyInTurn(e shardlog.Entry) error {
 	if !isBulk(e.Data) {
 		return f.applyRecord(e)
 	}
+	// The wait counts, since it is for other shards' bulk, and holds up this one's usual batches as much.
+	defer func(began time.Duration) { f.writer.measure(len(e.Data), now()-began) }(now())
 	select {
 	case f.store.bulkTurns <- struct{}{}:
 		defer func() { <-f.store.bulkTurns }()
 	case <-time.After(bulkPatience): // Another shard is stuck, and this one has ticks to apply.
 	}
-	defer func(began time.Duration) { f.writer.measure(len(e.Data), now()-began) }(now())
 	if err := f.applyRecord(e); err != nil {
 		return err
 	}

@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// maxGuests is enough to keep a shard busy, and few enough that the last is served before it expires.
-	maxGuests = 32
+	// maxGuests keeps a shard busy however cheap their backlogs are. Each that waits in vain closes
+	// leastGuests places, and each that is served opens one, so that about a fifth at most come for nothing.
+	leastGuests, maxGuests = 4, 32
 	// invitationLife covers the way back to the collector, and then its backlog's time in the lineup.
 	invitationLife = time.Second + maxLag
 )
@@ -16,6 +17,7 @@ const (
 // later, which costs next to nothing, so that the work of refusing does not grow with what is owed.
 type door struct {
 	guests map[string]time.Duration // until when each is expected
+	closed int                      // places
 	swept  time.Duration
 }
 
@@ -25,7 +27,7 @@ func (d *door) knock(producer string, t time.Duration) bool {
 		maps.DeleteFunc(d.guests, func(_ string, until time.Duration) bool { return t > until })
 		d.swept = t
 	}
-	if _, invited := d.guests[producer]; !invited && len(d.guests) >= maxGuests {
+	if _, invited := d.guests[producer]; !invited && len(d.guests) >= maxGuests-d.closed {
 		return false
 	}
 	if d.guests == nil {
@@ -35,4 +37,13 @@ func (d *door) knock(producer string, t time.Duration) bool {
 	return true
 }
 
-func (d *door) leave(producer string) { delete(d.guests, producer) }
+func (d *door) leave(producer string, served bool) {
+	if _, invited := d.guests[producer]; !invited {
+		return
+	}
+	if delete(d.guests, producer); served {
+		d.closed = max(0, d.closed-1)
+	} else {
+		d.closed = min(d.closed+leastGuests, maxGuests-leastGuests)
+	}
+}

@@ -151,7 +151,7 @@ func (l *lineup) dismiss(k *ticket) {
 
 func (l *lineup) release(k *ticket) {
 	if k.last {
-		l.door.leave(k.producer)
+		l.door.leave(k.producer, k.parcel != nil)
 	}
 	k.waiting.Done()
 }

@@ -272,6 +272,22 @@ func TestAFewCollectorsAtATimeBringTheirBacklogs(t *testing.T) {
 	})
 }
 
+func TestTheDoorNarrowsWhileGuestsWaitInVain(t *testing.T) {
+	var d door
+	round := func(served bool) (invited int) {
+		for d.knock(fmt.Sprint(invited), 0) {
+			invited++
+		}
+		for i := range invited {
+			d.leave(fmt.Sprint(i), served)
+		}
+		return invited
+	}
+	if got := []int{round(false), round(false), round(true), round(true), round(true), round(true), round(true)}; !slices.Equal(got, []int{32, 4, 4, 8, 16, 32, 32}) {
+		t.Errorf("the rounds had %v guests", got)
+	}
+}
+
 func TestGuestsWhoNeverComeDoNotKeepTheDoorShut(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		fillDoor(t, w)
