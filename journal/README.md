@@ -21,6 +21,7 @@ overtaken points to what replaced it. [docs/architecture.md](../docs/architectur
 - [replicas](replicas.md): counting a pair of Prometheus servers once
 - [stampedes](stampedes.md): keeping 40,000 collectors out of step
 - [fairness](fairness.md): making a write storm cost only those who make it
+- [recovery](recovery.md): draining a whole fleet's backlog after an outage
 - [bad-input](bad-input.md): the worst input that fits each limit
 
 ## Keeping them
