@@ -372,3 +372,9 @@ Each has a scenario in `TestFaults` that failed 3 of 3 before. Both imitate the 
 ## A founder crashed if its log's server restarted just then
 
 **Found** once under stress, when thousands of stray connections held it up: it asked a stopped server for a snapshot. **Fixed**, as is the same crash in a member that learns of its removal while it restarts, which has no test.
+
+## One silent server kept producers from the two that had come back
+
+**Found** by the fault check, first as a host that was named absent when every disk had stalled, and then by a new scenario, `silent-third`, in 3 of 3 rounds. A request that the restarting servers had refused
+waited out its 20 s on the frozen one, and its host was overdue by the time it asked again. No value was wrong, but healthy hosts were blamed and their groups withheld.
+**Fixed** in `uplink/exchange.go`: while a silent server keeps a request open, those that failed are asked again every few seconds. Giving up sooner would also have dropped acks that rightly wait for a dead server's lease.

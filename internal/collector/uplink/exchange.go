@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ const (
 	// maxTries is how many servers one request may burden, and one fewer while none has been answering.
 	// Otherwise an outage would multiply a fleet's requests by the number of servers.
 	maxTries = 3
+	// againAfter is about how soon a server that failed is asked again, while a silent one keeps the exchange open.
+	// Otherwise one machine without power would keep a producer from the others for long after their restart.
+	againAfter = 2500 * time.Millisecond
 	// giveUpAfter leaves room for an election in the log, during which no server can answer.
 	giveUpAfter = 20 * time.Second
 
@@ -63,6 +67,8 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		latest   *server
 		started  time.Time
 		failure  error
+		failed   []*server
+		again    <-chan time.Time
 	)
 	defer hedge.Stop()
 	if u.failing.Load() {
@@ -87,6 +93,10 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 			if waited := time.Since(started); min(waited, latest.silence()) >= time.Duration(running)*req.patience || waited >= stuckAfter {
 				tryNext()
 			}
+		case <-again:
+			order, failed, again = slices.Concat(order, failed), nil, nil
+			tries = max(tries, 1)
+			tryNext()
 		case a := <-finished:
 			running--
 			if a.err == nil {
@@ -101,6 +111,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 				tries++ // It reached nobody.
 			}
 			if !errors.Is(a.err, ErrOverloaded) {
+				failed, again = append(failed, a.server), time.After(Jitter(againAfter))
 				tryNext()
 			}
 		}

@@ -233,6 +233,21 @@ func TestTwoFrozenServersMakeNobodyOverdue(t *testing.T) {
 	})
 }
 
+func TestAFrozenServerDoesNotKeepAProducerFromOthersThatComeBack(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+		const away = 6 * time.Second
+		n.set(unready, "a", "b", "c")
+		n.set(paused, preferred)
+		time.AfterFunc(away, func() {
+			n.set(condition{}, "a", "b", "c")
+			n.set(paused, preferred)
+		})
+		if took := mustSave(t, u, 1); took > away+4*time.Second {
+			t.Errorf("the batch took %s", took)
+		}
+	})
+}
+
 func TestASlowAckInAFailoverIsWaitedFor(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
 		n.set(condition{delay: 7 * time.Second}, "a", "b", "c")
