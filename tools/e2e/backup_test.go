@@ -171,11 +171,11 @@ func TestAScrapingCollectorCarriesOnAfterARestore(t *testing.T) {
 		harness.Eventually(t, func() error { // Its spool comes before its next seal, and in between it may be named as absent.
 			reply, _ := c.Ask(0, expr, "time", lost, "source", source)
 			harness.Must(t, lacks(string(reply.JSON), `"absent":[{"id":"`+gateway.Host+`"`))
+			partial, _ := c.Ask(0, "sum(count_over_time(scrape_duration_seconds[1m]))", "time", lost) // up is never withheld.
+			harness.Must(t, lacks(string(partial.JSON), `"refused":"incomplete"`))
 			return lacks(string(reply.JSON), `"state":"gap"`)
 		})
 	}
-	partial, _ := c.Ask(0, "sum(count_over_time(scrape_duration_seconds[1m]))", "time", lost) // up is never withheld.
-	harness.Must(t, lacks(string(partial.JSON), `"refused":"incomplete"`))
 	for i := 1; i < len(after); i++ {
 		if after[i].Timestamp-after[i-1].Timestamp < 400 {
 			t.Fatalf("sample %d of %v is a double", i, after)
