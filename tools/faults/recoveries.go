@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -49,9 +50,12 @@ func rollout(s *stage) {
 
 // powerCut comes as a log has just been trimmed, with 100,000 samples a second on their way to the disks.
 func powerCut(s *stage) {
+	var steady sync.WaitGroup
+	defer steady.Wait()
+	pushing, giveUp := context.WithCancel(s.ctx)
+	defer giveUp()
 	for i, lost := range s.Servers {
-		var steady sync.WaitGroup
-		steady.Go(func() { s.load.PushSteadily(s.ctx, 20, time.Minute) })
+		steady.Go(func() { s.load.PushSteadily(pushing, 20, time.Minute) })
 		for began := time.Now(); time.Since(began) < 25*time.Second && s.ctx.Err() == nil; {
 			s.checkpoint()
 		}
@@ -62,7 +66,9 @@ func powerCut(s *stage) {
 		s.CutPower(s.Servers...)
 		s.load.Dismiss(lost.URL)
 		s.Start(slices.Concat(s.Servers[:i], s.Servers[i+1:])...)
-		s.load.AwaitRecovery(s.ctx)
+		if !s.load.AwaitRecovery(s.ctx) {
+			return
+		}
 		steady.Wait()
 		s.revive(i)
 		s.load.Enlist(lost.URL)
@@ -130,16 +136,18 @@ func backlogs(s *stage) {
 	}
 	s.load.AwaitRecovery(s.ctx)
 
-	// Frozen servers hold requests that they may yet save, after their senders have joined more to the queue.
-	for _, server := range s.Servers {
-		s.Pause(s.Servers...)
-		s.wait(25)
-		s.Resume(s.Servers...)
-		s.wait(0.5)
-		s.Kill(server)
-		s.wait(3)
-		s.reviveAll(server)
-		s.load.AwaitRecovery(s.ctx)
+	// Frozen servers hold requests while their senders join more to the queue: until those give up, and for less.
+	for i, server := range s.Servers {
+		for _, frozen := range []float64{25, 16} {
+			s.Pause(s.Servers...)
+			s.wait(frozen)
+			s.Resume(s.Servers...)
+			s.wait(0.5)
+			s.Kill(server)
+			s.wait(3)
+			s.revive(i)
+			s.load.AwaitRecovery(s.ctx)
+		}
 	}
 }
 

@@ -25,10 +25,12 @@ func (l *Load) warmUp(ctx context.Context) error {
 	return await(ctx, func() error { return l.settled(ctx, time.Time{}) })
 }
 
-// AwaitRecovery demands of a cluster that is still under load what is demanded of it after the run.
-func (l *Load) AwaitRecovery(ctx context.Context) { l.recover(ctx, func() error { return nil }) }
+// AwaitRecovery demands of a cluster that is still under load what is demanded of it after the run, and reports whether that was met.
+func (l *Load) AwaitRecovery(ctx context.Context) bool {
+	return l.awaitRecovery(ctx, func() error { return nil })
+}
 
-func (l *Load) recover(ctx context.Context, besides func() error) {
+func (l *Load) awaitRecovery(ctx context.Context, besides func() error) bool {
 	since := time.Now()
 	err := await(ctx, func() error {
 		if err := besides(); err != nil {
@@ -38,9 +40,10 @@ func (l *Load) recover(ctx context.Context, besides func() error) {
 	})
 	if err != nil {
 		l.record.Note(record.Unsettled, "", "under load: "+err.Error())
-		return
+		return false
 	}
 	l.record.Note(record.Recovered, "", time.Since(since).Round(100*time.Millisecond).String())
+	return true
 }
 
 // settled is nil if every server is ready and answers every declared query from summaries, complete up

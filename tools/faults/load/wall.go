@@ -58,7 +58,7 @@ func (w *Wall) Watch(ctx context.Context) {
 	var streak atomic.Int64
 	go func() {
 		defer stop()
-		w.recover(ctx, func() error {
+		w.awaitRecovery(ctx, func() error {
 			if n := streak.Load(); n < wallPanels {
 				return fmt.Errorf("only %d of the wall's panels in a row came from summaries", n)
 			}
