@@ -43,6 +43,9 @@ measured every 50 ms. A server that was backfilling used 1.30 of its 2 cores, an
 | a floor of a tenth of the cores, and no more | Built, and **it collapsed** after a restart: queries without summaries filled the exact path, which left nothing spare for the backfill that would have ended them. The floor is now half while exact queries wait, or no server is ready |
 | a restarted server backfills on three quarters of its cores | Built (`8b5490e`). It does not cover a new plan, and such a server still forwards its share of the dashboards |
 
+The fault check's `blackout` then found that a long turn was charged twice, which held a large producer's backfill to 0.58 of a core however many were spare. Turns are now charged as they run.
+And a floor proved to be only a permission: [the exact path has to rest](recovery.md#the-second-collapse) as well.
+
 Backfill is cheaper too. A host's rate of one series feeds many slices, which differ only in grouping, and it is now computed once: range functions went from 59% of backfill's time to 30%. Collectors gain the same.
 
 ## Rebuilds

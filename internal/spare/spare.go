@@ -37,7 +37,7 @@ type Cores struct {
 	mu      sync.Mutex // guards the rest
 	rate    float64    // in cores
 	credit  time.Duration
-	paid    time.Duration // when credit was last added
+	paid    time.Duration // when credit was last settled
 	running int
 	wanted  time.Duration // until when somebody is taken to have more work
 
@@ -64,9 +64,8 @@ func processTime() time.Duration {
 
 // Try does a few milliseconds of work if it has a turn, and otherwise says when to try again.
 func (c *Cores) Try(work func()) (rest time.Duration) {
-	began, rest := c.begin()
-	if rest == 0 {
-		defer c.end(began)
+	if rest = c.begin(); rest == 0 {
+		defer c.end()
 		work()
 	}
 	return rest
@@ -86,10 +85,10 @@ func (c *Cores) Wanted() bool {
 	return c.clock() < c.wanted
 }
 
-func (c *Cores) begin() (now, rest time.Duration) {
+func (c *Cores) begin() (rest time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now = c.clock()
+	now := c.settle()
 	c.wanted = now + wantedFor
 	if elapsed := now - c.measured; elapsed >= measureEvery {
 		used := c.used()
@@ -100,19 +99,27 @@ func (c *Cores) begin() (now, rest time.Duration) {
 		}
 		c.measured, c.usedThen, c.spent = now, used, 0
 	}
-	c.credit = min(c.credit+scale(now-c.paid, c.rate), scale(saveFor, c.rate))
-	if c.paid = now; c.credit < 0 || float64(c.running) >= c.rate {
-		return now, max(shortestRest, scale(-c.credit, 1/c.rate))
+	if c.credit < 0 || float64(c.running) >= c.rate {
+		return max(shortestRest, scale(-c.credit, 1/c.rate))
 	}
 	c.running++
-	return now, 0
+	return 0
 }
 
-func (c *Cores) end(began time.Duration) {
+func (c *Cores) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	took := c.clock() - began
-	c.running, c.credit, c.spent = c.running-1, c.credit-took, c.spent+took
+	c.settle()
+	c.running--
+}
+
+// settle charges turns as they run. Charged at its end, a long one would first lose what it had earned to the cap.
+func (c *Cores) settle() (now time.Duration) {
+	now = c.clock()
+	ran := (now - c.paid) * time.Duration(c.running)
+	c.credit = min(c.credit+scale(now-c.paid, c.rate)-ran, scale(saveFor, c.rate))
+	c.paid, c.spent = now, c.spent+ran
+	return now
 }
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -36,6 +36,23 @@ func TestTurnsGetWhatOthersLeave(t *testing.T) {
 	}
 }
 
+func TestALongTurnIsChargedOnce(t *testing.T) {
+	var now, worked time.Duration
+	c := newCores(2, func() time.Duration { return now }, func() time.Duration { return worked }, nil)
+	for now < time.Minute {
+		rest := c.Try(func() {
+			for range 100 { // Meanwhile, other shards keep asking.
+				now, worked = now+10*time.Millisecond, worked+10*time.Millisecond
+				c.Try(func() {})
+			}
+		})
+		now += rest
+	}
+	if got := float64(worked) / float64(now); got < 0.95 {
+		t.Errorf("turns of a second got %.2f of a core, of 1.3 that were spare", got)
+	}
+}
+
 func TestTurnsAtOnceLeaveCoresFree(t *testing.T) {
 	now := time.Duration(0)
 	c := newCores(5, func() time.Duration { return now }, func() time.Duration { return 0 }, nil)
