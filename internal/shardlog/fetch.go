@@ -18,6 +18,8 @@ import (
 const (
 	entryHeader  = 12
 	fetchTimeout = time.Second
+	// The timeout doubles while no peer answers within it, or a slow one could never deliver a large entry.
+	maxFetchDoublings = 4
 )
 
 func fetchSubject(member string) string { return "fetch." + hex.EncodeToString([]byte(member)) }
@@ -26,14 +28,22 @@ func fetchSubject(member string) string { return "fetch." + hex.EncodeToString([
 func (l *Log) fetch(ctx context.Context, s *stream, from uint64) (result page) {
 	peers := l.peersOf(s)
 	start := int(s.source.Load())
+	var late, answered bool
 	for i := range peers {
 		source := (start + i) % len(peers)
 		p := l.fetchFrom(ctx, peers[source], s, from)
 		if len(p.entries) > 0 {
 			s.source.Store(uint32(source))
+			s.lateFetches.Store(0)
 			return p
 		}
 		result.trimmed = result.trimmed || p.trimmed
+		late, answered = late || p.late, answered || p.trimmed || p.short
+	}
+	if late && !answered && ctx.Err() == nil {
+		s.lateFetches.Add(1)
+	} else {
+		s.lateFetches.Store(0)
 	}
 	return result
 }
@@ -44,11 +54,11 @@ func (l *Log) peersOf(s *stream) []string {
 
 // fetchFrom returns an empty page if the peer does not answer.
 func (l *Log) fetchFrom(ctx context.Context, peer string, s *stream, from uint64) page {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout<<min(s.lateFetches.Load(), maxFetchDoublings))
 	defer cancel()
 	reply, err := l.conn.RequestWithContext(ctx, fetchSubject(peer), append(binary.BigEndian.AppendUint64(nil, from), s.name...))
 	if err != nil {
-		return page{}
+		return page{late: ctx.Err() != nil}
 	}
 	return decodePage(reply.Data, from)
 }

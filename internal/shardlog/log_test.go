@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nats-io/nats.go"
+
 	"vouch/internal/testkit"
 )
 
@@ -218,4 +220,16 @@ func TestAStoppedServerTakesNoSnapshot(t *testing.T) {
 	if snapshotMetadata(nil, 1) {
 		t.Error("it says that it did")
 	}
+}
+
+func TestAFetchOutwaitsASlowPeer(t *testing.T) {
+	t.Parallel()
+	ctx, configs := testContext(t), testConfigs(t, 2, "s")
+	logs := openAll(t, configs)
+	logs[1].Close()
+	_, err := logs[0].conn.Subscribe(fetchSubject("b"), func(m *nats.Msg) { // In its place.
+		time.AfterFunc(fetchTimeout*3/2, func() { _ = m.Respond(page{entries: []Entry{{}}}.encode()) })
+	})
+	must(t, err)
+	await(t, "the answer is taken", func() bool { return len(logs[0].fetch(ctx, logs[0].streams["s"], 1).entries) > 0 })
 }

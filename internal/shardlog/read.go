@@ -25,6 +25,7 @@ type page struct {
 	trimmed bool // The replica begins after the position asked for.
 	short   bool // The replica ends before the position.
 	distant bool // Waiting for this replica is useless: it is missing, far behind or has a hole.
+	late    bool // The peer did not answer in time.
 }
 
 // Read returns committed entries with consecutive positions, starting at from

@@ -25,6 +25,7 @@ type stream struct {
 	name, subject string
 	base          atomic.Uint64 // See base.go. It is known once Open has returned.
 	source        atomic.Uint32 // Which peer to fetch from first; it moves on when that one fails.
+	lateFetches   atomic.Uint32 // How many in a row no peer answered in time.
 	unreadable    atomic.Uint64 // A position that the local replica should have had, and did not.
 	cancelled     time.Time     // When Balance last cancelled a move of it.
 
