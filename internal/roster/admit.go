@@ -109,6 +109,10 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		if b.Seal <= r.clock+r.rules.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
 			p.sealed = max(p.sealed, b.Seal)
 		}
+		if in.expired != (batch.Span{}) {
+			p.addGap(in.expired)
+			in.revision = true
+		}
 		for _, lost := range b.Lost {
 			p.addGap(lost)
 			in.revision = true

@@ -35,7 +35,8 @@ type Intake struct {
 	series   []int32
 	refused  int
 	reasons  []string
-	news     bool // a sample is the newest of its series
+	expired  batch.Span // around the samples that grew too old on their way to this batch's seal
+	news     bool       // a sample is the newest of its series
 	revision bool
 }
 
@@ -86,6 +87,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			switch {
 			case s.T < oldest:
 				why = fmt.Sprintf("more than %s old", r.rules.Late)
+				in.expire(s.T)
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.rules.Ahead)
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
@@ -166,6 +168,17 @@ func (in *Intake) refuse(l labels.Labels, t int64, why string) {
 	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
 		in.Producer.foreign = max(in.Producer.foreign, min(t, -batch.Never))
 	}
+}
+
+// expire notes a sample that is too old. Unless it is under the last seal, the next one would claim it.
+func (in *Intake) expire(t int64) {
+	if in.batch.Kind != batch.Sequenced || t <= in.Producer.sealed {
+		return
+	}
+	if in.expired == (batch.Span{}) {
+		in.expired = batch.Span{From: t - 1, To: t}
+	}
+	in.expired = batch.Span{From: min(in.expired.From, t-1), To: max(in.expired.To, t)}
 }
 
 func (in *Intake) detail() string {

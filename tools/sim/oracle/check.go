@@ -158,10 +158,25 @@ func (c *check) checkWatermark() error {
 		if c.watermark > max(v.sealed, v.through+v.rhythm) {
 			return fmt.Errorf("%s is required, but has sealed only %d, with samples up to %d", v.id, v.sealed, v.through)
 		}
-		for _, d := range v.owed {
-			if d.t >= max(c.Start, v.horizon()) && d.t <= c.End && !named && c.readsPresent() && selected(c.selectors, d.labels) && v.lacks(d) {
-				return fmt.Errorf("%s passes for complete without its sample of %s at %d", v.id, d.labels, d.t)
-			}
+		if named || !c.readsPresent() {
+			continue
+		}
+		err := c.checkDebts(v, v.owed, v.horizon())
+		for _, heard := range v.heard {
+			err = cmp.Or(err, c.checkDebts(v, heard.expired, v.horizon()-cutLife))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDebts looks for a sample, from a time on, that the query reads and the producer lacks.
+func (c *check) checkDebts(v *view, debts []debt, from int64) error {
+	for _, d := range debts {
+		if d.t >= max(c.Start, from) && d.t <= c.End && selected(c.selectors, d.labels) && v.lacks(d) {
+			return fmt.Errorf("%s passes for complete without its sample of %s at %d", v.id, d.labels, d.t)
 		}
 	}
 	return nil

@@ -22,6 +22,9 @@ import (
 // outage is a silence of a whole log that is the cluster's fault, not the producers'.
 const outage = 2500
 
+// cutLife is how long a cut can be asked at. A gap is known for that much longer than a sample is taken.
+const cutLife = 15 * 60_000
+
 // Limits are the configured times of the public interface.
 type Limits struct{ Overdue, Down, Retire, Late, Ahead int64 }
 
@@ -74,6 +77,7 @@ type arrival struct {
 	news     bool // it had a seal, or a series' newest sample
 	seal     int64
 	lost     []batch.Span
+	expired  []debt // scrapes that its seal was the first to claim, but that had grown too old
 }
 
 // A debt is a sample that has been taken, so that its producer is not complete without it.
@@ -159,7 +163,9 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		switch s.position = position; {
 		case a.replay:
 		case s.t < clock-o.limits.Late || s.t > clock+o.limits.Ahead:
-			refused++
+			if refused++; b.Kind == batch.Sequenced && s.t < clock && s.t > o.sealed(p) {
+				a.lost, a.expired = append(slices.Clip(a.lost), batch.Span{From: s.t - 1, To: s.t}), append(a.expired, debt{labels: l, t: s.t})
+			}
 			p.owed = slices.DeleteFunc(p.owed, func(d debt) bool { return d.t == s.t })
 		case !p.save(l, s, &a):
 			refused++
@@ -173,6 +179,17 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		return fmt.Errorf("%d samples of %s should be refused at position %d, but the verdict is %+v", refused, p.id, position, v)
 	}
 	return nil
+}
+
+// sealed is the highest seal that has been taken from the producer's collector.
+func (o *Oracle) sealed(p *producer) int64 {
+	sealed := batch.Never
+	for _, a := range p.arrivals {
+		if a.kind == batch.Sequenced && !a.replay && a.seal <= o.logs[p.shard][a.position].clock+o.limits.Ahead {
+			sealed = max(sealed, a.seal)
+		}
+	}
+	return sealed
 }
 
 // collected reports whether the producer's collector is keeping up.
