@@ -378,3 +378,18 @@ Each has a scenario in `TestFaults` that failed 3 of 3 before. Both imitate the 
 **Found** by the fault check, first as a host that was named absent when every disk had stalled, and then by a new scenario, `silent-third`, in 3 of 3 rounds. A request that the restarting servers had refused
 waited out its 20 s on the frozen one, and its host was overdue by the time it asked again. No value was wrong, but healthy hosts were blamed and their groups withheld.
 **Fixed** in `uplink/exchange.go`: while a silent server keeps a request open, those that failed are asked again every few seconds. Giving up sooner would also have dropped acks that rightly wait for a dead server's lease.
+
+## Scrapes that grew too old in a collector's queue were sealed over
+
+**Found** by reading the change that lets an epoch outlast 20 minutes of outage, where it was two. With `--max-late` under that, the shard refused the oldest scrapes and took the seal that came with them,
+so the host passed for complete without them. Only the spool's way reported such a loss. The default, a day, was not affected. The simulation met it, but its oracle forgave any sample that was refused.
+**Fixed** in `roster`: what is too old, and above the last seal, becomes a gap in the same record. The collector could only have said so one batch later. The oracle now demands the name, and the old code fails it in 9 runs of 308.
+
+## A host's partial could name a group that none of its series has
+
+**Found** by reading. A partial that came with its own labels was checked only for the producer label, so a host in one depot could add to another's sum. It takes a host that lies, which can still do so about its own groups.
+**Fixed**: wherever the groups follow from the series, no other is taken. The test of forgeries had stopped sending labels when collectors did, and so no longer reached that check. It sends them again.
+
+## A refresh lost the warning that `sort` does nothing in a range
+
+**Found** by reading. It happened only beside another remark, since a memo kept those that it could place at a step and dropped the rest. No value was wrong. **Fixed**: such a memo keeps nothing, as before.

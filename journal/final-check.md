@@ -169,3 +169,14 @@ The test of refreshes still left out `topk`, `bottomk` and variances. It takes t
 Under the race detector on three crowded cores, `TestAScrapingCollectorCarriesOnAfterARestore` failed once. The collector took over 10 s to get a new seal to the restored server, and so was declared absent.
 Its spool was in, which ended the test's wait. The answer named it, rightly, as `absent`: `gap` is only for one that is back and is waited for. The test demanded `gap` at once.
 Now every answer must name it, and one from each source must come to say `gap`. **This change has had no second reader.**
+
+### Two scrapes in one millisecond
+
+`a92c786`, read by someone who wrote neither it nor the collector. **Accepted.** In the failed record the thawed host was served scrapes 35 and 36 at 43.11365 and 43.11406 s. The first is stamped 43.113 and took 0.51 ms,
+so the second all but surely had the same stamp, and the first value for a time stays. The old check demanded what the guarantees rule out. The excuse needs the scrape before to be saved, this one to be served
+at most 1 ms after that stamp, and a thaw of that collector within one interval. It gives up only a real loss inside that millisecond, which no record could tell apart. `030ce7b` and `c88cf16` only add scenarios and demands.
+
+### An oracle that forgave scrapes that grew too old
+
+The simulation's oracle allowed a gap only where a collector had reported one, and forgave a scrape that was refused as too old. So it passed [a host that was sealed without them](bugs.md), and failed the fix.
+It now allows a gap at such a scrape, if it is above the last seal, and demands one. Seeds, workload and limits are the same. **This change has had no second reader.**

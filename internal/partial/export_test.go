@@ -4,3 +4,9 @@ package partial
 func WithoutKernel(t Task) (_ Task, hadOne bool) {
 	return Task{Slice: t.Slice, Program: &Program{Series: t.Series}}, t.kernel != nil
 }
+
+// MaxShared bounds what Shared returns.
+const MaxShared = maxShared
+
+// Shared counts the values, and the places for them, that the frame keeps for other tasks.
+func (f *Frame) Shared() (values, places int) { return len(f.shared), len(f.sheets) * len(f.series) }

@@ -93,10 +93,13 @@ func (p *Program) find(group uint64) (at int, ok bool) {
 	return slices.BinarySearchFunc(p.groups, group, func(g taskGroup, hash uint64) int { return cmp.Compare(g.hash, hash) })
 }
 
+// KnowsGroups reports whether the groups follow from the labels of the series, whatever their samples.
+func (p *Program) KnowsGroups() bool { return p.kernel != nil }
+
 // Yields reports whether every row is of a group that is known to follow from the task's series.
 // Such rows need not come with labels: it appends those that the task has not given before.
 func (t *Task) Yields(rows Rows, series, unnamed []labels.Labels) (_ []labels.Labels, ok bool) {
-	ok = t.kernel != nil
+	ok = t.KnowsGroups()
 	rows.Groups(func(group uint64) {
 		if i, found := t.find(group); !found {
 			ok = false

@@ -20,7 +20,7 @@ import (
 type result struct {
 	value   parser.Value
 	notes   annotations.Annotations
-	remarks []remark    // the same by step, for a memo, unless they are too many
+	remarks []remark    // the same by step, for a memo, if they can be told apart
 	bounds  []stepBound // by step, if a sketch went into it
 }
 

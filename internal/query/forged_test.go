@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/batch"
@@ -15,7 +16,18 @@ import (
 )
 
 func TestAHostsPartialsCannotSpeakForAnother(t *testing.T) {
-	const expr = `sum by (instance) (x)`
+	expectForgeryRefused(t, `sum by (instance) (x)`, labels.FromStrings("instance", "victim"))
+	// Only the engine can tell which groups this has.
+	expectForgeryRefused(t, `sum by (instance) (label_replace(x, "a", "b", "", ""))`, labels.FromStrings("instance", "victim"))
+}
+
+func TestAHostsPartialsCannotNameAGroupOutsideItsSeries(t *testing.T) {
+	expectForgeryRefused(t, `sum by (depot) (x)`, labels.FromStrings("depot", "far"))
+}
+
+// expectForgeryRefused has a host send the partials of a series that is not its own, with the labels of their group.
+func expectForgeryRefused(t *testing.T, expr string, group labels.Labels) {
+	t.Helper()
 	r := querytest.New(t, 1, epoch)
 	r.Declare(plan.Query{Expr: expr})
 	at := func(line string) []promql.Series { return querytest.Series(t, r.Now(), time.Second, line) }
@@ -25,22 +37,34 @@ func TestAHostsPartialsCannotSpeakForAnother(t *testing.T) {
 		version, slices := r.ShardOf("liar").Slices("liar")
 		b := &batch.Batch{
 			Producer: "liar", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq + 1, Seal: r.Now(), Plan: version, Since: batch.Never,
-			Partials: partial.NewEvaluator(slices).Partials(at(`x{instance="victim"} 666`), 0, batch.Never, sealed, r.Now()),
+			Partials: partial.NewEvaluator(slices).Partials(at(`x{instance="victim",depot="far"} 666`), 0, batch.Never, sealed, r.Now()),
 		}
-		own := at(`x{instance="liar"} 1`)[0]
+		for i := range b.Partials {
+			b.Partials[i].Groups = []labels.Labels{group}
+		}
+		own := at(`x{instance="liar",depot="near"} 1`)[0]
 		b.Samples.Add(own.Metric, own.Floats, nil)
 		r.Send(b)
 		sealed = r.Now()
 	}
 	r.Advance(time.Second)
+	if r.Shards[0].Work().Rejected == 0 {
+		t.Errorf("%s: no partial was refused", expr)
+	}
+	expectSourcesAgree(t, r, expr, sealed)
+}
+
+// expectSourcesAgree asks both for the one number that expr has at a time.
+func expectSourcesAgree(t *testing.T, r *querytest.Rig, expr string, at int64) {
+	t.Helper()
 	ask := func(source certificate.Source) querytest.Numbers {
-		a, err := r.Ask(expr, querytest.At(sealed), querytest.From(source))
+		a, err := r.Ask(expr, querytest.At(at), querytest.From(source))
 		if err != nil {
 			t.Fatal(err)
 		}
 		return querytest.Flatten(a.Value)
 	}
 	if got, want := ask(certificate.Summary), ask(certificate.Exact); len(want) != 1 || !maps.Equal(got, want) {
-		t.Errorf("summaries say %v, and the samples %v", got, want)
+		t.Errorf("%s: summaries say %v, and the samples %v", expr, got, want)
 	}
 }

@@ -200,3 +200,20 @@ func TestARefreshKeepsARemarkForAsLongAsItShowsItsStep(t *testing.T) {
 		t.Errorf("got %q for steps that are in order", got)
 	}
 }
+
+func TestARefreshKeepsAWarningThatIsAboutNoOneStep(t *testing.T) {
+	t.Parallel()
+	const expr = `sort(histogram_quantile(0.5, sum by (le) (x_bucket)))`
+	r := querytest.New(t, 1, epoch)
+	r.Declare(plan.Query{Expr: expr, Step: millis(step), Range: time.Hour})
+	r.Push(querytest.Series(t, epoch-2*step, millis(step), `x_bucket{instance="a",le="1"} 1 9 1`+"\n"+`x_bucket{instance="a",le="+Inf"} 5 5 5`)...)
+	r.Advance(5 * time.Second)
+	for range 2 {
+		a, err := r.Ask(expr, engine.Grid{Start: epoch - 2*step, End: epoch, Step: step}, querytest.From(certificate.Summary), func(r *query.Request) { r.Encode = []byte{} })
+		if err != nil {
+			t.Fatal(err)
+		} else if !strings.Contains(strings.Join(a.Warnings, ""), "sort is ineffective") {
+			t.Errorf("the warnings are %q", a.Warnings)
+		}
+	}
+}

@@ -20,15 +20,20 @@ type remark struct {
 }
 
 // remarksByStep finds the steps that notes are about, which the engine gives for all of them at once.
+// It finds none if some note is about the range as a whole.
 func (a *attempt) remarksByStep(ctx context.Context, in engine.Input, notes annotations.Annotations) (remarks []remark, err error) {
 	g := a.fresh
 	if g.Len() == 1 {
 		return []remark{{g.Start, notes}}, nil
 	}
 	for t := g.Start; t <= g.End && err == nil; t += g.Step {
-		if _, notes, err = engine.Eval(ctx, a.way.Split.Expr, engine.Grid{Start: t, End: t, Step: g.Step}, in); len(notes) > 0 {
-			remarks = append(remarks, remark{t, notes})
+		r := remark{step: t}
+		if _, r.notes, err = engine.Eval(ctx, a.way.Split.Expr, engine.Grid{Start: t, End: t, Step: g.Step}, in); len(r.notes) > 0 {
+			remarks = append(remarks, r)
 		}
+	}
+	if len(remarksOn(remarks, g)) < len(notes) {
+		return nil, err
 	}
 	return remarks, err
 }

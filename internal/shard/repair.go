@@ -92,12 +92,13 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 }
 
 // admitGroups gives the table the labels of a partial's groups, and keeps a collector from speaking
-// for another producer. A query that does rewrite the producer label may lose the collector's help.
+// for a group outside its series or, where only the engine could tell, for another producer.
+// A query that does rewrite the producer label may lose the collector's help.
 func (s *Shard) admitGroups(w *worker, t *task, part *batch.Partial) bool {
 	t.checkNames()
 	unnamed, ok := t.Yields(part.Rows, w.names, nil)
-	if s.name(t.table, unnamed); ok {
-		return true
+	if s.name(t.table, unnamed); t.KnowsGroups() {
+		return ok
 	}
 	s.name(t.table, part.Groups)
 	ok = true
