@@ -393,3 +393,10 @@ so the host passed for complete without them. Only the spool's way reported such
 ## A refresh lost the warning that `sort` does nothing in a range
 
 **Found** by reading. It happened only beside another remark, since a memo kept those that it could place at a step and dropped the rest. No value was wrong. **Fixed**: such a memo keeps nothing, as before.
+
+## Three ways for the log to wait for ever, or nearly
+
+All were **found** by running the log's tests under stress, and each has a test. The counts are in [membership.md](membership.md#a-kill-that-ci-found).
+- A stream had no leader after its leader died in mid-move, because the new voter was still empty. Its vote now counts.
+- A member whose barrier timed out kept its hole for ten minutes. It now tries again after 2 s, and doubles that.
+- A fetch had one second, in which a slow peer never delivered 16 MB. That now doubles while no peer answers. On a sixth of a core, the test failed 2 of 2 runs before; after, one passed and one was cut off at 125 s.

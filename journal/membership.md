@@ -72,3 +72,23 @@ same harness did more: under load, join or drain a member, and within 2.5 s kill
 
 Each has a scenario that failed before its fix. After them, 233 rounds with 586,587 acknowledged entries all settled. In no round,
 before or after, was an entry seen lost, doubled or different. The loop had no partitions; the fault suite has.
+
+## A kill that CI found
+CI once saw the replacement of a dead server hang ([bugs.md](bugs.md) has each cause). The test passed 25 of 25 runs under stress, so we read the log, guessed, and aimed the
+kill at the moment when NATS's `meta.sum.tmp` exists. More stress, under the race detector on five cores, then found the rest.
+
+| what | failed before | failed after |
+| --- | --- | --- |
+| whole servers, killed between the two writes of a stream's settings | 3 of the 3 that hit it | 0 of 16 |
+| the same on the log alone; all three at once; a real hole while one is dead (a scenario each) | 3 of 3 each | 0 of 3 each |
+| a rebuild whose barrier timed out was not tried again for ten minutes | 2 of 4 | 0 of 8 |
+| the leader dies when the destination has a vote and no entry | 2 of 8 | 0 of 21 |
+
+For the last, NATS ignores an empty voter unless all vote, so three of four could elect nobody. After 5 s without a leader, a moving stream now counts that vote
+(`countEmptyVotes`). The cause is read from NATS's source and fits the runs; we did not capture the Raft state.
+
+We also froze servers 6,389 times during the tests of moves and checked their disks as a restart would, after the first fix: no false alarm.
+Five more runs failed while 27 GB were being deleted from the same disk, which stalled it for about two minutes. We put those down to the stall, without proof.
+
+**Left:** a lost member is not replaced while *both* other holders have a hole. And we could not make two empty disks, forced in just after a move, fork the log: 0 of 28 runs,
+and 0 of 33 with the metadata's snapshot after a move switched off. We changed nothing there, and do not know it to be safe.

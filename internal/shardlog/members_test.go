@@ -99,6 +99,15 @@ var changes = map[string]struct {
 		kill(m[3])
 		return m[:3]
 	}},
+	"the leader is lost for good once the destination votes, but has nothing": {4, func(cl *cluster, m []*process) []*process {
+		cl.awaitSettled(m...) // d now leads x, which will go to c.
+		m[2].pause()
+		cl.leave(m[0], m[3])
+		time.Sleep(1500 * time.Millisecond)
+		kill(m[3])
+		m[2].resume()
+		return m[:3]
+	}},
 	"a holder that was to stay is lost for good as a move begins": {3, func(cl *cluster, m []*process) []*process {
 		d := cl.enrol(m[0], "d")
 		d.start()

@@ -139,3 +139,15 @@ func (l *Log) handOver(running *server.Server) {
 		}
 	}
 }
+
+// countEmptyVotes lets a moving stream elect a leader with the vote of a destination that has nothing
+// yet. NATS may make that the fourth voter at once, and yet ignores an empty vote unless all four vote,
+// for fear of a lost disk. The guard has seen to that. The quorum stays three of four: NATS
+// refuses to raise it, so nothing happens in a group of three.
+func (l *Log) countEmptyVotes(running *server.Server) {
+	for _, s := range l.Layout().Streams {
+		if node := raftNode(running, s.Name); s.Moving() && node != nil {
+			_, _, _ = node.RescueQuorum(layout.Copies) // It also refuses if there is a leader, or its own log is empty.
+		}
+	}
+}

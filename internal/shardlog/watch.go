@@ -44,6 +44,9 @@ func (l *Log) watch() {
 		holedFor = streak(holedFor, l.hasHole(running))
 		haltedFor = streak(haltedFor, l.isHalted(running, len(groups)))
 		leaderlessFor = streak(leaderlessFor, anyLeaderless(groups))
+		if leaderlessFor > 0 && leaderlessFor%haltTicks == 0 {
+			l.countEmptyVotes(running)
+		}
 		if holedFor == holeTicks {
 			l.cfg.Logger.Error("a replica of the log has a hole; reading those entries from peers")
 		}
