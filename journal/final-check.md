@@ -175,6 +175,8 @@ Now every answer must name it, and one from each source must come to say `gap`. 
 `a92c786`, read by someone who wrote neither it nor the collector. **Accepted.** In the failed record the thawed host was served scrapes 35 and 36 at 43.11365 and 43.11406 s. The first is stamped 43.113 and took 0.51 ms,
 so the second all but surely had the same stamp, and the first value for a time stays. The old check demanded what the guarantees rule out. The excuse needs the scrape before to be saved, this one to be served
 at most 1 ms after that stamp, and a thaw of that collector within one interval. It gives up only a real loss inside that millisecond, which no record could tell apart. `030ce7b` and `c88cf16` only add scenarios and demands.
+`fe5305d` is accepted: `backlogs` keeps its three freezes of 25 s and gains three of 16 s, and `power-cut` ends early only once its failure is on record.
+`8bb9c3e` changes one line of context in `spool-not-resent.patch`, and not the bug that it seeds.
 
 ### An oracle that forgave scrapes that grew too old
 

@@ -3,6 +3,7 @@ package partial_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,21 @@ func TestTasksShareRangeResultsOnlyWithinABoundAndOnlyTheirOwn(t *testing.T) {
 		}
 		if values, places := kernels.Shared(); values == 0 || values >= c.series*c.steps*c.calls || max(values, places) > partial.MaxShared {
 			t.Errorf("%+v: the frame keeps %d values and %d places", c, values, places)
+		}
+	}
+}
+
+func TestEachTaskMeetsARemarkOnACallThatTheyShare(t *testing.T) {
+	const epoch = querytest.Epoch
+	series := querytest.Series(t, epoch, 15*time.Second, `x{instance="h1"} 1 2 3`)
+	names := []labels.Labels{series[0].Metric}
+	queries := []plan.Query{{Expr: `sum(quantile_over_time(2, x[1m]))`}, {Expr: `max(quantile_over_time(2, x[1m]))`}}
+	var frame partial.Frame
+	frame.Load(names, series)
+	for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
+		task := partial.Bind(m, names, nil)
+		if r := frame.Evaluate(&task, partial.Steps(epoch, epoch+30_000, 15_000)); !slices.Contains(r.Notes, partial.Unusual) {
+			t.Errorf("%s: the notes are %q", m.Slice.Text, r.Notes)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/certificate"
 	"vouch/internal/engine"
 	"vouch/internal/plan"
@@ -110,12 +112,19 @@ func TestSummariesOutliveTheirSeries(t *testing.T) {
 // A producer whose series do not change names each group once, but the table forgets idle ones.
 func TestAGroupComesBackAfterItsLabelsWerePruned(t *testing.T) {
 	t.Parallel()
+	bringGroupBack(t, (*querytest.Rig).Push)
+	bringGroupBack(t, (*querytest.Rig).Collect)
+}
+
+func bringGroupBack(t *testing.T, send func(*querytest.Rig, ...promql.Series)) {
 	r := querytest.New(t, 1, epoch)
 	queries := []plan.Query{{Expr: `x > 0`, Range: 30 * time.Second}}
 	r.Declare(queries...)
 	for i := range 90 {
-		r.Advance(15 * time.Second)
-		r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprint(`x{instance="steady"} `, max(0, 1-i%80/2)))...)
+		for range 3 { // A collector that waited for longer would be absent, and repaired.
+			r.Advance(5 * time.Second)
+			send(r, querytest.Series(t, r.Now(), time.Second, fmt.Sprint(`x{instance="steady"} `, max(0, 1-i%80/2)))...)
+		}
 		for pod := range 10 {
 			r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprintf(`x{instance="churning",pod="%d-%d"} 1`, i, pod))...)
 		}
@@ -123,6 +132,19 @@ func TestAGroupComesBackAfterItsLabelsWerePruned(t *testing.T) {
 			wantExact(t, r, queries)
 		}
 	}
+}
+
+func TestABackfillForOneDepotFindsAHostThatHasLeftIt(t *testing.T) {
+	t.Parallel()
+	r := querytest.New(t, 1, epoch)
+	r.Rules.Late, r.Rules.Retire = time.Minute, time.Minute
+	for i := range 160 {
+		r.Advance(15 * time.Second)
+		r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprintf(`x{instance="a",depot="d%d"} 1`, min(i/8, 1)))...)
+	}
+	queries := []plan.Query{{Expr: `sum(x{depot="d0"})`, Range: time.Hour}}
+	r.Declare(queries...)
+	wantExact(t, r, queries)
 }
 
 func rollout(t *testing.T, r *querytest.Rig) query.Rollout {

@@ -29,6 +29,15 @@ func TestAnOutageOfMinutesCostsTheShardAFewBatchesAndNoRepair(t *testing.T) {
 			h.expectAllSaved()
 			h.expectHonestSeals()
 			h.expectHonestPartials()
+			steps := map[int64]bool{}
+			for _, a := range h.taken(batch.Sequenced) {
+				for _, p := range a.Partials {
+					steps[p.Step] = true
+				}
+			}
+			if len(steps) < 40 {
+				h.Errorf("fault %d: ten minutes came with partials for %d steps", fault, len(steps))
+			}
 		})
 	}
 }
