@@ -19,8 +19,8 @@ const (
 	headBytesPerSeries = 192
 	leastHeadBytes     = 2 << 20
 	mostHeadBytes      = 256 << 20
-	// keptPending bounds the memory that a small commit keeps for the next.
-	keptPending = 1 << 14
+	// keptPending bounds the memory that is kept once so many commits in a row have been small.
+	keptPending, smallCommits = 1 << 14, 64
 )
 
 // Appender implements storage.Appendable, for samples alone. Only one appender may be in use at a
@@ -33,6 +33,7 @@ type appender struct {
 
 	db      *DB
 	pending []bundle.Sample
+	small   int
 }
 
 func (a *appender) Append(ref storage.SeriesRef, l labels.Labels, t int64, f float64) (storage.SeriesRef, error) {
@@ -76,8 +77,12 @@ func (a *appender) Commit() error {
 }
 
 func (a *appender) Rollback() error {
-	if n := len(a.pending); n > 0 && cap(a.pending) > max(keptPending, 8*n) {
-		a.pending = nil
+	if n := len(a.pending); n == 0 {
+		return nil
+	} else if a.small++; cap(a.pending) <= max(keptPending, 8*n) {
+		a.small = 0
+	} else if a.small == smallCommits {
+		a.pending, a.small = nil, 0
 	}
 	clear(a.pending)
 	a.pending = a.pending[:0]

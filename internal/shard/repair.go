@@ -115,12 +115,12 @@ func (s *Shard) admitGroups(w *worker, t *task, part *batch.Partial) bool {
 func (s *Shard) revise(w *worker, samples []roster.Sample, save func()) error {
 	s.revising = true
 	s.work.revisions.Add(1)
-	added := spansBySeries(samples)
+	s.added = spansBySeries(s.added[:0], samples)
 	touched := func(t *task) batch.Span {
 		def, span := t.Slice.Def, nowhere
 		for _, i := range t.Series {
-			if a, ok := added[i]; ok {
-				span = widen(span, a.From+1, a.To)
+			if int(i) < len(s.added) {
+				span = batch.Span{From: min(span.From, s.added[i].From), To: max(span.To, s.added[i].To)}
 			}
 		}
 		if span == nowhere {
@@ -157,13 +157,14 @@ func (s *Shard) revise(w *worker, samples []roster.Sample, save func()) error {
 	})
 }
 
-func spansBySeries(samples []roster.Sample) map[int32]batch.Span {
-	spans := map[int32]batch.Span{}
-	for i := 0; i < len(samples); {
-		first := samples[i]
-		for i++; i < len(samples) && samples[i].Series == first.Series; i++ {
+// spansBySeries appends the span of each series' samples, up to the last series that has any.
+func spansBySeries(spans []batch.Span, samples []roster.Sample) []batch.Span {
+	for i := range samples {
+		sample := &samples[i]
+		for len(spans) <= int(sample.Series) {
+			spans = append(spans, nowhere)
 		}
-		spans[first.Series] = batch.Span{From: first.T - 1, To: samples[i-1].T}
+		spans[sample.Series] = widen(spans[sample.Series], sample.T, sample.T)
 	}
 	return spans
 }

@@ -63,6 +63,7 @@ type Shard struct {
 	work          workCounters
 	sent          map[sentKey]*batch.Partial
 	state         summary.State
+	added         []batch.Span // by series, of the revision in hand
 	merger        partial.Merger
 	scratch       partial.Rows
 

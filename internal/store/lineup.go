@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -158,6 +159,7 @@ func (l *lineup) release(k *ticket) {
 
 // fill moves batches into a parcel, until it is full or has taken about bulkRoom bytes of bulk.
 func (l *lineup) fill(p *parcel, bulkRoom int) {
+	p.body = make([]byte, 0, min(l.queue.Bytes()+binary.MaxVarintLen32*l.queue.Len(), recordBytes))
 	for l.queue.Len() > 0 {
 		k := l.queue.First()
 		if k.bulk && p.bulk >= bulkRoom || p.batches > 0 && len(p.body)+len(k.encoded) > recordBytes {
