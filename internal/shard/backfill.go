@@ -163,7 +163,7 @@ func (s *Shard) startJob(tables []*table) *job {
 
 func (s *Shard) fill(j *job, p *roster.Producer) (worked bool, err error) {
 	w := s.worker(p)
-	if w.Forgotten() > s.horizon() {
+	if s.horizon() < min(w.Forgotten(), w.horizon) {
 		w.bound = false // The new tables may reach back to series that the old ones did not.
 	}
 	if err := s.bind(w); err != nil {

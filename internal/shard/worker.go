@@ -29,6 +29,7 @@ type worker struct {
 
 	bound      bool
 	generation uint64
+	horizon    int64           // when it was bound
 	names      []labels.Labels // the roster's, then any that it has forgotten but the plan still reads
 	tasks      []task
 }
@@ -63,7 +64,8 @@ func (s *Shard) bind(w *worker) error {
 		return nil
 	}
 	w.bound, w.generation, w.names, w.tasks = true, generation, slices.Clip(names), nil
-	if span := (batch.Span{From: s.horizon(), To: w.Forgotten()}); span.From < span.To {
+	w.horizon = s.horizon()
+	if span := (batch.Span{From: w.horizon, To: w.Forgotten()}); span.From < span.To {
 		saved, err := s.raw.list(span, labels.MustNewMatcher(labels.MatchEqual, s.label, w.ID))
 		if err != nil {
 			return err
