@@ -400,3 +400,8 @@ All were **found** by running the log's tests under stress, and each has a test.
 - A stream had no leader after its leader died in mid-move, because the new voter was still empty. Its vote now counts.
 - A member whose barrier timed out kept its hole for ten minutes. It now tries again after 2 s, and doubles that.
 - A fetch had one second, in which a slow peer never delivered 16 MB. That now doubles while no peer answers. On a sixth of a core, the test failed 2 of 2 runs before; after, one passed and one was cut off at 125 s.
+
+## A query whose shard moved away under it was told not to retry
+
+**Found** by the fault check's `renew`, twice in one instant, in a scenario that had always passed. An exact query held a copy that was then closed, and the raw store's error reached the client as a
+422 with no reason. No value was wrong, but a client would not have gone to another server, and a rule would have called its step unknown. **Fixed** at the source: that error is a refusal, `unavailable`, and so the server passes the query on.

@@ -169,3 +169,14 @@ func wantExact(t *testing.T, r *querytest.Rig, queries []plan.Query) {
 		}
 	}
 }
+
+func TestAQueryWhoseCopyClosesUnderItMayGoElsewhere(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	r.Push(querytest.Series(t, epoch-minute, time.Second, `x{instance="a"} 1x60`)...)
+	r.Close()
+	for _, expr := range []string{`x`, `sum(rate(x[1m]))`, `sort(x offset 1s)`, `x[1m]`} {
+		if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(certificate.Exact)); a.Certificate.Refused != certificate.Unavailable {
+			t.Errorf("%s: refused as %q, with %v", expr, a.Certificate.Refused, err)
+		}
+	}
+}

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/certificate"
 	"vouch/internal/rawstore/bundle"
 	"vouch/internal/rawstore/catalog"
 	"vouch/internal/rawstore/head"
@@ -35,8 +36,8 @@ var (
 	ErrDamaged = segment.ErrDamaged
 	// ErrVersion means that a checkpoint or an image is sound, but in another format.
 	ErrVersion = errors.New("the checkpoint was written by another version of Vouch")
-	// ErrClosed is returned to queries that arrive after Close.
-	ErrClosed = errors.New("the raw store is closing; retry, or ask another server")
+	// ErrClosed is returned to queries that arrive after Close, as when their shard has just moved. They may go elsewhere.
+	ErrClosed error = certificate.Refuse(certificate.Unavailable, "the raw store is closing; retry, or ask another server")
 )
 
 // Config says where a DB lives and how much it keeps.
