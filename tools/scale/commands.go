@@ -116,8 +116,7 @@ func reportCommand(f *flag.FlagSet) func(context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.Marks = append(r.Marks, marks...)
-		rep := report.New(r)
+		rep := report.New(r, marks...)
 		rep.Markdown(os.Stdout)
 		if *plot != "" {
 			var svg bytes.Buffer

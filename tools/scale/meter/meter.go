@@ -79,11 +79,11 @@ func (s Server) read(ctx context.Context, pid int) record.Reading {
 	return r
 }
 
-// traffic is that of the busiest interface, so that a tunnel is not counted twice.
+// traffic is that of the busiest interface but loopback, so that a tunnel is not counted twice.
 func traffic(proc procfs.FS) (received, sent float64) {
 	devices, _ := proc.NetDev()
 	for _, d := range devices {
-		if float64(d.RxBytes+d.TxBytes) > received+sent {
+		if d.Name != "lo" && float64(d.RxBytes+d.TxBytes) > received+sent {
 			received, sent = float64(d.RxBytes), float64(d.TxBytes)
 		}
 	}
