@@ -31,6 +31,7 @@ It took three attempts.
   fell from 1,195 to 240 ms. Other things changed between those runs too.
 - **Lightest first can starve.** While history saturated the servers, a collector that was turned away came back with a larger request, and was turned away again. Of one machine's
   100 hosts, about 8 waited over 170 s. They were not declared absent, so a query over the whole fleet was refused as `stale` for over three minutes. `1391a5b` answers that, and has not been run at this size.
+- **Both rehearsals survived the four faults**, with a p99 over the whole run of 147 and 133 ms.
 - **Cores did not scale freely.** Twice the load on twice the servers took 2.6 times the cores (2.50 and 6.43), and the median doubled. Three servers hold every shard, and six must ask each other.
 
 ## Can the checker fail?
@@ -59,12 +60,25 @@ skewed clock would give. The first cluster was gone by then, so this is not prov
 A fixed allowance would hide a real fault of that size. Instead each machine now bounds its clock against the first server's once a minute, and an ack counts as earlier only if it is so
 for certain. The fifth had no such answer. Its widest bound was 25 ms, so a briefer fault could still pass here; the fault suite, which has one clock, would see it.
 
-## The whole fleet
+## The first whole fleet
 
 The first plan was 416 machines, with 100 hosts on each small one. The request for them waited 15 minutes and was refused. The second has the same cores in 64 machines,
 with 800 hosts on each large one. Tried first on one machine, 800 hosts took 6 threads and 17 descriptors each, their supervisor 806 threads, and their audit 8 s.
 
-It was run once, and failed. [docs/scale.md](../docs/scale.md) has the figures and the order of events. This is what each step taught.
+It failed. At `bf87d72`, twelve servers held it for three minutes, on 27.8 cores, with a dashboard p50 of 19 ms and a p99 of 462: 598 ms in a step's first five seconds, 111 in the next, and 42 in the last.
+Over the whole run 26% of panels were answered, and most rule steps were never decided. The power loss, the restarts and the cut-off depot came while nothing was being answered, and showed nothing.
+
+![The first run of the whole fleet](scale-first.svg)
+
+| at, s | what happened |
+| --- | --- |
+| 180 | The new plan's backfill took the spare cores. Dashboards and acks took seconds |
+| 221 | Collectors had tried other servers, and kept the connections. Each server reached its limit of 20,000 descriptors |
+| 240 | The log could not open its files, and nothing more was answered. Ten servers recorded their disks as damaged, so that a restart did not help |
+| 479 | We restarted all with `--force-join`, on `23216d3` with that bound. Rebuilding the summaries took four minutes, in which almost no batch was taken |
+| to the end | The collectors' spools did not drain, and queries were refused as `stale`. We deleted the plan at 819 s, and restarted with no room for summaries; four minutes after the run, seven hosts in ten were still behind |
+
+This is what each step taught, as we wrote it then. [bursts.md](bursts.md) and [recovery.md](recovery.md) have what was done about it.
 
 **One query slowed the history sixfold.** The slowest shards took 118,000 samples a second, under twice the live rate. Three quarters of a server's time was `Shard.rebuild`, for the one
 query that tells collectors to keep their window. A revision of a step that a collector has summarized rebuilds that step from every producer in the shard, and an overloaded shard
@@ -99,3 +113,33 @@ One answer at first failed `values`, 11,132 against 11,126, because we had stopp
 acknowledged. With those, all 1,485 pass. Only 405 of them were asked after the rollout began.
 
 The same records gave the figures for the first three minutes, and the plot, in which we merged the marks of twelve servers' restarts by hand. The run took 273 core-hours.
+
+## The second
+
+This time we went up by halves, at the whole fleet's load for each server. The rehearsals had had only half of its load for each core.
+We also put 1,000 hosts on a machine in place of 800. The four runs took 394 core-hours.
+
+| | the first | the second, at `00591f7` |
+| --- | --- | --- |
+| loading the history | slowed sixfold by its one query | 217 s, with that query |
+| producers that servers summarized, in health | 100% | 0.14% |
+| the first plan's backfill | 169 s | 165 s |
+| the first three minutes: p50 / p99, ms; cores | 19 / 462; 27.8 | 9.3 / 46; 20.6 |
+| p99 in a step's first five seconds | 598 | 32-48 |
+| the plan's rollout | collapse | ready after 16 s; p99 47 ms |
+| all servers down for minutes | never recovered | every panel answered after 245 s |
+
+**The tail is now pauses of single servers.** The report names the 20 slowest dashboards. At half the fleet, 17 of them came from three moments, each under a second long, and two of those were in the seconds where garbage is collected.
+In the whole fleet, 16 were on one server of the twelve, at all seconds of the step. We did not find out why; it was not one that we profiled.
+
+**A bound that was too short.** In the rolling restart, one server's backfill took over the two minutes for which it would forward its queries, and the p99 was 520 ms. We first blamed the next server's restart, which came 16 s later.
+Its log set that right. The same bound is why, after an outage, all twelve call themselves ready at 135 s, long before they can answer.
+
+**Scaling.** We expected the cost of asking peers to keep growing. It did not, from six servers to twelve: 0.08 and 0.10 of a core at both ends together. Collecting garbage doubled, and the heap went from 6.7 million objects
+to 9.0 and 15.6 million. Applying samples, which is the same work at every size, took a fifth more at twelve, so some of the rest may be slower machines.
+
+**The network figures were wrong.** In and out had always been exactly equal, which should have told us. The meter took the interface that had carried most since its machine started, and for the first ten minutes that was loopback.
+It now leaves loopback out. The figures in the docs are from each run's last three minutes, when it had turned to the network, without the server that had lost power. The first run's 172 and 663 MiB/s are not to be trusted.
+
+**An audit that ends.** Hosts that do not catch up are now cut off, counted and audited for what they delivered. On one machine, with four of 40 hosts' links left cut, the run ended by itself, named those four and audited all 40.
+No run on real machines needed it.
