@@ -1,7 +1,7 @@
 # Coming back from an outage
 
-**Problem.** After four minutes without servers, 40,000 collectors never caught up ([scale.md](scale.md)). The servers took in four times the usual
-bytes, mostly to refuse them, and used half of their cores.
+**Problem.** After four minutes without servers, 40,000 collectors never caught up ([scale.md](scale.md)). The servers refused seven batches for each
+that they saved, and used half of their cores.
 
 ## Seeing it on one machine
 
