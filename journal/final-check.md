@@ -168,7 +168,7 @@ The test of refreshes still left out `topk`, `bottomk` and variances. It takes t
 
 Under the race detector on three crowded cores, `TestAScrapingCollectorCarriesOnAfterARestore` failed once. The collector took over 10 s to get a new seal to the restored server, and so was declared absent.
 Its spool was in, which ended the test's wait. The answer named it, rightly, as `absent`: `gap` is only for one that is back and is waited for. The test demanded `gap` at once.
-Now every answer must name it, and one from each source must come to say `gap`. **This change has had no second reader.**
+Now every answer must name it, and one from each source must come to say `gap`. [Its second reading](#second-readings-of-the-third-round) tightened it.
 
 ### Two scrapes in one millisecond
 
@@ -181,4 +181,71 @@ at most 1 ms after that stamp, and a thaw of that collector within one interval.
 ### An oracle that forgave scrapes that grew too old
 
 The simulation's oracle allowed a gap only where a collector had reported one, and forgave a scrape that was refused as too old. So it passed [a host that was sealed without them](bugs.md), and failed the fix.
-It now allows a gap at such a scrape, if it is above the last seal, and demands one. Seeds, workload and limits are the same. **This change has had no second reader.**
+It now allows a gap at such a scrape, if it is above the last seal, and demands one. Seeds, workload and limits are the same. [Its second reading](#second-readings-of-the-third-round) accepted it.
+
+## The check of the third round
+
+By someone who had written none of the system. The promises were listed again from the design, the interface, the requirements and `docs/`. Three holes stood out.
+`recovers` was judged **after the questions had stopped**, so it could not see dashboards starve a backfill. No scenario had a backfill that took time. And a power cut needed real machines.
+Seven scenarios now cover those and this round's changes. Each run below was made once, from an archive of its commit: about a dozen clusters at a time, and those that judge speed alone.
+
+| | `501e501` | `926138b`, after the fixes for 1 and 2 | `88b17d5`, after the fix for 3 |
+| --- | --- | --- | --- |
+| the 46 old scenarios without a flood | **9 failed** (1, 4, 5) | **`renew` failed** (3) | passed |
+| the 9 with one | passed; summary p99 2 to 62 ms | passed; 1 to 46 ms | passed; 1 to 49 ms |
+| `silent-third` | **failed** (1) | passed | passed |
+| `blackout` | **failed** (2), on crowded cores | passed: back in 72 s | passed: 87 s |
+| `rollout` | **failed** (2), on crowded cores | passed: backfilled in 94 s, other panels' p99 41 ms | passed: 94 s, 44 ms |
+| `power-cut`, `host-power-cut`, `backlogs`, `replace-torn` | passed; `backlogs` was a draft | passed | passed |
+| `-long depot` | not run | passed: 26,406 answers | passed: 26,401 |
+| `tools/sim`, 10,000 seeds | not run | passed | passed |
+
+**All 62 passed on `88b17d5`.** No run showed a wrong number or lost an acknowledged sample.
+
+1. **A silent server kept collectors from the others for 20 s**, so healthy hosts were declared absent. Once its other tries had failed, a request waited out the silent one. It showed as one absent host in `partition`, in the
+   accident below. `silent-third` was written for it, and failed in all three of its rounds on a quiet disk, as on `1f0335d`. Fixed in `00591f7`.
+2. **Backfill got 0.58 of two cores**, where `spare` promised one, because a long turn was charged twice. Summaries were back after 122 s in `blackout`, and not within the two minutes in `rollout`. Fixed in `f95d96c`.
+   The panels cost about twice the work that their author had meant, and were left as they were. So `rollout` has little room, and may fail on a slower machine.
+3. **A query whose shard moved away got a 422 with no reason**, twice: `explicit`. Fixed in `88b17d5` ([bugs.md](bugs.md)). The race is rare, so its unit test is better evidence than one pass.
+4. **Eight failed `outage`**, with waits of 13 to 56 s: `kill`, `pause`, `partition`, `one-way`, `flip`, `wipe-trimmed`, `old-disk` and `alerts-partition`. Six of them failed `summaries` too. The first seven stalled in the same 40 s, in which 27 GB of
+   small files were being deleted from the one disk that all servers share. The eighth had a shard without a leader for 10 s, three minutes later, when the disk was slow again. From then on a probe timed fsync: under 1 ms as a rule, and about 65 ms
+   for seconds on end, as during a large build. The promise is for one lost server, and not for three slow disks besides. That cause is inferred from the times, and was not reproduced. Nothing was changed for it.
+5. **`stragglers` failed `saved`, and the test was wrong**: see [above](#two-scrapes-in-one-millisecond). The same record passes the corrected check.
+
+### The new scenarios can fail
+
+| scenario | shown by |
+| --- | --- |
+| `silent-third`, `blackout`, `rollout` | `501e501`, above |
+| `replace-torn` | `1f0335d`, which still had nine moves to go after five minutes |
+| `power-cut` | the seeded `no-fsync`, whose cluster never came back. On `501e501` copies of three shards were emptied past their snapshots, and recovered. But **`1f0335d` passed it**, which has the bug there: meeting that takes luck |
+| `host-power-cut` | the seeded `empty-segment-fatal`: all three hosts had an empty segment |
+| `backlogs` | the seeded `sent-batch-joined`, 135 lost scrapes. **Not caught at first**: servers were frozen for longer than a request lasts, so none was answered late. Shorter freezes were added |
+
+A fourth seeded bug, a joined batch with only its first part's partials, was caught by neither `blackout` nor `backlogs`, and was dropped: the shard repairs any step that has no partial.
+The first draft of `power-cut` had no steady load and passed on `1f0335d` and `501e501`. The older seeded bugs were not run again.
+
+### Passed, but worth knowing
+
+- After `blackout` the light panels were refused for about a minute too, along with the heavy ones.
+- Two servers that restart beside a silent third take 10 s to be ready, and pushers then waited 6 s more. After a power cut two servers took 10 to 41 s to recover.
+- While `rollout` backfills, one producer's turn takes about a second, and an ack took up to 5.6 s.
+- A collector spools only when it cuts its next batch, so a kill can lose 10 s of unacknowledged scrapes. [guarantees.md](../docs/guarantees.md) said 5. This is from reading.
+- Fifteen producers never fill a shard's 32 invitations, so here no knock is refused for want of one. Only `internal/store` and `tools/scale` try that.
+
+### Second readings of the third round
+
+Every test file that lost a line between `1f0335d` and `88b17d5` was read, with `tools/sim` and `tools/scale/check`. The verdicts [above](#second-readings-of-the-tests-that-lost-their-allowances) stand. Renames and new signatures are left out.
+
+| change | as strict? |
+| --- | --- |
+| `shardlog`: `snapshot()` asks until one is taken | Yes. It only prepares a scenario, and still fails if none is ever taken. |
+| `shardlog`: two scenarios' bodies became helpers | The same statements in the same order, and each has a harder twin now. |
+| `natsdisk`: `CheckStreams(dir, true)` | Yes: that is the old behaviour, and the other has a test of its own. |
+| `ruler`: rule files are written by renaming | The same demands. It no longer meets a half-written file by chance, which it never asserted anything about. |
+| `shardtest` answers knocks, and reads with `engine.AppendSamples` | Yes: a knock holds no samples, and collectors do not use that function. |
+| the scale audit waits for the watermark before it settles a scrape | Stricter: an answer for an earlier time used to pass for "not saved". |
+| `ad2769f`: forged partials | Stricter: three cases, and each must be refused. The old test still passes too. |
+| `TestAGroupComesBackAfterItsLabelsWerePruned` sends every 5 s | Yes: the group is idle for as long, and a collector is tried as well. |
+| `7bb2c02`: the simulation's oracle | Yes. It allows a gap only at scrapes that it has itself seen refused, and now demands one there. |
+| `6e76c25`: a collector after a restore | The old test was wrong. But the new one demanded the refusal only once the state was `gap`. **Now** it does at every try (`75c7ef9`). |
