@@ -249,3 +249,19 @@ Every test file that lost a line between `1f0335d` and `88b17d5` was read, with 
 | `TestAGroupComesBackAfterItsLabelsWerePruned` sends every 5 s | Yes: the group is idle for as long, and a collector is tried as well. |
 | `7bb2c02`: the simulation's oracle | Yes. It allows a gap only at scrapes that it has itself seen refused, and now demands one there. |
 | `6e76c25`: a collector after a restore | The old test was wrong. But the new one demanded the refusal only once the state was `gap`. **Now** it does at every try (`75c7ef9`). |
+
+### Second readings of the last changes
+
+By someone who wrote none of them, from reading alone. Nothing was built or run.
+
+- **`6e76c25` with `75c7ef9`** is correct. Every try must name the collector and refuse the incomplete sum. Only the word `gap` may come later, and demanding it at once was wrong.
+- **`5bb7c66`** is correct, and is the only change to `tools/faults` since `fe5305d`. It adds three seeded bugs, which apply and do what they say, and loosens nothing.
+  `no-fsync` is caught by `recovers`, so it does not show that `power-cut` would notice a lost acknowledged write.
+- **`07d6128`** is correct and stricter. A scrape is settled only once the watermark has reached it. Hosts that stay behind, and an audit that runs out of time, are broken promises.
+- **`c6fcc88`** changes no verdict, and is right to leave loopback out. But **its report is less strict**: `partOf` drops every outage within a named fault, whichever server it is of.
+  So an unplanned crash then is no longer marked, and neither is a server that never comes back ("is gone" is dated at its last reading). The latter at least should be kept.
+- **`countEmptyVotes`**, read against nats-server 2.15.3: no way was found to lose an acknowledged entry with one lost disk.
+  A group has at most the old and the desired peers, since NATS refuses a second move during one and a cancelled move goes back. Vouch changes one holder at a time,
+  or two if a move is redirected and a holder is lost as well. That makes four or five voters, of which three are a majority. In a group of three the call is refused.
+  An empty vote is safe because the guard admits a member that lost its disk only after its peers have committed in every group without it. `--force-join` waives that.
+  The bound of five comes from the planner alone: nothing checks it at the call, and NATS would keep a quorum of three among six for five minutes.
