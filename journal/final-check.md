@@ -265,3 +265,18 @@ By someone who wrote none of them, from reading alone. Nothing was built or run.
   or two if a move is redirected and a holder is lost as well. That makes four or five voters, of which three are a majority. In a group of three the call is refused.
   An empty vote is safe because the guard admits a member that lost its disk only after its peers have committed in every group without it. `--force-join` waives that.
   The bound of five comes from the planner alone: nothing checks it at the call, and NATS would keep a quorum of three among six for five minutes.
+
+### The yardstick, on `926138b`
+
+Three servers, in turn with the baseline `86b719d` and with Prometheus's recording rules, three runs each on a machine that ran nothing else. [performance.md](../docs/performance.md) has every run.
+Later commits were not timed.
+
+| medians | baseline | `926138b` | the peer | aim |
+| --- | --- | --- | --- | --- |
+| cores | 6.09 | 3.32 | 9.74 | 0.75 of the peer's: met, 0.34 |
+| peak RSS, GiB | 19.9 | 7.1 | 5.9 | twice the peer's: met, 1.20 |
+| dashboard p99, ms | 19.1 | 12.6 | 13.5 | half the peer's: **missed**, 0.93 |
+| the same at eight times the queries | 24.9 | 14.3 | | 100: met |
+| CPU for each added query, ms | 0.69 | 0.52 | | 0.5: **missed**, in two runs of three |
+
+All 720 answers of `926138b` that were checked were right, and no sample was lost or doubled. Of the peer's 124 random answers that could be judged, 35 were silently partial.

@@ -40,3 +40,9 @@ replies of up to 160 kB inside the timing, and the machine are most of the figur
 
 **Next.** Half of the peer's p99 is under this floor, and the peer's panels have a twentieth of our points. What is ours: a collection every 10 s, which more spare heap would halve now that memory is
 cheap, and the first time that an absentee makes a query work out every host's groups (a tenth of all allocation).
+
+## Was it the size of the replies?
+
+We had said so without a test. Giving the peer's recorded series an hour of points took its median from 3.4 ms to 5.0, and its p99 from 14 to 20-31, with one minute of 166. Cutting our panels to two minutes
+took ours from 10-15 to 8-9. So it was, for the most part: like for like our p99 is 0.44 or 0.59 of the peer's, by which side is changed. That straddles the aim, on one run of each, and the yardstick's own figure stays a miss.
+[performance.md](../docs/performance.md#like-for-like) has the table.
