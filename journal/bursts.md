@@ -32,7 +32,7 @@ With the burst gone, the slowest panels were all histogram quantiles. A counter 
 remarks on that. **A remark made the memo keep nothing**, for the hour that the step stayed on the graph: 12% of all garbage came from unpacking old cells for those panels. A memo now keeps remarks by step.
 
 On real machines the whole fleet's p99 went from 462 ms to 39, and its cores from 27.8 to 20.6 over the same first minutes ([docs/scale.md](../docs/scale.md)). The worst second of a step is now the collection's, at 73 ms.
-The price is memory: three servers on the yardstick went from 4.8 GiB to about 6.
+The price is memory: three servers on the yardstick went from 4.8 GiB to 7.1 at their peak.
 
 ## Backfill
 

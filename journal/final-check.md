@@ -280,3 +280,5 @@ Later commits were not timed.
 | CPU for each added query, ms | 0.69 | 0.52 | | 0.5: **missed**, in two runs of three |
 
 All 720 answers of `926138b` that were checked were right, and no sample was lost or doubled. Of the peer's 124 random answers that could be judged, 35 were silently partial.
+
+The scale report's dropping of outages inside a named fault (`c6fcc88`) was taken back after its second reading, since it could hide a crash. The committed plots were drawn with it.

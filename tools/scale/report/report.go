@@ -34,8 +34,7 @@ type Report struct {
 func New(r *record.Record, marks ...record.Mark) *Report {
 	rep := &Report{Record: r, Verdict: check.Answers(r), servers: serversOf(r), whole: record.Span{To: r.TickOf(r.End())}}
 	rep.Verdict.Broken = append(rep.Verdict.Broken, r.Broken...)
-	outages := slices.DeleteFunc(rep.servers.outages(r.End()), func(outage record.Mark) bool { return partOf(outage, marks) })
-	r.Marks = slices.Concat(r.Marks, marks, outages)
+	r.Marks = slices.Concat(r.Marks, marks, rep.servers.outages(r.End()))
 	event := func(name string, at, lasts time.Duration) {
 		if at > 0 {
 			r.Marks = append(r.Marks, record.Mark{Name: name, From: r.Start.Add(at), To: r.Start.Add(at + lasts)})
@@ -46,13 +45,6 @@ func New(r *record.Record, marks ...record.Mark) *Report {
 	event("depot is cut off", r.Cutoff, r.CutoffFor)
 	slices.SortFunc(r.Marks, func(a, b record.Mark) int { return cmp.Or(a.From.Compare(b.From), b.To.Compare(a.To)) })
 	return rep
-}
-
-// partOf reports whether an outage lies within one of the marks, as in a rolling restart.
-func partOf(outage record.Mark, marks []record.Mark) bool {
-	return slices.ContainsFunc(marks, func(m record.Mark) bool {
-		return !outage.From.Before(m.From.Add(-record.Tick)) && !outage.To.After(m.To.Add(record.Tick))
-	})
 }
 
 // Markdown writes the tables.
