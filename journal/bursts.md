@@ -4,7 +4,8 @@
 last five. Then a plan change brought it down. Both are work that is not answering taking every core for a while. Go has no priorities, and a query that asks
 several servers waits in line on each.
 
-**How we looked.** Four servers of two cores with 4,000 collectors have the whole fleet's burst for each core, and fit on one machine. Each figure below is one run of 75 to 120 s there,
+**How we looked.** Four servers of two cores with 4,000 collectors have the whole fleet's burst for each core, and fit on one machine. A process for each host did not: the machine ran out of process ids, so the collectors
+shared seven processes, on a few cores that spread their burst somewhat. Each figure below is one run of 75 to 120 s there,
 with other work on the machine's other cores, so a tenth either way means nothing. An execution trace, cut by half seconds of the step, showed what ran: applying
 batches took 0.6 to 0.95 of a core for 2.5 s, and **two collections of three began inside that burst**, since that is when garbage is made. We had guessed that it was the rules, which all
 fall due together. They were 0.03 of a core.
@@ -55,3 +56,11 @@ Backfill is cheaper too. A host's rate of one series feeds many slices, which di
 
 While history loaded, two thirds of a server's time went on rebuilding cells from every producer of a shard. A batch with old samples of some series and new ones of others counted as a revision of all of them from
 its oldest sample, and a step that a collector had summarized was rebuilt whether or not it had changed. Now each series has its own span, an unchanged partial is left alone, and a rebuild visits only the producers that feed the table.
+
+Breaking two of these on purpose fails no test: rebuilding for a fragile partial that looks unchanged, and binding every producer before a rebuild.
+
+## What grows with the fleet
+
+At twelve servers each made about 150 MB of garbage a second, and collected it every 10 s or so, not only in the lull. No one place makes a tenth of it; the log's copies of each record are about a quarter.
+We removed three that were ours (`b44f2fb`), mostly seen while history loads, and have not measured that at size. A small plan change also passes over the producers that it cannot concern (`f478c25`).
+With the larger room for garbage, that took each added query from about 0.62 ms to 0.52.
