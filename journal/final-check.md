@@ -282,3 +282,9 @@ Later commits were not timed.
 All 720 answers of `926138b` that were checked were right, and no sample was lost or doubled. Of the peer's 124 random answers that could be judged, 35 were silently partial.
 
 The scale report's dropping of outages inside a named fault (`c6fcc88`) was taken back after its second reading, since it could hide a crash. The committed plots were drawn with it.
+
+### Second readings of `526f3a7` and `afd8d23`
+
+By reading alone, **`526f3a7`** is at least as strict, as its earlier second reading (`1f0335d`) also found: the kill, the restore and the demands are unchanged, and a stale checkpoint can now show, though the kill comes later by the time the added backup takes and no longer hits a cluster's first backup.
+**`afd8d23`**, which was mentioned above but had no second reading on record, is stricter: six servers, each holding only half of the shards, are restarted, questioned and audited in place of four, with the same checks and limits.
+Its `underLoad` now asks on seven ports, not four, so the unchanged floor of 20 checked answers is shared among more servers.
