@@ -88,7 +88,8 @@ func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, amiss fun
 			return nil
 		}
 		if why != "" && ctx.Err() == nil {
-			if lastAmiss = time.Now(); why != told {
+			lastAmiss = time.Now()
+			if why != told {
 				cmd.PrintErrf("Waiting: %s.\n", why)
 			}
 			told = why

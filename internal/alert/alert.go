@@ -195,7 +195,8 @@ func (a *Alert) hold(instance *Instance, d *Decision) {
 }
 
 func (a *Alert) pause(d *Decision) {
-	if a.Paused += d.Step - d.After; a.FalseSince != 0 {
+	a.Paused += d.Step - d.After
+	if a.FalseSince != 0 {
 		a.FalseSince += d.Step - d.After
 	}
 	if a.UnknownSince == 0 {
@@ -205,7 +206,8 @@ func (a *Alert) pause(d *Decision) {
 
 // linger takes a false step, and reports whether the alert keeps firing all the same.
 func (a *Alert) linger(r *rule.Rule, d *Decision) bool {
-	if a.Evidence, a.UnknownSince = d.Evidence, 0; a.FalseSince == 0 {
+	a.Evidence, a.UnknownSince = d.Evidence, 0
+	if a.FalseSince == 0 {
 		a.FalseSince = d.Step
 	}
 	return a.FiredAt != 0 && d.Step-a.FalseSince < r.KeepFiringFor

@@ -135,7 +135,8 @@ func (l *Ledger) decide(d *Decision, e *Effects) {
 	}
 	next, fired, ended := s.next(r, d, l.Now)
 	l.States[d.Rule] = next
-	if steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval); d.Lost {
+	steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval)
+	if d.Lost {
 		e.Lost += steps
 	} else {
 		e.Decided += steps
@@ -150,7 +151,8 @@ func (l *Ledger) end(r *rule.Rule, alerts []Alert, at int64, e *Effects) {
 	for _, a := range alerts {
 		episode := EpisodeOf(r, a)
 		episode.EndedAt = at
-		if l.Ended = append(l.Ended, episode); a.Pages() {
+		l.Ended = append(l.Ended, episode)
+		if a.Pages() {
 			e.Notify = append(e.Notify, episode)
 		}
 	}
@@ -164,7 +166,8 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 		l.Began, l.Servers = l.Now, map[string]Server{}
 	}
 	for _, r := range old.Rules {
-		if s := l.States[r.ID]; !r.Records && set.Alerting[r.ID] == nil {
+		s := l.States[r.ID]
+		if !r.Records && set.Alerting[r.ID] == nil {
 			l.end(r, s.Alerts, max(l.Now, s.Last+1), e)
 			delete(l.States, r.ID)
 		}

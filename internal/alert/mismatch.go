@@ -17,7 +17,8 @@ type Mismatch struct {
 }
 
 func (l *Ledger) noteMismatch(m Mismatch) {
-	if m.Since, m.Until = l.Now, l.Now+mismatchFor; l.Mismatch.Fires(l.Now) {
+	m.Since, m.Until = l.Now, l.Now+mismatchFor
+	if l.Mismatch.Fires(l.Now) {
 		m.Since = l.Mismatch.Since
 	}
 	l.Mismatch = &m

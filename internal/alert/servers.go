@@ -29,7 +29,8 @@ func (l *Ledger) hear(r *Record) {
 	if !known {
 		maps.DeleteFunc(l.Servers, func(_ string, s Server) bool { return s.Heard < l.Now-forgetAfter })
 	}
-	if s = s.beat(l.Now, r.Able); r.Leaving {
+	s = s.beat(l.Now, r.Able)
+	if r.Leaving {
 		s.Heard -= Silence + 1 // The others need not wait for it.
 	}
 	l.Servers[r.Server] = s
@@ -50,7 +51,8 @@ func (s Server) beat(now int64, able bool) Server {
 func (l *Ledger) Live() (live, able []string) {
 	for name, s := range l.Servers {
 		if l.Now <= s.Heard+Silence {
-			if live = append(live, name); s.Able {
+			live = append(live, name)
+			if s.Able {
 				able = append(able, name)
 			}
 		}

@@ -49,7 +49,8 @@ func FuzzFaultsChangeNoNotification(f *testing.F) {
 			s.tick(s.now < end)
 		}
 		for _, server := range s.servers {
-			if s.follow(server, len(s.log)); string(marshal(t, server.ledger)) != string(marshal(t, s.witness)) {
+			s.follow(server, len(s.log))
+			if string(marshal(t, server.ledger)) != string(marshal(t, s.witness)) {
 				t.Errorf("seed %d: %s differs from the others", seed, server.name)
 			}
 		}
@@ -129,7 +130,8 @@ func (s *sim) tick(faults bool) {
 	chance := func(n int) bool { return faults && s.rng.IntN(n) == 0 }
 	for _, server := range s.servers {
 		if chance(60) {
-			if server.awayTill = s.now + s.rng.Int64N(40_000); chance(2) { // A crash, not just a freeze.
+			server.awayTill = s.now + s.rng.Int64N(40_000)
+			if chance(2) { // A crash, not just a freeze.
 				snapshot := marshal(s.t, s.servers[s.rng.IntN(3)].ledger.Clone())
 				server.ledger = NewLedger()
 				s.unmarshal(snapshot, server.ledger)
@@ -174,7 +176,8 @@ func (s *sim) follow(server *simServer, through int) (last Effects) {
 	for i := int(server.ledger.Position); i < through; i++ {
 		var r Record
 		s.unmarshal(s.log[i].data, &r)
-		if last = server.ledger.Apply(uint64(i+1), s.log[i].time, &r); server.ledger == s.witness {
+		last = server.ledger.Apply(uint64(i+1), s.log[i].time, &r)
+		if server.ledger == s.witness {
 			s.offered += len(r.Decisions)
 		}
 	}

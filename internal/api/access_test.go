@@ -47,7 +47,8 @@ func TestOnlyWhatHasPassedTheGuardIsForwardedAsAMember(t *testing.T) {
 		must(err)
 		resp, err := load(access.ForRole(role)).Client().Do(req)
 		must(err)
-		if resp.Body.Close(); resp.StatusCode != status || len(arrivals) != arrived {
+		resp.Body.Close()
+		if resp.StatusCode != status || len(arrivals) != arrived {
 			t.Errorf("%s: %s, and %d requests have arrived", role, resp.Status, len(arrivals))
 		}
 	}

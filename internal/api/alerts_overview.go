@@ -75,7 +75,8 @@ func alertsOverview(ctx context.Context, c *call, b *Backend) error {
 		}
 		s := l.States[r.ID]
 		rank := ruleRank(s, s.Unknown(r, now))
-		if o.States[ruleStates[rank]]++; state == "" || state == ruleStates[rank] {
+		o.States[ruleStates[rank]]++
+		if state == "" || state == ruleStates[rank] {
 			byRank[rank] = append(byRank[rank], r)
 		}
 	}

@@ -133,7 +133,8 @@ func TestACutIsGoneOnlyIfAPeerSaysSoToo(t *testing.T) {
 	if !gone() {
 		t.Error("the peer lacks it too, and it is not gone")
 	}
-	if peer.Close(); gone() {
+	peer.Close()
+	if gone() {
 		t.Error("it is gone, though no peer could be asked")
 	}
 }

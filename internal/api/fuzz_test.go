@@ -33,7 +33,8 @@ func FuzzQueryForm(f *testing.F) {
 			engine.ParseSelector(c.params().Get("match[]"))
 			if err != nil {
 				w := c.w.(*httptest.ResponseRecorder)
-				if a.fail(c, classify(err), blankCertificate(req.Options)); w.Code != 400 || !json.Valid(w.Body.Bytes()) {
+				a.fail(c, classify(err), blankCertificate(req.Options))
+				if w.Code != 400 || !json.Valid(w.Body.Bytes()) {
 					t.Fatalf("%d %s", w.Code, w.Body)
 				}
 				continue

@@ -19,7 +19,8 @@ func TestAServerThatHasJustStoppedMakesItUnsafeToStopAnother(t *testing.T) {
 			return in.Risk(name, lessUnreachable(asTheLogHasIt, servers))
 		}
 		before := risk("1")
-		if servers[0].State = Unreachable; before != "" || risk("1") == "" || risk("0") != "" {
+		servers[0].State = Unreachable
+		if before != "" || risk("1") == "" || risk("0") != "" {
 			t.Errorf("of %d servers, the risk of stopping 1 was %q and is %q, and that of stopping 0 is %q", size, before, risk("1"), risk("0"))
 		}
 	}

@@ -44,7 +44,8 @@ func (d Declared) variant() (_ plan.Variant, valid bool) {
 
 func declared(q plan.Query) Declared {
 	d := Declared{Expr: q.Expr, Step: Duration(q.Step), Range: Duration(q.Range)}
-	if b := q.Variant.Accepted(); q.Variant != (plan.Variant{}) {
+	b := q.Variant.Accepted()
+	if q.Variant != (plan.Variant{}) {
 		d.ErrorKind, d.MaxError, d.MinConfidence = b.Kind, &b.Bound, &b.Confidence
 	}
 	return d

@@ -146,8 +146,11 @@ func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) Ru
 	}
 	if !s.Decided {
 		described.Health = "unknown"
-	} else if described.Evaluation = (Evaluation{float64(s.Took) / 1e6, when(s.Last)}); s.Refused != "" {
-		described.Health = "err"
+	} else {
+		described.Evaluation = Evaluation{float64(s.Took) / 1e6, when(s.Last)}
+		if s.Refused != "" {
+			described.Health = "err"
+		}
 	}
 	for _, a := range s.Alerts {
 		if described.State != "firing" {

@@ -98,7 +98,8 @@ func (r *reader) header() Header {
 	if h.Kind == replicaPush {
 		h.Kind, h.Replica = Push, Replica(r.uvarint())
 	}
-	if h.Epoch = r.uvarint(); h.Kind > Retire {
+	h.Epoch = r.uvarint()
+	if h.Kind > Retire {
 		r.fail(fmt.Errorf("kind %d is unknown", h.Kind))
 	}
 	return h

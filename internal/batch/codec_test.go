@@ -261,7 +261,8 @@ func BenchmarkCodec(b *testing.B) {
 		layout  bool
 	}{{"scrape", 1, false}, {"scrape with layout", 1, true}, {"history", 20, false}} {
 		in := scrape(c.samples)
-		if in.Samples.Digest = in.Samples.Layout.Digest(); !c.layout {
+		in.Samples.Digest = in.Samples.Layout.Digest()
+		if !c.layout {
 			in.Samples.Layout = nil
 		}
 		encoded := in.AppendTo(nil)

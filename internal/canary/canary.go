@@ -84,7 +84,8 @@ func (c *Canary) Offer(req *query.Request, a *query.Answer) {
 		return
 	}
 	s := sample{request: *req, certificate: a.Certificate}
-	if s.request.Encode = nil; req.Encode != nil {
+	s.request.Encode = nil
+	if req.Encode != nil {
 		s.data = slices.Clone(a.Data[len(req.Encode):])
 	} else {
 		s.data = promjson.AppendData(nil, a.Value)
@@ -129,7 +130,8 @@ func (c *Canary) check(ctx context.Context, e *query.Engine, s sample, report Re
 		c.checks.WithLabelValues(skipped).Inc()
 		return work
 	}
-	if c.points.Add(float64(v.Points)); len(v.Differences) == 0 {
+	c.points.Add(float64(v.Points))
+	if len(v.Differences) == 0 {
 		c.checks.WithLabelValues(agreed).Inc()
 		return work
 	}

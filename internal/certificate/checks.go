@@ -60,7 +60,8 @@ func (e *Evidence) Verify(dst []Check) ([]Check, *Refusal) {
 	for _, c := range checks {
 		outcome := Check{Name: c.name, OK: true}
 		if failure := c.run(e); failure != nil {
-			if outcome.OK, outcome.Detail = false, failure.Message; first == nil {
+			outcome.OK, outcome.Detail = false, failure.Message
+			if first == nil {
 				first = failure
 			}
 		}

@@ -55,7 +55,8 @@ func (c *census) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
 	}
 	path := filepath.Base(req.URL.Path)
-	if c.bySecond[path][time.Now().Unix()]++; path == "batches" {
+	c.bySecond[path][time.Now().Unix()]++
+	if path == "batches" {
 		c.byServer[server]++
 	}
 	c.mu.Unlock()

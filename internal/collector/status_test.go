@@ -22,7 +22,8 @@ func TestMetricsNeedATokenOnlyWhereOneCanBeShown(t *testing.T) {
 			t.Fatal(err)
 		}
 		w, ok := httptest.NewRecorder(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-		if guard(access.Port{Credentials: credentials}, ok).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil)); w.Code != want {
+		guard(access.Port{Credentials: credentials}, ok).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		if w.Code != want {
 			t.Errorf("%s of %s: %d, want %d", path, holder.Folder, w.Code, want)
 		}
 	}

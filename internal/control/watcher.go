@@ -72,7 +72,8 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 	}
 	s.last, s.longest = now, max(s.longest, q.Range)
 
-	if q.Range = s.longest; now >= s.due && st.offer(id, q) {
+	q.Range = s.longest
+	if now >= s.due && st.offer(id, q) {
 		s.due, s.round, s.recurs = now+offerEvery, round, true
 	}
 	if len(st.young) >= generationSize {

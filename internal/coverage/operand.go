@@ -55,7 +55,8 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 				return
 			}
 			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-			if s.selector = roster.NewSelector(n.LabelMatchers); plain && grouped {
+			s.selector = roster.NewSelector(n.LabelMatchers)
+			if plain && grouped {
 				s.by = picks(s.group, by)
 			}
 			s.vague = joined && !plain
@@ -85,7 +86,8 @@ func staysWithin(e parser.Expr, up transform, producerLabel string) bool {
 }
 
 func (s *source) shift(offset int64, at *int64) {
-	if s.lag += offset; at != nil {
+	s.lag += offset
+	if at != nil {
 		s.lag, s.pinned = offset-*at, true
 	}
 }
@@ -126,7 +128,8 @@ func (o *operand) steps(g engine.Grid, span batch.Span) (first, last int) {
 	for _, s := range o.sources {
 		from, to := stepsIn(g, span.From+s.lag, span.To+s.lag)
 		if s.pinned {
-			if from, to = 0, g.Len()-1; -s.lag <= span.From || -s.lag > span.To {
+			from, to = 0, g.Len()-1
+			if -s.lag <= span.From || -s.lag > span.To {
 				continue
 			}
 		}

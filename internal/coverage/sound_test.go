@@ -54,7 +54,8 @@ func TestWhatStrictCoverageShowsIsFinal(t *testing.T) {
 		}
 		r.Close()
 	}
-	if t.Logf("%d numbers were shown", shown); shown == 0 {
+	t.Logf("%d numbers were shown", shown)
+	if shown == 0 {
 		t.Error("nothing was compared")
 	}
 }
@@ -67,7 +68,8 @@ func silenceOne(r *querytest.Rig, rng *rand.Rand) (backlog []promql.Series) {
 	for i := range 4 {
 		series := querytest.RandomHost(rng, fmt.Sprint("h", i), epoch-5*60_000, epoch+lasts.Milliseconds())
 		before := querytest.Between(series, batch.Never, epoch)
-		if r.Collect(before...); i > 0 {
+		r.Collect(before...)
+		if i > 0 {
 			others = append(others, series...)
 			continue
 		}

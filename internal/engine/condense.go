@@ -52,7 +52,8 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 	for _, group := range groupsOf(agg, m) {
 		e := expansion{labels: group.labels}
 		addUp(summary.Sum, group.members, g, block, e.add)
-		if condensed = append(condensed, e.terms...); agg.Op == parser.AVG {
+		condensed = append(condensed, e.terms...)
+		if agg.Op == parser.AVG {
 			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(headcount, "1").Labels(), Floats: e.others})
 		}
 	}
@@ -62,7 +63,8 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 // Conclude returns the aggregation that finishes agg from what Condense gave.
 func Conclude(agg *parser.AggregateExpr, condensed parser.Expr) *parser.AggregateExpr {
 	rest := *agg
-	if rest.Expr = condensed; agg.Op == parser.COUNT {
+	rest.Expr = condensed
+	if agg.Op == parser.COUNT {
 		rest.Op = parser.SUM
 	}
 	return &rest

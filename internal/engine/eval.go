@@ -232,7 +232,8 @@ func (ev *evaluation) lineUp(agg *parser.AggregateExpr, g Grid) error {
 	slices.SortFunc(m, func(a, b promql.Series) int {
 		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
 	})
-	if agg.Expr = standIn(filled(m, g), position); agg.Param == nil {
+	agg.Expr = standIn(filled(m, g), position)
+	if agg.Param == nil {
 		return nil
 	}
 	return ev.substitute(&agg.Param, g)

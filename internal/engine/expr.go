@@ -51,7 +51,8 @@ func checkSize(text string) error {
 	lexer, operations, inBraces := parser.Lex(text), 0, false
 	for range maxTokens {
 		var item parser.Item
-		switch lexer.NextItem(&item); {
+		lexer.NextItem(&item)
+		switch {
 		case item.Typ == parser.EOF || item.Typ == parser.ERROR:
 			return nil // The parser says what is wrong.
 		case item.Typ == parser.LEFT_BRACE || item.Typ == parser.RIGHT_BRACE:

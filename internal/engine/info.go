@@ -42,7 +42,8 @@ func referenceOf(expr parser.Expr) (ref reference, shared bool) {
 }
 
 func (r reference) under(timestamp *int64, offset int64) reference {
-	if r.at -= offset; timestamp != nil {
+	r.at -= offset
+	if timestamp != nil {
 		return reference{r.at + *timestamp, true}
 	}
 	return r

@@ -96,7 +96,8 @@ func (s *scan) bind(call *parser.Call) {
 var windowFunctions = []string{"rate", "irate", "increase", "delta", "idelta", "deriv", "predict_linear", "changes", "resets"}
 
 func (s *scan) recycle() {
-	if *s = (scan{points: s.points, samples: s.samples}); cap(s.points)+cap(s.samples) <= keptPoints {
+	*s = (scan{points: s.points, samples: s.samples})
+	if cap(s.points)+cap(s.samples) <= keptPoints {
 		scans.Put(s)
 	}
 }

@@ -82,7 +82,8 @@ func TestRatesHaveTheStockEnginesBits(t *testing.T) {
 		for i := range 5 {
 			count, usual := pick(rng, 0, 0.5, 1e9, -20), pick(rng, 0, 1, 1e-3, 1e307)
 			series = append(series, raggedSeries(rng, func() float64 {
-				if count += usual * rng.Float64(); rng.IntN(25) == 0 {
+				count += usual * rng.Float64()
+				if rng.IntN(25) == 0 {
 					count = pick(rng, 0, count/2)
 				} else if rng.IntN(100) == 0 {
 					return pick(rng, math.NaN(), math.Inf(1), math.Inf(-1))
@@ -117,7 +118,8 @@ func TestAnAggregationIsTheSameHoweverItIsCondensed(t *testing.T) {
 		var condensed promql.Matrix
 		for _, share := range shares {
 			m, _, err := engine.Condense(t.Context(), agg, g, engine.Input{Raw: engine.Memory(share)})
-			if condensed = append(condensed, m...); err != nil {
+			condensed = append(condensed, m...)
+			if err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -22,7 +22,8 @@ func TestTheReserveIsLentOnlyWhileTheQueueIsShort(t *testing.T) {
 			for range c.arrive {
 				go b.Acquire(ctx, Person, true, 2*cheapCost)
 			}
-			if synctest.Wait(); lendable() != c.lendable {
+			synctest.Wait()
+			if lendable() != c.lendable {
 				t.Errorf("with %+v, %d cores can be borrowed, want %d", b.Usage(), lendable(), c.lendable)
 			}
 		}

@@ -133,7 +133,8 @@ func (r *read) choose(place shard.Place, waiting []*call, retry bool) (best *pee
 			continue
 		}
 		if slices.Contains(r.refused, p) {
-			if rank += 2; !retry {
+			rank += 2
+			if !retry {
 				continue
 			}
 		}

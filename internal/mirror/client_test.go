@@ -124,7 +124,8 @@ func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
 				defer time.Sleep(2 * readWait) // For the requests that are stuck.
 				began := time.Now()
 				sum, err := f.sum(t.Context(), client)
-				if refusal, _ := errors.AsType[*certificate.Refusal](err); c.within < 0 {
+				refusal, _ := errors.AsType[*certificate.Refusal](err)
+				if c.within < 0 {
 					if refusal == nil || refusal.Reason != certificate.Unavailable {
 						t.Errorf("got %g, %v; want a refusal", sum, err)
 					}
@@ -157,7 +158,8 @@ func TestABusyHolderGetsFewRequestsAndNoRival(t *testing.T) {
 				}
 			})
 		}
-		if wg.Wait(); requests["a"] > 1000/maxCalls+2*maxRequests || requests["b"] > 0 {
+		wg.Wait()
+		if requests["a"] > 1000/maxCalls+2*maxRequests || requests["b"] > 0 {
 			t.Errorf("a thousand reads took %v requests", requests)
 		}
 	})

@@ -79,7 +79,8 @@ func (h *Holder) Reply(dst, request []byte) ([]byte, error) {
 	}
 	defer h.excerpt.Reset()
 	for d.Len() > 0 && d.Err() == nil {
-		if h.answer.Reset(); !h.respond(codec.NewDecoder(d.Bytes())) {
+		h.answer.Reset()
+		if !h.respond(codec.NewDecoder(d.Bytes())) {
 			h.answer.Reset()
 		}
 		dst = append(binary.AppendUvarint(dst, uint64(h.answer.Len())), h.answer.Get()...)
@@ -99,7 +100,8 @@ func (h *Holder) respond(d codec.Decoder) bool {
 	for range d.Count() {
 		var ask shard.Ask
 		copy(ask.Slice[:], d.Bytes())
-		if ask.Grid, ask.Rows = decodeGrid(&d), decodeGrid(&d); d.Err() != nil {
+		ask.Grid, ask.Rows = decodeGrid(&d), decodeGrid(&d)
+		if d.Err() != nil {
 			return false
 		}
 		h.excerpt.Reset()
@@ -136,10 +138,12 @@ func (h *Holder) putExcerpt(steps int) bool {
 	e.PutUvarint(len(h.groups))
 	for _, group := range h.groups {
 		l, ok := x.Labels(group)
-		if h.layout = h.layout[:0]; !l.IsEmpty() {
+		h.layout = h.layout[:0]
+		if !l.IsEmpty() {
 			h.layout = h.layout.Append(l)
 		}
-		if e.PutBE64(group); !ok {
+		e.PutBE64(group)
+		if !ok {
 			return false
 		}
 		e.PutUvarintBytes(h.layout)

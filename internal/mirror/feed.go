@@ -28,7 +28,8 @@ func Feed(ctx context.Context, w io.Writer, r *roster.Roster, after uint64, revi
 		for _, d := range deltas {
 			buffer = append(binary.AppendUvarint(buffer, uint64(len(d))), d...)
 		}
-		if clear(deltas); len(buffer) > 0 {
+		clear(deltas)
+		if len(buffer) > 0 {
 			if _, err := w.Write(buffer); err != nil {
 				return err
 			}

@@ -64,7 +64,8 @@ func (p *peer) shunned() bool {
 func (p *peer) send(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.queue = append(p.queue, c); p.requests == 0 {
+	p.queue = append(p.queue, c)
+	if p.requests == 0 {
 		p.owing = time.Now()
 	}
 	if p.requests < maxRequests {
@@ -89,7 +90,8 @@ func (p *peer) take(heard bool) []*call {
 	p.queue = slices.DeleteFunc(p.queue, func(c *call) bool { return c.ctx.Err() != nil })
 	n := min(len(p.queue), maxCalls)
 	calls := p.queue[:n:n]
-	if p.queue = p.queue[n:]; n == 0 {
+	p.queue = p.queue[n:]
+	if n == 0 {
 		p.requests--
 	}
 	return calls

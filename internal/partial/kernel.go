@@ -84,7 +84,8 @@ func (k *pointKernel) eval(f *Frame, t int64) []cell {
 	cells, c := k.in.eval(f, t), &f.call
 	function, args := promql.FunctionCalls[k.call.Func.Name], append([]promql.Vector{{{}}}, k.scalars...)
 	for i := range cells {
-		if args[0][0].F, c.helper.Out = cells[i].v, c.out[:0]; cells[i].ok {
+		args[0][0].F, c.helper.Out = cells[i].v, c.out[:0]
+		if cells[i].ok {
 			result, _ := function(args, nil, k.call.Args, &c.helper)
 			if cells[i].ok = len(result) > 0; cells[i].ok {
 				cells[i].v = result[0].F

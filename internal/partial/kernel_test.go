@@ -58,7 +58,8 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 			}
 		}
 	}
-	if t.Logf("%d slices had a kernel", compared); compared < 1000 {
+	t.Logf("%d slices had a kernel", compared)
+	if compared < 1000 {
 		t.Error("that is too few to show anything")
 	}
 }

@@ -54,7 +54,8 @@ func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 	ends, steps, left := f.sheet(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
 	for i, s := range k.series {
 		if ends != nil && ends[s] == 0 && len(f.shared)+steps <= maxShared {
-			if f.shared = k.over(f.shared, f, s, g); !f.call.remarked { // The next task has to meet the remark too.
+			f.shared = k.over(f.shared, f, s, g)
+			if !f.call.remarked { // The next task has to meet the remark too.
 				ends[s] = int32(len(f.shared))
 			}
 		}
@@ -83,7 +84,8 @@ func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []
 		if from < to {
 			c.window[0].Floats, c.helper.Ts, c.helper.Out = points[from:to], t, c.out[:0]
 			result, notes := function(k.scalars, c.window[:], k.call.Args, &c.helper)
-			if c.remarked = c.remarked || len(notes) > 0; len(result) > 0 {
+			c.remarked = c.remarked || len(notes) > 0
+			if len(result) > 0 {
 				v = cell{result[0].F, true}
 			}
 		}

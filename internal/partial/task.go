@@ -217,7 +217,8 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 			return false
 		}
 		for i := range t.groups {
-			if group := &t.groups[i]; !f.states[i].Empty() {
+			group := &t.groups[i]
+			if !f.states[i].Empty() {
 				r.rows = r.rows.append(group.hash, &f.states[i])
 				if t.name(i) {
 					r.Groups = append(r.Groups, t.labelsOf(i, f.names))

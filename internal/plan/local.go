@@ -54,7 +54,8 @@ func (p locality) localCall(c *parser.Call) bool {
 	inputs := 0
 	for _, arg := range c.Args {
 		if !constant(arg) {
-			if inputs++; !p.local(arg) {
+			inputs++
+			if !p.local(arg) {
 				return false
 			}
 		}

@@ -198,7 +198,8 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 			return s.merged(a, kind, 0)
 		}
 		if rank, ok := engine.Unwrap(a.Param).(*parser.NumberLiteral); ok && a.Op == parser.QUANTILE && t != noBound {
-			if s.sketchable = a.Op; s.variant.Ranks {
+			s.sketchable = a.Op
+			if s.variant.Ranks {
 				return s.merged(a, summary.Ranks, rank.Val)
 			} else if !s.variant.Exact {
 				return s.merged(a, summary.Quantile, rank.Val)
@@ -212,7 +213,8 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 		}
 	}
 	if inner := s.distinct(a); inner != nil && t != noBound {
-		if s.sketchable = a.Op; s.variant.Estimates {
+		s.sketchable = a.Op
+		if s.variant.Estimates {
 			merge := Merge{Kind: summary.Distinct, Grouping: sortedSet(a.Grouping), Items: sortedSet(inner.Grouping)}
 			return s.hole(engine.Unwrap(inner.Expr), merge, Filter{}, a.Op, 0)
 		}

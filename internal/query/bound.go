@@ -32,7 +32,8 @@ func (b *stepBound) include(h *plan.Hole, s *summary.State) {
 func (a *attempt) bound(steps []stepBound) {
 	var all stepBound
 	for _, s := range steps {
-		if all.risk += s.risk; s.relative > 0 {
+		all.risk += s.risk
+		if s.relative > 0 {
 			all.relative, all.rank = max(all.relative, s.relative), max(all.rank, s.rank)
 		}
 	}

@@ -105,7 +105,8 @@ func TestCorpusIsAnsweredFromSummaries(t *testing.T) {
 			})
 		}
 	})
-	if counts.log(t); counts[fromSummaries] < len(corpus)*3/4 {
+	counts.log(t)
+	if counts[fromSummaries] < len(corpus)*3/4 {
 		t.Error("too many answers were empty to show anything")
 	}
 }
@@ -124,7 +125,8 @@ func checkCorpusQuery(t *testing.T, stock enginetest.Func, q corpusQuery) (outco
 		series = seriesFor(expr, grids[0], uint64(attempt))
 		if v, notes, err := stock(t.Context(), engine.Memory(series), q.Expr, grids[0]); err == nil {
 			if warnings, _ := notes.CountWarningsAndInfo(); warnings == 0 {
-				if valid = series; hasNumber(querytest.Flatten(v)) {
+				valid = series
+				if hasNumber(querytest.Flatten(v)) {
 					break
 				}
 			}

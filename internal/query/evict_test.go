@@ -34,7 +34,8 @@ func fillShard(t *testing.T, rule int) {
 		fmt.Fprintf(&series, "x{instance=\"a\", n=\"%d\"} %d.1\n", n, n)
 	}
 	for kept := len(queries); kept > 0; {
-		if rig.Advance(15 * time.Second); rig.Now() > epoch+3600_000 {
+		rig.Advance(15 * time.Second)
+		if rig.Now() > epoch+3600_000 {
 			t.Fatalf("%d queries are still kept, in %d bytes", kept, rig.Shards[0].Status().Bytes)
 		}
 		rig.Push(querytest.Series(t, rig.Now(), 0, series.String())...)

@@ -90,12 +90,14 @@ func estimate(s shard.Reader, entry plan.Entry) (c cost) {
 		series := 0
 		for i, sel := range selectors {
 			sel.Active(catalog, func(l labels.Labels) {
-				if series++; i == 0 && entry.Filter.Op == 0 {
+				series++
+				if i == 0 && entry.Filter.Op == 0 {
 					groups[entry.Def.Merge.Group(entry.Def.Project(l)).Hash()] = true
 				}
 			})
 		}
-		if c.producers, c.series = c.producers+1, c.series+series; c.overBudget == "" {
+		c.producers, c.series = c.producers+1, c.series+series
+		if c.overBudget == "" {
 			c.overBudget = s.Budget().CheckProducer(catalog.ID, entry.Def, series)
 		}
 	}

@@ -66,7 +66,8 @@ func (a *attempt) fill(r *rows) (filling, error) {
 			}
 			if series[i] < 0 {
 				l, ok := r.mergedLabels(group)
-				if part.Unnamed = !ok; !ok {
+				part.Unnamed = !ok
+				if !ok {
 					return f, errCheck
 				}
 				series[i] = len(f.values)
@@ -147,7 +148,8 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 		hist, ok = finishHistogram(h, s)
 	case !ok:
 	case h.Op == parser.STDVAR || h.Op == parser.STDDEV:
-		if v, ok = s.Variance(); h.Op == parser.STDDEV { // It is not ok if no floats could have these moments.
+		v, ok = s.Variance()
+		if h.Op == parser.STDDEV { // It is not ok if no floats could have these moments.
 			v = math.Sqrt(v)
 		}
 	case h.Op == parser.QUANTILE:
@@ -157,7 +159,8 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 	default:
 		v = engine.Finish(h.Op, s)
 	}
-	if out := &f.values[series]; hist != nil {
+	out := &f.values[series]
+	if hist != nil {
 		out.Histograms = append(out.Histograms, promql.HPoint{T: t, H: hist})
 	} else {
 		out.Floats = append(out.Floats, promql.FPoint{T: t, F: v})

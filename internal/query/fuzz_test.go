@@ -89,7 +89,8 @@ func TestRandomQueriesAgreeWithTheEngine(t *testing.T) {
 			start := (epoch - minute) / every * every
 			for _, g := range []engine.Grid{{Start: start, End: w.Now(), Step: every}, querytest.At(w.Now() - rng.Int64N(2)*3*step)} {
 				outcome, difference := w.compare(t, q.Expr, g)
-				if counts[outcome]++; difference != "" {
+				counts[outcome]++
+				if difference != "" {
 					t.Errorf("%s on %+v, %s: %s", q.Expr, g, outcome, difference)
 				}
 			}
@@ -140,7 +141,8 @@ func lenient(r *query.Request) { r.MinCoverage, r.MaxStaleness, r.MaxError = 0, 
 func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, difference string) {
 	a, err := w.Ask(text, g, lenient)
 	watermark := int64(math.Round(a.Certificate.Watermark * 1000))
-	if g.End = min(g.End, watermark); g.Step == 0 {
+	g.End = min(g.End, watermark)
+	if g.Step == 0 {
 		g.Start = g.End
 	}
 	expr, _ := engine.Parse(text)

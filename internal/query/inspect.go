@@ -23,7 +23,8 @@ var nowhere = engine.Grid{Start: 1, End: 0, Step: 1}
 // for the steps that the memo m, which may be nil, does not have.
 func (a *attempt) inspect(ctx context.Context, m *memo) error {
 	e := &a.evidence
-	if e.Unplannable = a.query.unplannable; !a.usualLookback() {
+	e.Unplannable = a.query.unplannable
+	if !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
 	}
 	if e.Unplannable != nil {
@@ -37,7 +38,8 @@ func (a *attempt) inspect(ctx context.Context, m *memo) error {
 		a.listsFallShort = a.unlisted(ctx)
 		e.Unlisted = a.listsFallShort && l.all.has(a.way)
 	}
-	if a.fresh = a.grid; m != nil && a.grid.Len() > 0 {
+	a.fresh = a.grid
+	if m != nil && a.grid.Len() > 0 {
 		a.fresh = a.trim(m)
 	}
 	candidates := a.candidates()
@@ -46,7 +48,8 @@ func (a *attempt) inspect(ctx context.Context, m *memo) error {
 		return nil
 	}
 	notes, err := a.readShards(ctx, candidates)
-	if a.heed(notes); m != nil {
+	a.heed(notes)
+	if m != nil {
 		m.notes = notes
 	}
 	return err
@@ -59,7 +62,8 @@ func (a *attempt) candidates() [][]plan.Entry {
 	for i, h := range holes {
 		g, entries := h.Grid(a.grid), a.plan.Lookup(h.Part)
 		offGrid := func(e plan.Entry) bool { return g.Start%e.Def.Step != 0 || g.Step%e.Def.Step != 0 }
-		if all[i] = entries; slices.ContainsFunc(entries, offGrid) {
+		all[i] = entries
+		if slices.ContainsFunc(entries, offGrid) {
 			all[i] = slices.DeleteFunc(slices.Clone(entries), offGrid)
 		}
 		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), Bound: len(entries) > 0, OnGrid: len(all[i]) > 0,
@@ -81,7 +85,8 @@ func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (no
 		asks := a.scratch.asks[:0]
 		for i, h := range holes {
 			ask := shard.Ask{Slice: candidates[i][0].ID, Grid: h.Grid(a.grid), Rows: nowhere}
-			if excerpts[i].Reset(); wantRows {
+			excerpts[i].Reset()
+			if wantRows {
 				ask.Rows = h.Grid(a.fresh)
 			}
 			asks = append(asks, ask)

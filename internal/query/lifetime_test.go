@@ -46,7 +46,8 @@ func TestAnswersHoldAtTheirCutWhileWritesGoOn(t *testing.T) {
 		})
 	}
 	for i := range steps {
-		if w.step(); i%7 == 0 {
+		w.step()
+		if i%7 == 0 {
 			w.SetPlan(queries[2:]...)
 			w.SetPlan(queries...)
 		}
@@ -56,7 +57,8 @@ func TestAnswersHoldAtTheirCutWhileWritesGoOn(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	if t.Logf("%d of %d answers came from summaries", compared.Load(), asked.Load()); compared.Load() < asked.Load()/4 {
+	t.Logf("%d of %d answers came from summaries", compared.Load(), asked.Load())
+	if compared.Load() < asked.Load()/4 {
 		t.Error("that is too few to show anything")
 	}
 }

@@ -65,7 +65,8 @@ func (c *listCache) get(key, quoted string) (l *list, bytes int64) {
 	c.mu.Lock()
 	if l = c.byDigest[key].Value(); l == nil {
 		maps.DeleteFunc(c.byDigest, func(_ string, p weak.Pointer[list]) bool { return p.Value() == nil })
-		if l = new(list); c.byDigest == nil {
+		l = new(list)
+		if c.byDigest == nil {
 			c.byDigest = map[string]weak.Pointer[list]{}
 		}
 		c.byDigest[key] = weak.Make(l)
@@ -97,7 +98,8 @@ func (c *listCache) parse(text string) (expr parser.Expr, general string, l *lis
 	general = plan.ReplaceLists(text, func(quoted string) string {
 		key := digest(quoted)
 		one, size := c.get(key, quoted)
-		if bytes += size; one.matcher == nil {
+		bytes += size
+		if one.matcher == nil {
 			return ""
 		}
 		found[key] = one
@@ -126,7 +128,8 @@ func (l *lists) restore(selectors [][]*labels.Matcher, found map[string]*list) {
 				continue
 			}
 			ambiguous = ambiguous || meaning[m.Name] != "" && meaning[m.Name] != m.Value || strings.Contains(m.Name, ",")
-			if meaning[m.Name] = m.Value; found[m.Value] != nil {
+			meaning[m.Name] = m.Value
+			if found[m.Value] != nil {
 				in, out := *found[m.Value].matcher, *found[m.Value].matcher
 				in.Name, out.Name, out.Type = m.Name, m.Name, labels.MatchNotRegexp
 				matchers[i], general[i] = &in, labels.MustNewMatcher(labels.MatchRegexp, m.Name, plan.AnyValue)

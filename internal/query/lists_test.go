@@ -213,7 +213,8 @@ func TestASnapshotInMidQueryHidesNoStrayFromAList(t *testing.T) {
 	holder := func() *shard.Shard { return r.Shards[0] }
 	before, after := mirrortest.New(querytest.Label, holder), mirrortest.New(querytest.Label, holder)
 	err := before.CatchUp(holder())
-	if r.Advance(time.Second); err != nil || after.CatchUp(holder()) != nil {
+	r.Advance(time.Second)
+	if err != nil || after.CatchUp(holder()) != nil {
 		t.Fatal(err)
 	}
 	want, _ := answerFrom(t, r, certificate.Exact, fmt.Sprintf(format, hostList(1, 40)), querytest.At(epoch))

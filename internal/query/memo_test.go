@@ -142,7 +142,8 @@ func TestARefreshSeesWhatAProducerSendsAfterItsReturn(t *testing.T) {
 	r.Declare(plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Hour})
 	b := batch.Batch{Producer: "a", Kind: batch.Sequenced, Epoch: r.Send(&batch.Batch{Producer: "a", Kind: batch.Open}).Epoch}
 	send := func(seal int64, values ...promql.FPoint) {
-		if b.Seq, b.Seal, b.Samples = b.Seq+1, seal, (batch.Samples{}); len(values) > 0 {
+		b.Seq, b.Seal, b.Samples = b.Seq+1, seal, (batch.Samples{})
+		if len(values) > 0 {
 			b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), values, nil)
 		}
 		r.Send(&b)

@@ -137,7 +137,8 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	defer a.release()
 	if a.req.Source != certificate.Exact {
 		failure, err := a.fromSummaries(ctx)
-		if a.learn(failure != nil); err != nil || failure == nil {
+		a.learn(failure != nil)
+		if err != nil || failure == nil {
 			return err
 		}
 		if a.req.Source == certificate.Summary {

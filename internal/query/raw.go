@@ -65,7 +65,8 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		if value, notes, err = a.evaluateOn(ctx, expr, sources); err != nil {
 			return err
 		}
-		if a.annotate(notes); to > a.evidence.Watermark {
+		a.annotate(notes)
+		if to > a.evidence.Watermark {
 			a.answer.Warnings = append(a.answer.Warnings, "Vouch: the query reads past the watermark, where it sees no samples, so its newest points may change.")
 		}
 	}

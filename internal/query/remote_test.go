@@ -184,7 +184,8 @@ func TestExactAnswersStayRightWhileWritesGoOnAndHoldersFail(t *testing.T) {
 		for after := end - (round+2)*60_000; after < end-(round+1)*60_000; after += 15_000 { // These come late.
 			r.pushHosts(rng, 8, after, after+15_000)
 		}
-		if clients.Wait(); numbers.Load() == 0 {
+		clients.Wait()
+		if numbers.Load() == 0 {
 			t.Error("no answer had any number in it")
 		}
 	}
@@ -234,7 +235,8 @@ func TestShardsThatAreElsewhereAreAskedTogether(t *testing.T) {
 			}
 			return w
 		}
-		if r.meddle.Store(&meddle); ask() == 0 {
+		r.meddle.Store(&meddle)
+		if ask() == 0 {
 			t.Errorf("%s gave nothing", name)
 		}
 	}

@@ -70,7 +70,8 @@ func borrow(lender *exact.Budget, jobs chan int, allTaken <-chan struct{}, worke
 			workers.Go(func() {
 				for ok {
 					more := take(jobs)
-					if release(); !more {
+					release()
+					if !more {
 						return
 					}
 					release, ok = lender.Borrow()

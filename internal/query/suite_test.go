@@ -120,7 +120,8 @@ func readAll(ctx context.Context, t *testing.T, raw storage.Queryable) (all []pr
 	for set := q.Select(ctx, true, nil, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".*")); set.Next(); {
 		s, it := promql.Series{Metric: set.At().Labels()}, set.At().Iterator(nil)
 		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-			if newest = max(newest, it.AtT()); kind == chunkenc.ValFloat {
+			newest = max(newest, it.AtT())
+			if kind == chunkenc.ValFloat {
 				at, f := it.At()
 				s.Floats = append(s.Floats, promql.FPoint{T: at, F: f})
 			} else {

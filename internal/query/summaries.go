@@ -90,7 +90,8 @@ func (a *attempt) evaluate(ctx context.Context, forMemo bool) (r result, err err
 		if err != nil {
 			return r, err
 		}
-		if in.Holes[f.name] = f.values; f.bounds != nil {
+		in.Holes[f.name] = f.values
+		if f.bounds != nil {
 			sketch = &f
 		}
 	}

@@ -75,7 +75,8 @@ func (q unionQuerier) list(ctx context.Context, hints *storage.LabelHints, ask f
 	}
 	all := slices.Concat(lists...)
 	slices.Sort(all)
-	if all = slices.Compact(all); hints != nil && hints.Limit > 0 {
+	all = slices.Compact(all)
+	if hints != nil && hints.Limit > 0 {
 		all = all[:min(len(all), hints.Limit)]
 	}
 	return all, nil, nil

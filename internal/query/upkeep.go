@@ -53,7 +53,8 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 				req.Source, req.ErrorKind, req.MaxError, req.MinConfidence = certificate.Summary, b.Kind, b.Bound, b.Confidence
 				step := max(q.Step, plan.MinStep).Milliseconds()
 				end := partial.Floor(e.cfg.Now().UnixMilli(), step)
-				if req.Grid = (engine.Grid{Start: end, End: end}); q.Range > 0 {
+				req.Grid = (engine.Grid{Start: end, End: end})
+				if q.Range > 0 {
 					req.Grid = engine.Grid{Start: partial.Floor(end-q.Range.Milliseconds(), step), End: end, Step: step}
 				}
 				cores.Do(ctx, func() { _ = e.newAttempt(req).run(ctx) }) // Its first client will hear of any refusal.

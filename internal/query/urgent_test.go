@@ -35,10 +35,12 @@ func TestARuleIsBackfilledAheadOfADashboardThatHasBegun(t *testing.T) {
 	rig.SetPlan(panel)
 	work(1)
 	rig.SetPlan(panel, rule)
-	if work(3); !ready(rule, 3) || ready(panel, 6) {
+	work(3)
+	if !ready(rule, 3) || ready(panel, 6) {
 		t.Error("three turns, one for each producer, should have gone to the rule")
 	}
-	if work(2); !ready(panel, 6) {
+	work(2)
+	if !ready(panel, 6) {
 		t.Error("the dashboard did not go on from where it was")
 	}
 }

@@ -118,7 +118,8 @@ func (a *attempt) wanted(ways []*way) []*way {
 		families = a.listFamilies()
 	}
 	for _, f := range families {
-		if ways = append(ways, f.choose(v)); slices.Contains(a.inaccurate, f.choose(v)) && f.exact != f.choose(v) {
+		ways = append(ways, f.choose(v))
+		if slices.Contains(a.inaccurate, f.choose(v)) && f.exact != f.choose(v) {
 			ways = append(ways, f.exact)
 		}
 	}

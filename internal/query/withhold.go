@@ -21,7 +21,8 @@ type withholding []coverage.Withheld
 // decideCoverage sets what is withheld, and reports whether that is all of some operand.
 func (a *attempt) decideCoverage() (blank bool) {
 	rule := a.query.rule
-	if a.withheld = nil; rule == nil && len(a.reading.Absent) > 0 {
+	a.withheld = nil
+	if rule == nil && len(a.reading.Absent) > 0 {
 		expr, err := engine.Resolve(a.query.expr, a.req.Grid)
 		if err != nil {
 			return false // Evaluation fails likewise.

@@ -87,7 +87,8 @@ func (w *world) step() {
 		}
 	}
 	w.deliver()
-	if h := w.hosts[w.rng.IntN(len(w.hosts))]; w.rng.IntN(4) == 0 {
+	h := w.hosts[w.rng.IntN(len(w.hosts))]
+	if w.rng.IntN(4) == 0 {
 		h.silentUntil = w.Now() + step*int64(2+w.rng.IntN(6))
 	}
 }

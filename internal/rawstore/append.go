@@ -77,9 +77,12 @@ func (a *appender) Commit() error {
 }
 
 func (a *appender) Rollback() error {
-	if n := len(a.pending); n == 0 {
+	n := len(a.pending)
+	if n == 0 {
 		return nil
-	} else if a.small++; cap(a.pending) <= max(keptPending, 8*n) {
+	}
+	a.small++
+	if cap(a.pending) <= max(keptPending, 8*n) {
 		a.small = 0
 	} else if a.small == smallCommits {
 		a.pending, a.small = nil, 0

@@ -83,7 +83,8 @@ func (s *benchShard) scrape(times int) {
 
 func (s *benchShard) checkpoints(n int) {
 	for range n {
-		if s.scrape(scrapesPerCheckpoint); s.db != nil {
+		s.scrape(scrapesPerCheckpoint)
+		if s.db != nil {
 			mark, err := s.db.Mark()
 			s.must(err)
 			s.must(mark.Save(State{Position: 1}))

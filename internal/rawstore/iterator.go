@@ -19,7 +19,8 @@ type iterator struct {
 }
 
 func (it *iterator) start(err error) {
-	if *it = (iterator{points: it.points, err: err}); err != nil {
+	*it = (iterator{points: it.points, err: err})
+	if err != nil {
 		it.points.Reset()
 	}
 }
@@ -29,7 +30,8 @@ func (it *iterator) Next() chunkenc.ValueType {
 	switch {
 	case len(floats) > 0 && (len(histograms) == 0 || floats[0].T <= histograms[0].T):
 		it.kind, it.current = chunkenc.ValFloat, floats[0]
-		if it.nextFloat++; len(histograms) > 0 && histograms[0].T == floats[0].T {
+		it.nextFloat++
+		if len(histograms) > 0 && histograms[0].T == floats[0].T {
 			it.nextHistogram++
 		}
 	case len(histograms) > 0:

@@ -15,7 +15,8 @@ func TestACheckpointOfAnySizeOpens(t *testing.T) {
 	f.close()
 	db, state, err := Open(configFor(f.dir))
 	f.must(err)
-	if f.db = db; len(state.Data) != size {
+	f.db = db
+	if len(state.Data) != size {
 		t.Errorf("%d bytes of state came back", len(state.Data))
 	}
 }

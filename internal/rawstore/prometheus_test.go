@@ -95,7 +95,8 @@ func (*fleet) sample(host, n int, t int64) labelled {
 		b.Set("depot", []string{"", "0"}[n/40%2])
 	}
 	s, noise := labelled{labels: b.Labels()}, rand.New(rand.NewPCG(uint64(n), uint64(t)))
-	switch s.T = t; n % 7 {
+	s.T = t
+	switch n % 7 {
 	case 0:
 		s.F = float64(t / 1000 * int64(n))
 	case 1:
@@ -110,7 +111,8 @@ func (*fleet) sample(host, n int, t int64) labelled {
 	case 5:
 		s.H = []func(int64) *histogram.FloatHistogram{tsdbutil.GenerateTestGaugeFloatHistogram, tsdbutil.GenerateTestCustomBucketsFloatHistogram}[t/hour%2](noise.Int64N(9))
 	case 6:
-		if s.F = 1; t/hour%2 == 0 {
+		s.F = 1
+		if t/hour%2 == 0 {
 			s.H = tsdbutil.GenerateTestFloatHistogram(1)
 		}
 	}

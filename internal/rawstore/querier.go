@@ -118,7 +118,8 @@ func (q *querier) readAhead(series []catalog.Series) error {
 		r.Want(slot, s.Span)
 	}
 	return q.db.read(r, func() error {
-		if r.Shed(first, readAheadBytes); r.Points[first].Bytes() > mostSeriesBytes {
+		r.Shed(first, readAheadBytes)
+		if r.Points[first].Bytes() > mostSeriesBytes {
 			return errSeriesTooLong
 		}
 		return nil

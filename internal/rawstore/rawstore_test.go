@@ -72,7 +72,8 @@ func TestMergesKeepSegmentsFewAndLeaveNoFiles(t *testing.T) {
 	for at := int64(0); at < 10*hour; at += hour / 30 {
 		f.scrape(at, at+hour/30)
 		f.spill()
-		if f.compact(); len(f.db.segments) > 16 {
+		f.compact()
+		if len(f.db.segments) > 16 {
 			t.Fatalf("%d segments after %d minutes", len(f.db.segments), at/60_000)
 		}
 	}
@@ -105,7 +106,8 @@ func TestRetention(t *testing.T) {
 			limit.set(&f.db.cfg, f.db.segments[1].Size)
 			f.hours(2, 12)
 			want := limit.horizon*hour - 60_000 + 1
-			if f.check(); f.db.Horizon() != want {
+			f.check()
+			if f.db.Horizon() != want {
 				t.Errorf("the horizon is %d before the samples go, want %d", f.db.Horizon(), want)
 			}
 			f.db.expire(time.Now().Add(notice))
@@ -122,7 +124,8 @@ func TestRetention(t *testing.T) {
 			f.must(errors.Join(err, app.Commit()))
 			f.points[back] = true
 			f.save()
-			if f.crash(); f.db.Horizon() != want {
+			f.crash()
+			if f.db.Horizon() != want {
 				t.Errorf("the horizon is %d, want %d", f.db.Horizon(), want)
 			}
 		})
@@ -167,7 +170,8 @@ func TestHistoryTakesBoundedMemoryEvenIfTheDiskFails(t *testing.T) {
 		return batch
 	}
 	for len(f.segmentFiles()) == 0 { // Nobody calls Compact.
-		if f.add(next()...); len(f.points) > leastHeadBytes/4 {
+		f.add(next()...)
+		if len(f.points) > leastHeadBytes/4 {
 			t.Fatal("the head was never written out")
 		}
 	}
@@ -244,7 +248,8 @@ func TestReadersSeeEveryCommittedSample(t *testing.T) {
 	}
 	for at := int64(1); at <= 3000; at++ {
 		f.add(point{int(at % 200), at})
-		if committed.Store(at); at%50 == 0 {
+		committed.Store(at)
+		if at%50 == 0 {
 			f.save()
 		}
 	}

@@ -27,7 +27,8 @@ func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.S
 	}
 	r.Start(0)
 	for i := range into {
-		if into[i].Floats, into[i].Histograms = into[i].Floats[:0], nil; after[i] >= through {
+		into[i].Floats, into[i].Histograms = into[i].Floats[:0], nil
+		if after[i] >= through {
 			continue
 		}
 		id, slot := bundle.Of(db.find(refs[i], names[i]))

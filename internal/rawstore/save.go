@@ -53,7 +53,8 @@ func (m *Mark) Save(state State) error {
 	err, db := m.save(state), m.db
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	if db.marked = false; err == nil {
+	db.marked = false
+	if err == nil {
 		return nil
 	}
 	db.spoiled = fmt.Errorf("cannot save a checkpoint in %s: %w", db.cfg.Dir, err)

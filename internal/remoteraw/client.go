@@ -111,7 +111,8 @@ func (q *querier) LabelValues(ctx context.Context, name string, hints *storage.L
 
 func (q *querier) list(ctx context.Context, op operation, name string, hints *storage.LabelHints, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
 	req := q.base
-	if req.Name, req.Matchers = []byte(name), encodeMatchers(matchers); hints != nil {
+	req.Name, req.Matchers = []byte(name), encodeMatchers(matchers)
+	if hints != nil {
 		req.Limit = hints.Limit
 	}
 	r, err := q.client.ask(ctx, op, req, &q.room)
@@ -139,7 +140,8 @@ type seriesSet struct {
 }
 
 func (s *seriesSet) Next() bool {
-	if <-s.arrived; len(s.rest) == 0 {
+	<-s.arrived
+	if len(s.rest) == 0 {
 		return false
 	}
 	s.at, s.rest = s.rest[0], s.rest[1:]

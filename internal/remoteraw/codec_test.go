@@ -44,7 +44,8 @@ func oddSeries(rng *rand.Rand, samples int) promql.Series {
 	}
 	s, t := promql.Series{Metric: labels.FromStrings("__name__", "x", "naïve", "\xff\x00", "z", strings.Repeat("z", rng.IntN(300)+1))}, -rng.Int64N(1<<53)
 	for range samples {
-		if t += 1 + rng.Int64N(1<<rng.IntN(36)); rng.IntN(20) > 0 {
+		t += 1 + rng.Int64N(1<<rng.IntN(36))
+		if rng.IntN(20) > 0 {
 			s.Floats = append(s.Floats, promql.FPoint{T: t, F: number()})
 			continue
 		}

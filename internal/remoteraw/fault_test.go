@@ -43,7 +43,8 @@ func pipedClient(t *testing.T, holders ...http.Handler) *remoteraw.Client {
 	listeners := map[string]*pipeListener{}
 	for i, h := range holders {
 		address := fmt.Sprintf("holder-%d:80", i)
-		if urls = append(urls, "http://"+address); h != nil {
+		urls = append(urls, "http://"+address)
+		if h != nil {
 			l, server := &pipeListener{make(chan net.Conn), make(chan struct{})}, &http.Server{Handler: h}
 			listeners[address] = l
 			go server.Serve(l)
@@ -140,7 +141,8 @@ func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
 			time.Sleep(time.Second)
 			release()
 		})
-		if synctest.Wait(); len(done) > 0 {
+		synctest.Wait()
+		if len(done) > 0 {
 			t.Error("a request ran without a slot")
 		}
 		release()
@@ -173,7 +175,8 @@ func TestGivingUpEndsTheHoldersWork(t *testing.T) {
 		q.Select(t.Context(), false, nil, everything)
 		time.Sleep(time.Second)
 		q.Close()
-		if synctest.Wait(); len(ended) != 2 {
+		synctest.Wait()
+		if len(ended) != 2 {
 			t.Errorf("%d of 2 requests ended at the holder", len(ended))
 		}
 	})

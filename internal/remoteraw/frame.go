@@ -76,7 +76,8 @@ func (c *checksum) readFrame(r io.Reader) (kind, []byte, error) {
 		}
 	}
 	c.add(header[:])
-	if c.add(body[:size]); uint32(*c) != binary.LittleEndian.Uint32(body[size:]) {
+	c.add(body[:size])
+	if uint32(*c) != binary.LittleEndian.Uint32(body[size:]) {
 		return 0, nil, errDamaged
 	}
 	return kind(header[0]), body[:size], nil

@@ -53,7 +53,8 @@ func (out *replyWriter) sendBeat() {
 		return
 	}
 	out.pending = out.sum.appendFrame(out.pending, kindBeat, nil)
-	if out.write(); out.err == nil {
+	out.write()
+	if out.err == nil {
 		out.err = http.NewResponseController(out.w).Flush()
 		out.beat.Reset(beatEvery)
 	}

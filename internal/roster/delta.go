@@ -90,7 +90,8 @@ func (b *bulletin) encode(after uint64, has []published) Delta {
 	e.PutUvarint(len(b.items))
 	for _, item := range b.items {
 		var old *Catalog
-		if e.PutUvarint(item.producer.Index); item.producer.Index < len(has) {
+		e.PutUvarint(item.producer.Index)
+		if item.producer.Index < len(has) {
 			old = has[item.producer.Index].catalog
 		}
 		if old == nil {
@@ -140,7 +141,8 @@ func (e *deltaEncoder) putCatalog(old, c *Catalog) {
 	default:
 		e.PutByte(wholeCatalog)
 	}
-	if e.PutUvarint(kept); kept == 0 {
+	e.PutUvarint(kept)
+	if kept == 0 {
 		e.putLabels(c.Common)
 	}
 	e.PutUvarint(len(c.names) - kept)
@@ -165,11 +167,13 @@ func (e *deltaEncoder) putCatalog(old, c *Catalog) {
 
 // putLabels spells a set out the first time, after a 0, and gives its number from then on.
 func (e *deltaEncoder) putLabels(l labels.Labels) {
-	if e.layout = e.layout[:0]; !l.IsEmpty() {
+	e.layout = e.layout[:0]
+	if !l.IsEmpty() {
 		e.layout = e.layout.Append(l)
 	}
 	number := e.spelled[string(e.layout)]
-	if e.PutUvarint(number); number == 0 {
+	e.PutUvarint(number)
+	if number == 0 {
 		if e.spelled == nil {
 			e.spelled = map[string]int{}
 		}

@@ -32,14 +32,16 @@ func (p *Producer) fill(s Sample) bool {
 		return false
 	}
 	h.from = s.T
-	if p.holes[s.Series] = h; h.to-h.from <= h.interval {
+	p.holes[s.Series] = h
+	if h.to-h.from <= h.interval {
 		delete(p.holes, s.Series)
 	}
 	return true
 }
 
 func (p *Producer) expireHoles(clock int64) {
-	if maps.DeleteFunc(p.holes, func(_ int32, h hole) bool { return h.to+holeLife < clock }); len(p.holes) == 0 {
+	maps.DeleteFunc(p.holes, func(_ int32, h hole) bool { return h.to+holeLife < clock })
+	if len(p.holes) == 0 {
 		p.holes = nil
 	}
 }

@@ -95,7 +95,8 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			case series[i] < 0 && !r.enroll(in, &series[i], names[i]):
 				why = fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", len(p.names))
 			}
-			if s.Series = series[i]; why == "" {
+			s.Series = series[i]
+			if why == "" {
 				in.Samples = append(in.Samples, s)
 			} else if s.Series < 0 {
 				in.refuse(names[i], s.T, why)
@@ -162,7 +163,8 @@ func (in *Intake) compare(first, second Sample) {
 }
 
 func (in *Intake) refuse(l labels.Labels, t int64, why string) {
-	if in.refused++; len(in.reasons) < maxReasons {
+	in.refused++
+	if len(in.reasons) < maxReasons {
 		in.reasons = append(in.reasons, fmt.Sprintf("%s at %s: %s", l, time.UnixMilli(t).UTC().Format(time.RFC3339Nano), why))
 	}
 	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
@@ -246,7 +248,8 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		} else if state.last != batch.Never {
 			state.gaps = [2]int32{int32(min(s.T-state.last, maxGap)), state.gaps[0]}
 		}
-		if state.replica = in.batch.Replica; in.batch.Kind == batch.Push {
+		state.replica = in.batch.Replica
+		if in.batch.Kind == batch.Push {
 			flags |= pushed
 		}
 		if s.isMarker() {

@@ -223,7 +223,8 @@ func (r *Roster) reseal(p *Producer, now int64) {
 // welcome is called on news from a producer. It is required again once it has caught up.
 func (r *Roster) welcome(p *Producer) {
 	newcomer := p.arrived == p.heard
-	if p.heard = r.clock; newcomer {
+	p.heard = r.clock
+	if newcomer {
 		p.arrived = r.clock
 	}
 	if p.state == Retired {

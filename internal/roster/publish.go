@@ -64,7 +64,8 @@ func (r *Roster) Publish() {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.show(&b); delta.after > 0 {
+	r.show(&b)
+	if delta.after > 0 {
 		r.deltas.add(delta)
 	}
 	clear(b.items)

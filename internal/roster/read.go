@@ -65,7 +65,8 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (
 		}
 		if standing.State == Live {
 			g.Watermark = min(g.Watermark, standing.Seal)
-			if g.Required++; standing.repaired {
+			g.Required++
+			if standing.repaired {
 				g.Repaired++
 			}
 			if a.Missing == nil {

@@ -35,7 +35,8 @@ func TestHeldSamplesOutliveACheckpoint(t *testing.T) {
 				})
 				r.Finish(&in)
 			}
-			if r.Publish(); restart {
+			r.Publish()
+			if restart {
 				var err error
 				if r, err = Restore("instance", r.Checkpoint()); err != nil {
 					t.Fatal(err)

@@ -171,7 +171,8 @@ func (r *Roster) setState(p *Producer, s State) {
 	if p.state == s {
 		return
 	}
-	if p.state = s; s == Live {
+	p.state = s
+	if s == Live {
 		delete(r.away, p)
 	} else {
 		r.away[p] = struct{}{}

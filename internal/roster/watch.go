@@ -49,7 +49,8 @@ func (r *Roster) noteTurns(b *bulletin) {
 				continue
 			}
 		}
-		if p.turned = b.position; was.State == Absent || item.State == Absent {
+		p.turned = b.position
+		if was.State == Absent || item.State == Absent {
 			r.unsteady[p] = struct{}{}
 		}
 	}
@@ -107,7 +108,8 @@ func (r *Roster) appendChanges(changes []Change, p *published, position uint64, 
 		}
 		if s.State != first.State {
 			changes = append(changes, r.changeTo(p, first, last, s.State == Live, overdue))
-			if last = s; first.position <= position {
+			last = s
+			if first.position <= position {
 				return changes
 			}
 		}

@@ -75,7 +75,8 @@ func (x *expansion) subquery(s *parser.VectorSelector) *parser.SubqueryExpr {
 // view returns the series that s selects, from all the rules that record its name.
 func (x *expansion) view(s *parser.VectorSelector) parser.Expr {
 	name := engine.MetricName(s.LabelMatchers)
-	switch x.count++; {
+	x.count++
+	switch {
 	case slices.Contains(x.path, name):
 		x.err = fmt.Errorf("recording rules form a cycle: %s uses %s; write one of them in terms of raw series", strings.Join(x.path, " uses "), name)
 	case x.count > maxExpansions:

@@ -115,7 +115,8 @@ func (o outline) mistakes() (errs []error) {
 		seen[name] = name != ""
 		duration(g.Interval, g.Offset)
 		for _, label := range slices.Sorted(maps.Keys(g.Labels)) {
-			if n := g.Labels[label]; !model.UTF8Validation.IsValidLabelName(label) || label == model.MetricNameLabel {
+			n := g.Labels[label]
+			if !model.UTF8Validation.IsValidLabelName(label) || label == model.MetricNameLabel {
 				report(&n, "group %q: invalid label name: %q", name, label)
 			}
 		}

@@ -52,7 +52,8 @@ func NewSet(files map[string]File) *Set {
 }
 
 func (s *Set) add(r *Rule) {
-	if s.Rules = append(s.Rules, r); r.Records {
+	s.Rules = append(s.Rules, r)
+	if r.Records {
 		return
 	}
 	r.ID = ID(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %s", r.File, r.Group.Name, r.Name, r.Labels)))

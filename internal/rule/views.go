@@ -26,7 +26,8 @@ func newViews(rules []*Rule) *Views {
 	v := &Views{byName: map[string][]*Rule{}, expansions: map[string]string{}}
 	for _, r := range rules {
 		if r.Records {
-			if v.byName[r.Name] = append(v.byName[r.Name], r); strings.ContainsFunc(r.Name, endsWord) {
+			v.byName[r.Name] = append(v.byName[r.Name], r)
+			if strings.ContainsFunc(r.Name, endsWord) {
 				v.quoted = append(v.quoted, r.Name)
 			}
 		}
@@ -57,10 +58,12 @@ func (v *Views) Expand(text string) (string, error) {
 		return text, nil
 	}
 	x := expansion{views: v}
-	if x.expand(&expr); x.err != nil {
+	x.expand(&expr)
+	if x.err != nil {
 		return "", x.err
 	}
-	if expanded = text; x.count > 0 {
+	expanded = text
+	if x.count > 0 {
 		expanded = expr.String()
 	}
 	v.remember(text, expanded)

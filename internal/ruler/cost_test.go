@@ -57,7 +57,8 @@ func BenchmarkStep(b *testing.B) {
 		for i, r := range d.rules.Load().Rules {
 			last := d.state(r.ID).Last
 			decision := alert.Decision{Rule: r.ID, After: last, Step: r.Next(last), Took: int64(i % 300)}
-			if l := labels.FromStrings("alertname", r.Name, "instance", "host-17", "depot", "d7"); i%50 == 0 {
+			l := labels.FromStrings("alertname", r.Name, "instance", "host-17", "depot", "d7")
+			if i%50 == 0 {
 				decision.True, decision.Evidence = []alert.Instance{{Series: l, Labels: l, Annotations: l}}, &alert.Evidence{Step: decision.Step}
 			}
 			if record.Decisions = append(record.Decisions, decision); len(record.Decisions) == 50 {

@@ -105,7 +105,8 @@ func (l listing) series(ctx context.Context, matchers []*labels.Matcher) storage
 		now := time.Now().UnixMilli()
 		req := query.Request{Expr: fmt.Sprintf("{%q}", name), Grid: engine.Grid{Start: now, End: now}, Options: l.cfg.Options, Quiet: true}
 		// A lookup already holds a slot of the exact path, and must not wait for a second.
-		if req.MinCoverage, req.Class = 0, exact.Alert; !query.IsBuiltin(name) {
+		req.MinCoverage, req.Class = 0, exact.Alert
+		if !query.IsBuiltin(name) {
 			req.Source = certificate.Summary
 		}
 		answer, _ := l.cfg.Engine.Query(ctx, req) // Completion can do without.

@@ -88,7 +88,8 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		}
 		before := r.Ledger()
 		e := change(before.Rules())
-		if e.Basis = before.Edited(); len(e.Put)+len(e.Remove) == 0 {
+		e.Basis = before.Edited()
+		if len(e.Put)+len(e.Remove) == 0 {
 			return nil
 		}
 		if err := check(before.Rules().With(e.Put, e.Remove)); err != nil {
@@ -127,7 +128,8 @@ func check(s *rule.Set) error {
 func find(patterns []string) (paths []string, err error) {
 	for _, pattern := range patterns {
 		matches, _ := filepath.Glob(pattern) // A bad pattern matches nothing.
-		if paths = append(paths, matches...); len(matches) == 0 {
+		paths = append(paths, matches...)
+		if len(matches) == 0 {
 			return nil, Invalid{fmt.Errorf("--rules %s matches no file", pattern)}
 		}
 	}

@@ -69,7 +69,8 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 		err = e.observe(ctx, r, s, sight{vectorOf(answer), answer.Withheld, &answer.Certificate}, &d)
 	case !refused:
 	case refusal.Reason == certificate.Incomplete && !refusal.Final:
-		if d.Withheld = true; early {
+		d.Withheld = true
+		if early {
 			return d, errNotYet
 		}
 	case refusal.Reason == certificate.Stale:
@@ -115,7 +116,8 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 		}
 		slices.Sort(d.Unknown)
 	}
-	if c := at.certificate; len(d.True)+len(s.Alerts) > 0 {
+	c := at.certificate
+	if len(d.True)+len(s.Alerts) > 0 {
 		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount}
 		for _, p := range c.Producers.Absent {
 			d.Evidence.Absent = append(d.Evidence.Absent, p.ID)

@@ -221,7 +221,8 @@ func TestLateSamplesAreCorrections(t *testing.T) {
 	d.corrections(before)
 	var got []string
 	for _, c := range d.corrections(before) { // Found twice, they are kept once.
-		if got = append(got, c.Name+" was "+string(c.Was)); c.From != epoch+60_000 || c.To != epoch+75_000 {
+		got = append(got, c.Name+" was "+string(c.Was))
+		if c.From != epoch+60_000 || c.To != epoch+75_000 {
 			t.Errorf("%+v", c)
 		}
 	}

@@ -43,7 +43,8 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	effects := r.ledger.Apply(raw.Position, raw.Time, &e.Record)
-	if r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10); e.Part != nil {
+	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)
+	if e.Part != nil {
 		r.backlog = 0
 	}
 	if r.Ready() {
@@ -55,7 +56,8 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 // report passes on what a record did, unless it is being replayed.
 func (r *Ruler) report(effects alert.Effects) {
 	r.metrics.decided.Add(float64(effects.Decided))
-	if r.metrics.skipped.Add(float64(effects.Lost)); effects.Lost > 0 {
+	r.metrics.skipped.Add(float64(effects.Lost))
+	if effects.Lost > 0 {
 		r.cfg.Logger.Error("missed steps lie beyond the retention, and stay undecided; see lostSteps in /api/v1/rules", "steps", effects.Lost)
 	}
 	r.metrics.corrections.Add(float64(len(effects.Corrected)))

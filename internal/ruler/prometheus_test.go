@@ -64,7 +64,8 @@ func healthy(t *testing.T, seed uint64, check func(*desk, *reference)) (*desk, *
 			p.load(sameRules)
 		}
 		d.catchUp()
-		if p.tick(d.Now()); d.Now() >= warm && d.Now()%15_000 == 0 {
+		p.tick(d.Now())
+		if d.Now() >= warm && d.Now()%15_000 == 0 {
 			check(d, p)
 		}
 	}

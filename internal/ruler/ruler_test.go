@@ -165,7 +165,8 @@ func TestServersComeAndGoAndEveryStepIsDecidedOnce(t *testing.T) {
 				if len(share) == 0 || slices.ContainsFunc(share, func(s *slot) bool { return r.state(s.rule.ID).Last < now }) {
 					return false
 				}
-				if owned += len(share); r.speaking() {
+				owned += len(share)
+				if r.speaking() {
 					speakers++
 				}
 			}

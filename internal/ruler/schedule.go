@@ -65,7 +65,8 @@ func (r *Ruler) schedule(ctx context.Context) {
 		}
 		wait := idleFor
 		shards, err := r.cfg.Engine.Shards(ctx)
-		if r.sightless.Store(err != nil); err == nil {
+		r.sightless.Store(err != nil)
+		if err == nil {
 			wait = r.dispatch(shards)
 		}
 		if !pause.Until(ctx, r.freed, wait) {

@@ -103,7 +103,8 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 		if t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels(); !engine.Matches(matchers, t.labels) {
 			return
 		}
-		if all = append(all, t); stands {
+		all = append(all, t)
+		if stands {
 			liveSince[string(group)] = changes[0].At
 		}
 	}
@@ -141,7 +142,8 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 			began = s.First // It may have been added only then.
 		}
 		until := func(end int64, up float64) { t.add(spell{began, end, presenceEvery, up}) }
-		if until(l.Began+alert.Silence, 1); heard {
+		until(l.Began+alert.Silence, 1)
+		if heard {
 			for _, gap := range s.Gaps {
 				until(gap.From, 1)
 				until(gap.To, 0)

@@ -164,7 +164,8 @@ func (s *speaker) notification(e *alert.Episode, now time.Time) *notifier.Alert 
 func (s *speaker) reportBlindness(b alert.Blindness, send bool, now time.Time) {
 	if s.blind != nil && s.blind.Labels.Get("cause") != string(b.Cause) {
 		ended := *s.blind
-		if ended.EndsAt = now; send || !s.blindAt.IsZero() {
+		ended.EndsAt = now
+		if send || !s.blindAt.IsZero() {
 			s.sender.Send(&ended)
 		}
 		s.blind, s.blindAt = nil, time.Time{}

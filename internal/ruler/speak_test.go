@@ -18,7 +18,8 @@ func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
 	posted := make(chan notifier.Alert, 100)
 	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var alerts []notifier.Alert
-		if must(0, json.NewDecoder(r.Body).Decode(&alerts)); down.Swap(false) {
+		must(0, json.NewDecoder(r.Body).Decode(&alerts))
+		if down.Swap(false) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
@@ -49,7 +50,8 @@ func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
 	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
 	d.Advance(15 * time.Second)
 	d.catchUp()
-	if round(0, "a", "b"); !s.resentAt.IsZero() {
+	round(0, "a", "b")
+	if !s.resentAt.IsZero() {
 		t.Error("it speaks out of turn")
 	}
 
@@ -78,12 +80,14 @@ func TestAThawedServerIsNotBlindUnlessItStaysCutOff(t *testing.T) {
 
 	d.Advance(3 * time.Minute)
 	for awake := time.Duration(0); awake <= frozenAfter; awake += time.Second {
-		if s.round(t.Context(), time.UnixMilli(d.Now())); s.blind != nil {
+		s.round(t.Context(), time.UnixMilli(d.Now()))
+		if s.blind != nil {
 			t.Fatalf("%s after waking, it believes %v", awake, s.blind)
 		}
 		d.Advance(time.Second)
 	}
-	if s.round(t.Context(), time.UnixMilli(d.Now())); s.blindAt.IsZero() {
+	s.round(t.Context(), time.UnixMilli(d.Now()))
+	if s.blindAt.IsZero() {
 		t.Error("it is cut off, and does not say so")
 	}
 }

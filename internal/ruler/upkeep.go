@@ -45,7 +45,8 @@ func (r *Ruler) upkeep(ctx context.Context) {
 				declaredRules, declaredPlan = rules, p
 			}
 		}
-		if cancel(); err != nil && ctx.Err() == nil {
+		cancel()
+		if err != nil && ctx.Err() == nil {
 			r.cfg.Logger.Warn("cannot keep up the rules; retrying", "err", err)
 		}
 	}
@@ -74,7 +75,8 @@ func planned(rules *rule.Set, sets map[string][]plan.Query) (queries []plan.Quer
 	add := func(q plan.Query, always bool) {
 		expanded, err := rules.Views.Expand(q.Expr)
 		if err == nil && (always || expanded != q.Expr) {
-			if q.Expr = expanded; !seen[q] {
+			q.Expr = expanded
+			if !seen[q] {
 				queries, seen[q] = append(queries, q), true
 			}
 		}

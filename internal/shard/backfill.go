@@ -169,7 +169,8 @@ func (s *Shard) fill(j *job, p *roster.Producer) (worked bool, err error) {
 	if err := s.bind(w); err != nil {
 		return false, err
 	}
-	if j.next++; !s.mayFeed(w, j.tables) {
+	j.next++
+	if !s.mayFeed(w, j.tables) {
 		return false, nil
 	}
 	s.addTasks(w, j.index)

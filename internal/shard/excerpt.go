@@ -84,7 +84,8 @@ func (s *Shard) Read(ask *Ask, position uint64, x *Excerpt) {
 	s.mu.RLock()
 	t := s.tables[ask.Slice]
 	if t == nil || t.closed {
-		if x.Dropped = true; t != nil {
+		x.Dropped = true
+		if t != nil {
 			x.OverBudget = t.why
 		}
 		s.mu.RUnlock()

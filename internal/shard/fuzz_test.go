@@ -60,7 +60,8 @@ func openReplica(t *testing.T) *replica {
 
 func (r *replica) open(t *testing.T) {
 	db, state, err := rawstore.Open(rawstore.Config{Dir: r.dir, ProducerLabel: label})
-	if r.db, r.Shard = db, shard.New(label, db); err == nil && state.Position > 0 {
+	r.db, r.Shard = db, shard.New(label, db)
+	if err == nil && state.Position > 0 {
 		r.Shard, err = shard.Restore(label, db, state.Data)
 	}
 	if err != nil {
@@ -86,7 +87,8 @@ func (r *replica) apply(t *testing.T, now int64, record [][]byte, seqs map[strin
 		var b batch.Batch
 		if b.Decode(encoded) == nil {
 			v, after, err := r.Admit(&b)
-			if v.PlanTag = 0; err != nil {
+			v.PlanTag = 0
+			if err != nil {
 				t.Fatalf("a batch stopped the shard: %v\n%+v", err, b)
 			}
 			verdicts, seqs[b.Producer] = verdicts+fmt.Sprintln(v, after), v.Seq
@@ -114,7 +116,8 @@ func (r *replica) dump(position uint64) string {
 			} else if _, h = it.AtFloatHistogram(nil); value.IsStaleNaN(h.Sum) {
 				f, h = h.Sum, nil
 			}
-			if fmt.Fprintf(&text, "%s %d %x", set.At().Labels(), it.AtT()-start, math.Float64bits(f)); h != nil {
+			fmt.Fprintf(&text, "%s %d %x", set.At().Labels(), it.AtT()-start, math.Float64bits(f))
+			if h != nil {
 				fmt.Fprint(&text, " ", h.Compact(0))
 			}
 			text.WriteByte('\n')
@@ -194,7 +197,8 @@ func (h *hostile) samples(producer string) (s batch.Samples) {
 		}
 		s.Ends = append(s.Ends, uint32(len(s.Times)))
 	}
-	if s.Digest = s.Layout.Digest(); h.below(8) == 7 {
+	s.Digest = s.Layout.Digest()
+	if h.below(8) == 7 {
 		s.Layout = nil
 	}
 	return s
@@ -204,7 +208,8 @@ func (h *hostile) partial() batch.Partial {
 	e, group := oneOf(h, h.plan.Entries...), oneOf(h, labels.EmptyLabels(), labels.FromStrings("le", "1"))
 	var state summary.State
 	state.Reset(oneOf(h, e.Def.Merge.Kind, e.Def.Merge.Kind, summary.Sum))
-	if state.Add(h.float()); h.below(4) == 3 {
+	state.Add(h.float())
+	if h.below(4) == 3 {
 		state.AddHistogram(&histogram.FloatHistogram{Count: 1})
 	}
 	encoded := state.AppendTo(nil)

@@ -115,7 +115,8 @@ func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType
 			break
 		}
 		hidden, err := it.series.mask.Hidden(it.labels)
-		if it.err = err; err != nil {
+		it.err = err
+		if err != nil {
 			break
 		} else if !hidden.Has(t) {
 			it.closed = kind != chunkenc.ValFloat

@@ -79,7 +79,8 @@ func (r *rawSamples) read(p *roster.Producer, names []labels.Labels, through int
 	series := r.series[:len(names)]
 	r.points -= room(series)
 	err := r.store.Read(series, names, r.refs, r.wanted, through)
-	if r.points += room(series); err != nil {
+	r.points += room(series)
+	if err != nil {
 		return nil, fmt.Errorf("cannot read raw samples: %w", err)
 	}
 	return series, nil

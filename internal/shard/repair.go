@@ -24,7 +24,8 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 	if err := s.bind(w); err != nil {
 		return err
 	}
-	if w.summarized = span.To; span.To < w.next {
+	w.summarized = span.To
+	if span.To < w.next {
 		return nil
 	}
 	s.revising = s.revising || span.From < w.exposed
@@ -97,7 +98,8 @@ func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) boo
 func (s *Shard) admitGroups(w *worker, t *task, part *batch.Partial) bool {
 	t.checkNames()
 	unnamed, ok := t.Yields(part.Rows, w.names, nil)
-	if s.name(t.table, unnamed); t.KnowsGroups() {
+	s.name(t.table, unnamed)
+	if t.KnowsGroups() {
 		return ok
 	}
 	s.name(t.table, part.Groups)
@@ -140,7 +142,8 @@ func (s *Shard) revise(w *worker, samples []roster.Sample, save func()) error {
 			}
 		}
 	})
-	if save(); err != nil {
+	save()
+	if err != nil {
 		return err
 	}
 	// Samples are only ever added, so this pass visits every step that the first one did.

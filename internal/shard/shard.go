@@ -137,7 +137,8 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 		if refusal := s.roster.Sort(&s.intake, p, b); refusal.Outcome != 0 {
 			return refusal, after, nil
 		}
-		if v, after, s.err = s.take(&s.intake, b); s.plan != nil {
+		v, after, s.err = s.take(&s.intake, b)
+		if s.plan != nil {
 			_, generation := p.Names()
 			v.PlanTag = s.plan.Version<<32 + generation
 		}

@@ -125,7 +125,8 @@ func (s *Shard) edit(t *table, step int64) *cell {
 	key := cellKey{t, step}
 	draft := s.staged[key]
 	if draft == nil {
-		if draft = new(cell); c != nil {
+		draft = new(cell)
+		if c != nil {
 			*draft = *c
 		}
 		s.staged[key] = draft
@@ -137,7 +138,8 @@ func (s *Shard) edit(t *table, step int64) *cell {
 // commit shows the edited cells to readers.
 func (s *Shard) commit() {
 	revising := s.revising
-	if s.revising = false; len(s.staged) == 0 && len(s.undo.entries) == 0 {
+	s.revising = false
+	if len(s.staged) == 0 && len(s.undo.entries) == 0 {
 		return
 	}
 	position, clock := s.roster.Position(), s.roster.Clock()
@@ -205,7 +207,8 @@ func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 		s.merge(t, c, rows)
 	default:
 		s.charge(t, len(rows))
-		if full := min(pile*int(c.merged), len(t.feeders)*len(rows)); !c.unseen && cap(c.rows) < len(c.rows)+len(rows) {
+		full := min(pile*int(c.merged), len(t.feeders)*len(rows))
+		if !c.unseen && cap(c.rows) < len(c.rows)+len(rows) {
 			c.rows = append(make(partial.Rows, 0, max(full+full/8, 2*len(c.rows))), c.rows...)
 		}
 		c.rows, c.thinning = append(t.room(c, len(c.rows), len(rows)), rows...), whole

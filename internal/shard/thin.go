@@ -31,7 +31,8 @@ func (s *Shard) thin(t *table) {
 		if c.thinning != whole {
 			continue
 		}
-		if s.merger.Reset(summary.Ranks); s.merger.Add(c.rows) != nil {
+		s.merger.Reset(summary.Ranks)
+		if s.merger.Add(c.rows) != nil {
 			continue
 		}
 		reached := tried

@@ -49,7 +49,8 @@ func (l *Log) balanceOnce(ctx context.Context, meta server.RaftNode, keepers Kee
 			continue
 		}
 		placed, err := l.place(ctx, base, s)
-		if errs = append(errs, err); placed && slices.Contains(health.Whole[s.Name], s.To) {
+		errs = append(errs, err)
+		if placed && slices.Contains(health.Whole[s.Name], s.To) {
 			next.Streams[i].From, next.Streams[i].To = "", ""
 		}
 	}
@@ -57,7 +58,8 @@ func (l *Log) balanceOnce(ctx context.Context, meta server.RaftNode, keepers Kee
 		switch {
 		case m.Leaving && !base.Uses(m.Name) && !keepers.Busy(m.Name):
 			gone, err := l.dismiss(ctx, meta, m.Name)
-			if errs = append(errs, err); gone {
+			errs = append(errs, err)
+			if gone {
 				next.Remove(m.Name)
 			}
 		case m.Joining && slices.Contains(meta.VotingPeerNames(), peerID(m.Name)):

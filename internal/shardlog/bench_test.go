@@ -145,7 +145,8 @@ func benchmarkTraffic(b *testing.B, members, streams int, traffic Traffic, fault
 	b.ReportMetric(all.PeakMiB, "peak-MiB")
 	b.ReportMetric(float64(len(all.Acks))/traffic.For.Seconds(), "appends/s")
 	for what, times := range map[string][]time.Duration{"ack": all.Acks, "read": all.Lags} {
-		if slices.Sort(times); len(times) > 0 {
+		slices.Sort(times)
+		if len(times) > 0 {
 			for name, at := range map[string]int{"p50": len(times) / 2, "p99": len(times) * 99 / 100, "max": len(times) - 1} {
 				b.ReportMetric(times[at].Seconds()*1000, what+"-"+name+"-ms")
 			}

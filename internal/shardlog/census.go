@@ -54,7 +54,8 @@ func (l *Log) Replicas(stream string) (replicas []Replica) {
 func (l *Log) Progress(stream, member string) float64 {
 	var has, most uint64
 	for _, r := range l.Replicas(stream) {
-		if most = max(most, r.Entries); r.Member == member {
+		most = max(most, r.Entries)
+		if r.Member == member {
 			if r.Whole {
 				return 1
 			}

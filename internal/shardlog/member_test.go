@@ -110,7 +110,8 @@ func (r *Remote) ReadOwn(req Request, entries *[]Entry) error {
 	defer cancel()
 	for at := req.From; at <= req.Through; at = req.From + uint64(len(*entries)) {
 		p := r.log.readReplica(r.log.streams[req.Stream], at)
-		if *entries = append(*entries, p.entries...); len(p.entries) == 0 {
+		*entries = append(*entries, p.entries...)
+		if len(p.entries) == 0 {
 			if err := r.log.pause(ctx, 50*time.Millisecond); err != nil {
 				return err
 			}

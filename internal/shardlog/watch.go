@@ -76,7 +76,8 @@ func (l *Log) watch() {
 		case advice.Rebuild && leaderlessFor == 0 && time.Now().After(rebuildDue):
 			l.cfg.Logger.Warn("leaving the log to rebuild a replica that has a hole")
 			l.restart()
-			if holedFor = 0; l.guard.Holed() {
+			holedFor = 0
+			if l.guard.Holed() {
 				rebuildDue, rebuildRetry = time.Now().Add(rebuildRetry), min(2*rebuildRetry, rebuildInterval)
 			} else {
 				rebuildDue, rebuildRetry = time.Now().Add(rebuildInterval), firstRebuildRetry

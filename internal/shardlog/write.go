@@ -142,7 +142,8 @@ func (l *Log) forEachStream(f func(*stream) error) error {
 	}
 	var first error
 	for range l.streams {
-		if err := <-results; first == nil {
+		err := <-results
+		if first == nil {
 			first = err
 		}
 	}

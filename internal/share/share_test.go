@@ -32,10 +32,12 @@ func TestAProducerIsHeldToItsOwnHabit(t *testing.T) {
 		if !m.Charge("old", 100*large, now, true).Bulk {
 			t.Error("a hundred scrapes at once are usual")
 		}
-		if m.Refund("old", 100*large); scrape("old", true) {
+		m.Refund("old", 100*large)
+		if scrape("old", true) {
 			t.Error("what was turned away still counts")
 		}
-		if m.Charge("other", 1, now+2*forgetAfter, false); m.Producers() != 1 {
+		m.Charge("other", 1, now+2*forgetAfter, false)
+		if m.Producers() != 1 {
 			t.Errorf("%d producers are remembered", m.Producers())
 		}
 	}

@@ -64,7 +64,8 @@ func TestTurnsAtOnceLeaveCoresFree(t *testing.T) {
 			c.Try(nest)
 		}
 	}
-	if c.Try(nest); depth != 4 {
+	c.Try(nest)
+	if depth != 4 {
 		t.Errorf("%d turns ran at once on 5 idle cores, want 4", depth)
 	}
 }

@@ -34,7 +34,8 @@ func (d *directory) agree() {
 			epochs = append(epochs, l.epoch)
 		}
 	}
-	if slices.Sort(epochs); len(epochs) >= d.quorum {
+	slices.Sort(epochs)
+	if len(epochs) >= d.quorum {
 		d.epoch.Store(epochs[(len(epochs)-1)/2])
 	}
 }

@@ -119,7 +119,8 @@ func (d *directory) statusOf(index int) func() shard.Status {
 		status, found := shard.Status{Backfilling: true}, false
 		var horizon int64
 		for _, c := range d.copies(index) {
-			if horizon = max(horizon, c.Status.Horizon); c.Filled && !found {
+			horizon = max(horizon, c.Status.Horizon)
+			if c.Filled && !found {
 				status, found = c.Status, true
 			} else if c.Filled {
 				status.Plan, status.Backfilling = min(status.Plan, c.Status.Plan), status.Backfilling || c.Status.Backfilling

@@ -41,7 +41,8 @@ func (d *door) leave(producer string, served bool) {
 	if _, invited := d.guests[producer]; !invited {
 		return
 	}
-	if delete(d.guests, producer); served {
+	delete(d.guests, producer)
+	if served {
 		d.closed = max(0, d.closed-1)
 	} else {
 		d.closed = min(d.closed+leastGuests, maxGuests-leastGuests)

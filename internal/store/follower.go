@@ -136,7 +136,8 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
-	if f.advanced.raise(); f.core.Roster().LastRevision() >= entries[0].Position {
+	f.advanced.raise()
+	if f.core.Roster().LastRevision() >= entries[0].Position {
 		f.revised.raise()
 	}
 	if f.reportDue {
@@ -160,7 +161,8 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if !listened {
 		e.Time = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
-	if f.core.Begin(e.Position, e.Time); err != nil {
+	f.core.Begin(e.Position, e.Time)
+	if err != nil {
 		if len(e.Data) > 0 {
 			f.logger.Warn("skipping a log record", "position", e.Position, "err", err)
 		}

@@ -112,7 +112,8 @@ func (l *lineup) expire(t time.Duration) {
 	if t < l.expired+expireEvery {
 		return
 	}
-	if l.expired = t; t > max(l.crowded, l.turnedAway)+time.Minute {
+	l.expired = t
+	if t > max(l.crowded, l.turnedAway)+time.Minute {
 		l.refused = nil
 	}
 	l.drop(func(k *ticket) bool {
@@ -165,7 +166,8 @@ func (l *lineup) fill(p *parcel, bulkRoom int) {
 		if k.bulk && p.bulk >= bulkRoom || p.batches > 0 && len(p.body)+len(k.encoded) > recordBytes {
 			break
 		}
-		if l.queue.Pop(); k.bulk {
+		l.queue.Pop()
+		if k.bulk {
 			p.bulk += len(k.encoded)
 		}
 		k.parcel, k.slot = p, p.batches

@@ -57,7 +57,8 @@ func (p *placer) hold(ctx context.Context) {
 		return
 	}
 	p.watcher.mayTakeSeat.Store(false)
-	if p.offer(core); p.has(core) {
+	p.offer(core)
+	if p.has(core) {
 		p.replica.mayTakeSeat.Store(true)
 		p.mirroring.stop()
 		p.mirroring, p.watcher = nil, nil
@@ -79,7 +80,8 @@ func (p *placer) mirror(ctx context.Context) {
 	if p.copying == nil || p.watcher.Position() == 0 {
 		return
 	}
-	if p.offer(p.watcher); !p.has(p.watcher) || !p.replaced(ctx) {
+	p.offer(p.watcher)
+	if !p.has(p.watcher) || !p.replaced(ctx) {
 		return
 	}
 	p.copying.stop()

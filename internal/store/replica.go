@@ -146,7 +146,8 @@ func (r *replica) serve(ctx context.Context, suspect bool) error {
 		}
 	}
 	r.db.Store(db)
-	if r.core.Store(core); r.mayTakeSeat.Load() {
+	r.core.Store(core)
+	if r.mayTakeSeat.Load() {
 		r.seat.offer(core)
 	}
 	r.setState(CatchingUp, nil)

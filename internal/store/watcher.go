@@ -105,7 +105,8 @@ func (w *watcher) tick(ctx context.Context) {
 		}
 		limited, cancel := context.WithTimeout(ctx, appendWait)
 		position, err := cfg.Log.Append(limited, w.seat.stream, header.appendHeader(nil))
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			pause.For(ctx, appendBackoff)
 			continue
 		}

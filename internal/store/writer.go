@@ -86,12 +86,14 @@ func (w *writer) enqueue(tickets []*ticket) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := now()
-	if w.lineup.expire(t); !w.active || w.lagging() || w.lineup.stalled(t) {
+	w.lineup.expire(t)
+	if !w.active || w.lagging() || w.lineup.stalled(t) {
 		w.lineup.turnedAway = t
 		return false
 	}
 	idle := w.lineup.queue.Len() == 0
-	if w.lineup.addAll(tickets, t); idle && w.lineup.queue.Len() > 0 || w.pressed() {
+	w.lineup.addAll(tickets, t)
+	if idle && w.lineup.queue.Len() > 0 || w.pressed() {
 		pause.Nudge(w.wake)
 	}
 	return true

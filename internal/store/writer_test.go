@@ -74,7 +74,8 @@ func TestWriterSendsAtOnceWhenIdleAndGathersUnderLoad(t *testing.T) {
 		time.Sleep(recordSpacing)
 		p := wantSent(t, w, 0, 2)
 		tickets[0].waiting.Wait() // From then on, the buffer is the caller's again.
-		if reused[0] = '!'; !bytes.Equal(p.body, []byte("\x012\x013")) {
+		reused[0] = '!'
+		if !bytes.Equal(p.body, []byte("\x012\x013")) {
 			t.Errorf("the record holds %q", p.body)
 		}
 
@@ -138,7 +139,8 @@ func TestAWriterThatIsCutOffDoesNotSayBusy(t *testing.T) {
 		bulk, _ := offerAs(w, "spool", make([]byte, minBulkWindow))
 		time.Sleep(maxLag + 1)
 		offer(w, []byte("1"))
-		if bulk[0].waiting.Wait(); bulk[0].busy {
+		bulk[0].waiting.Wait()
+		if bulk[0].busy {
 			t.Error("its sender would not try another server")
 		}
 	})
@@ -163,7 +165,8 @@ func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 		tickets, _ := offer(w, large, large)
 		w.giveUp(wantSent(t, w, 0, 1))
 		tickets[0].waiting.Wait()
-		if <-tickets[0].parcel.done; tickets[0].parcel.decisions != nil || tickets[1].parcel != nil {
+		<-tickets[0].parcel.done
+		if tickets[0].parcel.decisions != nil || tickets[1].parcel != nil {
 			t.Error("a batch has a verdict without having been applied, or was sent after the failure")
 		}
 		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
@@ -228,7 +231,8 @@ func TestAHeavyProducerIsNotRefusedForEver(t *testing.T) {
 		heavy := &ticket{encoded: make([]byte, 64<<10), producer: "heavy", waiting: &waiting}
 		l.add(heavy, at, false)
 		l.add(&ticket{encoded: make([]byte, 16<<10), producer: fmt.Sprint(round), waiting: &waiting}, at, false)
-		if l.fill(new(parcel), 1); heavy.parcel != nil {
+		l.fill(new(parcel), 1)
+		if heavy.parcel != nil {
 			if round < 2 {
 				t.Errorf("it went first in round %d already", round)
 			}
@@ -319,7 +323,8 @@ func TestAHostThatHasCaughtUpIsUsualThoughNobodyKnowsItsHabit(t *testing.T) {
 		w.deafen()
 		for _, size := range []int{100 << 10, 7 << 10} {
 			k := &ticket{encoded: make([]byte, size), producer: "host", kind: batch.Sequenced, waiting: new(sync.WaitGroup)}
-			if w.enqueue([]*ticket{k}); k.bulk != (size > modestBytes) {
+			w.enqueue([]*ticket{k})
+			if k.bulk != (size > modestBytes) {
 				t.Errorf("%d bytes: bulk is %v", size, k.bulk)
 			}
 		}

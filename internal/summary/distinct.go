@@ -96,7 +96,8 @@ func (s *State) Distinct() (v, lo, hi float64) {
 }
 
 func (b *bulk) appendDistinct(dst []byte) []byte {
-	if dst = appendBins(dst, b.bins); len(b.bins) > 0 {
+	dst = appendBins(dst, b.bins)
+	if len(b.bins) > 0 {
 		return dst
 	}
 	next := 0
@@ -116,7 +117,8 @@ func (b *bulk) readDistinct(r *reader, floats uint64) {
 	}
 	// So many items fill at least this many registers, so a few bytes cannot claim them all.
 	const fewest = maxItems / 2
-	if r.require(r.left() > fewest); r.failed {
+	r.require(r.left() > fewest)
+	if r.failed {
 		return
 	}
 	r.next++

@@ -165,7 +165,8 @@ func (ls *layouts) read(r *reader, histograms uint64) {
 	for range r.count(r.left()) {
 		l := ls.next()
 		l.read(r, histograms)
-		if r.require(bytes.Compare(previous, l.bounds) < 0); r.failed {
+		r.require(bytes.Compare(previous, l.bounds) < 0)
+		if r.failed {
 			return
 		}
 		previous, histograms = l.bounds, histograms-l.samples()

@@ -70,7 +70,8 @@ func (l *layout) setBuckets(side int64, spans []histogram.Span, buckets []float6
 func (l *layout) histogram() *histogram.FloatHistogram {
 	h := &histogram.FloatHistogram{Schema: l.schema(), CounterResetHint: l.hints().combined()}
 	for b := l.bounds[1:]; len(b) > 0; b = b[8:] {
-		if bound := math.Float64frombits(binary.BigEndian.Uint64(b)); h.UsesCustomBuckets() {
+		bound := math.Float64frombits(binary.BigEndian.Uint64(b))
+		if h.UsesCustomBuckets() {
 			h.CustomValues = append(h.CustomValues, bound)
 		} else {
 			h.ZeroThreshold = bound

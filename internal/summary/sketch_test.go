@@ -100,7 +100,8 @@ func TestDistinctDependsOnlyOnItsItems(t *testing.T) {
 		for _, p := range parts {
 			mustMerge(t, s, distinctOf(0, p[0], p[1]).AppendTo(nil))
 		}
-		if got := s.AppendTo(nil); want == nil {
+		got := s.AppendTo(nil)
+		if want == nil {
 			want = got
 		} else if !bytes.Equal(got, want) {
 			t.Fatalf("the order %v changes the encoding", parts)

@@ -113,7 +113,8 @@ func measure(b *testing.B, phase string, servers []string, fault func()) {
 		gained(delay+"_sum")/total, under(0.5), under(0.99), under(1), gained("vouch_rule_exact_evaluations_total"),
 		gained("process_cpu_seconds_total")/time.Since(start).Seconds(), after["process_resident_memory_bytes"]/(1<<20))
 	checks := func(outcome string) float64 { return gained(`vouch_canary_checks_total{outcome="` + outcome + `"}`) }
-	if b.Logf("%s: the canary agreed %g times and skipped %g, in %.2fs", phase, checks("agreed"), checks("skipped"), gained("vouch_canary_seconds_total")); checks("differed") > 0 {
+	b.Logf("%s: the canary agreed %g times and skipped %g, in %.2fs", phase, checks("agreed"), checks("skipped"), gained("vouch_canary_seconds_total"))
+	if checks("differed") > 0 {
 		b.Errorf("%s: the canary found %g differences", phase, checks("differed"))
 	}
 	decided := gained("vouch_rule_steps_decided_total") / float64(len(servers))

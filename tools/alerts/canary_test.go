@@ -62,7 +62,8 @@ func TestTheCanaryPagesOnAWrongSummary(t *testing.T) {
 	l.epoch = l.send(&batch.Batch{Kind: batch.Open, Seq: 1}).Epoch
 	harness.Eventually(t, func() error {
 		l.scrape()
-		if _, err := c.Ask(0, expr); len(p.all()) == 0 {
+		_, err := c.Ask(0, expr)
+		if len(p.all()) == 0 {
 			return fmt.Errorf("nobody is paged; the last query's error: %v", err)
 		}
 		return nil

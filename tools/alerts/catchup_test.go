@@ -54,7 +54,8 @@ func TestLiveRulesPageWhileOthersCatchUpTenHours(t *testing.T) {
 	to := time.Now()
 
 	fired, err := w.Ask(0, `sum(count_over_time(ALERTS{alertname="Old"}[11h]))`)
-	if harness.Must(t, err); len(fired.Data.Series) != 1 || fired.Data.Series[0].Values[0].Value != rules {
+	harness.Must(t, err)
+	if len(fired.Data.Series) != 1 || fired.Data.Series[0].Values[0].Value != rules {
 		t.Errorf("each rule should have fired at the one step of the spike: %v", fired.Data.Series)
 	}
 	w.await(t, "firing Slow") // The rest can be over before its `for` is.

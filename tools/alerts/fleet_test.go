@@ -85,7 +85,8 @@ func (f *fleet) do(change func()) {
 func (f *fleet) scrape(at int64) {
 	for _, d := range f.depots {
 		requests := 10 * pushEvery.Seconds()
-		if d.good, d.bad = d.good+requests*(1-d.failing), d.bad+requests*d.failing; d.jammed {
+		d.good, d.bad = d.good+requests*(1-d.failing), d.bad+requests*d.failing
+		if d.jammed {
 			d.jams += pushEvery.Seconds()
 		}
 		var samples []harness.Sample

@@ -177,7 +177,8 @@ func (w *ward) checkBeat(beat, from, to int64) {
 		}
 		return fmt.Errorf("beat %d has stopped after %q", beat, got)
 	})
-	if w.t.Logf("beat %d: %d pages, at most %.1f s after their steps", beat, len(got), slowest.Seconds()); !slices.Equal(got, want) {
+	w.t.Logf("beat %d: %d pages, at most %.1f s after their steps", beat, len(got), slowest.Seconds())
+	if !slices.Equal(got, want) {
 		w.t.Errorf("beat %d:\ngot  %q\nwant %q", beat, got, want)
 	}
 }

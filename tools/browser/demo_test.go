@@ -107,7 +107,8 @@ func TestTokens(t *testing.T) {
 		harness.Must(t, err)
 		resp, err := admin.Client().Get(c.Query[0] + path)
 		harness.Must(t, err)
-		if resp.Body.Close(); resp.StatusCode != http.StatusNotFound {
+		resp.Body.Close()
+		if resp.StatusCode != http.StatusNotFound {
 			t.Errorf("a server answers %s with %s", path, resp.Status)
 		}
 	}

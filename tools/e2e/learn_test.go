@@ -93,7 +93,8 @@ func TestSketchesAndListsAreLearnedAndServersAgree(t *testing.T) {
 
 	version := agreed(t, c, certificate.None, allOf(40_000)).Certificate.Plan
 	reply, err := c.Server(0).Query(t.Context(), allOf(40_001))
-	if harness.Must(t, err); reply.Certificate.Source != certificate.Summary || reply.Certificate.Plan != version {
+	harness.Must(t, err)
+	if reply.Certificate.Source != certificate.Summary || reply.Certificate.Plan != version {
 		t.Errorf("a longer list is answered with %+v, after plan %d", reply.Certificate, version)
 	}
 }

@@ -104,7 +104,8 @@ func (c *changing) finish(servers ...int) {
 	}
 	c.traffic.awaitMore(c.t)
 	c.stop()
-	if c.t.Logf("%d answers were checked", c.answers.Load()); c.answers.Load() < 20 {
+	c.t.Logf("%d answers were checked", c.answers.Load())
+	if c.answers.Load() < 20 {
 		c.t.Error("that is too few to show anything")
 	}
 	c.Use(want)
@@ -225,7 +226,8 @@ func TestOnlyAServersCredentialsCanJoinASecureCluster(t *testing.T) {
 	harness.Must(t, err)
 	resp, err := credentials.Client().Post(c.Query[0]+api.JoinPath, "application/json", strings.NewReader(`{"name":"x","log_addr":"127.0.0.1:1"}`))
 	harness.Must(t, err)
-	if resp.Body.Close(); resp.StatusCode != 403 {
+	resp.Body.Close()
+	if resp.StatusCode != 403 {
 		t.Errorf("an administrator's token got %s from joining", resp.Status)
 	}
 

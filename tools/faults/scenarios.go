@@ -256,7 +256,8 @@ func collectors(s *stage) {
 	for i := range 4 {
 		s.Kill(quick)
 		s.Start(quick)
-		if s.wait(4.3); i == 1 { // Its copy holds scrapes that will have been acknowledged.
+		s.wait(4.3)
+		if i == 1 { // Its copy holds scrapes that will have been acknowledged.
 			s.Pause(old)
 			s.BackUp(old)
 			s.Resume(old)
@@ -329,7 +330,8 @@ func (s *stage) darken() (restore func()) {
 
 func depot(s *stage) {
 	restore := s.darken()
-	if s.wait(60); s.long {
+	s.wait(60)
+	if s.long {
 		s.wait(540)
 	}
 	restore()

@@ -64,7 +64,8 @@ func (x exchange) summary() string {
 // request is what a dashboard or a rule would ask now.
 func (w *world) request(p panel) query.Request {
 	req := query.Request{Expr: p.Expr, Grid: engine.Grid{Start: w.now, End: w.now}, Options: query.Defaults()}
-	if step := p.Step.Milliseconds(); p.Range > 0 {
+	step := p.Step.Milliseconds()
+	if p.Range > 0 {
 		end := w.now - w.now%step
 		req.Grid = engine.Grid{Start: end - p.Range.Milliseconds(), End: end, Step: step}
 	}

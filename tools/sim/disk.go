@@ -130,7 +130,8 @@ func (a *appender) Commit() error {
 			i, m.index[p.Metric.Hash()] = len(m.series), len(m.series)
 			m.series = append(m.series, promql.Series{Metric: p.Metric})
 		}
-		if s := &m.series[i]; p.H != nil {
+		s := &m.series[i]
+		if p.H != nil {
 			s.Histograms = put(s.Histograms, promql.HPoint{T: p.T, H: p.H}, func(a, b promql.HPoint) int { return cmp.Compare(a.T, b.T) })
 		} else {
 			s.Floats = put(s.Floats, promql.FPoint{T: p.T, F: p.F}, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })

@@ -109,7 +109,8 @@ func killHost(s *scenario) {
 	var backup string
 	s.after(wait/2, func() { backup = c.copySpool() })
 	s.after(wait, func() {
-		if h.link.cut = false; c.killed {
+		h.link.cut = false
+		if c.killed {
 			return
 		}
 		dir, lostAfter, fate := c.dir, c.newest-unspooled-c.interval, pick(s.world, "intact", "cut short", "old", "gone")
@@ -128,7 +129,8 @@ func killHost(s *scenario) {
 }
 
 func (h *host) restart(dir string) {
-	if h.tell("a collector starts on %s", h.id); len(h.collectors) > 0 {
+	h.tell("a collector starts on %s", h.id)
+	if len(h.collectors) > 0 {
 		h.oracle.Forgive(h.id, batch.Never)
 	}
 	h.startCollector(dir)

@@ -68,7 +68,8 @@ func (h *host) scrape() (samples []stream.Sample) {
 	add := func(f float64, name string, more ...string) {
 		samples = append(samples, stream.Sample{Labels: h.series(name, more...), T: t, F: f})
 	}
-	if h.requests += float64(h.interval / second); h.noisy {
+	h.requests += float64(h.interval / second)
+	if h.noisy {
 		h.requests += float64(h.between(0, 50)) / 7
 		h.load = float64(h.between(1, 1000)) / 10
 	}
@@ -81,7 +82,8 @@ func (h *host) scrape() (samples []stream.Sample) {
 	}
 	add(h.load+1, "queue", "job", strconv.Itoa(h.job))
 	add(math.Floor(h.requests/5), "requests_total", "code", "500")
-	if n := math.Floor(h.requests); h.histograms {
+	n := math.Floor(h.requests)
+	if h.histograms {
 		samples = append(samples, stream.Sample{Labels: h.series("latency"), T: t, H: &histogram.FloatHistogram{
 			Count: 3*n + 2, Sum: 5 * n, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{n + 1, 2*n + 1}}})
 	}

@@ -117,7 +117,8 @@ func (w *world) acknowledge(c *call, verdicts []batch.Verdict) {
 func (l *log) agree(position uint64, verdicts []batch.Verdict) {
 	r := l.records[position-1]
 	for i, v := range verdicts {
-		if v.PlanTag = 0; i == len(r.decided) {
+		v.PlanTag = 0
+		if i == len(r.decided) {
 			r.decided = append(r.decided, v)
 			l.must(l.oracle.Decided(r.call.batches[i], position, v))
 			l.reached[outcomes[v.Outcome]]++

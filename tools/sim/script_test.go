@@ -43,7 +43,8 @@ func TestScripts(t *testing.T) {
 			if err := s.play(func() { s.perform(string(want)) }); err != nil {
 				t.Fatalf("%s\n%v", &s.output, err)
 			}
-			if got := s.output.String(); *rewrite {
+			got := s.output.String()
+			if *rewrite {
 				err = os.WriteFile(file, []byte(got), 0o644)
 			} else if got != string(want) {
 				err = fmt.Errorf("it went otherwise; if this is right, use -rewrite:\n%s", got)
@@ -92,7 +93,8 @@ func (s *script) perform(text string) {
 		if expected = line == "----\n" || expected && line != "\n"; expected {
 			continue
 		}
-		if s.output.WriteString(line); line == "\n" || line[0] == '#' {
+		s.output.WriteString(line)
+		if line == "\n" || line[0] == '#' {
 			continue
 		}
 		if result := s.do(parseCommand(strings.TrimSpace(line))); result != "" {
@@ -160,7 +162,8 @@ func (s *script) alter(h *host, c command) {
 	case "churn":
 		h.churned = true
 	case "kill":
-		if h.dead = true; !h.pushes {
+		h.dead = true
+		if !h.pushes {
 			s.folders[h.id] = h.collectors[0].dir
 			h.collectors[0].kill(s.now - unspooled)
 		}

@@ -97,7 +97,8 @@ func (s *server) start() {
 				r.holders.Ticked(name, s.monotonic())
 			}
 		}
-		if s.replicas[i] = r; (s.index+i)%2 == 1 {
+		s.replicas[i] = r
+		if (s.index+i)%2 == 1 {
 			r.mirror = mirrortest.New(producerLabel, r.holder)
 			s.must(r.mirror.CatchUp(r.core))
 		}
@@ -111,7 +112,8 @@ func (s *server) start() {
 
 func (s *server) stop() {
 	for i, r := range s.replicas {
-		if s.replicas[i] = nil; r != nil {
+		s.replicas[i] = nil
+		if r != nil {
 			s.count(r.core.Work())
 			s.must(r.disk.close())
 		}
@@ -229,7 +231,8 @@ func (r *replica) follow() {
 			s.must(r.core.Publish())
 			r.feed()
 		}
-		if h := r.apply(position, rec); rec.writer == r {
+		h := r.apply(position, rec)
+		if rec.writer == r {
 			ours = append(ours, h)
 		}
 		if position%compareEvery == 0 {
@@ -237,7 +240,8 @@ func (r *replica) follow() {
 			r.log.compare(r.core)
 		}
 	}
-	if s.must(r.core.Publish()); r.mirror != nil {
+	s.must(r.core.Publish())
+	if r.mirror != nil {
 		r.feed()
 	}
 	for _, other := range s.world.servers {
@@ -246,7 +250,8 @@ func (r *replica) follow() {
 		}
 	}
 	for _, h := range ours {
-		if h.hold = r.holders.Hold(); h.call != nil {
+		h.hold = r.holders.Hold()
+		if h.call != nil {
 			r.held = append(r.held, h)
 		} else {
 			r.confirmed, r.ticking, r.caughtUp = r.ticked, false, true
@@ -256,8 +261,10 @@ func (r *replica) follow() {
 
 func (r *replica) apply(position uint64, rec *record) held {
 	s, h := r.server, held{call: rec.call}
-	if r.core.Begin(position, rec.time); rec.call == nil {
-		if r.core.Tick(s.rules, rec.deaf); rec.writer.server != s {
+	r.core.Begin(position, rec.time)
+	if rec.call == nil {
+		r.core.Tick(s.rules, rec.deaf)
+		if rec.writer.server != s {
 			r.holders.Ticked(rec.writer.server.name, s.monotonic())
 		}
 		return h

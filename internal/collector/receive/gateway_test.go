@@ -37,7 +37,8 @@ func (g *gateway) post(path string, body []byte, status int, text string, header
 	for pair := range slices.Chunk(headers, 2) {
 		req.Header.Set(pair[0], pair[1])
 	}
-	if g.handler.ServeHTTP(w, req); w.Code != status || !strings.Contains(w.Body.String(), text) {
+	g.handler.ServeHTTP(w, req)
+	if w.Code != status || !strings.Contains(w.Body.String(), text) {
 		g.Fatalf("got %d %q, want %d with %q", w.Code, w.Body, status, text)
 	}
 	return w.Header()
@@ -77,7 +78,8 @@ func (g *gateway) expect(want ...string) {
 		}
 		got = append(got, line)
 	}
-	if slices.Sort(got); !slices.Equal(got, want) {
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
 		g.Fatalf("saved:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
 	}
 }

@@ -254,7 +254,8 @@ func (c *Cluster) Saved() map[string]promql.Series {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	querier, err := c.raw.Querier(math.MinInt64, math.MaxInt64)
-	if c.check(err); err != nil {
+	c.check(err)
+	if err != nil {
 		return nil
 	}
 	defer querier.Close()

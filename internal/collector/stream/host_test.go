@@ -135,7 +135,8 @@ func (h *host) expectHonestSeals() (lost int) {
 			if arrived[t] {
 				continue
 			}
-			if lost++; !slices.ContainsFunc(reported, func(s batch.Span) bool { return s.From < t && t <= s.To }) {
+			lost++
+			if !slices.ContainsFunc(reported, func(s batch.Span) bool { return s.From < t && t <= s.To }) {
 				h.Fatalf("batch %d of epoch %d is sealed through %d without the scrape at %d", a.Seq, a.Epoch, a.Seal, t)
 			}
 		}
@@ -166,7 +167,8 @@ func (h *host) expectHonestPartials() {
 		if a.Seq <= seq {
 			continue // a replay
 		}
-		if seq = a.Seq; len(a.Samples.Ends) > 0 {
+		seq = a.Seq
+		if len(a.Samples.Ends) > 0 {
 			for i, to := a.Samples.Bounds(1); i < to; i++ {
 				parcels[0].Floats = append(parcels[0].Floats, promql.FPoint{T: a.Samples.Times[i], F: a.Samples.Floats[i]})
 			}

@@ -26,7 +26,8 @@ func (s *stall) limit(now time.Time, limit int64) int64 {
 		}
 		s.until = now.Add(stallGrace)
 	}
-	if s.woke = now; now.Before(s.until) {
+	s.woke = now
+	if now.Before(s.until) {
 		return min(limit, s.floor)
 	}
 	return limit

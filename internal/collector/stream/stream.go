@@ -61,7 +61,8 @@ func (s *stream) run() {
 		now, last := time.Now(), s.set.stopped()
 		s.delay = cutDelay(s.set.place, s.set.cluster.Crowd())
 		scrapes, limit := s.set.collect(s.inbox)
-		if lower := stalled.limit(now, limit); s.outbox.scraping { // A limit would set an idle stream sealing.
+		lower := stalled.limit(now, limit)
+		if s.outbox.scraping { // A limit would set an idle stream sealing.
 			limit = lower
 		}
 		timer.Reset(stalled.sleep(s.Advance(now, scrapes, limit, last)))
@@ -113,7 +114,8 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 		}
 		return time.After(s.backoff.Next())
 	}
-	if s.busy = false; r.request.knock { // The backlog itself may yet be turned away.
+	s.busy = false
+	if r.request.knock { // The backlog itself may yet be turned away.
 		return nil
 	}
 	if s.backoff.Failing() {
@@ -134,7 +136,8 @@ func (s *stream) fetchPlan(ctx context.Context, tag uint64) {
 }
 
 func (s *stream) adopt(p fetchedPlan) {
-	if s.fetching = false; p.err != nil {
+	s.fetching = false
+	if p.err != nil {
 		s.logger.Debug("cannot fetch the plan", "err", p.err) // the next verdict prompts another try
 		return
 	}

@@ -346,7 +346,8 @@ func FuzzSealsStayHonestThroughFaultsAndRestarts(f *testing.F) {
 func TestAStaleMarkerAloneMakesNoSeries(t *testing.T) {
 	w := newWindow()
 	marker := Sample{Labels: labels.FromStrings("__name__", "never_saved"), T: 1, F: math.Float64frombits(value.StaleNaN)}
-	if w.add(Scrape{Samples: []Sample{marker}}, time.Now()); len(w.series) != 0 {
+	w.add(Scrape{Samples: []Sample{marker}}, time.Now())
+	if len(w.series) != 0 {
 		t.Errorf("the window holds %v", w.series)
 	}
 }

@@ -59,7 +59,8 @@ func (w *window) add(scrape Scrape, now time.Time) {
 			continue
 		}
 		series, state := &w.series[i], &w.states[i]
-		if state.seen = now; sample.T <= state.newest {
+		state.seen = now
+		if sample.T <= state.newest {
 			continue
 		}
 		state.newest, state.stale = sample.T, sample.H == nil && value.IsStaleNaN(sample.F)

@@ -117,7 +117,8 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		}
 	}
 	if !errors.Is(failure, ErrOverloaded) {
-		if u.failing.Store(true); len(order) > 0 {
+		u.failing.Store(true)
+		if len(order) > 0 {
 			u.servers.prefer(order[0])
 		}
 	}

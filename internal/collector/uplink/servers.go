@@ -88,9 +88,11 @@ func (s *servers) learn(urls []string, holders [][]string) {
 func (s *servers) serve(producer string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if own := s.list[0]; s.producer == nil {
+	own := s.list[0]
+	if s.producer == nil {
 		s.producer = new(producer)
-		if s.arrange(); s.list[0] != own {
+		s.arrange()
+		if s.list[0] != own {
 			s.preferred = s.list[0]
 		}
 	}

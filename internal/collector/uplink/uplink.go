@@ -96,7 +96,8 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 			u.TurnedAway()
 		}
 		u.counters.count(len(o.encoded), got, err)
-		if u.refund(o.encoded, got, err); err != nil {
+		u.refund(o.encoded, got, err)
+		if err != nil {
 			return nil, err
 		}
 		verdicts, encoded = append(verdicts, got...), encoded[len(got):]

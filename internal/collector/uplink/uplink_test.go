@@ -71,7 +71,8 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	if c.largeDelay > 0 && req.ContentLength > largeRequest {
 		c.delay = c.largeDelay
 	}
-	if pause.For(req.Context(), c.delay); req.Context().Err() != nil {
+	pause.For(req.Context(), c.delay)
+	if req.Context().Err() != nil {
 		return nil, req.Context().Err()
 	}
 	w := httptest.NewRecorder()
@@ -306,7 +307,8 @@ func TestAfterAnOutageAHostGoesBackToItsOwnServer(t *testing.T) {
 		n.set(condition{}, "a", "b", "c")
 		mustSave(t, u, 1)
 		n.take()
-		if mustSave(t, u, 2); n.take()[0] != own {
+		mustSave(t, u, 2)
+		if n.take()[0] != own {
 			t.Error("it stays with the first that answered")
 		}
 	})

@@ -25,7 +25,8 @@ func RandomHost(rng *rand.Rand, id string, after, through int64) (all []promql.S
 		for t := after + 15_000 - phase; t <= through; t += 15_000 {
 			switch f, h := next(); {
 			case present && rng.IntN(30) == 0:
-				if present = false; rng.IntN(3) > 0 {
+				present = false
+				if rng.IntN(3) > 0 {
 					s.Floats = append(s.Floats, promql.FPoint{T: t, F: math.Float64frombits(value.StaleNaN)})
 				}
 			case !present || rng.IntN(20) == 0:

@@ -24,7 +24,8 @@ func Series(t testing.TB, start int64, every time.Duration, text string) (all []
 		}
 		s := promql.Series{Metric: metric}
 		for i, v := range values {
-			if at := start + int64(i)*every.Milliseconds(); v.Histogram != nil {
+			at := start + int64(i)*every.Milliseconds()
+			if v.Histogram != nil {
 				s.Histograms = append(s.Histograms, promql.HPoint{T: at, H: v.Histogram})
 			} else if !v.Omitted {
 				s.Floats = append(s.Floats, promql.FPoint{T: at, F: v.Value})

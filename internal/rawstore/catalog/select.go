@@ -128,9 +128,13 @@ func (s *selection) search(p *producer, shapes []labels.Labels) {
 func (s *selection) sieveFor(common []labels.Label) *sieve {
 	s.open = s.open[:0]
 	for _, m := range s.matchers {
-		if i := slices.IndexFunc(common, func(l labels.Label) bool { return l.Name == m.Name }); i < 0 {
+		i := slices.IndexFunc(common, func(l labels.Label) bool { return l.Name == m.Name })
+		if i < 0 {
 			s.open = append(s.open, 1)
-		} else if s.open = append(s.open, 0); !m.Matches(common[i].Value) {
+			continue
+		}
+		s.open = append(s.open, 0)
+		if !m.Matches(common[i].Value) {
 			return nil
 		}
 	}
@@ -155,7 +159,8 @@ type sieve struct {
 }
 
 func (s *sieve) add(m *labels.Matcher) {
-	if s.matchers = append(s.matchers, m); m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+	s.matchers = append(s.matchers, m)
+	if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
 		s.metric = filterOf(m.Value)
 	}
 }

@@ -79,7 +79,8 @@ func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundl
 		h.span.Last = h.span.First + r.varint()
 		body := r.bytes(r.varint())
 		ok := !r.failed && 0 < h.count && h.count <= maxSamples
-		switch base = h.span.Last; {
+		base = h.span.Last
+		switch {
 		case !ok || !h.span.Overlaps(within):
 		case h.kind == histograms:
 			ok = decodeHistograms(p, body, within)

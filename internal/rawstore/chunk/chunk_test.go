@@ -34,7 +34,8 @@ func FuzzEveryBitComesBack(f *testing.F) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		width, shift, scale := rng.IntN(65), rng.IntN(3)*6, math.Pow10(rng.IntN(11))
 		points := series(1+rng.IntN(300), func(int) float64 {
-			if bits := rng.Uint64() >> width << shift; seed%3 == 0 {
+			bits := rng.Uint64() >> width << shift
+			if seed%3 == 0 {
 				return math.Float64frombits(bits)
 			}
 			return float64(int64(rng.Uint64())>>width<<shift) / scale

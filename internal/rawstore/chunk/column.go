@@ -43,7 +43,8 @@ func appendGroup(dst []byte, group []int64, least, base int64) []byte {
 	}
 	shift := bits.TrailingZeros64(used) % 64
 	width, at := bits.Len64(used>>shift), len(dst)
-	if dst = append(dst, byte(min(width, widthMask))); least != base {
+	dst = append(dst, byte(min(width, widthMask)))
+	if least != base {
 		dst[at] |= rebased
 		dst = binary.AppendVarint(dst, least-base)
 	}
@@ -77,7 +78,8 @@ func (d *Decoder) column(r *reader, values []int64) {
 	values[0] = v
 	for rest := values[1:]; len(rest) > 0; {
 		group, flags, shift := rest[:min(len(rest), groupSize)], r.byte(), byte(0)
-		if rest = rest[len(group):]; flags&rebased != 0 {
+		rest = rest[len(group):]
+		if flags&rebased != 0 {
 			least += r.varint()
 		}
 		if flags&shifted != 0 {

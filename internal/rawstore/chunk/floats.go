@@ -49,7 +49,8 @@ func (e *Encoder) floats(points []promql.FPoint) {
 			h.kind = uneven
 		}
 	}
-	if e.body = e.body[:0]; h.kind == uneven {
+	e.body = e.body[:0]
+	if h.kind == uneven {
 		e.body = appendColumn(e.body, column)
 	}
 	h.kind |= toIntegers(column, points)
@@ -62,7 +63,8 @@ func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.
 	if h.kind&uneven != 0 {
 		d.column(&r, times)
 	}
-	if d.column(&r, d.values[:h.count]); r.failed || kind > floatBits {
+	d.column(&r, d.values[:h.count])
+	if r.failed || kind > floatBits {
 		return false
 	}
 	first, interval := h.span.First, h.interval()
@@ -83,7 +85,8 @@ func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.
 		return true
 	}
 	points := p.AddFloats(at(from), to-from)
-	if fill(points, at(from), interval, d.values[from:], kind); h.kind&uneven != 0 {
+	fill(points, at(from), interval, d.values[from:], kind)
+	if h.kind&uneven != 0 {
 		for i := range points {
 			points[i].T = at(from + i)
 		}

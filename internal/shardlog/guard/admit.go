@@ -35,7 +35,8 @@ func (g *Guard) Admit(ctx context.Context) error {
 	for again {
 		err := g.inspect()
 		if again = err != nil; again {
-			if g.cfg.Logger.Warn("held back from the log", "why", err); !pause.For(ctx, time.Second) {
+			g.cfg.Logger.Warn("held back from the log", "why", err)
+			if !pause.For(ctx, time.Second) {
 				return err
 			}
 		}

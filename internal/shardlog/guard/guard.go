@@ -90,7 +90,8 @@ func Open(cfg Config) (*Guard, error) {
 		return nil, fmt.Errorf("%s belongs to %q of %q, not to %q of %q; restore those names, or use an empty directory",
 			cfg.Dir, l.Name, l.Members, cfg.Name, members)
 	}
-	if l.Name = cfg.Name; cfg.Layout.Version >= l.Layout.Version {
+	l.Name = cfg.Name
+	if cfg.Layout.Version >= l.Layout.Version {
 		l.Layout, l.Members = cfg.Layout, members
 	}
 	if l.Seen == nil {

@@ -212,7 +212,8 @@ func FuzzMovesAreSafeAndEndInBalance(f *testing.F) {
 				}
 			}
 		}
-		if l.settle(); l.spread(holders) > 1 || l.Unsettled(l.allWell()) != "" {
+		l.settle()
+		if l.spread(holders) > 1 || l.Unsettled(l.allWell()) != "" {
 			t.Fatalf("seed %d ends with %+v", seed, l)
 		}
 	})

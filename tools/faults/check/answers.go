@@ -86,7 +86,8 @@ func (c *checker) decode(q record.Query, reply record.Reply) (*answer, error) {
 		Query: q, Certificate: reply.Certificate, asked: first.Sent, returned: first.Done, expr: expr, grid: gridOf(q),
 		watermark: record.Millis(reply.Certificate.Watermark), through: map[string]int64{}, got: result{},
 	}
-	if a.grid.end = min(a.grid.end, a.watermark); !q.Params.Has("step") {
+	a.grid.end = min(a.grid.end, a.watermark)
+	if !q.Params.Has("step") {
 		a.grid.start = a.grid.end
 	}
 	for _, absent := range a.Producers.Absent {

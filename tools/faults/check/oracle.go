@@ -107,7 +107,8 @@ func (o *oracle) eval(expr parser.Expr, g grid, visible func(*write) bool) (resu
 		}
 		points, key := r.at(s.Metric), s.Metric.String()
 		for _, p := range s.Floats {
-			if points[p.T] = p.F; sum != nil {
+			points[p.T] = p.F
+			if sum != nil {
 				total := cmp.Or(sums[sample{key, p.T}], new(big.Float).SetPrec(2200)) // wide enough for any float64s
 				sums[sample{key, p.T}] = total.Add(total, big.NewFloat(p.F))
 				points[p.T], _ = total.Float64()

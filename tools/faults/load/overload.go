@@ -123,7 +123,8 @@ func (l *Load) PushWild(ctx context.Context) {
 	relieve := l.Overload("a million series")
 	for from := 0; from < million; from += size {
 		e := l.write(ctx, patience, from/size, block("sprawl", "sprawler", from, from+size, at.UnixMilli()))
-		if l.probe("new series", e); e.OK() {
+		l.probe("new series", e)
+		if e.OK() {
 			acked += size
 		}
 	}
@@ -147,7 +148,8 @@ func (l *Load) FloodWrites(ctx context.Context, senders, series, depth int, last
 					times[i] = next + int64(i)
 				}
 				e := l.write(ctx, patience, sender, block("torrent", fmt.Sprint("sender-", sender), 0, series, times...))
-				if l.probe("bulk write", e); e.OK() {
+				l.probe("bulk write", e)
+				if e.OK() {
 					acked.Add(int64(series * depth))
 					next += int64(depth)
 				} else {

@@ -99,7 +99,8 @@ func (w *Wall) refreshPanel(ctx context.Context, p record.Probe, panel, server i
 	p.Exchange = w.send(ctx, q, server, patience)
 	reply := p.Reply()
 	answered := p.OK() && reply.Data != nil && reply.Certificate != nil
-	if p.Min, p.Max = 1, 1; answered {
+	p.Min, p.Max = 1, 1
+	if answered {
 		for _, series := range reply.Data.Result {
 			for _, point := range series.Values {
 				p.Got += point.V

@@ -82,7 +82,8 @@ func audit(ctx context.Context, cluster api.Cluster, r *record.Record, producers
 				sum += series.Value(scrape)
 			}
 		}
-		if r.Add(record.Audited, r.Start, count); counts[p.Name] != count || !(math.Abs(sums[p.Name]-sum) <= rounding*math.Abs(sum)) {
+		r.Add(record.Audited, r.Start, count)
+		if counts[p.Name] != count || !(math.Abs(sums[p.Name]-sum) <= rounding*math.Abs(sum)) {
 			r.Broken = append(r.Broken, fmt.Sprintf("saved: %s has %v samples of %s that add up to %v, not %v that add up to %v",
 				p.Name, counts[p.Name], metrics[0].Name, sums[p.Name], count, sum))
 		}

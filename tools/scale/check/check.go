@@ -48,7 +48,8 @@ func Answers(r *record.Record) (v Verdict) {
 			err := checkAnswer(a, producers)
 			mu.Lock()
 			defer mu.Unlock()
-			if v.count(a); err != nil {
+			v.count(a)
+			if err != nil {
 				v.Broken = append(v.Broken, fmt.Sprintf("%v; in the %s answer of %s at %.1f s, with the watermark %d, to %s",
 					err, a.Certificate.Source, a.Server, a.Asked.Sub(r.Start).Seconds(), a.Certificate.Watermark, a.Expr))
 			}

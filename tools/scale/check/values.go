@@ -29,7 +29,8 @@ func (a *answer) values() error {
 			if _, twice := at[key]; twice || at == nil {
 				return fmt.Errorf("values: %s has a point at %d, which is there twice, is no step, or is after the watermark", key, p.T)
 			}
-			if at[key] = (sample{set, p.V}); a.withholds(set, int64(p.T)) || a.underCovered(set, int64(p.T), a.surelyLacks) {
+			at[key] = (sample{set, p.V})
+			if a.withholds(set, int64(p.T)) || a.underCovered(set, int64(p.T), a.surelyLacks) {
 				return fmt.Errorf("withheld: %s is shown at %d, though %d are absent", key, p.T, len(a.through))
 			}
 		}

@@ -121,7 +121,8 @@ func (m Machine) measure(ctx context.Context, r *record.Record) {
 			if tick > 0 {
 				r.Add(record.HostCPU, during, cpu-used[pid])
 			}
-			if used[pid] = cpu; (i+tick)%memoryEvery == 0 {
+			used[pid] = cpu
+			if (i+tick)%memoryEvery == 0 {
 				_, private := meter.Memory(pid)
 				r.Observe(record.HostMemory, during, private)
 			}

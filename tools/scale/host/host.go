@@ -52,7 +52,8 @@ func Run(ctx context.Context, h world.Host, cfg Config) error {
 		return err
 	}
 	defer log.file.Close()
-	if log.add(Started, 0); !fresh {
+	log.add(Started, 0)
+	if !fresh {
 		cfg.History = 0
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -79,7 +79,8 @@ func (c *client) ask(ctx context.Context, home int, path string) (r response) {
 				c.shun(s)
 			}
 		case r = <-responses:
-			if ended++; r.final() {
+			ended++
+			if r.final() {
 				continue
 			} else if r.status == 0 {
 				c.shun(r.server)

@@ -82,7 +82,8 @@ func trim(a *record.Answer) {
 		a.Steps = []int64{last}
 		return
 	}
-	if steps := (last-a.Start)/a.Step + 1; last >= a.Start {
+	steps := (last-a.Start)/a.Step + 1
+	if last >= a.Start {
 		for _, back := range []int64{rand.N(steps), rand.N(min(steps, 8)), 0} {
 			a.Steps = append(a.Steps, a.Start+(steps-1-back)*a.Step)
 		}

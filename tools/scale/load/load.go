@@ -133,7 +133,8 @@ func (l *load) cutOff(scope world.Scope, t time.Time) bool {
 	var troubled, all int
 	for _, h := range l.hosts {
 		if scope.Has(h) {
-			if all++; l.fleet.Troubled(h, l.Schedule, t) {
+			all++
+			if l.fleet.Troubled(h, l.Schedule, t) {
 				troubled++
 			}
 		}

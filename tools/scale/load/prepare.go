@@ -76,7 +76,8 @@ func (h *history) await(ctx context.Context, hosts int) error {
 		if h.most.IsZero() && current > h.hosts/2 {
 			h.most = time.Now()
 		}
-		if h.say("%d of %d hosts have loaded their history", current, h.hosts); current >= hosts {
+		h.say("%d of %d hosts have loaded their history", current, h.hosts)
+		if current >= hosts {
 			return nil
 		}
 		if !pause.For(ctx, min(10*time.Second, time.Second+time.Duration(h.hosts)*10*time.Millisecond)) {

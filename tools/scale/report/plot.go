@@ -91,7 +91,8 @@ func (r *Report) draw(w io.Writer, c chart, y0 float64) {
 	for i, l := range c.lines {
 		for tick := range r.whole.To {
 			v := l.value(r.roundAt(tick))
-			if values[i] = append(values[i], v); v > highest && !math.IsInf(v, 1) {
+			values[i] = append(values[i], v)
+			if v > highest && !math.IsInf(v, 1) {
 				highest = v
 			}
 		}

@@ -117,7 +117,8 @@ func (s servers) decisionQuantile(q float64, from, to time.Time) float64 {
 	for _, readings := range s[:1] {
 		for name := range readings[len(readings)/2].Metrics {
 			text, ok := strings.CutPrefix(name, prefix)
-			if bound, _ := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64); ok && s.rate(metric(name), from, to) >= q*all {
+			bound, _ := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64)
+			if ok && s.rate(metric(name), from, to) >= q*all {
 				least = min(least, bound)
 			}
 		}

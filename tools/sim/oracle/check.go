@@ -67,7 +67,8 @@ func (o *Oracle) Check(q Query, a Answer) error {
 	if err := errors.Join(c.checkFresh(o), c.checkProducers()); err != nil || a.Refused == certificate.Stale {
 		return err
 	}
-	if c.End = min(c.End, c.watermark); c.Step == 0 {
+	c.End = min(c.End, c.watermark)
+	if c.Step == 0 {
 		c.Start = c.End
 	} else if c.End < c.Start {
 		return nil
@@ -88,7 +89,8 @@ func (c *check) checkFresh(o *Oracle) error {
 		if c.watermark > now.clock {
 			return fmt.Errorf("the watermark %d is ahead of the log's time %d", c.watermark, now.clock)
 		}
-		if least = min(least, now.clock-o.limits.Overdue-2000); now.clock-now.since < o.limits.Overdue+2000 {
+		least = min(least, now.clock-o.limits.Overdue-2000)
+		if now.clock-now.since < o.limits.Overdue+2000 {
 			least = batch.Never
 		}
 	}
@@ -124,7 +126,8 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is said to have a gap, but has reported none", v.id)
 		}
 		if !away {
-			if most++; v.known() {
+			most++
+			if v.known() {
 				least++
 			}
 		}
@@ -229,7 +232,8 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 
 func count(bounds *[2]int, possible, sure bool) {
 	if possible {
-		if bounds[1]++; sure {
+		bounds[1]++
+		if sure {
 			bounds[0]++
 		}
 	}
@@ -257,7 +261,8 @@ func (v *view) standing(t int64, away bool) (complete, missing bool) {
 			lost.From, lost.To = min(lost.From, span.From), max(lost.To, span.To)
 		}
 	}
-	if missing = lost != nil && lost.From < t && t <= lost.To; !away {
+	missing = lost != nil && lost.From < t && t <= lost.To
+	if !away {
 		return true, missing
 	}
 	if t > v.through+v.limits.Down {

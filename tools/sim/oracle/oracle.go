@@ -117,7 +117,8 @@ func (o *Oracle) Record(shard int, clock int64, deaf bool) {
 
 // Sent notes a batch as it leaves its sender.
 func (o *Oracle) Sent(b *batch.Batch) (err error) {
-	if p := o.producer(b.Producer); b.Kind == batch.Sequenced {
+	p := o.producer(b.Producer)
+	if b.Kind == batch.Sequenced {
 		p.promised = max(p.promised, b.Seal)
 	}
 	if len(b.Samples.Layout) > 0 {
@@ -160,10 +161,12 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 	}
 	refused, clock := 0, o.logs[p.shard][position].clock
 	o.each(b, func(l labels.Labels, s sample) {
-		switch s.position = position; {
+		s.position = position
+		switch {
 		case a.replay:
 		case s.t < clock-o.limits.Late || s.t > clock+o.limits.Ahead:
-			if refused++; b.Kind == batch.Sequenced && s.t < clock && s.t > o.sealed(p) {
+			refused++
+			if b.Kind == batch.Sequenced && s.t < clock && s.t > o.sealed(p) {
 				a.lost, a.expired = append(slices.Clip(a.lost), batch.Span{From: s.t - 1, To: s.t}), append(a.expired, debt{labels: l, t: s.t})
 			}
 			p.owed = slices.DeleteFunc(p.owed, func(d debt) bool { return d.t == s.t })
@@ -175,7 +178,8 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		// It is a pusher now, for all that the cluster can tell, and a pusher may skip samples.
 		p.owed, p.promised = slices.DeleteFunc(p.owed, func(d debt) bool { return d.every == 0 }), max(p.promised, clock+longestRhythm)
 	}
-	if p.arrivals = append(p.arrivals, a); refused != v.Refused {
+	p.arrivals = append(p.arrivals, a)
+	if refused != v.Refused {
 		return fmt.Errorf("%d samples of %s should be refused at position %d, but the verdict is %+v", refused, p.id, position, v)
 	}
 	return nil

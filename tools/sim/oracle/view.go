@@ -35,7 +35,8 @@ func (o *Oracle) views(cut []uint64, selectors [][]*labels.Matcher) (all []*view
 		}
 		for _, a := range p.arrivals {
 			if a.position <= v.position() {
-				if v.heard = append(v.heard, a); a.kind == batch.Sequenced {
+				v.heard = append(v.heard, a)
+				if a.kind == batch.Sequenced {
 					v.sealed = max(v.sealed, a.seal)
 				}
 			}
@@ -59,7 +60,8 @@ func (v *view) add(s *series, selectors [][]*labels.Matcher) {
 	if len(at.samples) == 0 {
 		return
 	}
-	if v.saved = append(v.saved, at); selected(selectors, s.labels) {
+	v.saved = append(v.saved, at)
+	if selected(selectors, s.labels) {
 		v.matching = append(v.matching, at)
 	}
 }
