@@ -28,7 +28,7 @@ func TestEveryAlertAndRefusalHasAnEntry(t *testing.T) {
 	}
 	f("../examples/rules/*.yml", `alert: (\w+)`)
 	f("../examples/rules/*.yml", `/runbook/(\w+)`)
-	f("../internal/alert/*.go", `"(Vouch\w+)"`)
+	f("../internal/ruler/alert/*.go", `"(Vouch\w+)"`)
 	f("../internal/certificate/*.go", `Reason = "(\w+)"`)
 }
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"syscall"
 
-	"vouch/internal/access"
+	"vouch/internal/wire/access"
 	"vouch/tools/fleet"
 )
 

@@ -10,13 +10,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/api"
-	"vouch/internal/backup"
-	"vouch/internal/control"
-	"vouch/internal/pause"
-	"vouch/internal/render"
+	"vouch/internal/cli/render"
+	"vouch/internal/query/control"
 	"vouch/internal/ruler"
-	"vouch/internal/store"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/backup"
+	"vouch/internal/storage/store"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/access"
+	"vouch/internal/wire/access"
 )
 
 func certsCommand() *cobra.Command {

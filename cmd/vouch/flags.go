@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"vouch/internal/access"
-	"vouch/internal/client"
+	"vouch/internal/cli/client"
+	"vouch/internal/wire/access"
 )
 
 const (

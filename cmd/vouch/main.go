@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/api"
+	"vouch/internal/server/api"
 )
 
 func main() {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/api"
-	"vouch/internal/client"
-	"vouch/internal/pause"
-	"vouch/internal/render"
+	"vouch/internal/cli/client"
+	"vouch/internal/cli/render"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/api"
-	"vouch/internal/planfile"
+	"vouch/internal/cli/planfile"
+	"vouch/internal/cli/render"
 	"vouch/internal/query"
-	"vouch/internal/render"
+	"vouch/internal/server/api"
 )
 
 func planCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/pause"
-	"vouch/internal/render"
+	"vouch/internal/cli/render"
+	"vouch/internal/sched/pause"
 )
 
 const progressEvery = 2 * time.Second

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"vouch/internal/api"
-	"vouch/internal/render"
+	"vouch/internal/cli/render"
+	"vouch/internal/server/api"
 )
 
 // question is the flags that say when a query is about, and what it demands of the answer.

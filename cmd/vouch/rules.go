@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"vouch/internal/render"
+	"vouch/internal/cli/render"
 	"vouch/internal/ruler"
 )
 

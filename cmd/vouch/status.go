@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/api"
+	"vouch/internal/cli/render"
 	"vouch/internal/query"
-	"vouch/internal/render"
+	"vouch/internal/server/api"
 )
 
 // overview has no plan or fleet if the cluster cannot answer, which is when it is most wanted.

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"vouch/examples"
-	"vouch/internal/api"
-	"vouch/internal/client"
-	"vouch/internal/demo"
-	"vouch/internal/pause"
-	"vouch/internal/planfile"
-	"vouch/internal/render"
+	"vouch/internal/cli/client"
+	"vouch/internal/cli/demo"
+	"vouch/internal/cli/planfile"
+	"vouch/internal/cli/render"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
 )
 
 // firstQuery is the one that the README and the help texts use.

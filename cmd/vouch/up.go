@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/access"
-	"vouch/internal/client"
-	"vouch/internal/cluster"
-	"vouch/internal/demo"
-	"vouch/internal/render"
+	"vouch/internal/cli/client"
+	"vouch/internal/cli/cluster"
+	"vouch/internal/cli/demo"
+	"vouch/internal/cli/render"
 	"vouch/internal/server"
+	"vouch/internal/wire/access"
 )
 
 func upCommand() *cobra.Command {

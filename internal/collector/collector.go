@@ -19,9 +19,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/access"
 	"vouch/internal/collector/receive"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/wire/access"
 )
 
 // Config says what a collector does. It needs Listen, ConfigFile or both.

@@ -20,10 +20,10 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/roster"
-	"vouch/internal/testkit"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // serve returns the address of a server that lasts as long as the test.

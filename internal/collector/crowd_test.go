@@ -25,12 +25,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
 	"vouch/internal/collector/uplink"
-	"vouch/internal/pause"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
 )
 
 var hosts = flag.Int("hosts", 400, "collectors in TestAFleetDoesNotStampede")

@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/scraper"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"vouch/internal/access"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/wire/access"
 )
 
 // status is what a collector says about itself.

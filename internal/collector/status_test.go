@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"vouch/internal/access"
+	"vouch/internal/wire/access"
 )
 
 // A host's credentials have no certificate, so its port cannot ask for a read token.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shard"
+	"vouch/internal/storage/shard"
 )
 
 // twoHosts has ten minutes of samples up to epoch, at which both hosts are complete.

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 )
 

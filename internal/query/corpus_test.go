@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/engine/enginetest"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/engine/enginetest"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 )

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/exact"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/exact"
 )
 
 // A Cost is what one definition's summaries take on this server. It may be half a minute old.

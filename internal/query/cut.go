@@ -6,7 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"vouch/internal/codec"
+	"vouch/internal/wire/codec"
 )
 
 const cutFormat = 1

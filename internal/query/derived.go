@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 )
 
 // The metrics that the cluster makes up itself. They have no producer, so they hold back no

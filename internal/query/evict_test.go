@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shard"
+	"vouch/internal/storage/shard"
 )
 
 func TestRulesGoLastWhenSummariesFillTheShard(t *testing.T) {

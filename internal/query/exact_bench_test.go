@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 )
 

@@ -6,12 +6,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
-	"vouch/internal/roster"
-	"vouch/internal/shard"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 	"vouch/internal/summary"
+	"vouch/internal/wire/batch"
 )
 
 // Explain says where a query's answers will come from once it is planned, and at what cost on the

@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/engine"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
 	"vouch/internal/summary"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 )
 

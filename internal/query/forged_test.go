@@ -8,11 +8,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 func TestAHostsPartialsCannotSpeakForAnother(t *testing.T) {

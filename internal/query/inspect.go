@@ -8,12 +8,12 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 // nowhere is a grid with no steps.

@@ -7,10 +7,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 func TestASealOverSamplesThatGrewTooOldLeavesAGap(t *testing.T) {

@@ -15,15 +15,15 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/control"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
+	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shard"
-	"vouch/internal/shardlog"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
 )
 
 // A memoryLog holds the control stream, since the real log's sockets would stop simulated time.

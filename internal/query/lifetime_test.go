@@ -12,11 +12,11 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/plan"
-	"vouch/internal/promjson"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/promjson"
 )
 
 // Readers race revisions, backfills and changes of plan. Whatever they get must be the answer at

@@ -15,10 +15,10 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/strutil"
 
-	"vouch/internal/batch"
-	"vouch/internal/engine"
-	"vouch/internal/plan"
-	"vouch/internal/roster"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // compiledBytes is the memory that a byte of a list can take once it is compiled.

@@ -14,14 +14,14 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
-	"vouch/internal/mirror/mirrortest"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/roster"
-	"vouch/internal/shard"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/mirror/mirrortest"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 )
 
 func hostName(i int) string { return fmt.Sprintf("host-%d.example.com:9100", i) }

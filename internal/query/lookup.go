@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/batch"
-	"vouch/internal/exact"
-	"vouch/internal/roster"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/exact"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shard"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
 )
 
 func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/batch"
-	"vouch/internal/engine"
-	"vouch/internal/partial"
-	"vouch/internal/promjson"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/promjson"
 )
 
 // maxMemos is the number of grids and ways in which one expression's points are kept.

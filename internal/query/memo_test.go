@@ -11,13 +11,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/plan"
-	"vouch/internal/promjson"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/promjson"
 )
 
 // A refresh copies most of its points from the last one. Whatever has happened in between, it must

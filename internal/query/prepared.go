@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/coverage"
-	"vouch/internal/engine"
-	"vouch/internal/plan"
-	"vouch/internal/roster"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query/coverage"
+	"vouch/internal/storage/roster"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
-	"vouch/internal/plan"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 // maxExactSamples bounds the points that one exact query holds at once, at 16 bytes each.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 )
 
 // maxRemarks is the number of the engine's annotations, of each kind, that Prometheus shows.

@@ -18,14 +18,14 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
-	"vouch/internal/mirror"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/remoteraw"
-	"vouch/internal/shard"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/mirror"
+	"vouch/internal/storage/remoteraw"
+	"vouch/internal/storage/shard"
 )
 
 // A spreadRig has an engine that holds a rig's first shard and reaches the others over HTTP, and

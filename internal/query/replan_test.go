@@ -3,7 +3,7 @@ package query_test
 import (
 	"testing"
 
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 )
 
 func TestASliceThatComesBackBeforeItsBackfillIsCountedOnce(t *testing.T) {

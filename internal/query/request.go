@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
-	"vouch/internal/coverage"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/sched/exact"
 )
 
 // A Request is an instant or a range query.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/engine"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/shard"
 )
 
 // horizonLife is how long the shards' word on their horizons is used, in milliseconds. They move

@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/engine"
-	"vouch/internal/partial"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/storage/shard"
 	"vouch/internal/summary"
 )
 

@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/engine"
-	"vouch/internal/exact"
-	"vouch/internal/plan"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
 )
 
 // scatterCost is the estimate, in samples, from which an exact query is worth several cores.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/exact"
+	"vouch/internal/sched/exact"
 )
 
 const (

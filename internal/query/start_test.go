@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shard"
+	"vouch/internal/storage/shard"
 )
 
 func TestAQueryUsesThePlanThatWasReadWhileItWaited(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/batch"
-	"vouch/internal/roster"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // Metadata returns the distinct descriptions of metric families, sorted.

@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/prometheus/util/teststorage"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/engine/enginetest"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/engine/enginetest"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 )
 
 // errCheck means that the evidence now holds a reason not to use summaries.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/engine/enginetest"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/engine/enginetest"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 )
 

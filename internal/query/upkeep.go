@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
-	"vouch/internal/spare"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/spare"
 )
 
 const (

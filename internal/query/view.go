@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/roster"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 const (

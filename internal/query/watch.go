@@ -3,9 +3,9 @@ package query
 import (
 	"context"
 
-	"vouch/internal/batch"
-	"vouch/internal/roster"
-	"vouch/internal/shard"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 // A Watch follows the producers of one query, far more cheaply than asking it would.

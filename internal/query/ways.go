@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 )
 
 // A way is one variant of a query's split.

@@ -8,11 +8,11 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/coverage"
-	"vouch/internal/engine"
-	"vouch/internal/promjson"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/promjson"
 )
 
 // withholding is everything that an answer leaves out.

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 const (

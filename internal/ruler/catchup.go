@@ -11,11 +11,11 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/rule"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 )
 
 const (

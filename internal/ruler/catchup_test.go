@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"vouch/internal/alert"
-	"vouch/internal/pause"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/sched/pause"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
-	"vouch/internal/rule"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 )
 
 // BenchmarkRoster shows what grows with the roster. A service has 5 hosts whatever its size, and 10 hosts are dead.

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/sched/exact"
 )
 
 // errNotReady is the refusal of a server that does not know the rules yet, and so cannot tell a

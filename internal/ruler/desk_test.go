@@ -19,14 +19,14 @@ import (
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/util/teststorage"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/rule"
-	"vouch/internal/shard"
-	"vouch/internal/shardlog"
-	"vouch/internal/statelog"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/storage/shard"
 )
 
 const epoch = querytest.Epoch

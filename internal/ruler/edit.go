@@ -11,12 +11,12 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"vouch/internal/alert"
-	"vouch/internal/pause"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
 	"vouch/internal/query"
-	"vouch/internal/rule"
-	"vouch/internal/shardlog"
-	"vouch/internal/statelog"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/pause"
 )
 
 const (

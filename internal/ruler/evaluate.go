@@ -16,13 +16,13 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
-	"vouch/internal/coverage"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/rule"
+	"vouch/internal/query/coverage"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/exact"
 )
 
 // maxInstances is the limit of a group that sets none. It keeps a decision within one record.

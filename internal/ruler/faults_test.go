@@ -9,11 +9,11 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
-	"vouch/internal/roster"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/storage/roster"
 )
 
 // A depot serves 60 requests a second.

@@ -3,10 +3,10 @@ package ruler
 import (
 	"context"
 
-	"vouch/internal/alert"
-	"vouch/internal/pause"
-	"vouch/internal/shardlog"
-	"vouch/internal/statelog"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/sched/pause"
 )
 
 const (

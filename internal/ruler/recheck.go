@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"vouch/internal/alert"
-	"vouch/internal/batch"
-	"vouch/internal/pause"
-	"vouch/internal/roster"
-	"vouch/internal/shard"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -22,12 +22,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/config"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
-	"vouch/internal/control"
+	"vouch/internal/log/statelog"
 	"vouch/internal/query"
-	"vouch/internal/rule"
-	"vouch/internal/statelog"
+	"vouch/internal/query/control"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 )
 
 // Stream is the name of the log's stream that this package keeps to itself.

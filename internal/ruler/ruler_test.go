@@ -15,13 +15,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"vouch/internal/alert"
-	"vouch/internal/control"
-	"vouch/internal/plan"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
+	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shardlog"
-	"vouch/internal/testkit"
+	"vouch/internal/ruler/alert"
+	"vouch/tools/testkit"
 )
 
 var eventually = testkit.Within(2 * time.Minute)

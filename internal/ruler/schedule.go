@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
-	"vouch/internal/pause"
 	"vouch/internal/query"
-	"vouch/internal/rule"
-	"vouch/internal/shard"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/alert"
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/roster"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/storage/roster"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 
-	"vouch/internal/alert"
 	"vouch/internal/certificate"
-	"vouch/internal/pause"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/sched/pause"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/notifier"
 
-	"vouch/internal/alert"
+	"vouch/internal/ruler/alert"
 )
 
 func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/alert"
-	"vouch/internal/pause"
-	"vouch/internal/plan"
-	"vouch/internal/rule"
-	"vouch/internal/statelog"
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/plan"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/pause"
 )
 
 const (

@@ -12,14 +12,14 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"vouch/internal/access"
-	"vouch/internal/api"
-	"vouch/internal/exact"
+	"vouch/internal/log/shardlog/layout"
 	"vouch/internal/query"
-	"vouch/internal/roster"
 	"vouch/internal/ruler"
-	"vouch/internal/shard"
-	"vouch/internal/shardlog/layout"
+	"vouch/internal/sched/exact"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/access"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
-	"vouch/internal/api"
+	"vouch/internal/server/api"
 )
 
 // An identity is what a folder's data was written under, and can only be read under.

@@ -8,8 +8,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"vouch/internal/pause"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
 )
 
 // Nearly all of a server's heap is series and summaries, which stay, and a collection costs over a

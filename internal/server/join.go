@@ -17,8 +17,8 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/api"
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
 )
 
 // joinPatience is how long a new server tries to reach its cluster.

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/pause"
-	"vouch/internal/shardlog"
-	"vouch/internal/shardlog/layout"
-	"vouch/internal/store"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/store"
 )
 
 // members is the cluster's servers: at first those of --members, and then those of the log's layout.

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/api"
-	"vouch/internal/store"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/store"
 )
 
 // rolloutWait keeps a scrape short on a server that cannot read its shards, which is when it is most wanted.

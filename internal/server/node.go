@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"vouch/internal/api"
 	"vouch/internal/certificate"
-	"vouch/internal/pause"
-	"vouch/internal/shard"
-	"vouch/internal/shardlog/layout"
+	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/shard"
 )
 
 // A restarted server leaves its queries to its peers while it rebuilds its summaries, or they would

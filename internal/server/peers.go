@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/api"
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
 )
 
 const (

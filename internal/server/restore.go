@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 
-	"vouch/internal/api"
-	"vouch/internal/backup"
-	"vouch/internal/control"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
+	"vouch/internal/query/control"
 	"vouch/internal/ruler"
-	"vouch/internal/shardlog"
-	"vouch/internal/statelog"
-	"vouch/internal/store"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/backup"
+	"vouch/internal/storage/store"
 )
 
 // A restore keeps no state of its own. The log is founded as if it had been trimmed up to the backup,

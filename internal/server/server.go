@@ -22,17 +22,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/access"
-	"vouch/internal/api"
-	"vouch/internal/backup"
-	"vouch/internal/canary"
-	"vouch/internal/control"
-	"vouch/internal/exact"
+	"vouch/internal/log/shardlog"
 	"vouch/internal/query"
+	"vouch/internal/query/canary"
+	"vouch/internal/query/control"
 	"vouch/internal/ruler"
-	"vouch/internal/shardlog"
-	"vouch/internal/spare"
-	"vouch/internal/store"
+	"vouch/internal/sched/exact"
+	"vouch/internal/sched/spare"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/backup"
+	"vouch/internal/storage/store"
+	"vouch/internal/wire/access"
 )
 
 type server struct {

@@ -18,8 +18,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/client"
-	"vouch/internal/pause"
+	"vouch/internal/cli/client"
+	"vouch/internal/sched/pause"
 	"vouch/tools/harness"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 	"vouch/tools/harness"
 )
 

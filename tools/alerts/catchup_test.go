@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/api"
+	"vouch/internal/server/api"
 	"vouch/tools/harness"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/testkit"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 // join adds a server, which takes its flags from the cluster, and waits until it has some of the rules.

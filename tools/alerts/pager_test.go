@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/testkit"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 // A page is an alert as the webhook gets it.

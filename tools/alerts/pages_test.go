@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/api"
-	"vouch/internal/pause"
-	"vouch/internal/testkit"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 // serviceRules are the same for both systems. A depot serves 40 requests a second.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"vouch/internal/access"
+	"vouch/internal/wire/access"
 	"vouch/tools/harness"
 )
 

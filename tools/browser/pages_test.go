@@ -11,7 +11,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/api"
+	"vouch/internal/server/api"
 	"vouch/tools/harness"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
-	"vouch/internal/testkit"
+	"vouch/internal/wire/batch"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 const secureHosts = `count(up{job="tallowmere"})`

@@ -14,10 +14,10 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"vouch/internal/api"
-	"vouch/internal/backup"
-	"vouch/internal/testkit"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/backup"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 const beltRules = `

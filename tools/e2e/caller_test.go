@@ -18,8 +18,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/testkit"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 // A caller holds one folder of credentials, and uses them with nothing of Vouch's.

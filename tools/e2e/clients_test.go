@@ -17,9 +17,9 @@ import (
 	sdk "go.opentelemetry.io/otel/sdk/metric"
 	"go.opentelemetry.io/otel/sdk/resource"
 
-	"vouch/internal/api"
-	"vouch/internal/testkit"
+	"vouch/internal/server/api"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 func promClient(t *testing.T, url string) promv1.API {

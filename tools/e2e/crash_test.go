@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/api"
+	"vouch/internal/server/api"
 	"vouch/tools/harness"
 )
 

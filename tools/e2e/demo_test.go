@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"testing"
 
-	"vouch/internal/client"
-	"vouch/internal/testkit"
+	"vouch/internal/cli/client"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 // TestFirstFiveMinutes does what the README says to.

@@ -10,7 +10,7 @@ import (
 	"go.opentelemetry.io/otel/exporters/otlp/otlpmetric/otlpmetrichttp"
 	sdk "go.opentelemetry.io/otel/sdk/metric"
 
-	"vouch/internal/planfile"
+	"vouch/internal/cli/planfile"
 	"vouch/tools/harness"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/api"
 	"vouch/internal/certificate"
-	"vouch/internal/client"
+	"vouch/internal/cli/client"
+	"vouch/internal/server/api"
 	"vouch/tools/harness"
 )
 

@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/access"
-	"vouch/internal/api"
-	"vouch/internal/client"
-	"vouch/internal/pause"
-	"vouch/internal/testkit"
+	"vouch/internal/cli/client"
+	"vouch/internal/sched/pause"
+	"vouch/internal/server/api"
+	"vouch/internal/wire/access"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
 const waitFlag = "--wait=3m"

@@ -13,7 +13,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/api"
+	"vouch/internal/server/api"
 	"vouch/tools/harness"
 )
 

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"vouch/internal/access"
+	"vouch/internal/cli/demo/line"
 	"vouch/internal/collector"
-	"vouch/internal/demo/line"
+	"vouch/internal/wire/access"
 )
 
 const scrapeConfig = `global:

@@ -19,10 +19,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/access"
-	"vouch/internal/client"
-	"vouch/internal/cluster"
-	"vouch/internal/testkit"
+	"vouch/internal/cli/client"
+	"vouch/internal/cli/cluster"
+	"vouch/internal/wire/access"
+	"vouch/tools/testkit"
 )
 
 // A Cluster is a running `vouch up`.

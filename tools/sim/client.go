@@ -15,10 +15,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
-	"vouch/internal/roster"
+	"vouch/internal/storage/roster"
 	"vouch/tools/sim/oracle"
 )
 

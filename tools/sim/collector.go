@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/batch"
 )
 
 // unspooled is how old a sample may be, and still be only in a collector's memory.

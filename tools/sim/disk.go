@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/engine"
-	"vouch/internal/rawstore"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
 )
 
 // A disk is what a replica keeps through a restart.

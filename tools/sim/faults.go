@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/stream"
+	"vouch/internal/wire/batch"
 )
 
 // A fault starts now, and arranges its own end if it has one.

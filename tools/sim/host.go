@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/stream"
+	"vouch/internal/wire/batch"
 )
 
 // A host is a producer: an application, and either a collector or an agent that pushes.

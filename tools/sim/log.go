@@ -5,8 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"vouch/internal/batch"
-	"vouch/internal/shard"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 // verdictWait is how long a sender waits before it takes a batch's fate as unknown.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/plan"
-	"vouch/internal/roster"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster"
 	"vouch/tools/sim/oracle"
 )
 

@@ -15,11 +15,11 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
 	"vouch/internal/collector/stream"
-	"vouch/internal/plan"
-	"vouch/internal/roster"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 	"vouch/tools/sim/oracle"
 )
 

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/exact"
-	"vouch/internal/lease"
-	"vouch/internal/mirror/mirrortest"
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
-	"vouch/internal/shard"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/lease"
+	"vouch/internal/storage/mirror/mirrortest"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 const (

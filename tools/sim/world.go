@@ -17,8 +17,8 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/plan"
-	"vouch/internal/shard"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/shard"
 	"vouch/tools/sim/oracle"
 )
 

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"sync"
 
-	"vouch/internal/share"
+	"vouch/internal/sched/share"
 )
 
 const (

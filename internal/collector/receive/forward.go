@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"strings"
 
-	"vouch/internal/access"
-	"vouch/internal/batch"
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
 )
 
 // counts is a number of samples.

@@ -13,8 +13,8 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
+	"vouch/internal/wire/batch"
 )
 
 // A gateway is a receiver in front of a real shard.

@@ -15,7 +15,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // checked is a cluster that demands batches that a shard can read, each of one producer.

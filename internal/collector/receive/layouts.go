@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // maxOTLPBytes is lower than the limit for remote write, because OTLP is unmarshalled whole.

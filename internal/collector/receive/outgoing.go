@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // outgoing is the batches that a push has become. It shares no memory with the push.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"vouch/internal/access"
-	"vouch/internal/batch"
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
 )
 
 // Limits on one push. An empty series or histogram takes two bytes on the wire and far more in

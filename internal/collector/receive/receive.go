@@ -13,9 +13,9 @@ import (
 	"net/http"
 	"time"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/uplink"
-	"vouch/internal/share"
+	"vouch/internal/sched/share"
+	"vouch/internal/wire/batch"
 )
 
 const (

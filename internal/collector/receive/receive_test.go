@@ -22,9 +22,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/wire/batch"
 )
 
 const contentType2 = "application/x-protobuf;proto=io.prometheus.write.v2.Request"

@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 var (

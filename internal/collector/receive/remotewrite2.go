@@ -12,7 +12,7 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // The fields of remote write 2.0.

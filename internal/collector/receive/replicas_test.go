@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/roster"
+	"vouch/internal/storage/roster"
 )
 
 // A scheduled push is sent so long after the start.

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/prometheus/scrape"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/stream"
+	"vouch/internal/wire/batch"
 )
 
 // maxAhead keeps one absurd timestamp, which the cluster would refuse, from making all of a series' later samples look old.

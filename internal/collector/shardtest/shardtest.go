@@ -16,12 +16,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
-	"vouch/internal/engine"
-	"vouch/internal/plan"
-	"vouch/internal/rawstore"
-	"vouch/internal/roster"
-	"vouch/internal/shard"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 // A Fault is what happens to a request.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"os"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // A Queue is one producer's batches, oldest first.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 const now = 1_000_000

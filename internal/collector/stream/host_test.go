@@ -12,12 +12,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
-	"vouch/internal/roster"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // A host is a collector with one target, on a fake clock, in front of a real shard.

@@ -3,7 +3,7 @@ package stream
 import (
 	"slices"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // Batches that have had to wait are joined. Each series is then named and looked up once, and a shard

@@ -6,9 +6,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/roster"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 func TestAnOutageOfMinutesCostsTheShardAFewBatchesAndNoRepair(t *testing.T) {

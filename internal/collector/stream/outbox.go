@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/spool"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -3,9 +3,9 @@ package stream
 import (
 	"time"
 
-	"vouch/internal/batch"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/spool"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/spool"
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
 )
 
 // A Cluster takes batches and hands out plans. See uplink.Uplink.

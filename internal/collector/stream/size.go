@@ -3,7 +3,7 @@ package stream
 import (
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // A batch is divided before it is encoded, by upper bounds on what its parts can take.

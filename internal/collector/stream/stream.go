@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/uplink"
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
 )
 
 // A stream gives a sequencer its clock and its network. It belongs to the goroutine that runs it.

@@ -16,10 +16,10 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
-	"vouch/internal/roster"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {

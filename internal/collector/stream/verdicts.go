@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 const (

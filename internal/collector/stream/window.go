@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 const (

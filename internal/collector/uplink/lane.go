@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/batch"
-	"vouch/internal/pause"
-	"vouch/internal/share"
+	"vouch/internal/sched/pause"
+	"vouch/internal/sched/share"
+	"vouch/internal/wire/batch"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/batch"
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
 )
 
 // refreshEvery is about how often the list of servers is fetched again.

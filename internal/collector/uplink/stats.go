@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // Stats is what an uplink has done since it started.

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/batch"
-	"vouch/internal/share"
+	"vouch/internal/sched/share"
+	"vouch/internal/wire/batch"
 )
 
 // crowdedFor is how long after a refusal the cluster is taken to be short of room.

@@ -16,8 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"vouch/internal/batch"
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
 )
 
 // A network serves the hosts a, b and c in process, so that the tests can run on a fake clock.

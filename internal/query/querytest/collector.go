@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
-	"vouch/internal/partial"
-	"vouch/internal/plan"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/batch"
 )
 
 // A collector is what a host's collector remembers of one producer.

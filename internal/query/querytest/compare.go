@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/engine"
+	"vouch/internal/promql/engine"
 )
 
 // Numbers is a query's result as a flat set of numbers, in which the order of series and the

@@ -15,16 +15,16 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
-	"vouch/internal/engine"
-	"vouch/internal/exact"
-	"vouch/internal/mirror/mirrortest"
-	"vouch/internal/plan"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
-	"vouch/internal/rawstore"
-	"vouch/internal/roster"
-	"vouch/internal/shard"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/mirror/mirrortest"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 const (

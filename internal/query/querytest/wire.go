@@ -3,7 +3,7 @@ package querytest
 import (
 	"testing"
 
-	"vouch/internal/plan"
+	"vouch/internal/promql/plan"
 )
 
 // CheckWire checks that a collector reads each of the queries' slices as the server does. If it

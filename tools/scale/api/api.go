@@ -14,7 +14,7 @@ import (
 	"strconv"
 	"time"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 )
 
 // A Query is an instant query at End if Step is 0. Times are Unix milliseconds.

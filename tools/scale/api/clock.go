@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 )
 
 // A Skew bounds how far the first server's clock is ahead of this machine's. Whether an ack on

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 	"vouch/tools/scale/api"
 	"vouch/tools/scale/record"
 	"vouch/tools/scale/world"

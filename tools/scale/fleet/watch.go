@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 	"vouch/tools/scale/api"
 	"vouch/tools/scale/host"
 	"vouch/tools/scale/meter"

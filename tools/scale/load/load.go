@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 	"vouch/tools/scale/api"
 	"vouch/tools/scale/record"
 	"vouch/tools/scale/world"

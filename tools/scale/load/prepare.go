@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 	"vouch/tools/scale/api"
 	"vouch/tools/scale/world"
 )

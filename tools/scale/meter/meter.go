@@ -16,7 +16,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"vouch/internal/pause"
+	"vouch/internal/sched/pause"
 	"vouch/tools/scale/record"
 )
 

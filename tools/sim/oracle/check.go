@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/batch"
 	"vouch/internal/certificate"
+	"vouch/internal/wire/batch"
 )
 
 // Judged says, in place of an analysis of the query, what its coverage is judged on.

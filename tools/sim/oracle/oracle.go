@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // outage is a silence of a whole log that is the cluster's fault, not the producers'.

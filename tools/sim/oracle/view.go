@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/batch"
+	"vouch/internal/wire/batch"
 )
 
 // longestRhythm is the most that a pusher is waited for beyond Limits.Overdue.

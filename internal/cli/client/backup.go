@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"vouch/internal/server/api"
+	"vouch/internal/storage/rawstore"
+)
+
+// backupStall is how long a piece may make no progress. It outlasts the server's wait for a checkpoint.
+const backupStall = 150 * time.Second
+
+// Backup writes one stream's piece of a backup to w, checks that it is whole, and returns its position.
+func (c Client) Backup(ctx context.Context, stream string, w io.Writer) (position uint64, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(backupStall, func() { cancel(fmt.Errorf("nothing came for %s", backupStall)) })
+	defer watchdog.Stop()
+
+	resp, err := c.open(ctx, http.MethodGet, "backup/"+stream, "", nil)
+	if err != nil {
+		return 0, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		body, _ := io.ReadAll(resp.Body)
+		return 0, c.failure(resp.StatusCode, body)
+	}
+	w = watchedWriter{w, watchdog}
+	text := resp.Header.Get(api.PositionHeader)
+	if text == "" {
+		return rawstore.CheckImage(io.TeeReader(resp.Body, w))
+	}
+	if _, err := io.Copy(w, resp.Body); err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(text, 10, 64)
+}
+
+type watchedWriter struct {
+	w        io.Writer
+	watchdog *time.Timer
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	defer w.watchdog.Reset(backupStall)
+	return w.w.Write(p)
+}

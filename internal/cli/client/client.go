@@ -1,0 +1,141 @@
+// Package client calls a Vouch server's HTTP API.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"vouch/internal/query"
+	"vouch/internal/server/api"
+	"vouch/internal/wire/access"
+)
+
+// A Client talks to the server at one URL.
+type Client struct {
+	URL    string
+	scheme string // for a URL that has none
+	http   *http.Client
+}
+
+// New returns a client that shows the credentials, unless they are nil.
+func New(url string, credentials *access.Credentials) Client {
+	return Client{url, credentials.Scheme(), credentials.Client()}
+}
+
+// Status asks the server how it sees the cluster.
+func (c Client) Status(ctx context.Context) (api.Status, error) {
+	reply, err := call[struct{ Data api.Status }](ctx, c, http.MethodGet, "status/cluster", nil)
+	return reply.Data, err
+}
+
+// Fleet counts the producers, and lists the first limit of those in the given states.
+func (c Client) Fleet(ctx context.Context, limit int, states ...string) (api.Fleet, error) {
+	filter := url.Values{"limit": {strconv.Itoa(limit)}, "state": states}
+	reply, err := call[struct{ Data api.Fleet }](ctx, c, http.MethodGet, "fleet?"+filter.Encode(), nil)
+	return reply.Data, err
+}
+
+// Rollout says how far the plan has got.
+func (c Client) Rollout(ctx context.Context) (query.Rollout, error) {
+	return call[query.Rollout](ctx, c, http.MethodGet, "plan", nil)
+}
+
+// Sets lists the declared sets.
+func (c Client) Sets(ctx context.Context) (api.SetList, error) {
+	return call[api.SetList](ctx, c, http.MethodGet, "plan/sets", nil)
+}
+
+// Set returns one declared set.
+func (c Client) Set(ctx context.Context, name string) (api.Set, error) {
+	return call[api.Set](ctx, c, http.MethodGet, setPath(name), nil)
+}
+
+// PutSet declares a set, in place of any with its name.
+func (c Client) PutSet(ctx context.Context, name string, set api.Set) (api.Version, error) {
+	return call[api.Version](ctx, c, http.MethodPut, setPath(name), set)
+}
+
+// DeleteSet takes a set out of the plan.
+func (c Client) DeleteSet(ctx context.Context, name string) (api.Version, error) {
+	return call[api.Version](ctx, c, http.MethodDelete, setPath(name), nil)
+}
+
+// Explain says where each query's answers would come from.
+func (c Client) Explain(ctx context.Context, set api.Set) (api.Explanations, error) {
+	return call[api.Explanations](ctx, c, http.MethodPost, "plan/explain", set)
+}
+
+func setPath(name string) string { return "plan/sets/" + url.PathEscape(name) }
+
+// call sends request, unless it is nil, and reads the reply. Both are JSON.
+func call[Reply any](ctx context.Context, c Client, method, path string, request any) (reply Reply, err error) {
+	var body []byte
+	if request != nil {
+		if body, err = json.Marshal(request); err != nil {
+			return reply, err
+		}
+	}
+	return exchange[Reply](ctx, c, method, path, "application/json", body)
+}
+
+func exchange[Reply any](ctx context.Context, c Client, method, path, contentType string, body []byte) (reply Reply, err error) {
+	status, body, err := c.send(ctx, method, path, contentType, body)
+	if err != nil {
+		return reply, err
+	}
+	if status != http.StatusOK {
+		return reply, c.failure(status, body)
+	}
+	if json.Unmarshal(body, &reply) != nil {
+		return reply, c.unreadable(status, body)
+	}
+	return reply, nil
+}
+
+func (c Client) failure(status int, body []byte) error {
+	var failed struct{ Error string }
+	if json.Unmarshal(body, &failed) == nil && failed.Error != "" {
+		return errors.New(failed.Error)
+	}
+	return c.unreadable(status, body)
+}
+
+func (c Client) send(ctx context.Context, method, path, contentType string, body []byte) (status int, reply []byte, err error) {
+	resp, err := c.open(ctx, method, path, contentType, body)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer resp.Body.Close()
+	reply, err = io.ReadAll(resp.Body)
+	return resp.StatusCode, reply, err
+}
+
+func (c Client) open(ctx context.Context, method, path, contentType string, body []byte) (*http.Response, error) {
+	base := strings.TrimSuffix(c.URL, "/")
+	if !strings.Contains(base, "://") {
+		base = cmp.Or(c.scheme, "http://") + base
+	}
+	req, err := http.NewRequestWithContext(ctx, method, base+"/api/v1/"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Content-Type", contentType)
+	resp, err := cmp.Or(c.http, http.DefaultClient).Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach a server at %s (%w); name another with --server or start one with `vouch up`, and give --credentials if it is secure", c.URL, errors.Unwrap(err))
+	}
+	return resp, nil
+}
+
+func (c Client) unreadable(status int, body []byte) error {
+	return fmt.Errorf("%s replied with HTTP %d and %.200q; is it a Vouch server's query port, and does it need https:// and --credentials?", c.URL, status, body)
+}

@@ -1,0 +1,139 @@
+// Package demo is the port that `vouch up --hosts N` opens for trying Vouch out. It serves the usual
+// page with one more tab, a live dashboard with controls that break things, and passes all else on to
+// a server. So the controls are in no server, and cannot be switched on in one.
+package demo
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"vouch/internal/cli/cluster"
+	"vouch/internal/server/web"
+	"vouch/internal/wire/access"
+)
+
+// maxBody is far more than the page ever sends.
+const maxBody = 4 << 20
+
+//go:embed ui
+var overlay embed.FS
+
+// Serve runs the demo of a cluster at m.Demo, until ctx ends.
+func Serve(ctx context.Context, m cluster.Manifest, log *slog.Logger) error {
+	credentials, err := access.Load(m.FolderOf(access.ForServer(m.Processes[0].Name)))
+	if err != nil {
+		return err
+	}
+	port := access.Port{Credentials: credentials}
+	listener, err := port.Listen(addressOf(m.Demo))
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:           handler(m, port),
+		ReadHeaderTimeout: 30 * time.Second,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug), // A browser that distrusts the certificate is no news.
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(listener) }) // It ends with Close.
+	<-ctx.Done()
+	defer serving.Wait()
+	return server.Close()
+}
+
+func addressOf(url string) string {
+	_, address, _ := strings.Cut(url, "://")
+	return address
+}
+
+func handler(m cluster.Manifest, port access.Port) http.Handler {
+	page, hosts := web.Handler(overlay), hostsOf(m)
+	mux := http.NewServeMux()
+	mux.Handle(web.HomeRoute, page)
+	mux.Handle(web.FilesRoute, page)
+	mux.Handle("/", proxy(m, port.Credentials))
+	mux.Handle("GET /demo/panels", serve(func(*http.Request) (any, error) { return Panels() }))
+	mux.Handle("GET /demo/hosts", serve(func(r *http.Request) (any, error) { return hosts.survey(r.Context()), nil }))
+	mux.Handle("POST /demo/cut", serve(hosts.cut))
+	mux.Handle("POST /demo/mend", serve(hosts.mend))
+	mux.Handle("POST /demo/replay", serve(hosts.replay))
+
+	needs := func(r *http.Request) access.Role {
+		switch _, pattern := mux.Handler(r); {
+		case strings.HasPrefix(pattern, "POST /demo/"):
+			return access.Admin
+		case strings.HasPrefix(pattern, "GET /demo/"):
+			return access.Read
+		}
+		return access.Anyone // The server decides.
+	}
+	return http.NewCrossOriginProtection().Handler(port.Guard(mux, needs, refuse))
+}
+
+func serve(do func(*http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if data, err := do(r); err != nil {
+			refuse(w, r, http.StatusConflict, err)
+		} else {
+			reply(w, http.StatusOK, map[string]any{"status": "success", "data": data})
+		}
+	}
+}
+
+func refuse(w http.ResponseWriter, _ *http.Request, status int, why error) {
+	reply(w, status, map[string]any{"status": "error", "error": why.Error()})
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(body) // It fails only if the client has gone.
+}
+
+// proxy passes requests to the first server that takes a connection, so the page outlives any one of
+// them. It shows no certificate of its own: a request can do only what its sender's token allows.
+func proxy(m cluster.Manifest, credentials *access.Credentials) http.Handler {
+	transport := &http.Transport{MaxIdleConnsPerHost: 16, DialContext: func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+		for _, server := range m.Query {
+			if conn, err = new(net.Dialer).DialContext(ctx, network, addressOf(server)); err == nil {
+				break
+			}
+		}
+		return conn, err
+	}}
+	if credentials != nil {
+		transport.TLSClientConfig = &tls.Config{RootCAs: credentials.WithMembers().RootCAs}
+	}
+	first, _ := url.Parse(m.Query[0]) // The cluster has just answered there.
+	forward := &httputil.ReverseProxy{
+		Transport: transport,
+		ErrorLog:  slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug), // The page says so, and `up` reports a death.
+		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(first) },
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			refuse(w, r, http.StatusBadGateway, fmt.Errorf("cannot reach a server (%w); cluster.json says how to start one again", err))
+		},
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// net/http closes a body once the reply starts. If the transport is still reading it, the reply is cut short.
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+		if err != nil {
+			refuse(w, r, http.StatusBadRequest, fmt.Errorf("cannot read the request (%w); send it to a server's own port", err))
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		forward.ServeHTTP(w, r)
+	})
+}

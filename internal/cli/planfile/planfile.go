@@ -1,0 +1,90 @@
+// Package planfile finds the recurring queries in files that a team already has: Grafana
+// dashboards and Prometheus rule files. It also reads the plan API's own JSON.
+package planfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/server/api"
+)
+
+// Options say how dashboards will be viewed.
+type Options struct {
+	// Variables gives values, each viewed on its own, in place of a dashboard's saved choice.
+	Variables map[string][]string
+	// Range replaces the dashboard's saved time range, unless it is zero.
+	Range time.Duration
+}
+
+// Found is what files held.
+type Found struct {
+	Queries []api.Declared // each only once
+	Skipped []string       // which queries were left out, and why
+
+	seen map[api.Declared]bool
+}
+
+// Add reads one file, of any of the three kinds.
+func (f *Found) Add(content []byte, o Options) error {
+	if !bytes.HasPrefix(bytes.TrimSpace(content), []byte("{")) {
+		return f.addRules(content)
+	}
+	var file struct {
+		api.Set
+		dashboard
+		Dashboard *dashboard // as Grafana's API wraps it
+	}
+	if err := json.Unmarshal(content, &file); err != nil {
+		return fmt.Errorf("cannot read the JSON: %w", err)
+	}
+	switch {
+	case file.Dashboard != nil:
+		f.addDashboard(file.Dashboard, o)
+	case file.Panels != nil || file.Rows != nil:
+		f.addDashboard(&file.dashboard, o)
+	case file.Queries != nil:
+		for _, q := range file.Queries {
+			f.add(q)
+		}
+	default:
+		return errors.New(`it has neither a dashboard's "panels" nor a set's "queries"`)
+	}
+	return nil
+}
+
+func (f *Found) add(q api.Declared) {
+	if f.seen == nil {
+		f.seen = map[api.Declared]bool{}
+	}
+	if !f.seen[q] {
+		f.Queries, f.seen[q] = append(f.Queries, q), true
+	}
+}
+
+func (f *Found) addRules(content []byte) error {
+	file, errs := rulefmt.Parse(content, false, model.UTF8Validation, linkedParser{}, slog.New(slog.DiscardHandler))
+	if len(errs) > 0 {
+		return fmt.Errorf("cannot read it as a Prometheus rule file: %w", errors.Join(errs...))
+	}
+	for _, group := range file.Groups {
+		for _, rule := range group.Rules {
+			f.add(api.Declared{Expr: rule.Expr, Step: api.Duration(group.Interval)})
+		}
+	}
+	return nil
+}
+
+// linkedParser accepts just what the servers do. Rule files need no other method.
+type linkedParser struct{ parser.Parser }
+
+func (linkedParser) ParseExpr(text string) (parser.Expr, error) { return engine.Parse(text) }

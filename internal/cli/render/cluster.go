@@ -1,0 +1,131 @@
+package render
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/query"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/store"
+)
+
+// Copies says how safe an acknowledged sample is.
+func Copies(n int) string {
+	if n == 1 {
+		return "One server keeps one copy of each sample: losing its disk loses the data."
+	}
+	return fmt.Sprintf("The log keeps %d copies of each sample, and syncs a majority of them before it acknowledges.", n)
+}
+
+// Status writes the servers, their states and shards, and the moves between them.
+func Status(w io.Writer, s api.Status) {
+	servers(w, s)
+	if s.Placement != nil {
+		moves(w, *s.Placement)
+	}
+	t := newTable(w)
+	defer t.Flush()
+	if s.Store != nil {
+		for _, shard := range s.Store.Shards {
+			if shard.State != store.Serving && shard.State != store.Mirrored {
+				t.row("Shard %d of %s is %s. %s", shard.Shard, s.Self, shard.State, shard.Error)
+			}
+		}
+	}
+	t.row("\n%s, by the label %q. %s", Count(s.Shards, "shard"), s.ProducerLabel, Copies(s.Copies))
+}
+
+// Rollout writes how far the plan has got.
+func Rollout(w io.Writer, r query.Rollout) {
+	fmt.Fprintf(w, "Plan %d is active: %s in %s, with %s of summaries.\n", r.Active, Count(r.Slices, "slice"), Count(r.Definitions, "definition"), Bytes(r.Bytes))
+	if r.RollingOut != nil {
+		fmt.Fprintf(w, "Plan %d is rolling out, with %s to go.\n", *r.RollingOut, Count(r.CollectorsBehind, "collector"))
+	}
+	if r.Backfilling {
+		fmt.Fprintln(w, "History is being backfilled.")
+	}
+}
+
+// Fleet writes how many producers are in each state, and those that are listed.
+func Fleet(w io.Writer, f api.Fleet) {
+	t := newTable(w)
+	defer t.Flush()
+	var counts []string
+	for _, state := range slices.Sorted(maps.Keys(f.States)) {
+		counts = append(counts, fmt.Sprintf("%d %s", f.States[state], state))
+	}
+	if len(counts) == 0 {
+		counts = []string{"none yet"}
+	}
+	t.row("Producers: %s.", strings.Join(counts, ", "))
+	if len(f.Producers) > 0 {
+		t.row("\nPRODUCER\tSTATE\tLAST SAMPLE\tLABELS")
+	}
+	for _, p := range f.Producers {
+		t.row("%s\t%s\t%s\t%s", p.ID, p.State, moment(p.Through), p.Labels)
+	}
+}
+
+// Sets writes the names and sizes of the declared sets.
+func Sets(w io.Writer, list api.SetList) {
+	if len(list.Sets) == 0 {
+		fmt.Fprintln(w, "No set is declared. Queries that recur are planned all the same.")
+		return
+	}
+	t := newTable(w)
+	defer t.Flush()
+	t.row("\nSET\tQUERIES")
+	for _, s := range list.Sets {
+		t.row("%s\t%d", s.Name, s.Queries)
+	}
+}
+
+// Set writes a set's queries.
+func Set(w io.Writer, set api.Set) {
+	t := newTable(w)
+	defer t.Flush()
+	t.row("STEP\tRANGE\tQUERY")
+	for _, q := range set.Queries {
+		span := "instant"
+		if q.Range > 0 {
+			span = model.Duration(q.Range).String()
+		}
+		t.row("%s\t%s\t%s", model.Duration(q.Step), span, oneLine(q.Expr))
+	}
+}
+
+// Explanations writes where each query's answers will come from, why, and at what cost.
+func Explanations(w io.Writer, all api.Explanations) {
+	t := newTable(w)
+	defer t.Flush()
+	summarized := 0
+	for _, e := range all.Queries {
+		if e.Source == "summary" {
+			summarized++
+		}
+		t.row("%s\n  %s\t%s", oneLine(e.Expr), e.Source, e.Reason)
+		for _, d := range e.Definitions {
+			t.row("  definition\t%s", d)
+		}
+		if len(e.Definitions) > 0 {
+			t.row("  cost\t%d series of %s, %s a step, %s in each copy", e.Series, Count(e.Producers, "producer"), Count(e.RowsPerStep, "row"), Bytes(e.Bytes))
+		}
+		t.row("")
+	}
+	t.row("Summaries will answer %d of %s.", summarized, Count(len(all.Queries), "query"))
+}
+
+func oneLine(expr string) string { return strings.Join(strings.Fields(expr), " ") }
+
+// Bytes writes a size.
+func Bytes(bytes int64) string {
+	if bytes < 1<<20 {
+		return fmt.Sprintf("%.0f KiB", float64(bytes)/(1<<10))
+	}
+	return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
+}

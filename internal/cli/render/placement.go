@@ -1,0 +1,78 @@
+package render
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strings"
+
+	"vouch/internal/server/api"
+)
+
+// servers writes each server's state, and what it holds if that is known.
+func servers(w io.Writer, s api.Status) {
+	t := newTable(w)
+	defer t.Flush()
+	t.row("SERVER\tURL\tSTATE\tSAFE TO STOP\tSHARDS")
+	for _, server := range slices.SortedFunc(slices.Values(s.Servers), byNumberedName) {
+		state, safe, shards := string(server.State), "unknown", []string{}
+		if server.Joining {
+			state += ", joining"
+		}
+		if server.Leaving {
+			state += ", leaving"
+		}
+		if p := s.Placement; p != nil {
+			if i := slices.IndexFunc(p.Servers, func(o api.ServerPlacement) bool { return o.Name == server.Name }); i >= 0 {
+				safe, shards = safety(p.Servers[i]), shardsAmong(p.Servers[i].Streams)
+			}
+		}
+		t.row("%s\t%s\t%s\t%s\t%s", server.Name, server.URL, state, safe, cmp.Or(strings.Join(shards, " "), "-"))
+	}
+}
+
+// byNumberedName puts server-2 before server-10.
+func byNumberedName(a, b api.ServerStatus) int {
+	stemA, stemB := strings.TrimRight(a.Name, "0123456789"), strings.TrimRight(b.Name, "0123456789")
+	return cmp.Or(strings.Compare(stemA, stemB), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
+}
+
+func safety(s api.ServerPlacement) string {
+	if s.SafeToStop {
+		return "yes"
+	}
+	return "no: " + s.Risk
+}
+
+func shardsAmong(streams []string) (numbers []string) {
+	for _, stream := range streams {
+		if number, ok := strings.CutPrefix(stream, "shard-"); ok {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// moves writes those under way, and whether the cluster has settled.
+func moves(w io.Writer, p api.Placement) {
+	t := newTable(w)
+	defer t.Flush()
+	if len(p.Moves) > 0 {
+		t.row("\nMOVING\tFROM\tTO\tLOG\tSTORE")
+	}
+	for _, m := range p.Moves {
+		store := "filling"
+		if m.StoreReady {
+			store = "ready"
+		}
+		t.row("%s\t%s\t%s\t%.0f%%\t%s", m.Stream, m.From, m.To, 100*m.Log, store)
+	}
+	switch {
+	case p.MovesDue > 0:
+		t.row("\nNot settled: %s, with %s to go.", p.Unsettled, Count(p.MovesDue, "move"))
+	case !p.Settled:
+		t.row("\nNot settled: %s.", p.Unsettled)
+	case !slices.ContainsFunc(p.Servers, func(s api.ServerPlacement) bool { return !s.SafeToStop }):
+		t.row("\nSettled: every copy is whole, and it is safe to stop any one server.")
+	}
+}

@@ -1,0 +1,48 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"vouch/internal/server/api"
+)
+
+// Rules writes how many rules each group has, and whichever of them need attention.
+func Rules(w io.Writer, groups []api.RuleGroup) {
+	if len(groups) == 0 {
+		fmt.Fprintln(w, "There are no rules. Load some with `vouch rules apply FILE`.")
+	}
+	for _, g := range groups {
+		fmt.Fprintf(w, "%s, group %s: %s every %gs\n", g.File, g.Name, Count(len(g.Rules), "rule"), g.Interval)
+		for _, r := range g.Rules {
+			if r.Alerting == nil {
+				continue
+			}
+			if !r.BlindSince.IsZero() {
+				fmt.Fprintf(w, "  blind    %s since %s: %s\n", r.Name, local(r.BlindSince), cmp.Or(r.LastError, "some of its groups are withheld"))
+			}
+			for _, a := range r.Alerts {
+				fmt.Fprintf(w, "  %-8s %s since %s", a.State, a.Labels, local(a.ActiveAt))
+				if !a.UnknownSince.IsZero() {
+					fmt.Fprintf(w, ", but unknown since %s", local(a.UnknownSince))
+				}
+				fmt.Fprintln(w)
+			}
+		}
+	}
+}
+
+// Corrections writes one line for each.
+func Corrections(w io.Writer, corrections []api.Correction) {
+	if len(corrections) == 0 {
+		fmt.Fprintln(w, "No late sample has contradicted a decision.")
+		return
+	}
+	t := newTable(w)
+	defer t.Flush()
+	t.row("RULE\tSERIES\tFROM\tTO\tWAS\tIS")
+	for _, c := range corrections {
+		t.row("%s\t%s\t%s\t%s\t%s\t%s", c.Rule, c.Series, local(c.From), local(c.To), c.Was, c.Is)
+	}
+}

@@ -1,0 +1,235 @@
+package shardlog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"vouch/tools/testkit"
+)
+
+// patience bounds every wait in these tests. It detects a hang, not slowness.
+const patience = 90 * time.Second
+
+func testContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func testConfigs(t testing.TB, n int, streams ...string) []Config {
+	var members []Member
+	for i := range n {
+		members = append(members, Member{Name: string(rune('a' + i)), Addr: testkit.LogAddress(t)})
+	}
+	var configs []Config
+	for _, m := range members {
+		configs = append(configs, Config{Name: m.Name, Dir: t.TempDir(), Members: members, Streams: streams})
+	}
+	return configs
+}
+
+// openAll opens a cluster inside this process.
+func openAll(t testing.TB, configs []Config) []*Log {
+	ctx := testContext(t)
+	logs, errs := make([]*Log, len(configs)), make([]error, len(configs))
+	var wg sync.WaitGroup
+	for i, cfg := range configs {
+		wg.Go(func() {
+			if logs[i], errs[i] = Open(ctx, cfg); errs[i] == nil {
+				t.Cleanup(func() { logs[i].Close() })
+			}
+		})
+	}
+	wg.Wait()
+	must(t, errors.Join(errs...))
+	return logs
+}
+
+func readThrough(ctx context.Context, l *Log, stream string, from, through uint64) (all []Entry, err error) {
+	for from <= through {
+		entries, err := l.Read(ctx, stream, from)
+		if err != nil {
+			return nil, fmt.Errorf("at %d: %w", from, err)
+		}
+		all, from = append(all, entries...), from+uint64(len(entries))
+	}
+	return all, nil
+}
+
+func TestEveryMemberReadsWhatAnyAppended(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{1, 2, 3, 5} {
+		t.Run(strconv.Itoa(n), func(t *testing.T) {
+			t.Parallel()
+			ctx, configs := testContext(t), testConfigs(t, n, "s")
+			logs := openAll(t, configs)
+			want := [][]byte{[]byte("one"), {}, bytes.Repeat([]byte("large"), 200_000), []byte("four"), []byte("five")}
+			for i, data := range want {
+				position, err := logs[i%n].Append(ctx, "s", data)
+				if err != nil || position != uint64(i+1) {
+					t.Fatalf("append %d: position %d, %v", i+1, position, err)
+				}
+			}
+			for _, l := range logs {
+				l.Close()
+			}
+			var reference []Entry
+			for _, l := range openAll(t, configs) {
+				got, err := readThrough(ctx, l, "s", 1, uint64(len(want)))
+				must(t, err)
+				if reference == nil {
+					reference = got
+				}
+				for i, e := range got {
+					if e.Position != uint64(i+1) || !bytes.Equal(e.Data, want[i]) || e.Time != reference[i].Time || time.Since(time.UnixMilli(e.Time)).Abs() > time.Hour {
+						t.Errorf("%s: entry %d has position %d, time %d and %d bytes", l.cfg.Name, i+1, e.Position, e.Time, len(e.Data))
+					}
+				}
+				if l.Copies() != min(3, n) {
+					t.Errorf("%d copies", l.Copies())
+				}
+			}
+		})
+	}
+}
+
+func TestFirstBootWaitsForTheLastMember(t *testing.T) {
+	t.Parallel()
+	cl := newCluster(t, 3, "x")
+	a, b, c := cl.members[0], cl.members[1], cl.members[2]
+	start(c, a)
+	holdsBack(cl, c) // For all they know, b holds a log that they have lost.
+	kill(a)
+	start(b, a)
+	cl.startLoad()
+	cl.progress(3, a, b, c)
+	cl.check("ReadOwn", a, b, c)
+}
+
+func TestOneOfTwoOrFiveRejoinsWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{2, 5} {
+		t.Run(strconv.Itoa(n), func(t *testing.T) {
+			t.Parallel()
+			cl := newCluster(t, n, faultStreams...)
+			start(cl.members...)
+			cl.startLoad()
+			cl.progress(3, cl.members...)
+			kill(cl.members[0])
+			cl.members[0].wipe()
+			cl.members[0].start()
+			cl.progress(3, cl.members...)
+			cl.check("Read", cl.members...)
+		})
+	}
+}
+
+func TestTheLargestEntryIsReplicatedAndFetched(t *testing.T) {
+	t.Parallel()
+	ctx, logs := testContext(t), openAll(t, testConfigs(t, 3, "s"))
+	data := make([]byte, MaxEntry+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // Or NATS would compress it, and meet no limit.
+	if _, err := logs[0].Append(ctx, "s", data); err == nil {
+		t.Error("an entry over the limit was taken")
+	}
+	_, err := logs[0].Append(ctx, "s", data[1:])
+	must(t, err)
+	for _, l := range logs {
+		entries, err := l.Read(ctx, "s", 1)
+		must(t, err)
+		var fetched page
+		await(t, "a peer serves it", func() bool {
+			fetched = l.fetch(ctx, l.streams["s"], 1)
+			return len(fetched.entries) > 0
+		})
+		if !bytes.Equal(entries[0].Data, data[1:]) || !bytes.Equal(fetched.entries[0].Data, data[1:]) {
+			t.Errorf("%s read something else", l.cfg.Name)
+		}
+	}
+}
+
+func TestTrimNeverSkipsOrReusesAPosition(t *testing.T) {
+	ctx, configs := testContext(t), testConfigs(t, 1, "s")
+	l := openAll(t, configs)[0]
+	for range 5 {
+		_, err := l.Append(ctx, "s", []byte("entry"))
+		must(t, err)
+	}
+	for _, step := range []struct{ before, first uint64 }{{0, 1}, {1, 1}, {3, 3}, {2, 3}, {100, 6}} {
+		must(t, l.Trim(ctx, "s", step.before))
+		if first, err := l.First(ctx, "s"); err != nil || first != step.first {
+			t.Fatalf("after a trim before %d, the first is %d (%v), want %d", step.before, first, err, step.first)
+		}
+	}
+	l.Close()
+	l = openAll(t, configs)[0]
+	if _, err := l.Read(ctx, "s", 5); !errors.Is(err, ErrTrimmed) {
+		t.Errorf("reading a trimmed entry: %v", err)
+	}
+	if position, err := l.Append(ctx, "s", nil); err != nil || position != 6 {
+		t.Errorf("the next position is %d (%v), want 6", position, err)
+	}
+}
+
+func TestCloseEndsAWaitingRead(t *testing.T) {
+	l := openAll(t, testConfigs(t, 1, "s"))[0]
+	time.AfterFunc(50*time.Millisecond, func() { l.Close() })
+	if _, err := l.Read(testContext(t), "s", 1); !errors.Is(err, ErrClosed) {
+		t.Errorf("Read: %v", err)
+	}
+}
+
+func TestALoneMemberRefusesADiskItCannotTrust(t *testing.T) {
+	ctx, configs := testContext(t), testConfigs(t, 1, "x")
+	l := openAll(t, configs)[0]
+	_, err := l.Append(ctx, "x", make([]byte, 1000))
+	must(t, err)
+	l.Close()
+	refuses := func(cfg Config, want string) {
+		t.Helper()
+		if _, err := Open(ctx, cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("Open: %v, want %q", err, want)
+		}
+	}
+	grown := testConfigs(t, 3, "x")[0]
+	grown.Dir = configs[0].Dir
+	refuses(grown, "belongs to")
+	(&process{t: t, cfg: configs[0]}).damage(streamBlock, flipBit)
+	refuses(configs[0], "no other copy")
+}
+
+// Open asks for one while the watch may be restarting the server.
+func TestAStoppedServerTakesNoSnapshot(t *testing.T) {
+	if snapshotMetadata(nil, 1) {
+		t.Error("it says that it did")
+	}
+}
+
+func TestAFetchOutwaitsASlowPeer(t *testing.T) {
+	t.Parallel()
+	ctx, configs := testContext(t), testConfigs(t, 2, "s")
+	logs := openAll(t, configs)
+	logs[1].Close()
+	_, err := logs[0].conn.Subscribe(fetchSubject("b"), func(m *nats.Msg) { // In its place.
+		time.AfterFunc(fetchTimeout*3/2, func() { _ = m.Respond(page{entries: []Entry{{}}}.encode()) })
+	})
+	must(t, err)
+	await(t, "the answer is taken", func() bool { return len(logs[0].fetch(ctx, logs[0].streams["s"], 1).entries) > 0 })
+}

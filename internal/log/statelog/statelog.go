@@ -1,0 +1,145 @@
+// Package statelog keeps a state machine in one stream of the log. Every server applies the same
+// records in the same order. Now and then one of them writes its state into the stream as a
+// snapshot, so that what came before can be trimmed.
+//
+// A record is a JSON object, compressed with zstd. Its field Part, if it has one, is a piece of a snapshot.
+package statelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/sched/pause"
+)
+
+const (
+	// PartBytes is the size of each part of a snapshot but the last.
+	PartBytes = 1 << 20
+	// TrimDelay is how long to wait after a snapshot, so that servers a little behind need not load it.
+	TrimDelay = 10 * time.Second
+
+	retryAfter = 250 * time.Millisecond
+)
+
+// Log is the part of *shardlog.Log that is used.
+type Log interface {
+	Append(ctx context.Context, stream string, data []byte) (position uint64, err error)
+	Read(ctx context.Context, stream string, from uint64) ([]shardlog.Entry, error)
+	First(ctx context.Context, stream string) (uint64, error)
+	Trim(ctx context.Context, stream string, before uint64) error
+}
+
+// A Stream holds one state machine.
+type Stream struct {
+	Log  Log
+	Name string
+}
+
+// A Part is a piece of an encoded state. The snapshot is whole once all its parts are in the log.
+type Part struct {
+	Snapshot     uint64 // tells apart snapshots that different servers took of one position
+	Position     uint64 // of the last record that went into the state
+	Index, Count int
+	Data         []byte
+}
+
+type partRecord struct{ Part *Part }
+
+// A Machine is what follows a stream.
+type Machine struct {
+	Position func() uint64 // of the last record in its state
+	Apply    func([]shardlog.Entry)
+	Load     func(snapshot []byte) error // replaces the state, whose next record has been trimmed
+}
+
+// Append writes an encoded record.
+func (s Stream) Append(ctx context.Context, record []byte) (position uint64, err error) {
+	if position, err = s.Log.Append(ctx, s.Name, record); err != nil {
+		return 0, fmt.Errorf("cannot write to the %s stream: %w", s.Name, err)
+	}
+	return position, nil
+}
+
+// Follow feeds m until ctx ends. It outlasts failures of the log.
+func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
+	for failing := false; ; {
+		err := s.advance(ctx, m)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil && !failing {
+			logger.Warn("cannot follow a stream; retrying", "stream", s.Name, "err", err)
+		}
+		if failing = err != nil; failing && !pause.For(ctx, retryAfter) {
+			return
+		}
+	}
+}
+
+func (s Stream) advance(ctx context.Context, m Machine) error {
+	entries, err := s.Log.Read(ctx, s.Name, m.Position()+1)
+	if err == nil {
+		m.Apply(entries)
+	}
+	if !errors.Is(err, shardlog.ErrTrimmed) {
+		return err
+	}
+	snapshot, err := s.findSnapshot(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot look for a snapshot: %w", err)
+	}
+	if err := m.Load(snapshot); err != nil {
+		return fmt.Errorf("cannot load a snapshot: %w", err)
+	}
+	return nil
+}
+
+// WriteSnapshot appends a snapshot, from which servers can follow the stream once it is trimmed up
+// to position. Other records may come between that position and the parts.
+func (s Stream) WriteSnapshot(ctx context.Context, position uint64, snapshot []byte) error {
+	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(snapshot, PartBytes))
+	for i, data := range chunks {
+		p := Part{Snapshot: id, Position: position, Index: i, Count: len(chunks), Data: data}
+		if _, err := s.Log.Append(ctx, s.Name, Encode(partRecord{&p})); err != nil {
+			return fmt.Errorf("cannot write a snapshot to the %s stream: %w", s.Name, err)
+		}
+	}
+	return nil
+}
+
+// findSnapshot returns the first whole snapshot from which the stream can still be followed.
+func (s Stream) findSnapshot(ctx context.Context) ([]byte, error) {
+	first, err := s.Log.First(ctx, s.Name)
+	if err != nil {
+		return nil, err
+	}
+	gathered := map[uint64][][]byte{}
+	for next := first; ; {
+		entries, err := s.Log.Read(ctx, s.Name, next)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			next = entry.Position + 1
+			var r partRecord
+			if Decode(entry.Data, &r) != nil || r.Part == nil {
+				continue
+			}
+			// Parts are written one after another, so one out of order is a copy.
+			p := r.Part
+			if p.Position+1 < first || p.Index != len(gathered[p.Snapshot]) {
+				continue
+			}
+			gathered[p.Snapshot] = append(gathered[p.Snapshot], p.Data)
+			if p.Index == p.Count-1 {
+				return slices.Concat(gathered[p.Snapshot]...), nil
+			}
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package partial
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"unique"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+)
+
+// A compiler turns the common shapes of expression into kernels. Wherever the engine might fail
+// or hesitate, such as on two series with the same labels, it gives up and returns nil.
+type compiler struct {
+	all   []labels.Labels
+	fed   []int32
+	notes []Note
+}
+
+func (c *compiler) compile(e parser.Expr) (k kernel) {
+	switch n := engine.Unwrap(e).(type) {
+	case *parser.VectorSelector:
+		if series, ok := c.selected(n); ok {
+			k = &instantKernel{series, n.OriginalOffset.Milliseconds()}
+		}
+	case *parser.Call:
+		k = c.call(n)
+	case *parser.BinaryExpr:
+		k = c.binary(n)
+	case *parser.AggregateExpr:
+		k = c.aggregate(n)
+	}
+	if k == nil || len(c.hashes(k, labels.Labels.Hash)) < k.width() {
+		return nil
+	}
+	return k
+}
+
+// hashes maps each of a kernel's outputs to its position.
+func (c *compiler) hashes(k kernel, hash func(labels.Labels) uint64) map[uint64]int32 {
+	positions := make(map[uint64]int32, k.width())
+	for i := range k.width() {
+		positions[hash(k.labels(i, c.all))] = int32(i)
+	}
+	return positions
+}
+
+func (c *compiler) selected(s *parser.VectorSelector) (series []int32, ok bool) {
+	for _, i := range c.fed {
+		if l := c.all[i]; l.Has("__type__") || l.Has("__unit__") {
+			return nil, false
+		} else if engine.Matches(s.LabelMatchers, l) {
+			series = append(series, i)
+		}
+	}
+	if len(series) == len(c.fed) {
+		series = c.fed
+	}
+	return series, !s.Anchored && !s.Smoothed
+}
+
+func (c *compiler) call(call *parser.Call) kernel {
+	switch {
+	case slices.Contains(pointFunctions, call.Func.Name):
+		return c.point(call)
+	case call.Func.Name == "histogram_quantile":
+		return c.buckets(call)
+	}
+	k := &rangeKernel{call: call}
+	for _, arg := range call.Args {
+		if m, ok := arg.(*parser.MatrixSelector); ok {
+			s := m.VectorSelector.(*parser.VectorSelector)
+			if k.series, ok = c.selected(s); !ok {
+				return nil
+			}
+			k.span, k.offset = m.Range.Milliseconds(), s.OriginalOffset.Milliseconds()
+		} else if v, ok := number(arg); ok {
+			k.scalars = append(k.scalars, promql.Vector{{F: v}})
+		} else {
+			return nil
+		}
+	}
+	if k.span == 0 || promql.FunctionCalls[call.Func.Name] == nil {
+		return nil
+	}
+	if call.Func.Name == "rate" || call.Func.Name == "increase" {
+		c.noteNonCounters(k.series)
+	}
+	k.signature = unique.Make(fmt.Sprint(call.Func.Name, k.scalars, k.span, k.offset))
+	return k
+}
+
+func (c *compiler) point(call *parser.Call) kernel {
+	k := &pointKernel{in: c.compile(call.Args[0]), call: call}
+	for _, arg := range call.Args[1:] {
+		v, ok := number(arg)
+		if !ok {
+			return nil
+		}
+		k.scalars = append(k.scalars, promql.Vector{{F: v}})
+	}
+	if k.in == nil {
+		return nil
+	}
+	return k
+}
+
+func (c *compiler) buckets(call *parser.Call) kernel {
+	rank, ok := number(call.Args[0])
+	k := &bucketKernel{in: c.compile(call.Args[1]), rank: rank}
+	if !ok || !(rank >= 0 && rank <= 1) || k.in == nil {
+		return nil
+	}
+	for i := range k.in.width() {
+		bound, err := strconv.ParseFloat(k.in.labels(i, c.all).Get(labels.BucketLabel), 64)
+		if err != nil || math.IsNaN(bound) {
+			return nil
+		}
+		k.bounds = append(k.bounds, bound)
+	}
+	k.members = c.partition(k.in, func(l labels.Labels) labels.Labels { return labels.NewBuilder(l).Del(labels.BucketLabel).Labels() })
+	return k
+}
+
+// partition lists the outputs of a kernel that fall in each group.
+func (c *compiler) partition(k kernel, group func(labels.Labels) labels.Labels) (members [][]int32) {
+	positions := map[uint64]int{}
+	for i := range k.width() {
+		hash := group(k.labels(i, c.all)).Hash()
+		if _, ok := positions[hash]; !ok {
+			positions[hash], members = len(members), append(members, nil)
+		}
+		members[positions[hash]] = append(members[positions[hash]], int32(i))
+	}
+	return members
+}
+
+func (c *compiler) noteNonCounters(series []int32) {
+	for _, i := range series {
+		name := c.all[i].Get(model.MetricNameLabel)
+		if !engine.DoubtfulCounter(name) {
+			continue
+		}
+		if note := Note(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()); !slices.Contains(c.notes, note) {
+			c.notes = append(c.notes, note)
+		}
+	}
+}
+
+// number folds arithmetic on literals.
+func number(e parser.Expr) (float64, bool) {
+	switch n := engine.Unwrap(e).(type) {
+	case *parser.NumberLiteral:
+		return n.Val, true
+	case *parser.BinaryExpr:
+		l, left := number(n.LHS)
+		r, right := number(n.RHS)
+		if left && right && arithmetic(n.Op) {
+			return apply(n, l, r, l).v, true
+		}
+	}
+	return 0, false
+}
+
+func (c *compiler) binary(b *parser.BinaryExpr) kernel {
+	if !arithmetic(b.Op) && !b.Op.IsComparisonOperator() && b.Op != parser.LAND && b.Op != parser.LUNLESS {
+		return nil
+	}
+	for i, sides := range [][2]parser.Expr{{b.LHS, b.RHS}, {b.RHS, b.LHS}} {
+		if v, ok := number(sides[1]); ok {
+			if in := c.compile(sides[0]); in != nil {
+				return &scalarKernel{in: in, op: b, scalar: v, scalarFirst: i == 1}
+			}
+			return nil
+		}
+	}
+	left, right := c.compile(b.LHS), c.compile(b.RHS)
+	if left == nil || right == nil || b.VectorMatching.Card == parser.CardOneToMany {
+		return nil
+	}
+	m := b.VectorMatching
+	signature := func(l labels.Labels) uint64 { return l.MatchLabels(m.On, m.MatchingLabels...).Hash() }
+	partners := c.hashes(right, signature)
+	if len(partners) < right.width() || m.Card == parser.CardOneToOne && len(c.hashes(left, signature)) < left.width() {
+		return nil
+	}
+	k := &joinKernel{left: left, right: right, op: b}
+	for i := range left.width() {
+		if j, ok := partners[signature(left.labels(i, c.all))]; ok {
+			k.pairs = append(k.pairs, [2]int32{int32(i), j})
+		} else if b.Op == parser.LUNLESS {
+			k.pairs = append(k.pairs, [2]int32{int32(i), noPartner})
+		}
+	}
+	return k
+}
+
+func (c *compiler) aggregate(a *parser.AggregateExpr) kernel {
+	kind, ok := groupKinds[a.Op]
+	if !ok {
+		return nil
+	}
+	in := c.compile(a.Expr)
+	if in == nil {
+		return nil
+	}
+	k := &groupKernel{in: in, op: a, kind: kind}
+	k.members = c.partition(in, k.group)
+	return k
+}

@@ -1,0 +1,123 @@
+package partial
+
+import (
+	"slices"
+	"unique"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+)
+
+// maxShared bounds the values that a frame keeps for other tasks.
+const maxShared = 1 << 18
+
+// rangeKernel hands each series' window to Prometheus's own function, such as rate.
+type rangeKernel struct {
+	series       []int32
+	call         *parser.Call
+	scalars      []promql.Vector
+	span, offset int64
+	signature    unique.Handle[string] // the same for kernels that differ only in their series
+}
+
+// rangeCall is the memory that such calls share.
+type rangeCall struct {
+	helper   promql.EvalNodeHelper
+	window   [1]promql.Series
+	out      [1]promql.Sample
+	remarked bool
+}
+
+// A sheet is what one call has given on one grid. Dashboards and rules take the same rate of a
+// series many times over, and differ in how they group it.
+type sheet struct {
+	signature unique.Handle[string]
+	grid      engine.Grid
+	ends      []int32 // by series: where its steps end in Frame.shared, or 0
+}
+
+func (k *rangeKernel) width() int { return len(k.series) }
+
+func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
+	if name := k.call.Func.Name; name == "last_over_time" || name == "first_over_time" {
+		return series[k.series[i]]
+	}
+	return engine.DropName(series[k.series[i]])
+}
+
+func (k *rangeKernel) eval(f *Frame, t int64) []cell {
+	out, g := f.take(len(k.series)), f.grid
+	ends, steps, left := f.sheet(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
+	for i, s := range k.series {
+		if ends != nil && ends[s] == 0 && len(f.shared)+steps <= maxShared {
+			f.shared = k.over(f.shared, f, s, g)
+			if !f.call.remarked { // The next task has to meet the remark too.
+				ends[s] = int32(len(f.shared))
+			}
+		}
+		if ends != nil && ends[s] > 0 {
+			out[i] = f.shared[ends[s]-left]
+		} else {
+			k.over(out[i:i], f, s, engine.Grid{Start: t, End: t, Step: g.Step})
+		}
+	}
+	return out
+}
+
+// over appends a series' value at each step.
+func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
+	c, function, points := &f.call, promql.FunctionCalls[k.call.Func.Name], f.withoutMarkers(series)
+	c.window[0].Metric, c.helper.LookbackDelta = f.names[series], engine.Lookback
+	from, to := through(points, g.Start-k.offset-k.span), through(points, g.Start-k.offset)
+	for t := g.Start; t <= g.End; t += g.Step {
+		for to < len(points) && points[to].T <= t-k.offset {
+			to++
+		}
+		for from < to && points[from].T <= t-k.offset-k.span {
+			from++
+		}
+		var v cell
+		if from < to {
+			c.window[0].Floats, c.helper.Ts, c.helper.Out = points[from:to], t, c.out[:0]
+			result, notes := function(k.scalars, c.window[:], k.call.Args, &c.helper)
+			c.remarked = c.remarked || len(notes) > 0
+			if len(result) > 0 {
+				v = cell{result[0].F, true}
+			}
+		}
+		dst = append(dst, v)
+	}
+	return dst
+}
+
+// sheet returns the ends of a call's sheet on the present grid, or nil if there is no room for one.
+func (f *Frame) sheet(signature unique.Handle[string]) []int32 {
+	for i := range f.sheets {
+		if s := &f.sheets[i]; s.signature == signature && s.grid == f.grid {
+			return s.ends
+		}
+	}
+	const maxSheets = 64
+	n := len(f.sheets)
+	if n == maxSheets || (n+1)*len(f.series) > maxShared {
+		return nil
+	}
+	f.sheets = slices.Grow(f.sheets, 1)[:n+1]
+	f.sheets[n] = sheet{signature, f.grid, append(f.sheets[n].ends[:0], make([]int32, len(f.series))...)}
+	return f.sheets[n].ends
+}
+
+func (f *Frame) withoutMarkers(series int32) []promql.FPoint {
+	if f.live[series] == nil {
+		points, marker := f.series[series].Floats, func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
+		if slices.ContainsFunc(points, marker) {
+			points = slices.DeleteFunc(slices.Clone(points), marker)
+		}
+		f.live[series] = points
+	}
+	return f.live[series]
+}

@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+)
+
+// An Index finds the slices that a producer's series can feed. The work grows with the
+// definitions on those series' names, not with the slices.
+type Index struct {
+	definitions map[ID]*indexed
+	byName      map[string][]indexedSelector // "" holds the selectors that name no one metric
+}
+
+type indexed struct {
+	*Definition
+	byValues map[string][]*Slice
+}
+
+type indexedSelector struct {
+	*indexed
+	matchers []*labels.Matcher
+}
+
+// NewIndex returns an empty index.
+func NewIndex() *Index {
+	return &Index{definitions: map[ID]*indexed{}, byName: map[string][]indexedSelector{}}
+}
+
+// Add puts a slice in the index.
+func (ix *Index) Add(s *Slice) {
+	def := ix.definitions[s.Def.ID]
+	if def == nil {
+		def = &indexed{s.Def, map[string][]*Slice{}}
+		ix.definitions[def.ID] = def
+		for _, matchers := range def.Selectors {
+			name := engine.MetricName(matchers)
+			ix.byName[name] = append(ix.byName[name], indexedSelector{def, matchers})
+		}
+	}
+	var key []byte
+	for _, v := range s.Values {
+		key = appendValue(key, v)
+	}
+	def.byValues[string(key)] = append(def.byValues[string(key)], s)
+}
+
+// appendValue ends each value with a byte that UTF-8 never uses.
+func appendValue(key []byte, v string) []byte { return append(append(key, v...), 0xff) }
+
+// A Match is a slice with the series that feed it, as ascending positions in a producer's list.
+type Match struct {
+	Slice  *Slice
+	Series []int32
+}
+
+// Match returns every slice that one of the series feeds.
+func (ix *Index) Match(series []labels.Labels) (matches []Match) {
+	var key []byte
+	positions := map[*Slice]int{}
+	try := func(i int32, selectors []indexedSelector) {
+		for _, sel := range selectors {
+			key = key[:0]
+			for _, name := range sel.Lifted {
+				key = appendValue(key, series[i].Get(name))
+			}
+			wanted := sel.byValues[string(key)]
+			if len(wanted) == 0 || !engine.Matches(sel.matchers, series[i]) {
+				continue
+			}
+			for _, s := range wanted {
+				at, ok := positions[s]
+				if !ok {
+					at, positions[s] = len(matches), len(matches)
+					matches = append(matches, Match{Slice: s})
+				}
+				if m := &matches[at]; !ok || m.Series[len(m.Series)-1] != i {
+					m.Series = append(m.Series, i)
+				}
+			}
+		}
+	}
+	for i, l := range series {
+		if name := l.Get(model.MetricNameLabel); name != "" {
+			try(int32(i), ix.byName[name])
+		}
+		try(int32(i), ix.byName[""])
+	}
+	return matches
+}

@@ -1,0 +1,197 @@
+package plan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+)
+
+// maxLagSpread keeps `x / x offset 1w` from becoming one part, which would read the whole week.
+const maxLagSpread = int64(time.Hour / time.Millisecond)
+
+// locality decides what one producer can evaluate alone. It is the producer label's name.
+type locality string
+
+// local reports whether each result of e comes from one producer's series and carries that
+// producer's label. Then e over the fleet is the disjoint union of e over each producer.
+func (p locality) local(e parser.Expr) bool {
+	switch n := e.(type) {
+	case *parser.VectorSelector, *parser.MatrixSelector:
+		return true
+	case *parser.ParenExpr:
+		return p.local(n.Expr)
+	case *parser.UnaryExpr:
+		return p.local(n.Expr)
+	case *parser.SubqueryExpr:
+		return p.local(n.Expr)
+	case *parser.Call:
+		return p.localCall(n)
+	case *parser.AggregateExpr:
+		return p.local(n.Expr) && constant(n.Param) && p.named(n.Grouping) != n.Without && !p.is(n.Param)
+	case *parser.BinaryExpr:
+		return p.localBinary(n)
+	}
+	return false
+}
+
+func (p locality) localCall(c *parser.Call) bool {
+	switch c.Func.Name {
+	case "absent", "absent_over_time", "scalar", "sort", "sort_desc", "sort_by_label", "sort_by_label_desc":
+		return false
+	case "label_replace", "label_join", "histogram_quantiles": // They write the label that this argument names.
+		if p.is(c.Args[1]) {
+			return false
+		}
+	}
+	inputs := 0
+	for _, arg := range c.Args {
+		if !constant(arg) {
+			inputs++
+			if !p.local(arg) {
+				return false
+			}
+		}
+	}
+	return inputs == 1
+}
+
+func (p locality) localBinary(b *parser.BinaryExpr) bool {
+	m := b.VectorMatching
+	switch {
+	case b.LHS.Type() == parser.ValueTypeScalar:
+		return constant(b.LHS) && p.local(b.RHS)
+	case b.RHS.Type() == parser.ValueTypeScalar:
+		return constant(b.RHS) && p.local(b.LHS)
+	case m.FillValues.LHS != nil || m.FillValues.RHS != nil:
+		return false
+	case constant(b.RHS): // A switch such as `and on() (vector(1) == 1)`.
+		drivenByLeft := b.Op == parser.LAND || b.Op == parser.LUNLESS || m.Card == parser.CardManyToOne
+		return drivenByLeft && !p.named(m.Include) && p.local(b.LHS)
+	case p.named(m.MatchingLabels) != m.On || !p.local(b.LHS) || !p.local(b.RHS):
+		return false
+	}
+	_, left := Window(b.LHS)
+	_, right := Window(b.RHS)
+	return max(left-right, right-left) <= maxLagSpread
+}
+
+func (p locality) named(names []string) bool { return slices.Contains(names, string(p)) }
+
+// is reports whether e is the producer label's name in quotes.
+func (p locality) is(e parser.Expr) bool {
+	s, ok := engine.Unwrap(e).(*parser.StringLiteral)
+	return ok && s.Val == string(p)
+}
+
+// constant reports whether e reads no series.
+func constant(e parser.Expr) bool { return e == nil || len(selectorsOf(e)) == 0 }
+
+// faultless says what the engine finds wrong with e even where it has no series to read, such as a
+// bad regular expression. No producer would evaluate it there, so nobody would say so.
+func faultless(e parser.Expr) error {
+	e = engine.Clone(e)
+	parser.Inspect(e, func(n parser.Node, _ []parser.Node) error {
+		if sq, ok := n.(*parser.SubqueryExpr); ok {
+			sq.Range = cmp.Or(sq.Step, engine.SubqueryStep) // One step shows as much as a million.
+		}
+		return nil
+	})
+	_, notes, err := engine.Eval(context.Background(), e, engine.Grid{}, engine.Input{})
+	if err == nil && len(notes) > 0 {
+		err = notes[slices.Min(slices.Collect(maps.Keys(notes)))]
+	}
+	return err
+}
+
+// summarizable says why a query has no steady answer for each step, if it has none.
+func summarizable(expr parser.Expr) (why error) {
+	if engine.DependsOnGrid(expr) {
+		return errors.New("it depends on the request's own start, end or step")
+	}
+	if !engine.Printable(expr) {
+		return errors.New("it has a fraction of a millisecond, or a label named like a number or a keyword")
+	}
+	if expr.Type() == parser.ValueTypeMatrix {
+		if _, raw := engine.Unwrap(expr).(*parser.MatrixSelector); raw {
+			return errors.New("it asks for raw samples")
+		}
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		var at *int64
+		var ahead bool
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			at, ahead = n.Timestamp, n.Smoothed || n.OriginalOffset < 0
+		case *parser.SubqueryExpr:
+			at, ahead = n.Timestamp, n.OriginalOffset < 0
+		case *parser.Call:
+			if n.Func.Name == "info" {
+				why = errors.New("info() chooses its series while it runs")
+			}
+		}
+		if at != nil {
+			why = errors.New("it uses the @ modifier")
+		} else if ahead {
+			why = errors.New("it reads samples later than the step, which are not final at the watermark")
+		}
+		return nil
+	})
+	return why
+}
+
+// A Piece is a part of an expression that any group of producers can evaluate apart from the rest.
+type Piece struct {
+	Expr parser.Expr
+	// Condense means that Expr aggregates over producers, and is for engine.Condense.
+	Condense bool
+}
+
+// Scatter puts a hole, named by its position in the result, in place of each of the largest
+// pieces of a resolved expression. The hole takes the results of all groups together.
+// It stays out of subqueries, which have their own grids, and of absent, which reads its selector.
+func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
+	hole := func(p Piece, place parser.Expr) parser.Expr {
+		pieces = append(pieces, p)
+		return &parser.ParenExpr{Expr: engine.Hole(strconv.Itoa(len(pieces) - 1)), PosRange: place.PositionRange()}
+	}
+	local := locality(producerLabel).local
+	var visit func(*parser.Expr)
+	visit = func(e *parser.Expr) {
+		if c, ok := (*e).(*parser.Call); ok && c.Func.Name == "absent" || (*e).Type() == parser.ValueTypeMatrix {
+			return
+		}
+		if (*e).Type() == parser.ValueTypeVector && local(*e) {
+			*e = hole(Piece{Expr: *e}, *e)
+		} else if c, ok := (*e).(*parser.Call); ok && readsStatsOnly(c.Func.Name) && !hasRange(c) {
+			return // The engine finds counter resets in the selectors below, and warns if it then adds them up.
+		} else if agg, ok := (*e).(*parser.AggregateExpr); ok && engine.Condensable(agg) && local(agg.Expr) {
+			*e = engine.Conclude(agg, hole(Piece{Expr: agg, Condense: true}, agg.Expr))
+		} else {
+			engine.EachChild(*e, visit)
+		}
+	}
+	visit(expr)
+	return pieces
+}
+
+// readsStatsOnly reports whether a function has the engine read histograms without their buckets.
+func readsStatsOnly(function string) bool {
+	return function == "histogram_count" || function == "histogram_sum" || function == "histogram_avg"
+}
+
+func hasRange(e parser.Expr) (found bool) {
+	parser.Inspect(e, func(n parser.Node, _ []parser.Node) error {
+		_, is := n.(*parser.MatrixSelector)
+		found = found || is
+		return nil
+	})
+	return found
+}

@@ -1,0 +1,168 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/promql/engine"
+)
+
+const (
+	// BaseStep is the grid of instant queries, and of queries that name no step.
+	BaseStep = 15 * time.Second
+	// MinStep is the finest grid. Finer ones cost more than the raw samples they would stand for.
+	MinStep = time.Second
+	// slack is history kept beyond the declared range, for clients whose "now" is a little old.
+	slack = 3 * time.Minute
+)
+
+// A Query is an expression with the grid that it is asked on. An instant query has no Range.
+type Query struct {
+	Expr        string
+	Step, Range time.Duration
+	Variant     Variant `json:",omitzero"`
+	Urgent      bool    `json:",omitzero"` // a rule waits for it
+}
+
+// An Entry is a slice with the history that is kept of it.
+type Entry struct {
+	*Slice
+	History int64
+	Urgent  bool
+}
+
+// A Plan is a numbered set of slices. It never changes.
+type Plan struct {
+	Version uint64
+	Entries []Entry
+	Depth   int64 // the age of the oldest sample that any entry reads
+
+	producerLabel string
+	definitions   map[ID]*Definition
+	shapes        map[ID]bool
+	byPart        map[ID][]Entry // finest grid first
+	needs         map[Query][]need
+	index         func() *Index
+}
+
+// A need is an entry that a query calls for.
+type need struct {
+	Entry
+	key, shape ID
+}
+
+// Build makes a plan. It passes over queries that summaries cannot answer, and takes from
+// previous, which may be nil, the work already done for the others.
+func Build(version uint64, queries []Query, producerLabel string, previous *Plan) *Plan {
+	p := &Plan{Version: version, producerLabel: producerLabel, definitions: map[ID]*Definition{},
+		shapes: map[ID]bool{}, byPart: map[ID][]Entry{}, needs: make(map[Query][]need, len(queries))}
+	if previous == nil {
+		previous = &Plan{}
+	}
+	shared := map[ID]*Definition{}
+	maps.Copy(shared, previous.definitions)
+	for _, q := range queries {
+		needs, ok := previous.needs[q]
+		if !ok {
+			needs = needsOf(q, producerLabel, shared)
+		}
+		p.needs[q] = needs
+		for _, n := range needs {
+			p.add(n)
+		}
+	}
+	for _, entries := range p.byPart {
+		slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Def.Step, b.Def.Step) })
+		p.Entries = append(p.Entries, entries...)
+	}
+	slices.SortFunc(p.Entries, func(a, b Entry) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	p.index = sync.OnceValue(func() *Index {
+		ix := NewIndex()
+		for _, e := range p.Entries {
+			ix.Add(e.Slice)
+		}
+		return ix
+	})
+	return p
+}
+
+func (p *Plan) add(n need) {
+	p.definitions[n.Def.ID], p.shapes[n.shape] = n.Def, true
+	p.Depth = max(p.Depth, n.History+n.Def.Step+n.Def.Reach)
+	entries := p.byPart[n.key]
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.ID == n.ID }); i >= 0 {
+		entries[i].History, entries[i].Urgent = max(entries[i].History, n.History), entries[i].Urgent || n.Urgent
+	} else {
+		p.byPart[n.key] = append(entries, n.Entry)
+	}
+}
+
+func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []need) {
+	if len(q.Expr) > MaxLiteral {
+		q.Expr = ReplaceLists(q.Expr, func(string) string { return AnyValue })
+	}
+	expr, err := engine.Parse(q.Expr)
+	if err != nil {
+		return nil
+	}
+	split, err := SplitVariant(expr, producerLabel, q.Variant)
+	if err != nil {
+		return nil
+	}
+	for _, h := range split.Holes {
+		needs = append(needs, need{h.Entry(q, shared), h.Part.Key, h.Part.Shape})
+	}
+	return needs
+}
+
+// Entry returns what a plan must hold for the hole, if its query is asked like q.
+func (h *Hole) Entry(q Query, shared map[ID]*Definition) Entry {
+	step := max(cmp.Or(q.Step, BaseStep), MinStep)
+	if q.Range == 0 && step%BaseStep == 0 {
+		step = BaseStep // An instant query is answered at the newest complete step, which must not be old.
+	}
+	history := (q.Range + step + slack).Milliseconds()
+	for _, sq := range h.subqueries {
+		step = max(cmp.Or(sq.Step, engine.SubqueryStep), MinStep)
+		history += (sq.Range + sq.OriginalOffset + step).Milliseconds()
+	}
+	return Entry{h.Part.On(step.Milliseconds(), shared), history, q.Urgent}
+}
+
+// Lookup returns the grids that a part is planned on, finest first.
+func (p *Plan) Lookup(part *Part) []Entry { return p.byPart[part.Key] }
+
+// Defines reports whether the plan has the part's definition, for any values of its labels.
+func (p *Plan) Defines(part *Part) bool { return p.shapes[part.Shape] }
+
+// Definitions counts the distinct definitions.
+func (p *Plan) Definitions() int { return len(p.definitions) }
+
+// QueriesSince returns, in no order, the plan's queries that an older one lacks, which may be nil.
+func (p *Plan) QueriesSince(older *Plan) (added []Query) {
+	for q, needs := range p.needs {
+		if needs != nil && (older == nil || older.needs[q] == nil) {
+			added = append(added, q)
+		}
+	}
+	return added
+}
+
+// Index returns an index of all the slices.
+func (p *Plan) Index() *Index { return p.index() }
+
+// Covers reports whether the plan holds everything that q needs.
+func (p *Plan) Covers(q Query) bool {
+	for _, n := range needsOf(q, p.producerLabel, map[ID]*Definition{}) {
+		if !slices.ContainsFunc(p.byPart[n.key], func(e Entry) bool {
+			// Half of the slack is the plan's to give: a request's range is measured a little long.
+			return n.Def.Step%e.Def.Step == 0 && e.History >= n.History-n.Def.Step-slack.Milliseconds()/2
+		}) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,104 @@
+package plan_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/query/querytest"
+)
+
+func build(exprs ...string) *plan.Plan {
+	var queries []plan.Query
+	for _, expr := range exprs {
+		queries = append(queries, plan.Query{Expr: expr})
+	}
+	return plan.Build(1, queries, "instance", nil)
+}
+
+func TestSharing(t *testing.T) {
+	f := func(definitions, slices int, exprs ...string) {
+		t.Helper()
+		if p := build(exprs...); p.Definitions() != definitions || len(p.Entries) != slices {
+			t.Errorf("%q: %d definitions and %d slices, want %d and %d", exprs, p.Definitions(), len(p.Entries), definitions, slices)
+		}
+	}
+	f(1, 2, `sum(x{depot="a"})`, `sum(x{depot="b"})`)
+	f(1, 2, `x{depot="a"} / y{depot="a"}`, `x{depot="b"} / y{depot="b"}`)
+	f(1, 1, `sum(x{depot="a",job="j"})`, `sum(x{job=~"j",depot="a",host=~".*"})`)
+	f(1, 1, `sum(x) > 1`, `sum(x) > 2`, `avg(x)`, `sum((x))`)
+	f(1, 1, `sum by (a, b) (x)`, `sum(x) by (b, a)`)
+	f(1, 1, `quantile(0.5, x)`, `quantile(0.99, x)`)
+	f(1, 3, `free / size < 0.1`, `free / size < 0.05`, `free / size`)
+	f(2, 2, `x{depot="a"} / y{depot="b"}`, `x{depot="a"} / y{depot="a"}`)
+	f(2, 2, `sum(rate(x[1m]))`, `sum(rate(x[2m]))`)
+	f(0, 0, `sum(`, `1 + 1`, `x[5m]`)
+}
+
+func TestASliceKeepsTheLongestHistoryAskedOfIt(t *testing.T) {
+	ask := func(step, span time.Duration) plan.Query { return plan.Query{Expr: `sum(x)`, Step: step, Range: span} }
+	p := plan.Build(1, []plan.Query{ask(15*time.Second, time.Hour), ask(15*time.Second, time.Minute)}, "instance", nil)
+	if len(p.Entries) != 1 || !p.Covers(ask(15*time.Second, time.Hour)) || !p.Covers(ask(time.Minute, time.Hour)) {
+		t.Errorf("the plan %+v does not cover its own query, or a coarser one", p.Entries)
+	}
+	if p.Covers(ask(20*time.Second, time.Hour)) || p.Covers(ask(15*time.Second, 2*time.Hour)) {
+		t.Error("the plan covers another grid, or a longer range")
+	}
+}
+
+func TestAProducerMeetsOnlyItsOwnOf50000Expressions(t *testing.T) {
+	var exprs []string
+	for metric := range 500 {
+		for depot := range 100 {
+			exprs = append(exprs, fmt.Sprintf(`sum by (code) (rate(m%d_total{depot="d%d"}[5m]))`, metric, depot))
+		}
+	}
+	p := build(exprs...)
+	if p.Definitions() != 500 || len(p.Entries) != 50_000 {
+		t.Fatalf("%d definitions and %d slices", p.Definitions(), len(p.Entries))
+	}
+	var got []string
+	for _, m := range p.Index().Match([]labels.Labels{
+		labels.FromStrings("__name__", "m7_total", "depot", "d3", "code", "200"),
+		labels.FromStrings("__name__", "other", "depot", "d3"),
+		labels.FromStrings("__name__", "m7_total", "depot", "d3", "code", "500"),
+		labels.FromStrings("__name__", "m8_total", "depot", "elsewhere"),
+	}) {
+		got = append(got, fmt.Sprint(m.Slice.Text, m.Series))
+	}
+	if want := []string{`rate(m7_total{depot="d3"}[5m])[0 2]`}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestSlicesKeepTheirIDsOnTheWire(t *testing.T) {
+	rng := rand.New(rand.NewPCG(0, 0))
+	var queries []plan.Query
+	for range 5000 {
+		queries = append(queries, plan.Query{Expr: querytest.RandomExpr(rng, 1+rng.IntN(3))})
+	}
+	for _, expr := range []string{
+		`{job=~".*", instance="a"}`, `sum({__name__=~"x"})`, `{"a.b", "c d"="é\n"}`, `x > NaN`, `x * -0`, `x ^ -1`, `(-1) ^ x`, `-x ^ 2`, `x * 1e-320`,
+		`x * 5m`, `rate(x[1m * 2] offset (1s + 1ms))`, `rate(x[1.5])`, `(x + y) * z`, `x - (y - z)`, `sum by ("a.b") (x)`, `x{a="1", a="1"}`, `x{a="1", a="2"}`,
+	} {
+		queries = append(queries, plan.Query{Expr: expr})
+	}
+	querytest.CheckWire(t, queries)
+}
+
+func TestDecodeRefusesWhatIsNoPlan(t *testing.T) {
+	good := string(plan.Encode(1, []*plan.Slice{build(`sum(x)`).Entries[0].Slice}))
+	for _, change := range [][2]string{{`{`, `[`}, {`"Format":`, `"Format":9`}, {`"x"`, `"x{"`}, {`"x"`, `"1"`}, {`"x"`, `"x[1m]"`}, {`15000`, `0`}} {
+		if bad := strings.Replace(good, change[0], change[1], 1); bad == good {
+			t.Errorf("%s has no %s", good, change[0])
+		} else if _, _, err := plan.Decode([]byte(bad)); err == nil {
+			t.Errorf("%s was taken", bad)
+		}
+	}
+}

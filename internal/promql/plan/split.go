@@ -1,0 +1,281 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/summary"
+)
+
+// A Split is a query with a hole in place of each part.
+type Split struct {
+	Expr  parser.Expr
+	Holes []*Hole
+	// Sketchable is the aggregation that a sketch answers in some variant: QUANTILE, COUNT or none.
+	Sketchable parser.ItemType
+	Boolean    bool // a sketch's value may meet a comparison with bool
+}
+
+// A Hole says how to turn a part's merged summaries into the vector that the query needs there.
+type Hole struct {
+	Name string
+	Part *Part
+	Op   parser.ItemType // the aggregation to finish, or 0 for unaggregated series
+	Rank float64         // of a quantile
+	// Best, unless it is 0, says that only so many values count at each step: the highest, or the Lowest.
+	Best   int
+	Lowest bool
+	// StatsOnly means that the part is a bare selector under a function such as histogram_count. The
+	// engine then looks for resets, and warns of adding histograms that have one to those that do not.
+	StatsOnly bool
+	// Sibling means that it has the name of the hole before, and that their summaries merge.
+	Sibling bool
+	// Apart are labels by which the part's groups are to be picked, and then merged as Regroup says.
+	Apart   []string
+	Regroup Merge
+
+	subqueries []*parser.SubqueryExpr // around the hole, outermost first
+}
+
+// Grid returns where the hole is evaluated when the query is evaluated on g.
+func (h *Hole) Grid(g engine.Grid) engine.Grid {
+	for _, sq := range h.subqueries {
+		g = engine.SubqueryGrid(g, sq)
+	}
+	return g
+}
+
+// Nested reports whether the hole is on a subquery's grid rather than the request's.
+func (h *Hole) Nested() bool { return len(h.subqueries) > 0 }
+
+// SplitVariant finds the largest parts of expr that producers can evaluate alone. Its error says
+// why the query must always be answered from exact data.
+func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (*Split, error) {
+	if !engine.DependsOnGrid(expr) {
+		var err error
+		if expr, err = engine.Resolve(expr, engine.Grid{}); err != nil {
+			return nil, err
+		}
+	}
+	if err := summarizable(expr); err != nil {
+		return nil, err
+	}
+	s := splitter{locality: locality(producerLabel), variant: v}
+	expr = s.split(expr, anyBound)
+	if s.err != nil {
+		return nil, s.err
+	}
+	for _, h := range s.holes {
+		if err := faultless(h.Part.expr); err != nil {
+			return nil, err
+		}
+	}
+	return &Split{Expr: expr, Holes: s.holes, Sketchable: s.sketchable, Boolean: s.boolean}, nil
+}
+
+// tolerance says what the rest of the query would do to a sketch's interval.
+type tolerance int
+
+const (
+	noBound       tolerance = iota // it would be lost
+	monotoneBound                  // its ends map to the ends of the result's
+	anyBound                       // likewise, and a threshold may still be applied: nothing above merges values
+)
+
+type splitter struct {
+	locality
+	variant    Variant
+	holes      []*Hole
+	subqueries []*parser.SubqueryExpr
+
+	statsOnly  bool
+	sketchable parser.ItemType
+	boolean    bool
+	err        error
+}
+
+// split rewrites e in place.
+func (s *splitter) split(e parser.Expr, t tolerance) parser.Expr {
+	if constant(e) {
+		return e
+	}
+	if e.Type() == parser.ValueTypeVector && s.local(e) {
+		return s.rows(e)
+	}
+	switch n := e.(type) {
+	case *parser.ParenExpr:
+		n.Expr = s.split(n.Expr, t)
+	case *parser.UnaryExpr:
+		n.Expr = s.split(n.Expr, t)
+	case *parser.SubqueryExpr:
+		s.subqueries = append(s.subqueries, n)
+		n.Expr = s.split(n.Expr, noBound)
+		s.subqueries = s.subqueries[:len(s.subqueries)-1]
+	case *parser.BinaryExpr:
+		t, s.boolean = through(n, t), s.boolean || n.ReturnBool
+		n.LHS, n.RHS = s.split(n.LHS, t), s.split(n.RHS, t)
+	case *parser.Call:
+		return s.call(n, t)
+	case *parser.AggregateExpr:
+		return s.aggregate(n, t)
+	case *parser.MatrixSelector:
+		s.err = errors.New("a function over a range takes an argument that depends on other producers")
+	}
+	return e
+}
+
+// through returns the tolerance of a binary operator's operands.
+func through(b *parser.BinaryExpr, t tolerance) tolerance {
+	fixed := func(e parser.Expr) bool { return e.Type() == parser.ValueTypeScalar && constant(e) }
+	left, right := fixed(b.LHS), fixed(b.RHS)
+	switch b.Op {
+	case parser.ADD, parser.SUB, parser.MUL:
+		if left || right {
+			return t
+		}
+	case parser.DIV:
+		if right {
+			return t
+		}
+	case parser.GTR, parser.GTE, parser.LSS, parser.LTE:
+		if (left || right) && t == anyBound {
+			return monotoneBound
+		}
+	}
+	return noBound
+}
+
+func (s *splitter) call(c *parser.Call, t tolerance) parser.Expr {
+	switch name := c.Func.Name; {
+	case name == "absent" || name == "absent_over_time":
+		if arg := engine.Unwrap(c.Args[0]); s.local(arg) {
+			return s.absent(arg)
+		}
+		t = noBound
+	case readsStatsOnly(name):
+		defer func(was bool) { s.statsOnly = was }(s.statsOnly)
+		s.statsOnly, t = true, noBound
+	case name == "sort" || name == "sort_desc":
+	default:
+		t = noBound
+	}
+	for i, arg := range c.Args {
+		c.Args[i] = s.split(arg, t)
+	}
+	return c
+}
+
+// absent needs only a count, but takes its labels from the selector's matchers.
+func (s *splitter) absent(arg parser.Expr) parser.Expr {
+	var matchers []*labels.Matcher
+	switch arg.(type) {
+	case *parser.VectorSelector, *parser.MatrixSelector:
+		matchers = slices.Clone(selectorsOf(arg)[0].LabelMatchers)
+	}
+	if arg.Type() == parser.ValueTypeMatrix {
+		arg = call("present_over_time", arg)
+	}
+	return call("absent", s.hole(arg, Merge{Kind: summary.Count}, Filter{}, parser.COUNT, 0, matchers...))
+}
+
+func call(name string, arg parser.Expr) *parser.Call {
+	return &parser.Call{Func: parser.Functions[name], Args: parser.Expressions{arg}}
+}
+
+var kinds = map[parser.ItemType]summary.Kind{
+	parser.SUM: summary.Sum, parser.AVG: summary.Sum, parser.COUNT: summary.Count, parser.GROUP: summary.Count,
+	parser.MIN: summary.Min, parser.MAX: summary.Max, parser.STDDEV: summary.Moments, parser.STDVAR: summary.Moments,
+}
+
+func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
+	if s.local(a.Expr) {
+		if kind, ok := kinds[a.Op]; ok {
+			return s.merged(a, kind, 0)
+		}
+		if rank, ok := engine.Unwrap(a.Param).(*parser.NumberLiteral); ok && a.Op == parser.QUANTILE && t != noBound {
+			s.sketchable = a.Op
+			if s.variant.Ranks {
+				return s.merged(a, summary.Ranks, rank.Val)
+			} else if !s.variant.Exact {
+				return s.merged(a, summary.Quantile, rank.Val)
+			}
+		}
+		if l, ok := engine.Unwrap(a.Param).(*parser.StringLiteral); ok && !a.Without && !s.is(l) {
+			// count_values is a sum of each producer's own.
+			sum := &parser.AggregateExpr{Op: parser.SUM, Expr: a, Grouping: append(slices.Clone(a.Grouping), l.Val)}
+			a.Grouping = append(slices.Clip(a.Grouping), string(s.locality))
+			return s.merged(sum, summary.Sum, 0)
+		}
+	}
+	if inner := s.distinct(a); inner != nil && t != noBound {
+		s.sketchable = a.Op
+		if s.variant.Estimates {
+			merge := Merge{Kind: summary.Distinct, Grouping: sortedSet(a.Grouping), Items: sortedSet(inner.Grouping)}
+			return s.hole(engine.Unwrap(inner.Expr), merge, Filter{}, a.Op, 0)
+		}
+	}
+	switch a.Op {
+	case parser.SUM, parser.AVG, parser.MIN, parser.MAX:
+		t = min(t, monotoneBound)
+	default:
+		t = noBound
+	}
+	a.Expr = s.split(a.Expr, t)
+	s.shortlist(a)
+	if a.Param != nil {
+		a.Param = s.split(a.Param, noBound)
+	}
+	return a
+}
+
+// shortlist tells a hole that has just been made if it is all that an ungrouped topk or bottomk reads.
+func (s *splitter) shortlist(a *parser.AggregateExpr) {
+	k, fixed := engine.Unwrap(a.Param).(*parser.NumberLiteral)
+	hole, direct := engine.Unwrap(a.Expr).(*parser.VectorSelector)
+	if !fixed || !direct || a.Without || len(a.Grouping) > 0 || !(k.Val >= 1 && k.Val <= maxShortlist) {
+		return
+	}
+	if h := s.holes[len(s.holes)-1]; h.Name == hole.Name && h.Op == 0 && (a.Op == parser.TOPK || a.Op == parser.BOTTOMK) {
+		h.Best, h.Lowest = int(k.Val), a.Op == parser.BOTTOMK
+	}
+}
+
+const maxShortlist = 100
+
+func (s *splitter) merged(a *parser.AggregateExpr, kind summary.Kind, rank float64) parser.Expr {
+	merge := Merge{Kind: kind, Grouping: sortedSet(a.Grouping), Without: a.Without}
+	return s.hole(engine.Unwrap(a.Expr), merge, Filter{}, a.Op, rank)
+}
+
+// rows makes a part of unaggregated series. A threshold on top becomes the slice's filter, so
+// that rules which differ in it share a definition. It also stays in the query, for histograms.
+func (s *splitter) rows(e parser.Expr) parser.Expr {
+	e = engine.Unwrap(e)
+	if b, ok := e.(*parser.BinaryExpr); ok && b.Op.IsComparisonOperator() && !b.ReturnBool {
+		if limit, ok := engine.Unwrap(b.RHS).(*parser.NumberLiteral); ok {
+			b.LHS = s.hole(engine.Unwrap(b.LHS), Merge{Kind: summary.Value}, Filter{b.Op, limit.Val}, 0, 0)
+			return b
+		}
+	}
+	return s.hole(e, Merge{Kind: summary.Value}, Filter{}, 0, 0)
+}
+
+func (s *splitter) hole(e parser.Expr, merge Merge, filter Filter, op parser.ItemType, rank float64, keep ...*labels.Matcher) parser.Expr {
+	_, bare := e.(*parser.VectorSelector)
+	h := Hole{Name: strconv.Itoa(len(s.holes)), Op: op, Regroup: merge, Rank: rank, StatsOnly: s.statsOnly && bare, subqueries: slices.Clone(s.subqueries)}
+	merge, h.Apart = s.keepApart(e, merge)
+	all := []parser.Expr{e}
+	if s.variant.Each {
+		all = pieces(e)
+	}
+	for i, piece := range all {
+		h.Part, h.Sibling = newPart(piece, merge, filter), i > 0
+		s.holes = append(s.holes, new(h))
+	}
+	return engine.Hole(h.Name, keep...)
+}

@@ -1,0 +1,70 @@
+package plan
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+)
+
+// wireFormat changes with the meaning of a partial: a collector that does not understand it
+// sends none, and is repaired.
+const wireFormat = 2
+
+type wirePlan struct {
+	Format  int
+	Version uint64
+	Slices  []wireSlice
+}
+
+type wireSlice struct {
+	Expr      string
+	Merge     Merge
+	Step      int64
+	Op        parser.ItemType `json:",omitempty"`
+	Threshold uint64          `json:",omitempty"` // as bits, since JSON has no NaN
+}
+
+// Encode writes the part of a plan that one collector is sent.
+func Encode(version uint64, slices []*Slice) []byte {
+	w := wirePlan{Format: wireFormat, Version: version}
+	for _, s := range slices {
+		w.Slices = append(w.Slices, wireSlice{s.Text, s.Def.Merge, s.Def.Step, s.Filter.Op, math.Float64bits(s.Filter.Threshold)})
+	}
+	text, err := json.Marshal(w)
+	if err != nil {
+		panic(err) // Every field is a string or an integer.
+	}
+	return text
+}
+
+// Decode reads what Encode wrote. IDs are worked out afresh from the content, so a slice that
+// the two sides read differently matches nothing on the server.
+func Decode(text []byte) (version uint64, slices []*Slice, err error) {
+	var w wirePlan
+	if err := json.Unmarshal(text, &w); err != nil {
+		return 0, nil, fmt.Errorf("cannot read the plan: %w", err)
+	}
+	if w.Format != wireFormat {
+		return 0, nil, fmt.Errorf("the plan has format %d, not %d; run the servers' version of Vouch here", w.Format, wireFormat)
+	}
+	shared := map[ID]*Definition{}
+	for _, s := range w.Slices {
+		expr, err := engine.Parse(s.Expr)
+		if err == nil {
+			expr, err = engine.Resolve(expr, engine.Grid{})
+		}
+		if err != nil {
+			return 0, nil, fmt.Errorf("cannot read %q in the plan: %w", s.Expr, err)
+		}
+		if s.Step <= 0 || constant(expr) || expr.Type() != parser.ValueTypeVector {
+			return 0, nil, fmt.Errorf("%q at a step of %d ms is no definition", s.Expr, s.Step)
+		}
+		part := newPart(expr, s.Merge, Filter{s.Op, math.Float64frombits(s.Threshold)})
+		slices = append(slices, part.On(s.Step, shared))
+	}
+	return w.Version, slices, nil
+}

@@ -1,0 +1,104 @@
+// Package control decides what the plan holds: the queries of declared sets, and queries that are
+// seen to recur.
+//
+// Every change is a record in one stream of the log. Each node follows that stream through the same
+// state machine, so all of them give the same version to the same content, and none is in charge.
+package control
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/plan"
+)
+
+// Stream is the name of the log's stream that this package keeps to itself.
+const Stream = "control"
+
+// Config is what a Control needs. All of it is required.
+type Config struct {
+	Log           statelog.Log
+	ProducerLabel string
+	// OnPlan is called from Run with each plan that Plan returns from then on. Versions rise, and may
+	// skip. The first call, with the plan as found, comes before Ready.
+	OnPlan func(*plan.Plan)
+	Logger *slog.Logger
+}
+
+// Control is one node's view of the plan. It is safe for concurrent use.
+type Control struct {
+	cfg     Config
+	stream  statelog.Stream
+	opened  time.Time
+	barrier uint64 // the node is ready once it has applied this position
+	ready   chan struct{}
+	plan    atomic.Pointer[plan.Plan]
+	watcher watcher
+
+	mu      sync.Mutex // guards the rest; only the follower changes state
+	state   *state
+	backlog backlog
+	waiters map[uint64]chan<- outcome // by edit ID
+}
+
+// Open appends the barrier that the node must catch up with. Nothing else happens until Run.
+func Open(ctx context.Context, cfg Config) (*Control, error) {
+	c := &Control{
+		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream}, opened: time.Now(), ready: make(chan struct{}),
+		state: newState(), waiters: map[uint64]chan<- outcome{},
+	}
+	c.plan.Store(plan.Build(0, nil, cfg.ProducerLabel, nil))
+	var err error
+	if c.barrier, err = c.append(ctx, record{}); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Run follows the stream and learns queries until ctx ends. It outlasts failures of the log.
+func (c *Control) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { c.follow(ctx) })
+	wg.Go(func() { c.upkeep(ctx) })
+	wg.Wait()
+}
+
+// Ready reports whether Plan and Sets reflect everything that was done before Open.
+func (c *Control) Ready() bool {
+	select {
+	case <-c.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// Plan returns the newest plan that this node has. Until Ready, that is the empty version 0.
+func (c *Control) Plan() *plan.Plan { return c.plan.Load() }
+
+// Sets returns the declared queries by the name of their set. The slices are not to be modified.
+func (c *Control) Sets() map[string][]plan.Query {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sets := make(map[string][]plan.Query, len(c.state.Sets))
+	for name, set := range c.state.Sets {
+		sets[name] = set.Queries
+	}
+	return sets
+}
+
+// Saw notes that q was asked, so that it is planned if it recurs. Queries with the same key need
+// the same slices on the same grid. Saw never waits for the log.
+func (c *Control) Saw(key string, q plan.Query) {
+	c.watcher.saw(keyID(xxhash.Sum64String(key)), q, time.Since(c.opened))
+}
+
+func (c *Control) append(ctx context.Context, r record) (uint64, error) {
+	return c.stream.Append(ctx, statelog.Encode(&r))
+}

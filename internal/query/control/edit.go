@@ -1,0 +1,137 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"unicode/utf8"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+)
+
+const (
+	maxSetName = 256 // bytes
+
+	// The limits on all sets together. Edits that race may pass them a little.
+	maxSets          = 10_000
+	maxDeclared      = 500_000
+	maxDeclaredBytes = 256 << 20 // of expressions
+)
+
+// Invalid is the error for an edit that is wrong in itself, and has changed nothing.
+type Invalid struct{ error }
+
+func (e Invalid) Unwrap() error { return e.error }
+
+func invalid(format string, args ...any) error { return Invalid{fmt.Errorf(format, args...)} }
+
+// An outcome is what became of an edit.
+type outcome struct {
+	applied bool
+	version uint64
+	err     error
+}
+
+var errOvertaken = errors.New("this server fell behind the control stream and cannot tell whether the change was made; send it again")
+
+// Put declares a set, or replaces the one of that name. It returns a version that has the set's
+// queries, once Plan is at least that new. After an error other than Invalid, the set may or may
+// not be put, but never over a later Put or Delete.
+func (c *Control) Put(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
+	if queries, err = validate(queries); err != nil {
+		return 0, err
+	}
+	if err := c.checkRoom(set, queries); err != nil {
+		return 0, err
+	}
+	return c.edit(ctx, edit{Set: set, Queries: queries})
+}
+
+// Delete removes a set, if there is one. It returns as Put does.
+func (c *Control) Delete(ctx context.Context, set string) (version uint64, err error) {
+	return c.edit(ctx, edit{Set: set, Delete: true})
+}
+
+// validate returns a copy of queries with the defaults filled in.
+func validate(queries []plan.Query) ([]plan.Query, error) {
+	valid := make([]plan.Query, len(queries))
+	for i, q := range queries {
+		if _, err := engine.Parse(q.Expr); err != nil {
+			return nil, invalid("query %d (%.200s) is not valid PromQL: %w", i+1, q.Expr, err)
+		}
+		if q.Step < 0 || q.Range < 0 {
+			return nil, invalid("query %d (%.200s) has a negative step or range", i+1, q.Expr)
+		}
+		q.Step = cmp.Or(q.Step, plan.BaseStep)
+		valid[i] = q
+	}
+	return valid, nil
+}
+
+func (c *Control) checkRoom(name string, queries []plan.Query) error {
+	sets := c.Sets()
+	sets[name] = queries
+	var count, size int
+	for _, queries := range sets {
+		count += len(queries)
+		for _, q := range queries {
+			size += len(q.Expr)
+		}
+	}
+	if len(sets) > maxSets || count > maxDeclared || size > maxDeclaredBytes {
+		return invalid("that would make %d sets with %d queries of %d MiB, and the limits are %d, %d and %d MiB; delete sets that are no longer used",
+			len(sets), count, size>>20, maxSets, maxDeclared, maxDeclaredBytes>>20)
+	}
+	return nil
+}
+
+func (c *Control) edit(ctx context.Context, e edit) (version uint64, err error) {
+	if e.Set == "" || len(e.Set) > maxSetName || !utf8.ValidString(e.Set) {
+		return 0, invalid("a set's name must be 1 to %d bytes of UTF-8", maxSetName)
+	}
+	select {
+	case <-c.ready:
+	case <-ctx.Done():
+		return 0, fmt.Errorf("this server has not caught up with the control stream yet: %w", ctx.Err())
+	}
+	for {
+		// If the first copy of an attempt was void, so is every other: trying again is safe.
+		if o := c.attempt(ctx, e); o.applied || o.err != nil {
+			return o.version, o.err
+		}
+	}
+}
+
+// attempt appends an edit, and waits for the follower to meet it.
+func (c *Control) attempt(ctx context.Context, e edit) outcome {
+	met := make(chan outcome, 1)
+	c.mu.Lock()
+	e.ID, e.Basis = rand.Uint64(), c.state.Position
+	c.waiters[e.ID] = met
+	c.mu.Unlock()
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.waiters, e.ID)
+	}()
+
+	data := statelog.Encode(&record{Edit: &e})
+	if len(data) > shardlog.MaxEntry {
+		return outcome{err: invalid("the set takes %d MiB when compressed, and the limit is %d MiB; split it into several",
+			len(data)>>20, shardlog.MaxEntry>>20)}
+	}
+	if _, err := c.cfg.Log.Append(ctx, Stream, data); err != nil {
+		return outcome{err: fmt.Errorf("the change may not have been saved; send it again: %w", err)}
+	}
+	select {
+	case o := <-met:
+		return o
+	case <-ctx.Done():
+		return outcome{err: fmt.Errorf("the change is not confirmed yet; send it again: %w", ctx.Err())}
+	}
+}

@@ -1,0 +1,32 @@
+package control
+
+import (
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/plan"
+)
+
+// A record is an entry of the control stream. It has at most one of Edit, Learn and Part.
+// With none, it is a barrier, which only lets log time pass.
+type record struct {
+	Edit  *edit          `json:",omitempty"`
+	Learn *learn         `json:",omitempty"`
+	Part  *statelog.Part `json:",omitempty"`
+}
+
+// An edit puts or deletes a set.
+type edit struct {
+	ID      uint64 // lets the writer recognize it
+	Set     string
+	Delete  bool
+	Queries []plan.Query
+
+	// Basis is the last position that the writer had applied. The edit is void if the set has been
+	// written since, so a copy that turns up late cannot undo a later edit.
+	Basis uint64
+}
+
+// A learn record adds learned queries or lengthens their range, and keeps others alive.
+type learn struct {
+	Add   map[keyID]plan.Query `json:",omitempty"`
+	Renew []keyID              `json:",omitempty"`
+}

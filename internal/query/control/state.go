@@ -1,0 +1,198 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/plan"
+)
+
+const (
+	// A learned query's use is recorded at most every renewAfter, and looked at every sweepEvery, so
+	// it outlives its last use by 8 to 12 minutes.
+	lifetime   = 11 * time.Minute
+	renewAfter = 2 * time.Minute
+	sweepEvery = time.Minute
+
+	maxLearned      = 50_000
+	maxLearnedBytes = 64 << 20 // of expressions
+)
+
+// state is a pure function of the control stream. Its exported fields are a snapshot.
+type state struct {
+	Position uint64 // of the last record applied
+	Now      int64  // log time, which here never goes back
+	Swept    int64  // when learned queries were last checked for expiry
+	Version  uint64
+
+	Sets    map[string]set
+	Deleted uint64 // the position of the last delete, which counts as a write to every set not in Sets
+	Learned map[keyID]learned
+
+	// The plan's content is the keys of holders. The values count the sets and keys that want each.
+	holders      map[plan.Query]int
+	learnedBytes int
+	before       map[plan.Query]bool // for queries that the current record has touched: were they held?
+}
+
+type set struct {
+	Queries []plan.Query // never modified
+	Written uint64       // the position of its last put
+}
+
+type learned struct {
+	Query plan.Query
+	Used  int64 // in log time
+}
+
+func newState() *state {
+	return &state{Sets: map[string]set{}, Learned: map[keyID]learned{}, holders: map[plan.Query]int{}}
+}
+
+// restore rebuilds a state from its encoding.
+func restore(snapshot []byte) (*state, error) {
+	s := newState()
+	if err := statelog.Decode(snapshot, s); err != nil {
+		return nil, err
+	}
+	for _, set := range s.Sets {
+		for _, q := range set.Queries {
+			s.holders[q]++
+		}
+	}
+	for _, l := range s.Learned {
+		s.holders[l.Query]++
+		s.learnedBytes += len(l.Query.Expr)
+	}
+	return s, nil
+}
+
+// clone copies the fields of a snapshot.
+func (s *state) clone() *state {
+	return &state{
+		Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version,
+		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned),
+	}
+}
+
+// apply takes in the next record, and reports whether it was an edit that took effect.
+func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
+	s.Position, s.Now = position, max(s.Now, logTime)
+	s.before = map[plan.Query]bool{}
+	switch {
+	case r.Edit != nil:
+		edited = s.edit(r.Edit)
+	case r.Learn != nil:
+		s.learn(r.Learn)
+	}
+	s.sweep()
+
+	for q, held := range s.before {
+		if held != (s.holders[q] > 0) {
+			s.Version++
+			break
+		}
+	}
+	s.before = nil
+	return edited
+}
+
+func (s *state) edit(e *edit) bool {
+	old, exists := s.Sets[e.Set]
+	if exists && old.Written > e.Basis || !exists && s.Deleted > e.Basis {
+		return false
+	}
+	s.hold(-1, old.Queries...)
+	if e.Delete {
+		delete(s.Sets, e.Set)
+		s.Deleted = s.Position
+	} else {
+		s.Sets[e.Set] = set{Queries: e.Queries, Written: s.Position}
+		s.hold(+1, e.Queries...)
+	}
+	return true
+}
+
+func (s *state) learn(l *learn) {
+	for _, id := range l.Renew {
+		if known, ok := s.Learned[id]; ok {
+			s.Learned[id] = learned{known.Query, s.Now}
+		}
+	}
+	// In order, so that every node takes the same ones if there is no room for all.
+	for _, id := range slices.Sorted(maps.Keys(l.Add)) {
+		q := l.Add[id]
+		if known, ok := s.Learned[id]; ok {
+			// Other expressions may have the same key. Keeping the first keeps the version.
+			longest := max(q.Range, known.Query.Range)
+			q = known.Query
+			q.Range = longest
+			s.forget(id)
+		}
+		if s.hasRoomFor(q) {
+			s.Learned[id] = learned{q, s.Now}
+			s.learnedBytes += len(q.Expr)
+			s.hold(+1, q)
+		}
+	}
+}
+
+func (s *state) hasRoomFor(q plan.Query) bool {
+	return len(s.Learned) < maxLearned && s.learnedBytes+len(q.Expr) <= maxLearnedBytes
+}
+
+func (s *state) forget(id keyID) {
+	q := s.Learned[id].Query
+	delete(s.Learned, id)
+	s.learnedBytes -= len(q.Expr)
+	s.hold(-1, q)
+}
+
+// sweep expires learned queries in batches, which makes fewer versions.
+func (s *state) sweep() {
+	if s.Now-s.Swept < sweepEvery.Milliseconds() {
+		return
+	}
+	s.Swept = s.Now
+	for id, l := range s.Learned {
+		if s.Now-l.Used >= lifetime.Milliseconds() {
+			s.forget(id)
+		}
+	}
+}
+
+func (s *state) hold(delta int, queries ...plan.Query) {
+	for _, q := range queries {
+		n := s.holders[q]
+		if _, touched := s.before[q]; !touched {
+			s.before[q] = n > 0
+		}
+		if n += delta; n > 0 {
+			s.holders[q] = n
+		} else {
+			delete(s.holders, q)
+		}
+	}
+}
+
+// queries returns the plan's content, in the same order on every node.
+func (s *state) queries() []plan.Query {
+	return slices.SortedFunc(maps.Keys(s.holders), plan.Query.Compare)
+}
+
+// review sorts out the queries that a node has seen recur. It leaves in seen those that are to be
+// added or lengthened unless the plan covers them, and returns those that are due for renewal.
+func (s *state) review(seen map[keyID]plan.Query, now int64) (renew []keyID) {
+	for id, q := range seen {
+		known, ok := s.Learned[id]
+		if ok && now-known.Used >= renewAfter.Milliseconds() {
+			renew = append(renew, id)
+		}
+		if ok && q.Range <= known.Query.Range || !ok && !s.hasRoomFor(q) {
+			delete(seen, id)
+		}
+	}
+	return renew
+}

@@ -1,0 +1,183 @@
+// Package coverage decides which results of a query are withheld because too many of their
+// producers are absent. It looks only at labels and at the roster, never at values, so that
+// summary and exact answers are held to one rule by one piece of code.
+package coverage
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+)
+
+// Withheld says that the results that fit Pattern are left out at the steps from From to To.
+type Withheld struct {
+	Pattern  Pattern
+	From, To int64
+	Coverage float64
+	// Bare narrows the pattern to the result that has no labels: the zero of `or on() vector(0)`.
+	Bare bool
+}
+
+// Covers reports whether a series is withheld at the steps of w.
+func (w Withheld) Covers(l labels.Labels) bool {
+	if w.Bare {
+		return l.IsEmpty()
+	}
+	return !slices.ContainsFunc(w.Pattern, func(p labels.Label) bool { return l.Get(p.Name) != p.Value })
+}
+
+// A Rule is the part of the decision that depends only on the query. It is safe for concurrent use.
+type Rule struct {
+	expr     parser.Expr
+	operands map[parser.Expr]*operand
+}
+
+// NewRule analyses an expression in which durations and @ are resolved.
+func NewRule(expr parser.Expr, producerLabel string) *Rule {
+	r := &Rule{expr: expr, operands: map[parser.Expr]*operand{}}
+	var find func(parser.Expr)
+	find = func(e parser.Expr) {
+		if judged(e) {
+			r.operands[e] = newOperand(e, producerLabel)
+			return
+		}
+		for _, child := range children(e) {
+			find(child)
+		}
+	}
+	find(expr)
+	return r
+}
+
+// judged reports whether coverage is judged on the results of e, when nothing above it is.
+func judged(e parser.Expr) bool {
+	switch n := e.(type) {
+	case *parser.VectorSelector, *parser.MatrixSelector:
+		return true
+	case *parser.AggregateExpr:
+		return merges(n)
+	}
+	return false
+}
+
+func merges(a *parser.AggregateExpr) bool {
+	return a.Op != parser.TOPK && a.Op != parser.BOTTOMK && a.Op != parser.LIMITK && a.Op != parser.LIMIT_RATIO
+}
+
+// children leaves out what is only asked whether it is there, since a dead host must be able to page.
+func children(e parser.Expr) (all []parser.Expr) {
+	if c, ok := e.(*parser.Call); ok {
+		switch c.Func.Name {
+		case "absent", "absent_over_time", "present_over_time":
+			return nil
+		case "info":
+			return c.Args[:1]
+		}
+	}
+	for child := range parser.ChildrenIter(e) {
+		all = append(all, child.(parser.Expr))
+	}
+	return all
+}
+
+// Withhold returns what is withheld on g if groups need the share least of their producers. blank
+// says that some operand has no group left at any step.
+func (r *Rule) Withhold(reading *roster.Reading, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+	if least == 0 || len(reading.Absent) == 0 {
+		return nil, false
+	}
+	var walk func(parser.Expr, engine.Grid) []Withheld
+	walk = func(e parser.Expr, g engine.Grid) (found []Withheld) {
+		if g.End < g.Start {
+			return nil
+		}
+		if o := r.operands[e]; o != nil {
+			found, none := o.withhold(reading, least, g)
+			blank = blank || none
+			return found
+		}
+		if sq, ok := e.(*parser.SubqueryExpr); ok {
+			return outOfSubquery(walk(sq.Expr, engine.SubqueryGrid(g, sq)), sq, g)
+		}
+		for _, child := range children(e) {
+			below := walk(child, g)
+			if len(below) == 0 {
+				continue
+			}
+			up, _ := upward(e, child)
+			for _, w := range below {
+				if zeroFills(e, child) {
+					found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true})
+					continue
+				}
+				w.Pattern, w.Bare = up(w.Pattern), w.Bare && keepsBare(e)
+				found = append(found, w)
+			}
+		}
+		return found
+	}
+	withheld = walk(r.expr, g)
+	blank = blank || slices.ContainsFunc(withheld, func(w Withheld) bool {
+		return len(w.Pattern) == 0 && !w.Bare && w.From == g.Start && w.To == g.At(g.Len()-1)
+	})
+	slices.SortFunc(withheld, func(a, b Withheld) int {
+		return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Coverage, b.Coverage))
+	})
+	return slices.CompactFunc(withheld, func(a, b Withheld) bool {
+		return a.Pattern.compare(b.Pattern) == 0 && a.From == b.From && a.To == b.To && a.Bare == b.Bare
+	}), blank
+}
+
+// zeroFills reports whether e is `child or on() vector(...)`, whose other groups must not go
+// down with a withheld one, as they would by the general rule for operators.
+func zeroFills(e, child parser.Expr) bool {
+	b, ok := e.(*parser.BinaryExpr)
+	if !ok || b.Op != parser.LOR || b.LHS != child || !b.VectorMatching.On {
+		return false
+	}
+	c, ok := engine.Unwrap(b.RHS).(*parser.Call)
+	return ok && c.Func.Name == "vector"
+}
+
+// keepsBare reports whether what e computes from a result with no labels has none either.
+func keepsBare(e parser.Expr) bool {
+	switch n := e.(type) {
+	case *parser.Call:
+		return n.Func.Name != "scalar" && n.Func.Name != "label_replace" && n.Func.Name != "label_join"
+	case *parser.BinaryExpr:
+		return n.VectorMatching == nil || n.VectorMatching.Card == parser.CardOneToOne
+	}
+	return true
+}
+
+// outOfSubquery widens each span to the outer steps whose range includes it.
+func outOfSubquery(inner []Withheld, sq *parser.SubqueryExpr, g engine.Grid) (outer []Withheld) {
+	offset := sq.OriginalOffset.Milliseconds()
+	for _, w := range inner {
+		first, last := 0, g.Len()-1
+		if sq.Timestamp == nil {
+			first, last = stepsIn(g, w.From+offset-1, w.To+offset+sq.Range.Milliseconds()-1)
+		}
+		if first <= last {
+			w.From, w.To = g.At(first), g.At(last)
+			outer = append(outer, w)
+		}
+	}
+	return outer
+}
+
+// stepsIn returns the positions of g's first and last step in (after, through].
+func stepsIn(g engine.Grid, after, through int64) (first, last int) {
+	upTo := func(t int64) int {
+		if t < g.Start {
+			return 0
+		}
+		return int((min(t, g.End)-g.Start)/max(g.Step, 1)) + 1
+	}
+	return upTo(after), upTo(through) - 1
+}

@@ -1,0 +1,189 @@
+package coverage
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// An operand is an aggregation, or a selector under none, whose groups are judged together.
+type operand struct {
+	producerLabel string
+	sources       []source
+
+	// Catalogs never change, so what each feeds is worked out once. Only absentees' groups are
+	// ever shown, so the others need no labels.
+	mu       sync.Mutex
+	groups   map[*roster.Catalog][]uint64
+	patterns map[*roster.Catalog][]Pattern
+}
+
+// A source is one selector of an operand.
+type source struct {
+	selector roster.Selector
+	group    transform // from its series to the operand's results
+	by       Pattern   // stands for group where that only picks labels: those with a value here, and "" for the rest
+	lag      int64     // at step t, it reads up to t-lag,
+	pinned   bool      // or, under @, always up to -lag
+	// vague means that it is one side of a join within the producer, and may not know the groups
+	// that it feeds when the other side does.
+	vague bool
+}
+
+func newOperand(e parser.Expr, producerLabel string) *operand {
+	o := &operand{producerLabel: producerLabel}
+	var by []string
+	a, grouped := e.(*parser.AggregateExpr)
+	if grouped = grouped && !a.Without; grouped {
+		by = slices.DeleteFunc(slices.Clone(a.Grouping), schema.IsMetadataLabel)
+	}
+	root := e
+	var descend func(e parser.Expr, s source, plain, joined bool)
+	descend = func(e parser.Expr, s source, plain, joined bool) {
+		switch n := e.(type) {
+		case *parser.SubqueryExpr:
+			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
+		case *parser.VectorSelector:
+			if engine.MetricName(n.LabelMatchers) == "up" {
+				return
+			}
+			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
+			s.selector = roster.NewSelector(n.LabelMatchers)
+			if plain && grouped {
+				s.by = picks(s.group, by)
+			}
+			s.vague = joined && !plain
+			o.sources = append(o.sources, s)
+		}
+		for _, child := range children(e) {
+			below := s
+			up, stillPlain := upward(e, child)
+			below.group = func(p Pattern) Pattern { return s.group(up(p)) }
+			descend(child, below, plain && stillPlain, joined && (e == root || staysWithin(e, up, producerLabel)))
+		}
+	}
+	descend(e, source{group: same}, true, true)
+	return o
+}
+
+// staysWithin reports whether an operand of e, whose labels pass through up, bears only on its own
+// producer's results, and gives none unless e's other operands do.
+func staysWithin(e parser.Expr, up transform, producerLabel string) bool {
+	if b, ok := e.(*parser.BinaryExpr); ok && b.VectorMatching != nil {
+		if fill := b.VectorMatching.FillValues; b.Op == parser.LOR || fill.LHS != nil || fill.RHS != nil {
+			return false
+		}
+	}
+	_, kept := up(Pattern{{Name: producerLabel}}).find(producerLabel)
+	return kept
+}
+
+func (s *source) shift(offset int64, at *int64) {
+	s.lag += offset
+	if at != nil {
+		s.lag, s.pinned = offset-*at, true
+	}
+}
+
+// picks works out which of an aggregation's labels come through from the series. The group of
+// series that lack a label has it as "", which tells that group from all groups.
+func picks(group transform, by []string) Pattern {
+	all := Pattern{}
+	for _, name := range by {
+		all = all.with(name, "kept")
+	}
+	kept := group(all)
+	for _, name := range by {
+		if _, ok := kept.find(name); !ok {
+			all = all.with(name, "")
+		}
+	}
+	return all
+}
+
+// groupOf may return scratch.
+func (s *source) groupOf(l labels.Labels, scratch Pattern) Pattern {
+	if s.by == nil {
+		return s.group(patternOf(l))
+	}
+	for _, by := range s.by {
+		if by.Value != "" {
+			by.Value = l.Get(by.Name)
+		}
+		scratch = append(scratch, by)
+	}
+	return scratch
+}
+
+// steps returns the positions in g at which the operand reads up to a time in the span.
+func (o *operand) steps(g engine.Grid, span batch.Span) (first, last int) {
+	first, last = g.Len(), -1
+	for _, s := range o.sources {
+		from, to := stepsIn(g, span.From+s.lag, span.To+s.lag)
+		if s.pinned {
+			from, to = 0, g.Len()-1
+			if -s.lag <= span.From || -s.lag > span.To {
+				continue
+			}
+		}
+		if from <= to {
+			first, last = min(first, from), max(last, to)
+		}
+	}
+	return first, last
+}
+
+// feeds returns the groups that a producer feeds.
+func (o *operand) feeds(c *roster.Catalog) (groups []uint64, patterns []Pattern) {
+	bySource, seen, scratch := make([][]Pattern, len(o.sources)), map[uint64]bool{}, make(Pattern, 0, 8)
+	// A series that has ended is final, unless it is still in a range and joined to one that has not.
+	each := roster.Selector.Active
+	if slices.ContainsFunc(o.sources, func(s source) bool { return s.vague }) {
+		each = roster.Selector.All
+	}
+	for i, s := range o.sources {
+		each(s.selector, c, func(l labels.Labels) {
+			if p := s.groupOf(l, scratch); !seen[p.hash()] {
+				seen[p.hash()], bySource[i] = true, append(bySource[i], slices.Clone(p))
+			}
+		})
+		clear(seen)
+	}
+	for i, own := range bySource {
+		var others []Pattern
+		if o.sources[i].vague && len(own) < 1000 {
+			others = slices.Concat(slices.Concat(bySource[:i], bySource[i+1:])...)
+		}
+		for _, p := range own {
+			if group := p.hash(); !seen[group] && !slices.ContainsFunc(others, p.within) {
+				seen[group], groups, patterns = true, append(groups, group), append(patterns, p)
+			}
+		}
+	}
+	return groups, patterns
+}
+
+func (o *operand) groupsOf(c *roster.Catalog) []uint64 {
+	groups, ok := o.groups[c]
+	if !ok {
+		groups, _ = o.feeds(c)
+		o.groups[c] = groups
+	}
+	return groups
+}
+
+func (o *operand) patternsOf(c *roster.Catalog) []Pattern {
+	patterns, ok := o.patterns[c]
+	if !ok {
+		o.groups[c], patterns = o.feeds(c)
+		o.patterns[c] = patterns
+	}
+	return patterns
+}

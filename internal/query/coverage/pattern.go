@@ -1,0 +1,160 @@
+package coverage
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"vouch/internal/promql/engine"
+)
+
+// A Pattern is what is known of some results' labels, sorted by name. An empty value means that
+// they lack the label. Knowing less is always safe: it withholds more.
+type Pattern []labels.Label
+
+// patternOf leaves out the name, which comes and goes on the way up.
+func patternOf(l labels.Labels) (p Pattern) {
+	l.Range(func(l labels.Label) {
+		if !schema.IsMetadataLabel(l.Name) {
+			p = append(p, l)
+		}
+	})
+	return p
+}
+
+func (p Pattern) compare(o Pattern) int {
+	return slices.CompareFunc(p, o, func(a, b labels.Label) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Value, b.Value))
+	})
+}
+
+func (p Pattern) hash() uint64 {
+	var buffer [256]byte
+	b := buffer[:0]
+	for _, l := range p {
+		b = append(append(append(append(b, l.Name...), 0xff), l.Value...), 0xff)
+	}
+	return xxhash.Sum64(b)
+}
+
+func (p Pattern) find(name string) (int, bool) {
+	return slices.BinarySearchFunc(p, name, func(l labels.Label, name string) int { return strings.Compare(l.Name, name) })
+}
+
+func (p Pattern) with(name, value string) Pattern {
+	p = drop(name)(p)
+	i, _ := p.find(name)
+	return slices.Insert(p, i, labels.Label{Name: name, Value: value})
+}
+
+// within reports whether o says all that p does, and more.
+func (p Pattern) within(o Pattern) bool {
+	return len(p) < len(o) && !slices.ContainsFunc(p, func(l labels.Label) bool { return !slices.Contains(o, l) })
+}
+
+// A transform says what is known of an operator's results, given an operand's. It does not
+// change its argument.
+type transform func(Pattern) Pattern
+
+func same(p Pattern) Pattern { return p }
+
+func project(on bool, names ...string) transform {
+	return func(p Pattern) (kept Pattern) {
+		for _, l := range p {
+			if slices.Contains(names, l.Name) == on {
+				kept = append(kept, l)
+			}
+		}
+		return kept
+	}
+}
+
+func drop(names ...string) transform { return project(false, names...) }
+
+// upward returns how labels pass from a child to its parent. plain means that the parent's
+// results have no label that the transform does not know of.
+func upward(parent, child parser.Expr) (t transform, plain bool) {
+	if child.Type() == parser.ValueTypeScalar {
+		return project(true), false
+	}
+	switch n := parent.(type) {
+	case *parser.AggregateExpr:
+		if !merges(n) {
+			return same, true
+		}
+		group := project(!n.Without, n.Grouping...)
+		if n.Op == parser.COUNT_VALUES {
+			return func(p Pattern) Pattern { return drop(text(n.Param))(group(p)) }, false
+		}
+		return group, true
+	case *parser.Call:
+		return upwardCall(n)
+	case *parser.BinaryExpr:
+		return upwardBinary(n, child == n.LHS)
+	}
+	return same, true
+}
+
+func upwardCall(c *parser.Call) (transform, bool) {
+	switch c.Func.Name {
+	case "histogram_quantile", "histogram_fraction":
+		return drop(labels.BucketLabel), true
+	case "histogram_quantiles":
+		return drop(labels.BucketLabel, text(c.Args[1])), false
+	case "label_join":
+		return drop(text(c.Args[1])), false
+	case "label_replace":
+		return replace(text(c.Args[1]), text(c.Args[2]), text(c.Args[3]), text(c.Args[4])), false
+	case "info":
+		return same, false
+	}
+	return same, true
+}
+
+func replace(dst, replacement, src, expr string) transform {
+	re, err := regexp.Compile("^(?s:" + expr + ")$")
+	return func(p Pattern) Pattern {
+		i, known := p.find(src)
+		if err != nil || !known || schema.IsMetadataLabel(dst) {
+			return drop(dst)(p)
+		}
+		if match := re.FindStringSubmatchIndex(p[i].Value); match != nil {
+			return p.with(dst, string(re.ExpandString(nil, replacement, p[i].Value, match)))
+		}
+		return p
+	}
+}
+
+func upwardBinary(b *parser.BinaryExpr, left bool) (transform, bool) {
+	m := b.VectorMatching
+	if m == nil || b.LHS.Type() == parser.ValueTypeScalar || b.RHS.Type() == parser.ValueTypeScalar {
+		return same, true
+	}
+	matched := project(m.On, m.MatchingLabels...)
+	switch {
+	case b.Op == parser.LOR && !left, b.Op.IsSetOperator() && b.Op != parser.LOR && left:
+		return same, true
+	case b.Op.IsSetOperator():
+		return matched, !m.On && len(m.MatchingLabels) == 0
+	case m.Card == parser.CardOneToOne:
+		return matched, true
+	case left == (m.Card == parser.CardManyToOne):
+		return drop(m.Include...), len(m.Include) == 0
+	case m.On:
+		return project(true, slices.Concat(m.MatchingLabels, m.Include)...), false
+	}
+	return drop(slices.DeleteFunc(slices.Clone(m.MatchingLabels), func(name string) bool { return slices.Contains(m.Include, name) })...), false
+}
+
+func text(e parser.Expr) string {
+	if s, ok := engine.Unwrap(e).(*parser.StringLiteral); ok {
+		return s.Val
+	}
+	return ""
+}

@@ -1,0 +1,234 @@
+// Package alert is the state of a cluster's alerts, as a pure function of one stream of the log.
+// It has no clock, disk or network.
+//
+// A server evaluates a rule at a step, and appends what it saw as a Decision. Every server applies
+// the stream to its Ledger, where the first decision on a step counts and any other is void. So it
+// does no harm if two servers believe that they own a rule, and one that dies takes nothing with it.
+//
+// At each step an alert's condition is true, false or unknown. True and false are Prometheus's.
+// Unknown changes nothing, and stops the clocks of `for` and `keep_firing_for`.
+//
+// All times are Unix milliseconds.
+package alert
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/certificate"
+	"vouch/internal/ruler/rule"
+)
+
+const (
+	// RecheckFor is how long a decision is checked against late samples.
+	RecheckFor = 15 * 60_000
+	// pagesWithin is how far a rule may be behind, and still page.
+	pagesWithin = 15 * 60_000
+)
+
+// A Decision is what a server saw when it evaluated a rule. It holds for all the steps after After
+// up to Step, which are several only if they cannot be known any more, or nothing happened at them.
+type Decision struct {
+	Rule rule.ID `json:"r"`
+	// After is the step that it follows. It is void unless that is the rule's last.
+	After int64 `json:"a"`
+	Step  int64 `json:"s"`
+	Took  int64 `json:"t"` // microseconds
+
+	// Refused says why there was no answer, which leaves every alert unknown.
+	Refused string `json:",omitempty"`
+	// Withheld is set if the answer left out groups for lack of producers, or was refused for that.
+	Withheld bool `json:",omitempty"`
+	// Lost is set if it was refused because the samples are no longer retained.
+	Lost bool `json:",omitempty"`
+
+	True     []Instance `json:",omitempty"`
+	Unknown  []uint64   `json:",omitempty"` // sorted keys of the rule's alerts that are in withheld groups
+	Evidence *Evidence  `json:",omitempty"` // nil if no alert is concerned
+}
+
+// Calm reports whether the step was seen in full, and no alert was concerned.
+func (d *Decision) Calm() bool { return d.Refused == "" && !d.Withheld && d.Evidence == nil }
+
+// An Instance is one result of a rule's expression, with the rule's templates expanded.
+type Instance struct {
+	Series      labels.Labels // as the expression gave it
+	Labels      labels.Labels
+	Annotations labels.Labels `json:",omitzero"`
+	Value       string
+}
+
+// Key tells a rule's alerts apart.
+func (i *Instance) Key() uint64 { return i.Labels.Hash() }
+
+// Evidence is the part of an answer's certificate that goes out with a notification.
+type Evidence struct {
+	Step        int64
+	Source      certificate.Source
+	Watermark   float64
+	Cut         string
+	AbsentCount int      `json:",omitempty"`
+	Absent      []string `json:",omitempty"` // the first few
+}
+
+// An Alert is an instance from the step at which it became true until it ends.
+type Alert struct {
+	Instance
+	Evidence *Evidence // of its last step that was not unknown
+
+	ActiveAt int64
+	FiredAt  int64 `json:",omitempty"` // 0 while it is pending
+	// Held is set if it fired at a step that was long past, until its rule has caught up. Nobody is paged for history.
+	Held bool `json:",omitempty"`
+
+	Paused       int64 `json:",omitempty"` // the time since ActiveAt that does not count towards `for`
+	TrueSince    int64 `json:",omitempty"` // 0 unless its last step was true,
+	FalseSince   int64 `json:",omitempty"` // or false; this one is moved on by pauses
+	UnknownSince int64 `json:",omitempty"`
+}
+
+// Pages reports whether Alertmanager is told of the alert.
+func (a *Alert) Pages() bool { return a.FiredAt != 0 && !a.Held }
+
+// Phase is "pending" or "firing".
+func (a *Alert) Phase() string {
+	if a.FiredAt == 0 {
+		return "pending"
+	}
+	return "firing"
+}
+
+// A Span is the steps from From to To, both included.
+type Span struct{ From, To int64 }
+
+func (s Span) has(t int64) bool { return s.From <= t && t <= s.To }
+
+// A Run is steps at which a series was decided to be true.
+type Run struct {
+	Series labels.Labels
+	Span
+}
+
+// A State is a rule after its last decision. It is replaced, never changed.
+type State struct {
+	Last  int64 // until Decided, the step before its first
+	Since int64 // its expression is the same for all steps after this
+	Took  int64 `json:",omitempty"`
+	// Hurried is when an edit last shortened its interval or offset. No step is overdue from before then.
+	Hurried int64 `json:",omitempty"`
+
+	Decided    bool    `json:",omitempty"`
+	Refused    string  `json:",omitempty"`
+	Withheld   bool    `json:",omitempty"`
+	BlindSince int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
+	Alerts     []Alert `json:",omitempty"`
+	Lost       Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
+
+	// What was decided in the last RecheckFor, beyond what the alerts say.
+	Runs   []Run  `json:",omitempty"`
+	Unsure []Span `json:",omitempty"`
+}
+
+// After returns the state that a decision would lead to, from which to decide the following step.
+func (s *State) After(r *rule.Rule, d *Decision) *State {
+	n, _, _ := s.next(r, d, d.Step)
+	return n
+}
+
+// next returns the state after a decision that is committed now, and the alerts that it made page and end.
+func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, ended []Alert) {
+	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost}
+	if d.Lost {
+		n.Lost = Span{r.Next(s.Last), d.Step}
+	}
+	recent := now-r.Group.Offset-r.Next(d.Step) < pagesWithin
+	n.remember(s, d)
+	holds := make(map[uint64]*Instance, len(d.True))
+	for i := range d.True {
+		holds[d.True[i].Key()] = &d.True[i]
+	}
+	keep := func(a Alert) {
+		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For {
+			a.FiredAt, a.Held = d.Step, true
+		}
+		if a.Held && recent {
+			a.Held = false
+			fired = append(fired, a)
+		}
+		n.Alerts = append(n.Alerts, a)
+	}
+	for _, a := range s.Alerts {
+		key := a.Key()
+		instance := holds[key]
+		delete(holds, key)
+		if a.TrueSince != 0 && (instance == nil || !labels.Equal(instance.Series, a.Series)) {
+			n.Runs, a.TrueSince = append(n.Runs, Run{a.Series, Span{a.TrueSince, s.Last}}), 0
+		}
+		_, unknown := slices.BinarySearch(d.Unknown, key)
+		switch {
+		case instance != nil:
+			a.hold(instance, d)
+		case unknown || d.Refused != "":
+			a.pause(d)
+		case !a.linger(r, d):
+			ended = append(ended, a)
+			continue
+		}
+		keep(a)
+	}
+	for i := range d.True {
+		if instance := &d.True[i]; holds[instance.Key()] == instance {
+			a := Alert{ActiveAt: d.Step}
+			a.hold(instance, d)
+			keep(a)
+		}
+	}
+	return n, fired, ended
+}
+
+func (a *Alert) hold(instance *Instance, d *Decision) {
+	a.Instance, a.Evidence, a.FalseSince, a.UnknownSince = *instance, d.Evidence, 0, 0
+	if a.TrueSince == 0 {
+		a.TrueSince = d.Step
+	}
+}
+
+func (a *Alert) pause(d *Decision) {
+	a.Paused += d.Step - d.After
+	if a.FalseSince != 0 {
+		a.FalseSince += d.Step - d.After
+	}
+	if a.UnknownSince == 0 {
+		a.UnknownSince = d.Step
+	}
+}
+
+// linger takes a false step, and reports whether the alert keeps firing all the same.
+func (a *Alert) linger(r *rule.Rule, d *Decision) bool {
+	a.Evidence, a.UnknownSince = d.Evidence, 0
+	if a.FalseSince == 0 {
+		a.FalseSince = d.Step
+	}
+	return a.FiredAt != 0 && d.Step-a.FalseSince < r.KeepFiringFor
+}
+
+// remember takes over what is still recent from the previous state.
+func (s *State) remember(previous *State, d *Decision) {
+	horizon := d.Step - RecheckFor
+	s.Runs, s.Unsure = slices.Clip(previous.Runs), previous.Unsure
+	for len(s.Runs) > 0 && s.Runs[0].To < horizon {
+		s.Runs = s.Runs[1:]
+	}
+	for len(s.Unsure) > 0 && s.Unsure[0].To < horizon {
+		s.Unsure = s.Unsure[1:]
+	}
+	switch {
+	case d.Refused == "" && !d.Withheld:
+	case previous.BlindSince == 0:
+		s.BlindSince, s.Unsure = d.Step, append(slices.Clip(s.Unsure), Span{d.After + 1, d.Step})
+	default:
+		s.BlindSince, s.Unsure = previous.BlindSince, slices.Clone(previous.Unsure)
+		s.Unsure[len(s.Unsure)-1].To = d.Step
+	}
+}

@@ -1,0 +1,200 @@
+package alert
+
+import (
+	"maps"
+	"slices"
+
+	"vouch/internal/ruler/rule"
+)
+
+const (
+	// Alerts that have ended are kept for the history of ALERTS.
+	keepEnded = 24 * 3600_000
+	maxEnded  = 20_000
+
+	maxEdits = 256
+)
+
+// A Record is an entry of the stream. An empty one is a barrier.
+type Record struct {
+	// Server, if set, is alive unless it is Leaving. Able says that it is fit to evaluate rules too.
+	Server  string `json:",omitempty"`
+	Able    bool   `json:",omitempty"`
+	Leaving bool   `json:",omitempty"`
+
+	Edit        *Edit        `json:",omitempty"`
+	Decisions   []Decision   `json:",omitempty"`
+	Corrections []Correction `json:",omitempty"`
+	Mismatch    *Mismatch    `json:",omitempty"`
+}
+
+// An Edit changes the rule files.
+type Edit struct {
+	// Basis is the ledger's Edited when the edit was checked. It is void if that has moved, so a
+	// copy that turns up late cannot undo a later edit, and two that race cannot make a cycle.
+	Basis  uint64
+	Put    map[string]rule.File `json:",omitempty"`
+	Remove []string             `json:",omitempty"`
+}
+
+// An Episode is an alert with its rule's particulars, which may outlast the rule.
+type Episode struct {
+	Alert
+	Rule     rule.ID
+	Expr     string
+	Interval int64
+	EndedAt  int64 `json:",omitempty"`
+}
+
+// EpisodeOf describes an alert that has not ended.
+func EpisodeOf(r *rule.Rule, a Alert) *Episode {
+	return &Episode{Alert: a, Rule: r.ID, Expr: r.Expr, Interval: r.Group.Interval}
+}
+
+// A Ledger is the stream, applied. Its exported fields are a snapshot. What they point to is
+// replaced and never changed, so a reader may keep it.
+type Ledger struct {
+	Position uint64
+	Now      int64    // log time, which here never goes back
+	Edits    []uint64 // the positions of the last few that took effect
+
+	Files       map[string]rule.File
+	States      map[rule.ID]*State
+	Ended       []*Episode // oldest first, like Corrections
+	Corrections []Correction
+	Mismatch    *Mismatch `json:",omitempty"` // the last
+	Servers     map[string]Server
+	Began       int64 // since when there have been alerting rules, and so heartbeats
+
+	rules *rule.Set
+}
+
+// NewLedger returns the ledger of an empty stream.
+func NewLedger() *Ledger {
+	return &Ledger{States: map[rule.ID]*State{}, Servers: map[string]Server{}, rules: rule.NewSet(nil)}
+}
+
+// Clone returns a snapshot that later records do not change.
+func (l *Ledger) Clone() *Ledger {
+	c := *l
+	c.States, c.Servers = maps.Clone(l.States), maps.Clone(l.Servers)
+	c.Ended, c.Corrections = slices.Clip(l.Ended), slices.Clip(l.Corrections)
+	return &c
+}
+
+// Restored must be called on a NewLedger that a snapshot has been decoded into.
+func (l *Ledger) Restored() { l.rules = rule.NewSet(l.Files) }
+
+// Edited is the position of the last edit.
+func (l *Ledger) Edited() uint64 {
+	if len(l.Edits) == 0 {
+		return 0
+	}
+	return l.Edits[len(l.Edits)-1]
+}
+
+// Rules returns the current rules.
+func (l *Ledger) Rules() *rule.Set { return l.rules }
+
+// Effects are what a record did.
+type Effects struct {
+	Decided   int          // steps
+	Lost      int          // steps
+	Notify    []*Episode   // alerts that fired, and firing ones that ended
+	Corrected []Correction // that were not known before
+}
+
+// Apply takes in the next record.
+func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
+	l.Position, l.Now = position, max(l.Now, logTime)
+	if r.Server != "" {
+		l.hear(r)
+	}
+	if r.Mismatch != nil {
+		l.noteMismatch(*r.Mismatch)
+	}
+	if r.Edit != nil && r.Edit.Basis == l.Edited() {
+		l.edit(r.Edit, &e)
+	}
+	for i := range r.Decisions {
+		l.decide(&r.Decisions[i], &e)
+	}
+	for _, c := range r.Corrections {
+		l.correct(c, &e)
+	}
+	for len(l.Ended) > maxEnded || len(l.Ended) > 0 && l.Ended[0].EndedAt < l.Now-keepEnded {
+		l.Ended = l.Ended[1:]
+	}
+	return e
+}
+
+func (l *Ledger) decide(d *Decision, e *Effects) {
+	r, s := l.rules.Alerting[d.Rule], l.States[d.Rule]
+	if r == nil || d.After != s.Last || d.Step <= s.Last {
+		return
+	}
+	next, fired, ended := s.next(r, d, l.Now)
+	l.States[d.Rule] = next
+	steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval)
+	if d.Lost {
+		e.Lost += steps
+	} else {
+		e.Decided += steps
+	}
+	for _, a := range fired {
+		e.Notify = append(e.Notify, EpisodeOf(r, a))
+	}
+	l.end(r, ended, d.Step, e)
+}
+
+func (l *Ledger) end(r *rule.Rule, alerts []Alert, at int64, e *Effects) {
+	for _, a := range alerts {
+		episode := EpisodeOf(r, a)
+		episode.EndedAt = at
+		l.Ended = append(l.Ended, episode)
+		if a.Pages() {
+			e.Notify = append(e.Notify, episode)
+		}
+	}
+}
+
+func (l *Ledger) edit(edit *Edit, e *Effects) {
+	old, set := l.rules, l.rules.With(edit.Put, edit.Remove)
+	l.rules, l.Files = set, set.Files
+	l.Edits = append(slices.Clone(l.Edits[max(0, len(l.Edits)-maxEdits+1):]), l.Position)
+	if len(old.Alerting) == 0 {
+		l.Began, l.Servers = l.Now, map[string]Server{}
+	}
+	for _, r := range old.Rules {
+		s := l.States[r.ID]
+		if !r.Records && set.Alerting[r.ID] == nil {
+			l.end(r, s.Alerts, max(l.Now, s.Last+1), e)
+			delete(l.States, r.ID)
+		}
+	}
+	sameViews := slices.EqualFunc(recordings(old), recordings(set), sameMeaning)
+	for id, r := range set.Alerting {
+		was := old.Alerting[id]
+		if was == nil {
+			last := r.Next(l.Now-r.Group.Offset) - r.Group.Interval
+			l.States[id] = &State{Last: last, Since: last}
+			continue
+		}
+		s := *l.States[id]
+		if !sameViews || !sameMeaning(was, r) {
+			s.Since = r.Next(s.Last) // A decision by the old expression may be on its way.
+		}
+		if r.Group.Interval < was.Group.Interval || r.Group.Offset < was.Group.Offset {
+			s.Hurried = l.Now
+		}
+		l.States[id] = &s
+	}
+}
+
+func recordings(s *rule.Set) []*rule.Rule {
+	return slices.DeleteFunc(slices.Clone(s.Rules), func(r *rule.Rule) bool { return !r.Records })
+}
+
+func sameMeaning(a, b *rule.Rule) bool {
+	return a.Name == b.Name && a.Expr == b.Expr && a.Group.Interval == b.Group.Interval && a.Labels.Hash() == b.Labels.Hash()
+}

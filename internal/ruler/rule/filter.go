@@ -1,0 +1,110 @@
+package rule
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"vouch/internal/promql/engine"
+)
+
+// filter returns e's results that m selects. Where it can, it adds m to e's selectors: a question
+// about one depot then waits for, and names, that depot's producers alone.
+func filter(e parser.Expr, m *labels.Matcher) parser.Expr {
+	if selectors, ok := origins(e, m.Name); ok && !schema.IsMetadataLabel(m.Name) {
+		for _, s := range selectors {
+			s.LabelMatchers = append(s.LabelMatchers, m)
+		}
+		return e
+	}
+	// PromQL has no filter by label, so mark the results that match, and join on the mark.
+	const mark = "vouch_selected"
+	regex, op := m.Value, parser.ItemType(parser.LAND)
+	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
+		regex = regexp.QuoteMeta(regex)
+	}
+	if m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp {
+		op = parser.LUNLESS
+	}
+	return setLabel(&parser.BinaryExpr{
+		Op: op, LHS: labelReplace(e, mark, "1", m.Name, regex), RHS: setLabel(call("vector", &parser.NumberLiteral{}), mark, "1"),
+		VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany, On: true, MatchingLabels: []string{mark}},
+	}, mark, "")
+}
+
+// origins returns the selectors that e's results get a label from, if filtering those by it is the
+// same as filtering the results.
+func origins(e parser.Expr, label string) (_ []*parser.VectorSelector, ok bool) {
+	switch n := e.(type) {
+	case *parser.VectorSelector:
+		return []*parser.VectorSelector{n}, true
+	case *parser.MatrixSelector:
+		return origins(n.VectorSelector, label)
+	case *parser.ParenExpr:
+		return origins(n.Expr, label)
+	case *parser.UnaryExpr:
+		return origins(n.Expr, label)
+	case *parser.SubqueryExpr:
+		return origins(n.Expr, label)
+	case *parser.AggregateExpr:
+		if slices.Contains(n.Grouping, label) != n.Without && !names(n.Param, label) {
+			return origins(n.Expr, label)
+		}
+	case *parser.Call:
+		return callOrigins(n, label)
+	case *parser.BinaryExpr:
+		return binaryOrigins(n, label)
+	}
+	return nil, false
+}
+
+func callOrigins(c *parser.Call, label string) ([]*parser.VectorSelector, bool) {
+	switch c.Func.Name {
+	case "absent", "absent_over_time", "info":
+		return nil, false
+	case "label_replace", "label_join":
+		if names(c.Args[1], label) {
+			return nil, false
+		}
+	case "histogram_quantile", "histogram_fraction", "histogram_quantiles":
+		if label == labels.BucketLabel || names(c.Args[1], label) {
+			return nil, false
+		}
+	}
+	for _, arg := range c.Args {
+		if t := arg.Type(); t == parser.ValueTypeVector || t == parser.ValueTypeMatrix {
+			return origins(arg, label)
+		}
+	}
+	return nil, false
+}
+
+func binaryOrigins(b *parser.BinaryExpr, label string) ([]*parser.VectorSelector, bool) {
+	m := b.VectorMatching
+	switch {
+	case b.LHS.Type() == parser.ValueTypeScalar:
+		return origins(b.RHS, label)
+	case b.RHS.Type() == parser.ValueTypeScalar:
+		return origins(b.LHS, label)
+	case m.FillValues.LHS != nil || m.FillValues.RHS != nil || slices.Contains(m.Include, label):
+		return nil, false
+	case slices.Contains(m.MatchingLabels, label) == m.On:
+		left, leftOK := origins(b.LHS, label)
+		right, rightOK := origins(b.RHS, label)
+		return append(left, right...), leftOK && rightOK
+	case b.Op == parser.LAND || b.Op == parser.LUNLESS || m.Card == parser.CardManyToOne:
+		return origins(b.LHS, label)
+	case m.Card == parser.CardOneToMany:
+		return origins(b.RHS, label)
+	}
+	return nil, false
+}
+
+// names reports whether e is the label's name in quotes.
+func names(e parser.Expr, label string) bool {
+	s, ok := engine.Unwrap(e).(*parser.StringLiteral)
+	return ok && s.Val == label
+}

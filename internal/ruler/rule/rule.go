@@ -1,0 +1,99 @@
+// Package rule reads Prometheus rule files, and makes views of their recording rules.
+//
+// Nothing is ever recorded. A selector on a recorded name is replaced by the rule's expression
+// before the query is planned, so a new rule has history at once and late samples correct it.
+//
+// All times are milliseconds.
+package rule
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+)
+
+// A File is a rule file that has been checked.
+type File struct {
+	Groups []Group
+	// Local is set if it came from a server's disk, and goes when it is no longer there.
+	Local bool `json:",omitempty"`
+}
+
+// A Group is rules with one interval. They do not wait for each other.
+type Group struct {
+	Name     string
+	Interval int64
+	Offset   int64 `json:",omitempty"` // how long after its time a step is evaluated, at the earliest
+	Limit    int   `json:",omitempty"`
+	Rules    []Spec
+}
+
+// A Spec is one rule as it was written, with its group's labels added.
+type Spec struct {
+	Name          string
+	Records       bool `json:",omitempty"`
+	Expr          string
+	Line          int           `json:",omitempty"`
+	For           int64         `json:",omitempty"`
+	KeepFiringFor int64         `json:",omitempty"`
+	Labels        labels.Labels `json:",omitzero"`
+	Annotations   labels.Labels `json:",omitzero"`
+}
+
+// Parse checks a rule file. Its error has a line for each mistake, which starts with where it is.
+func Parse(content []byte) (File, error) {
+	parsed, errs := parse(content)
+	if len(errs) > 0 {
+		return File{}, locate(content, errs)
+	}
+	var f File
+	places := outlineOf(content).Groups
+	for i, g := range parsed.Groups {
+		group := Group{Name: g.Name, Interval: cmp.Or(millis(g.Interval), plan.BaseStep.Milliseconds()), Limit: g.Limit}
+		if g.QueryOffset != nil {
+			group.Offset = millis(*g.QueryOffset)
+		}
+		if group.Interval < plan.MinStep.Milliseconds() {
+			return File{}, fmt.Errorf("%sgroup %q: the interval must be at least %s", at(&places[i].has.Name), g.Name, plan.MinStep)
+		}
+		for j, r := range g.Rules {
+			all := map[string]string{}
+			maps.Copy(all, g.Labels)
+			maps.Copy(all, r.Labels)
+			group.Rules = append(group.Rules, Spec{
+				Name: cmp.Or(r.Alert, r.Record), Records: r.Record != "", Expr: r.Expr, Line: places[i].has.Rules[j].node.Line,
+				For: millis(r.For), KeepFiringFor: millis(r.KeepFiringFor),
+				Labels: labels.FromMap(all), Annotations: labels.FromMap(r.Annotations),
+			})
+		}
+		f.Groups = append(f.Groups, group)
+	}
+	return f, nil
+}
+
+func parse(content []byte) (*rulefmt.RuleGroups, []error) {
+	return rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{}, slog.New(slog.DiscardHandler))
+}
+
+func millis(d model.Duration) int64 { return time.Duration(d).Milliseconds() }
+
+// vectorParser accepts just what a server can evaluate as a rule. Rule files need no other method.
+type vectorParser struct{ parser.Parser }
+
+func (vectorParser) ParseExpr(text string) (parser.Expr, error) {
+	expr, err := engine.Parse(text)
+	if err == nil && expr.Type() != parser.ValueTypeVector && expr.Type() != parser.ValueTypeScalar {
+		err = fmt.Errorf("a rule must give an instant vector or a scalar, not a %s", parser.DocumentedType(expr.Type()))
+	}
+	return expr, err
+}

@@ -1,0 +1,116 @@
+package rule
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestABadFileIsRefusedWithItsLine(t *testing.T) {
+	f := func(rest, want string) {
+		t.Helper()
+		_, err := Parse([]byte("groups:\n- name: g\n  rules:\n  - alert: Good\n    expr: up\n" + rest))
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s\ngot %v, want %q", rest, err, want)
+		}
+	}
+	f("  - alert: A\n    expr: sum(", "7:11: ")
+	f("  - alert: A\n    expr: up[5m]", "7:11: ")
+	f("  - alert: A\n    exp: up", "line 7")
+	f("  - alert: A", "6:5: ")
+	f("  - alert: A\n    expr: up\n    labels: {a: '{{ $nobody }}'}", "6:5: ")
+	f("  - alert: A\n    expr: up\n    for: soon", "8:10: ")
+	f("- name: g\n  rules: []", "6:")
+	f("- name: h\n  interval: 10ms\n  rules: []", "6:9: ")
+
+	// One of each of the other ways in which Prometheus refuses a group,
+	f("- rules: []", "6:3: ")
+	f("- name: h\n  labels:\n    a: b\n    __name__: c", "9:15: ")
+	f("- name: h\n  labels: {'': c}", "7:16: ")
+	f("- name: h\n  labels:\n    a: !!binary /w==\n  rules: []", "8:1: invalid label value")
+	f("- name: h\n  query_offset: -1m", "7:17: ")
+	f("- name: h\n  limit: few", "line 7")
+	f("- name: h\n  name: i", "line 7")
+	// a rule,
+	f("  - {alert: A, record: a, expr: up}", "6:24: ")
+	f("  -\n  - expr: up", "7:5: ")
+	f("  - {record: a, expr: up, annotations: {a: b}}", "6:14: ")
+	f("  - {record: a, expr: up, for: 1m}", "6:14: ")
+	f("  - {record: a, expr: up, keep_firing_for: 1m}", "6:14: ")
+	f("  - {record: 'a{}', expr: up}", "6:14: ")
+	f("  - {record: !!binary /w==, expr: up}", "6:14: ")
+	f("  - {alert: A, expr: up, labels: {__name__: b}}", "6:5: ")
+	f("  - {alert: A, expr: up, labels: {a: !!binary /w==}}", "6:5: ")
+	f("  - {alert: A, expr: up, annotations: {'': b}}", "6:5: ")
+	f("  - {alert: A, expr: up, annotations: {a: '{{'}}", "6:5: ")
+	f("  - {alert: A, expr: up, keep_firing_for: [1m]}", "6:43: ")
+	// and its YAML.
+	const more = "\n  - {alert: B, expr: up}\n  - {alert: C, expr: up}"
+	f("  - *nowhere"+more, "6:1: ")
+	f("  - {alert: A\x01, expr: up}"+more, "6:1: ")
+	f("  - {alert: A\xff, expr: up}"+more, "6:1: ")
+	f("  - {alert: !!binary '?', expr: up}"+more, "6:1: ")
+	f("  - {alert: !!int A, expr: up}"+more, "6:1: ")
+	f("  - {<<: 1}"+more, "6:1: ")
+}
+
+func FuzzEveryRefusalHasALine(f *testing.F) {
+	f.Add("groups:\n- name: g\n  interval: 1m\n  labels: &l {a: b}\n  rules:\n  - {alert: A, expr: up, for: 1m, labels: *l}\n  - <<: {record: a}\n    expr: up\n")
+	f.Add("groups: [a: b: c")
+	f.Fuzz(func(t *testing.T, content string) {
+		if _, err := Parse([]byte(content)); err != nil && !positioned.MatchString(err.Error()) {
+			t.Errorf("%q: %v", content, err)
+		}
+	})
+}
+
+func TestExamplesLoad(t *testing.T) {
+	paths, _ := filepath.Glob("../../../examples/rules/*.yml")
+	for _, path := range append(paths, "../../../examples/tallowmere-rules.yml") {
+		content, err := os.ReadFile(path)
+		if err == nil {
+			_, err = Parse(content)
+		}
+		if err != nil {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
+
+// recording takes names and expressions in turn.
+func recording(pairs ...string) *Set {
+	g := Group{Name: "g", Interval: 15_000}
+	for i := 0; i < len(pairs); i += 2 {
+		g.Rules = append(g.Rules, Spec{Name: pairs[i], Expr: pairs[i+1], Records: true})
+	}
+	return NewSet(map[string]File{"f": {Groups: []Group{g}}})
+}
+
+func TestEndlessExpansionsAreRefused(t *testing.T) {
+	if err := recording("a", "b + 1", "b", "rate(c[1m])", "c", "sum(a)").Check(); err == nil || !strings.Contains(err.Error(), "b uses c uses a uses b") {
+		t.Errorf("a cycle: %v", err)
+	}
+	var doubling []string
+	for i := range 60 {
+		doubling = append(doubling, fmt.Sprint("r", i), fmt.Sprintf("r%d + r%[1]d", i+1))
+	}
+	if err := recording(doubling...).Check(); err == nil || !strings.Contains(err.Error(), "shorten the chain") {
+		t.Errorf("a chain that doubles: %v", err)
+	}
+}
+
+func TestMatchersReachTheSelectors(t *testing.T) {
+	views := recording("ratio", "sum by (depot) (rate(bad[1m])) / sum by (depot) (rate(all[1m]))", "über", "ratio * 2").Views
+	for _, query := range []string{`ratio{depot="d7"}`, `{"über", depot="d7"}`} {
+		if got, err := views.Expand(query); err != nil || strings.Count(got, `{depot="d7"}[1m]`) != 2 {
+			t.Errorf("%s became %s, %v", query, got, err)
+		}
+	}
+	for _, query := range []string{`sum  (x{note="ratio"})`, "ratio +"} {
+		if got, err := views.Expand(query); err != nil || got != query {
+			t.Errorf("%s became %s, %v", query, got, err)
+		}
+	}
+}

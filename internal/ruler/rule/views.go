@@ -1,0 +1,97 @@
+package rule
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"vouch/internal/promql/engine"
+)
+
+// maxRemembered bounds the bytes of expansions that are kept.
+const maxRemembered = 64 << 20
+
+// Views are the recording rules, by name. They are safe for concurrent use.
+type Views struct {
+	byName map[string][]*Rule
+	quoted []string // names that are not words
+
+	mu         sync.RWMutex // guards the rest
+	expansions map[string]string
+	bytes      int
+}
+
+func newViews(rules []*Rule) *Views {
+	v := &Views{byName: map[string][]*Rule{}, expansions: map[string]string{}}
+	for _, r := range rules {
+		if r.Records {
+			v.byName[r.Name] = append(v.byName[r.Name], r)
+			if strings.ContainsFunc(r.Name, endsWord) {
+				v.quoted = append(v.quoted, r.Name)
+			}
+		}
+	}
+	return v
+}
+
+// Names returns the recorded names, sorted.
+func (v *Views) Names() []string { return slices.Sorted(maps.Keys(v.byName)) }
+
+// Has reports whether a name is recorded.
+func (v *Views) Has(name string) bool { return v.byName[name] != nil }
+
+// Expand returns a query that means the same as text and selects no recorded name. Text that
+// selects none, or is not PromQL, comes back as it is.
+func (v *Views) Expand(text string) (string, error) {
+	if !v.mentioned(text) {
+		return text, nil
+	}
+	v.mu.RLock()
+	expanded, ok := v.expansions[text]
+	v.mu.RUnlock()
+	if ok {
+		return expanded, nil
+	}
+	expr, err := engine.Parse(text)
+	if err != nil {
+		return text, nil
+	}
+	x := expansion{views: v}
+	x.expand(&expr)
+	if x.err != nil {
+		return "", x.err
+	}
+	expanded = text
+	if x.count > 0 {
+		expanded = expr.String()
+	}
+	v.remember(text, expanded)
+	return expanded, nil
+}
+
+func (v *Views) remember(text, expanded string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.bytes > maxRemembered {
+		v.expansions, v.bytes = map[string]string{}, 0
+	}
+	v.expansions[text], v.bytes = expanded, v.bytes+len(text)+len(expanded)
+}
+
+// mentioned spares the queries that have nothing to do with views a second parse.
+func (v *Views) mentioned(text string) bool {
+	if len(v.byName) == 0 {
+		return false
+	}
+	for word := range strings.FieldsFuncSeq(text, endsWord) {
+		if v.Has(word) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(v.quoted, func(name string) bool { return strings.Contains(text, name) })
+}
+
+func endsWord(c rune) bool {
+	return !(c == '_' || c == ':' || '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z')
+}

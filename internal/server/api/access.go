@@ -1,0 +1,72 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"vouch/internal/server/web"
+	"vouch/internal/storage/remoteraw"
+	"vouch/internal/storage/store"
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
+)
+
+// roleFor says who may use a route. One that it does not know is closed to all but administrators,
+// unless it is a GET under /api/v1.
+func roleFor(pattern string) access.Role {
+	switch pattern {
+	case "GET /-/healthy", "GET /-/ready", "GET /runbook/{entry}", web.HomeRoute, web.FilesRoute:
+		return access.Anyone
+	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster":
+		return access.Host
+	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
+		return access.Anyone
+	case "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix:
+		return access.Member
+	case backupRoute:
+		return access.Admin
+	case "GET /metrics", "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query",
+		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain":
+		return access.Read
+	}
+	if strings.HasPrefix(pattern, "GET /api/v1/") {
+		return access.Read
+	}
+	return access.Admin
+}
+
+// guard goes by the route that the mux will take, so no spelling of a path can get around it.
+// A request is forwarded under the forwarding server's own certificate, after it has passed here.
+func guard(port access.Port, mux *http.ServeMux) http.Handler {
+	needs := func(r *http.Request) access.Role {
+		if r.Header.Get(forwardedHeader) != "" {
+			return access.Member
+		}
+		_, pattern := mux.Handler(r)
+		return roleFor(pattern)
+	}
+	return port.Guard(holdBodies(mux), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
+		denied(status, why).send(&call{w: w, r: r}, nil)
+	})
+}
+
+func denied(status int, why error) *failure {
+	return &failure{status: status, kind: strings.ToLower(http.StatusText(status)), message: why.Error()}
+}
+
+// maySubmit needs only a batch's header: its shard refuses series that are not that producer's.
+func maySubmit(g access.Grant, encoded []byte) error {
+	if g.Has(access.Member) {
+		return nil
+	}
+	h, err := batch.HeaderOf(encoded)
+	switch {
+	case err != nil:
+		return fmt.Errorf("cannot decode batch: %w", err)
+	case h.Kind == batch.Retire && h.Epoch == 0 && !g.Has(access.Admin):
+		return errors.New("retiring a producer needs an admin token")
+	}
+	return g.MayWrite(h.Producer)
+}

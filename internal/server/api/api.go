@@ -1,0 +1,203 @@
+// Package api is a server's one HTTP port: the Prometheus read API with certificates, plans,
+// the fleet, health, and the routes that collectors use. It holds no state of its own.
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"vouch/internal/certificate"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/query"
+	"vouch/internal/query/control"
+	"vouch/internal/ruler"
+	"vouch/internal/server/web"
+	"vouch/internal/storage/remoteraw"
+	"vouch/internal/storage/store"
+	"vouch/internal/wire/access"
+)
+
+// changeTimeout outlasts an election and the building of a large plan.
+const changeTimeout = 30 * time.Second
+
+// A Node is the server that the API speaks for.
+type Node interface {
+	// Backend is nil while the server is starting.
+	Backend() *Backend
+	// Ready is false while a peer would answer better.
+	Ready() bool
+	// Peers lists the other servers that are ready, in a random order.
+	Peers() []Peer
+	Status() Status
+}
+
+// A Backend is the parts of a server that has started.
+type Backend struct {
+	Engine  *query.Engine
+	Control *control.Control
+	Store   *store.Store
+	Log     *shardlog.Log
+	Keepers shardlog.Keepers
+	Ruler   *ruler.Ruler
+}
+
+// Config is what an API needs.
+type Config struct {
+	Node     Node
+	Defaults query.Options
+	Timeout  time.Duration // of any read; a request may ask for less
+	Registry *prometheus.Registry
+	Port     access.Port
+	Flags    []string // the tuning that servers take over when they join
+}
+
+// An API is an http.Handler.
+type API struct {
+	Config
+	http.Handler
+	metrics metrics
+	peers   http.RoundTripper
+}
+
+// New routes every endpoint.
+func New(cfg Config) *API {
+	mux := http.NewServeMux()
+	a := &API{Config: cfg, Handler: guard(cfg.Port, mux), metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	for path, h := range map[string]http.HandlerFunc{
+		"query":               a.queries(instantGrid),
+		"query_range":         a.queries(rangeGrid),
+		"series":              a.anywhere(series),
+		"labels":              a.anywhere(labelNames),
+		"label/{name}/values": a.anywhere(labelValues),
+		"format_query":        handle(formatQuery),
+		"query_exemplars":     handle(constant([]any{})),
+	} {
+		mux.Handle("GET /api/v1/"+path, h)
+		mux.Handle("POST /api/v1/"+path, h)
+	}
+	mux.Handle("GET /api/v1/metadata", a.anywhere(metadata))
+	mux.Handle("GET /api/v1/status/buildinfo", handle(buildInfo))
+
+	mux.Handle("GET /api/v1/plan", a.anywhere(rollout))
+	mux.Handle("POST /api/v1/plan/explain", a.anywhere(explain))
+	mux.Handle("GET /api/v1/plan/definitions", a.anywhere(costliest))
+	mux.Handle("GET /api/v1/plan/fallbacks", handle(a.fallbacks))
+	mux.Handle("GET /api/v1/plan/sets", a.anywhere(listSets))
+	mux.Handle("GET /api/v1/plan/sets/{name}", a.anywhere(getSet))
+	mux.Handle("PUT /api/v1/plan/sets/{name}", a.once(putSet))
+	mux.Handle("DELETE /api/v1/plan/sets/{name}", a.once(deleteSet))
+
+	mux.Handle("GET /api/v1/rules", a.anywhere(withLedger(listRules)))
+	mux.Handle("GET /api/v1/alerts", a.anywhere(listAlerts))
+	mux.Handle("GET /api/v1/alerts/overview", a.anywhere(alertsOverview))
+	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))
+	mux.Handle("GET /api/v1/rules/files", a.anywhere(withLedger(listRuleFiles)))
+	mux.Handle("PUT /api/v1/rules/files/{name}", a.once(putRuleFile))
+	mux.Handle("DELETE /api/v1/rules/files/{name}", a.once(deleteRuleFile))
+	mux.Handle("POST /-/reload", handle(a.reloadRules))
+
+	mux.Handle("GET /api/v1/fleet", a.anywhere(fleet))
+	mux.Handle("GET /api/v1/fleet/overview", a.anywhere(fleetOverview))
+	mux.Handle("POST /api/v1/producers/retire", a.once(retire))
+	mux.Handle("GET /api/v1/status/cluster", handle(a.status))
+	mux.Handle("GET /api/v1/status/servers", handle(a.serverStatuses))
+	mux.Handle("GET /api/v1/status/fallbacks", handle(a.ownFallbacks))
+
+	mux.Handle(web.HomeRoute, web.Handler())
+	mux.Handle(web.FilesRoute, web.Handler())
+
+	mux.Handle("POST /api/v1/servers/{name}/drain", a.once(a.drain))
+	mux.Handle("DELETE /api/v1/servers/{name}", a.once(a.remove))
+	mux.Handle(backupRoute, handle(a.backup))
+	mux.Handle("POST "+JoinPath, a.once(a.join))
+
+	mux.Handle("POST /internal/v1/batches", handle(a.batches))
+	mux.Handle("GET /internal/v1/plan", handle(a.producerPlan))
+	mux.Handle("GET /internal/v1/cluster", handle(a.directory))
+
+	mux.Handle("GET /runbook/{entry}", handle(runbook))
+	mux.Handle("GET /-/healthy", handle(healthy))
+	mux.Handle("GET /-/ready", handle(a.ready))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(cfg.Registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	mux.HandleFunc(store.PathPrefix, a.store)
+	mux.HandleFunc(remoteraw.PathPrefix, a.store)
+
+	for _, path := range []string{"/api/v1/write", "/v1/metrics"} {
+		mux.Handle(path, handle(func(*call) error {
+			return notFound("this is a server, which takes no pushes; send them to a gateway (vouch collector)")
+		}))
+	}
+	return a
+}
+
+// handle replies with the error of a handler that has not replied itself.
+func handle(serve func(*call) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		c := &call{w: w, r: r}
+		err := c.readBody()
+		if err == nil {
+			err = serve(c)
+		}
+		if err != nil {
+			classify(err).send(c, nil)
+		}
+	}
+}
+
+// anywhere serves a read. It goes to a peer if this server is not ready, or turns out to be
+// unavailable.
+func (a *API) anywhere(serve func(context.Context, *call, *Backend) error) http.HandlerFunc {
+	return handle(func(c *call) error {
+		ctx, cancel := context.WithTimeout(c.r.Context(), a.Timeout)
+		defer cancel()
+		early := !a.Node.Ready()
+		if early && a.forward(ctx, c) {
+			return nil
+		}
+		b := a.Node.Backend()
+		if b == nil {
+			return errStarting
+		}
+		err := serve(ctx, c, b)
+		if err != nil && !early && classify(err).refused == certificate.Unavailable && a.forward(ctx, c) {
+			return nil
+		}
+		return err
+	})
+}
+
+// once serves a change, here or at a peer but never at both: an attempt that seemed to fail could
+// still take effect, after the client has been told of success and has made its next change.
+func (a *API) once(serve func(context.Context, *call, *Backend) error) http.HandlerFunc {
+	return handle(func(c *call) error {
+		ctx, cancel := context.WithTimeout(c.r.Context(), changeTimeout)
+		defer cancel()
+		if peers := a.peersFor(c); len(peers) > 0 && !a.Node.Ready() {
+			if a.forwardTo(ctx, c, peers[0], false) {
+				return nil
+			}
+			return certificate.Refuse(certificate.Unavailable, "%s did not confirm the change; send it again", peers[0].URL)
+		}
+		if b := a.Node.Backend(); b != nil {
+			return serve(ctx, c, b)
+		}
+		return errStarting
+	})
+}
+
+func (a *API) store(w http.ResponseWriter, r *http.Request) {
+	if b := a.Node.Backend(); b != nil {
+		b.Store.ServeHTTP(w, r)
+	} else {
+		classify(errStarting).send(&call{w: w, r: r}, nil)
+	}
+}

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"vouch/internal/certificate"
+	"vouch/internal/query/control"
+	"vouch/internal/ruler"
+)
+
+// PositionHeader comes with the pieces of a backup that are not a shard's. A shard's holds its position itself.
+const PositionHeader = "Vouch-Position"
+
+const backupRoute = "GET /api/v1/backup/{stream}"
+
+// backup sends the state of one stream, with all that was acknowledged before the request.
+func (a *API) backup(c *call) error {
+	b := a.Node.Backend()
+	if b == nil {
+		return errStarting
+	}
+	switch stream := c.r.PathValue("stream"); stream {
+	case control.Stream:
+		return sendState(c, b.Control.Export)
+	case ruler.Stream:
+		return sendState(c, b.Ruler.Export)
+	default:
+		c.w.Header()["Content-Type"] = binaryType
+		if err := b.Store.Backup(c.r.Context(), stream, c.w); err != nil {
+			return certificate.Refuse(certificate.Unavailable, "no server can give an image of %s: %v", stream, err)
+		}
+		return nil
+	}
+}
+
+func sendState(c *call, export func(context.Context) (uint64, []byte, error)) error {
+	ctx, cancel := context.WithTimeout(c.r.Context(), changeTimeout)
+	defer cancel()
+	position, state, err := export(ctx)
+	if err != nil {
+		return certificate.Refuse(certificate.Unavailable, "%v; retry, or ask another server", err)
+	}
+	c.w.Header().Set(PositionHeader, strconv.FormatUint(position, 10))
+	c.send(http.StatusOK, binaryType, state)
+	return nil
+}

@@ -1,0 +1,164 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+
+	"vouch/internal/wire/codec"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+const (
+	// maxBody is generous: a dashboard's "All" regex over 40,000 hosts is under a megabyte,
+	// and a set of 50,000 queries about ten.
+	maxBody = 64 << 20
+	// maxPooled keeps one huge reply from pinning its buffer for good.
+	maxPooled = 4 << 20
+	// minGzip is the size below which compressing saves nothing worth having.
+	minGzip = 1 << 10
+)
+
+// Header values, shared by all replies.
+var (
+	jsonType   = []string{"application/json"}
+	binaryType = []string{"application/octet-stream"}
+	textType   = []string{"text/plain; charset=utf-8"}
+)
+
+// A call is one request being served. Its body is held whole, so that it can still be forwarded.
+type call struct {
+	w    http.ResponseWriter
+	r    *http.Request
+	body []byte
+
+	cutDenied bool // a peer has said that it does not keep the cut either
+}
+
+// readBody must come before anything that looks at the body.
+func (c *call) readBody() error {
+	body, size := c.r.Body, c.r.ContentLength
+	if size < 0 {
+		body = http.MaxBytesReader(c.w, body, maxBody)
+	}
+	var err error
+	if size <= maxBody {
+		c.body, err = codec.ReadAll(body, size, maxPooled)
+	}
+	switch {
+	case size > maxBody || isA[*http.MaxBytesError](err):
+		return &failure{status: http.StatusRequestEntityTooLarge, kind: "bad_data",
+			message: fmt.Sprintf("the request is larger than %d MiB; split it", maxBody>>20)}
+	case errors.Is(err, errNoRoom):
+		return err
+	case err != nil:
+		return badRequest("cannot read the request: %v", err)
+	}
+	return nil
+}
+
+// params joins the parameters of a posted form and of the URL. The form's come first.
+func (c *call) params() params {
+	var form string
+	if strings.HasPrefix(c.r.Header.Get("Content-Type"), "application/x-www-form-urlencoded") {
+		form = string(c.body)
+	}
+	if c.r.URL.RawQuery != "" {
+		form += "&" + c.r.URL.RawQuery
+	}
+	values, err := url.ParseQuery(form)
+	if err != nil {
+		err = badRequest("cannot read the parameters: %v; URL-encode each value", err)
+	}
+	return params{Values: values, err: err}
+}
+
+// decode reads a JSON body. A misspelt field is an error, not a silent default.
+func (c *call) decode(into any) error {
+	d := json.NewDecoder(bytes.NewReader(c.body))
+	d.DisallowUnknownFields()
+	err := d.Decode(into)
+	if err == nil && d.More() {
+		err = errors.New("more follows the first value")
+	}
+	if err != nil {
+		return badRequest("cannot read the request's JSON: %v", err)
+	}
+	return nil
+}
+
+// sendJSON replies with v as it is.
+func (c *call) sendJSON(v any) error {
+	body, err := json.Marshal(v)
+	if err == nil {
+		c.send(http.StatusOK, jsonType, body)
+	}
+	return err
+}
+
+// sendData replies with data in Prometheus's envelope.
+func (c *call) sendData(data any, warnings ...string) error {
+	return c.sendJSON(struct {
+		Status   string   `json:"status"`
+		Data     any      `json:"data"`
+		Warnings []string `json:"warnings,omitempty"`
+	}{"success", data, warnings})
+}
+
+// send replies in one write, with a length, so that nothing is chunked or copied again.
+func (c *call) send(status int, contentType []string, body []byte) {
+	header := c.w.Header()
+	if len(body) >= minGzip && acceptsGzip(c.r.Header.Get("Accept-Encoding")) {
+		z := zippers.Get().(*zipper)
+		defer z.release()
+		body = z.compress(body)
+		header.Set("Content-Encoding", "gzip")
+		header.Set("Vary", "Accept-Encoding")
+	}
+	header["Content-Type"] = contentType
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	c.w.WriteHeader(status)
+	c.w.Write(body) // It fails only if the client has gone.
+}
+
+func acceptsGzip(accepted string) bool {
+	for item := range strings.SplitSeq(accepted, ",") {
+		if coding, weight, _ := strings.Cut(item, ";"); strings.TrimSpace(coding) == "gzip" {
+			q, err := strconv.ParseFloat(strings.TrimPrefix(strings.TrimSpace(weight), "q="), 64)
+			return err != nil || q > 0
+		}
+	}
+	return false
+}
+
+type zipper struct {
+	out bytes.Buffer
+	w   *gzip.Writer
+}
+
+var zippers = sync.Pool{New: func() any {
+	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+	return &zipper{w: w}
+}}
+
+// compress returns memory that is the caller's until release. Writing to a buffer cannot fail.
+func (z *zipper) compress(body []byte) []byte {
+	z.out.Reset()
+	z.w.Reset(&z.out)
+	z.w.Write(body)
+	z.w.Close()
+	return z.out.Bytes()
+}
+
+func (z *zipper) release() {
+	if z.out.Cap() <= maxPooled {
+		zippers.Put(z)
+	}
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+
+	"vouch/internal/certificate"
+	"vouch/internal/wire/promjson"
+)
+
+// appendCertificate appends what encoding/json would make of c, but with [] for an empty list.
+func appendCertificate(dst []byte, c *certificate.Certificate) []byte {
+	dst = append(dst, '{')
+	dst = optionalText(dst, "source", string(c.Source))
+	dst = optionalText(dst, "refused", string(c.Refused))
+	dst = strconv.AppendUint(key(dst, "plan"), c.Plan, 10)
+	dst = optionalText(dst, "cut", c.Cut)
+	dst = number(dst, "watermark", c.Watermark)
+	dst = number(dst, "max_staleness", c.MaxStaleness)
+
+	dst = append(key(dst, "error"), '{')
+	dst = text(dst, "kind", string(c.Error.Kind))
+	dst = number(dst, "bound", c.Error.Bound)
+	dst = append(number(dst, "confidence", c.Error.Confidence), '}')
+
+	dst = append(key(dst, "producers"), '{')
+	dst = number(dst, "required", c.Producers.Required)
+	dst = number(dst, "repaired", c.Producers.Repaired)
+	dst = number(dst, "absent_count", c.Producers.AbsentCount)
+	dst = append(promjson.AppendArray(key(dst, "absent"), c.Producers.Absent, appendAbsent), '}')
+
+	dst = number(dst, "withheld_count", c.WithheldCount)
+	dst = promjson.AppendArray(key(dst, "withheld"), c.Withheld, appendWithheld)
+	return append(promjson.AppendArray(key(dst, "checks"), c.Checks, appendCheck), '}')
+}
+
+func appendAbsent(dst []byte, a certificate.Absent) []byte {
+	dst = text(append(dst, '{'), "id", a.ID)
+	dst = number(dst, "through", a.Through)
+	return append(text(dst, "state", a.State), '}')
+}
+
+func appendWithheld(dst []byte, w certificate.Withheld) []byte {
+	dst = append(dst, `{"labels":{`...)
+	for _, name := range slices.Sorted(maps.Keys(w.Labels)) {
+		dst = text(dst, name, w.Labels[name])
+	}
+	dst = number(append(dst, '}'), "from", w.From)
+	dst = number(dst, "to", w.To)
+	return append(number(dst, "coverage", w.Coverage), '}')
+}
+
+func appendCheck(dst []byte, c certificate.Check) []byte {
+	dst = text(append(dst, '{'), "name", c.Name)
+	dst = strconv.AppendBool(key(dst, "ok"), c.OK)
+	return append(optionalText(dst, "detail", c.Detail), '}')
+}
+
+// key starts a member of the object that dst ends inside of.
+func key(dst []byte, name string) []byte {
+	if dst[len(dst)-1] != '{' {
+		dst = append(dst, ',')
+	}
+	return append(promjson.AppendString(dst, name), ':')
+}
+
+func number[T int | float64](dst []byte, name string, v T) []byte {
+	return promjson.AppendNumber(key(dst, name), float64(v))
+}
+
+func text(dst []byte, name, v string) []byte {
+	return promjson.AppendString(key(dst, name), v)
+}
+
+func optionalText(dst []byte, name, v string) []byte {
+	if v == "" {
+		return dst
+	}
+	return text(dst, name, v)
+}
+
+func optionalTexts(dst []byte, name string, list []string) []byte {
+	if len(list) == 0 {
+		return dst
+	}
+	return promjson.AppendArray(key(dst, name), list, promjson.AppendString)
+}

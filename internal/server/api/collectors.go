@@ -1,0 +1,95 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/storage/store"
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
+)
+
+// batches is never forwarded: a collector knows the other servers, and moves on by itself.
+func (a *API) batches(c *call) error {
+	began, b := time.Now(), a.Node.Backend()
+	if b == nil {
+		return errStarting
+	}
+	encoded, err := batch.SplitRequest(c.body)
+	if err != nil {
+		return badRequest("cannot read the batches: %v", err)
+	}
+	// A gateway that has turned senders away says so. One host may not keep the others from being declared absent.
+	if c.r.URL.RawQuery == "deaf" && access.GrantOf(c.r.Context()).Has(access.Write) {
+		b.Store.TurnedAway()
+	}
+	verdicts, err := submitPermitted(c.r.Context(), b, encoded)
+	if err != nil {
+		return err
+	}
+	if layout := b.Log.Layout(); layout.Version > 0 {
+		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(layout.Turnover())}
+	}
+	c.send(http.StatusOK, binaryType, batch.AppendVerdicts(nil, verdicts))
+	a.metrics.batches.Observe(time.Since(began).Seconds())
+	return nil
+}
+
+// submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
+// with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.
+func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte) ([]batch.Verdict, error) {
+	grant, permitted, refused := access.GrantOf(ctx), make([][]byte, 0, len(encoded)), make([]error, len(encoded))
+	for i, one := range encoded {
+		if refused[i] = maySubmit(grant, one); refused[i] == nil {
+			permitted = append(permitted, one)
+		}
+	}
+	if len(permitted) == 0 && len(encoded) > 0 {
+		return nil, denied(http.StatusForbidden, refused[0])
+	}
+	decided, err := b.Store.Submit(ctx, permitted)
+	if err != nil {
+		return nil, submitFailed(err, b)
+	}
+	verdicts := make([]batch.Verdict, len(encoded))
+	for i, why := range refused {
+		if why != nil {
+			verdicts[i] = batch.Verdict{Outcome: batch.Invalid, Detail: why.Error()}
+		} else {
+			verdicts[i], decided = decided[0], decided[1:]
+		}
+	}
+	return verdicts, nil
+}
+
+func submitFailed(err error, b *Backend) error {
+	if errors.Is(err, store.ErrOverloaded) && b.Store.Ready() {
+		return certificate.Refuse(certificate.Overloaded, "%v", err)
+	}
+	return certificate.Refuse(certificate.Unavailable, "%v", err)
+}
+
+// producerPlan sends a collector the slices that can match its producer.
+func (a *API) producerPlan(c *call) error {
+	p, b := c.params(), a.Node.Backend()
+	if p.err != nil {
+		return p.err
+	}
+	producer := p.Get("producer")
+	if err := access.GrantOf(c.r.Context()).MayWrite(producer); err != nil {
+		return denied(http.StatusForbidden, err)
+	}
+	if b == nil || !b.Control.Ready() {
+		return errStarting
+	}
+	encoded, err := b.Store.Slices(c.r.Context(), producer)
+	if err != nil {
+		return err
+	}
+	c.send(http.StatusOK, binaryType, encoded)
+	return nil
+}

@@ -1,0 +1,205 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+)
+
+const (
+	// lateAfter is how far a live producer's seal may lag. A collector seals every five seconds.
+	lateAfter = 7 * time.Second
+	// namedHolders is how many of those who hold the watermark are named.
+	namedHolders = 5
+)
+
+// A standing is a roster's state, with the late told from the live. The gravest is the lowest.
+type standing uint8
+
+const (
+	absent standing = iota
+	late
+	down
+	live
+	retired
+)
+
+var standingNames = [...]string{absent: "absent", late: "late", down: "down", live: "live", retired: "retired"}
+
+func standingOf(m *roster.Member, now int64) standing {
+	switch {
+	case m.State == roster.Absent:
+		return absent
+	case m.State == roster.Down:
+		return down
+	case m.State == roster.Retired:
+		return retired
+	case now-m.Seal > lateAfter.Milliseconds():
+		return late
+	}
+	return live
+}
+
+// FleetOverview is the data of /api/v1/fleet/overview. Its size does not grow with the fleet's.
+type FleetOverview struct {
+	Now    float64  `json:"now"`
+	Labels []string `json:"labels"` // that the fleet can be grouped by
+
+	// These cover the producers that pass `match` and `search`.
+	FleetGroup
+	Holders    []Producer   `json:"holders"` // the late producers, the one at the watermark first
+	Groups     []FleetGroup `json:"groups"`  // the gravest first
+	GroupCount int          `json:"group_count"`
+
+	// These must be in a `state` too.
+	Producers     []Producer `json:"producers"` // the gravest first, and then the furthest behind
+	ProducerCount int        `json:"producer_count"`
+}
+
+// A FleetGroup counts the producers that have one value for a label.
+type FleetGroup struct {
+	Value     string         `json:"value,omitempty"`
+	States    map[string]int `json:"states"`
+	Watermark float64        `json:"watermark"` // the lowest seal of the live and the late, or 0 if there are none
+}
+
+type fleetTally struct {
+	counts    [len(standingNames)]int
+	watermark int64
+}
+
+func (t *fleetTally) add(m *roster.Member, s standing) {
+	if m.State == roster.Live && (t.counts[live]+t.counts[late] == 0 || m.Seal < t.watermark) {
+		t.watermark = m.Seal
+	}
+	t.counts[s]++
+}
+
+func (t *fleetTally) group(value string) FleetGroup {
+	g := FleetGroup{Value: value, States: map[string]int{}, Watermark: certificate.Seconds(max(t.watermark, 0))}
+	for s, n := range t.counts {
+		g.States[standingNames[s]] = n
+	}
+	return g
+}
+
+// A fleetView is the part of the fleet that a client wants to see.
+type fleetView struct {
+	by                         string
+	matchers                   []*labels.Matcher
+	search                     string
+	states                     []string
+	offset, groupOffset, limit int
+}
+
+func (v fleetView) admits(m *roster.Member) bool {
+	return strings.Contains(m.ID, v.search) && engine.Matches(v.matchers, m.Labels)
+}
+
+type standingMember struct {
+	*roster.Member
+	standing standing
+}
+
+// overview takes members in the order of their IDs.
+func (v fleetView) overview(members []roster.Member, now int64) FleetOverview {
+	var (
+		whole           fleetTally
+		groups          = map[string]*fleetTally{}
+		names           = map[string]bool{}
+		listed, holders []standingMember
+	)
+	for i := range members {
+		m := standingMember{&members[i], standingOf(&members[i], now)}
+		m.Labels.Range(func(l labels.Label) { names[l.Name] = true })
+		if !v.admits(m.Member) {
+			continue
+		}
+		whole.add(m.Member, m.standing)
+		if v.by != "" {
+			value := m.Labels.Get(v.by)
+			if groups[value] == nil {
+				groups[value] = &fleetTally{}
+			}
+			groups[value].add(m.Member, m.standing)
+		}
+		if m.standing == late {
+			holders = append(holders, m)
+		}
+		if len(v.states) == 0 || slices.Contains(v.states, standingNames[m.standing]) {
+			listed = append(listed, m)
+		}
+	}
+	delete(names, model.MetricNameLabel)
+	return FleetOverview{
+		Now: certificate.Seconds(now), Labels: append([]string{}, slices.Sorted(maps.Keys(names))...),
+		FleetGroup: whole.group(""), Holders: gravestProducers(holders, 0, namedHolders),
+		Groups: gravestGroups(groups, v.groupOffset, v.limit), GroupCount: len(groups),
+		Producers: gravestProducers(listed, v.offset, v.limit), ProducerCount: len(listed),
+	}
+}
+
+// gravestProducers leaves the live in order, or they would change places at every seal.
+func gravestProducers(all []standingMember, offset, limit int) []Producer {
+	slices.SortStableFunc(all, func(a, b standingMember) int {
+		if a.standing == b.standing && a.standing != live {
+			return cmp.Compare(a.Seal, b.Seal)
+		}
+		return cmp.Compare(a.standing, b.standing)
+	})
+	shown := []Producer{}
+	for _, m := range page(all, offset, limit) {
+		shown = append(shown, describeProducer(m.Member, standingNames[m.standing]))
+	}
+	return shown
+}
+
+func gravestGroups(groups map[string]*fleetTally, offset, limit int) []FleetGroup {
+	type named struct {
+		value string
+		*fleetTally
+	}
+	all := make([]named, 0, len(groups))
+	for value, t := range groups {
+		all = append(all, named{value, t})
+	}
+	slices.SortFunc(all, func(a, b named) int {
+		return cmp.Or(slices.Compare(b.counts[:live], a.counts[:live]), cmp.Compare(a.value, b.value))
+	})
+	shown := []FleetGroup{}
+	for _, g := range page(all, offset, limit) {
+		shown = append(shown, g.group(g.value))
+	}
+	return shown
+}
+
+func fleetOverview(ctx context.Context, c *call, b *Backend) error {
+	p := c.params()
+	v := fleetView{
+		by: p.Get("by"), matchers: param(&p, "match", nil, engine.ParseSelector), search: p.Get("search"), states: p.Values["state"],
+		offset: param(&p, "offset", 0, parseLimit), groupOffset: param(&p, "group_offset", 0, parseLimit), limit: pageSize(&p),
+	}
+	for _, state := range v.states {
+		if !slices.Contains(standingNames[:], state) {
+			p.reject("state", "%q is not one of %q", state, standingNames)
+		}
+	}
+	if p.err != nil {
+		return p.err
+	}
+	members, err := b.Engine.Fleet(ctx)
+	if err != nil {
+		return err
+	}
+	return c.sendData(v.overview(members, time.Now().UnixMilli()))
+}

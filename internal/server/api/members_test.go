@@ -1,0 +1,27 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"vouch/internal/log/shardlog/layout"
+)
+
+func TestAServerThatHasJustStoppedMakesItUnsafeToStopAnother(t *testing.T) {
+	for _, size := range []int{3, 5} { // Of five, the majority is safe, and only the shard is not.
+		in, servers := layout.Layout{}, []ServerStatus{}
+		for i := range size {
+			in.Members, servers = append(in.Members, layout.Member{Name: fmt.Sprint(i)}), append(servers, ServerStatus{Name: fmt.Sprint(i), State: Ready})
+		}
+		in.Streams = []layout.Stream{{Name: "shard-0", Holders: []string{"0", "1", "2"}}}
+		risk := func(name string) string {
+			asTheLogHasIt := layout.Health{Up: in.Names(), Whole: map[string][]string{"shard-0": {"0", "1", "2"}}}
+			return in.Risk(name, lessUnreachable(asTheLogHasIt, servers))
+		}
+		before := risk("1")
+		servers[0].State = Unreachable
+		if before != "" || risk("1") == "" || risk("0") != "" {
+			t.Errorf("of %d servers, the risk of stopping 1 was %q and is %q, and that of stopping 0 is %q", size, before, risk("1"), risk("0"))
+		}
+	}
+}

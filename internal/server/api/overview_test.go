@@ -1,0 +1,94 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/storage/roster"
+)
+
+const overviewAt = 1_000_000_000
+
+// largeFleet has 40,000 hosts in 400 depots. Depot 7 is dark, and three hosts elsewhere are in trouble.
+func largeFleet() []roster.Member {
+	members := make([]roster.Member, 40_000)
+	for i := range members {
+		id := fmt.Sprintf("host-%05d", i)
+		members[i] = roster.Member{ID: id, State: roster.Live, Seal: overviewAt - 3000, Series: 200,
+			Labels: labels.FromStrings("instance", id, "depot", fmt.Sprintf("d%03d", i/100), "job", "node")}
+		if i/100 == 7 {
+			members[i].State, members[i].Seal = roster.Absent, overviewAt-60_000
+		}
+	}
+	members[20_000].Seal, members[30_000].Seal = overviewAt-8000, overviewAt-9000
+	members[5].State, members[5].Seal = roster.Down, 1
+	return members
+}
+
+func TestFleetOverviewPutsTroubleFirstAndStaysSmall(t *testing.T) {
+	ids := func(producers []Producer) (all []string) {
+		for _, p := range producers {
+			all = append(all, p.ID+" "+p.State)
+		}
+		return all
+	}
+	members := largeFleet()
+	o := fleetView{by: "depot", offset: 99, limit: 5}.overview(members, overviewAt)
+	if s := o.States; s["live"] != 39_897 || s["late"] != 2 || s["absent"] != 100 || s["down"] != 1 || o.Watermark != o.Now-9 {
+		t.Errorf("the whole is %+v", o.FleetGroup)
+	}
+	if got := ids(o.Holders); !slices.Equal(got, []string{"host-30000 late", "host-20000 late"}) {
+		t.Errorf("the watermark is held by %q", got)
+	}
+	if got := ids(o.Producers); !slices.Equal(got, []string{"host-00799 absent", "host-30000 late", "host-20000 late", "host-00005 down", "host-00000 live"}) {
+		t.Errorf("the page has %q", got)
+	}
+	if g := o.Groups; o.GroupCount != 400 || g[0].Value != "d007" || g[0].Watermark != 0 || g[1].Value != "d200" || g[3].Value != "d000" {
+		t.Errorf("%d groups begin with %+v", o.GroupCount, g)
+	}
+
+	dark := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "depot", "d00[07]")}
+	o = fleetView{matchers: dark, search: "5", states: []string{"down"}, limit: 5}.overview(members, overviewAt)
+	if o.States["absent"] != 19 || o.States["live"] != 18 || o.ProducerCount != 1 || len(o.Holders) != 0 {
+		t.Errorf("filtered, it is %+v", o)
+	}
+
+	text, err := json.Marshal(fleetView{by: "instance", limit: defaultPage}.overview(members, overviewAt))
+	if err != nil || len(text) > 20_000 {
+		t.Errorf("a group for each host takes %d bytes, %v", len(text), err)
+	}
+}
+
+func TestUnknownIsAStateOfItsOwn(t *testing.T) {
+	pending, firing, unseen := alert.Alert{}, alert.Alert{FiredAt: 1}, alert.Alert{FiredAt: 1, UnknownSince: 2}
+	f := func(want string, decided bool, cause alert.Cause, alerts ...alert.Alert) {
+		t.Helper()
+		if got := ruleStates[ruleRank(&alert.State{Decided: decided, Alerts: alerts}, cause)]; got != want {
+			t.Errorf("the rule is %s, want %s", got, want)
+		}
+	}
+	f("inactive", true, "")
+	f("pending", true, "", pending)
+	f("firing", true, "", pending, firing)
+	f("unknown", false, "")
+	f("unknown", true, alert.Withheld)
+	f("unknown", true, alert.Withheld, pending, unseen)
+	f("firing", true, alert.Withheld, unseen, firing)
+	f("unknown", true, alert.Stalled, firing)
+}
+
+func BenchmarkFleetOverview(b *testing.B) {
+	members := largeFleet()
+	for _, by := range []string{"depot", "instance"} {
+		b.Run(by, func(b *testing.B) {
+			for b.Loop() {
+				fleetView{by: by, limit: defaultPage}.overview(members, overviewAt)
+			}
+		})
+	}
+}

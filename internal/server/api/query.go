@@ -1,0 +1,91 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+)
+
+var replies = sync.Pool{New: func() any { return new([]byte) }}
+
+// queries serves instant or range queries, as grid reads them. It is the hot path: the engine
+// appends its data to a pooled buffer, the rest follows it there, and one write sends it.
+func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		began, c := time.Now(), &call{w: w, r: r}
+		req, timeout, err := a.readQuery(c, grid)
+		if err != nil {
+			a.fail(c, classify(err), blankCertificate(req.Options))
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		defer cancel()
+		early := !a.Node.Ready()
+		if early && (req.Cut == "" && a.forward(ctx, c) || req.Cut != "" && a.forwardOldCut(ctx, c)) {
+			return
+		}
+
+		buf := replies.Get().(*[]byte)
+		defer replies.Put(buf)
+		req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
+		answer, err := a.answer(ctx, req)
+		if err != nil {
+			f := classify(err)
+			passedOn := !early && (f.refused == certificate.Unavailable && a.forward(ctx, c) ||
+				f.refused == certificate.CutExpired && a.forwardOldCut(ctx, c))
+			if f.refused == certificate.CutExpired && a.peersMayKeepCut(c) {
+				f = classify(certificate.Refuse(certificate.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
+			}
+			if !passedOn {
+				a.fail(c, f, answer.Certificate)
+			}
+			return
+		}
+		body := optionalTexts(answer.Data, "warnings", answer.Warnings)
+		body = optionalTexts(body, "infos", answer.Infos)
+		body = append(appendCertificate(key(body, "certificate"), &answer.Certificate), '}')
+		c.send(http.StatusOK, jsonType, body)
+		a.metrics.answered(answer.Certificate.Source, time.Since(began))
+		if cap(body) <= maxPooled {
+			*buf = body
+		}
+	}
+}
+
+func (a *API) readQuery(c *call, grid func(*params) engine.Grid) (query.Request, time.Duration, error) {
+	if err := c.readBody(); err != nil {
+		return query.Request{Options: a.Defaults}, 0, err
+	}
+	p := c.params()
+	p.require("query")
+	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: p.options(a.Defaults)}
+	timeout := param(&p, "timeout", 0, ParseDuration)
+	if timeout == 0 || timeout > a.Timeout {
+		timeout = a.Timeout
+	}
+	return req, timeout, p.err
+}
+
+func (a *API) answer(ctx context.Context, req query.Request) (*query.Answer, error) {
+	b := a.Node.Backend()
+	if b == nil {
+		return &query.Answer{Certificate: blankCertificate(req.Options)}, errStarting
+	}
+	return b.Engine.Query(ctx, req)
+}
+
+func (a *API) fail(c *call, f *failure, cert certificate.Certificate) {
+	cert.Refused = f.refused
+	a.metrics.failed(f)
+	f.send(c, &cert)
+}
+
+// blankCertificate goes with a query that never reached the engine. It vouches for nothing.
+func blankCertificate(o query.Options) certificate.Certificate {
+	return certificate.Certificate{MaxStaleness: o.MaxStaleness.Seconds(), Error: certificate.NoError}
+}

@@ -1,0 +1,212 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/wire/batch"
+)
+
+// Limits on one lookup.
+const (
+	maxListed    = 500_000 // series, names or values
+	maxSelectors = 100
+)
+
+// A lookup is a question about which series there are.
+type lookup struct {
+	storage.Querier
+	selectors  [][]*labels.Matcher
+	start, end int64
+	limit      int
+	release    func() // gives back its turn in the exact budget; may be called again
+}
+
+// openLookup returns a lookup for the caller to close.
+func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
+	p := c.params()
+	l := &lookup{
+		start: param(&p, "start", -farthest, ParseTime),
+		end:   param(&p, "end", farthest, ParseTime),
+		limit: param(&p, "limit", 0, parseLimit),
+	}
+	if l.limit == 0 || l.limit > maxListed {
+		l.limit = maxListed
+	}
+	if len(p.Values["match[]"]) > maxSelectors {
+		return nil, badRequest("give at most %d match[] parameters; join them with a regular expression", maxSelectors)
+	}
+	for _, text := range p.Values["match[]"] {
+		matchers, err := engine.ParseSelector(text)
+		if err != nil {
+			p.reject("match[]", "%v", err)
+		} else if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
+			p.reject("match[]", "%s matches every series; add a matcher that needs a value", text)
+		}
+		l.selectors = append(l.selectors, matchers)
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	raw, release, err := b.Engine.Lookup(ctx, l.selectors)
+	if err != nil {
+		return nil, err
+	}
+	l.release = release
+	if l.Querier, err = raw.Querier(l.start, l.end); err != nil {
+		release()
+	}
+	return l, err
+}
+
+func (l *lookup) Close() error {
+	l.release()
+	return l.Querier.Close()
+}
+
+func series(ctx context.Context, c *call, b *Backend) error {
+	l, err := openLookup(ctx, c, b)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	if len(l.selectors) == 0 {
+		return badRequest("give at least one match[] parameter")
+	}
+	var sets []storage.SeriesSet
+	for _, matchers := range l.selectors {
+		sets = append(sets, l.Select(ctx, true, &storage.SelectHints{Start: l.start, End: l.end, Func: "series", Limit: l.limit + 1}, matchers...))
+	}
+	found, all := []labels.Labels{}, storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
+	for len(found) <= l.limit && all.Next() {
+		found = append(found, all.At().Labels())
+	}
+	if err := all.Err(); err != nil {
+		return err
+	}
+	return sendListed(c, l, found)
+}
+
+func labelNames(ctx context.Context, c *call, b *Backend) error {
+	return sendUnion(ctx, c, b, func(q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+		return q.LabelNames(ctx, &storage.LabelHints{Limit: maxListed + 1}, matchers...)
+	})
+}
+
+func labelValues(ctx context.Context, c *call, b *Backend) error {
+	name := c.r.PathValue("name")
+	if strings.HasPrefix(name, "U__") {
+		name = model.UnescapeName(name, model.ValueEncodingEscaping)
+	}
+	if !model.UTF8Validation.IsValidLabelName(name) {
+		return badRequest("%q is not a label name", name)
+	}
+	return sendUnion(ctx, c, b, func(q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+		return q.LabelValues(ctx, name, &storage.LabelHints{Limit: maxListed + 1}, matchers...)
+	})
+}
+
+// sendUnion replies with all that list finds for any of the request's selectors, in order.
+func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) error {
+	l, err := openLookup(ctx, c, b)
+	if err != nil {
+		return err
+	}
+	defer l.Close() // The strings live in the querier's memory.
+	if len(l.selectors) == 0 {
+		l.selectors = append(l.selectors, nil)
+	}
+	all := []string{}
+	for _, matchers := range l.selectors {
+		some, _, err := list(l.Querier, matchers)
+		if err != nil {
+			return err
+		}
+		all = append(all, some...)
+		slices.Sort(all)
+		all = slices.Compact(all)
+		all = all[:min(len(all), l.limit+1)]
+	}
+	return sendListed(c, l, all)
+}
+
+func sendListed[T any](c *call, l *lookup, items []T) error {
+	l.release() // A client that reads slowly must not keep the turn.
+	if len(items) > l.limit {
+		return c.sendData(items[:l.limit], "results truncated due to limit")
+	}
+	return c.sendData(items)
+}
+
+func metadata(ctx context.Context, c *call, b *Backend) error {
+	p := c.params()
+	only, limit, perMetric := p.Get("metric"), param(&p, "limit", 0, parseLimit), param(&p, "limit_per_metric", 0, parseLimit)
+	if p.err != nil {
+		return p.err
+	}
+	all, err := b.Engine.Metadata(ctx)
+	if err != nil {
+		return err
+	}
+	type entry struct {
+		Type string `json:"type"`
+		Help string `json:"help"`
+		Unit string `json:"unit"`
+	}
+	found, seen := map[string][]entry{}, map[batch.Metadata]bool{}
+	for _, m := range all {
+		if !seen[m] && (only == "" || only == m.Metric) && (perMetric == 0 || len(found[m.Metric]) < perMetric) {
+			found[m.Metric], seen[m] = append(found[m.Metric], entry{m.Type, m.Help, m.Unit}), true
+		}
+	}
+	if limit > 0 && len(found) > limit {
+		for _, name := range slices.Sorted(maps.Keys(found))[limit:] {
+			delete(found, name)
+		}
+	}
+	return c.sendData(found)
+}
+
+func formatQuery(c *call) error {
+	p := c.params()
+	p.require("query")
+	expr := param(&p, "query", nil, engine.Parse)
+	if p.err != nil {
+		return p.err
+	}
+	return c.sendData(expr.Pretty(0))
+}
+
+// buildInfo gives the linked Prometheus's version, from which clients infer what the API can do.
+func buildInfo(c *call) error {
+	info := map[string]string{"application": "Vouch", "version": "", "revision": "", "goVersion": runtime.Version()}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		for _, dep := range build.Deps {
+			// Prometheus 3.16.0 is the module v0.316.0.
+			if v, ok := strings.CutPrefix(dep.Version, "v0."); ok && dep.Path == "github.com/prometheus/prometheus" {
+				info["version"] = v[:1] + "." + strings.TrimPrefix(v[1:], "0")
+			}
+		}
+		for _, s := range build.Settings {
+			if s.Key == "vcs.revision" {
+				info["revision"] = s.Value
+			}
+		}
+	}
+	return c.sendData(info)
+}
+
+// constant serves an endpoint that clients expect, and that Vouch has nothing for.
+func constant(data any) func(*call) error {
+	return func(c *call) error { return c.sendData(data) }
+}

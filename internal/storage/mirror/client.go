@@ -1,0 +1,149 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/storage/shard"
+)
+
+const (
+	// patience is how long a holder may say nothing to anyone before another is asked as well.
+	patience = 30 * time.Millisecond
+	readWait = 3 * time.Second
+)
+
+// A Client reads summaries from the servers that hold them. It is safe for concurrent use.
+type Client struct {
+	// Holders names the servers to ask for a shard, best first. Shards that share their first are asked for together.
+	Holders func(shard int) []string
+	// Exchange has a server's Holder reply to a request.
+	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
+
+	peers sync.Map // by name
+}
+
+func (c *Client) peer(name string) *peer {
+	p, ok := c.peers.Load(name)
+	if !ok {
+		p, _ = c.peers.LoadOrStore(name, &peer{name: name, exchange: c.Exchange})
+	}
+	return p.(*peer)
+}
+
+// A read is one set of asks on its way to the holders.
+type read struct {
+	*Client
+	ctx     context.Context
+	asks    []shard.Ask
+	open    []shard.Place // no answer covers them yet
+	waiting []*call
+	refused []*peer // gave no answer
+	done    chan *call
+}
+
+// Read adds the shards, each at its position, to the excerpt of each ask. It turns to other holders
+// when one fails or falls silent, and takes whichever answer comes first.
+func (c *Client) Read(ctx context.Context, places []shard.Place, asks []shard.Ask, excerpts []shard.Excerpt) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := read{Client: c, ctx: ctx, asks: asks, open: slices.Clone(places), done: make(chan *call, 4*len(places))}
+	r.dispatch(false)
+	began, timer := time.Now(), time.NewTimer(patience)
+	defer timer.Stop()
+	for len(r.open) > 0 {
+		select {
+		case call := <-r.done:
+			if r.settle(call) {
+				if err := addAnswer(call.answer, asks, excerpts); err != nil {
+					return certificate.Refuse(certificate.Unavailable, "the summaries from %s cannot be read: %v", call.peer.name, err)
+				}
+			}
+			r.dispatch(false)
+		case <-timer.C:
+			waited := time.Since(began)
+			if waited > readWait {
+				return certificate.Refuse(certificate.Unavailable, "no server that holds shard %d answers; retry shortly", r.open[0].Shard)
+			}
+			r.dispatch(true)
+			timer.Reset(max(patience, waited/2))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for _, call := range r.waiting {
+		if call.peer.silent() {
+			call.peer.shun()
+		}
+	}
+	return nil
+}
+
+// settle reports whether a call's answer is to be taken. It cannot be in part, being merged.
+func (r *read) settle(c *call) bool {
+	r.waiting = slices.DeleteFunc(r.waiting, func(o *call) bool { return o == c })
+	if len(c.answer) == 0 {
+		c.peer.shun()
+		r.refused = append(r.refused, c.peer)
+		return false
+	}
+	if !r.useful(c) {
+		return false
+	}
+	r.open = slices.DeleteFunc(r.open, func(p shard.Place) bool { return slices.Contains(c.places, p) })
+	return true
+}
+
+func (r *read) useful(c *call) bool {
+	return !slices.ContainsFunc(c.places, func(p shard.Place) bool { return !slices.Contains(r.open, p) })
+}
+
+// dispatch asks for the open shards that no call is bringing. A retry also gives up on silent
+// holders, and goes back to those that have refused.
+func (r *read) dispatch(retry bool) {
+	first := len(r.waiting)
+	for _, place := range r.open {
+		if slices.ContainsFunc(r.waiting[:first], func(c *call) bool {
+			return slices.Contains(c.places, place) && r.useful(c) && !(retry && c.peer.silent())
+		}) {
+			continue
+		}
+		p := r.choose(place, r.waiting[:first], retry)
+		if i := slices.IndexFunc(r.waiting[first:], func(c *call) bool { return c.peer == p }); i >= 0 {
+			r.waiting[first+i].places = append(r.waiting[first+i].places, place)
+		} else if p != nil && len(r.waiting) < cap(r.done) {
+			r.waiting = append(r.waiting, &call{ctx: r.ctx, peer: p, places: []shard.Place{place}, done: r.done})
+		}
+	}
+	for _, c := range r.waiting[first:] {
+		c.question = encodeQuestion(c.places, r.asks)
+		c.peer.send(c)
+	}
+}
+
+// choose returns the best holder that is not being waited for. It may be nil.
+func (r *read) choose(place shard.Place, waiting []*call, retry bool) (best *peer) {
+	bestRank := 0
+	for _, name := range r.Holders(place.Shard) {
+		p, rank := r.peer(name), 0
+		if slices.ContainsFunc(waiting, func(c *call) bool { return c.peer == p && slices.Contains(c.places, place) && r.useful(c) }) {
+			continue
+		}
+		if slices.Contains(r.refused, p) {
+			rank += 2
+			if !retry {
+				continue
+			}
+		}
+		if p.shunned() {
+			rank++
+		}
+		if best == nil || rank < bestRank {
+			best, bestRank = p, rank
+		}
+	}
+	return best
+}

@@ -1,0 +1,184 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
+	"vouch/internal/summary"
+	"vouch/internal/wire/batch"
+)
+
+const now = 1_800_000_000_000
+
+// A fleet is three shards, whose hosts have the values 1, 10 and 100, so that a sum shows each.
+type fleet struct {
+	shards []*shard.Shard
+	places []shard.Place
+	asks   []shard.Ask
+}
+
+func newFleet(t testing.TB) *fleet {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	p, g := plan.Build(1, []plan.Query{{Expr: "sum by (depot) (m)"}}, "instance", nil), engine.Grid{Start: now, End: now}
+	f := &fleet{asks: []shard.Ask{{Slice: p.Entries[0].ID, Grid: g, Rows: g}}}
+	for i, value := range []float64{1, 10, 100} {
+		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
+		must(err)
+		t.Cleanup(func() { db.Close() })
+		s, b := shard.New("instance", db), batch.Batch{Producer: "host", Kind: batch.Push}
+		b.Samples.Add(labels.FromStrings("__name__", "m", "depot", "d", "instance", "host"), []promql.FPoint{{T: now, F: value}}, nil)
+		s.Begin(1, now)
+		_, _, err = s.Admit(&b)
+		must(errors.Join(err, s.Publish()))
+		s.SetPlan(p)
+		for more := true; more; {
+			more, err = s.Backfill()
+			must(err)
+		}
+		f.shards, f.places = append(f.shards, s), append(f.places, shard.Place{Shard: i, Position: 1})
+	}
+	return f
+}
+
+func (f *fleet) holder() *Holder {
+	return &Holder{Open: func(p shard.Place) *shard.Shard {
+		if p.Shard < 0 || p.Shard >= len(f.shards) {
+			return nil
+		}
+		return f.shards[p.Shard]
+	}}
+}
+
+func (f *fleet) sum(ctx context.Context, c *Client) (float64, error) {
+	excerpts := make([]shard.Excerpt, 1)
+	excerpts[0].Reset()
+	if err := c.Read(ctx, f.places, f.asks, excerpts); err != nil {
+		return 0, err
+	}
+	var m partial.Merger
+	m.Reset(summary.Sum)
+	for _, rows := range excerpts[0].Cells {
+		if err := m.Add(rows); err != nil {
+			return 0, err
+		}
+	}
+	group, state := m.At(0)
+	if l, _ := excerpts[0].Labels(group); l.Get("depot") != "d" {
+		return 0, errors.New("the group has lost its labels")
+	}
+	return state.Sum(), nil
+}
+
+func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
+	const never, dead, behind = time.Hour, -1, -2
+	f := newFleet(t)
+	// Server a holds all three shards, b the first two and c the last two.
+	holders := [][]string{{"a", "b"}, {"a", "b", "c"}, {"a", "c"}}
+	for name, c := range map[string]struct {
+		delays map[string]time.Duration
+		within time.Duration // or -1 for a refusal
+	}{
+		"all is well":                      {nil, 0},
+		"the first is dead":                {map[string]time.Duration{"a": dead}, 0},
+		"the first is behind":              {map[string]time.Duration{"a": behind}, 0},
+		"the first is frozen":              {map[string]time.Duration{"a": never}, patience},
+		"it wakes between the two others":  {map[string]time.Duration{"a": patience + 2*time.Millisecond, "c": 5 * time.Millisecond}, 2 * patience},
+		"it wakes, and the third does not": {map[string]time.Duration{"a": 4 * patience, "c": never}, 10 * patience},
+		"nobody has the last shard":        {map[string]time.Duration{"a": dead, "c": never}, -1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				client := &Client{Holders: func(shard int) []string { return holders[shard] }}
+				client.Exchange = func(ctx context.Context, server string, request []byte) ([]byte, error) {
+					h := f.holder()
+					switch c.delays[server] {
+					case dead:
+						return nil, errors.New("connection refused")
+					case behind:
+						h.Open = func(shard.Place) *shard.Shard { return nil }
+					}
+					select {
+					case <-time.After(c.delays[server]):
+						return h.Reply(nil, request)
+					case <-ctx.Done():
+						return nil, ctx.Err()
+					}
+				}
+				defer time.Sleep(2 * readWait) // For the requests that are stuck.
+				began := time.Now()
+				sum, err := f.sum(t.Context(), client)
+				refusal, _ := errors.AsType[*certificate.Refusal](err)
+				if c.within < 0 {
+					if refusal == nil || refusal.Reason != certificate.Unavailable {
+						t.Errorf("got %g, %v; want a refusal", sum, err)
+					}
+				} else if sum != 111 || err != nil || time.Since(began) > c.within {
+					t.Errorf("got %g, %v after %s; want 111 within %s", sum, err, time.Since(began), c.within)
+				}
+			})
+		})
+	}
+}
+
+func TestABusyHolderGetsFewRequestsAndNoRival(t *testing.T) {
+	f := newFleet(t)
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		requests := map[string]int{}
+		client := &Client{Holders: func(int) []string { return []string{"a", "b"} }}
+		client.Exchange = func(_ context.Context, server string, request []byte) ([]byte, error) {
+			mu.Lock()
+			requests[server]++
+			mu.Unlock()
+			time.Sleep(patience * 2 / 3)
+			return f.holder().Reply(nil, request)
+		}
+		var wg sync.WaitGroup
+		for range 1000 {
+			wg.Go(func() {
+				if sum, err := f.sum(t.Context(), client); sum != 111 {
+					t.Errorf("got %g, %v", sum, err)
+				}
+			})
+		}
+		wg.Wait()
+		if requests["a"] > 1000/maxCalls+2*maxRequests || requests["b"] > 0 {
+			t.Errorf("a thousand reads took %v requests", requests)
+		}
+	})
+}
+
+// FuzzExchange holds that no request makes a holder panic, and no answer its client.
+func FuzzExchange(f *testing.F) {
+	fleet := newFleet(f)
+	question := encodeQuestion(fleet.places, fleet.asks)
+	request := append([]byte{excerptFormat, byte(len(question))}, question...)
+	reply, _ := fleet.holder().Reply(nil, request)
+	f.Add(request, reply[1:])
+	f.Fuzz(func(t *testing.T, request, answer []byte) {
+		_, _ = fleet.holder().Reply(nil, request)
+		excerpts := make([]shard.Excerpt, 1)
+		if addAnswer(answer, fleet.asks, excerpts) == nil {
+			for _, rows := range excerpts[0].Cells {
+				rows.Groups(func(group uint64) { excerpts[0].Labels(group) })
+			}
+		}
+	})
+}

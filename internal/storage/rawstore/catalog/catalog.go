@@ -1,0 +1,233 @@
+// Package catalog knows the labels of the raw store's series, and finds series by them.
+//
+// A series' labels are held in two pieces: those that all its producer's series have in common, and
+// its shape, which is the rest. Hosts of one kind have the same shapes, so a series costs a few
+// numbers and no pointer, and a selector is tested once for each producer and once for each shape.
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+// A shape is a position in Catalog.shapes.
+type shape uint32
+
+// vacant is the shape of a slot whose series has been dropped. No other ever takes the slot.
+const vacant shape = 0
+
+// A Catalog is changed by one goroutine, which alone may call all but Select, Names, Values and Len.
+type Catalog struct {
+	label string
+
+	mu        sync.RWMutex // guards what follows from all but the changing goroutine
+	producers []*producer  // only appended to, like shapes
+	byID      map[string]*producer
+	shapes    []labels.Labels
+	series    int
+
+	indexing sync.Mutex // guards indexes among those who hold mu for reading
+	indexes  map[string]*index
+
+	byLabels map[labels.Labels]shape
+	bundles  map[bundle.ID]*members
+	newest   bundle.ID
+	recent   *members // the last that was looked up
+	builder  labels.ScratchBuilder
+}
+
+// A producer's fields are exported for its snapshot.
+type producer struct {
+	ID      string
+	Common  []labels.Label // never changed in place
+	Bundles []*members
+
+	byShape []entry // sorted
+}
+
+// members are the series of one bundle, by slot.
+type members struct {
+	ID     bundle.ID
+	Shapes []shape
+	Spans  []bundle.Span // of their samples
+
+	metrics filter // of the metric names in their shapes
+}
+
+// A filter is a Bloom filter. A metric's series come together, so a bundle has few names.
+type filter uint64
+
+func filterOf(metric string) filter {
+	hash := xxhash.Sum64String(metric)
+	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
+}
+
+type entry struct {
+	shape  shape
+	bundle bundle.ID
+	slot   uint8
+}
+
+// New returns an empty catalog. Series that lack the producer label belong to the producer "".
+func New(producerLabel string) *Catalog {
+	return &Catalog{label: producerLabel, byID: map[string]*producer{}, shapes: []labels.Labels{vacant: {}},
+		byLabels: map[labels.Labels]shape{}, bundles: map[bundle.ID]*members{}, recent: new(members)}
+}
+
+// Len counts the series.
+func (c *Catalog) Len() int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.series
+}
+
+// Has reports whether a reference is still that of a series.
+func (c *Catalog) Has(ref storage.SeriesRef) bool {
+	id, slot := bundle.Of(ref)
+	m := c.members(id)
+	return m != nil && slot < len(m.Shapes) && m.Shapes[slot] != vacant
+}
+
+func (c *Catalog) members(id bundle.ID) *members {
+	if c.recent.ID != id {
+		m := c.bundles[id]
+		if m == nil {
+			return nil
+		}
+		c.recent = m
+	}
+	return c.recent
+}
+
+// Find returns the reference of a series, or zero.
+func (c *Catalog) Find(l labels.Labels) storage.SeriesRef {
+	p := c.byID[l.Get(c.label)]
+	if p == nil {
+		return 0
+	}
+	rest, shared := c.without(l, p.Common)
+	if i, found := p.search(c.byLabels[rest]); found && shared == len(p.Common) {
+		return p.byShape[i].bundle.Ref(int(p.byShape[i].slot))
+	}
+	return 0
+}
+
+func (p *producer) search(s shape) (int, bool) {
+	return slices.BinarySearchFunc(p.byShape, s, func(e entry, s shape) int { return cmp.Compare(e.shape, s) })
+}
+
+// without returns the labels that are not in common, and counts those that are.
+func (c *Catalog) without(l labels.Labels, common []labels.Label) (rest labels.Labels, shared int) {
+	c.builder.Reset()
+	l.Range(func(label labels.Label) {
+		if slices.Contains(common, label) {
+			shared++
+		} else {
+			c.builder.Add(label.Name, label.Value)
+		}
+	})
+	return c.builder.Labels(), shared
+}
+
+// join is the reverse of without.
+func join(b *labels.ScratchBuilder, rest labels.Labels, common []labels.Label) labels.Labels {
+	b.Reset()
+	rest.Range(func(l labels.Label) {
+		for ; len(common) > 0 && common[0].Name < l.Name; common = common[1:] {
+			b.Add(common[0].Name, common[0].Value)
+		}
+		b.Add(l.Name, l.Value)
+	})
+	for _, l := range common {
+		b.Add(l.Name, l.Value)
+	}
+	return b.Labels()
+}
+
+// Add enters a series that Find does not know. No selection has it until it has a sample.
+func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.byID[l.Get(c.label)]
+	if p == nil {
+		p = &producer{ID: l.Get(c.label)}
+		l.Range(func(label labels.Label) { p.Common = append(p.Common, label) })
+		c.producers, c.byID[p.ID], c.indexes = append(c.producers, p), p, nil
+	}
+	rest, shared := c.without(l, p.Common)
+	if shared < len(p.Common) {
+		c.narrow(p, l)
+	}
+	if n := len(p.Bundles); n == 0 || len(p.Bundles[n-1].Shapes) == bundle.Size {
+		c.newest++
+		m := &members{ID: c.newest}
+		p.Bundles, c.bundles[m.ID] = append(p.Bundles, m), m
+	}
+	m, s := p.Bundles[len(p.Bundles)-1], c.intern(rest)
+	slot := len(m.Shapes)
+	m.Shapes, m.Spans = append(m.Shapes, s), append(m.Spans, bundle.Never)
+	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
+	at, _ := p.search(s)
+	p.byShape = slices.Insert(p.byShape, at, entry{s, m.ID, uint8(slot)})
+	c.series++
+	return m.ID.Ref(slot)
+}
+
+// narrow moves the common labels that a new series lacks into the shapes of the others.
+func (c *Catalog) narrow(p *producer, l labels.Labels) {
+	var kept, moved []labels.Label
+	for _, label := range p.Common {
+		if l.Get(label.Name) == label.Value {
+			kept = append(kept, label)
+		} else {
+			moved = append(moved, label)
+		}
+	}
+	for _, e := range p.byShape {
+		c.bundles[e.bundle].Shapes[e.slot] = c.intern(join(&c.builder, c.shapes[e.shape], moved))
+	}
+	p.Common, c.indexes = kept, nil
+	c.index(p)
+}
+
+// index works out the fields that a snapshot leaves out.
+func (c *Catalog) index(p *producer) {
+	p.byShape = p.byShape[:0]
+	for _, m := range p.Bundles {
+		for slot, s := range m.Shapes {
+			if s != vacant {
+				p.byShape = append(p.byShape, entry{s, m.ID, uint8(slot)})
+				m.metrics |= filterOf(c.shapes[s].Get(model.MetricNameLabel))
+			}
+		}
+	}
+	slices.SortFunc(p.byShape, func(a, b entry) int { return cmp.Compare(a.shape, b.shape) })
+}
+
+func (c *Catalog) intern(l labels.Labels) shape {
+	s := c.byLabels[l]
+	if s == vacant {
+		s = shape(len(c.shapes))
+		c.shapes, c.byLabels[l] = append(c.shapes, l), s
+	}
+	return s
+}
+
+// Note records the times of samples, whose series it must have.
+func (c *Catalog) Note(samples []bundle.Sample) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range samples {
+		id, slot := bundle.Of(samples[i].Ref)
+		span := &c.members(id).Spans[slot]
+		*span = span.Union(bundle.Span{First: samples[i].T, Last: samples[i].T})
+	}
+}

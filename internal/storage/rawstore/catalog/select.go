@@ -1,0 +1,183 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+// A Series is one that was selected.
+type Series struct {
+	Labels labels.Labels
+	Ref    storage.SeriesRef
+	Span   bundle.Span // within the selection's
+}
+
+// Select returns the series that match and whose samples begin before the end of a span and end
+// after its start. Those of a bundle come together.
+func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) ([]Series, error) {
+	var all []Series
+	var builder labels.ScratchBuilder
+	err := c.match(ctx, span, matchers, func(s *selection) {
+		for _, h := range s.hits {
+			all = append(all, Series{join(&builder, s.shapes[h.shape], s.common), h.ref, h.span})
+		}
+	})
+	return all, err
+}
+
+// Names returns the label names of the series that Select would, in order.
+func (c *Catalog) Names(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) ([]string, error) {
+	names := map[string]bool{}
+	err := c.eachLabel(ctx, span, matchers, func(l labels.Label) { names[l.Name] = true })
+	return slices.Sorted(maps.Keys(names)), err
+}
+
+// Values returns the values of a label in the series that Select would, in order.
+func (c *Catalog) Values(ctx context.Context, name string, span bundle.Span, matchers []*labels.Matcher) ([]string, error) {
+	values := map[string]bool{}
+	err := c.eachLabel(ctx, span, matchers, func(l labels.Label) {
+		if l.Name == name {
+			values[l.Value] = true
+		}
+	})
+	return slices.Sorted(maps.Keys(values)), err
+}
+
+// eachLabel visits every label of the matching series at least once.
+func (c *Catalog) eachLabel(ctx context.Context, span bundle.Span, matchers []*labels.Matcher, visit func(labels.Label)) error {
+	var seen []bool
+	return c.match(ctx, span, matchers, func(s *selection) {
+		for _, l := range s.common {
+			visit(l)
+		}
+		seen = append(seen, make([]bool, len(s.shapes)-len(seen))...)
+		for _, h := range s.hits {
+			if !seen[h.shape] {
+				seen[h.shape] = true
+				s.shapes[h.shape].Range(visit)
+			}
+		}
+	})
+}
+
+// match calls visit for each producer that has matching series. It holds the lock for one at a time.
+func (c *Catalog) match(ctx context.Context, span bundle.Span, matchers []*labels.Matcher, visit func(*selection)) error {
+	s := &selection{span: span, matchers: matchers, sieves: map[string]*sieve{}}
+	for _, p := range c.candidates(matchers) {
+		c.mu.RLock()
+		s.search(p, c.shapes)
+		c.mu.RUnlock()
+		if len(s.hits) > 0 {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			visit(s)
+		}
+	}
+	return nil
+}
+
+// A selection goes from one producer to the next.
+type selection struct {
+	span     bundle.Span
+	matchers []*labels.Matcher
+	sieves   map[string]*sieve // by open
+	open     []byte            // for each matcher, 1 if the producer's common labels do not settle it
+
+	common []labels.Label
+	shapes []labels.Labels
+	hits   []hit
+}
+
+type hit struct {
+	ref   storage.SeriesRef
+	shape shape
+	span  bundle.Span
+}
+
+func (s *selection) search(p *producer, shapes []labels.Labels) {
+	s.common, s.shapes, s.hits = p.Common, shapes, s.hits[:0]
+	sieve := s.sieveFor(p.Common)
+	if sieve == nil {
+		return
+	}
+	sieve.verdicts = append(sieve.verdicts, make([]verdict, len(shapes)-len(sieve.verdicts))...)
+	for _, m := range p.Bundles {
+		if m.metrics&sieve.metric != sieve.metric {
+			continue
+		}
+		for slot, shape := range m.Shapes {
+			if sieve.verdicts[shape] == untested {
+				sieve.verdicts[shape] = sieve.test(shapes[shape])
+			}
+			if sieve.verdicts[shape] == passes && m.Spans[slot].Overlaps(s.span) {
+				s.hits = append(s.hits, hit{m.ID.Ref(slot), shape, m.Spans[slot].Within(s.span)})
+			}
+		}
+	}
+}
+
+// sieveFor returns nil if a producer's common labels rule it out.
+func (s *selection) sieveFor(common []labels.Label) *sieve {
+	s.open = s.open[:0]
+	for _, m := range s.matchers {
+		i := slices.IndexFunc(common, func(l labels.Label) bool { return l.Name == m.Name })
+		if i < 0 {
+			s.open = append(s.open, 1)
+			continue
+		}
+		s.open = append(s.open, 0)
+		if !m.Matches(common[i].Value) {
+			return nil
+		}
+	}
+	found := s.sieves[string(s.open)]
+	if found == nil {
+		found = &sieve{verdicts: []verdict{vacant: fails}}
+		for i, m := range s.matchers {
+			if s.open[i] == 1 {
+				found.add(m)
+			}
+		}
+		s.sieves[string(s.open)] = found
+	}
+	return found
+}
+
+// A sieve remembers which shapes pass some matchers.
+type sieve struct {
+	matchers []*labels.Matcher
+	metric   filter    // of the one name that they allow, or zero
+	verdicts []verdict // by shape
+}
+
+func (s *sieve) add(m *labels.Matcher) {
+	s.matchers = append(s.matchers, m)
+	if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+		s.metric = filterOf(m.Value)
+	}
+}
+
+type verdict uint8
+
+const (
+	untested verdict = iota
+	passes
+	fails
+)
+
+func (s *sieve) test(l labels.Labels) verdict {
+	for _, m := range s.matchers {
+		if !m.Matches(l.Get(m.Name)) {
+			return fails
+		}
+	}
+	return passes
+}

@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+// A Snapshot is a copy of a catalog, which any goroutine may encode.
+type Snapshot struct {
+	label     string
+	newest    bundle.ID
+	shapes    []labels.Labels
+	producers []*producer
+}
+
+// Snapshot copies the series that have a sample at or after a time, and reports whether that is all of them.
+func (c *Catalog) Snapshot(since int64) (_ *Snapshot, whole bool) {
+	s := &Snapshot{label: c.label, newest: c.newest, shapes: []labels.Labels{vacant: {}}}
+	renumbered, series := make([]shape, len(c.shapes)), 0
+	for _, p := range c.producers {
+		kept := &producer{ID: p.ID, Common: p.Common}
+		for _, m := range p.Bundles {
+			copied, before := &members{ID: m.ID, Shapes: make([]shape, len(m.Shapes)), Spans: slices.Clone(m.Spans)}, series
+			for slot, old := range m.Shapes {
+				if span := m.Spans[slot]; old == vacant || span.Empty() || span.Last < since {
+					continue
+				}
+				if renumbered[old] == vacant {
+					renumbered[old], s.shapes = shape(len(s.shapes)), append(s.shapes, c.shapes[old])
+				}
+				copied.Shapes[slot] = renumbered[old]
+				series++
+			}
+			if series > before {
+				kept.Bundles = append(kept.Bundles, copied)
+			}
+		}
+		if len(kept.Bundles) > 0 {
+			s.producers = append(s.producers, kept)
+		}
+	}
+	return s, series == c.series
+}
+
+// Catalog returns a catalog of the snapshot's series, with the references that they had. It uses
+// the snapshot up.
+func (s *Snapshot) Catalog() *Catalog {
+	c := New(s.label)
+	c.newest, c.shapes, c.producers = s.newest, s.shapes, s.producers
+	for i, l := range s.shapes[1:] {
+		c.byLabels[l] = shape(i + 1)
+	}
+	for _, p := range c.producers {
+		c.index(p)
+		c.byID[p.ID], c.series = p, c.series+len(p.byShape)
+		for _, m := range p.Bundles {
+			c.bundles[m.ID] = m
+		}
+	}
+	return c
+}
+
+// An encoded snapshot is the gob of this, and then one for each shape but the vacant one and for
+// each producer. Taken one at a time, they need no large buffer.
+type header struct {
+	Label             string
+	Newest            bundle.ID
+	Shapes, Producers int
+}
+
+// Encode writes what Decode takes.
+func (s *Snapshot) Encode(w io.Writer) error {
+	e := gob.NewEncoder(w)
+	err := e.Encode(header{s.label, s.newest, len(s.shapes) - 1, len(s.producers)})
+	var list []labels.Label
+	for _, l := range s.shapes[1:] {
+		list = list[:0]
+		l.Range(func(label labels.Label) { list = append(list, label) })
+		err = cmp.Or(err, e.Encode(&list))
+	}
+	for _, p := range s.producers {
+		err = cmp.Or(err, e.Encode(p))
+	}
+	return err
+}
+
+// ErrMalformed is returned for what Encode cannot have written.
+var ErrMalformed = errors.New("malformed catalog")
+
+// Decode returns the catalog of an encoded snapshot.
+func Decode(producerLabel string, data []byte) (*Catalog, error) {
+	s, err := decode(gob.NewDecoder(bytes.NewReader(data)))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if s.label != producerLabel {
+		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", s.label, producerLabel)
+	}
+	return s.Catalog(), nil
+}
+
+func decode(d *gob.Decoder) (*Snapshot, error) {
+	var h header
+	if err := d.Decode(&h); err != nil {
+		return nil, err
+	}
+	s := &Snapshot{label: h.Label, newest: h.Newest, shapes: []labels.Labels{vacant: {}}}
+	for range h.Shapes {
+		var list []labels.Label
+		if err := d.Decode(&list); err != nil {
+			return nil, err
+		}
+		s.shapes = append(s.shapes, labels.New(list...))
+	}
+	for range h.Producers {
+		p := new(producer)
+		if err := d.Decode(p); err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(p.Bundles, s.malformed) {
+			return nil, fmt.Errorf("producer %q has an impossible bundle", p.ID)
+		}
+		s.producers = append(s.producers, p)
+	}
+	return s, nil
+}
+
+func (s *Snapshot) malformed(m *members) bool {
+	return m.ID == 0 || m.ID > s.newest || len(m.Shapes) > bundle.Size || len(m.Spans) != len(m.Shapes) ||
+		slices.ContainsFunc(m.Shapes, func(i shape) bool { return int(i) >= len(s.shapes) })
+}

@@ -1,0 +1,133 @@
+// Package chunk encodes the samples of one series. They are cut into chunks, which a reader can skip:
+//
+//	| kind | count | first time - previous chunk's last | last time - first | size | body |
+//
+// Most values are whole numbers or short decimals, at a steady interval. The body of floats is a
+// column of times, left out if they are evenly spaced, and a column of the values' decimal digits,
+// or of their bits if they have none. The body of histograms is Prometheus's own chunk.
+package chunk
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+// maxSamples bounds what a reader decodes in vain at each end of its span.
+const maxSamples = 128
+
+// A kind is a position in scales, or one of these, and perhaps the flag uneven.
+const (
+	floatBits  = byte(len(scales))
+	histograms = floatBits + 1
+	uneven     = 0x80
+)
+
+var errMalformed = errors.New("malformed chunk")
+
+type header struct {
+	kind  byte
+	count int
+	span  bundle.Span
+}
+
+// An Encoder holds memory for reuse. The zero value is ready.
+type Encoder struct {
+	out, body []byte
+	previous  int64
+	column    [maxSamples]int64
+}
+
+// Append appends the encoding of points that are in order. Decode needs the same base, and it
+// saves space if that is near their times. Histograms may gain empty buckets.
+func (e *Encoder) Append(dst []byte, base int64, p *bundle.Points) ([]byte, error) {
+	e.out, e.previous = dst, base
+	for rest := p.Floats; len(rest) > 0; {
+		n := min(len(rest), maxSamples)
+		e.floats(rest[:n])
+		rest = rest[n:]
+	}
+	for rest := p.Histograms; len(rest) > 0; {
+		n, err := e.histograms(rest[:min(len(rest), maxSamples)])
+		if err != nil {
+			return nil, err
+		}
+		rest = rest[n:]
+	}
+	return e.out, nil
+}
+
+func (e *Encoder) emit(h header, body []byte) {
+	e.out = binary.AppendVarint(append(e.out, h.kind, byte(h.count)), h.span.First-e.previous)
+	e.out = binary.AppendVarint(e.out, h.span.Last-h.span.First)
+	e.out = append(binary.AppendVarint(e.out, int64(len(body))), body...)
+	e.previous = h.span.Last
+}
+
+// A Decoder holds memory for reuse. The zero value is ready.
+type Decoder struct {
+	times, values [maxSamples]int64
+	padded        padded
+}
+
+// Decode adds the samples within a span to p.
+func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundle.Span) error {
+	for r := (reader{rest: data}); len(r.rest) > 0; {
+		h := header{kind: r.byte(), count: int(r.byte())}
+		h.span.First = base + r.varint()
+		h.span.Last = h.span.First + r.varint()
+		body := r.bytes(r.varint())
+		ok := !r.failed && 0 < h.count && h.count <= maxSamples
+		base = h.span.Last
+		switch {
+		case !ok || !h.span.Overlaps(within):
+		case h.kind == histograms:
+			ok = decodeHistograms(p, body, within)
+		default:
+			ok = d.floats(p, h, body, within)
+		}
+		if !ok {
+			return errMalformed
+		}
+	}
+	return nil
+}
+
+// A reader gives zeros once it has failed.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) fail() { r.rest, r.failed = nil, true }
+
+func (r *reader) byte() byte {
+	if len(r.rest) == 0 {
+		r.fail()
+		return 0
+	}
+	b := r.rest[0]
+	r.rest = r.rest[1:]
+	return b
+}
+
+func (r *reader) varint() int64 {
+	v, n := binary.Varint(r.rest)
+	if n <= 0 {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *reader) bytes(n int64) []byte {
+	if n < 0 || n > int64(len(r.rest)) {
+		r.fail()
+		return nil
+	}
+	b := r.rest[:n]
+	r.rest = r.rest[n:]
+	return b
+}

@@ -1,0 +1,110 @@
+package chunk
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+func encode(t testing.TB, points []promql.FPoint) []byte {
+	data, err := new(Encoder).Append(nil, 1000, &bundle.Points{Floats: points})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.Clip(data)
+}
+
+func series(n int, value func(i int) float64) (points []promql.FPoint) {
+	for i := range n {
+		points = append(points, promql.FPoint{T: int64(i) * 6000, F: value(i)})
+	}
+	return points
+}
+
+func FuzzEveryBitComesBack(f *testing.F) {
+	for seed := range uint64(300) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		width, shift, scale := rng.IntN(65), rng.IntN(3)*6, math.Pow10(rng.IntN(11))
+		points := series(1+rng.IntN(300), func(int) float64 {
+			bits := rng.Uint64() >> width << shift
+			if seed%3 == 0 {
+				return math.Float64frombits(bits)
+			}
+			return float64(int64(rng.Uint64())>>width<<shift) / scale
+		})
+		for i, jitter := 0, 1+rng.Int64N(2)*5000; i < len(points); i++ {
+			points[i].T += rng.Int64N(jitter)
+		}
+		within := bundle.Span{First: rng.Int64N(200*6000) - 100*6000, Last: rng.Int64N(400 * 6000)}
+		if seed%5 == 0 {
+			points[len(points)-1].T, points[0].T, within = math.MaxInt64, math.MinInt64, bundle.Always
+		}
+		var got bundle.Points
+		if err := new(Decoder).Decode(&got, encode(t, points), 1000, within); err != nil {
+			t.Fatal(err)
+		}
+		want := slices.DeleteFunc(points, func(p promql.FPoint) bool { return !within.Has(p.T) })
+		if !slices.EqualFunc(got.Floats, want, func(a, b promql.FPoint) bool {
+			return a.T == b.T && math.Float64bits(a.F) == math.Float64bits(b.F)
+		}) {
+			t.Fatalf("got %v, want %v", got.Floats, want)
+		}
+	})
+}
+
+func TestUsualSeriesAreSmall(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	f := func(name string, mostBits float64, value func(i int) float64) {
+		if bits := float64(8*len(encode(t, series(600, value)))) / 600; bits > mostBits {
+			t.Errorf("%s takes %.1f bits a sample, want at most %v", name, bits, mostBits)
+		}
+	}
+	f("a constant", 1.5, func(int) float64 { return 1 })
+	f("CPU seconds", 10, func(i int) float64 { return float64(8640000+i*100+rng.IntN(100)) / 100 })
+	f("pages of memory", 12, func(int) float64 { return float64(4096 * (1e6 + rng.IntN(100))) })
+}
+
+func FuzzDecodeNeverPanics(f *testing.F) {
+	f.Add(encode(f, series(200, func(i int) float64 { return float64(i*i) / 10 })))
+	f.Add(encode(f, []promql.FPoint{{T: 1, F: math.Pi}, {T: 3, F: math.NaN()}, {T: 9, F: -1}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if hasHistograms(data) {
+			t.Skip("Prometheus's decoder allocates as much as its input says; a checksum guards it")
+		}
+		for _, within := range []bundle.Span{bundle.Always, {First: 2, Last: 60_000}} {
+			_ = new(Decoder).Decode(new(bundle.Points), data, 1000, within)
+		}
+	})
+}
+
+func hasHistograms(data []byte) bool {
+	for r := (reader{rest: data}); len(r.rest) > 0; r.bytes(r.varint()) {
+		if r.byte() == histograms {
+			return true
+		}
+		r.byte()
+		r.varint()
+		r.varint()
+	}
+	return false
+}
+
+func BenchmarkHalfAnHour(b *testing.B) {
+	data := encode(b, series(300, func(i int) float64 { return float64(i*100 + rand.IntN(100)) }))
+	var p bundle.Points
+	var d Decoder
+	for b.Loop() {
+		p.Reset()
+		if err := d.Decode(&p, data, 1000, bundle.Always); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

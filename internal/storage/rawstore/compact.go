@@ -1,0 +1,131 @@
+package rawstore
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"vouch/internal/storage/rawstore/segment"
+)
+
+const (
+	hour = int64(time.Hour / time.Millisecond)
+
+	// A merge takes at least so many segments, and its result is at least so many times the largest.
+	leastMerged, leastGrowth = 4, 3
+	mostMergedBytes          = 1 << 30
+	mostMergedMemory         = 64 << 20
+	mostMergedTime           = 24 * hour
+	// spareRoom is for the log and the other shards, which write during a merge.
+	spareRoom = 64 << 20
+)
+
+// Compact writes out a full head, drops what is past retention and merges segments, if any of that
+// is due. If it fails, or ctx ends while it runs, nothing is lost and it may be tried again.
+func (db *DB) Compact(ctx context.Context) error {
+	if !db.enter() {
+		return ErrClosed
+	}
+	defer db.users.Done()
+	db.compacting.Lock()
+	defer db.compacting.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(db.closing, cancel)()
+
+	db.expire(time.Now())
+	err := db.spillOver(ctx, db.fullHead())
+	for err == nil {
+		inputs := db.dueForMerge()
+		if len(inputs) == 0 {
+			return nil
+		}
+		err = db.merge(ctx, inputs)
+	}
+	if db.closing.Err() != nil {
+		return ErrClosed
+	}
+	return err
+}
+
+// dueForMerge returns neighbouring segments that are worth making one, or none.
+func (db *DB) dueForMerge() []*stored {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	if db.marked { // A merge must not mix samples from before and after the mark.
+		return nil
+	}
+	// Retention drops whole segments, so none may be a large share of it.
+	mostBytes, mostTime := int64(mostMergedBytes), mostMergedTime
+	if limit := db.cfg.RetentionBytes; limit > 0 {
+		mostBytes = min(mostBytes, limit/8)
+	}
+	if limit := db.cfg.Retention.Milliseconds(); limit > 0 {
+		mostTime = min(mostTime, max(limit/10, hour))
+	}
+	// Late samples stretch a segment's span, so its time is that by which it moved the newest sample.
+	newest, from := db.newest(), int64(math.MinInt64)
+	for i, first := range db.segments {
+		from = max(from, first.Span.First)
+		var run []*stored
+		var bytes, memory, samples, largest int64
+		until := from
+		for n, s := range db.segments[i:] {
+			until, bytes, memory = max(until, s.Span.Last), bytes+s.Size, memory+s.Heaviest
+			samples, largest = samples+s.Samples, max(largest, s.Samples)
+			// A series is read whole, so the last hour, which is read most, is kept apart from older ones.
+			tooLong := until-from > mostTime || until-from > hour && until > newest-hour
+			if s.doomed() || tooLong || bytes > mostBytes || memory > mostMergedMemory {
+				break
+			}
+			if n+1 >= leastMerged && samples >= leastGrowth*largest {
+				run = db.segments[i : i+n+1]
+			}
+		}
+		if run != nil {
+			return slices.Clone(run)
+		}
+		from = max(from, first.Span.Last)
+	}
+	return nil
+}
+
+// merge replaces neighbouring segments by one. Only a compaction takes segments off the list, so
+// they stay there meanwhile.
+func (db *DB) merge(ctx context.Context, inputs []*stored) error {
+	var sources []segment.Source
+	var bytes int64
+	for _, s := range inputs {
+		sources, bytes = append(sources, s), bytes+s.Size
+	}
+	if err := needRoom(db.cfg.Dir, bytes+spareRoom); err != nil {
+		return err
+	}
+	merged, err := writeStored(ctx, db.cfg.Dir, inputs[0].Span.Last, sources...)
+	if err != nil {
+		return db.spoilIfDamaged(fmt.Errorf("cannot merge segments in %s: %w", db.cfg.Dir, err))
+	}
+	merged.spill = inputs[len(inputs)-1].spill
+	db.mu.Lock()
+	i := slices.Index(db.segments, inputs[0])
+	db.segments = slices.Replace(db.segments, i, i+len(inputs), merged)
+	db.mu.Unlock()
+	release(inputs)
+	return nil
+}
+
+// needRoom returns an error unless dir's disk can take so many more bytes.
+func needRoom(dir string, bytes int64) error {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(dir, &disk); err != nil {
+		return fmt.Errorf("cannot measure the disk of %s: %w", dir, err)
+	}
+	if free := int64(disk.Bavail) * int64(disk.Bsize); free < bytes {
+		return fmt.Errorf("the disk of %s is nearly full: %d MiB are free and %d needed; free some, or lower the retention",
+			dir, free>>20, bytes>>20)
+	}
+	return nil
+}

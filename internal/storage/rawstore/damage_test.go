@@ -1,0 +1,142 @@
+package rawstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/storage/rawstore/catalog"
+)
+
+func flipBit(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	data[len(data)/2] ^= 4
+	return os.WriteFile(path, data, 0o666)
+}
+
+func TestDamageIsNeverSilent(t *testing.T) {
+	harms := map[string]func(path string) error{
+		"flipped":   flipBit,
+		"cut short": func(path string) error { return os.Truncate(path, 20) },
+		"missing":   os.Remove,
+	}
+	whole := withEverything(t)
+	whole.close()
+	for i, path := range append(whole.segmentFiles(), manifestFile) {
+		for name, harm := range harms {
+			t.Run(fmt.Sprint(i, " ", name), func(t *testing.T) {
+				f := &fixture{T: t, dir: t.TempDir()}
+				f.must(os.CopyFS(f.dir, os.DirFS(whole.dir)))
+				f.must(harm(filepath.Join(f.dir, filepath.Base(path))))
+				if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
+					t.Fatalf("Open returned %v, want ErrDamaged", err)
+				}
+				_, err := os.Stat(filepath.Join(f.dir, damagedDir))
+				f.must(err)
+				f.open() // Empty, and at position zero.
+				f.close()
+			})
+		}
+	}
+}
+
+func TestDamageBeforeTheCheckpointIsNoticed(t *testing.T) {
+	f := start(t)
+	f.hours(0, 1)
+	f.must(flipBit(f.segmentFiles()[0]))
+	f.save()
+	f.close()
+	if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("Open returned %v, want ErrDamaged", err)
+	}
+}
+
+func TestDamageWhileOpenFailsTheQueryAndTheNextCheckpoint(t *testing.T) {
+	f := withEverything(t)
+	f.must(flipBit(f.db.segments[0].open.Name()))
+	q, err := f.db.Querier(math.MinInt64, math.MaxInt64)
+	f.must(err)
+	defer q.Close()
+	set := q.Select(t.Context(), false, nil)
+	if !set.Next() {
+		t.Fatal("no series")
+	}
+	if it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone || !errors.Is(it.Err(), ErrDamaged) {
+		t.Errorf("reading returned %v, want ErrDamaged and no samples", it.Err())
+	}
+	if _, err := f.db.Mark(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("Mark returned %v, want ErrDamaged", err)
+	}
+}
+
+func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	for name, contents := range map[string][]byte{"checkpoint-7": nil, manifestFile: seal([]byte("vouch checkpoint 99\n..."))} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, contents, 0o666); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := Open(configFor(dir)); !errors.Is(err, ErrVersion) {
+			t.Errorf("with %s, Open returned %v, want ErrVersion", name, err)
+		}
+		if _, err := os.Stat(path); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestImageIsInstalledWholeOrNotAtAll(t *testing.T) {
+	sender := withEverything(t)
+	image, err := OpenImage(sender.dir)
+	sender.must(err)
+	defer image.Close()
+	saved, position := sender.saved, sender.position
+
+	// The sender moves on while the image is open.
+	sender.hours(12, 20)
+	sender.save()
+	var stream bytes.Buffer
+	sender.must(image.Send(&stream))
+
+	f := start(t)
+	f.add(point{4, 4})
+	f.save()
+	whole := stream.Bytes()
+	flipped := bytes.Clone(whole)
+	flipped[len(flipped)/2] ^= 1
+	for _, bad := range [][]byte{nil, whole[:40], whole[:len(whole)-1], flipped} {
+		f.close()
+		if Install(f.dir, bytes.NewReader(bad)) == nil {
+			t.Fatalf("installed a bad image of %d bytes", len(bad))
+		}
+		f.open()
+	}
+
+	f.close()
+	f.must(Install(f.dir, &stream))
+	f.saved, f.position = saved, position
+	f.open()
+}
+
+func FuzzManifest(f *testing.F) {
+	none, _ := catalog.New("instance").Snapshot(0)
+	encoded, err := manifest{Position: 1, Files: []file{{1, 2, 3}}, data: []byte("state")}.encode(none)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoded[:len(encoded)-4])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if _, err := decodeManifest(seal(body)); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrVersion) {
+			t.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package rawstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"vouch/internal/storage/rawstore/catalog"
+)
+
+// A manifest's file is this line, a zstd frame of its gob, the owner's state and the catalog, and a
+// checksum of both. The version covers the segments too. Every version must keep the line and the
+// checksum, by which another format is told from damage.
+const manifestVersion = "vouch checkpoint 4\n"
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A manifest describes a checkpoint.
+type manifest struct {
+	Position  uint64
+	Horizon   int64
+	Files     []file // oldest written first
+	DataBytes int
+
+	data    []byte // the owner's
+	catalog []byte // set only by decoding
+}
+
+// A file holds a segment. Its ID is random, so the same name on a peer means the same contents.
+type file struct {
+	ID   uint64
+	Size int64
+	CRC  uint32
+}
+
+func (f file) in(dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("%s%016x", segmentPrefix, f.ID))
+}
+
+// copy passes the file's contents from r to w, and checks them.
+func (f file) copy(w io.Writer, r io.Reader) error {
+	sum := crc32.New(castagnoli)
+	_, err := io.CopyN(io.MultiWriter(w, sum), r, f.Size)
+	if err == nil && sum.Sum32() != f.CRC {
+		return fmt.Errorf("%w: wrong checksum", ErrDamaged)
+	}
+	return err
+}
+
+func (m manifest) encode(series *catalog.Snapshot) ([]byte, error) {
+	out := bytes.NewBufferString(manifestVersion)
+	w, err := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
+	if err != nil {
+		return nil, err
+	}
+	m.DataBytes = len(m.data)
+	if err := gob.NewEncoder(w).Encode(m); err != nil {
+		return nil, err
+	}
+	_, err = w.Write(m.data)
+	if err = errors.Join(err, series.Encode(w), w.Close()); err != nil {
+		return nil, err
+	}
+	return seal(out.Bytes()), nil
+}
+
+func seal(body []byte) []byte {
+	return binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
+}
+
+func decodeManifest(encoded []byte) (m manifest, err error) {
+	end := len(encoded) - crc32.Size
+	if end < 0 || crc32.Checksum(encoded[:end], castagnoli) != binary.BigEndian.Uint32(encoded[end:]) {
+		return m, fmt.Errorf("%w: its manifest fails its checksum", ErrDamaged)
+	}
+	frame, ok := bytes.CutPrefix(encoded[:end], []byte(manifestVersion))
+	if !ok {
+		line, _, _ := bytes.Cut(encoded[:end], []byte{'\n'})
+		return m, wrongVersion(string(line))
+	}
+	// No limit on size: the log is trimmed behind whatever Save wrote, so that must be read.
+	r, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return m, err
+	}
+	defer r.Close()
+	plain, err := r.DecodeAll(frame, nil)
+	rest := bytes.NewBuffer(plain)
+	if err == nil {
+		err = gob.NewDecoder(rest).Decode(&m)
+	}
+	if err != nil {
+		return manifest{}, fmt.Errorf("%w: manifest: %w", ErrDamaged, err)
+	}
+	if m.DataBytes < 0 || m.DataBytes > rest.Len() || slices.ContainsFunc(m.Files, func(f file) bool { return f.Size < 0 }) {
+		return manifest{}, fmt.Errorf("%w: its manifest has an impossible size", ErrDamaged)
+	}
+	if m.DataBytes > 0 {
+		m.data = slices.Clip(rest.Next(m.DataBytes))
+	}
+	m.catalog = rest.Bytes()
+	return m, nil
+}
+
+func wrongVersion(found string) error {
+	return fmt.Errorf("%w: its format is %.40q, and this one reads %q; run that version, or delete the shard's folder to fetch it from a peer",
+		ErrVersion, found, manifestVersion[:len(manifestVersion)-1])
+}

@@ -1,0 +1,160 @@
+package rawstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/catalog"
+)
+
+// These bound the memory of a querier's samples: those that it reads before it is asked to, and
+// those of one series.
+const (
+	readAheadBytes  = 8 << 20
+	mostSeriesBytes = 512 << 20
+)
+
+var errSeriesTooLong = errors.New("one series has too many samples in the query's range to read at once; narrow the range")
+
+var readings = sync.Pool{New: func() any { return new(bundle.Reading) }}
+
+// Querier implements storage.Queryable. The DB stays open until the querier is closed.
+func (db *DB) Querier(mint, maxt int64) (storage.Querier, error) {
+	if !db.enter() {
+		return nil, ErrClosed
+	}
+	return &querier{db: db, span: bundle.Span{First: mint, Last: maxt}, reading: readings.Get().(*bundle.Reading)}, nil
+}
+
+type querier struct {
+	db   *DB
+	span bundle.Span
+
+	mu      sync.Mutex      // guards the rest
+	reading *bundle.Reading // nil once closed
+	ahead   *seriesSet      // for which the reading was made
+	unused  bundle.Slots    // of the reading
+}
+
+func (q *querier) Close() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.reading != nil {
+		readings.Put(q.reading)
+		q.reading = nil
+		q.db.users.Done()
+	}
+	return nil
+}
+
+func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	span := q.span
+	if hints != nil {
+		span = bundle.Span{First: hints.Start, Last: hints.End}
+	}
+	found, err := q.db.catalog.Load().Select(ctx, span, matchers)
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	if sorted {
+		slices.SortFunc(found, func(a, b catalog.Series) int { return labels.Compare(a.Labels, b.Labels) })
+	}
+	set := &seriesSet{querier: q, found: found, series: make([]series, len(found)), at: -1}
+	for i := range found {
+		set.series[i] = series{set, i}
+	}
+	return set
+}
+
+func (q *querier) LabelNames(ctx context.Context, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	names, err := q.db.catalog.Load().Names(ctx, q.span, matchers)
+	return names, nil, err
+}
+
+func (q *querier) LabelValues(ctx context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	values, err := q.db.catalog.Load().Values(ctx, name, q.span, matchers)
+	return values, nil, err
+}
+
+// take gives p the samples of a set's series, and keeps p's memory in exchange.
+func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	r := q.reading
+	if r == nil {
+		return ErrClosed
+	}
+	id, slot := bundle.Of(set.found[i].Ref)
+	if q.ahead != set || r.ID != id || !q.unused.Has(slot) {
+		q.ahead = nil
+		if err := q.readAhead(set.found[i:]); err != nil {
+			return err
+		}
+		q.ahead, q.unused = set, r.Wanted
+	}
+	q.unused &^= 1 << slot
+	*p, r.Points[slot] = r.Points[slot], *p
+	return nil
+}
+
+// readAhead reads the first of some series, and as many as fit of those that follow in its bundle.
+func (q *querier) readAhead(series []catalog.Series) error {
+	r := q.reading
+	id, first := bundle.Of(series[0].Ref)
+	r.Start(id)
+	for _, s := range series {
+		next, slot := bundle.Of(s.Ref)
+		if next != id {
+			break
+		}
+		r.Want(slot, s.Span)
+	}
+	return q.db.read(r, func() error {
+		r.Shed(first, readAheadBytes)
+		if r.Points[first].Bytes() > mostSeriesBytes {
+			return errSeriesTooLong
+		}
+		return nil
+	})
+}
+
+type seriesSet struct {
+	querier *querier
+	found   []catalog.Series
+	series  []series
+	at      int
+}
+
+func (s *seriesSet) Next() bool {
+	s.at++
+	return s.at < len(s.series)
+}
+
+func (s *seriesSet) At() storage.Series              { return &s.series[s.at] }
+func (*seriesSet) Err() error                        { return nil }
+func (*seriesSet) Warnings() annotations.Annotations { return nil }
+
+// A series is read only when it is iterated.
+type series struct {
+	set *seriesSet
+	i   int
+}
+
+func (s *series) Labels() labels.Labels { return s.set.found[s.i].Labels }
+
+func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*iterator)
+	if !ok {
+		it = new(iterator)
+	}
+	it.start(s.set.querier.take(s.set, s.i, &it.points))
+	return it
+}

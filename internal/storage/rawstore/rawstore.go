@@ -1,0 +1,159 @@
+// Package rawstore keeps one shard's raw samples, with checkpoints that survive a power cut, show
+// damage, and can be sent to a peer. It has no write-ahead log: the shard's log is that.
+//
+// The newest samples are in a head, in memory. At a checkpoint, or when it has grown large, the head
+// is written out as a segment, and small segments are merged in the background. The catalog has the
+// series' labels. A shard's folder holds:
+//
+//	segment-X   samples; synced when written, and never changed
+//	manifest    the checkpoint: its segments' sizes and checksums, the catalog, the owner's state
+//	damaged/    the last checkpoint that failed verification, for a person to look at
+//
+// Open deletes the segments that the manifest does not list, so a crash, a clean stop and a peer's
+// image all take one path, and the DB then holds exactly the samples that it held at the Mark.
+package rawstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/catalog"
+	"vouch/internal/storage/rawstore/head"
+	"vouch/internal/storage/rawstore/segment"
+)
+
+var (
+	// ErrDamaged means that a checkpoint or an image is not what was written.
+	ErrDamaged = segment.ErrDamaged
+	// ErrVersion means that a checkpoint or an image is sound, but in another format.
+	ErrVersion = errors.New("the checkpoint was written by another version of Vouch")
+	// ErrClosed is returned to queries that arrive after Close, as when their shard has just moved. They may go elsewhere.
+	ErrClosed error = certificate.Refuse(certificate.Unavailable, "the raw store is closing; retry, or ask another server")
+)
+
+// Config says where a DB lives and how much it keeps.
+type Config struct {
+	Dir            string
+	ProducerLabel  string
+	Retention      time.Duration // zero keeps samples of any age
+	RetentionBytes int64         // zero sets no limit
+	Thorough       bool          // verify every segment at Open, not only the newest
+}
+
+// State is what the owner keeps in a checkpoint beside the samples.
+type State struct {
+	Position uint64 // the last log record that the checkpoint covers
+	Data     []byte
+}
+
+// A DB is one shard's raw samples. One goroutine appends; any may query.
+type DB struct {
+	cfg      Config
+	catalog  atomic.Pointer[catalog.Catalog]
+	horizon  atomic.Int64
+	appender appender
+	reading  bundle.Reading // for Read
+
+	closing context.Context // ends at Close
+	stop    context.CancelFunc
+	users   sync.WaitGroup // queriers and compactions
+
+	compacting sync.Mutex // held during Compact
+	spilling   sync.Mutex // held while heads are written out
+	saved      []*stored  // what the manifest may list; belongs to the Mark
+
+	mu       sync.RWMutex // guards the rest, and orders users.Add before users.Wait
+	segments []*stored    // oldest written first
+	heads    []*head.Head // likewise, and never changed in place; the last takes the commits
+	spilled  int          // counts the heads that have become segments
+	dropped  int64        // the horizon of the segments that have gone since Open
+	marked   bool
+	spoiled  error // why no further checkpoint may be taken
+}
+
+// Open restores the checkpoint in cfg.Dir, or starts empty if there is none. A damaged checkpoint
+// is set aside and reported as ErrDamaged, so the next Open starts empty.
+func Open(cfg Config) (*DB, State, error) {
+	db := &DB{cfg: cfg, heads: []*head.Head{head.New()}, dropped: math.MinInt64}
+	db.appender.db = db
+	db.closing, db.stop = context.WithCancel(context.Background())
+	state, err := db.restore()
+	if err == nil {
+		return db, state, nil
+	}
+	if err = errors.Join(err, db.Close()); errors.Is(err, ErrDamaged) {
+		err = errors.Join(err, setAside(cfg.Dir))
+	}
+	return nil, State{}, fmt.Errorf("cannot open %s: %w", cfg.Dir, err)
+}
+
+// quickVerifyBytes bounds how much of the segments an ordinary Open reads. Older ones have their
+// sizes and indexes checked; damage inside one fails the query that meets it, and the next Mark.
+const quickVerifyBytes = 1 << 30
+
+func (db *DB) restore() (State, error) {
+	dir := db.cfg.Dir
+	if err := prepare(dir, db.cfg.ProducerLabel); err != nil {
+		return State{}, err
+	}
+	m, _, err := loadManifest(dir)
+	if err != nil {
+		return State{}, err
+	}
+	series, err := catalog.Decode(db.cfg.ProducerLabel, m.catalog)
+	if err != nil {
+		return State{}, asDamage(err)
+	}
+	db.catalog.Store(series)
+	db.horizon.Store(m.Horizon)
+
+	budget := int64(quickVerifyBytes)
+	for _, f := range slices.Backward(m.Files) {
+		s, err := openStored(dir, f, db.cfg.Thorough || budget > 0)
+		if err != nil {
+			return State{}, asDamage(err)
+		}
+		db.segments, budget = append(db.segments, s), budget-f.Size
+	}
+	slices.Reverse(db.segments)
+	db.saved = hold(db.segments)
+	return State{Position: m.Position, Data: m.data}, sweep(dir, m.Files)
+}
+
+// enter reports whether the DB is open, and if so keeps it open until users.Done.
+func (db *DB) enter() bool {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	if db.closing.Err() != nil {
+		return false
+	}
+	db.users.Add(1)
+	return true
+}
+
+// Series counts the series that have samples within retention.
+func (db *DB) Series() uint64 { return uint64(db.catalog.Load().Len()) }
+
+// Close turns new queries away, waits for those under way, and discards whatever is not in a
+// checkpoint. A Mark must have been saved first.
+func (db *DB) Close() (err error) {
+	db.mu.Lock()
+	db.stop()
+	db.mu.Unlock()
+	db.users.Wait()
+	for _, s := range slices.Concat(db.segments, db.saved) {
+		if closed := s.open.Close(); !errors.Is(closed, os.ErrClosed) {
+			err = errors.Join(err, closed)
+		}
+	}
+	return err
+}

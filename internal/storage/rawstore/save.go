@@ -1,0 +1,95 @@
+package rawstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"vouch/internal/storage/rawstore/catalog"
+)
+
+// ErrBusy means that another checkpoint is under way. Try again later.
+var ErrBusy = errors.New("the raw store is busy")
+
+// A Mark is a moment in a DB's life. It holds off new merges until it has been saved.
+type Mark struct {
+	db     *DB
+	head   int // the number of the last one before the mark
+	series *catalog.Snapshot
+}
+
+// Mark starts a new head and copies the catalog. It is quick and never waits for the disk. The
+// appending goroutine must call it between commits, and then have Save called. Any error but
+// ErrBusy calls for a reopen.
+func (db *DB) Mark() (*Mark, error) {
+	head, dropped, err := db.mark()
+	if err != nil {
+		return nil, err
+	}
+	series, whole := db.catalog.Load().Snapshot(dropped)
+	if !whole {
+		rest, _ := db.catalog.Load().Snapshot(dropped)
+		db.catalog.Store(rest.Catalog())
+	}
+	return &Mark{db, head, series}, nil
+}
+
+func (db *DB) mark() (head int, dropped int64, _ error) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if db.marked {
+		return 0, 0, ErrBusy
+	} else if db.spoiled != nil {
+		return 0, 0, db.spoiled
+	}
+	db.marked = true
+	return db.freeze(), db.dropped, nil
+}
+
+// Save makes the samples as of the mark, and state, the DB's checkpoint: all or nothing, and
+// durable once it returns. Appends may go on meanwhile. After an error, reopen the DB: a failed
+// fsync may have dropped the pages that it could not write, and a second one would not say so.
+func (m *Mark) Save(state State) error {
+	err, db := m.save(state), m.db
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.marked = false
+	if err == nil {
+		return nil
+	}
+	db.spoiled = fmt.Errorf("cannot save a checkpoint in %s: %w", db.cfg.Dir, err)
+	return db.spoiled
+}
+
+func (m *Mark) save(state State) error {
+	db := m.db
+	if err := db.spillThrough(db.closing, m.head); err != nil {
+		return err
+	}
+	db.mu.RLock()
+	segments := hold(slices.DeleteFunc(slices.Clone(db.segments), func(s *stored) bool { return s.spill > m.head }))
+	next := manifest{Position: state.Position, Horizon: db.Horizon(), data: state.Data}
+	db.mu.RUnlock()
+	// If the commit fails, either manifest may be the one that lasts, so the files of both must.
+	before := db.saved
+	db.saved = slices.Concat(before, segments)
+
+	for _, s := range segments {
+		next.Files = append(next.Files, s.file)
+	}
+	if err := next.commit(db.cfg.Dir, m.series); err != nil {
+		return err
+	}
+	db.saved = segments
+	release(before)
+	return nil
+}
+
+// commit completes a manifest with its catalog, and makes it the checkpoint in a folder.
+func (m manifest) commit(dir string, series *catalog.Snapshot) error {
+	encoded, err := m.encode(series)
+	if err != nil {
+		return err
+	}
+	return commitManifest(dir, encoded)
+}

@@ -1,0 +1,207 @@
+// Package segment writes and reads the immutable files that hold raw samples.
+//
+//	file       | part | part | ... | index | trailer |
+//	part       | directory | series | series | ... |     one bundle's samples, as package chunk has them
+//	directory  for each series: where it ends in the part, and its checksum
+//	index      for each part: its bundle, slots, times, size, and its directory's checksum
+//	trailer    some totals, the base of times, and the checksum of these and the index
+//
+// The index stays in memory, so some series of a bundle take one pread or two, and all that is read
+// is checked. The format's version is that of the manifest that lists the file.
+package segment
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/chunk"
+)
+
+// ErrDamaged means that a file is not what was written.
+var ErrDamaged = errors.New("checkpoint is damaged")
+
+const (
+	entryBytes = 8
+	// cheapBytes take about as long to copy as another pread to start.
+	cheapBytes = 6 << 10
+)
+
+var (
+	order      = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type part struct {
+	ID           bundle.ID
+	DirectoryCRC uint32
+	Slots        bundle.Slots
+	Span         bundle.Span
+	Start, End   int64
+}
+
+type trailer struct {
+	Parts, Samples, Heaviest, Base int64
+}
+
+// A Segment is safe for concurrent use.
+type Segment struct {
+	Span     bundle.Span
+	Samples  int64
+	Heaviest int64 // the most memory that one bundle takes when it is read
+
+	file  io.ReaderAt
+	base  int64
+	parts []part // by bundle
+}
+
+// Open reads the index of a file.
+func Open(file io.ReaderAt, size int64) (*Segment, error) {
+	var t trailer
+	tailBytes, partBytes := int64(binary.Size(t)+crc32.Size), int64(binary.Size(part{}))
+	if size < tailBytes {
+		return nil, fmt.Errorf("%w: a segment has only %d bytes", ErrDamaged, size)
+	}
+	if err := binary.Read(io.NewSectionReader(file, size-tailBytes, tailBytes), order, &t); err != nil {
+		return nil, err
+	}
+	if t.Parts < 0 || t.Parts > (size-tailBytes)/partBytes {
+		return nil, fmt.Errorf("%w: a segment of %d bytes claims %d parts", ErrDamaged, size, t.Parts)
+	}
+	index := make([]byte, t.Parts*partBytes+tailBytes)
+	if _, err := file.ReadAt(index, size-int64(len(index))); err != nil {
+		return nil, err
+	}
+	if err := check(index[:len(index)-crc32.Size], order.Uint32(index[len(index)-crc32.Size:])); err != nil {
+		return nil, err
+	}
+	s := &Segment{Span: bundle.Never, Samples: t.Samples, Heaviest: t.Heaviest, file: file, base: t.Base, parts: make([]part, t.Parts)}
+	if _, err := binary.Decode(index, order, s.parts); err != nil {
+		return nil, err
+	}
+	for _, p := range s.parts {
+		if p.Start < 0 || p.End < p.Start || p.End > size || p.End-p.Start < int64(p.Slots.Len()*entryBytes) {
+			return nil, fmt.Errorf("%w: a part lies outside its segment", ErrDamaged)
+		}
+		s.Span = s.Span.Union(p.Span)
+	}
+	return s, nil
+}
+
+func check(data []byte, crc uint32) error {
+	if crc32.Checksum(data, castagnoli) != crc {
+		return fmt.Errorf("%w: a segment fails its checksum", ErrDamaged)
+	}
+	return nil
+}
+
+// Bundles lists those that have samples here.
+func (s *Segment) Bundles() []bundle.ID {
+	ids := make([]bundle.ID, len(s.parts))
+	for i, p := range s.parts {
+		ids[i] = p.ID
+	}
+	return ids
+}
+
+// Read adds the wanted samples to a reading.
+func (s *Segment) Read(r *bundle.Reading) error {
+	i, found := slices.BinarySearchFunc(s.parts, r.ID, func(p part, id bundle.ID) int { return cmp.Compare(p.ID, id) })
+	if !found {
+		return nil
+	}
+	p := &s.parts[i]
+	wanted := p.Slots & r.During(p.Span)
+	if wanted == 0 {
+		return nil
+	}
+	w := window{file: s.file, part: p, data: r.Buffer}
+	defer func() { r.Buffer = w.data }()
+	var places [bundle.Size]place
+	rest, err := w.locate(places[:0], wanted)
+	if err != nil {
+		return err
+	}
+	var decoder chunk.Decoder
+	for ; len(rest) > 0; rest = rest[1:] {
+		data, err := w.series(rest)
+		if err != nil {
+			return err
+		}
+		slot := rest[0].slot
+		if err := decoder.Decode(&r.Points[slot], data, s.base, r.Spans[slot]); err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	return nil
+}
+
+// A place is where a series lies in its part.
+type place struct {
+	slot       int
+	start, end int64
+	crc        uint32
+}
+
+// A window is the piece of a part that was read last.
+type window struct {
+	file  io.ReaderAt
+	part  *part
+	start int64
+	data  []byte
+}
+
+func (w *window) move(start, end int64) error {
+	w.start, w.data = start, slices.Grow(w.data[:0], int(end-start))[:end-start]
+	_, err := w.file.ReadAt(w.data, w.part.Start+start)
+	return err
+}
+
+// locate appends the places of the wanted series, in order.
+func (w *window) locate(places []place, wanted bundle.Slots) ([]place, error) {
+	size, directory := w.part.End-w.part.Start, int64(w.part.Slots.Len()*entryBytes)
+	end := directory
+	if size <= cheapBytes {
+		end = size
+	}
+	if err := w.move(0, end); err != nil {
+		return nil, err
+	}
+	if err := check(w.data[:directory], w.part.DirectoryCRC); err != nil {
+		return nil, err
+	}
+	previous := directory
+	for slot := range wanted.All() {
+		at := w.part.Slots.Rank(slot) * entryBytes
+		p := place{slot, directory, int64(order.Uint32(w.data[at:])), order.Uint32(w.data[at+4:])}
+		if at > 0 {
+			p.start = int64(order.Uint32(w.data[at-entryBytes:]))
+		}
+		if p.start < previous || p.end < p.start || p.end > size {
+			return nil, fmt.Errorf("%w: a series lies outside its part", ErrDamaged)
+		}
+		places, previous = append(places, p), p.end
+	}
+	return places, nil
+}
+
+// series returns the first of some series. If it must read, it takes in those that lie close behind.
+func (w *window) series(places []place) ([]byte, error) {
+	p := places[0]
+	if p.end > w.start+int64(len(w.data)) {
+		n := 1
+		for n < len(places) && places[n].start-places[n-1].end <= cheapBytes {
+			n++
+		}
+		if err := w.move(p.start, places[n-1].end); err != nil {
+			return nil, err
+		}
+	}
+	data := w.data[p.start-w.start : p.end-w.start]
+	return data, check(data, p.crc)
+}

@@ -1,0 +1,102 @@
+package segment
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/chunk"
+)
+
+// A Source has samples: it is a head or a segment.
+type Source interface {
+	Bundles() []bundle.ID
+	Read(*bundle.Reading) error
+}
+
+// Write writes all the samples of some sources, oldest written first, as one segment. base is any
+// time near theirs.
+func Write(out io.Writer, base int64, sources ...Source) error {
+	var ids []bundle.ID
+	for _, s := range sources {
+		ids = append(ids, s.Bundles()...)
+	}
+	slices.Sort(ids)
+	w := &writer{out: out, trailer: trailer{Base: base}}
+	for _, id := range slices.Compact(ids) {
+		if err := w.gather(id, sources); err != nil {
+			return err
+		}
+		if err := w.writePart(); err != nil {
+			return err
+		}
+	}
+	return w.writeIndex()
+}
+
+type writer struct {
+	out     io.Writer
+	size    int64
+	parts   []part
+	trailer trailer
+
+	reading bundle.Reading
+	encoder chunk.Encoder
+	data    []byte
+}
+
+func (w *writer) gather(id bundle.ID, sources []Source) error {
+	w.reading.Start(id)
+	for slot := range bundle.Size {
+		w.reading.Want(slot, bundle.Always)
+	}
+	for _, s := range sources {
+		if err := s.Read(&w.reading); err != nil {
+			return err
+		}
+	}
+	w.reading.Finish()
+	return nil
+}
+
+func (w *writer) writePart() (err error) {
+	p := part{ID: w.reading.ID, Span: bundle.Never, Start: w.size}
+	for slot := range bundle.Size {
+		if w.reading.Points[slot].Len() > 0 {
+			p.Slots |= 1 << slot
+		}
+	}
+	directory := p.Slots.Len() * entryBytes
+	w.data = slices.Grow(w.data[:0], directory)[:directory]
+	for slot := range p.Slots.All() {
+		points, start := &w.reading.Points[slot], len(w.data)
+		if w.data, err = w.encoder.Append(w.data, w.trailer.Base, points); err != nil {
+			return err
+		}
+		entry := w.data[p.Slots.Rank(slot)*entryBytes:]
+		order.PutUint32(entry, uint32(len(w.data)))
+		order.PutUint32(entry[4:], crc32.Checksum(w.data[start:], castagnoli))
+		p.Span, w.trailer.Samples = p.Span.Union(points.Span()), w.trailer.Samples+int64(points.Len())
+	}
+	w.trailer.Heaviest = max(w.trailer.Heaviest, int64(w.reading.Bytes()))
+	w.size += int64(len(w.data))
+	p.End, p.DirectoryCRC = w.size, crc32.Checksum(w.data[:directory], castagnoli)
+	w.parts = append(w.parts, p)
+	_, err = w.out.Write(w.data)
+	return err
+}
+
+func (w *writer) writeIndex() error {
+	w.trailer.Parts = int64(len(w.parts))
+	index, err := binary.Append(nil, order, w.parts)
+	if err != nil {
+		return err
+	}
+	if index, err = binary.Append(index, order, w.trailer); err != nil {
+		return err
+	}
+	_, err = w.out.Write(order.AppendUint32(index, crc32.Checksum(index, castagnoli)))
+	return err
+}

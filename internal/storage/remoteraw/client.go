@@ -1,0 +1,157 @@
+package remoteraw
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/storage/shard"
+)
+
+// A Client reads shards that other servers hold. It is safe for concurrent use. Each read queues at
+// its holder under the exact.Claim of its context.
+type Client struct {
+	// HTTP should have no timeout, and keep a few dozen idle connections to each host.
+	HTTP *http.Client
+	// Holders returns the base URLs of the servers that hold a shard, best first.
+	Holders func(shard int) []string
+
+	held atomic.Int64 // bytes, in all rooms
+}
+
+// At returns a shard's raw samples as they were at a position, up to and including a time. A
+// select starts at once and in the background, so those of many shards run side by side.
+func (c *Client) At(shard int, position uint64, through int64) storage.Queryable {
+	return c.queryable(request{Shard: shard, Position: position, Through: through})
+}
+
+// Latest returns a shard's raw store at a position or later, for listing series and labels.
+func (c *Client) Latest(shard int, position uint64) storage.Queryable {
+	return c.queryable(request{Shard: shard, Position: position, Latest: true})
+}
+
+// Evaluate has one of a shard's holders evaluate an expression that has no holes.
+func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
+	// The space keeps every node from position 0, where the engine puts a note that has no place.
+	text, room := " "+e.Expr.String(), &room{all: &c.held}
+	defer room.vacate()
+	r, err := c.ask(ctx, opEvaluate, request{
+		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense,
+		Grid: e.Grid, Lookback: e.Lookback, MaxSamples: e.MaxSamples,
+	}, room)
+	if err != nil {
+		return nil, nil, err
+	}
+	m := make(promql.Matrix, len(r.series))
+	for i, s := range r.series {
+		if m[i], err = s.unpack(nil); err != nil {
+			return nil, nil, err
+		}
+	}
+	var notes annotations.Annotations
+	for _, n := range r.notes {
+		n.place(e.Expr, text)
+		notes.Add(n)
+	}
+	return m, notes, nil
+}
+
+func (c *Client) queryable(req request) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q := &querier{client: c, base: req, room: room{all: &c.held}}
+		q.base.From, q.base.To = mint, maxt
+		return q, nil
+	})
+}
+
+// A querier is for one goroutine.
+type querier struct {
+	client  *Client
+	base    request
+	room    room
+	selects sync.WaitGroup
+	cancels []context.CancelFunc
+}
+
+func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	op, req := opSamples, q.base
+	req.Sorted, req.Matchers = sorted, encodeMatchers(matchers)
+	if hints != nil {
+		req.From, req.To = hints.Start, hints.End
+		if hints.Func == listingOnly {
+			op, req.Limit = opSeries, hints.Limit
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	q.cancels = append(q.cancels, cancel)
+	set := &seriesSet{arrived: make(chan struct{})}
+	q.selects.Go(func() {
+		defer close(set.arrived)
+		var r *reply
+		if r, set.err = q.client.ask(ctx, op, req, &q.room); set.err == nil {
+			set.rest = r.series
+		}
+	})
+	return set
+}
+
+func (q *querier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return q.list(ctx, opNames, "", hints, matchers)
+}
+
+func (q *querier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return q.list(ctx, opValues, name, hints, matchers)
+}
+
+func (q *querier) list(ctx context.Context, op operation, name string, hints *storage.LabelHints, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+	req := q.base
+	req.Name, req.Matchers = []byte(name), encodeMatchers(matchers)
+	if hints != nil {
+		req.Limit = hints.Limit
+	}
+	r, err := q.client.ask(ctx, op, req, &q.room)
+	if err != nil {
+		return nil, nil, err
+	}
+	return r.texts, nil, nil
+}
+
+// Close ends the selects that are still running.
+func (q *querier) Close() error {
+	for _, cancel := range q.cancels {
+		cancel()
+	}
+	q.selects.Wait()
+	q.room.vacate()
+	return nil
+}
+
+type seriesSet struct {
+	arrived chan struct{} // closed once rest and err are set
+	at      *packedSeries
+	rest    []*packedSeries
+	err     error
+}
+
+func (s *seriesSet) Next() bool {
+	<-s.arrived
+	if len(s.rest) == 0 {
+		return false
+	}
+	s.at, s.rest = s.rest[0], s.rest[1:]
+	return true
+}
+
+func (s *seriesSet) Err() error {
+	<-s.arrived
+	return s.err
+}
+
+func (s *seriesSet) At() storage.Series              { return s.at }
+func (*seriesSet) Warnings() annotations.Annotations { return nil }

@@ -1,0 +1,88 @@
+package remoteraw
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/storage/roster"
+)
+
+var errMalformed = errors.New("the request is malformed; run one version on all servers")
+
+// A failure is a holder's error on the wire. With no other field set, it is just its message.
+type failure struct {
+	Message []byte
+	Expired bool                 `json:",omitzero"`
+	TooMany bool                 `json:",omitzero"`
+	Refusal *certificate.Refusal `json:",omitzero"`
+}
+
+func newFailure(err error) failure {
+	f := failure{Message: []byte(err.Error()), Expired: errors.Is(err, roster.ErrExpired)}
+	f.Refusal, _ = errors.AsType[*certificate.Refusal](err)
+	if place, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
+		f.Message, f.TooMany = []byte(place), true
+	}
+	if _, ok := errors.AsType[promql.ErrQueryCanceled](err); ok || errors.Is(err, context.Canceled) {
+		f.Refusal = certificate.Refuse(certificate.Unavailable, "the server is stopping") // Or else nobody listens.
+	}
+	return f
+}
+
+func (f failure) err() error {
+	switch {
+	case f.Expired:
+		return roster.ErrExpired
+	case f.TooMany:
+		return promql.ErrTooManySamples(f.Message)
+	case f.Refusal != nil:
+		return f.Refusal
+	}
+	return holderError(f.Message)
+}
+
+// A holderError is the engine's verdict on a query, or the fault of one holder's disk.
+type holderError string
+
+func (e holderError) Error() string { return string(e) }
+
+// failures is what the holders that were asked have said so far.
+type failures []error
+
+// add reports whether an error is the query's own, so that no other holder need be asked. An
+// overload counts: passing the work on would only spread it.
+func (f *failures) add(err error) (final bool) {
+	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok && refusal.Reason != certificate.Unavailable {
+		return true
+	}
+	if _, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
+		return true
+	}
+	if said, ok := errors.AsType[holderError](err); ok && errors.Is(errors.Join(*f...), said) {
+		return true
+	}
+	*f = append(*f, err)
+	return false
+}
+
+// verdict is the error of a request that none of a shard's holders answered.
+func (f failures) verdict(shard, holders int) error {
+	expired, last := 0, errors.New("none is responding")
+	for _, err := range f {
+		if _, ok := errors.AsType[holderError](err); ok {
+			return err
+		} else if errors.Is(err, roster.ErrExpired) {
+			expired++
+		} else {
+			last = err
+		}
+	}
+	if expired > 0 && expired == holders {
+		return roster.ErrExpired
+	}
+	return certificate.Refuse(certificate.Unavailable,
+		"no server that holds the raw samples of shard %d can be read (%v); retry shortly, or see `vouch status`", shard, last)
+}

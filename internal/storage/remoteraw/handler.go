@@ -1,0 +1,151 @@
+package remoteraw
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
+)
+
+type handler struct {
+	open func(ctx context.Context, shard int, position uint64) (*shard.Shard, error)
+	// budget is not the one of this server's own queries. Those keep their slot while they wait for
+	// other servers, so two servers with one budget each could wait for each other.
+	budget *exact.Budget
+}
+
+// NewHandler serves the paths under PathPrefix, within a budget of its own. The zero Config is
+// the usual one. open returns this server's copy of a shard once that has published a position, or
+// gives up after a moment, and the client then asks another holder.
+func NewHandler(open func(ctx context.Context, shard int, position uint64) (*shard.Shard, error), limits exact.Config) http.Handler {
+	return &handler{open, exact.NewBudget(limits)}
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+	var req request
+	if err != nil || json.Unmarshal(body, &req) != nil {
+		http.Error(w, errMalformed.Error(), http.StatusBadRequest)
+		return
+	}
+	out := startReply(w, body)
+	defer out.stop()
+	if err := h.serve(r.Context(), operation(strings.TrimPrefix(r.URL.Path, PathPrefix)), &req, out); err != nil {
+		_ = out.sendJSON(kindFailure, newFailure(err)) // A client that misses it misses the end too.
+	} else {
+		_ = out.send(kindEnd, nil)
+	}
+}
+
+func (h *handler) serve(ctx context.Context, op operation, req *request, out *replyWriter) error {
+	s, err := h.open(ctx, req.Shard, req.Position)
+	if err != nil {
+		return certificate.Refuse(certificate.Unavailable, "%v", err)
+	}
+	release, err := h.budget.Acquire(ctx, req.Claim.Class, req.Claim.FirstTime, req.Claim.Samples)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if op == opEvaluate {
+		return evaluate(ctx, s, req, out)
+	}
+	raw := s.At(req.Position, req.Through)
+	if req.Latest {
+		raw = s.Latest()
+	}
+	return read(ctx, raw, op, req, out)
+}
+
+func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWriter) error {
+	text := string(req.Expr)
+	expr, err := engine.Parse(text)
+	if err != nil {
+		return err
+	}
+	m, notes, err := s.Evaluate(ctx, shard.Evaluation{
+		Position: req.Position, Through: req.Through, Expr: expr, Condense: req.Condense,
+		Grid: req.Grid, Lookback: req.Lookback, MaxSamples: req.MaxSamples,
+	})
+	for i := 0; i < len(m) && err == nil; i++ {
+		err = out.sendSeries(m[i])
+	}
+	for _, annotation := range notes {
+		if err == nil {
+			err = out.sendJSON(kindNote, newNote(annotation, text))
+		}
+	}
+	return err
+}
+
+func read(ctx context.Context, raw storage.Queryable, op operation, req *request, out *replyWriter) error {
+	matchers, err := decodeMatchers(req.Matchers)
+	if err != nil {
+		return err
+	}
+	q, err := raw.Querier(req.From, req.To)
+	if err != nil {
+		return err
+	}
+	defer q.Close()
+	var texts []string
+	hints := &storage.SelectHints{Start: req.From, End: req.To}
+	switch op {
+	case opSamples:
+		return sendSamples(ctx, q.Select(ctx, req.Sorted, hints, matchers...), out)
+	case opSeries:
+		hints.Func = listingOnly
+		return sendLabels(q.Select(ctx, req.Sorted, hints, matchers...), req.Limit, out)
+	case opNames:
+		texts, _, err = q.LabelNames(ctx, &storage.LabelHints{Limit: req.Limit}, matchers...)
+	case opValues:
+		texts, _, err = q.LabelValues(ctx, string(req.Name), &storage.LabelHints{Limit: req.Limit}, matchers...)
+	default:
+		return errMalformed
+	}
+	for i := 0; i < len(texts) && err == nil; i++ {
+		err = out.send(kindText, []byte(texts[i]))
+	}
+	return err
+}
+
+// listingOnly, as a select's function, is how Prometheus says that no samples will be read.
+const listingOnly = "series"
+
+func sendLabels(set storage.SeriesSet, limit int, out *replyWriter) error {
+	for sent := 0; (limit == 0 || sent < limit) && set.Next(); sent++ {
+		if err := out.sendSeries(promql.Series{Metric: set.At().Labels()}); err != nil {
+			return err
+		}
+	}
+	return set.Err()
+}
+
+// sendSamples holds one series at a time.
+func sendSamples(ctx context.Context, set storage.SeriesSet, out *replyWriter) error {
+	var it chunkenc.Iterator
+	var s promql.Series
+	for set.Next() {
+		series := set.At()
+		it = series.Iterator(it)
+		s = engine.AppendSamples(promql.Series{Metric: series.Labels(), Floats: s.Floats[:0]}, it)
+		if err := cmp.Or(it.Err(), ctx.Err()); err != nil {
+			return err
+		}
+		if err := out.sendSeries(s); err != nil {
+			return err
+		}
+	}
+	return set.Err()
+}

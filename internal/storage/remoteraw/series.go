@@ -1,0 +1,169 @@
+package remoteraw
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// chunkHeader is the count of samples that an XOR chunk starts with.
+const chunkHeader = 2
+
+// appendSeries appends four fields, each after its length: the labels' names and values, the
+// floats as Prometheus's XOR chunks, the histograms' times, and the histograms. Those are not in
+// Prometheus's chunks or protos, because the first rewrite hints and spans, and the second lose -0.
+func appendSeries(dst []byte, s promql.Series) []byte {
+	dst = appendField(dst, func(dst []byte) []byte {
+		s.Metric.Range(func(l labels.Label) { dst = appendText(appendText(dst, l.Name), l.Value) })
+		return dst
+	})
+	dst = appendField(dst, func(dst []byte) []byte {
+		for points := range slices.Chunk(s.Floats, math.MaxUint16) {
+			chunk := chunkenc.NewXORChunk()
+			appender, _ := chunk.Appender() // It fails only on a chunk that has samples.
+			for _, p := range points {
+				appender.Append(0, p.T, p.F)
+			}
+			dst = appendText(dst, chunk.Bytes())
+		}
+		return dst
+	})
+	if len(s.Histograms) == 0 {
+		return dst
+	}
+	column := make([]*histogram.FloatHistogram, len(s.Histograms))
+	dst = appendField(dst, func(dst []byte) []byte {
+		var last int64
+		for i, p := range s.Histograms {
+			dst, last, column[i] = binary.AppendVarint(dst, p.T-last), p.T, p.H
+		}
+		return dst
+	})
+	return batch.AppendHistograms(dst, column)
+}
+
+func appendText[T string | []byte](dst []byte, text T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+}
+
+// appendField appends what fill does, after its length.
+func appendField(dst []byte, fill func([]byte) []byte) []byte {
+	start := len(dst)
+	dst = fill(dst)
+	var length [binary.MaxVarintLen64]byte
+	return slices.Insert(dst, start, binary.AppendUvarint(length[:0], uint64(len(dst)-start))...)
+}
+
+// A packedSeries is a storage.Series whose samples are decoded each time they are read.
+type packedSeries struct {
+	labels  labels.Labels
+	samples []byte
+}
+
+func decodeSeries(data []byte, builder *labels.ScratchBuilder) (*packedSeries, error) {
+	d := codec.NewDecoder(data)
+	pairs := codec.NewDecoder(d.Bytes())
+	for builder.Reset(); pairs.Len() > 0 && pairs.Err() == nil; {
+		builder.Add(pairs.Text(), pairs.Text())
+	}
+	if !d.Require(pairs.Err() == nil && len(data)-d.Len() < maxLabels) {
+		return nil, errDamaged
+	}
+	return &packedSeries{builder.Labels(), d.Get()}, nil
+}
+
+// maxLabels is the length of a label at which Prometheus's builder panics.
+const maxLabels = 1 << 24
+
+// unpack decodes the samples. It appends the floats to buffer.
+func (s *packedSeries) unpack(buffer []promql.FPoint) (series promql.Series, err error) {
+	series = promql.Series{Metric: s.labels, Floats: buffer}
+	d := codec.NewDecoder(s.samples)
+	for chunks := codec.NewDecoder(d.Bytes()); chunks.Len() > 0; {
+		// A length that is damaged gives no bytes, which are no chunk.
+		if series.Floats, err = appendChunk(series.Floats, chunks.Bytes()); err != nil {
+			return series, err
+		}
+	}
+	if d.Err() != nil {
+		return series, errDamaged
+	}
+	if d.Len() > 0 {
+		series.Histograms, err = decodeHistograms(d.Get())
+	}
+	return series, err
+}
+
+func appendChunk(points []promql.FPoint, data []byte) ([]promql.FPoint, error) {
+	if len(data) < chunkHeader {
+		return nil, errDamaged
+	}
+	var chunk chunkenc.XORChunk
+	chunk.Reset(data)
+	points = slices.Grow(points, chunk.NumSamples())
+	it := chunk.Iterator(nil)
+	for it.Next() != chunkenc.ValNone {
+		t, f := it.At()
+		points = append(points, promql.FPoint{T: t, F: f})
+	}
+	return points, it.Err()
+}
+
+func decodeHistograms(data []byte) (points []promql.HPoint, err error) {
+	d := codec.NewDecoder(data)
+	times := codec.NewDecoder(d.Bytes())
+	for t := int64(0); times.Len() > 0 && times.Err() == nil; {
+		t += times.Varint64()
+		points = append(points, promql.HPoint{T: t})
+	}
+	if !d.Require(times.Err() == nil) {
+		return nil, errDamaged
+	}
+	column, err := batch.DecodeHistograms(d.Get(), len(points))
+	if err != nil {
+		return nil, errDamaged
+	}
+	for i, h := range column {
+		points[i].H = h
+	}
+	return points, nil
+}
+
+func (s *packedSeries) Labels() labels.Labels { return s.labels }
+
+func (s *packedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*unpacked)
+	if !ok {
+		it = new(unpacked)
+	}
+	var series promql.Series
+	if series, it.err = s.unpack(it.floats[:0]); it.err != nil {
+		series = promql.Series{}
+	}
+	it.mixed = len(series.Histograms) > 0
+	it.floats, it.Iterator = series.Floats, promql.NewStorageSeries(series).Iterator(it.Iterator)
+	return it
+}
+
+// unpacked iterates over one series, and keeps its memory for the next.
+type unpacked struct {
+	chunkenc.Iterator
+	floats []promql.FPoint
+	mixed  bool // it has histograms too
+	err    error
+}
+
+// AppendFloats implements engine.FloatAppender.
+func (it *unpacked) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
+	return append(dst, it.floats...), !it.mixed
+}
+
+func (it *unpacked) Err() error { return it.err }

@@ -1,0 +1,183 @@
+package roster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/wire/batch"
+)
+
+// A Delta is an encoded bulletin, which takes a mirror from one position to a later one. Replicas
+// publish alike, so a mirror may take each delta from a different one.
+//
+//	format  after  position clock down  metadata...  producers...  revisions...
+//
+// A snapshot is the delta from nothing, and has 0 for after.
+type Delta []byte
+
+const (
+	deltaFormat = 1
+	// A mirror that is further behind than either of these starts again from a snapshot.
+	deltaLife     = 30_000
+	maxDeltaBytes = 16 << 20
+)
+
+// How a delta gives a producer's catalog.
+const (
+	sameCatalog byte = iota
+	longerCatalog
+	wholeCatalog
+	renumberedCatalog
+)
+
+// A deltaLog holds the newest deltas, each of which follows on from the one before.
+type deltaLog struct {
+	kept  []keptDelta
+	bytes int
+}
+
+type keptDelta struct {
+	after uint64
+	clock int64
+	delta Delta
+}
+
+func (l *deltaLog) add(d keptDelta) {
+	l.kept, l.bytes = append(l.kept, d), l.bytes+len(d.delta)
+	for len(l.kept) > 1 && (l.bytes > maxDeltaBytes || l.kept[0].clock < d.clock-deltaLife) {
+		l.bytes -= len(l.kept[0].delta)
+		l.kept[0], l.kept = keptDelta{}, l.kept[1:]
+	}
+}
+
+// Deltas appends what takes a mirror from a position to the newest, which it returns. That is a
+// snapshot if the position is 0 or too old, and nothing if it is not behind. Any goroutine may call it.
+func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
+	r.mu.RLock()
+	now := r.moments[len(r.moments)-1]
+	if after >= now.position {
+		r.mu.RUnlock()
+		return dst, after
+	}
+	if i, ok := slices.BinarySearchFunc(r.deltas.kept, after, func(d keptDelta, p uint64) int { return cmp.Compare(d.after, p) }); ok {
+		for _, d := range r.deltas.kept[i:] {
+			dst = append(dst, d.delta)
+		}
+		r.mu.RUnlock()
+		return dst, now.position
+	}
+	b := bulletin{moment: now, metadata: slices.Collect(maps.Values(r.metadata)), items: slices.Clone(r.published)}
+	r.mu.RUnlock()
+	return append(dst, b.encode(0, nil)), now.position
+}
+
+// encode writes the bulletin for a mirror that has the given producers, as they were at a position.
+func (b *bulletin) encode(after uint64, has []published) Delta {
+	e := deltaEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, 32+24*len(b.items))}}
+	e.PutByte(deltaFormat)
+	e.PutUvarint64(after)
+	e.PutUvarint64(b.position)
+	e.PutVarint64(b.clock)
+	e.PutVarint64(b.down)
+	e.PutUvarint(len(b.metadata))
+	for _, m := range b.metadata {
+		putMetadata(&e.Encbuf, m)
+	}
+	e.PutUvarint(len(b.items))
+	for _, item := range b.items {
+		var old *Catalog
+		e.PutUvarint(item.producer.Index)
+		if item.producer.Index < len(has) {
+			old = has[item.producer.Index].catalog
+		}
+		if old == nil {
+			e.PutUvarintStr(item.producer.ID)
+		}
+		for _, t := range []int64{item.Seal, item.Through, item.forgotten, item.earliest, item.arrived} {
+			e.PutVarint64(b.clock - t)
+		}
+		e.PutVarint64(int64(item.interval))
+		e.PutByte(byte(item.State)<<1 | bit(item.repaired))
+		e.putCatalog(old, item.catalog)
+	}
+	e.PutUvarint(len(b.revisions))
+	for _, v := range b.revisions {
+		e.PutUvarint(int(v.producer))
+		e.PutVarint64(b.clock - v.from)
+	}
+	return e.Get()
+}
+
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+type deltaEncoder struct {
+	encoding.Encbuf
+	spelled map[string]int // the abridged names so far, numbered from 1
+	builder labels.ScratchBuilder
+	name    labels.Labels
+	layout  batch.Layout
+}
+
+func (e *deltaEncoder) putCatalog(old, c *Catalog) {
+	kept := 0
+	switch {
+	case old == c:
+		e.PutByte(sameCatalog)
+		return
+	case old != nil && old.renumbered != c.renumbered:
+		e.PutByte(renumberedCatalog)
+	case old != nil && len(old.names) > 0 && labels.Equal(old.Common, c.Common):
+		e.PutByte(longerCatalog)
+		kept = len(old.names)
+	default:
+		e.PutByte(wholeCatalog)
+	}
+	e.PutUvarint(kept)
+	if kept == 0 {
+		e.putLabels(c.Common)
+	}
+	e.PutUvarint(len(c.names) - kept)
+	for i := kept; i < len(c.names); i++ {
+		e.builder.Reset()
+		c.names[i].Range(func(l labels.Label) {
+			if !c.Common.Has(l.Name) {
+				e.builder.Add(l.Name, l.Value)
+			}
+		})
+		e.builder.Overwrite(&e.name)
+		e.putLabels(e.name)
+		e.PutUvarint64(c.entries[i].added)
+	}
+	active := make([]byte, (len(c.entries)+7)/8)
+	for i, entry := range c.entries {
+		active[i/8] |= bit(entry.active) << (i % 8)
+	}
+	e.PutUvarintBytes(active)
+	putSpans(&e.Encbuf, c.gaps)
+}
+
+// putLabels spells a set out the first time, after a 0, and gives its number from then on.
+func (e *deltaEncoder) putLabels(l labels.Labels) {
+	e.layout = e.layout[:0]
+	if !l.IsEmpty() {
+		e.layout = e.layout.Append(l)
+	}
+	number := e.spelled[string(e.layout)]
+	e.PutUvarint(number)
+	if number == 0 {
+		if e.spelled == nil {
+			e.spelled = map[string]int{}
+		}
+		e.spelled[string(e.layout)] = len(e.spelled) + 1
+		e.PutUvarintBytes(e.layout)
+	}
+}

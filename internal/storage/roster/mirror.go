@@ -1,0 +1,162 @@
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// maxShared bounds the names that a mirror remembers in order to share them, as churn makes new ones.
+const maxShared = 1 << 15
+
+var errDelta = errors.New("the delta is damaged, or does not follow on from the mirror's position")
+
+// A Mirror rebuilds the published half of a roster from its deltas, on a server that does not
+// hold the shard. One goroutine applies them.
+type Mirror struct {
+	label  string
+	roster *Roster
+	shared map[string]labels.Labels
+}
+
+// NewMirror returns a mirror that is waiting for a snapshot.
+func NewMirror(label string) *Mirror {
+	return &Mirror{label: label, roster: New(label), shared: map[string]labels.Labels{}}
+}
+
+// Roster is for reading only. Each snapshot replaces it.
+func (m *Mirror) Roster() *Roster { return m.roster }
+
+// Position is that of the last delta, or 0.
+func (m *Mirror) Position() uint64 { return m.roster.position }
+
+// Apply publishes a delta. After an error, nothing has changed.
+func (m *Mirror) Apply(delta Delta) error {
+	d := deltaDecoder{Decoder: codec.NewDecoder(delta), mirror: m}
+	if format := d.Byte(); format != deltaFormat {
+		return fmt.Errorf("a peer sends its roster in format %d, and this version of Vouch reads %d", format, deltaFormat)
+	}
+	r, after := m.roster, d.Uvarint64()
+	if after == 0 {
+		r = New(m.label)
+	}
+	b := d.bulletin(r.published)
+	if d.End() != nil || after != r.position || b.position <= m.Position() {
+		return errDelta
+	}
+	r.position, m.roster = b.position, r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, one := range b.metadata {
+		r.metadata[one.Metric] = one
+	}
+	for _, item := range b.items {
+		r.byID[item.producer.ID] = item.producer
+	}
+	r.show(&b)
+	return nil
+}
+
+type deltaDecoder struct {
+	codec.Decoder
+	mirror  *Mirror
+	spelled []labels.Labels
+}
+
+func (d *deltaDecoder) bulletin(has []published) (b bulletin) {
+	b.moment = moment{d.Uvarint64(), d.Varint64(), d.Varint64()}
+	for range d.Count() {
+		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
+	}
+	known := uint64(len(has))
+	for range d.Count() {
+		var item published
+		if index := d.Uvarint64(); index < uint64(len(has)) {
+			item = has[index]
+		} else if d.Require(index == known) {
+			item.producer = &Producer{ID: d.Text(), Index: int(index)}
+			known++
+		} else {
+			return b
+		}
+		item.position = b.position
+		for _, t := range []*int64{&item.Seal, &item.Through, &item.forgotten, &item.earliest, &item.arrived} {
+			*t = b.clock - d.Varint64()
+		}
+		item.interval = int32(d.Varint64())
+		flags := d.Byte()
+		item.State, item.repaired = State(flags>>1), flags&1 != 0
+		if item.catalog = d.catalog(item.producer.ID, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
+			return b
+		}
+		b.items = append(b.items, item)
+	}
+	for range d.Count() {
+		index := d.Uvarint64()
+		d.Require(index < known)
+		b.revisions = append(b.revisions, Revision{b.position, int32(index), b.clock - d.Varint64()})
+	}
+	return b
+}
+
+// catalog returns nil for one that does not fit the old.
+func (d *deltaDecoder) catalog(id string, old *Catalog) *Catalog {
+	how := d.Byte()
+	if how == sameCatalog {
+		return old
+	}
+	old = cmp.Or(old, &Catalog{})
+	c := &Catalog{ID: id, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog)), abridged: true}
+	kept := d.Uvarint64()
+	if kept > uint64(len(old.names)) {
+		return nil
+	} else if kept == 0 {
+		c.Common = d.labels()
+	}
+	more := d.Count()
+	c.names = append(make([]labels.Labels, 0, int(kept)+more), old.names[:kept]...)
+	c.entries = append(make([]catalogEntry, 0, int(kept)+more), old.entries[:kept]...)
+	for range more {
+		l := d.labels()
+		metric := cmp.Or(l.Get(model.MetricNameLabel), c.Common.Get(model.MetricNameLabel))
+		c.names, c.entries = append(c.names, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
+	}
+	active := d.Bytes()
+	if len(active) != (len(c.entries)+7)/8 || how != renumberedCatalog && len(c.names) < len(old.names) {
+		return nil
+	}
+	for i := range c.entries {
+		c.entries[i].active = active[i/8]>>(i%8)&1 != 0
+	}
+	c.gaps = slices.Clip(readSpans(&d.Decoder))
+	return c
+}
+
+func (d *deltaDecoder) labels() labels.Labels {
+	if number := d.Uvarint64(); number > 0 {
+		if !d.Require(number <= uint64(len(d.spelled))) {
+			return labels.EmptyLabels()
+		}
+		return d.spelled[number-1]
+	}
+	layout, shared := d.Bytes(), d.mirror.shared
+	l, ok := shared[string(layout)]
+	if !ok && len(layout) > 0 {
+		if sets, err := batch.Layout(layout).Decode(); d.Require(err == nil && len(sets) == 1) {
+			if len(shared) == maxShared {
+				clear(shared)
+			}
+			l = sets[0]
+			shared[string(layout)] = l
+		}
+	}
+	d.spelled = append(d.spelled, l)
+	return l
+}

@@ -1,0 +1,78 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// encodeReplicas ends a checkpoint with the producers that have had replicas.
+func (r *Roster) encodeReplicas(e *encoding.Encbuf) {
+	for _, p := range r.producers {
+		if p.leader == 0 {
+			continue
+		}
+		e.PutUvarint(p.Index)
+		e.PutUvarint32(uint32(p.leader))
+		e.PutVarint64(p.handover)
+		e.PutVarint64(p.heldDue)
+		for _, s := range p.series {
+			e.PutUvarint32(uint32(s.replica))
+		}
+		e.PutUvarint(len(p.holes))
+		for _, series := range slices.Sorted(maps.Keys(p.holes)) {
+			for _, n := range []int64{int64(series), p.holes[series].from, p.holes[series].to, p.holes[series].interval} {
+				e.PutVarint64(n)
+			}
+		}
+		var held batch.Batch
+		for i, h := range p.held {
+			held.Samples.Append(h.T, h.F, h.H)
+			held.Samples.Ends = append(held.Samples.Ends, uint32(i+1))
+		}
+		e.PutUvarintBytes(held.AppendTo(nil))
+		for _, h := range p.held {
+			e.PutUvarint32(uint32(h.Series))
+			e.PutUvarint32(uint32(h.replica))
+		}
+	}
+}
+
+func (r *Roster) decodeReplicas(d *codec.Decoder) error {
+	for d.Len() > 0 && d.Err() == nil {
+		index := d.Uvarint64()
+		if index >= uint64(len(r.producers)) {
+			return errDamaged
+		}
+		p := r.producers[index]
+		p.replicas = replicas{leader: batch.Replica(d.Uvarint32()), handover: d.Varint64(), heldDue: d.Varint64()}
+		for i := range p.series {
+			p.series[i].replica = batch.Replica(d.Uvarint32())
+		}
+		p.holes = map[int32]hole{}
+		for range d.Count() {
+			series := int32(d.Varint64())
+			p.holes[series] = hole{d.Varint64(), d.Varint64(), d.Varint64()}
+		}
+		var held batch.Batch
+		if p.leader == 0 || held.Decode(d.Bytes()) != nil {
+			return errDamaged
+		}
+		for i, t := range held.Samples.Times {
+			series, replica := d.Uvarint32(), batch.Replica(d.Uvarint32())
+			if uint64(series) >= uint64(len(p.series)) || replica == 0 {
+				return errDamaged
+			}
+			h := heldSample{Sample{Series: int32(series), T: t, F: held.Samples.Floats[i]}, replica}
+			if held.Samples.Histograms != nil {
+				h.H = held.Samples.Histograms[i]
+			}
+			p.held = append(p.held, h)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+// Package roster knows, for one shard, who the producers are, which series each has, and how far
+// each is complete. It is a pure function of the shard's log.
+//
+// One goroutine changes a roster and publishes it at log positions. Any goroutine may read it as
+// it was at a published position of the last CutLife.
+//
+// All times are Unix milliseconds. The only clock is the log's.
+package roster
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// CutLife is how long a published position can still be read.
+	CutLife = 15 * time.Minute
+	// deafGap is a silence of the whole log. Servers tick more often, so it means that we were away.
+	deafGap = 2500
+	// sweepEvery is how often the timers of all producers are looked at.
+	sweepEvery = 250
+	// tidyEvery is how often old series and old history are dropped.
+	tidyEvery   = 60_000
+	maxMetadata = 100_000
+)
+
+// Rules are the limits that a shard applies. They reach it through the log, so replicas agree.
+type Rules struct {
+	Overdue   time.Duration // after this, a producer is absent
+	Down      time.Duration // this long after its last sample, it no longer counts against coverage
+	Retire    time.Duration // silent for this long, it is no longer named
+	Late      time.Duration // the oldest sample that is taken
+	Ahead     time.Duration // the newest
+	MaxSeries int           // of one producer
+}
+
+// DefaultRules are those of the public interface.
+func DefaultRules() Rules {
+	return Rules{Overdue: 10 * time.Second, Down: 15 * time.Minute, Retire: 24 * time.Hour,
+		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000}
+}
+
+// State is a producer's standing in the roster.
+type State uint8
+
+// The states. Down is Absent for long enough, and is only ever reported.
+const (
+	Absent State = iota
+	Live
+	Retired
+	Down
+)
+
+func (s State) String() string { return [...]string{"absent", "live", "retired", "down"}[s] }
+
+// A Roster is the producers of one shard.
+type Roster struct {
+	label     string
+	rules     Rules
+	position  uint64
+	clock     int64
+	listening int64 // timers count from here at the earliest
+	producers []*Producer
+	away      map[*Producer]struct{} // not live
+	handovers []*Producer            // whose held samples are due
+
+	// Since the last Publish.
+	touched   []*Producer
+	revised   []Revision
+	described []batch.Metadata
+	items     []published // its memory, for the next
+
+	mu        sync.RWMutex // guards what follows, and the published fields of each Producer
+	byID      map[string]*Producer
+	metadata  map[string]batch.Metadata
+	published []published // by producer
+	changes   changeLog
+	forgotten int64 // the newest sample of any series that is in no catalog any more
+	moments   []moment
+	oldest    uint64     // the first position that can still be read
+	forgotAt  uint64     // the last at which series were forgotten
+	revisions []Revision // only appended to, or cut from the front
+	unlisted  uint64     // the last position whose revisions may be missing there
+	deltas    deltaLog
+	index     index
+	unsteady  map[*Producer]struct{} // absent, or in another state at some position that is kept
+}
+
+// A moment is the shard at a published position.
+type moment struct {
+	position uint64
+	clock    int64
+	down     int64 // Rules.Down
+}
+
+// New returns an empty roster. label is the producer label's name.
+func New(label string) *Roster {
+	return &Roster{label: label, rules: DefaultRules(), forgotten: batch.Never, away: map[*Producer]struct{}{},
+		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}, unsteady: map[*Producer]struct{}{}}
+}
+
+// Begin moves to the next log record, and declares absent whoever is overdue by its time.
+func (r *Roster) Begin(position uint64, logTime int64) {
+	before := r.clock
+	r.position, r.clock = position, max(r.clock, logTime)
+	if r.clock-before > deafGap {
+		r.listening = r.clock
+	}
+	if r.clock/sweepEvery != before/sweepEvery {
+		for _, p := range r.producers {
+			r.judge(p, before)
+		}
+	}
+	if r.clock/tidyEvery != before/tidyEvery {
+		for _, p := range r.producers {
+			r.forget(p)
+			p.expireHoles(r.clock)
+		}
+	}
+}
+
+// Tick adopts a server's rules. A deaf server has turned producers away, which is not their silence.
+func (r *Roster) Tick(rules Rules, deaf bool) {
+	r.rules = rules
+	if deaf {
+		r.listening = r.clock
+	}
+}
+
+// Position is that of the current record.
+func (r *Roster) Position() uint64 { return r.position }
+
+// Clock is the log's time.
+func (r *Roster) Clock() int64 { return r.clock }
+
+// Producers lists everyone who has ever sent a batch, by Producer.Index.
+func (r *Roster) Producers() []*Producer { return r.producers }
+
+// Unsettled calls visit for each producer that has changed since the last Publish or is not live.
+// It may do so twice.
+func (r *Roster) Unsettled(visit func(*Producer)) {
+	for _, p := range r.touched {
+		visit(p)
+	}
+	for p := range r.away {
+		visit(p)
+	}
+}
+
+func (r *Roster) add(id string) *Producer {
+	p := newProducer(id, len(r.producers))
+	r.producers, r.away[p] = append(r.producers, p), struct{}{}
+	r.touch(p)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.byID[id] = p
+	return p
+}
+
+func (r *Roster) touch(p *Producer) {
+	if !p.touched {
+		p.touched, r.touched = true, append(r.touched, p)
+	}
+}
+
+func (r *Roster) setState(p *Producer, s State) {
+	if p.state == s {
+		return
+	}
+	p.state = s
+	if s == Live {
+		delete(r.away, p)
+	} else {
+		r.away[p] = struct{}{}
+	}
+	r.touch(p)
+}
+
+func (r *Roster) describe(metadata []batch.Metadata) {
+	for _, m := range metadata {
+		if old, known := r.metadata[m.Metric]; old != m && (known || len(r.metadata) < maxMetadata) {
+			r.mu.Lock()
+			r.metadata[m.Metric] = m
+			r.mu.Unlock()
+			r.described = append(r.described, m)
+		}
+	}
+}
+
+// Metadata returns the newest description of each metric family.
+func (r *Roster) Metadata() []batch.Metadata {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Collect(maps.Values(r.metadata))
+}

@@ -1,0 +1,136 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"vouch/internal/wire/batch"
+)
+
+// What is here serves rules, which wait for each step and look back on it. It reads the newest
+// published position, from any goroutine.
+
+// Await returns the place in the scope of the first producer from a place on that is not complete
+// up to t. A caller that passes it back in scans the scope once, however often it has to ask.
+func (r *Roster) Await(s *Scope, t int64, from int) (place int, complete bool) {
+	members := s.refresh(r)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.moments) == 0 || r.moments[len(r.moments)-1].clock < t {
+		return from, false
+	}
+	for ; from < len(members); from++ {
+		if p := &r.published[members[from].producer]; p.State == Live && p.Seal < t {
+			return from, false
+		}
+	}
+	return from, true
+}
+
+// A Change is a producer entering a state, at a time of the log.
+type Change struct {
+	At    int64
+	State State
+}
+
+// noteTurns keeps the cost of asking who was absent from growing with the roster. It comes before
+// the bulletin's items are shown.
+func (r *Roster) noteTurns(b *bulletin) {
+	if n := len(r.moments); n > 1 && r.moments[n-2].clock/tidyEvery != b.clock/tidyEvery {
+		maps.DeleteFunc(r.unsteady, func(p *Producer, _ struct{}) bool {
+			return p.turned <= r.oldest && r.published[p.Index].State != Absent
+		})
+	}
+	for _, item := range b.items {
+		p, was := item.producer, item.Standing
+		if p.Index < len(r.published) {
+			if was = r.published[p.Index].Standing; was.State == item.State && was.Through != batch.Never {
+				continue
+			}
+		}
+		p.turned = b.position
+		if was.State == Absent || item.State == Absent {
+			r.unsteady[p] = struct{}{}
+		}
+	}
+}
+
+// Remembers returns the time from which on the roster knows everybody's state.
+func (r *Roster) Remembers() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.moments) == 0 {
+		return batch.Never
+	}
+	return r.moments[0].clock
+}
+
+// Presence visits each producer with its changes in order, from the last one at or before since. With
+// absentees, it may pass over those that have not been absent. overdue is that of the Rules. visit must
+// not keep the changes, or call the roster.
+func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Catalog, []Change)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.moments) == 0 {
+		return
+	}
+	first := r.moments[max(0, sort.Search(len(r.moments), func(i int) bool { return r.moments[i].clock > since })-1)]
+	var changes []Change
+	trace := func(p *published) {
+		if p.State != Absent && p.producer.turned <= first.position {
+			changes = append(changes[:0], Change{first.clock, p.State})
+		} else {
+			changes = r.appendChanges(changes[:0], p, first.position, overdue)
+			slices.Reverse(changes)
+		}
+		if len(p.catalog.names) > 0 {
+			visit(p.catalog, changes)
+		}
+	}
+	if absentees {
+		for p := range r.unsteady {
+			trace(&r.published[p.Index])
+		}
+		return
+	}
+	for i := range r.published {
+		trace(&r.published[i])
+	}
+}
+
+// appendChanges goes back from the newest to the one that held at a position.
+func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64) []Change {
+	first, last := p.Standing, p.Standing // of the spell in one state that is being traced back
+	for _, s := range slices.Backward(p.producer.history) {
+		if s.Through == batch.Never || first.position <= position && first.State != Absent {
+			break
+		}
+		if s.State != first.State {
+			changes = append(changes, r.changeTo(p, first, last, s.State == Live, overdue))
+			last = s
+			if first.position <= position {
+				return changes
+			}
+		}
+		first = s
+	}
+	return append(changes, r.changeTo(p, first, last, false, overdue))
+}
+
+func (r *Roster) changeTo(p *published, first, last Standing, wasLive bool, overdue int64) Change {
+	c := Change{r.clockAt(first.position), first.State}
+	switch {
+	case c.State != Absent:
+	case first.position <= r.moments[0].position: // It began before all that is kept.
+		c.At = max(min(c.At, first.Through+overdue), p.arrived+overdue)
+	case !wasLive: // A newcomer is absent until it has caught up, which is no news unless it falls silent.
+		c.At = r.clockAt(last.position) + overdue
+	}
+	return c
+}
+
+// clockAt returns the time of a position, or of the oldest that is kept.
+func (r *Roster) clockAt(position uint64) int64 {
+	return r.moments[sort.Search(len(r.moments)-1, func(i int) bool { return r.moments[i].position >= position })].clock
+}

@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+)
+
+// Latest returns the raw store as it is, for listing series and labels.
+func (s *Shard) Latest() storage.Queryable { return s.raw.store }
+
+// At returns the raw samples as they were at a published position, up to and including a time.
+// Each querier is for one goroutine.
+func (s *Shard) At(position uint64, through int64) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q, err := s.raw.store.Querier(mint, maxt)
+		if err != nil {
+			return nil, err
+		}
+		return &maskedQuerier{q, s, position, through, map[string]*roster.Mask{}}, nil
+	})
+}
+
+type maskedQuerier struct {
+	storage.Querier
+	shard    *Shard
+	position uint64
+	through  int64
+	masks    map[string]*roster.Mask
+}
+
+func (q *maskedQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	return &maskedSet{SeriesSet: q.Querier.Select(ctx, sorted, hints, matchers...), querier: q}
+}
+
+type maskedSet struct {
+	storage.SeriesSet
+	querier *maskedQuerier
+	current storage.Series
+	err     error
+}
+
+func (s *maskedSet) Next() bool {
+	if s.err != nil || !s.SeriesSet.Next() {
+		return false
+	}
+	q, series := s.querier, s.SeriesSet.At()
+	producer := series.Labels().Get(q.shard.label)
+	mask := q.masks[producer]
+	if mask == nil {
+		if mask, s.err = q.shard.roster.Mask(producer, q.position); s.err != nil {
+			return false
+		}
+		q.masks[producer] = mask
+	}
+	s.current = &maskedSeries{series, mask, min(q.through, mask.Through)}
+	return true
+}
+
+func (s *maskedSet) At() storage.Series { return s.current }
+
+func (s *maskedSet) Err() error {
+	if s.err != nil {
+		return s.err
+	}
+	return s.SeriesSet.Err()
+}
+
+type maskedSeries struct {
+	storage.Series
+	mask    *roster.Mask
+	through int64
+}
+
+func (s *maskedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*maskedIterator)
+	if !ok {
+		it = new(maskedIterator)
+	}
+	*it = maskedIterator{Iterator: s.Series.Iterator(it.Iterator), series: s, labels: s.Labels()}
+	return it
+}
+
+type maskedIterator struct {
+	chunkenc.Iterator
+	series *maskedSeries
+	labels labels.Labels
+	done   bool
+	gap    bool // a sample since the last histogram that was shown is hidden
+	closed bool // the current sample is a histogram, which ends the gap
+	err    error
+}
+
+func (it *maskedIterator) Next() chunkenc.ValueType {
+	it.gap = it.gap && !it.closed
+	return it.skipHidden(it.Iterator.Next())
+}
+
+// Seek leaves a gap open, since it may stay where it is.
+func (it *maskedIterator) Seek(t int64) chunkenc.ValueType { return it.skipHidden(it.Iterator.Seek(t)) }
+
+func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType {
+	for ; kind != chunkenc.ValNone && !it.done; kind, it.gap = it.Iterator.Next(), true {
+		t := it.AtT()
+		if t > it.series.through {
+			break
+		}
+		hidden, err := it.series.mask.Hidden(it.labels)
+		it.err = err
+		if err != nil {
+			break
+		} else if !hidden.Has(t) {
+			it.closed = kind != chunkenc.ValFloat
+			return kind
+		}
+	}
+	it.done = true
+	return chunkenc.ValNone
+}
+
+// AppendFloats implements engine.FloatAppender.
+func (it *maskedIterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
+	start := len(dst)
+	dst, all = engine.AppendFloats(dst, it.Iterator)
+	points := dst[start:]
+	points = points[:sort.Search(len(points), func(i int) bool { return points[i].T > it.series.through })]
+	var hidden roster.Hidden
+	if hidden, it.err = it.series.mask.Hidden(it.labels); len(hidden) > 0 {
+		points = slices.DeleteFunc(points, func(p promql.FPoint) bool { return hidden.Has(p.T) })
+	}
+	return dst[:start+len(points)], all
+}
+
+// AtFloatHistogram takes back a hint that there was no reset since a sample that the reader has not seen.
+func (it *maskedIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	t, h := it.Iterator.AtFloatHistogram(into)
+	if it.gap && h.CounterResetHint == histogram.NotCounterReset {
+		h = h.Copy()
+		h.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return t, h
+}
+
+func (it *maskedIterator) Err() error {
+	if it.err != nil {
+		return it.err
+	}
+	return it.Iterator.Err()
+}

@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// unwanted, as the time after which a series is wanted, leaves it unread.
+	unwanted = -batch.Never
+	// keptPoints bounds the memory that reads keep for the next one.
+	keptPoints = 1 << 20
+)
+
+// rawSamples is the shard's own way in and out of its raw store.
+type rawSamples struct {
+	store    Raw
+	appender storage.Appender
+
+	wanted []int64
+	refs   []storage.SeriesRef
+	series []promql.Series
+	points int // for which the series have room
+}
+
+// put adds a sample, which readers see after the next flush.
+func (r *rawSamples) put(ref storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
+	if r.appender == nil {
+		r.appender = r.store.Appender(context.Background())
+	}
+	if s.H != nil {
+		return r.appender.AppendHistogram(ref, l, s.T, nil, s.H)
+	}
+	return r.appender.Append(ref, l, s.T, s.F)
+}
+
+func (r *rawSamples) flush() error {
+	if r.appender == nil {
+		return nil
+	}
+	appender := r.appender
+	r.appender = nil
+	if err := appender.Commit(); err != nil {
+		return fmt.Errorf("cannot save raw samples: %w", err)
+	}
+	return nil
+}
+
+// want starts a read of a producer with n series. The caller sets, for each that it wants, the
+// time after which it does.
+func (r *rawSamples) want(n int) []int64 {
+	r.wanted = slices.Grow(r.wanted[:0], n)[:n]
+	for i := range r.wanted {
+		r.wanted[i] = unwanted
+	}
+	return r.wanted
+}
+
+// read returns the wanted samples up to a time, indexed like names, which begin with the
+// producer's own. They last until the next call.
+func (r *rawSamples) read(p *roster.Producer, names []labels.Labels, through int64) ([]promql.Series, error) {
+	if err := r.flush(); err != nil {
+		return nil, err
+	}
+	if r.points > keptPoints {
+		r.series, r.points = nil, 0
+	}
+	r.refs = p.AppendRefs(r.refs[:0])
+	r.refs = append(r.refs, make([]storage.SeriesRef, len(names)-len(r.refs))...)
+	r.series = append(r.series, make([]promql.Series, max(0, len(names)-len(r.series)))...)
+	series := r.series[:len(names)]
+	r.points -= room(series)
+	err := r.store.Read(series, names, r.refs, r.wanted, through)
+	r.points += room(series)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read raw samples: %w", err)
+	}
+	return series, nil
+}
+
+func room(series []promql.Series) (points int) {
+	for i := range series {
+		points += cap(series[i].Floats)
+	}
+	return points
+}
+
+// list returns the matching series that may have samples in a span.
+func (r *rawSamples) list(span batch.Span, matcher *labels.Matcher) (names []labels.Labels, _ error) {
+	if err := r.flush(); err != nil {
+		return nil, err
+	}
+	q, err := r.store.Querier(span.From+1, span.To)
+	if err != nil {
+		return nil, fmt.Errorf("cannot list series: %w", err)
+	}
+	defer q.Close()
+	set := q.Select(context.Background(), false, nil, matcher)
+	for set.Next() {
+		names = append(names, set.At().Labels())
+	}
+	return names, set.Err()
+}

@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster"
+)
+
+// A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
+// first five methods are always local. Any goroutine may call them all.
+type Reader interface {
+	Position() uint64
+	Roster() *roster.Roster
+	Status() Status
+	Budget() Budget
+	Weigh(plan.ID) (bytes int64, overBudget string)
+
+	At(position uint64, through int64) storage.Queryable
+	Latest() storage.Queryable
+	Evaluate(context.Context, Evaluation) (promql.Matrix, annotations.Annotations, error)
+}
+
+// A Place is one shard of a cut.
+type Place struct {
+	Shard    int
+	Position uint64
+}
+
+// An Evaluation is an expression to run on one shard's raw samples, as At gives them.
+type Evaluation struct {
+	Position   uint64
+	Through    int64
+	Expr       parser.Expr
+	Grid       engine.Grid
+	Lookback   time.Duration
+	MaxSamples int
+	// Condense asks for engine.Condense of Expr, which is then an aggregation.
+	Condense bool
+}
+
+// Evaluate runs an evaluation.
+func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, annotations.Annotations, error) {
+	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples}
+	if agg, ok := e.Expr.(*parser.AggregateExpr); ok && e.Condense {
+		return engine.Condense(ctx, agg, e.Grid, in)
+	}
+	value, notes, err := engine.Eval(ctx, e.Expr, e.Grid, in)
+	if err != nil {
+		return nil, nil, err
+	}
+	return engine.ToMatrix(value), notes, nil
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
+)
+
+// checkpointBytes of log call for a checkpoint before its time.
+const checkpointBytes = 256 << 20
+
+// A checkpointer saves a shard now and then. The follower calls its methods, right after Publish,
+// and pauses only while the roster is encoded: the disk work is done beside it.
+type checkpointer struct {
+	replica *replica
+	db      *rawstore.DB
+	core    *shard.Shard
+
+	due      time.Duration
+	logBytes int        // applied since the last one was started
+	saving   chan error // nil unless one has been started and its outcome not yet taken
+}
+
+func newCheckpointer(r *replica, db *rawstore.DB, core *shard.Shard) checkpointer {
+	c := checkpointer{replica: r, db: db, core: core}
+	c.schedule()
+	return c
+}
+
+// schedule draws the next time at random, which spreads shards and nodes out.
+func (c *checkpointer) schedule() {
+	every := c.replica.store.cfg.CheckpointEvery
+	c.due, c.logBytes = now()+every/2+rand.N(every), 0
+}
+
+// startIfDue also returns the error of an earlier checkpoint, after which the shard must be reopened.
+func (c *checkpointer) startIfDue() error {
+	if len(c.saving) > 0 {
+		return c.wait()
+	}
+	if c.saving != nil || now() < c.due && c.logBytes < checkpointBytes && !c.wanted() {
+		return nil
+	}
+	if err := c.start(); !errors.Is(err, rawstore.ErrBusy) {
+		return err
+	}
+	return nil
+}
+
+func (c *checkpointer) wanted() bool {
+	position := c.replica.wanted.Load()
+	return position > 0 && position <= c.core.Position() && position > c.replica.checkpointed()
+}
+
+func (c *checkpointer) start() error {
+	mark, err := c.db.Mark()
+	if err != nil {
+		return err
+	}
+	state := rawstore.State{Position: c.core.Position(), Data: c.core.Checkpoint()}
+	saving := make(chan error, 1)
+	go func() {
+		err := mark.Save(state)
+		if err == nil {
+			c.replica.addCheckpoint(state.Position)
+		}
+		saving <- err
+	}()
+	c.saving = saving
+	c.schedule()
+	return nil
+}
+
+// wait returns the outcome of the checkpoint that was last started, if it has not been taken yet.
+func (c *checkpointer) wait() error {
+	if c.saving == nil {
+		return nil
+	}
+	defer func() { c.saving = nil }()
+	return <-c.saving
+}
+
+// last takes a checkpoint at shutdown. Nothing is lost without it, but the next start is slower.
+func (c *checkpointer) last() {
+	err := c.wait()
+	if err == nil && c.core.Position() > c.replica.checkpointed() {
+		err = errors.Join(c.start(), c.wait())
+	}
+	if err != nil {
+		c.replica.logger.Warn("stopping without a last checkpoint; the log will be replayed", "err", err)
+	}
+}
+
+// checkpointed returns the position of the checkpoint on disk, or zero.
+func (r *replica) checkpointed() uint64 {
+	_, newest := r.checkpointRange()
+	return newest
+}
+
+// checkpointRange returns the positions of the oldest checkpoint remembered and the newest.
+func (r *replica) checkpointRange() (oldest, newest uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.checkpoints) == 0 {
+		return 0, 0
+	}
+	return r.checkpoints[0], r.checkpoints[len(r.checkpoints)-1]
+}
+
+func (r *replica) addCheckpoint(position uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.checkpoints = append(r.checkpoints, position)
+	if len(r.checkpoints) > graceCheckpoints+1 {
+		r.checkpoints = slices.Delete(r.checkpoints, 0, 1)
+	}
+}
+
+// resetCheckpoints starts the history again from what was found on disk. Its first entry stands
+// for the older checkpoints that we know nothing of, so that our restart costs no peer its grace.
+func (r *replica) resetCheckpoints(position uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.checkpoints = []uint64{0, position}
+}

@@ -1,0 +1,202 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
+)
+
+const (
+	inventoryTopic = "store"
+	inventoryEvery = 250 * time.Millisecond
+	// inventoryLife is how long a store's word on its copies is good for. It may since have stopped, or lost its disk.
+	inventoryLife = 1500 * time.Millisecond
+)
+
+// An inventory tells every store which copies one has. Inventories may be lost: that delays moves
+// and trimming, sends reads the long way round, and does no other harm.
+type inventory struct {
+	Store  string           `json:"store"`
+	Time   int64            `json:"time"`   // by its own clock
+	Copies map[int]copyInfo `json:"copies"` // those that are open, by shard
+}
+
+type copyInfo struct {
+	Checkpoint uint64       `json:"checkpoint"`
+	Serving    bool         `json:"serving"` // it is keeping up with the log
+	Filled     bool         `json:"filled"`  // it has finished its first backfill
+	Status     shard.Status `json:"status"`
+}
+
+func (c copyInfo) whole() bool { return c.Serving && c.Filled }
+
+// A directory is the newest inventory of each store, this one included.
+type directory struct {
+	epoch atomic.Int64 // the agreed time at which our monotonic clock read zero; 0 until there is one
+
+	quorum int // of the stores, for agreeing on that
+	mu     sync.Mutex
+	stores map[string]*listing
+}
+
+type listing struct {
+	inventory
+	alive  context.Context // ends when the inventory is too old, which frees those who wait for its store
+	expiry *time.Timer
+	epoch  int64 // by its clock
+}
+
+func (d *directory) hear(data []byte) {
+	var heard inventory
+	if json.Unmarshal(data, &heard) == nil {
+		d.list(heard)
+	}
+}
+
+func (d *directory) list(heard inventory) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := d.stores[heard.Store]
+	if l == nil || !l.expiry.Stop() {
+		alive, end := context.WithCancel(context.Background())
+		l = &listing{alive: alive, expiry: time.AfterFunc(inventoryLife, end)}
+		d.stores[heard.Store] = l
+	}
+	l.inventory, l.epoch = heard, heard.Time-now().Milliseconds()
+	l.expiry.Reset(inventoryLife)
+	d.agree()
+}
+
+// copyOf reports false unless the store has lately said that it has the shard open.
+func (d *directory) copyOf(name string, index int) (c copyInfo, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l := d.stores[name]; l != nil {
+		c, ok = l.Copies[index]
+		ok = ok && l.alive.Err() == nil
+	}
+	return c, ok
+}
+
+// copies returns the shard's serving copies.
+func (d *directory) copies(index int) map[string]copyInfo {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	found := map[string]copyInfo{}
+	for name, l := range d.stores {
+		if c := l.Copies[index]; c.Serving && l.alive.Err() == nil {
+			found[name] = c
+		}
+	}
+	return found
+}
+
+// whileAlive returns a context that also ends when a store falls silent, unless it is so already.
+func (d *directory) whileAlive(ctx context.Context, name string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := d.stores[name]
+	if l == nil || l.alive.Err() != nil {
+		return ctx, cancel
+	}
+	stop := context.AfterFunc(l.alive, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+// statusOf gives how far the slowest of a shard's whole copies has come with the plan, and the
+// latest horizon of any.
+func (d *directory) statusOf(index int) func() shard.Status {
+	return func() shard.Status {
+		status, found := shard.Status{Backfilling: true}, false
+		var horizon int64
+		for _, c := range d.copies(index) {
+			horizon = max(horizon, c.Status.Horizon)
+			if c.Filled && !found {
+				status, found = c.Status, true
+			} else if c.Filled {
+				status.Plan, status.Backfilling = min(status.Plan, c.Status.Plan), status.Backfilling || c.Status.Backfilling
+			}
+		}
+		status.Horizon = horizon
+		return status
+	}
+}
+
+// Copies names the stores that have a shard caught up and backfilled right now.
+func (s *Store) Copies(shard int) []string {
+	copies := s.directory.copies(shard)
+	maps.DeleteFunc(copies, func(_ string, c copyInfo) bool { return !c.whole() })
+	return slices.Sorted(maps.Keys(copies))
+}
+
+// takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
+func (s *Store) takeInventory(ctx context.Context) {
+	for running := true; running; running = pause.For(ctx, inventoryEvery) {
+		own := inventory{Store: s.cfg.Name, Time: s.cfg.Now().UnixMilli(), Copies: map[int]copyInfo{}}
+		for i, t := range s.seats {
+			if r, core := t.replica, t.replica.core.Load(); core != nil {
+				own.Copies[i] = copyInfo{r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
+			}
+		}
+		data, _ := json.Marshal(own) // Plain values cannot fail.
+		s.cfg.Log.Announce(inventoryTopic, data)
+		s.routes.Store(new(s.chooseRoutes()))
+	}
+}
+
+// routes lists, for each shard, the other stores to turn to, best first.
+type routes struct {
+	reads, writes [][]string
+	urls          map[string]string
+}
+
+// chooseRoutes sends a shard's writes to one store, so that they share records, and spreads its
+// reads. It reads from as few stores as it can, since a query waits for the slowest.
+func (s *Store) chooseRoutes() routes {
+	r := routes{urls: s.cfg.Peers()}
+	self := max(0, slices.Index(slices.Sorted(maps.Keys(r.urls)), s.cfg.Name))
+	chosen := map[string]bool{}
+	for i, t := range s.seats {
+		copies, names := s.directory.copies(i), slices.Clone(s.cfg.Log.Holders(t.stream))
+		for _, name := range slices.Sorted(maps.Keys(copies)) {
+			if !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+		names = slices.DeleteFunc(names, func(name string) bool { return name == s.cfg.Name })
+		byHealth := func(a, b string) int {
+			return cmp.Or(trueFirst(copies[a].whole(), copies[b].whole()), trueFirst(copies[a].Serving, copies[b].Serving))
+		}
+		reads := slices.Sorted(slices.Values(names))
+		if len(reads) > 0 {
+			reads = slices.Concat(reads[self%len(reads):], reads[:self%len(reads)])
+			slices.SortStableFunc(reads, func(a, b string) int { return cmp.Or(byHealth(a, b), trueFirst(chosen[a], chosen[b])) })
+			chosen[reads[0]] = chosen[reads[0]] || t.local() == nil
+		}
+		slices.SortStableFunc(names, byHealth)
+		r.reads, r.writes = append(r.reads, reads), append(r.writes, names)
+	}
+	return r
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// route names the other stores to read a shard from, best first.
+func (s *Store) route(shard int) []string { return s.routes.Load().reads[shard] }

@@ -1,0 +1,227 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+)
+
+const readBackoff = 200 * time.Millisecond
+
+// A follower applies the log to one opening of a shard. It is the only goroutine that changes the core.
+type follower struct {
+	*replica
+	core         *shard.Shard
+	checkpointer checkpointer
+	base         uint64 // of the stream
+
+	caughtUp    bool // it has published a tick that was sent since the opening
+	plan        *plan.Plan
+	mayBackfill bool
+	rest        *time.Timer // until backfill may have a turn
+
+	reported  uint64 // the position that our peers were last told
+	reportDue bool
+	ours      []applied // since the last Publish
+
+	record record
+	batch  batch.Batch
+	room   []byte // for decoding it
+}
+
+// applied is the outcome of a record that bears this node's name.
+type applied struct {
+	nonce     uint64
+	position  uint64
+	decisions []decision
+}
+
+func newFollower(r *replica, db *rawstore.DB, core *shard.Shard) *follower {
+	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core), base: r.store.cfg.Log.Base(r.stream)}
+}
+
+// run returns nil when ctx ends. After an error, the core is of no further use.
+func (f *follower) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	reads := make(chan []shardlog.Entry)
+	from := f.core.Position() + 1
+	var reader sync.WaitGroup
+	reader.Go(func() { cancel(f.read(ctx, from, reads)) })
+	defer reader.Wait()
+	defer cancel(nil)
+	defer f.checkpointer.wait()
+	f.rest = time.NewTimer(0)
+	defer f.rest.Stop()
+
+	for ctx.Err() == nil {
+		if err := f.step(ctx, reads); err != nil {
+			return err
+		}
+	}
+	if err := context.Cause(ctx); errors.Is(err, shardlog.ErrTrimmed) {
+		return err
+	}
+	f.checkpointer.last()
+	return nil
+}
+
+// read stays one read ahead of the follower, until ctx ends or the log is found trimmed.
+func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlog.Entry) error {
+	for ctx.Err() == nil {
+		entries, err := f.store.cfg.Log.Read(ctx, f.stream, from)
+		switch {
+		case errors.Is(err, shardlog.ErrTrimmed):
+			return err
+		case err != nil && pause.For(ctx, readBackoff):
+			f.logger.Warn("cannot read the log", "err", err)
+		case len(entries) > 0:
+			from = entries[len(entries)-1].Position + 1
+			select {
+			case reads <- entries:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// step does one piece of work, and waits if there is none.
+func (f *follower) step(ctx context.Context, reads <-chan []shardlog.Entry) error {
+	if p := f.store.plan.Load(); f.caughtUp && p != f.plan {
+		f.core.SetPlan(p)
+		f.plan, f.mayBackfill = p, true
+	}
+	var turn <-chan time.Time
+	if f.mayBackfill {
+		turn = f.rest.C
+	}
+	select {
+	case entries := <-reads:
+		return f.apply(entries)
+	case <-turn:
+		return f.backfill()
+	case <-f.planChanged:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (f *follower) backfill() (err error) {
+	f.rest.Reset(f.store.cfg.Spare.Try(func() { f.mayBackfill, err = f.core.Backfill() }))
+	if err != nil {
+		return fmt.Errorf("cannot backfill: %w", err)
+	}
+	if !f.mayBackfill && f.plan != nil {
+		f.filled.Store(true)
+	}
+	return nil
+}
+
+func (f *follower) apply(entries []shardlog.Entry) error {
+	for _, e := range entries {
+		if err := f.applyInTurn(e); err != nil {
+			return fmt.Errorf("cannot apply record %d: %w", e.Position, err)
+		}
+		f.checkpointer.logBytes += len(e.Data)
+	}
+	if err := f.core.Publish(); err != nil {
+		return fmt.Errorf("cannot publish: %w", err)
+	}
+	f.advanced.raise()
+	if f.core.Roster().LastRevision() >= entries[0].Position {
+		f.revised.raise()
+	}
+	if f.reportDue {
+		f.reported, f.reportDue = f.seat.report(f.core), false
+	}
+	f.settle()
+	return f.checkpointer.startIfDue()
+}
+
+// applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
+func (f *follower) applyRecord(e shardlog.Entry) error {
+	r := &f.record
+	err := r.decode(e.Data)
+	listened := err == nil && !r.has(fromMirror)
+	if listened {
+		e.Time = within(e.Time, r.time)
+	}
+	if f.base > 0 && e.Position == f.base+1 {
+		f.core.Restored(e.Time)
+	}
+	if !listened {
+		e.Time = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
+	}
+	f.core.Begin(e.Position, e.Time)
+	if err != nil {
+		if len(e.Data) > 0 {
+			f.logger.Warn("skipping a log record", "position", e.Position, "err", err)
+		}
+		return nil
+	}
+	ours := r.writer == f.store.cfg.Name
+	if r.has(isTick) {
+		f.core.Tick(r.rules, r.has(isDeaf))
+		f.reportDue = true
+	}
+	if r.has(claimsLease) && !ours {
+		f.peers.ticked(r.writer)
+	}
+	var decisions []decision
+	for _, encoded := range r.batches {
+		d, err := f.admit(encoded)
+		if err != nil {
+			return err
+		}
+		f.reportDue = f.reportDue || d.after > f.reported
+		if ours {
+			decisions = append(decisions, d)
+		}
+	}
+	if ours {
+		f.ours = append(f.ours, applied{nonce: r.nonce, position: e.Position, decisions: decisions})
+	}
+	return nil
+}
+
+func (f *follower) admit(encoded []byte) (d decision, err error) {
+	if err := f.batch.DecodeIn(&f.room, encoded); err != nil {
+		return decision{verdict: invalid(err)}, nil
+	}
+	d.verdict, d.after, err = f.core.Admit(&f.batch)
+	if d.verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
+		f.samples.Add(uint64(max(0, len(f.batch.Samples.Times)-d.verdict.Refused)))
+		f.refused.Add(uint64(d.verdict.Refused))
+	}
+	return d, err
+}
+
+// settle acts on our own records, now that they are published.
+func (f *follower) settle() {
+	if len(f.ours) == 0 {
+		return
+	}
+	hold := f.peers.hold()
+	for _, a := range f.ours {
+		if !f.seat.has(f.core) { // The seat has gone to a mirror, which may not have this record yet.
+			a.decisions = nil
+		}
+		p := f.writer.settle(a, hold)
+		if p != nil && (p.header.has(isTick) || f.store.cfg.BarrierReads) {
+			f.caughtUp = true
+			f.ticked.Store(int64(p.sent))
+			f.seat.confirm(f.core, p.sent)
+		}
+	}
+	clear(f.ours)
+	f.ours = f.ours[:0]
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/storage/shard"
+	"vouch/internal/summary"
+	"vouch/internal/wire/batch"
+)
+
+func (n *node) holds(index int) bool { return n.store.Load().seats[index].kept.Load() }
+
+// mirrorOf returns a node that has no copy of a producer's shard, and those that have.
+func mirrorOf(nodes []*node, producer string) (mirror *node, holders []*node) {
+	for _, n := range nodes {
+		if n.holds(batch.ShardOf(producer, n.cfg.Shards)) {
+			holders = append(holders, n)
+		} else {
+			mirror = n
+		}
+	}
+	return mirror, holders
+}
+
+func TestAcknowledgedRevisionsAreInEveryMirrorThatAnswers(t *testing.T) {
+	t.Parallel()
+	for name, adjust := range map[string]func(*Config){"leases": nil, "barriers": barrierReads} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := startCluster(t, 5, adjust)
+			for i := range 15 {
+				saved := nodes[i%5].save(fmt.Sprint("host-", i, "-"), 1)
+				for _, n := range nodes {
+					n.wantAtOnce(saved)
+				}
+			}
+
+			// A mirror that gets no feed must have stopped answering by the time of the ack.
+			cutOff, holders := mirrorOf(nodes, "new-0")
+			if cutOff == nil || len(holders) != 3 {
+				t.Fatalf("the shard has %d copies on five nodes", len(holders))
+			}
+			cutOff.link.cut()
+			saved := holders[0].save("new-", 1)
+			wantUnavailable(t, cutOff)
+			cutOff.link.mend()
+			cutOff.wantAtOnce(saved)
+		})
+	}
+}
+
+// count returns how many samples a node's summaries of sum(m) have at the last whole second.
+func (n *node) count() (total uint64, err error) {
+	s := n.store.Load()
+	readers, err := s.Shards(n.t.Context())
+	if err != nil {
+		return 0, err
+	}
+	at := partial.Floor(time.Now().UnixMilli(), 1000) - 1000
+	g, excerpts := engine.Grid{Start: at, End: at}, make([]shard.Excerpt, 1)
+	asks := []shard.Ask{{Slice: planOf(1, "sum(m)").Entries[0].ID, Grid: g, Rows: g}}
+	excerpts[0].Reset()
+	var distant []shard.Place
+	for i, r := range readers {
+		if core, ok := r.(*shard.Shard); ok {
+			core.Read(&asks[0], r.Position(), &excerpts[0])
+		} else {
+			distant = append(distant, shard.Place{Shard: i, Position: r.Position()})
+		}
+	}
+	if err := s.ReadDistant(n.t.Context(), distant, asks, excerpts); err != nil {
+		return 0, err
+	}
+	var m partial.Merger
+	m.Reset(summary.Sum)
+	for _, rows := range excerpts[0].Cells {
+		must(n.t, m.Add(rows))
+	}
+	if m.Len() > 0 {
+		_, state := m.At(0)
+		total = state.Count()
+	}
+	return total, nil
+}
+
+func TestAMirrorOutlivesAllButOneOfItsHolders(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 6, func(cfg *Config) { cfg.Rules.Overdue = 200 * time.Millisecond })
+	mirror, holders := mirrorOf(nodes, "host-0")
+	saved := mirror.save("host-", 8)
+	for i, gone := range holders[:2] {
+		gone.stop()
+		saved = append(saved, mirror.save(fmt.Sprint("after-", i, "-"), 4)...)
+		mirror.wantAtOnce(saved)
+		eventually(t, "the summaries have every producer", func() bool {
+			n, err := mirror.count()
+			return err == nil && n == uint64(len(saved))
+		})
+	}
+}
+
+// keepers lets the log move shards as a server does.
+type keepers []*node
+
+func (k keepers) Ready(stream, member string) bool {
+	index := slices.Index(Streams(k[0].cfg.Shards), stream)
+	return index < 0 || slices.Contains(k[0].store.Load().Copies(index), member)
+}
+
+func (k keepers) Busy(member string) bool {
+	return slices.ContainsFunc(k, func(n *node) bool { return n.cfg.Name == member && n.store.Load().Holding() > 0 })
+}
+
+func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 4, eager)
+	leaving := nodes[slices.IndexFunc(nodes[1:], func(n *node) bool { return n.store.Load().Holding() == 2 })+1]
+	saved := nodes[0].save("before-", 8)
+	for _, n := range nodes {
+		if n.store.Load().Holding() == 2 {
+			n.awaitTrimmed(n.store.Load().Status())
+		}
+	}
+
+	before := map[*node]Status{}
+	for _, n := range nodes {
+		before[n] = n.store.Load().Status()
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var balancing sync.WaitGroup
+	defer balancing.Wait()
+	defer cancel()
+	for _, n := range nodes {
+		balancing.Go(func() { n.cfg.Log.Balance(ctx, keepers(nodes)) })
+	}
+	must(t, nodes[0].cfg.Log.Leave(ctx, leaving.cfg.Name))
+	staying := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n == leaving })
+	eventually(t, "the shards have moved", func() bool {
+		saved = append(saved, staying[len(saved)%3].save(fmt.Sprint("during-", len(saved), "-"), 1)...)
+		for _, n := range staying {
+			n.wantAtOnce(saved)
+		}
+		return leaving.store.Load().Holding() == 0
+	})
+	for _, n := range staying {
+		if n.store.Load().Holding() != 2 {
+			t.Errorf("%s has not got both shards", n.cfg.Name)
+		}
+	}
+	for n, status := range before {
+		for i, r := range *n.store.Load().readers.Load() {
+			if at := status.Shards[i].Position; !r.Roster().Keeps(at) && n.store.Load().Former(shard.Place{Shard: i, Position: at}) == nil {
+				t.Errorf("%s has lost its cut at %d of shard %d", n.cfg.Name, at, i)
+			}
+		}
+	}
+	if _, err := os.Stat(leaving.store.Load().seats[0].replica.dir); err == nil {
+		t.Error("the old copy is still on disk")
+	}
+}
+
+// A link is a node's way to the others' HTTP ports.
+type link struct {
+	mu   sync.Mutex
+	open context.Context
+	end  context.CancelFunc
+}
+
+func (l *link) mend() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.open, l.end = context.WithCancel(context.Background())
+}
+
+func (l *link) cut() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end()
+}
+
+func (l *link) RoundTrip(req *http.Request) (*http.Response, error) {
+	l.mu.Lock()
+	open := l.open
+	l.mu.Unlock()
+	if open.Err() != nil {
+		return nil, open.Err()
+	}
+	ctx, cancel := context.WithCancel(req.Context())
+	context.AfterFunc(open, cancel)
+	return http.DefaultTransport.RoundTrip(req.WithContext(ctx))
+}

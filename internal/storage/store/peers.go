@@ -1,0 +1,79 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
+)
+
+// A progress tells a shard's copies how far another node has come. It may be lost: that delays
+// acknowledgements, and does no other harm.
+type progress struct {
+	Store     string  `json:"store"`
+	Published uint64  `json:"published,omitempty"` // to that node's queries
+	Applied   *uint64 `json:"applied,omitempty"`   // by its copy, if that is keeping up
+}
+
+func (r *replica) hear(data []byte) {
+	var p progress
+	if json.Unmarshal(data, &p) == nil && p.Store != r.store.cfg.Name {
+		r.peers.heard(p)
+	}
+}
+
+// peers is what a copy knows of the other nodes' progress in its shard.
+type peers struct {
+	reported signal
+
+	mu     sync.Mutex // guards the rest
+	leases lease.Holders
+	copies map[string]heardCopy
+}
+
+type heardCopy struct {
+	applied uint64
+	at      time.Duration
+}
+
+func (p *peers) heard(news progress) {
+	defer p.reported.raise()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leases.Published(news.Store, news.Published)
+	if p.copies == nil {
+		p.copies = map[string]heardCopy{}
+	}
+	if news.Applied != nil {
+		p.copies[news.Store] = heardCopy{*news.Applied, now()}
+	}
+}
+
+func (p *peers) ticked(name string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leases.Ticked(name, now())
+}
+
+func (p *peers) hold() lease.Hold {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.leases.Hold()
+}
+
+// awaitRelease reports whether, before ctx ended, everyone in hold published position or lost their lease.
+func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint64) bool {
+	for {
+		reported := p.reported.next()
+		p.mu.Lock()
+		wait := p.leases.ReleaseTime(hold, position) - now()
+		p.mu.Unlock()
+		if wait <= 0 || ctx.Err() != nil {
+			return wait <= 0
+		}
+		pause.Until(ctx, reported, wait)
+	}
+}

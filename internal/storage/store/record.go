@@ -1,0 +1,87 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/codec"
+)
+
+// A record is one entry of a shard's log. A field is a uvarint length and that many bytes.
+//
+//	version  flags  nonce  time  writer  rules, in a tick  batches
+//	1 byte   1      8      8     field   field, JSON       a field each, to the end
+//
+// A record with no batches that is not a tick is a barrier.
+type record struct {
+	flags   recordFlags
+	nonce   uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	time    int64  // when it was sent, by most servers' clocks
+	writer  string
+	rules   shard.Rules
+	batches [][]byte
+}
+
+type recordFlags uint8
+
+const (
+	isTick      recordFlags = 1 << iota
+	isDeaf                  // the tick's writer has lately turned producers away
+	claimsLease             // the tick's writer will answer queries on the strength of it
+	hasBulk                 // some of the batches are beyond their producers' usual shares
+	fromMirror              // its writer has no copy of the shard, and only wants to know that its mirror is current
+)
+
+const (
+	recordVersion = 2
+	fixedHeader   = 18
+	headerRoom    = 4 << 10 // what a record leaves free for all that precedes its batches
+)
+
+var errBadRecord = errors.New("not a record of this version")
+
+func (r *record) has(flag recordFlags) bool { return r.flags&flag != 0 }
+
+// isBulk tells without decoding whether a record has bulk.
+func isBulk(src []byte) bool { return len(src) >= fixedHeader && recordFlags(src[1])&hasBulk != 0 }
+
+// appendHeader appends all but the batches.
+func (r *record) appendHeader(dst []byte) []byte {
+	dst = append(dst, recordVersion, byte(r.flags))
+	dst = binary.BigEndian.AppendUint64(dst, r.nonce)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(r.time))
+	dst = appendField(dst, []byte(r.writer))
+	if r.has(isTick) {
+		rules, _ := json.Marshal(r.rules) // Plain numbers cannot fail.
+		dst = appendField(dst, rules)
+	}
+	return dst
+}
+
+// decode reuses r's memory. The batches alias src.
+func (r *record) decode(src []byte) error {
+	*r = record{batches: r.batches[:0]}
+	if len(src) < fixedHeader || src[0] != recordVersion {
+		return errBadRecord
+	}
+	r.flags, r.nonce = recordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
+	r.time = int64(binary.BigEndian.Uint64(src[10:]))
+	d := codec.NewDecoder(src[fixedHeader:])
+	r.writer = d.Text()
+	if r.has(isTick) {
+		d.Require(json.Unmarshal(d.Bytes(), &r.rules) == nil)
+	}
+	for d.Len() > 0 && d.Err() == nil {
+		r.batches = append(r.batches, d.Bytes())
+	}
+	if d.Err() != nil {
+		return errBadRecord
+	}
+	return nil
+}
+
+func appendField(dst, field []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"reflect"
+	"testing"
+
+	"vouch/internal/storage/roster"
+)
+
+func encodeRecord(r record) []byte {
+	data := r.appendHeader(nil)
+	for _, b := range r.batches {
+		data = appendField(data, b)
+	}
+	return data
+}
+
+var sampleRecords = []record{
+	{nonce: 1, writer: "barrier"},
+	{flags: isTick | isDeaf | claimsLease, nonce: 1 << 63, writer: "a", rules: roster.DefaultRules()},
+	{flags: isTick, writer: "b", rules: roster.DefaultRules(), batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
+}
+
+func TestRecordRoundTrip(t *testing.T) {
+	for _, want := range sampleRecords {
+		got := record{rules: roster.DefaultRules(), flags: isDeaf} // Left over from another record.
+		if err := got.decode(encodeRecord(want)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v; want %+v", got, err, want)
+		}
+	}
+}
+
+func FuzzRecordDecodesOrFails(f *testing.F) {
+	for _, r := range sampleRecords {
+		data := encodeRecord(r)
+		f.Add(data)
+		f.Add(data[:len(data)-1])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second record
+		if first.decode(data) != nil {
+			return
+		}
+		if err := second.decode(encodeRecord(first)); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/wire/batch"
+)
+
+// A relay passes batches on to the stores that hold their shards, for senders that have producers
+// in many. A batch that reaches two stores does no harm.
+type relay struct {
+	*Store
+	encoded  [][]byte
+	verdicts []batch.Verdict
+	shards   []int // of each batch
+}
+
+// pass fills in the verdicts of the chosen batches, and reports whether any store took some.
+func (r *relay) pass(ctx context.Context, chosen []int, tried []string) (taken bool) {
+	byStore, writes := map[string][]int{}, r.routes.Load().writes
+	for _, i := range chosen {
+		names := writes[r.shards[i]]
+		if next := slices.IndexFunc(names, func(name string) bool { return !slices.Contains(tried, name) }); next >= 0 {
+			byStore[names[next]] = append(byStore[names[next]], i)
+		}
+	}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for name, group := range byStore {
+		wg.Go(func() {
+			ok := r.send(ctx, name, group) || ctx.Err() == nil && r.pass(ctx, group, append(slices.Clip(tried), name))
+			mu.Lock()
+			defer mu.Unlock()
+			taken = taken || ok
+		})
+	}
+	wg.Wait()
+	return taken
+}
+
+func (r *relay) send(ctx context.Context, name string, group []int) bool {
+	var request []byte
+	for _, i := range group {
+		request = batch.AppendRequest(request, r.encoded[i:i+1])
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.cfg.Answering != nil { // A store may be heard in the log, and yet be out of our reach.
+		defer context.AfterFunc(r.cfg.Answering(name), cancel)()
+	}
+	path := "batches"
+	if now() < time.Duration(r.deafUntil.Load()) {
+		path += "/deaf"
+	}
+	reply, err := r.exchange(ctx, name, http.MethodPost, path, request)
+	if err != nil {
+		return false
+	}
+	verdicts, err := batch.DecodeVerdicts(reply)
+	if err != nil || len(verdicts) != len(group) {
+		return false
+	}
+	for j, i := range group {
+		r.verdicts[i] = verdicts[j]
+	}
+	return true
+}

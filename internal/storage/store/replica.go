@@ -1,0 +1,204 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
+)
+
+const (
+	minReopenBackoff = 100 * time.Millisecond
+	maxReopenBackoff = 10 * time.Second
+	// compactEvery is short because full heads leave the heap then too, and history fills them fast.
+	compactEvery = 5 * time.Second
+
+	discarded = ".moved" // ends the name of a folder that is being deleted
+)
+
+// A replica is this node's copy of one shard. It lasts as long as the store, while its DB, core
+// and follower are replaced at each reopening.
+type replica struct {
+	seat   *seat
+	store  *Store
+	stream string
+	dir    string
+	logger *slog.Logger
+
+	writer      *writer
+	peers       peers
+	planChanged chan struct{}
+	mayTakeSeat atomic.Bool // when it is opened; otherwise a mirror has it
+
+	// These are nil or false while it is closed.
+	db     atomic.Pointer[rawstore.DB]
+	core   atomic.Pointer[shard.Shard]
+	filled atomic.Bool // it has finished its first backfill
+
+	ticked            atomic.Int64 // when we sent the newest tick or barrier that the open core has published
+	advanced, revised signal
+
+	samples, refused atomic.Uint64 // for operators
+	wanted           atomic.Uint64 // a backup waits for a checkpoint of this position
+
+	trimmed uint64 // belongs to the goroutine that trims
+	source  string // the peer that gave the last image; belongs to run
+
+	mu          sync.Mutex // guards the rest
+	state       State
+	trouble     error
+	checkpoints []uint64 // the positions of the last few, oldest first; the newest is on disk
+}
+
+func newReplica(t *seat) *replica {
+	r := &replica{
+		seat: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
+		planChanged: make(chan struct{}, 1), state: Loading,
+	}
+	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.store.directory.agreedTime, r.absent, r.logger)
+	r.ticked.Store(int64(never))
+	return r
+}
+
+// serving reports whether the copy has caught up with its log within the last lease term.
+func (r *replica) serving() bool { return time.Duration(r.ticked.Load()) > now()-lease.Term }
+
+// discard deletes the closed copy, in such a way that a crash cannot leave half of one.
+func (r *replica) discard() error {
+	r.resetCheckpoints(0)
+	if err := errors.Join(r.sweep(), os.Rename(r.dir, r.dir+discarded)); err != nil {
+		return err
+	}
+	return r.sweep()
+}
+
+// sweep deletes what is left of a discarded copy.
+func (r *replica) sweep() error { return os.RemoveAll(r.dir + discarded) }
+
+func (r *replica) setState(state State, trouble error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state, r.trouble = state, trouble
+}
+
+// run keeps the shard open until ctx ends.
+func (r *replica) run(ctx context.Context) {
+	defer r.setState(Stopped, nil)
+	defer startTask(ctx, r.writer.run).stop()
+	backoff, suspect := minReopenBackoff, false
+	for {
+		opened := now()
+		err := r.serve(ctx, suspect)
+		if errors.Is(err, shardlog.ErrTrimmed) {
+			r.setState(Fetching, nil)
+			if err = r.fetchImage(ctx); err == nil {
+				continue
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if now()-opened > compactEvery+r.store.cfg.CheckpointEvery {
+			backoff = minReopenBackoff
+		}
+		r.logger.Error("shard failed and will be reopened", "err", err, "in", backoff)
+		r.setState(Failed, err)
+		if !pause.For(ctx, backoff) {
+			return
+		}
+		backoff, suspect = min(2*backoff, maxReopenBackoff), true
+	}
+}
+
+// serve opens the shard from its checkpoint and follows the log until something fails or ctx ends.
+func (r *replica) serve(ctx context.Context, suspect bool) error {
+	r.setState(Loading, nil)
+	stopListening, err := r.store.cfg.Log.Listen(r.stream, r.hear)
+	if err != nil {
+		return err
+	}
+	defer stopListening()
+	db, core, err := r.open(suspect)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := db.Close(); err != nil {
+			r.logger.Warn("cannot close the raw store", "err", err)
+		}
+	}()
+
+	// A tick that the checkpoint covers may have given a lease that is still running.
+	for name := range r.store.cfg.Peers() {
+		if name != r.store.cfg.Name && core.Position() > 0 {
+			r.peers.ticked(name)
+		}
+	}
+	r.db.Store(db)
+	r.core.Store(core)
+	if r.mayTakeSeat.Load() {
+		r.seat.offer(core)
+	}
+	r.setState(CatchingUp, nil)
+	r.writer.start(core.Position())
+
+	err = newFollower(r, db, core).run(ctx)
+
+	r.core.Store(nil)
+	r.seat.vacate(core)
+	r.ticked.Store(int64(never))
+	r.filled.Store(false)
+	r.writer.stop()
+	r.db.Store(nil)
+	return err
+}
+
+func (r *replica) open(suspect bool) (*rawstore.DB, *shard.Shard, error) {
+	cfg := &r.store.cfg
+	db, saved, err := rawstore.Open(rawstore.Config{
+		Dir:            r.dir,
+		ProducerLabel:  cfg.ProducerLabel,
+		Retention:      cfg.Retention,
+		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
+		Thorough:       suspect,
+	})
+	r.resetCheckpoints(saved.Position)
+	if err != nil {
+		return nil, nil, err
+	}
+	if saved.Position == 0 {
+		core := shard.New(cfg.ProducerLabel, db)
+		core.SetBudget(cfg.Budget)
+		return db, core, nil
+	}
+	core, err := shard.Restore(cfg.ProducerLabel, db, saved.Data)
+	if err != nil {
+		r.resetCheckpoints(0)
+		err = fmt.Errorf("cannot restore the roster; delete %s to fetch it from a peer: %w", r.dir, err)
+		return nil, nil, errors.Join(err, db.Close())
+	}
+	core.SetBudget(cfg.Budget)
+	return db, core, nil
+}
+
+// compact leaves a failure to the follower, which meets it at its next checkpoint.
+func (r *replica) compact(ctx context.Context) {
+	db := r.db.Load()
+	if db == nil {
+		return
+	}
+	if err := db.Compact(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, rawstore.ErrClosed) {
+		r.logger.Error("compaction failed", "err", err)
+	}
+}

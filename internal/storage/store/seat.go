@@ -1,0 +1,192 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/storage/mirror"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+)
+
+// A seat is where this node's queries find one shard: its copy or its mirror. The lease belongs to
+// the seat, so it outlasts a change from one to the other, and only who is in the seat may tell the
+// other nodes what this one has published.
+type seat struct {
+	store   *Store
+	index   int
+	stream  string
+	logger  *slog.Logger
+	replica *replica
+
+	kept    atomic.Bool   // the replica is running
+	barrier chan struct{} // a query waits for the mirror to send one
+
+	// confirmed is when we sent the newest tick or barrier that the reader has published.
+	confirmed    atomic.Int64
+	confirmation signal
+
+	mu     sync.Mutex // guards the rest
+	reader shard.Reader
+	heir   shard.Reader // takes over once it has reached floor; until then, nobody speaks for the seat
+	floor  uint64       // the furthest that an earlier reader had come
+	former []former
+}
+
+// A former reader is kept for the cuts that it gave out, since its heir's roster starts later.
+type former struct {
+	*mirror.Shard
+	until time.Duration
+}
+
+func newSeat(s *Store, index int, stream string) *seat {
+	t := &seat{store: s, index: index, stream: stream, logger: s.cfg.Logger.With("shard", index), barrier: make(chan struct{}, 1)}
+	t.confirmed.Store(int64(never))
+	t.replica = newReplica(t)
+	return t
+}
+
+// offer has r take the seat as soon as it lacks nothing that the seat has shown.
+func (t *seat) offer(r shard.Reader) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch t.reader {
+	case r:
+		t.heir = nil
+	case nil:
+		t.seatReader(r)
+	default:
+		if t.heir != r {
+			t.heir, t.floor = r, max(t.floor, t.reader.Position())
+		}
+	}
+}
+
+func (t *seat) seatReader(r shard.Reader) {
+	t.reader, t.heir = r, nil
+	t.store.setReader(t.index, r)
+}
+
+// vacate is called when r has stopped following the shard.
+func (t *seat) vacate(r shard.Reader) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch r {
+	case t.heir:
+		t.heir = nil
+	case t.reader:
+		t.confirmed.Store(int64(never))
+		t.confirmation.raise()
+		t.floor = max(t.floor, r.Position())
+		t.seatReader(nil)
+	}
+}
+
+// has reports whether r speaks for the seat. If r is the heir and has come far enough, it does from now on.
+func (t *seat) has(r shard.Reader) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.speaks(r)
+}
+
+func (t *seat) speaks(r shard.Reader) bool {
+	if r == t.heir && r.Position() >= t.floor {
+		frozen := mirror.Frozen(t.mirrorConfig(), t.reader.Roster(), t.reader.Position())
+		t.former = append(t.former, former{frozen, now() + roster.CutLife})
+		t.seatReader(r)
+	}
+	return r == t.reader && t.heir == nil
+}
+
+// Former returns a reader that this node had for a shard before it moved, if one keeps the position.
+func (s *Store) Former(p shard.Place) shard.Reader {
+	t := s.seats[p.Shard]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range t.former {
+		if f.Roster().Keeps(p.Position) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (t *seat) forgetFormer() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.former = slices.DeleteFunc(t.former, func(f former) bool { return f.until < now() })
+}
+
+func (t *seat) empty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.reader == nil
+}
+
+// confirm is called when r has published a record that this node sent at the given time.
+func (t *seat) confirm(r shard.Reader, sent time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.speaks(r) && r.Position() >= t.floor {
+		t.confirmed.Store(max(t.confirmed.Load(), int64(sent)))
+		t.confirmation.raise()
+	}
+}
+
+func (t *seat) confirmedSince(since time.Duration) bool {
+	return time.Duration(t.confirmed.Load()) > since
+}
+
+// report tells the shard's copies how far r has come, and returns that.
+func (t *seat) report(r shard.Reader) uint64 {
+	t.mu.Lock()
+	position, speaks := r.Position(), t.speaks(r)
+	t.mu.Unlock()
+	p := progress{Store: t.store.cfg.Name}
+	if speaks {
+		p.Published = position
+	}
+	if _, isCopy := r.(*shard.Shard); isCopy && t.replica.serving() {
+		p.Applied = &position
+	}
+	data, _ := json.Marshal(p) // Plain values cannot fail.
+	t.store.cfg.Log.Announce(t.stream, data)
+	return position
+}
+
+// local returns this node's copy if it is in the seat. Only then may it take batches, as its
+// acknowledgements do not wait for this node's own mirror.
+func (t *seat) local() *shard.Shard {
+	if core := t.replica.core.Load(); core != nil && t.has(core) {
+		return core
+	}
+	return nil
+}
+
+// A task is a goroutine that can be stopped. The nil task is not running.
+type task struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+func startTask(ctx context.Context, run func(context.Context)) *task {
+	ctx, cancel := context.WithCancel(ctx)
+	t := &task{cancel, make(chan struct{})}
+	go func() {
+		defer close(t.done)
+		run(ctx)
+	}()
+	return t
+}
+
+func (t *task) stop() {
+	if t != nil {
+		t.cancel()
+		<-t.done
+	}
+}

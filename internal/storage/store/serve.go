@@ -1,0 +1,139 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/exact"
+	"vouch/internal/storage/mirror"
+	"vouch/internal/storage/remoteraw"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// PathPrefix is where a Store must be mounted for its peers to reach it, as must remoteraw.PathPrefix.
+const PathPrefix = "/internal/v1/store/"
+
+const (
+	// A peer's cut came from some copy a moment ago, so ours has it or soon will. If not, another has.
+	excerptWait = 10 * time.Millisecond
+	rawWait     = 300 * time.Millisecond
+
+	maxPeerBody = 64 << 20
+)
+
+var errNotHere = errors.New("this server has no current copy of that shard")
+
+func (s *Store) ServeHTTP(w http.ResponseWriter, req *http.Request) { s.mux.ServeHTTP(w, req) }
+
+func (s *Store) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/image", s.ofShard(serveImage))
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/backup", s.ofShard(serveBackup))
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/slices", s.ofShard(serveSlices))
+	mux.HandleFunc("POST "+PathPrefix+"excerpts", exchanges(s.serveExcerpts))
+	mux.HandleFunc("POST "+PathPrefix+"batches", exchanges(s.serveBatches))
+	mux.HandleFunc("POST "+PathPrefix+"batches/deaf", exchanges(s.serveDeafBatches))
+	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {
+		if core := s.copyAt(ctx, shard.Place{Shard: index, Position: position}, rawWait); core != nil {
+			return core, nil
+		}
+		return nil, errNotHere
+	}, exact.Config{})) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
+	return mux
+}
+
+func (s *Store) ofShard(serve func(http.ResponseWriter, *http.Request, *replica)) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		index, err := strconv.Atoi(req.PathValue("shard"))
+		if err != nil || index < 0 || index >= len(s.seats) {
+			http.Error(w, "want a shard of this cluster", http.StatusBadRequest)
+			return
+		}
+		serve(w, req, s.seats[index].replica)
+	}
+}
+
+// exchanges serves one body for another.
+func exchanges(serve func(ctx context.Context, request []byte) ([]byte, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		body, err := codec.ReadAll(http.MaxBytesReader(w, req.Body, maxPeerBody), req.ContentLength, maxPeerBody)
+		if err == nil {
+			body, err = serve(req.Context(), body)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		w.Header()["Content-Length"], w.Header()["Content-Type"], w.Header()["Date"] = []string{strconv.Itoa(len(body))}, nil, nil
+		w.Write(body)
+	}
+}
+
+// copyAt returns this node's copy of a shard if that reaches a position in time. It needs no lease:
+// the peer's cut has one.
+func (s *Store) copyAt(ctx context.Context, p shard.Place, wait time.Duration) *shard.Shard {
+	if p.Shard < 0 || p.Shard >= len(s.seats) {
+		return nil
+	}
+	r := s.seats[p.Shard].replica
+	if core := r.core.Load(); core != nil && awaitPosition(ctx, core, &r.advanced, p.Position, wait) {
+		return core
+	}
+	return nil
+}
+
+var holders = sync.Pool{New: func() any { return new(mirror.Holder) }}
+
+func (s *Store) serveExcerpts(ctx context.Context, request []byte) ([]byte, error) {
+	h, deadline := holders.Get().(*mirror.Holder), now()+excerptWait
+	defer holders.Put(h)
+	h.Open = func(p shard.Place) *shard.Shard { return s.copyAt(ctx, p, deadline-now()) }
+	return h.Reply(nil, request)
+}
+
+func (s *Store) serveBatches(ctx context.Context, request []byte) ([]byte, error) {
+	encoded, err := batch.SplitRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	verdicts, err := s.submit(ctx, encoded, false)
+	return batch.AppendVerdicts(nil, verdicts), err
+}
+
+// serveDeafBatches takes batches from a store whose gateways are turning senders away.
+func (s *Store) serveDeafBatches(ctx context.Context, request []byte) ([]byte, error) {
+	s.deafen()
+	return s.serveBatches(ctx, request)
+}
+
+func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {
+	after, err := strconv.ParseUint(req.FormValue("after"), 10, 64)
+	core := r.core.Load()
+	if err != nil || core == nil || !r.serving() {
+		http.Error(w, fmt.Sprintf("%v, or after=POSITION is missing", errNotHere), http.StatusServiceUnavailable)
+		return
+	}
+	// It ends when the mirror hangs up, as it does soon after this copy stops publishing.
+	ctx, cancel := context.WithCancel(req.Context())
+	defer cancel()
+	defer context.AfterFunc(r.store.closing, cancel)()
+	_ = mirror.Feed(ctx, impatientWriter{w}, core.Roster(), after, r.revised.next)
+}
+
+func serveSlices(w http.ResponseWriter, req *http.Request, r *replica) {
+	core := r.core.Load()
+	if core == nil || !r.serving() {
+		http.Error(w, errNotHere.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Write(plan.Encode(core.Slices(req.FormValue("producer"))))
+}

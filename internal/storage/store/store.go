@@ -1,0 +1,232 @@
+// Package store gives this node every shard: a copy of those whose streams the log keeps here, and a
+// mirror of the others. It gives the pure core in package shard its log, disk, clock and peers.
+//
+// For each copy, a writer gathers submitted batches into log records and a follower applies the
+// log, whoever wrote it. For each mirror, a watcher follows some copy's feed. These hold throughout:
+//
+//  1. A verdict comes only from applying a record, and is given only when every node that may
+//     answer queries has published what it depends on (see package lease).
+//  2. A lease comes only from publishing a tick of this node's, and all that the node has reported.
+//  3. The log is trimmed only behind positions that two stores have lately said are checkpointed.
+//  4. After any error, a shard is reopened from its checkpoint, or from a peer's.
+//  5. A copy is deleted only when all who should hold the shard have all of it.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
+	"vouch/internal/sched/spare"
+	"vouch/internal/storage/backup"
+	"vouch/internal/storage/mirror"
+	"vouch/internal/storage/remoteraw"
+	"vouch/internal/storage/shard"
+)
+
+// Config describes a node's store. Shards and ProducerLabel must be the same on every node.
+type Config struct {
+	Name          string // unique in the cluster
+	Dir           string
+	Log           *shardlog.Log // must have the Streams, and outlive the store
+	Shards        int
+	ProducerLabel string
+	Rules         shard.Rules
+	Budget        shard.Budget // of the plan, in each shard; zero for the default
+	Spare         *spare.Cores // for backfill; nil if the store need not share them
+
+	Peers func() map[string]string // each store's base URL by name, this node's included
+	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
+	Answering func(name string) context.Context
+	Client    *http.Client // for fetching from peers; nil for the default
+
+	Retention       time.Duration // zero keeps samples of any age
+	RetentionBytes  int64         // for all shards together; zero sets no limit
+	CheckpointEvery time.Duration // zero for two minutes
+
+	Restore *backup.Backup // that the log follows on from, if any
+
+	// BarrierReads makes each query wait for a round trip through the log, and hold no lease.
+	BarrierReads bool
+
+	Logger *slog.Logger
+	Now    func() time.Time // this machine's clock; nil for time.Now
+}
+
+// Streams names the log's streams, one to a shard.
+func Streams(shards int) []string {
+	names := make([]string, shards)
+	for i := range names {
+		names[i] = fmt.Sprintf("shard-%d", i)
+	}
+	return names
+}
+
+// A Store is this node's copy or mirror of every shard. It is an http.Handler for the paths under PathPrefix.
+type Store struct {
+	cfg   Config
+	seats []*seat
+	mux   *http.ServeMux
+	lock  fileutil.Releaser
+
+	plan      atomic.Pointer[plan.Plan]
+	bulkTurns chan struct{} // held while a record with bulk is applied
+	verdicts  [len(outcomeNames)]atomic.Uint64
+	deafUntil atomic.Int64 // one of our gateways has lately turned senders away
+
+	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a seat changes hands
+	readersMu sync.Mutex                     // orders those replacements
+
+	directory directory
+	routes    atomic.Pointer[routes]
+	client    *http.Client
+	excerpts  *mirror.Client
+	raw       *remoteraw.Client
+
+	closing context.Context
+	stop    context.CancelFunc
+	running sync.Mutex // held by Run
+}
+
+// Open claims cfg.Dir and returns at once. Run loads the shards.
+func Open(ctx context.Context, cfg Config) (*Store, error) {
+	if cfg.Name == "" || cfg.Shards < 1 {
+		return nil, errors.New("a store needs a name and at least one shard")
+	}
+	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
+	cfg.Budget = cmp.Or(cfg.Budget, shard.DefaultBudget())
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
+	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
+	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
+		return nil, fmt.Errorf("cannot create the store's folder: %w", err)
+	}
+	lock, _, err := fileutil.Flock(filepath.Join(cfg.Dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
+	}
+
+	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}, quorum: min(2, len(cfg.Peers()))}, bulkTurns: newBulkTurns()}
+	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	for i, stream := range Streams(cfg.Shards) {
+		s.seats = append(s.seats, newSeat(s, i, stream))
+	}
+	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
+	s.routes.Store(new(s.chooseRoutes()))
+	s.mux = s.newMux()
+	s.connect()
+	return s, nil
+}
+
+// Run follows the log until ctx ends or Close is called, and then takes a last checkpoint.
+// It outlasts trouble with a shard, which shows in Status, and fails only if it cannot start.
+func (s *Store) Run(ctx context.Context) error {
+	s.running.Lock()
+	defer s.running.Unlock()
+	if s.closing.Err() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.closing, cancel)()
+
+	stopListening, err := s.cfg.Log.Listen(inventoryTopic, s.directory.hear)
+	if err != nil {
+		return fmt.Errorf("cannot listen to the other stores: %w", err)
+	}
+	defer stopListening()
+
+	var wg sync.WaitGroup
+	wg.Go(func() { s.takeInventory(ctx) })
+	s.awaitAgreement(ctx)
+	for _, t := range s.seats {
+		wg.Go(func() { t.place(ctx) })
+	}
+	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
+	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
+	wg.Wait()
+	return nil
+}
+
+// inTurn does a chore for one shard at a time, going round once in each period.
+func (s *Store) inTurn(ctx context.Context, period time.Duration, chore func(*replica, context.Context)) {
+	// Nodes start at different shards, so that they seldom work on the same one at once.
+	for i := rand.IntN(len(s.seats)); pause.For(ctx, period/time.Duration(len(s.seats))); i++ {
+		chore(s.seats[i%len(s.seats)].replica, ctx)
+	}
+}
+
+// Close stops Run, waits for it and for the queries that are still reading, and frees the folder.
+// Call it once.
+func (s *Store) Close() error {
+	s.stop()
+	s.running.Lock()
+	defer s.running.Unlock()
+	return s.lock.Release()
+}
+
+// SetPlan has every shard take up p, as soon as it has caught up with its log.
+func (s *Store) SetPlan(p *plan.Plan) {
+	s.plan.Store(p)
+	for _, t := range s.seats {
+		pause.Nudge(t.replica.planChanged)
+	}
+}
+
+func (s *Store) setReader(index int, r shard.Reader) {
+	s.readersMu.Lock()
+	defer s.readersMu.Unlock()
+	readers := slices.Clone(*s.readers.Load())
+	readers[index] = r
+	s.readers.Store(&readers)
+}
+
+// never is earlier than any reading of the clock, with room to subtract.
+const never = time.Duration(math.MinInt64 / 2)
+
+var started = time.Now()
+
+// now reads the monotonic clock, in a form that fits an atomic.
+func now() time.Duration { return time.Since(started) }
+
+// A signal wakes any number of waiters. Each takes next before it looks at what it waits for.
+type signal struct {
+	mu sync.Mutex
+	c  chan struct{}
+}
+
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c == nil {
+		s.c = make(chan struct{})
+	}
+	return s.c
+}
+
+func (s *signal) raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c != nil {
+		close(s.c)
+		s.c = nil
+	}
+}

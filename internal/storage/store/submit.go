@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"vouch/internal/wire/batch"
+)
+
+// verdictWait outlasts a dead node's lease, so that a revision's first attempt can succeed.
+const verdictWait = 8 * time.Second
+
+// ErrOverloaded means that no batch was taken, because their shards are behind or are reopening.
+var ErrOverloaded = errors.New("this server is taking no batches for now; retry shortly, or use another server")
+
+// Submit puts batches through their shards' logs, each producer's in the order given, and returns
+// a verdict for each. That is Busy for a batch that had to make way for other producers', and Unknown
+// for one that had none in time, or whose shard took none while others did. Submit does not keep its argument.
+func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
+	verdicts, err := s.submit(ctx, encodedBatches, true)
+	if err != nil {
+		s.verdicts[batch.Busy].Add(uint64(len(encodedBatches)))
+	}
+	for _, v := range verdicts {
+		if int(v.Outcome) < len(s.verdicts) {
+			s.verdicts[v.Outcome].Add(1)
+		}
+	}
+	return verdicts, err
+}
+
+// submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
+func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bool) ([]batch.Verdict, error) {
+	var (
+		r       = relay{s, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
+		tickets = make([]ticket, len(encodedBatches))
+		byShard = make([][]*ticket, len(s.seats))
+		readers = *s.readers.Load()
+		distant []int
+		waiting sync.WaitGroup
+	)
+	for i, encoded := range encodedBatches {
+		h, err := headerOf(encoded)
+		if err != nil {
+			r.verdicts[i] = invalid(err)
+			continue
+		}
+		index := batch.ShardOf(h.Producer, len(s.seats))
+		r.shards[i], r.verdicts[i].Outcome = index, batch.Unknown
+		if _, mirrored := readers[index].(*watcher); mirrored || !s.seats[index].kept.Load() {
+			distant = append(distant, i)
+		} else {
+			tickets[i] = ticket{encoded: encoded, producer: h.Producer, kind: h.Kind, knock: batch.IsKnock(h, encoded), waiting: &waiting}
+			byShard[index] = append(byShard[index], &tickets[i])
+		}
+	}
+
+	taken, turnedAway := false, len(distant) > 0
+	for index, chosen := range byShard {
+		if len(chosen) > 0 {
+			ok := s.seats[index].replica.writer.enqueue(chosen)
+			taken, turnedAway = taken || ok, turnedAway || !ok
+		}
+	}
+
+	// Once the time is up, await still returns the verdicts that are ready.
+	ctx, cancel := context.WithTimeout(ctx, verdictWait)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		for _, t := range s.seats {
+			t.replica.writer.withdraw(&waiting)
+		}
+	})()
+	if mayRelay && len(distant) > 0 {
+		taken = r.pass(ctx, distant, nil) || taken
+	}
+	if turnedAway && !taken {
+		return nil, ErrOverloaded
+	}
+	waiting.Wait()
+	for i := range tickets {
+		if k := &tickets[i]; k.waiting != nil {
+			r.verdicts[i] = s.seats[r.shards[i]].replica.await(ctx, k)
+		}
+	}
+	return r.verdicts, nil
+}
+
+// TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
+// The stores that we relay to are told as well, and pass it no further.
+func (s *Store) TurnedAway() {
+	s.deafUntil.Store(int64(now() + deafFor))
+	s.deafen()
+}
+
+func (s *Store) deafen() {
+	for _, t := range s.seats {
+		t.replica.writer.deafen()
+	}
+}
+
+// Producers is about how many have lately submitted batches to this server.
+func (s *Store) Producers() (n int) {
+	for _, t := range s.seats {
+		n += t.replica.writer.producers()
+	}
+	return n
+}
+
+func headerOf(encoded []byte) (batch.Header, error) {
+	if len(encoded) > maxBatchBytes {
+		return batch.Header{}, fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), maxBatchBytes)
+	}
+	return batch.HeaderOf(encoded)
+}
+
+func invalid(err error) batch.Verdict {
+	return batch.Verdict{Outcome: batch.Invalid, Detail: err.Error()}
+}
+
+// absent reports whether this copy waits for nothing from a producer, so that refusing it cannot be held against it.
+func (r *replica) absent(producer string) bool {
+	core := r.core.Load()
+	return core != nil && !core.Roster().IsLive(producer)
+}
+
+// await returns a batch's verdict once it may be given.
+func (r *replica) await(ctx context.Context, k *ticket) batch.Verdict {
+	unknown := batch.Verdict{Outcome: batch.Unknown}
+	switch {
+	case k.invited:
+		return batch.Verdict{Outcome: batch.Saved}
+	case k.busy:
+		return batch.Verdict{Outcome: batch.Busy}
+	case k.parcel == nil:
+		return unknown
+	}
+	select {
+	case <-k.parcel.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-k.parcel.done:
+	default:
+		return unknown
+	}
+	if k.parcel.decisions == nil {
+		return unknown
+	}
+	d := k.parcel.decisions[k.slot]
+	if d.after != 0 && !r.peers.awaitRelease(ctx, k.parcel.hold, d.after) {
+		return unknown
+	}
+	return d.verdict
+}

@@ -1,0 +1,329 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// The log's cost follows appends more than bytes, so under load records are kept apart.
+	recordSpacing = 25 * time.Millisecond
+	tickEvery     = time.Second
+	appendWait    = 5 * time.Second
+	appendBackoff = 100 * time.Millisecond
+
+	recordBytes   = 256 << 10 // a record is closed at this size, unless one batch is larger
+	maxBatchBytes = shardlog.MaxEntry - headerRoom - binary.MaxVarintLen32
+
+	maxLag  = 2 * time.Second // from a record's append to its publication here, and in the lineup before
+	deafFor = 3 * time.Second // after turning a producer away
+)
+
+// A parcel is one of our own records, from its first batch to its verdicts.
+type parcel struct {
+	body    []byte // the batches, until they are sent
+	size    int
+	bulk    int // bytes of it
+	batches int
+
+	header   record
+	sent     time.Duration
+	appended time.Duration // zero until the log has it
+
+	done      chan struct{} // closed once the following are final
+	decisions []decision    // nil if we do not know what became of the record
+	hold      lease.Hold
+	position  uint64
+}
+
+// A decision is a verdict, and the position that every lease holder must publish before it is given.
+type decision struct {
+	verdict batch.Verdict
+	after   uint64
+}
+
+// A writer appends this node's records to one shard's log, one at a time.
+type writer struct {
+	cfg    *Config
+	stream string
+	logger *slog.Logger
+	peers  *peers
+	clock  func() int64
+	wake   chan struct{}
+
+	mu      sync.Mutex // guards the rest
+	active  bool       // a follower is there to apply what we append
+	base    uint64     // the position at which it was opened
+	lineup  lineup     // not yet sent
+	flights []*parcel  // sent and not yet applied, oldest first
+	window  bulkWindow
+
+	lastSent, lastData, lastTick time.Duration // when such a record was last sent
+	barrierAfter                 time.Duration // a query waits for a record sent after this
+}
+
+func newWriter(cfg *Config, stream string, peers *peers, clock func() int64, absent func(string) bool, logger *slog.Logger) *writer {
+	return &writer{
+		cfg: cfg, stream: stream, peers: peers, clock: clock, logger: logger, wake: make(chan struct{}, 1),
+		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
+		lineup: lineup{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: bulkWindow{cleared: never},
+	}
+}
+
+// enqueue lines up all of the tickets, or none.
+func (w *writer) enqueue(tickets []*ticket) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t := now()
+	w.lineup.expire(t)
+	if !w.active || w.lagging() || w.lineup.stalled(t) {
+		w.lineup.turnedAway = t
+		return false
+	}
+	idle := w.lineup.queue.Len() == 0
+	w.lineup.addAll(tickets, t)
+	if idle && w.lineup.queue.Len() > 0 || w.pressed() {
+		pause.Nudge(w.wake)
+	}
+	return true
+}
+
+// withdraw takes back what is still in line of a call that no longer waits.
+func (w *writer) withdraw(waiting *sync.WaitGroup) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lineup.drop(func(k *ticket) bool { return k.waiting == waiting })
+}
+
+func (w *writer) lagging() bool {
+	return len(w.flights) > 0 && w.flights[0].appended != 0 && now()-w.flights[0].appended > maxLag
+}
+
+// pressed reports whether enough is waiting to fill a record, which then need not keep its distance.
+func (w *writer) pressed() bool {
+	q := &w.lineup.queue
+	return q.Bytes() > recordBytes || q.Len() > 0 && q.First().bulk && q.Bytes() > w.window.bytes/2
+}
+
+// sendable reports whether the first in line may go into the log: not while a full record of ours is still
+// to be applied. A backlog must wait here, since in the log it would hold up the ticks that every lease needs.
+func (w *writer) sendable(t time.Duration) bool {
+	unapplied := 0
+	for _, p := range w.flights {
+		unapplied += p.size
+	}
+	q := &w.lineup.queue
+	return q.Len() > 0 && unapplied < recordBytes && (!q.First().bulk || w.window.room(t) > 0)
+}
+
+// wantBarrier asks for some record to be sent after the given time.
+func (w *writer) wantBarrier(after time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.barrierAfter = max(w.barrierAfter, after)
+	pause.Nudge(w.wake)
+}
+
+func (w *writer) queuedBytes() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lineup.queue.Bytes()
+}
+
+// measure is told how long this copy took to apply a record with bulk, whoever wrote it.
+func (w *writer) measure(bytes int, took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.window.resize(bytes, took)
+}
+
+func (w *writer) deafen() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lineup.turnedAway = now()
+}
+
+func (w *writer) producers() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lineup.meter.Producers()
+}
+
+func (w *writer) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		p, wait := w.next()
+		if p != nil {
+			w.send(ctx, p)
+			continue
+		}
+		timer.Reset(wait)
+		select {
+		case <-timer.C:
+		case <-w.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// next puts a parcel in flight if one is due, and otherwise says when to look again.
+func (w *writer) next() (p *parcel, wait time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t := now()
+	w.lineup.expire(t)
+	w.window.clear(t, w.peers.keptUp)
+	if due := w.due(t); due > t {
+		return nil, due - t
+	}
+	p = &parcel{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.clock(), writer: w.cfg.Name, rules: w.cfg.Rules}}
+	if w.sendable(t) {
+		w.lineup.fill(p, w.window.room(t))
+		w.lastData = t
+	}
+	if p.bulk > 0 {
+		p.header.flags, w.window.out = hasBulk, append(w.window.out, p)
+	}
+	if t >= w.lastTick+tickEvery && !w.tickInFlight() {
+		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
+	}
+	p.sent, w.lastSent = t, t
+	w.flights = append(w.flights, p)
+	return p, 0
+}
+
+func (w *writer) due(t time.Duration) time.Duration {
+	due, sendable := t+tickEvery, w.sendable(t)
+	switch {
+	case !w.active:
+		return due
+	case sendable && w.pressed(), w.barrierAfter >= w.lastSent && !w.lagging():
+		return t
+	case sendable:
+		due = w.lastData + recordSpacing
+	case w.lineup.queue.Len() > 0:
+		due = t + peerPoll
+	}
+	if len(w.window.out) > 0 {
+		due = min(due, t+peerPoll)
+	}
+	// A node that is far behind must not keep ticking: each tick holds up everyone's revisions.
+	if !w.tickInFlight() {
+		due = min(due, w.lastTick+tickEvery)
+	}
+	return due
+}
+
+func (w *writer) tickInFlight() bool {
+	return slices.ContainsFunc(w.flights, func(p *parcel) bool { return p.header.has(isTick) })
+}
+
+func (w *writer) tickFlags(t time.Duration) recordFlags {
+	flags := isTick
+	if w.lineup.deaf(t) {
+		flags |= isDeaf
+	}
+	if !w.cfg.BarrierReads {
+		flags |= claimsLease
+	}
+	return flags
+}
+
+func (w *writer) send(ctx context.Context, p *parcel) {
+	data := append(p.header.appendHeader(nil), p.body...)
+	p.body = nil
+	limited, cancel := context.WithTimeout(ctx, appendWait)
+	defer cancel()
+	position, err := w.cfg.Log.Append(limited, w.stream, data)
+	if err != nil {
+		if w.giveUp(p) && ctx.Err() == nil {
+			w.logger.Warn("cannot append to the log; producers will send again", "err", err)
+		}
+		pause.For(ctx, appendBackoff)
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p.appended = now()
+	if position <= w.base && slices.Contains(w.flights, p) {
+		// The follower will never meet this record, so the shard gets no lease.
+		w.logger.Error("the log is older than this store's checkpoint; restore both from the same backup",
+			"position", position, "checkpoint", w.base)
+	}
+}
+
+// giveUp abandons a parcel whose append failed, unless it has been settled anyway. The lineup goes
+// with it: the record may yet land, and batches sent after it must not overtake it.
+func (w *writer) giveUp(p *parcel) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := slices.Index(w.flights, p)
+	if i < 0 {
+		return false
+	}
+	w.abandon(p)
+	w.flights = slices.Delete(w.flights, i, i+1)
+	return true
+}
+
+// abandon leaves parcels and the lineup without verdicts, and has a tick sent at once in their place.
+func (w *writer) abandon(parcels ...*parcel) {
+	if w.lineup.queue.Len() > 0 || slices.ContainsFunc(parcels, func(p *parcel) bool { return p.batches > 0 }) {
+		w.lineup.turnedAway = now()
+	}
+	for _, p := range parcels {
+		close(p.done)
+	}
+	w.lineup.drop(func(*ticket) bool { return true })
+	w.window = bulkWindow{cleared: never}
+	w.lastSent, w.lastTick = never, never
+}
+
+// start lets the writer append, now that a follower is about to read what comes after base.
+func (w *writer) start(base uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.active, w.base = true, base
+	pause.Nudge(w.wake)
+}
+
+// stop forgets every record, so that none that was sent before a shard is reopened can give it a lease.
+func (w *writer) stop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.abandon(w.flights...)
+	w.flights, w.active = nil, false
+}
+
+// settle hands a published record's decisions to those who wait for them. It returns the record's
+// parcel, or nil if it is not one that we have in flight.
+func (w *writer) settle(a applied, hold lease.Hold) *parcel {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := slices.IndexFunc(w.flights, func(p *parcel) bool { return p.header.nonce == a.nonce })
+	if i < 0 {
+		return nil
+	}
+	p := w.flights[i]
+	w.flights = slices.Delete(w.flights, i, i+1)
+	p.decisions, p.position, p.hold = a.decisions, a.position, hold
+	w.lineup.settled = now()
+	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
+	close(p.done)
+	if p.header.has(isTick) || w.lineup.queue.Len() > 0 {
+		pause.Nudge(w.wake)
+	}
+	return p
+}
