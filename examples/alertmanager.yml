@@ -22,4 +22,4 @@ inhibit_rules:
     equal: [depot]
   # nor another for the rules that cannot see them.
   - source_matchers: [alertname =~ DepotDark|HostDead]
-    target_matchers: [alertname = VouchBlind, cause = withheld]
+    target_matchers: [alertname = VouchRulesUnknown, cause = withheld]

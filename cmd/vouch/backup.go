@@ -31,7 +31,7 @@ func backupCommand() *cobra.Command {
 		Use: "backup DIR", Args: arguments(1, 1),
 		Short: "Copy a running cluster's samples, plan, rules and alerts into a new folder",
 		Long: `The backup has every sample that was acknowledged before the command began, and each of them once,
-however many copies the cluster keeps. To restore it, start any number of servers on empty folders,
+however many replicas the cluster keeps. To restore it, start any number of servers on empty folders,
 each with --restore DIR.`,
 		Example: `  vouch backup /backups/monday --server https://10.0.0.1:9090 --credentials certs/admin
   vouch backup /backups/monday --check

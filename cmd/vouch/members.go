@@ -33,7 +33,7 @@ be used again. The cluster carries on with it even if this command is interrupte
 func removeCommand() *cobra.Command {
 	return leaveCommand(client.Client.Remove, &cobra.Command{
 		Use:   "remove NAME",
-		Short: "Forget a server that is gone for good, and restore its copies elsewhere",
+		Short: "Forget a server that is gone for good, and restore its replicas elsewhere",
 		Long: `Three servers must be left, so in a cluster of three join the new one first. A server that has only
 lost its disk needs none of this: start it again with an empty folder.`,
 		Example: "  vouch remove server-1 --wait 1h",

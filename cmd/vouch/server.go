@@ -59,7 +59,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for this server's data (required)")
 	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
-	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one copy")
+	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one replica")
 	f.StringSliceVar(&join, "join", nil, "`host:port` of one or more servers of a running cluster, to become a member of it")
 	f.StringVar(&advertise, "advertise", "", "with --join: the `host:port` at which the others reach this server (default: --listen)")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
@@ -83,12 +83,12 @@ func joinCluster(cmd *cobra.Command, cfg *server.Config, tuning *pflag.FlagSet, 
 		return errors.New("--join needs a --name that is new to the cluster, and a --listen address")
 	}
 	cfg.Members = []server.Member{{Name: cfg.Name, Addr: address}}
-	ticket, err := server.Join(cmd.Context(), *cfg, through, log)
+	reply, err := server.Join(cmd.Context(), *cfg, through, log)
 	if err != nil {
 		return err
 	}
-	cfg.Joined = &ticket.Layout
-	for _, flag := range ticket.Flags {
+	cfg.Joined = &reply.Layout
+	for _, flag := range reply.Flags {
 		// The rules reach it through the log. Their files are on another machine.
 		if name, value, _ := strings.Cut(flag, "="); name != "rules" && !tuning.Changed(name) {
 			if err := tuning.Set(name, value); err != nil {
@@ -116,14 +116,14 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever")
-	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one copy of all raw samples, in equal parts for the shards; 0 for no limit")
+	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one replica of all raw samples, in equal parts for the shards; 0 for no limit")
 
-	durationVar(f, &t.Rules.Overdue, "overdue", "how late a producer may be before it is absent")
-	durationVar(f, &t.Rules.Down, "down-after", "the silence after which a producer no longer counts against coverage")
-	durationVar(f, &t.Rules.Retire, "retire-after", "the silence after which a producer is no longer named")
-	durationVar(f, &t.Rules.Late, "max-late", "the age of the oldest sample that is taken")
-	durationVar(f, &t.Rules.Ahead, "max-ahead", "how far in the future a sample may be")
-	f.IntVar(&t.Rules.MaxSeries, "max-series", t.Rules.MaxSeries, "the most series that one producer may have")
+	durationVar(f, &t.Limits.Overdue, "overdue", "how late a producer may be before it is absent")
+	durationVar(f, &t.Limits.Down, "down-after", "the silence after which a producer no longer counts against coverage")
+	durationVar(f, &t.Limits.Retire, "retire-after", "the silence after which a producer is no longer named")
+	durationVar(f, &t.Limits.Late, "max-late", "the age of the oldest sample that is taken")
+	durationVar(f, &t.Limits.Ahead, "max-ahead", "how far in the future a sample may be")
+	f.IntVar(&t.Limits.MaxSeries, "max-series", t.Limits.MaxSeries, "the most series that one producer may have")
 
 	durationVar(f, &t.Defaults.MaxStaleness, "max-staleness", "a query's max_staleness, unless it gives one")
 	f.Float64Var(&t.Defaults.MaxError, "max-error", t.Defaults.MaxError, "a query's max_error, unless it gives one")
@@ -143,7 +143,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&b.ProducerSeries, "plan-producer-series", b.ProducerSeries, "series that a planned query may read from one producer; beyond any --plan limit it is answered exactly")
 	f.Int64Var(&b.ProducerSamples, "plan-producer-samples", b.ProducerSamples, "samples that it may read from one producer at each step")
 	f.IntVar(&b.CollectorSeries, "plan-collector-series", b.CollectorSeries, "series that a collector summarizes for the whole plan; servers do the rest")
-	f.Int64Var(&b.SliceBytes, "plan-slice-bytes", b.SliceBytes, "memory for one query's summaries in one shard")
+	f.Int64Var(&b.ViewBytes, "plan-view-bytes", b.ViewBytes, "memory for one query's summaries in one shard")
 	f.Int64Var(&b.ShardBytes, "plan-shard-bytes", b.ShardBytes, "memory for all summaries in one shard")
 	return f
 }

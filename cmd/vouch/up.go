@@ -93,7 +93,7 @@ func up(cmd *cobra.Command, cfg cluster.Config, browse bool) error {
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
-	welcome(out, c.Manifest, status.Copies)
+	welcome(out, c.Manifest, status.Replicas)
 
 	var touring sync.WaitGroup
 	defer touring.Wait()
@@ -130,7 +130,7 @@ func welcome(out io.Writer, m cluster.Manifest, copies int) {
 		fmt.Fprintf(out, "\nThe tokens for read, write and admin are under %s. For the command line:\n  export VOUCH_CREDENTIALS=%s\n",
 			m.Credentials, m.FolderOf(access.ForRole(access.Admin)))
 	}
-	fmt.Fprintf(out, "\n%s\nThe cluster is ready. Ctrl-C stops it.\n", render.Copies(copies))
+	fmt.Fprintf(out, "\n%s\nThe cluster is ready. Ctrl-C stops it.\n", render.Replicas(copies))
 }
 
 // unlessStopped drops an error that only comes of being asked to stop.

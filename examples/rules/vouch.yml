@@ -1,4 +1,4 @@
-# Vouch's own health. VouchBlind and VouchSummaryWrong are built in, since they must work when rules do not.
+# Vouch's own health. VouchRulesUnknown and VouchSummaryWrong are built in, since they must work when rules do not.
 groups:
   - name: vouch
     rules:

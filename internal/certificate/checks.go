@@ -23,14 +23,14 @@ type Evidence struct {
 	Inexact  string // why merged summaries cannot stand for the engine's own result
 }
 
-// Part is the evidence on one slice, over all shards.
+// Part is the evidence on one view, over all shards.
 type Part struct {
 	Defined    bool // the plan has its definition
 	Dropped    bool // some shard does not keep it
 	OverBudget string
 
-	Bound   bool // the plan has it for these values of the definition's labels
-	Unnamed bool // a group's labels are unknown, or two series have the same
+	HasValues bool // the plan has it for these values of the definition's labels
+	Unnamed   bool // a group's labels are unknown, or two series have the same
 
 	OnGrid      bool  // the plan has it on a grid that includes the steps
 	First, Last int64 // the steps that the query needs
@@ -95,7 +95,7 @@ func checkLabels(e *Evidence) *Refusal {
 	}
 	for _, p := range e.Parts {
 		switch {
-		case p.Defined && !p.Bound:
+		case p.Defined && !p.HasValues:
 			return Refuse(Unplanned, "the query is planned, but for other label values or thresholds; %s", declare)
 		case p.Unnamed:
 			return Refuse(Unplanned, "the summaries do not give each result its own labels; use source=auto")
@@ -107,7 +107,7 @@ func checkLabels(e *Evidence) *Refusal {
 func checkRange(e *Evidence) *Refusal {
 	for _, p := range e.Parts {
 		switch {
-		case p.Bound && !p.OnGrid:
+		case p.HasValues && !p.OnGrid:
 			return Refuse(Unplanned, "the query is planned, but not at these times; ask at multiples of its step, or %s", declare)
 		case p.OnGrid && p.First <= p.Last && p.First < p.From:
 			return Refuse(Unplanned, "the summaries do not reach back to %s yet; wait for the backfill, or declare a longer range", clock(p.First))

@@ -19,7 +19,7 @@ type stepBound struct {
 }
 
 // include takes in what only a group's own state can tell.
-func (b *stepBound) include(h *plan.Hole, s *summary.State) {
+func (b *stepBound) include(h *plan.Placeholder, s *summary.State) {
 	if h.Op == parser.QUANTILE {
 		b.rank = max(b.rank, s.RankBound(h.Rank))
 	} else if s.Estimated() {

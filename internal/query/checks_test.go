@@ -199,7 +199,7 @@ func TestWhatIsOverBudgetStaysExactAndExplainSaysWhy(t *testing.T) {
 	for why, change := range map[string]func(*shard.Budget){
 		"has 2 series for it":       func(b *shard.Budget) { b.ProducerSeries = 1 },
 		"samples at each step":      func(b *shard.Budget) { b.ProducerSamples = 30 },
-		"need more than the budget": func(b *shard.Budget) { b.SliceBytes = 2500 },
+		"need more than the budget": func(b *shard.Budget) { b.ViewBytes = 2500 },
 	} {
 		t.Run(why, func(t *testing.T) {
 			const large = `count(max by (__name__, instance) ({__name__=~"x|y"}) or on () topk(9, {__name__=~"x|y"}))`

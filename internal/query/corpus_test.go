@@ -78,7 +78,7 @@ func TestCorpusIsExplainedAsSummary(t *testing.T) {
 	}
 }
 
-func TestCorpusKeepsItsSlicesOnTheWire(t *testing.T) {
+func TestCorpusKeepsItsViewsOnTheWire(t *testing.T) {
 	var queries []plan.Query
 	for _, q := range readCorpus(t) {
 		queries = append(queries, q.planned())
@@ -135,7 +135,7 @@ func checkCorpusQuery(t *testing.T, stock enginetest.Func, q corpusQuery) (outco
 
 	rig := querytest.New(t, 2, end)
 	defer rig.Close()
-	rig.Rules.Late = 1000 * 24 * time.Hour
+	rig.Limits.Late = 1000 * 24 * time.Hour
 	rig.Jump(end + 1)
 	rig.Push(valid...)
 	for _, s := range valid {

@@ -17,12 +17,12 @@ type Cost struct {
 	Name       string   `json:"name"`
 	Expr       string   `json:"expr"`
 	Merge      string   `json:"merge"`
-	Lifted     []string `json:"lifted,omitempty"` // the labels whose values tell its slices apart
-	Slices     int      `json:"slices"`
+	Lifted     []string `json:"lifted,omitempty"` // the labels whose values tell its views apart
+	Views      int      `json:"views"`
 	Step       float64  `json:"step"`
-	History    float64  `json:"history"` // the longest that any slice keeps
+	History    float64  `json:"history"` // the longest that any view keeps
 	Bytes      int64    `json:"bytes"`
-	OverBudget string   `json:"over_budget,omitempty"` // why some slice has been dropped
+	OverBudget string   `json:"over_budget,omitempty"` // why some view has been dropped
 }
 
 // Costliest returns up to limit definitions: those over budget, and then the largest.
@@ -34,7 +34,7 @@ func (e *Engine) Costliest(ctx context.Context, limit int) ([]Cost, error) {
 	costs := map[*plan.Definition]Cost{}
 	for _, entry := range e.cfg.Plan().Entries {
 		c := costs[entry.Def]
-		c.Slices, c.History = c.Slices+1, max(c.History, certificate.Seconds(entry.History))
+		c.Views, c.History = c.Views+1, max(c.History, certificate.Seconds(entry.History))
 		for _, s := range shards {
 			bytes, overBudget := s.Weigh(entry.ID)
 			c.Bytes, c.OverBudget = c.Bytes+bytes, cmp.Or(c.OverBudget, overBudget)

@@ -35,11 +35,11 @@ func (e *Engine) Explain(ctx context.Context, q plan.Query) Explanation {
 		return x
 	}
 	shards, unavailable := e.cfg.Shards(ctx)
-	f := p.families[0]
+	f := p.variantSets[0]
 	if p.lists != nil && p.lists.literal != nil {
 		f = p.lists.literal
 	}
-	for i, h := range f.choose(q.Variant).Holes {
+	for i, h := range f.choose(q.Variant).Placeholders {
 		entry := h.Entry(q, map[plan.ID]*plan.Definition{})
 		x.Definitions = append(x.Definitions, entry.Def.Name())
 		if i > 0 {
@@ -114,7 +114,7 @@ func estimate(s shard.Reader, entry plan.Entry) (c cost) {
 	if _, actual := s.Weigh(entry.ID); actual != "" {
 		c.overBudget = actual
 	} else if c.overBudget == "" {
-		c.overBudget = s.Budget().CheckSlice(c.bytes)
+		c.overBudget = s.Budget().CheckView(c.bytes)
 	}
 	return c
 }

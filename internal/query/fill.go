@@ -18,13 +18,13 @@ import (
 
 // A result is the value of a query on some steps.
 type result struct {
-	value   parser.Value
-	notes   annotations.Annotations
-	remarks []remark    // the same by step, for a memo, if they can be told apart
-	bounds  []stepBound // by step, if a sketch went into it
+	value     parser.Value
+	notes     annotations.Annotations
+	annotated []stepAnnotations // the same by step, for a results cache, if they can be told apart
+	bounds    []stepBound       // by step, if a sketch went into it
 }
 
-// A filling is the value of a hole.
+// A filling is the value of a placeholder.
 type filling struct {
 	name        string
 	values      promql.Matrix
@@ -34,7 +34,7 @@ type filling struct {
 
 // fill merges the shards' rows, step by step.
 func (a *attempt) fill(r *rows) (filling, error) {
-	h, part := a.way.Holes[r.hole], &a.evidence.Parts[r.hole]
+	h, part := a.variant.Placeholders[r.placeholder], &a.evidence.Parts[r.placeholder]
 	f := filling{name: h.Name}
 	m, n := &r.merger, r.grid.Len()
 	m.Reset(h.Part.Merge.Kind)
@@ -44,8 +44,8 @@ func (a *attempt) fill(r *rows) (filling, error) {
 	var series []int // for each of the merger's groups, once it has a point
 	for step := range n {
 		m.Clear()
-		for x := range r.excerpts {
-			for cells, i := r.excerpts[x].Cells, step; i < len(cells); i += n {
+		for x := range r.responses {
+			for cells, i := r.responses[x].Cells, step; i < len(cells); i += n {
 				if a.mergeCell(r, cells[i]) != nil {
 					part.Failed = true
 					return f, errCheck
@@ -90,7 +90,7 @@ func (a *attempt) fill(r *rows) (filling, error) {
 
 // losers returns a test for the series that topk or bottomk is sure to pass over at this step, so
 // that a thousand hosts need not be named and sorted to show five.
-func losers(h *plan.Hole, m *partial.Merger) func(*summary.State) bool {
+func losers(h *plan.Placeholder, m *partial.Merger) func(*summary.State) bool {
 	score := func(s *summary.State) float64 {
 		v, hist := s.Value()
 		if hist != nil {
@@ -130,7 +130,7 @@ func (f *filling) addEnds(series int, t int64, lo, hi float64) {
 
 // addPoint finishes a group's aggregation. It reports false where the engine would warn, or
 // would give a result that depends on the order of series.
-func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) bool {
+func (f *filling) addPoint(h *plan.Placeholder, series int, t int64, s *summary.State) bool {
 	var v float64
 	var hist *histogram.FloatHistogram
 	ok := s.Floats() == s.Count()
@@ -168,7 +168,7 @@ func (f *filling) addPoint(h *plan.Hole, series int, t int64, s *summary.State) 
 	return ok
 }
 
-func finishHistogram(h *plan.Hole, s *summary.State) (_ *histogram.FloatHistogram, ok bool) {
+func finishHistogram(h *plan.Placeholder, s *summary.State) (_ *histogram.FloatHistogram, ok bool) {
 	switch {
 	case h.StatsOnly && s.Count() > 1:
 		return nil, false

@@ -29,7 +29,7 @@ func TestHistoryIsCompleteOnceItsMissingSamplesAreOverdue(t *testing.T) {
 		x{instance="a",s="long"} 2x4`)...)
 	r.Declare(plan.Query{Expr: `sum(x)`, Range: time.Hour})
 	last := question{r, `sum(x)`, epoch - minute, nil}
-	r.Advance(r.Rules.Overdue)
+	r.Advance(r.Limits.Overdue)
 	last.failsOnly(t, "complete", certificate.Incomplete, "") // The rest of that scrape may yet come.
 	r.Advance(time.Second)
 	last.passes(t, "{} 3")

@@ -34,7 +34,7 @@ func expectForgeryRefused(t *testing.T, expr string, group labels.Labels) {
 	opened, sealed := r.Send(&batch.Batch{Producer: "liar", Kind: batch.Open, Seq: 1}), r.Now()
 	for seq := range uint64(12) {
 		r.Advance(5 * time.Second)
-		version, slices := r.ShardOf("liar").Slices("liar")
+		version, slices := r.ShardOf("liar").Views("liar")
 		b := &batch.Batch{
 			Producer: "liar", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq + 1, Seal: r.Now(), Plan: version, Since: batch.Never,
 			Partials: partial.NewEvaluator(slices).Partials(at(`x{instance="victim",depot="far"} 666`), 0, batch.Never, sealed, r.Now()),

@@ -19,9 +19,9 @@ import (
 // nowhere is a grid with no steps.
 var nowhere = engine.Grid{Start: 1, End: 0, Step: 1}
 
-// inspect chooses a slice for each hole, and gathers the shards' evidence on it, with their rows
-// for the steps that the memo m, which may be nil, does not have.
-func (a *attempt) inspect(ctx context.Context, m *memo) error {
+// inspect chooses a view for each placeholder, and gathers the shards' evidence on it, with their rows
+// for the steps that the results cache m, which may be nil, does not have.
+func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	e := &a.evidence
 	e.Unplannable = a.query.unplannable
 	if !a.usualLookback() {
@@ -36,7 +36,7 @@ func (a *attempt) inspect(ctx context.Context, m *memo) error {
 	}
 	if l := a.query.lists; l != nil {
 		a.listsFallShort = a.unlisted(ctx)
-		e.Unlisted = a.listsFallShort && l.all.has(a.way)
+		e.Unlisted = a.listsFallShort && l.all.has(a.variant)
 	}
 	a.fresh = a.grid
 	if m != nil && a.grid.Len() > 0 {
@@ -55,53 +55,53 @@ func (a *attempt) inspect(ctx context.Context, m *memo) error {
 	return err
 }
 
-// candidates sets out the plan's evidence, and returns for each hole the slices that are on its grid.
+// candidates sets out the plan's evidence, and returns for each placeholder the views that are on its grid.
 func (a *attempt) candidates() [][]plan.Entry {
-	holes := a.way.Holes
-	all, parts := make([][]plan.Entry, len(holes)), make([]certificate.Part, len(holes))
-	for i, h := range holes {
+	placeholders := a.variant.Placeholders
+	all, parts := make([][]plan.Entry, len(placeholders)), make([]certificate.Part, len(placeholders))
+	for i, h := range placeholders {
 		g, entries := h.Grid(a.grid), a.plan.Lookup(h.Part)
 		offGrid := func(e plan.Entry) bool { return g.Start%e.Def.Step != 0 || g.Step%e.Def.Step != 0 }
 		all[i] = entries
 		if slices.ContainsFunc(entries, offGrid) {
 			all[i] = slices.DeleteFunc(slices.Clone(entries), offGrid)
 		}
-		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), Bound: len(entries) > 0, OnGrid: len(all[i]) > 0,
-			First: g.Start, Last: g.End, From: batch.Never, Stable: -batch.Never}
+		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0,
+			First: g.Start, Last: g.End, From: batch.Never, Stable: batch.Forever}
 	}
 	a.evidence.Parts = parts
 	return all
 }
 
-// readShards fills an excerpt for each hole from its first candidate that reaches back far enough.
-func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (notes []partial.Note, err error) {
-	holes, parts := a.way.Holes, a.evidence.Parts
+// readShards fills a read response for each placeholder from its first candidate that reaches back far enough.
+func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (notes []partial.Annotation, err error) {
+	placeholders, parts := a.variant.Placeholders, a.evidence.Parts
 	if slices.ContainsFunc(parts, func(p certificate.Part) bool { return !p.OnGrid }) {
 		return nil, nil
 	}
-	excerpts := a.scratch.excerptsFor(len(holes))
+	responses := a.scratch.responsesFor(len(placeholders))
 	wantRows := a.fresh.Len() > 0 && !a.evidence.Unlisted && a.evidence.Stale() == nil
 	for again := true; again; {
-		asks := a.scratch.asks[:0]
-		for i, h := range holes {
-			ask := shard.Ask{Slice: candidates[i][0].ID, Grid: h.Grid(a.grid), Rows: nowhere}
-			excerpts[i].Reset()
+		requests := a.scratch.requests[:0]
+		for i, h := range placeholders {
+			ask := shard.ReadRequest{View: candidates[i][0].ID, Grid: h.Grid(a.grid), Rows: nowhere}
+			responses[i].Reset()
 			if wantRows {
 				ask.Rows = h.Grid(a.fresh)
 			}
-			asks = append(asks, ask)
+			requests = append(requests, ask)
 		}
-		if a.scratch.asks, err = asks, a.ask(ctx, asks, excerpts); err != nil {
+		if a.scratch.requests, err = requests, a.ask(ctx, requests, responses); err != nil {
 			return nil, err
 		}
 		again = false
-		for i, x := range excerpts {
+		for i, x := range responses {
 			if (x.Dropped || x.From > parts[i].First) && len(candidates[i]) > 1 {
 				candidates[i], again = candidates[i][1:], true
 			}
 		}
 	}
-	for i, x := range excerpts {
+	for i, x := range responses {
 		p := &parts[i]
 		p.Dropped, p.OverBudget, p.Failed, p.From, p.Stable = x.Dropped, x.OverBudget, x.Failed, x.From, x.Stable
 		for _, n := range x.Notes {
@@ -116,12 +116,12 @@ func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (no
 
 // ask puts the asks to every shard that this server holds, and to those of the others in which a
 // producer can match.
-func (a *attempt) ask(ctx context.Context, asks []shard.Ask, excerpts []shard.Excerpt) error {
+func (a *attempt) ask(ctx context.Context, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
 	var distant []shard.Place
 	for i, reader := range a.shards {
 		if s, local := reader.(*shard.Shard); local {
-			for j := range asks {
-				s.Read(&asks[j], a.cut.positions[i], &excerpts[j])
+			for j := range requests {
+				s.Read(&requests[j], a.cut.positions[i], &responses[j])
 			}
 		} else if a.scratch.matched[i] {
 			distant = append(distant, shard.Place{Shard: i, Position: a.cut.positions[i]})
@@ -130,13 +130,13 @@ func (a *attempt) ask(ctx context.Context, asks []shard.Ask, excerpts []shard.Ex
 	if len(distant) == 0 {
 		return nil
 	}
-	return a.cfg.Distant(ctx, distant, asks, excerpts)
+	return a.cfg.Distant(ctx, distant, requests, responses)
 }
 
-func (a *attempt) heed(notes []partial.Note) {
+func (a *attempt) heed(notes []partial.Annotation) {
 	for _, n := range notes {
 		if n == partial.Unusual {
-			a.evidence.Inexact = "the engine has remarks on some producer's samples"
+			a.evidence.Inexact = "the engine has annotations on some producer's samples"
 		} else {
 			a.answer.Infos = append(a.answer.Infos, a.placed(string(n)))
 		}
@@ -162,7 +162,7 @@ func (a *attempt) placed(note string) string {
 // between that and the next. The answer then says that it is for that step.
 func (a *attempt) alignInstant() {
 	t, step := a.grid.End, int64(1)
-	for _, h := range a.way.Holes {
+	for _, h := range a.variant.Placeholders {
 		entries := a.plan.Lookup(h.Part)
 		if h.Nested() || len(entries) == 0 {
 			continue
@@ -176,5 +176,5 @@ func (a *attempt) alignInstant() {
 }
 
 func (a *attempt) offGrid() bool {
-	return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Bound && !p.OnGrid })
+	return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.HasValues && !p.OnGrid })
 }

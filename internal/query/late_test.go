@@ -17,7 +17,7 @@ func TestASealOverSamplesThatGrewTooOldLeavesAGap(t *testing.T) {
 	t.Parallel()
 	const expr = `sum(count_over_time(x[10m]))`
 	r := querytest.New(t, 1, epoch)
-	r.Rules.Late = 5 * time.Minute
+	r.Limits.Late = 5 * time.Minute
 	r.Declare(plan.Query{Expr: expr})
 	opened, seq := r.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Seq: 1}), uint64(0)
 	send := func(times ...int64) (refused int) {

@@ -164,10 +164,10 @@ func TestWhatGrafanaSendsIsLearnedAndLaterDropped(t *testing.T) {
 		}
 		l.watch(t, 15*time.Minute, inTime, zoomed)
 		if n := len(l.control.Plan().Entries); n != len(zoomed) {
-			t.Errorf("the plan has %d slices for %d panels", n, len(zoomed))
+			t.Errorf("the plan has %d views for %d panels", n, len(zoomed))
 		}
 		l.watch(t, 13*time.Minute, 0, nil)
-		if r, _ := l.Engine.Rollout(t.Context()); r.Slices != 0 || r.Bytes != 0 {
+		if r, _ := l.Engine.Rollout(t.Context()); r.Views != 0 || r.Bytes != 0 {
 			t.Errorf("with nobody asking, the plan is %+v", r)
 		}
 	})

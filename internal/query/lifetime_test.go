@@ -84,7 +84,7 @@ func checkAtCut(t *testing.T, r *querytest.Rig, expr string) (compared bool) {
 func TestSummariesOutliveTheirSeries(t *testing.T) {
 	t.Parallel()
 	r := querytest.New(t, 2, epoch)
-	r.Rules.Late, r.Rules.Retire = time.Minute, time.Minute
+	r.Limits.Late, r.Limits.Retire = time.Minute, time.Minute
 	queries := []plan.Query{{Expr: `sum by (pod) (x)`, Range: 2 * time.Minute}, {Expr: `count(count_over_time(x[30m]))`, Range: 2 * time.Minute}}
 	r.Declare(queries...)
 	var midway int64
@@ -139,7 +139,7 @@ func bringGroupBack(t *testing.T, send func(*querytest.Rig, ...promql.Series)) {
 func TestABackfillForOneDepotFindsAHostThatHasLeftIt(t *testing.T) {
 	t.Parallel()
 	r := querytest.New(t, 1, epoch)
-	r.Rules.Late, r.Rules.Retire = time.Minute, time.Minute
+	r.Limits.Late, r.Limits.Retire = time.Minute, time.Minute
 	for i := range 160 {
 		r.Advance(15 * time.Second)
 		r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprintf(`x{instance="a",depot="d%d"} 1`, min(i/8, 1)))...)

@@ -29,7 +29,7 @@ const compiledBytes = 40
 type lists struct {
 	// all answers while the lists leave nothing out. apart, if not nil, answers for any lists, at
 	// the price of a row for each value. literal is nil if the text is too long for collectors.
-	all, apart, literal *family
+	all, apart, literal *variantSet
 
 	byLabel map[string]*labels.Matcher
 	strays  [][]*labels.Matcher // select what the general query does and this one does not
@@ -145,23 +145,23 @@ func (l *lists) restore(selectors [][]*labels.Matcher, found map[string]*list) {
 	}
 }
 
-// split makes the families of a query with lists, and returns them in the order to try.
-func (l *lists) split(text, general string, expr parser.Expr, producerLabel string) (families []*family, err error) {
+// split makes the variant sets of a query with lists, and returns them in the order to try.
+func (l *lists) split(text, general string, expr parser.Expr, producerLabel string) (variantSets []*variantSet, err error) {
 	generalExpr, err := engine.Parse(general)
 	if err != nil {
 		return nil, err
 	}
-	if l.all, err = newFamily(plan.Query{Expr: general}, generalExpr, producerLabel); err != nil {
+	if l.all, err = newVariantSet(plan.Query{Expr: general}, generalExpr, producerLabel); err != nil {
 		return nil, err
 	}
 	if len(text) <= plan.MaxLiteral {
-		l.literal, _ = newFamily(plan.Query{Expr: text}, expr, producerLabel)
+		l.literal, _ = newVariantSet(plan.Query{Expr: text}, expr, producerLabel)
 	}
 	if l.byLabel != nil {
 		v := plan.Variant{Apart: strings.Join(slices.Sorted(maps.Keys(l.byLabel)), ",")}
-		l.apart, _ = newFamily(plan.Query{Expr: general, Variant: v}, generalExpr, producerLabel)
+		l.apart, _ = newVariantSet(plan.Query{Expr: general, Variant: v}, generalExpr, producerLabel)
 	}
-	return slices.DeleteFunc([]*family{l.all, l.literal, l.apart}, func(f *family) bool { return f == nil }), nil
+	return slices.DeleteFunc([]*variantSet{l.all, l.literal, l.apart}, func(f *variantSet) bool { return f == nil }), nil
 }
 
 // picks reports whether a group that was kept apart by some labels is in their lists.
@@ -223,11 +223,11 @@ func (l *lists) clear(ctx context.Context, shard int, raw storage.Queryable, spa
 	return true
 }
 
-// listFamilies returns what is worth planning for the query's lists as they are now.
-func (a *attempt) listFamilies() (families []*family) {
+// listVariantSets returns what is worth planning for the query's lists as they are now.
+func (a *attempt) listVariantSets() (variantSets []*variantSet) {
 	l := a.query.lists
 	if !a.listsFallShort {
-		return []*family{l.all}
+		return []*variantSet{l.all}
 	}
 	balance := 0 // of listed series over the others
 	listed, strays := a.query.scopesFor(len(a.shards)), l.scopesFor(len(a.shards))
@@ -236,13 +236,13 @@ func (a *attempt) listFamilies() (families []*family) {
 	}
 	// A small share is somebody's choice, and will stay. A large one is an "All" that is out of date.
 	if l.literal != nil && (balance < 0 || l.apart == nil) {
-		return []*family{l.literal}
+		return []*variantSet{l.literal}
 	}
 	if l.apart != nil {
-		families = append(families, l.apart)
+		variantSets = append(variantSets, l.apart)
 	}
 	if balance >= 0 {
-		families = append(families, l.all) // For when the dashboard is reloaded.
+		variantSets = append(variantSets, l.all) // For when the dashboard is reloaded.
 	}
-	return families
+	return variantSets
 }

@@ -210,11 +210,11 @@ func TestASnapshotInMidQueryHidesNoStrayFromAList(t *testing.T) {
 	r.Push(requests(t, 0, 40, epoch-minute, 5)...)
 	general := []plan.Query{{Expr: fmt.Sprintf(format, `".+"`), Range: time.Minute}}
 	r.Declare(general...)
-	holder := func() *shard.Shard { return r.Shards[0] }
-	before, after := mirrortest.New(querytest.Label, holder), mirrortest.New(querytest.Label, holder)
-	err := before.CatchUp(holder())
+	owner := func() *shard.Shard { return r.Shards[0] }
+	before, after := mirrortest.New(querytest.Label, owner), mirrortest.New(querytest.Label, owner)
+	err := before.CatchUp(owner())
 	r.Advance(time.Second)
-	if err != nil || after.CatchUp(holder()) != nil {
+	if err != nil || after.CatchUp(owner()) != nil {
 		t.Fatal(err)
 	}
 	want, _ := answerFrom(t, r, certificate.Exact, fmt.Sprintf(format, hostList(1, 40)), querytest.At(epoch))
@@ -223,7 +223,7 @@ func TestASnapshotInMidQueryHidesNoStrayFromAList(t *testing.T) {
 		m := &restartingMirror{before, reads, after.Roster()}
 		e := query.New(query.Config{
 			ProducerLabel: querytest.Label, Shards: func(context.Context) ([]shard.Reader, error) { return []shard.Reader{m}, nil },
-			Distant: mirrortest.Client(func(int) *shard.Shard { return holder() }).Read, Plan: func() *plan.Plan { return p },
+			Distant: mirrortest.Client(func(int) *shard.Shard { return owner() }).Read, Plan: func() *plan.Plan { return p },
 			Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}), Now: func() time.Time { return time.UnixMilli(r.Now()) },
 		})
 		a, err := e.Query(t.Context(), query.Request{Expr: fmt.Sprintf(format, hostList(1, 40)), Grid: querytest.At(epoch), Options: query.Defaults()})

@@ -32,18 +32,18 @@ type prepared struct {
 	builtins    int         // of the selectors
 	split       *plan.Split // nil if unplannable says why
 	unplannable error
-	families    []*family      // in the order to try
+	variantSets []*variantSet  // in the order to try
 	lists       *lists         // nil if it has no long ones
 	rule        *coverage.Rule // nil if it depends on the request
 	reach, lag  int64          // as of a definition, if split is not nil
 
 	uses, usedAt atomic.Int64
 	ownBytes     int64
-	bytes        atomic.Int64 // with its memos
+	bytes        atomic.Int64 // with its results caches
 
 	mu     sync.Mutex
 	scopes []*roster.Scope // by shard
-	memos  map[memoKey]*memo
+	caches map[cacheKey]*resultsCache
 }
 
 func (c *cache) prepare(text, producerLabel string) (*prepared, error) {
@@ -68,14 +68,14 @@ func (c *cache) prepare(text, producerLabel string) (*prepared, error) {
 	if q.builtins = builtins(expr); q.builtins > 0 {
 		q.unplannable = errBuiltin
 	} else if lists != nil {
-		q.families, q.unplannable = lists.split(text, general, expr, producerLabel)
+		q.variantSets, q.unplannable = lists.split(text, general, expr, producerLabel)
 	} else {
-		q.families, q.unplannable = familiesOf(text, expr, producerLabel)
+		q.variantSets, q.unplannable = variantSetsOf(text, expr, producerLabel)
 	}
 	if q.unplannable != nil {
 		return q, nil
 	}
-	q.split = q.families[0].usual.Split
+	q.split = q.variantSets[0].usual.Split
 	resolved, err := engine.Resolve(expr, engine.Grid{})
 	if err != nil {
 		return nil, err

@@ -28,12 +28,12 @@ type Config struct {
 	ProducerLabel string
 	// Shards returns once this node has every write that was acknowledged before the call.
 	Shards func(context.Context) ([]shard.Reader, error)
-	// Distant adds to each ask's excerpt the shards that Shards gave mirrors of.
-	Distant func(context.Context, []shard.Place, []shard.Ask, []shard.Excerpt) error
+	// Distant adds to each ask's read response the shards that Shards gave mirrors of.
+	Distant func(context.Context, []shard.Place, []shard.ReadRequest, []shard.ReadResponse) error
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
 	Plan   func() *plan.Plan
-	// Saw hears of each query that summaries could answer. key names the slices that it needs.
+	// Saw hears of each query that summaries could answer. key names the views that it needs.
 	Saw func(key string, q plan.Query)
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
@@ -99,13 +99,13 @@ type attempt struct {
 	query  *prepared
 	plan   *plan.Plan
 
-	way            *way   // the one being tried; nil if the query has none
-	inaccurate     []*way // those that failed the accuracy check
+	variant        *variant   // the one being tried; nil if the query has none
+	inaccurate     []*variant // those that failed the accuracy check
 	listsFallShort bool
 
-	view
+	cutState
 	grid     engine.Grid // the request's, up to the watermark
-	fresh    engine.Grid // the end of it that no memo has
+	fresh    engine.Grid // the end of it that no results cache has
 	evidence certificate.Evidence
 	withheld withholding
 }
@@ -180,11 +180,11 @@ func (a *attempt) learn(failed bool) {
 	} else if a.offGrid() && g.End%finest.Milliseconds() == 0 {
 		q.Step = finest
 	}
-	ways := []*way{a.way}
+	variants := []*variant{a.variant}
 	if failed {
-		ways = a.wanted(ways[:0])
+		variants = a.wanted(variants[:0])
 	}
-	for _, w := range ways {
+	for _, w := range variants {
 		q.Expr, q.Variant = w.query.Expr, w.query.Variant
 		a.cfg.Saw(w.key+q.Step.String(), q)
 	}

@@ -36,15 +36,15 @@ type spreadRig struct {
 
 	requests, bytes atomic.Int64
 	// meddle sees each request first, and may wrap its writer.
-	meddle atomic.Pointer[func(holder int, w http.ResponseWriter, r *http.Request) http.ResponseWriter]
+	meddle atomic.Pointer[func(owner int, w http.ResponseWriter, r *http.Request) http.ResponseWriter]
 }
 
-const holders = 3
+const owners = 3
 
 func newSpreadRig(t *testing.T, shards int, now int64) *spreadRig {
 	r := &spreadRig{Rig: querytest.New(t, shards, now)}
 	var urls []string
-	for i := range holders {
+	for i := range owners {
 		h := remoteraw.NewHandler(func(_ context.Context, i int, _ uint64) (*shard.Shard, error) { return r.Shards[i], nil }, exact.Config{Slots: 1})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 			r.requests.Add(1)
@@ -58,8 +58,8 @@ func newSpreadRig(t *testing.T, shards int, now int64) *spreadRig {
 	}
 	transport := &http.Transport{MaxIdleConnsPerHost: 32}
 	t.Cleanup(transport.CloseIdleConnections)
-	client := &remoteraw.Client{HTTP: &http.Client{Transport: transport}, Holders: func(i int) []string {
-		return slices.Concat(urls[i%holders:], urls[:i%holders])
+	client := &remoteraw.Client{HTTP: &http.Client{Transport: transport}, Owners: func(i int) []string {
+		return slices.Concat(urls[i%owners:], urls[:i%owners])
 	}}
 	readers := r.Readers()
 	for i := 1; i < shards; i++ {
@@ -116,7 +116,7 @@ func (r *spreadRig) compare(t *testing.T, expr string, g engine.Grid) (numbers i
 		t.Errorf("%s: %s", expr, n.Describe(wanted, wrong[0]))
 	}
 	if len(got.Warnings) != len(want.Warnings) || len(got.Infos) != len(want.Infos) {
-		t.Errorf("%s: remarks %q %q, want %q %q", expr, got.Warnings, got.Infos, want.Warnings, want.Infos)
+		t.Errorf("%s: annotations %q %q, want %q %q", expr, got.Warnings, got.Infos, want.Warnings, want.Infos)
 	}
 	return len(n)
 }
@@ -147,14 +147,14 @@ func TestAnExactAnswerIsTheSameWhereverItsShardsAre(t *testing.T) {
 	}
 }
 
-func TestExactAnswersStayRightWhileWritesGoOnAndHoldersFail(t *testing.T) {
+func TestExactAnswersStayRightWhileWritesGoOnAndOwnersFail(t *testing.T) {
 	t.Parallel()
 	const start, end = querytest.Epoch, querytest.Epoch + 6*60_000
 	rng, r := rand.New(rand.NewPCG(5, 0)), newSpreadRig(t, 4, end)
 	r.pushHosts(rng, 8, end-60_000, end)
 	var sound, faults atomic.Int64
-	meddle := func(holder int, w http.ResponseWriter, req *http.Request) http.ResponseWriter {
-		if holder == int(sound.Load()) {
+	meddle := func(owner int, w http.ResponseWriter, req *http.Request) http.ResponseWriter {
+		if owner == int(sound.Load()) {
 			return w
 		}
 		return tap{w, func(p []byte) []byte {
@@ -170,7 +170,7 @@ func TestExactAnswersStayRightWhileWritesGoOnAndHoldersFail(t *testing.T) {
 		}}
 	}
 	r.meddle.Store(&meddle)
-	for round := range int64(holders) {
+	for round := range int64(owners) {
 		var clients sync.WaitGroup
 		var numbers atomic.Int64
 		sound.Store(round)

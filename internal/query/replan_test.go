@@ -6,7 +6,7 @@ import (
 	"vouch/internal/promql/plan"
 )
 
-func TestASliceThatComesBackBeforeItsBackfillIsCountedOnce(t *testing.T) {
+func TestAViewThatComesBackBeforeItsBackfillIsCountedOnce(t *testing.T) {
 	r := twoHosts(t, `max(x)`)
 	r.SetPlan(plan.Query{Expr: `sum(x)`})
 	r.SetPlan()

@@ -11,11 +11,11 @@ import (
 	"vouch/internal/summary"
 )
 
-// rows is the excerpts of a hole and its siblings, and what it takes to merge them.
+// rows is the read responses of a placeholder and its siblings, and what it takes to merge them.
 type rows struct {
-	hole     int
-	grid     engine.Grid
-	excerpts []shard.Excerpt
+	placeholder int
+	grid        engine.Grid
+	responses   []shard.ReadResponse
 
 	merger, thinner partial.Merger
 	thinned         partial.Rows
@@ -34,7 +34,7 @@ var errUnnamed = errors.New("a group has no labels")
 
 // mergeCell adds one shard's rows for a step to the merger.
 func (a *attempt) mergeCell(r *rows, cell partial.Rows) error {
-	h := a.way.Holes[r.hole]
+	h := a.variant.Placeholders[r.placeholder]
 	if h.Part.Merge.Kind == summary.Ranks { // The shard may have done this already, or not yet.
 		r.thinner.Reset(summary.Ranks)
 		if err := r.thinner.Add(cell); err != nil {
@@ -76,8 +76,8 @@ func (r *rows) mergedLabels(group uint64) (labels.Labels, bool) {
 }
 
 func (r *rows) labels(group uint64) (l labels.Labels, ok bool) {
-	for i := 0; i < len(r.excerpts) && !ok; i++ {
-		l, ok = r.excerpts[i].Labels(group)
+	for i := 0; i < len(r.responses) && !ok; i++ {
+		l, ok = r.responses[i].Labels(group)
 	}
 	return l, ok
 }

@@ -79,14 +79,14 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 		return nil, nil, err
 	}
 	var notes annotations.Annotations
-	in.Holes = map[string]promql.Matrix{}
+	in.Placeholders = map[string]promql.Matrix{}
 	for i := range pieces {
 		var all promql.Matrix
 		for _, r := range results[i*len(from):][:len(from)] {
 			all = append(all, r.matrix...)
 			notes.Merge(r.notes)
 		}
-		in.Holes[strconv.Itoa(i)] = all
+		in.Placeholders[strconv.Itoa(i)] = all
 	}
 	value, more, err := engine.Eval(ctx, rest, a.grid, in)
 	return value, notes.Merge(more), err

@@ -123,7 +123,7 @@ func TestAnyPlannedSummaryServesTheRequestsThatItSatisfies(t *testing.T) {
 	}
 }
 
-func TestVariantsDoNotShareAMemo(t *testing.T) {
+func TestVariantsDoNotShareAResultsCache(t *testing.T) {
 	t.Parallel()
 	const expr, now = "quantile(0.9, weight)", querytest.Epoch
 	r, g := querytest.New(t, 2, now), engine.Grid{Start: now - 15_000, End: now, Step: 15_000}

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Metadata returns the distinct descriptions of metric families, sorted.
+// Metadata returns the distinct descriptions of metric variant sets, sorted.
 func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
 	shards, err := e.cfg.Shards(ctx)
 	var all []batch.Metadata
@@ -40,7 +40,7 @@ type Rollout struct {
 	RollingOut       *uint64 `json:"rolling_out"`
 	Backfilling      bool    `json:"backfilling"`
 	Definitions      int     `json:"definitions"`
-	Slices           int     `json:"slices"`
+	Views            int     `json:"views"`
 	CollectorsBehind int     `json:"collectors_behind"`
 	Bytes            int64   `json:"bytes"`
 }
@@ -48,7 +48,7 @@ type Rollout struct {
 // Rollout reports on the plan.
 func (e *Engine) Rollout(ctx context.Context) (Rollout, error) {
 	p := e.cfg.Plan()
-	r := Rollout{Active: p.Version, Definitions: p.Definitions(), Slices: len(p.Entries)}
+	r := Rollout{Active: p.Version, Definitions: p.Definitions(), Views: len(p.Entries)}
 	shards, err := e.cfg.Shards(ctx)
 	for _, s := range shards {
 		status := s.Status()

@@ -103,7 +103,7 @@ func (s *suiteRig) load(ctx context.Context, raw storage.Queryable) {
 		s.rig.Close()
 	}
 	s.rig, s.db, s.size = querytest.New(s.t, 2, newest), db, size
-	s.rig.Rules.Late = 100 * 365 * 24 * time.Hour
+	s.rig.Limits.Late = 100 * 365 * 24 * time.Hour
 	s.rig.Jump(newest + 1)
 	s.rig.Push(series...)
 	for _, one := range series {

@@ -16,21 +16,21 @@ var errCheck = errors.New("a check failed")
 
 // fromSummaries answers, or returns the check that failed.
 func (a *attempt) fromSummaries(ctx context.Context) (failure *certificate.Refusal, err error) {
-	for _, a.way = range a.ways(make([]*way, 0, 4)) {
+	for _, a.variant = range a.variants(make([]*variant, 0, 4)) {
 		if failure, err = a.try(ctx); failure == nil {
 			break
 		} else if failure.Reason == certificate.Accuracy {
-			a.inaccurate = append(a.inaccurate, a.way)
+			a.inaccurate = append(a.inaccurate, a.variant)
 		}
 	}
 	return failure, err
 }
 
-// try is fromSummaries in one way.
+// try is fromSummaries in one variant.
 func (a *attempt) try(ctx context.Context) (failure *certificate.Refusal, err error) {
-	m := a.memo()
+	m := a.resultsCache()
 	if m != nil {
-		m.mu.Lock() // Before the cut is fixed, so that a memo's cuts only move forward.
+		m.mu.Lock() // Before the cut is fixed, so that a results cache's cuts only move forward.
 		defer m.mu.Unlock()
 	}
 	for i := range attempts {
@@ -59,7 +59,7 @@ func (a *attempt) try(ctx context.Context) (failure *certificate.Refusal, err er
 	return failure, nil
 }
 
-func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
+func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	if a.grid.Len() == 0 {
 		a.deliver(promql.Matrix{})
 		return nil
@@ -76,13 +76,13 @@ func (a *attempt) answerFrom(ctx context.Context, m *memo) error {
 	return err
 }
 
-// evaluate fills the holes from the excerpts, and runs the rest of the query on the fresh steps.
-func (a *attempt) evaluate(ctx context.Context, forMemo bool) (r result, err error) {
-	split, g := a.way.Split, a.fresh
+// evaluate fills the placeholders from the read responses, and runs the rest of the query on the fresh steps.
+func (a *attempt) evaluate(ctx context.Context, forCache bool) (r result, err error) {
+	split, g := a.variant.Split, a.fresh
 	var sketch *filling
-	in := engine.Input{Holes: make(map[string]promql.Matrix, len(split.Holes))}
-	for first, end := 0, 1; first < len(split.Holes); first, end = end, end+1 {
-		for end < len(split.Holes) && split.Holes[end].Sibling {
+	in := engine.Input{Placeholders: make(map[string]promql.Matrix, len(split.Placeholders))}
+	for first, end := 0, 1; first < len(split.Placeholders); first, end = end, end+1 {
+		for end < len(split.Placeholders) && split.Placeholders[end].Sibling {
 			end++
 		}
 		rows := a.scratch.rowsOf(first, end)
@@ -90,13 +90,13 @@ func (a *attempt) evaluate(ctx context.Context, forMemo bool) (r result, err err
 		if err != nil {
 			return r, err
 		}
-		in.Holes[f.name] = f.values
+		in.Placeholders[f.name] = f.values
 		if f.bounds != nil {
 			sketch = &f
 		}
 	}
-	if r.value, r.notes, err = engine.Eval(ctx, split.Expr, g, in); err == nil && forMemo && len(r.notes) > 0 && len(r.notes) <= maxRemarks {
-		r.remarks, err = a.remarksByStep(ctx, in, r.notes)
+	if r.value, r.notes, err = engine.Eval(ctx, split.Expr, g, in); err == nil && forCache && len(r.notes) > 0 && len(r.notes) <= maxAnnotations {
+		r.annotated, err = a.annotationsByStep(ctx, in, r.notes)
 	}
 	if err != nil || sketch == nil {
 		return r, err
@@ -105,7 +105,7 @@ func (a *attempt) evaluate(ctx context.Context, forMemo bool) (r result, err err
 	// of its intervals give the ends of the answer's.
 	r.bounds = sketch.bounds
 	for _, end := range []promql.Matrix{sketch.lows, sketch.highs} {
-		in.Holes[sketch.name] = end
+		in.Placeholders[sketch.name] = end
 		value, _, err := engine.Eval(ctx, split.Expr, g, in)
 		if err != nil {
 			return r, err

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/query/querytest"
 )
 
-// Slices are named by their text, and text is what collectors and other servers are sent. Each of
+// Views are named by their text, and text is what collectors and other servers are sent. Each of
 // these is printed by Prometheus as its neighbour is, or as something that it cannot read.
 func TestAnExpressionMeansTheSameWhereverItsTextGoes(t *testing.T) {
 	t.Parallel()

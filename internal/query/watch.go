@@ -50,9 +50,9 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 }
 
 // FirstRevised returns the first time that the revisions, by shard, can have changed the query's
-// answer for, or -batch.Never.
+// answer for, or batch.Forever.
 func (w *Watch) FirstRevised(shards []shard.Reader, revisions [][]roster.Revision) int64 {
-	first := -batch.Never
+	first := batch.Forever
 	for i, scope := range w.query.scopesFor(len(shards)) {
 		if len(revisions[i]) > 0 {
 			first = min(first, shards[i].Roster().FirstRevised(scope, revisions[i]))

@@ -113,7 +113,7 @@ func (a *attempt) deliver(value parser.Value) {
 
 func (a *attempt) annotate(notes annotations.Annotations) {
 	if len(notes) > 0 {
-		warnings, infos := notes.AsStrings(a.req.Expr, maxRemarks, maxRemarks)
+		warnings, infos := notes.AsStrings(a.req.Expr, maxAnnotations, maxAnnotations)
 		a.answer.Warnings, a.answer.Infos = append(a.answer.Warnings, warnings...), append(a.answer.Infos, infos...)
 	}
 }

@@ -29,7 +29,7 @@ func (r *Ruler) Expand(expr string) (string, error) {
 	if rules == nil {
 		return "", errNotReady
 	}
-	return rules.Views.Expand(expr)
+	return rules.Recordings.Expand(expr)
 }
 
 // Builtin implements query.Derived.
@@ -101,7 +101,7 @@ func (l listing) series(ctx context.Context, matchers []*labels.Matcher) storage
 	}
 	switch rules, name := l.rules.Load(), engine.MetricName(matchers); {
 	case rules == nil:
-	case query.IsBuiltin(name) || rules.Views.Has(name):
+	case query.IsBuiltin(name) || rules.Recordings.Has(name):
 		now := time.Now().UnixMilli()
 		req := query.Request{Expr: fmt.Sprintf("{%q}", name), Grid: engine.Grid{Start: now, End: now}, Options: l.cfg.Options, Quiet: true}
 		// A lookup already holds a slot of the exact path, and must not wait for a second.
@@ -114,7 +114,7 @@ func (l listing) series(ctx context.Context, matchers []*labels.Matcher) storage
 			add(s.Metric)
 		}
 	case len(rules.Rules) > 0:
-		for _, name := range append(rules.Views.Names(), query.Alerts, query.ProducerAbsent, query.ProducerUp, query.ServerUp) {
+		for _, name := range append(rules.Recordings.Names(), query.Alerts, query.ProducerAbsent, query.ProducerUp, query.ServerUp) {
 			add(labels.FromStrings(model.MetricNameLabel, name))
 		}
 	}

@@ -53,7 +53,7 @@ type desk struct {
 func newDesk(t testing.TB, start int64) *desk {
 	rig := querytest.New(t, 2, start)
 	r := &Ruler{
-		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Rules.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet},
+		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet},
 		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
 	r.alerting, r.metrics = must(Settings{Alertmanagers: []string{"http://nobody"}}.alertingConfig()), newMetrics(r)

@@ -157,7 +157,7 @@ func TestFaultsPageNobodyFalsely(t *testing.T) {
 	}
 }
 
-func TestADarkDepotPagesInSecondsAndBlindsOnce(t *testing.T) {
+func TestADarkDepotPagesInSecondsAndStallsOnce(t *testing.T) {
 	t.Parallel()
 	d, _ := suffer(t, fault{cutOff: span{60, 480}}, string(must(os.ReadFile("../../examples/rules/fleet.yml"))))
 	const cut = epoch + 180_000
@@ -171,8 +171,8 @@ func TestADarkDepotPagesInSecondsAndBlindsOnce(t *testing.T) {
 			t.Errorf("DepotDark, at %d, cannot inhibit %+v within the example's group_wait", dark.Alerts[0].FiredAt, a)
 		}
 	}
-	if b := d.ledger.Blindness(d.Now()); b.Cause != alert.Withheld || b.Count != 3 {
-		t.Errorf("blindness: %+v", b)
+	if b := d.ledger.UnknownRules(d.Now()); b.Cause != alert.Withheld || b.Count != 3 {
+		t.Errorf("unknown rules: %+v", b)
 	}
 	answer := must(d.Ask("count(vouch_producer_absent) or vector(0)", engine.Grid{Start: cut, End: cut + 60_000, Step: 60_000}))
 	if points := answer.Value.(promql.Matrix)[0].Floats; points[0].F != 0 || points[1].F != 6 || answer.Certificate.Producers.AbsentCount != 0 {

@@ -89,7 +89,7 @@ func TestAlertsAreThoseOfPrometheusAtEveryStep(t *testing.T) {
 				}
 				slices.Sort(got)
 				slices.Sort(want)
-				// Prometheus lets a trend see only what it has recorded, and a view has history at once.
+				// Prometheus lets a trend see only what it has recorded, and a recording has history at once.
 				if young := theirs.Name() == "Trend" && d.Now() < epoch+3*60_000; s.Last != d.Now() || !young && !slices.Equal(got, want) {
 					t.Fatalf("seed %d, at %d, decided to %d:\ngot  %q\nwant %q", seed, d.Now()-epoch, s.Last-epoch, got, want)
 				}

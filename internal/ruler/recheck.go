@@ -15,7 +15,7 @@ const (
 	recheckEvery = 5 * time.Second
 	// roundCorrections bounds one round's record. The rest wait for the next.
 	roundCorrections = 1000
-	settled          = -batch.Never
+	settled          = batch.Forever
 )
 
 // A rechecker remembers which of this server's rules late samples may have touched.

@@ -131,7 +131,7 @@ func (s Settings) CheckFiles() error {
 func (r *Ruler) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.speak, r.upkeep} {
+	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep} {
 		wg.Go(func() { loop(ctx) })
 	}
 }
@@ -160,7 +160,7 @@ func (r *Ruler) Ledger() *alert.Ledger {
 // BuiltinAlerts returns those of a ledger's alerts that come from no rule.
 func (r *Ruler) BuiltinAlerts(l *alert.Ledger) (all []alert.Alert) {
 	now := time.Now().UnixMilli()
-	if b := l.Blindness(now); b.Cause != "" {
+	if b := l.UnknownRules(now); b.Cause != "" {
 		all = append(all, b.Alert(r.cfg.ExternalURL))
 	}
 	if l.Mismatch.Fires(now) {
@@ -231,8 +231,8 @@ func (r *Ruler) confirmedLately() bool {
 	return r.confirmed.Load() != 0 && r.unconfirmed() < alert.Silence*time.Millisecond
 }
 
-// speaking reports whether this server is the speaker, by a ledger that is known to be current.
-func (r *Ruler) speaking() bool {
+// notifying reports whether this server is the notifying server, by a ledger that is known to be current.
+func (r *Ruler) notifying() bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	live, _ := r.ledger.Live()

@@ -73,7 +73,7 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 
 	b, _ := start(t, log, "b")
 	id, now := b.rules.Load().Rules[0].ID, time.Now().UnixMilli()
-	eventually(t, "it has caught up, and speaks", func() bool { return b.state(id).Last > now && b.speaking() })
+	eventually(t, "it has caught up, and speaks", func() bool { return b.state(id).Last > now && b.notifying() })
 	if l := b.Ledger(); firedAt(b) != firedAt(a) || len(l.Ended) > 0 || !reflect.DeepEqual(l.Files, a.Ledger().Files) {
 		t.Errorf("it fired at %d, and now the ledger is %+v", firedAt(a), l)
 	}
@@ -159,23 +159,23 @@ func TestServersComeAndGoAndEveryStepIsDecidedOnce(t *testing.T) {
 		}
 		now := time.Now().UnixMilli()
 		eventually(t, "each has a share, one speaks, and all rules move on", func() bool {
-			owned, speakers := 0, 0
+			owned, notifiers := 0, 0
 			for _, r := range running {
 				share := *r.share.Load()
 				if len(share) == 0 || slices.ContainsFunc(share, func(s *slot) bool { return r.state(s.rule.ID).Last < now }) {
 					return false
 				}
 				owned += len(share)
-				if r.speaking() {
-					speakers++
+				if r.notifying() {
+					notifiers++
 				}
 			}
-			return owned == rules && speakers == 1
+			return owned == rules && notifiers == 1
 		})
 	}
 	change("c d", "")
 	change("a b e f g h i j k", "")
-	change("l", "a") // The speaker is replaced.
+	change("l", "a") // The notifying server is replaced.
 	change("", "b c d e f g h i j")
 	for _, s := range witness.Ledger().States {
 		if len(s.Alerts) != 1 || s.Alerts[0].TrueSince != s.Since+1000 || s.Alerts[0].Paused != 0 {

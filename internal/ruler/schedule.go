@@ -87,7 +87,7 @@ func (r *Ruler) reshare(rules *rule.Set, owners []string) {
 		if each.Records || alert.Owner(each.ID, owners) != r.cfg.Name {
 			continue
 		}
-		expr, _ := rules.Views.Expand(each.Expr) // Edits are checked.
+		expr, _ := rules.Recordings.Expand(each.Expr) // Edits are checked.
 		s := old[each.ID]
 		if s == nil || s.rule.Spec != each.Spec || s.expr != expr {
 			s = &slot{rule: each, expr: expr}

@@ -25,8 +25,8 @@ const (
 	upkeepEvery = time.Second
 )
 
-// upkeep keeps the plan in step with the rules, and the stream short. That is the speaker's job. With
-// only recording rules there is no speaker, and every server does it.
+// upkeep keeps the plan in step with the rules, and the stream short. That is the notifying server's job. With
+// only recording rules there is no notifying server, and every server does it.
 func (r *Ruler) upkeep(ctx context.Context) {
 	var declaredRules *rule.Set
 	var declaredPlan *plan.Plan
@@ -35,7 +35,7 @@ func (r *Ruler) upkeep(ctx context.Context) {
 	}
 	for r.await(ctx, due) == nil && pause.For(ctx, upkeepEvery) {
 		rules, p := r.rules.Load(), r.cfg.Control.Plan()
-		if !r.cfg.Control.Ready() || len(rules.Alerting) > 0 && !r.speaking() {
+		if !r.cfg.Control.Ready() || len(rules.Alerting) > 0 && !r.notifying() {
 			continue
 		}
 		round, cancel := context.WithTimeout(ctx, editTimeout)
@@ -69,11 +69,11 @@ func (r *Ruler) declare(ctx context.Context) (err error) {
 }
 
 // planned returns the rules' queries, and those of other sets that use recorded names, expanded.
-// The planner knows nothing of views, so that a plan depends on the control stream alone.
+// The planner knows nothing of recordings, so that a plan depends on the control stream alone.
 func planned(rules *rule.Set, sets map[string][]plan.Query) (queries []plan.Query) {
 	seen := map[plan.Query]bool{}
 	add := func(q plan.Query, always bool) {
-		expanded, err := rules.Views.Expand(q.Expr)
+		expanded, err := rules.Recordings.Expand(q.Expr)
 		if err == nil && (always || expanded != q.Expr) {
 			q.Expr = expanded
 			if !seen[q] {

@@ -51,7 +51,7 @@ type Config struct {
 // Tuning is what an operator gives all of a cluster's servers alike.
 type Tuning struct {
 	api.Settings
-	Rules          roster.Rules
+	Limits         roster.Limits
 	Defaults       query.Options
 	QueryTimeout   time.Duration
 	Retention      time.Duration
@@ -66,7 +66,7 @@ type Tuning struct {
 func Defaults() Tuning {
 	return Tuning{
 		Settings: api.Settings{ProducerLabel: "instance", Shards: 8},
-		Rules:    roster.DefaultRules(), Defaults: query.Defaults(), PlanBudget: shard.DefaultBudget(),
+		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: shard.DefaultBudget(),
 		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour,
 	}
 }
@@ -82,20 +82,20 @@ func (t Tuning) Check() error {
 		{t.Shards >= 1 && t.Shards <= maxShards, fmt.Sprintf("--shards must be from 1 to %d", maxShards)},
 		{model.UTF8Validation.IsValidLabelName(t.ProducerLabel) && !strings.HasPrefix(t.ProducerLabel, "__"),
 			"--producer-label must be a label's name, such as instance"},
-		{t.Rules.Overdue > 0, "--overdue must be more than 0"},
-		{t.Rules.Down >= t.Rules.Overdue, "--down-after must be at least --overdue"},
-		{t.Rules.Retire >= t.Rules.Down, "--retire-after must be at least --down-after"},
-		{t.Rules.Late > 0, "--max-late must be more than 0"},
-		{t.Rules.MaxSeries > 0, "--max-series must be more than 0"},
-		{t.Retention == 0 || t.Retention >= t.Rules.Late, "--retention must be at least --max-late, or 0 to keep everything"},
+		{t.Limits.Overdue > 0, "--overdue must be more than 0"},
+		{t.Limits.Down >= t.Limits.Overdue, "--down-after must be at least --overdue"},
+		{t.Limits.Retire >= t.Limits.Down, "--retire-after must be at least --down-after"},
+		{t.Limits.Late > 0, "--max-late must be more than 0"},
+		{t.Limits.MaxSeries > 0, "--max-series must be more than 0"},
+		{t.Retention == 0 || t.Retention >= t.Limits.Late, "--retention must be at least --max-late, or 0 to keep everything"},
 		{t.RetentionBytes >= 0, "--retention-bytes must be 0 or more"},
 		{t.Defaults.MaxError >= 0, "--max-error must be 0 or more"},
 		{share(t.Defaults.MinConfidence), "--min-confidence must be from 0 to 1"},
 		{share(t.Defaults.MinCoverage), "--min-coverage must be from 0 to 1"},
 		{t.QueryTimeout > 0, "--query-timeout must be more than 0"},
 		{t.Exact.Slots >= 0 && t.Exact.Samples >= 0 && t.Exact.Queue >= 0, "the --exact flags must be 0 or more"},
-		{min(int64(b.ProducerSeries), b.ProducerSamples, int64(b.CollectorSeries), b.SliceBytes) > 0, "the --plan flags must be more than 0"},
-		{b.ShardBytes >= b.SliceBytes, "--plan-shard-bytes must be at least --plan-slice-bytes"},
+		{min(int64(b.ProducerSeries), b.ProducerSamples, int64(b.CollectorSeries), b.ViewBytes) > 0, "the --plan flags must be more than 0"},
+		{b.ShardBytes >= b.ViewBytes, "--plan-shard-bytes must be at least --plan-view-bytes"},
 	} {
 		if !rule.ok {
 			return errors.New(rule.text)

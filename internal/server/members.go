@@ -20,7 +20,7 @@ type members struct {
 	changed  chan struct{} // has room for one
 	turnover atomic.Int64  // of list
 
-	mu      sync.Mutex // guards the rest, whose slices are replaced and never modified
+	mu      sync.Mutex // guards the rest, whose views are replaced and never modified
 	list    []layout.Member
 	peers   []*peer
 	removed bool // this server is no longer among them
@@ -144,13 +144,13 @@ type keepers struct {
 // Ready implements shardlog.Keepers. Every server follows the streams that are no shard's.
 func (k keepers) Ready(stream, member string) bool {
 	shard := slices.Index(k.shards, stream)
-	return shard < 0 || slices.Contains(k.store.Copies(shard), member)
+	return shard < 0 || slices.Contains(k.store.Replicas(shard), member)
 }
 
 // Busy implements shardlog.Keepers.
 func (k keepers) Busy(member string) bool {
 	if member == k.members.cfg.Name {
-		return k.store.Holding() > 0
+		return k.store.Owned() > 0
 	}
 	p := k.members.peer(member)
 	return p != nil && p.seen.Load().holding > 0

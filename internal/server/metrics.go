@@ -63,8 +63,8 @@ func (r reading) shards(b *api.Backend) {
 	for i, s := range status.Shards { // The shards' streams come first.
 		shard := []string{"shard", strconv.Itoa(s.Shard)}
 		r.gauge("vouch_shard_current", "1 while this server's copy or mirror of the shard holds a lease.", bit(s.State == store.Serving || s.State == store.Mirrored), shard...)
-		r.gauge("vouch_shard_mirrored", "1 if this server has no copy of the shard, and reads it from others.", bit(!s.Copy), shard...)
-		r.gauge("vouch_shard_lag_records", "Committed records that the copy or mirror has yet to show. A mirror is sent them in bundles.",
+		r.gauge("vouch_shard_mirrored", "1 if this server has no replica of the shard, and reads it from others.", bit(!s.Copy), shard...)
+		r.gauge("vouch_shard_lag_records", "Committed records that the replica or mirror has yet to show. A mirror is sent them in bundles.",
 			float64(max(log.Streams[i].Committed, s.Position)-s.Position), shard...)
 		if s.Copy {
 			r.replica(s, shard)
@@ -76,7 +76,7 @@ func (r reading) shards(b *api.Backend) {
 }
 
 func (r reading) replica(s store.ShardStatus, shard []string) {
-	r.counter("vouch_shard_samples_total", "Samples that this copy has acknowledged, replays included. Every copy counts them.", s.Samples, shard...)
+	r.counter("vouch_shard_samples_total", "Samples that this replica has acknowledged, replays included. Every copy counts them.", s.Samples, shard...)
 	r.counter("vouch_shard_refused_samples_total", "Samples that it will never take: too old, too new, in conflict or over a limit.", s.Refused, shard...)
 	r.gauge("vouch_shard_series", "Series within retention.", float64(s.Series), shard...)
 	r.gauge("vouch_shard_queued_bytes", "Batches that wait for the log.", float64(s.QueuedBytes), shard...)
@@ -89,7 +89,7 @@ func (r reading) plan(b *api.Backend) {
 	defer cancel()
 	rollout, err := b.Engine.Rollout(ctx)
 	r.gauge("vouch_plan_version", "The newest plan.", float64(b.Control.Plan().Version))
-	r.gauge("vouch_plan_slices", "Slices in the newest plan.", float64(rollout.Slices))
+	r.gauge("vouch_plan_views", "Views in the newest plan.", float64(rollout.Views))
 	if err != nil {
 		return
 	}

@@ -69,7 +69,7 @@ func (s *server) peersIn(state api.State) (peers []api.Peer) {
 func (s *server) Status() api.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := api.Status{Turnover: turnover, Settings: s.cfg.Settings, Copies: min(layout.Copies, len(members)), Self: s.cfg.Name}
+	status := api.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(layout.Copies, len(members)), Self: s.cfg.Name}
 	for _, m := range members {
 		status.Servers = append(status.Servers, api.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: s.stateOf(m.Name), Joining: m.Joining, Leaving: m.Leaving,

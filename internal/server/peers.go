@@ -53,7 +53,7 @@ func (p *peer) probe(ctx context.Context, ours api.Settings) (err error) {
 	last := p.seen.Load()
 	if d, ok := p.directory(ctx); ok {
 		if err = cmp.Or(sameFormat(d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
-			p.seen.Store(&sighting{d.State, d.Holding, last.alive, last.lose})
+			p.seen.Store(&sighting{d.State, d.Owned, last.alive, last.lose})
 			return nil
 		}
 	}

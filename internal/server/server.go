@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		log.Warn("this server is open: whoever reaches its ports can read, write and administer")
 	}
 	if cfg.alone() {
-		log.Warn("this server is alone and keeps one copy: losing its disk loses the data")
+		log.Warn("this server is alone and keeps one replica: losing its disk loses the data")
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -139,7 +139,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),
-		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Rules: cfg.Rules, Budget: cfg.PlanBudget, Spare: cores,
+		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.Limits, Budget: cfg.PlanBudget, Spare: cores,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, Restore: s.restore, BarrierReads: cfg.BarrierReads, Logger: s.log,
 	})
 	if err != nil {
@@ -160,7 +160,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters,
-		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Rules.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
+		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ func (w *ward) join(name string) {
 }
 
 func (w *ward) leave(how, name string) {
-	_, err := harness.Run(w.t, harness.Vouch(), how, name, "--wait", harness.Patience.String(), "--server", w.Query[2])
+	_, err := harness.Run(w.t, harness.Vouch(), how, name, "--wait", harness.Timeout.String(), "--server", w.Query[2])
 	harness.Must(w.t, err)
 }
 
@@ -33,7 +33,7 @@ func TestTheWebhookHearsEveryBeatOnceWhileServersComeAndGo(t *testing.T) {
 	w := newWard(t)
 	steady := w.startBeats()
 	from := time.Now()
-	for _, name := range []string{"b", "a", "z"} { // The first two take over as the speaker.
+	for _, name := range []string{"b", "a", "z"} { // The first two take over as the notifying server.
 		w.join(name)
 	}
 	w.leave("drain", "a")

@@ -196,7 +196,7 @@ func TestAKilledServerChangesNoPage(t *testing.T) {
 	w.do(func() { w.depots[2].failing = 0.5 })
 	pending := w.awaitAlert("ErrorSpike", "pending")
 	pause.For(t.Context(), 4*time.Second)
-	w.vouch.Kill("server-0") // The speaker.
+	w.vouch.Kill("server-0") // The notifying server.
 	w.prometheus.Stop(syscall.SIGKILL)
 	w.do(func() { w.depots[2].failing = 0 }) // The spike stays in the window for 14 s more.
 	pause.For(t.Context(), 8*time.Second)

@@ -53,7 +53,7 @@ func (w *ward) cutOff() (heal func()) {
 	return func() { nft("delete table ip cut") }
 }
 
-// The speaker is cut off for longer than it takes to be blind, with Alertmanager still in its reach.
+// The notifying server is cut off for longer than it takes to be unknown, with Alertmanager still in its reach.
 func TestTheWebhookHearsEveryBeatOnceThroughAPartition(t *testing.T) {
 	if !ownNetwork(t) {
 		return
@@ -63,7 +63,7 @@ func TestTheWebhookHearsEveryBeatOnceThroughAPartition(t *testing.T) {
 	steady := w.startBeats()
 	from := time.Now()
 	heal := w.cutOff()
-	w.wait(blindAfter + 45*time.Second)
+	w.wait(unknownAfter + 45*time.Second)
 	if _, err := harness.Do(timeout(t, 2*time.Second), "GET", w.Query[0]+"/-/healthy", nil); err == nil {
 		t.Error("the server is not cut off")
 	}

@@ -57,7 +57,7 @@ func TestTheWebhookHearsEveryBeatOnceWhileServersFail(t *testing.T) {
 	w := newWard(t)
 	steady := w.startBeats()
 
-	// The first live server is the speaker, so each fault but the last takes the speaker away.
+	// The first live server is the notifying server, so each fault but the last takes the notifying server away.
 	from := time.Now()
 	w.kill(0)
 	w.wait(12 * time.Second)
@@ -106,7 +106,7 @@ groups:
 	p.await(t, "firing Three")
 	die()
 	began := time.Now()
-	t.Logf("it paged after %s", p.await(t, "firing HostDead  h0").heard.Sub(began)) // Patience is less than the lookback.
+	t.Logf("it paged after %s", p.await(t, "firing HostDead  h0").heard.Sub(began)) // Timeout is less than the lookback.
 	if absent := p.await(t, "firing Two").Annotations["vouch_absent"]; absent != "h0" {
 		t.Errorf("a page that lacks h0 names %q", absent)
 	}

@@ -30,7 +30,7 @@ type tab struct {
 
 func newTab(t *testing.T) tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(harness.Installed(t, "chromium")), chromedp.WindowSize(1440, 900), chromedp.WSURLReadTimeout(harness.Patience),
+		chromedp.ExecPath(harness.Installed(t, "chromium")), chromedp.WindowSize(1440, 900), chromedp.WSURLReadTimeout(harness.Timeout),
 		chromedp.IgnoreCertErrors, chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
@@ -59,7 +59,7 @@ func newTab(t *testing.T) tab {
 }
 
 func run[T any](b tab, action chromedp.Action[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(b.ctx, harness.Patience)
+	ctx, cancel := context.WithTimeout(b.ctx, harness.Timeout)
 	defer cancel()
 	return chromedp.Run(ctx, action)
 }

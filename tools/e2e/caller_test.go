@@ -64,7 +64,7 @@ func (c caller) do(method, url string, body []byte, headers ...string) (status i
 	for pair := range slices.Chunk(append(headers, "Authorization", c.authorization), 2) {
 		req.Header.Set(pair[0], pair[1])
 	}
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: c.tls, DisableKeepAlives: true}, Timeout: harness.Patience}
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: c.tls, DisableKeepAlives: true}, Timeout: harness.Timeout}
 	resp, err := client.Do(req)
 	if err != nil {
 		return 0, err.Error()
@@ -91,7 +91,7 @@ func (c caller) isHeardAt(port int) bool {
 		return false
 	}
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(harness.Patience))
+	conn.SetDeadline(time.Now().Add(harness.Timeout))
 	fmt.Fprint(conn, "hello\r\n\r\n")
 	line, _ := bufio.NewReader(conn).ReadString('\n')
 	return line != ""

@@ -142,7 +142,7 @@ func (c *Cluster) Ask(server int, expr string, params ...string) (*client.Reply,
 	for pair := range slices.Chunk(params, 2) {
 		form.Set(pair[0], pair[1])
 	}
-	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
 	reply, err := c.Server(server).Query(ctx, form)
 	if err != nil {
@@ -185,7 +185,7 @@ type Response struct {
 }
 
 // plain adds no headers of its own about compression.
-var plain = &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: Patience}
+var plain = &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: Timeout}
 
 // Do makes a request. headers are names and values in turn.
 func Do(ctx context.Context, method, url string, body []byte, headers ...string) (Response, error) {

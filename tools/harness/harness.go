@@ -16,8 +16,8 @@ import (
 	"time"
 )
 
-// Patience is how long anything may take. It is there to end a test that hangs, not to time one.
-const Patience = 2 * time.Minute
+// Timeout is how long anything may take. It is there to end a test that hangs, not to time one.
+const Timeout = 2 * time.Minute
 
 var binaries string // the folder that Main builds into
 
@@ -73,7 +73,7 @@ func Must(t testing.TB, err error) {
 func Eventually(t testing.TB, try func() error) {
 	t.Helper()
 	err := try()
-	for deadline := time.Now().Add(Patience); err != nil && time.Now().Before(deadline); err = try() {
+	for deadline := time.Now().Add(Timeout); err != nil && time.Now().Before(deadline); err = try() {
 		time.Sleep(100 * time.Millisecond)
 	}
 	Must(t, err)
@@ -89,7 +89,7 @@ func File(t testing.TB, name, content string) string {
 
 // Run runs a program to its end, and returns all that it printed.
 func Run(t testing.TB, argv ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput()
 	return string(output), err
@@ -142,7 +142,7 @@ func (p *Program) Running() bool {
 func (p *Program) Stop(signal syscall.Signal) int {
 	p.cmd.Process.Signal(signal)
 	p.cmd.Process.Signal(syscall.SIGCONT)
-	defer time.AfterFunc(Patience, func() { p.cmd.Process.Kill() }).Stop()
+	defer time.AfterFunc(Timeout, func() { p.cmd.Process.Kill() }).Stop()
 	<-p.done
 	return p.cmd.ProcessState.ExitCode()
 }

@@ -86,7 +86,7 @@ func loadCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
 	cfg := load.Config{Progress: os.Stdout}
 	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start to begin")
-	f.DurationVar(&cfg.Patience, "patience", 500*time.Millisecond, "how long a panel waits before it asks another server too")
+	f.DurationVar(&cfg.Timeout, "patience", 500*time.Millisecond, "how long a panel waits before it asks another server too")
 	f.IntVar(&cfg.Checks, "checks", 2000, "about how many `answers` all machines draw uniformly; more are drawn near faults")
 	return func(ctx context.Context) error {
 		cfg.Run, cfg.Servers, cfg.Share = *run, *servers, *share

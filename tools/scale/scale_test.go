@@ -39,7 +39,7 @@ func TestASmallFleet(t *testing.T) {
 	}
 	finish := func(programs ...*harness.Program) {
 		for _, p := range programs {
-			for deadline := time.Now().Add(2 * harness.Patience); p.Running() && time.Now().Before(deadline); {
+			for deadline := time.Now().Add(2 * harness.Timeout); p.Running() && time.Now().Before(deadline); {
 				time.Sleep(100 * time.Millisecond)
 			}
 			if p.Stop(syscall.SIGKILL) != 0 {

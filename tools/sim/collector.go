@@ -148,7 +148,7 @@ func (c *collector) fetchPlan(tag uint64) {
 	if r == nil || c.planDelay < 0 {
 		return
 	}
-	encoded := plan.Encode(r.core.Slices(c.id))
+	encoded := plan.Encode(r.core.Views(c.id))
 	c.fetching = true
 	c.after(c.planDelay+second, func() {
 		c.fetching = false

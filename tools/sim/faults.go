@@ -250,5 +250,5 @@ func loseReports(s *scenario) {
 
 // suspend takes a world past the time at which the roster forgets series.
 func suspend(s *scenario) {
-	s.freeze(pick(s.world, 14*minute, 17*minute, 19*minute, s.rules.Retire.Milliseconds()+14*minute))
+	s.freeze(pick(s.world, 14*minute, 17*minute, 19*minute, s.limits.Retire.Milliseconds()+14*minute))
 }

@@ -133,7 +133,7 @@ func encode(producer string, kind batch.Kind, samples []stream.Sample) [][]byte 
 	for i, s := range samples {
 		b.Samples.Append(s.T, s.F, s.H)
 		if i+1 == len(samples) || !labels.Equal(s.Labels, samples[i+1].Labels) {
-			b.Samples.Layout, b.Samples.Ends = b.Samples.Layout.Append(s.Labels), append(b.Samples.Ends, uint32(i+1))
+			b.Samples.SeriesList, b.Samples.Ends = b.Samples.SeriesList.Append(s.Labels), append(b.Samples.Ends, uint32(i+1))
 		}
 	}
 	return [][]byte{b.AppendTo(nil)}

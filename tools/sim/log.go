@@ -23,11 +23,11 @@ type log struct {
 }
 
 type record struct {
-	time    int64
-	writer  *replica
-	deaf    bool
-	call    *call // nil in a tick
-	decided []batch.Verdict
+	time     int64
+	writer   *replica
+	refusing bool
+	call     *call // nil in a tick
+	decided  []batch.Verdict
 }
 
 // A call is batches of one producer, on their way to a verdict.
@@ -41,8 +41,8 @@ type call struct {
 
 func (l *log) append(r *record) {
 	if !l.down {
-		r.time, r.deaf, l.records = l.now, l.full, append(l.records, r)
-		l.oracle.Record(l.shard, l.now, r.deaf)
+		r.time, r.refusing, l.records = l.now, l.full, append(l.records, r)
+		l.oracle.Record(l.shard, l.now, r.refusing)
 	}
 }
 
@@ -128,7 +128,7 @@ func (l *log) agree(position uint64, verdicts []batch.Verdict) {
 	}
 }
 
-var outcomes = map[batch.Outcome]string{batch.Saved: "saved", batch.UnknownLayout: "unknown layout", batch.Gap: "gap", batch.Fenced: "fenced"}
+var outcomes = map[batch.Outcome]string{batch.Saved: "saved", batch.UnknownSeriesList: "unknown layout", batch.Gap: "gap", batch.Fenced: "fenced"}
 
 // compare holds a replica's checkpoint to the one that another had at the same position.
 func (l *log) compare(core *shard.Shard) {

@@ -49,9 +49,9 @@ type scenario struct {
 }
 
 func newScenario(seed uint64, dir string) *scenario {
-	s := setup{seed: seed, shards: 1 + int(seed%2), servers: 2 + int(seed%5/4), rules: roster.DefaultRules(), realStore: seed/2%realShare == 0, dir: dir}
+	s := setup{seed: seed, shards: 1 + int(seed%2), servers: 2 + int(seed%5/4), limits: roster.DefaultLimits(), realStore: seed/2%realShare == 0, dir: dir}
 	if seed%3 == 0 {
-		s.rules.Down, s.rules.Retire, s.rules.Late = time.Minute, 2*time.Minute, 3*time.Minute
+		s.limits.Down, s.limits.Retire, s.limits.Late = time.Minute, 2*time.Minute, 3*time.Minute
 	}
 	return &scenario{world: newWorld(s)}
 }
@@ -127,7 +127,7 @@ func (s *scenario) visit() bool {
 	req := s.request(p)
 	req.MinCoverage, req.MaxStaleness = pick(s.world, 0, 0.5, 0.9, 0.9, 1), pick(s.world, time.Minute, time.Minute, time.Minute, 20*time.Second)
 	if s.chance(0.2) {
-		req.Encode = nil // which passes the memo by
+		req.Encode = nil // which passes the results cache by
 	}
 	if s.chance(0.15) {
 		req.Source = certificate.Exact

@@ -38,7 +38,7 @@ func TestScripts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := &script{world: newWorld(setup{shards: 2, servers: 2, rules: roster.DefaultRules(), realStore: true, dir: t.TempDir()}),
+			s := &script{world: newWorld(setup{shards: 2, servers: 2, limits: roster.DefaultLimits(), realStore: true, dir: t.TempDir()}),
 				answers: map[string]exchange{}, folders: map[string]string{}}
 			if err := s.play(func() { s.perform(string(want)) }); err != nil {
 				t.Fatalf("%s\n%v", &s.output, err)

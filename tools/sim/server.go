@@ -263,7 +263,7 @@ func (r *replica) apply(position uint64, rec *record) held {
 	s, h := r.server, held{call: rec.call}
 	r.core.Begin(position, rec.time)
 	if rec.call == nil {
-		r.core.Tick(s.rules, rec.deaf)
+		r.core.Tick(s.limits, rec.refusing)
 		if rec.writer.server != s {
 			r.holders.Ticked(rec.writer.server.name, s.monotonic())
 		}

@@ -90,7 +90,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 			runs[i] = fmt.Sprint(err, s.story, s.reached, s.events.count, s.logs[0].digests)
 		}
 		if runs[0] != runs[1] {
-			t.Errorf("seed %d ran in two ways:\n%s\n%s", seed+2, runs[0], runs[1])
+			t.Errorf("seed %d ran in two variants:\n%s\n%s", seed+2, runs[0], runs[1])
 		}
 	}
 }

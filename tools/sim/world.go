@@ -37,7 +37,7 @@ var discard = slog.New(slog.DiscardHandler)
 type setup struct {
 	seed            uint64
 	shards, servers int
-	rules           shard.Rules
+	limits          shard.Limits
 	realStore       bool   // the last server keeps its samples in the real raw store
 	dir             string // for that, and for spools
 }
@@ -64,7 +64,7 @@ type world struct {
 type failure string
 
 func newWorld(s setup) *world {
-	r := s.rules
+	r := s.limits
 	w := &world{setup: s, random: rand.New(rand.NewPCG(s.seed, 0)), now: origin, reached: map[string]int{},
 		plan: plan.Build(0, nil, producerLabel, nil),
 		oracle: oracle.New(s.shards, oracle.Limits{Overdue: r.Overdue.Milliseconds(), Down: r.Down.Milliseconds(),

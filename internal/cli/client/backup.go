@@ -34,7 +34,7 @@ func (c Client) Backup(ctx context.Context, stream string, w io.Writer) (positio
 	w = watchedWriter{w, watchdog}
 	text := resp.Header.Get(api.PositionHeader)
 	if text == "" {
-		return rawstore.CheckImage(io.TeeReader(resp.Body, w))
+		return rawstore.CheckSnapshot(io.TeeReader(resp.Body, w))
 	}
 	if _, err := io.Copy(w, resp.Body); err != nil {
 		return 0, err

@@ -6,7 +6,7 @@ import (
 	"net/url"
 )
 
-// Drain starts to move a server's copies to the others. It is removed once it has none.
+// Drain starts to move a server's replicas to the others. It is removed once it has none.
 func (c Client) Drain(ctx context.Context, name string) error {
 	_, err := call[any](ctx, c, http.MethodPost, "servers/"+url.PathEscape(name)+"/drain", nil)
 	return err

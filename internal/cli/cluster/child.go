@@ -37,12 +37,12 @@ func spawn(p Process) (*child, error) {
 	return &child{Process: p, cmd: cmd, done: make(chan struct{})}, nil
 }
 
-// stop asks the child to end, and kills it if it has not within patience. Signals to a child that
+// stop asks the child to end, and kills it if it has not within timeout. Signals to a child that
 // has ended already fail, harmlessly.
-func (c *child) stop(patience time.Duration) (killed bool) {
+func (c *child) stop(timeout time.Duration) (killed bool) {
 	c.cmd.Process.Signal(syscall.SIGTERM)
 	c.cmd.Process.Signal(syscall.SIGCONT) // in case it was paused
-	kill := time.AfterFunc(patience, func() { c.cmd.Process.Kill() })
+	kill := time.AfterFunc(timeout, func() { c.cmd.Process.Kill() })
 	<-c.done
 	return !kill.Stop()
 }

@@ -14,12 +14,12 @@ import (
 	"vouch/internal/storage/store"
 )
 
-// Copies says how safe an acknowledged sample is.
-func Copies(n int) string {
+// Replicas says how safe an acknowledged sample is.
+func Replicas(n int) string {
 	if n == 1 {
-		return "One server keeps one copy of each sample: losing its disk loses the data."
+		return "One server keeps one replica of each sample: losing its disk loses the data."
 	}
-	return fmt.Sprintf("The log keeps %d copies of each sample, and syncs a majority of them before it acknowledges.", n)
+	return fmt.Sprintf("The log keeps %d replicas of each sample, and syncs a majority of them before it acknowledges.", n)
 }
 
 // Status writes the servers, their states and shards, and the moves between them.
@@ -37,12 +37,12 @@ func Status(w io.Writer, s api.Status) {
 			}
 		}
 	}
-	t.row("\n%s, by the label %q. %s", Count(s.Shards, "shard"), s.ProducerLabel, Copies(s.Copies))
+	t.row("\n%s, by the label %q. %s", Count(s.Shards, "shard"), s.ProducerLabel, Replicas(s.Replicas))
 }
 
 // Rollout writes how far the plan has got.
 func Rollout(w io.Writer, r query.Rollout) {
-	fmt.Fprintf(w, "Plan %d is active: %s in %s, with %s of summaries.\n", r.Active, Count(r.Slices, "slice"), Count(r.Definitions, "definition"), Bytes(r.Bytes))
+	fmt.Fprintf(w, "Plan %d is active: %s in %s, with %s of summaries.\n", r.Active, Count(r.Views, "view"), Count(r.Definitions, "definition"), Bytes(r.Bytes))
 	if r.RollingOut != nil {
 		fmt.Fprintf(w, "Plan %d is rolling out, with %s to go.\n", *r.RollingOut, Count(r.CollectorsBehind, "collector"))
 	}
@@ -113,7 +113,7 @@ func Explanations(w io.Writer, all api.Explanations) {
 			t.row("  definition\t%s", d)
 		}
 		if len(e.Definitions) > 0 {
-			t.row("  cost\t%d series of %s, %s a step, %s in each copy", e.Series, Count(e.Producers, "producer"), Count(e.RowsPerStep, "row"), Bytes(e.Bytes))
+			t.row("  cost\t%d series of %s, %s a step, %s in each replica", e.Series, Count(e.Producers, "producer"), Count(e.RowsPerStep, "row"), Bytes(e.Bytes))
 		}
 		t.row("")
 	}

@@ -73,6 +73,6 @@ func moves(w io.Writer, p api.Placement) {
 	case !p.Settled:
 		t.row("\nNot settled: %s.", p.Unsettled)
 	case !slices.ContainsFunc(p.Servers, func(s api.ServerPlacement) bool { return !s.SafeToStop }):
-		t.row("\nSettled: every copy is whole, and it is safe to stop any one server.")
+		t.row("\nSettled: every replica is whole, and it is safe to stop any one server.")
 	}
 }

@@ -19,8 +19,8 @@ func Rules(w io.Writer, groups []api.RuleGroup) {
 			if r.Alerting == nil {
 				continue
 			}
-			if !r.BlindSince.IsZero() {
-				fmt.Fprintf(w, "  blind    %s since %s: %s\n", r.Name, local(r.BlindSince), cmp.Or(r.LastError, "some of its groups are withheld"))
+			if !r.UnknownSince.IsZero() {
+				fmt.Fprintf(w, "  unknown    %s since %s: %s\n", r.Name, local(r.UnknownSince), cmp.Or(r.LastError, "some of its groups are withheld"))
 			}
 			for _, a := range r.Alerts {
 				fmt.Fprintf(w, "  %-8s %s since %s", a.State, a.Labels, local(a.ActiveAt))

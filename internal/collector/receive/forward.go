@@ -47,7 +47,7 @@ func (r *refusals) err() error {
 }
 
 // forward saves a push. While it waits it holds only the compressed body and the batches: on the
-// rare occasion that a shard has forgotten a layout, the body is decoded again.
+// rare occasion that a shard has forgotten a series list, the body is decoded again.
 func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, held *reservation) (counts, error) {
 	out, err := r.prepare(ctx, proto, body, nil)
 	if err != nil {
@@ -68,7 +68,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	return result.saved, result.err()
 }
 
-// prepare turns a push into batches. If only is set, it is for those producers alone, with their layouts.
+// prepare turns a push into batches. If only is set, it is for those producers alone, with their series lists.
 func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, only map[string]bool) (*outgoing, error) {
 	label := r.cluster.ProducerLabel()
 	if label == "" {
@@ -91,11 +91,11 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	for i := range p.groups {
 		switch g := &p.groups[i]; {
 		case only == nil:
-			if digest, ok := r.layouts.find(g.producer, g.fingerprint); !ok || !out.addByDigest(p, g, digest) {
-				out.addWithLayout(p, g)
+			if digest, ok := r.seriesLists.find(g.producer, g.fingerprint); !ok || !out.addByDigest(p, g, digest) {
+				out.addWithSeriesList(p, g)
 			}
 		case only[g.producer]:
-			out.addWithLayout(p, g)
+			out.addWithSeriesList(p, g)
 		}
 	}
 	return out, nil
@@ -105,7 +105,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 type result struct {
 	refusals
 	saved     counts
-	forgotten map[string]bool // producers whose shards asked for their layouts
+	forgotten map[string]bool // producers whose shards asked for their series lists
 }
 
 func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, result *result) error {
@@ -121,11 +121,11 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 		case v.Outcome == batch.Saved:
 			result.countSaved(b, v)
 			if b.teaches != (batch.Digest{}) {
-				r.layouts.remember(b.producer, b.fingerprint, b.teaches)
+				r.seriesLists.remember(b.producer, b.fingerprint, b.teaches)
 			}
 		case v.Outcome == batch.Invalid:
 			result.add("all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
-		case v.Outcome == batch.UnknownLayout && b.byDigest:
+		case v.Outcome == batch.UnknownSeriesList && b.byDigest:
 			if result.forgotten == nil {
 				result.forgotten = map[string]bool{}
 			}

@@ -26,7 +26,7 @@ func checked(t *testing.T) Cluster {
 			if err := b.Decode(e); err != nil {
 				t.Fatal(err)
 			}
-			sets, err := b.Samples.Layout.Decode()
+			sets, err := b.Samples.SeriesList.Decode()
 			if err != nil || len(sets) != len(b.Samples.Ends) {
 				t.Fatalf("%d label sets for %d series: %v", len(sets), len(b.Samples.Ends), err)
 			}

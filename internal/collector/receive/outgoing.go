@@ -37,14 +37,14 @@ func (o *outgoing) addByDigest(p *push, g *group, digest batch.Digest) bool {
 	return o.add(p, b, pending{byDigest: true})
 }
 
-// addWithLayout checks a group's labels, and adds its valid series in as many batches as they need.
-func (o *outgoing) addWithLayout(p *push, g *group) {
+// addWithSeriesList checks a group's labels, and adds its valid series in as many batches as they need.
+func (o *outgoing) addWithSeriesList(p *push, g *group) {
 	b := p.newBatch(g)
 	var (
-		parser   = labelParser{drop: p.replicaLabel}
-		layout   batch.Layout
-		distinct [][]series // Prometheus repeats a series for each of its samples
-		index    = make(map[string]int, len(g.series))
+		parser     = labelParser{drop: p.replicaLabel}
+		seriesList batch.SeriesList
+		distinct   [][]series // Prometheus repeats a series for each of its samples
+		index      = make(map[string]int, len(g.series))
 	)
 	for i, s := range g.series {
 		set, err := parser.parse(s.labels)
@@ -52,13 +52,13 @@ func (o *outgoing) addWithLayout(p *push, g *group) {
 			o.refusals.add("%s: %v", describe(s.labels), err)
 			continue
 		}
-		start := len(layout)
-		layout = layout.Append(set)
-		if j, ok := index[string(layout[start:])]; ok {
-			layout, distinct[j] = layout[:start], append(distinct[j], s)
+		start := len(seriesList)
+		seriesList = seriesList.Append(set)
+		if j, ok := index[string(seriesList[start:])]; ok {
+			seriesList, distinct[j] = seriesList[:start], append(distinct[j], s)
 			continue
 		}
-		index[string(layout[start:])] = len(distinct)
+		index[string(seriesList[start:])] = len(distinct)
 		distinct = append(distinct, g.series[i:i+1:i+1])
 	}
 	if len(distinct) == 0 && len(g.series) > 0 {
@@ -67,7 +67,7 @@ func (o *outgoing) addWithLayout(p *push, g *group) {
 	for _, parts := range distinct {
 		p.copySeries(&b.Samples, parts)
 	}
-	b.Samples.Layout, b.Samples.Digest = layout, layout.Digest()
+	b.Samples.SeriesList, b.Samples.Digest = seriesList, seriesList.Digest()
 	var note pending
 	if len(distinct) == len(g.series) {
 		note = pending{teaches: b.Samples.Digest, fingerprint: g.fingerprint}
@@ -110,7 +110,7 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 
 func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
-	b.Producer, b.Kind, b.Replica, b.Metadata = g.producer, batch.Push, g.replica, g.metadata
+	b.Producer, b.Kind, b.HAReplica, b.Metadata = g.producer, batch.Push, g.replica, g.metadata
 	b.Samples.Reset()
 	return b
 }

@@ -47,7 +47,7 @@ type push struct {
 
 type groupKey struct {
 	producer string
-	replica  batch.Replica
+	replica  batch.HAReplica
 }
 
 // A group is one producer's part of a push, from one replica.
@@ -123,13 +123,13 @@ func (p *push) addSeries(producer, replica, labels []byte, from int) error {
 	if p.series++; p.series > maxSeries || len(p.groups) > maxProducers {
 		return errTooLarge
 	}
-	g := p.groupOf(producer, batch.ReplicaOf(replica))
+	g := p.groupOf(producer, batch.HAReplicaOf(replica))
 	g.series = append(g.series, series{labels, from, to})
 	g.fingerprint = maphash.Comparable(seed, [2]uint64{g.fingerprint, maphash.Bytes(seed, labels)})
 	return nil
 }
 
-func (p *push) groupOf(producer []byte, replica batch.Replica) *group {
+func (p *push) groupOf(producer []byte, replica batch.HAReplica) *group {
 	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica {
 		return p.current
 	}

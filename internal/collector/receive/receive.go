@@ -62,10 +62,10 @@ var (
 )
 
 type receiver struct {
-	cluster  Cluster
-	memory   *share.Room
-	decoders *decoders
-	layouts  *layouts
+	cluster     Cluster
+	memory      *share.Room
+	decoders    *decoders
+	seriesLists *seriesLists
 }
 
 // DefaultReplicaLabel is the external label that tells a pair of Prometheus servers apart.
@@ -79,10 +79,10 @@ func Handler(cluster Cluster, replicaLabel string) http.Handler {
 
 func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
 	return &receiver{
-		cluster:  cluster,
-		memory:   &share.Room{Bytes: memory},
-		decoders: newDecoders(replicaLabel),
-		layouts:  newLayouts(),
+		cluster:     cluster,
+		memory:      &share.Room{Bytes: memory},
+		decoders:    newDecoders(replicaLabel),
+		seriesLists: newSeriesLists(),
 	}
 }
 

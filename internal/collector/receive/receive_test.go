@@ -87,12 +87,12 @@ func TestALayoutIsSentOnceAndAgainWhenAskedFor(t *testing.T) {
 	push(4, "x")
 	g.expect(`{__name__="x", instance="a"} 3 4`)
 
-	var withLayout []bool
+	var withSeriesList []bool
 	for _, a := range g.cluster.Admitted() {
-		withLayout = append(withLayout, a.Samples.Layout != nil)
+		withSeriesList = append(withSeriesList, a.Samples.SeriesList != nil)
 	}
-	if want := []bool{true, true, false, false, true, false}; !slices.Equal(withLayout, want) {
-		t.Errorf("layouts were sent %v, want %v", withLayout, want)
+	if want := []bool{true, true, false, false, true, false}; !slices.Equal(withSeriesList, want) {
+		t.Errorf("series lists were sent %v, want %v", withSeriesList, want)
 	}
 }
 
@@ -284,7 +284,7 @@ func BenchmarkRemoteWrite1(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if forget {
-					clear(r.layouts.byProducer)
+					clear(r.seriesLists.byProducer)
 				}
 				held := reservation{r.memory.Claim()}
 				if _, err := r.forward(b.Context(), remoteWrite1, body, &held); err != nil {
@@ -294,8 +294,8 @@ func BenchmarkRemoteWrite1(b *testing.B) {
 			}
 		})
 	}
-	run("known layout", 1, false)
-	run("new layout", 1, true)
+	run("known series list", 1, false)
+	run("new series list", 1, true)
 	run("history", 20, false)
 	b.Run("only unmarshalling with prompb", func(b *testing.B) {
 		body := compress(hostPush(1))

@@ -108,7 +108,7 @@ func (c *Cluster) Declare(exprs ...string) {
 // ProducerLabel is as for uplink.Uplink.
 func (c *Cluster) ProducerLabel() string { return c.label }
 
-// TurnedAway is as for uplink.Uplink. This cluster is never deaf.
+// TurnedAway is as for uplink.Uplink. This cluster never refuses.
 func (c *Cluster) TurnedAway() {}
 
 // Crowd is as for uplink.Uplink.
@@ -146,13 +146,13 @@ func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
 	now, position := time.Now(), c.shard.Position()
 	c.shard.Begin(position+1, now.UnixMilli())
-	c.shard.Tick(roster.DefaultRules(), false)
+	c.shard.Tick(roster.DefaultLimits(), false)
 	c.shard.Begin(position+2, now.UnixMilli())
 	for _, e := range encoded {
 		if len(e) > batch.MaxBytes {
 			c.t.Errorf("a batch has %d bytes", len(e))
 		}
-		if h, _ := batch.HeaderOf(e); batch.IsKnock(h, e) {
+		if h, _ := batch.HeaderOf(e); batch.IsProbe(h, e) {
 			verdicts = append(verdicts, batch.Verdict{Outcome: batch.Saved})
 			continue
 		}
@@ -186,7 +186,7 @@ func (c *Cluster) Plan(_ context.Context, producer string) ([]byte, error) {
 	if c.fault == Away {
 		return nil, errAway
 	}
-	return plan.Encode(c.shard.Slices(producer)), nil
+	return plan.Encode(c.shard.Views(producer)), nil
 }
 
 // ServeHTTP serves the part of a server's API that collectors use.

@@ -54,7 +54,7 @@ func joinSpooled(producer string, encoded [][]byte) (joined [][]byte) {
 			joined, parts, bytes = append(joined, b.AppendTo(nil)), nil, 0
 		}
 	}
-	var layout batch.Digest
+	var seriesList batch.Digest
 	for _, e := range encoded {
 		var b batch.Batch
 		err := b.Decode(e)
@@ -67,10 +67,10 @@ func joinSpooled(producer string, encoded [][]byte) (joined [][]byte) {
 		if bytes+size > maxJoinedBytes {
 			flush()
 		}
-		if len(parts) > 0 && b.Samples.Digest == layout {
-			size -= len(b.Samples.Layout)
+		if len(parts) > 0 && b.Samples.Digest == seriesList {
+			size -= len(b.Samples.SeriesList)
 		}
-		parts, bytes, layout = append(parts, &b.Samples), bytes+size, b.Samples.Digest
+		parts, bytes, seriesList = append(parts, &b.Samples), bytes+size, b.Samples.Digest
 	}
 	flush()
 	return joined

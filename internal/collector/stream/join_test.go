@@ -71,7 +71,7 @@ func TestALateSampleIsNotJoinedToThePartialsThatLackIt(t *testing.T) {
 		h.stop()
 		h.expectAllSaved()
 		for _, a := range h.taken(batch.Sequenced) {
-			if series, _ := a.Samples.Layout.Decode(); len(series) == 3 && a.Partials[0].Step < late+10_000 {
+			if series, _ := a.Samples.SeriesList.Decode(); len(series) == 3 && a.Partials[0].Step < late+10_000 {
 				h.Errorf("the sample came with a partial for %d ms after it", a.Partials[0].Step-late)
 			}
 		}

@@ -19,12 +19,12 @@ const (
 	maxUnspooledWait = 2 * time.Minute
 	// spoolAfter is how long a batch may wait for its verdict before it is copied to disk.
 	spoolAfter = 3 * time.Second
-	// knockAfter is how old the oldest batch must be for the queue to be more than a server should have to refuse.
-	knockAfter = 2 * period
+	// probeAfter is how old the oldest batch must be for the queue to be more than a server should have to refuse.
+	probeAfter = 2 * period
 	// maxRequestBytes is where a request stops taking further batches.
 	maxRequestBytes = 512 << 10
-	// knownLayouts is how many of a producer's layouts its shard remembers.
-	knownLayouts = 4
+	// knownSeriesLists is how many of a producer's series lists its shard remembers.
+	knownSeriesLists = 4
 )
 
 // An outbox holds a producer's unacknowledged batches, and decides what to send next. It has no
@@ -36,7 +36,7 @@ const (
 //     becomes the backlog, which is sent as plain samples. No sequence number is ever used twice.
 //  3. No seal is sent while there is a backlog, and the first one after it reports what was lost.
 //  4. The producer signs off only when nothing is waiting and nothing lost is unreported.
-//  5. A backlog or a long queue is sent only if the last request got through. Until then, it knocks.
+//  5. A backlog or a long queue is sent only if the last request got through. Until then, it probes.
 type outbox struct {
 	producer string
 	spool    *spool.Queue
@@ -48,14 +48,14 @@ type outbox struct {
 	// era changes whenever an epoch is abandoned, even one that was never granted.
 	era uint64
 
-	nonce   uint64
-	epoch   uint64 // 0 until Open is answered
-	seq     uint64 // of the last batch acknowledged
-	queue   []queued
-	sent    int // how many of the queue have been in a request, and so have their sequence numbers
-	backlog bool
-	welcome bool           // the last request got through
-	layouts []batch.Digest // that the shard should know, oldest first
+	nonce       uint64
+	epoch       uint64 // 0 until Open is answered
+	seq         uint64 // of the last batch acknowledged
+	queue       []queued
+	sent        int // how many of the queue have been in a request, and so have their sequence numbers
+	backlog     bool
+	welcome     bool           // the last request got through
+	seriesLists []batch.Digest // that the shard should know, oldest first
 
 	reopenAt  time.Time // after being fenced
 	fenceWait time.Duration
@@ -74,7 +74,7 @@ type Request struct {
 	Encoded [][]byte
 
 	kind    batch.Kind
-	knock   bool
+	probe   bool
 	era     uint64
 	segment uint64 // of the spool, for a Resend
 }
@@ -136,7 +136,7 @@ func (o *outbox) abandon() {
 	if o.epoch != 0 {
 		o.nonce = newNonce(o.random)
 	}
-	o.epoch, o.seq, o.layouts = 0, 0, nil
+	o.epoch, o.seq, o.seriesLists = 0, 0, nil
 }
 
 // next returns the request to send, or nil if there is none for now.
@@ -153,8 +153,8 @@ func (o *outbox) choose(now time.Time) *Request {
 	if o.epoch == 0 && (o.scraping || len(o.queue) > 0) && !now.Before(o.reopenAt) {
 		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce})
 	}
-	if !o.welcome && (o.backlog || o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > knockAfter) {
-		return &Request{knock: true, Encoded: [][]byte{batch.Knock(o.producer)}}
+	if !o.welcome && (o.backlog || o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > probeAfter) {
+		return &Request{probe: true, Encoded: [][]byte{batch.Probe(o.producer)}}
 	}
 	if o.backlog {
 		if id, encoded, ok := o.spool.Oldest(); ok {
@@ -180,14 +180,14 @@ func (o *outbox) single(b batch.Batch) *Request {
 
 func (o *outbox) sequenced() *Request {
 	req := &Request{kind: batch.Sequenced, era: o.era}
-	known := slices.Clone(o.layouts)
+	known := slices.Clone(o.seriesLists)
 	for i, size := 0, 0; i < len(o.queue) && size < maxRequestBytes; i++ {
 		b := o.queue[i].batch
 		b.Epoch, b.Seq = o.epoch, o.seq+1+uint64(i)
 		if slices.Contains(known, b.Samples.Digest) {
-			b.Samples.Layout = nil
+			b.Samples.SeriesList = nil
 		}
-		known = withLayout(known, b.Samples.Digest)
+		known = withSeriesList(known, b.Samples.Digest)
 		req.Encoded = append(req.Encoded, b.AppendTo(nil))
 		size += len(req.Encoded[i])
 	}
@@ -195,9 +195,9 @@ func (o *outbox) sequenced() *Request {
 	return req
 }
 
-func withLayout(known []batch.Digest, digest batch.Digest) []batch.Digest {
+func withSeriesList(known []batch.Digest, digest batch.Digest) []batch.Digest {
 	if digest == (batch.Digest{}) || slices.Contains(known, digest) {
 		return known
 	}
-	return append(known[max(0, len(known)-knownLayouts+1):], digest)
+	return append(known[max(0, len(known)-knownSeriesLists+1):], digest)
 }

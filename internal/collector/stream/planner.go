@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// The window keeps what the slices reach back to, within these bounds. With minKeep, most
+	// The window keeps what the views reach back to, within these bounds. With minKeep, most
 	// new definitions get partials at once; beyond maxKeep, the shard repairs.
 	minKeep, maxKeep = 6 * time.Minute, time.Hour
 

@@ -16,8 +16,8 @@ const (
 	period = 5 * time.Second
 	// holdMargin allows for a scrape's timestamp being taken a little before its Hold.
 	holdMargin = 20 * time.Millisecond
-	// patience is how long a cut waits for a scrape that started before its boundary.
-	patience = time.Second
+	// scrapeWait is how long a cut waits for a scrape that started before its boundary.
+	scrapeWait = time.Second
 )
 
 // A Sequencer makes all the decisions of one producer's stream. It has no clock, network or
@@ -71,8 +71,8 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 	case s.finished:
 		s.cut(now, now.UnixMilli())
 		s.outbox.scraping = false
-	case boundary.After(s.boundary) && limit < target && late < patience:
-		return patience - late
+	case boundary.After(s.boundary) && limit < target && late < scrapeWait:
+		return scrapeWait - late
 	case boundary.After(s.boundary), s.seal < target && limit > s.seal:
 		// The second case is a slow scrape ending: the seal that it held back moves at once.
 		s.cut(now, min(target, limit))

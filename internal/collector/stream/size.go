@@ -10,7 +10,7 @@ import (
 const (
 	maxMetadataBytes = batch.MaxBytes / 8
 	maxPartialBytes  = batch.MaxBytes / 4
-	maxSampleBytes   = batch.MaxBytes / 2 // all of a batch's samples, with their layout
+	maxSampleBytes   = batch.MaxBytes / 2 // all of a batch's samples, with their series list
 	numberBytes      = 10
 )
 
@@ -28,7 +28,7 @@ func fit(b batch.Batch, previous int64) []batch.Batch {
 	first := b
 	first.Seal, first.Metadata, first.Partials = previous, nil, nil
 	first.Samples, b.Samples = b.Samples.Halves()
-	first.Samples.Digest, b.Samples.Digest = first.Samples.Layout.Digest(), b.Samples.Layout.Digest()
+	first.Samples.Digest, b.Samples.Digest = first.Samples.SeriesList.Digest(), b.Samples.SeriesList.Digest()
 	return append(fit(first, previous), fit(b, previous)...)
 }
 
@@ -51,7 +51,7 @@ func memoryBytes(b *batch.Batch) int {
 }
 
 func sampleBytes(s *batch.Samples) int {
-	n := len(s.Layout) + numberBytes*(len(s.Ends)+2*len(s.Times))
+	n := len(s.SeriesList) + numberBytes*(len(s.Ends)+2*len(s.Times))
 	for _, h := range s.Histograms {
 		n += histogramBytes(h)
 	}
@@ -72,7 +72,7 @@ func metadataBytes(m batch.Metadata) int {
 }
 
 func partialBytes(p batch.Partial) int {
-	n := len(p.Slice) + 2*numberBytes + len(p.Rows)
+	n := len(p.View) + 2*numberBytes + len(p.Rows)
 	for _, group := range p.Groups {
 		n += numberBytes + int(group.ByteSize()) + 2*group.Len()
 	}

@@ -115,7 +115,7 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 		return time.After(s.backoff.Next())
 	}
 	s.busy = false
-	if r.request.knock { // The backlog itself may yet be turned away.
+	if r.request.probe { // The backlog itself may yet be turned away.
 		return nil
 	}
 	if s.backoff.Failing() {

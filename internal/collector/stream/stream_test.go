@@ -33,8 +33,8 @@ func TestAHealthyHostSealsEveryBoundaryAndSignsOff(t *testing.T) {
 			if lag := a.At.Sub(time.UnixMilli(a.Seal)); a.Seal != batches[0].Seal+5000*int64(i) || a.Seal%5000 != 0 || lag > cutDelay(1, 0) {
 				h.Errorf("batch %d is sealed through %d, and came %s later", a.Seq, a.Seal, lag)
 			}
-			if (a.Samples.Layout != nil) != (i == 0) {
-				h.Errorf("batch %d has a layout of %d bytes", a.Seq, len(a.Samples.Layout))
+			if (a.Samples.SeriesList != nil) != (i == 0) {
+				h.Errorf("batch %d has a series list of %d bytes", a.Seq, len(a.Samples.SeriesList))
 			}
 		}
 		if len(batches) != 12 {
@@ -249,7 +249,7 @@ func TestAShardThatKnowsNothingGetsANewEpoch(t *testing.T) {
 func TestAForgottenLayoutIsSentAgain(t *testing.T) {
 	withHost(t, func(h *host) {
 		h.run(15 * time.Second)
-		for i := range knownLayouts {
+		for i := range knownSeriesLists {
 			push := batch.Batch{Producer: h.name}
 			push.Samples.Add(h.sample(fmt.Sprint("pushed", i), 0, 0).Labels, []promql.FPoint{{T: time.Now().UnixMilli()}}, nil)
 			if _, err := h.cluster.Send(h.Context(), [][]byte{push.AppendTo(nil)}); err != nil {
@@ -259,9 +259,9 @@ func TestAForgottenLayoutIsSentAgain(t *testing.T) {
 		h.run(15 * time.Second)
 		h.stop()
 		h.expectAllSaved()
-		asked := slices.ContainsFunc(h.cluster.Admitted(), func(a shardtest.Admission) bool { return a.Verdict.Outcome == batch.UnknownLayout })
+		asked := slices.ContainsFunc(h.cluster.Admitted(), func(a shardtest.Admission) bool { return a.Verdict.Outcome == batch.UnknownSeriesList })
 		if !asked || h.epochs() != 1 {
-			h.Errorf("asked for the layout: %v; epoch %d", asked, h.epochs())
+			h.Errorf("asked for the series list: %v; epoch %d", asked, h.epochs())
 		}
 	})
 }

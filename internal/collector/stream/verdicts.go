@@ -34,7 +34,7 @@ func (o *outbox) act(req *Request, verdicts []batch.Verdict, now time.Time) erro
 	switch {
 	case undecided(first):
 		return errUndecided
-	case req.knock:
+	case req.probe:
 	case req.kind == batch.Open:
 		if first.Outcome != batch.Saved {
 			return fmt.Errorf("the cluster refuses to open an epoch: %s", first.Detail)
@@ -73,8 +73,8 @@ func (o *outbox) settleSequenced(verdicts []batch.Verdict, now time.Time) error 
 			o.acknowledge()
 		case undecided(v):
 			return errUndecided
-		case v.Outcome == batch.UnknownLayout && len(o.layouts) > 0:
-			o.layouts = nil
+		case v.Outcome == batch.UnknownSeriesList && len(o.seriesLists) > 0:
+			o.seriesLists = nil
 			return nil
 		case v.Outcome == batch.Fenced && v.Epoch > o.epoch:
 			o.yield(now)
@@ -89,7 +89,7 @@ func (o *outbox) settleSequenced(verdicts []batch.Verdict, now time.Time) error 
 }
 
 func (o *outbox) acknowledge() {
-	o.layouts = withLayout(o.layouts, o.queue[0].batch.Samples.Digest)
+	o.seriesLists = withSeriesList(o.seriesLists, o.queue[0].batch.Samples.Digest)
 	o.seq, o.sent = o.seq+1, o.sent-1
 	o.queue = slices.Delete(o.queue, 0, 1)
 	if len(o.queue) == 0 || !o.queue[0].spooled {

@@ -102,7 +102,7 @@ func (w *window) cut(now time.Time) (samples batch.Samples, metadata []batch.Met
 			state.cut = state.newest
 		}
 	}
-	samples.Digest = samples.Layout.Digest()
+	samples.Digest = samples.SeriesList.Digest()
 	if now.Sub(w.describedAt) >= describeEvery {
 		clear(w.described)
 		w.describedAt = now

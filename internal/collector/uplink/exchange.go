@@ -17,7 +17,7 @@ import (
 
 const (
 	// A request also goes to the next server once its own has said nothing to anyone for silentAfter.
-	// One that answers others is only busy, and a copy would add to the load, so it gets until stuckAfter.
+	// One that answers others is only busy, and a replica would add to the load, so it gets until stuckAfter.
 	// The second server may be silent for twice as long: when two are slow, most likely all are.
 	silentAfter = time.Second
 	stuckAfter  = 5 * time.Second
@@ -40,7 +40,7 @@ const (
 type request struct {
 	path     string
 	body     []byte
-	patience time.Duration // with a server that is silent
+	hedgeDelay time.Duration // with a server that is silent
 	first    time.Duration // likewise with the first, if that is longer
 }
 
@@ -61,7 +61,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 
 	var (
 		finished = make(chan attempt, len(order))
-		hedge    = time.NewTicker(req.patience)
+		hedge    = time.NewTicker(req.hedgeDelay)
 		tries    = maxTries
 		running  int
 		latest   *server
@@ -80,7 +80,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		}
 		s := order[0]
 		order, latest, started, running, tries = order[1:], s, time.Now(), running+1, tries-1
-		hedge.Reset(max(req.patience, req.first))
+		hedge.Reset(max(req.hedgeDelay, req.first))
 		req.first = 0
 		wg.Go(func() {
 			reply, err := u.call(ctx, s, req.path, req.body)
@@ -90,7 +90,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 	for tryNext(); running > 0; {
 		select {
 		case <-hedge.C:
-			if waited := time.Since(started); min(waited, latest.silence()) >= time.Duration(running)*req.patience || waited >= stuckAfter {
+			if waited := time.Since(started); min(waited, latest.silence()) >= time.Duration(running)*req.hedgeDelay || waited >= stuckAfter {
 				tryNext()
 			}
 		case <-again:

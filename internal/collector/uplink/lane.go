@@ -29,14 +29,14 @@ type limits struct {
 	requestBytes int           // at which a request is full; one order alone may exceed it
 	queueBytes   int           // beyond it, the last in line are turned away
 	wait         time.Duration // in the queue, after which an order is turned away
-	patience     time.Duration // see request
+	hedgeDelay     time.Duration // see request
 }
 
 var (
 	// The usual lane turns nobody away: its callers bound it.
-	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, patience: silentAfter}
-	// A server may keep bulk waiting for two seconds, and a copy would only add to the load.
-	bulkLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 8 << 20, wait: 2 * time.Second, patience: 3 * time.Second}
+	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter}
+	// A server may keep over-quota batches waiting for two seconds, and a second request would only add to the load.
+	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 8 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second}
 )
 
 // An order is batches of one caller that go in one request.
@@ -118,7 +118,7 @@ func (l *lane) withdraw(o *order) bool {
 	return l.queue.Len() < before
 }
 
-type deliverFunc func(ctx context.Context, body []byte, batches int, patience time.Duration) ([]batch.Verdict, error)
+type deliverFunc func(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration) ([]batch.Verdict, error)
 
 func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 	var wg sync.WaitGroup
@@ -136,20 +136,20 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		}
 		earliest = time.Now().Add(spacing + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
-			p.finish(deliver(ctx, p.body, p.batches, l.patience))
+			p.finish(deliver(ctx, p.body, p.batches, l.hedgeDelay))
 			<-slots
 		})
 	}
 }
 
-// A parcel is the orders of one request.
-type parcel struct {
+// A pendingBatch is the orders of one request.
+type pendingBatch struct {
 	orders  []*order
 	body    []byte
 	batches int
 }
 
-func (p *parcel) finish(verdicts []batch.Verdict, err error) {
+func (p *pendingBatch) finish(verdicts []batch.Verdict, err error) {
 	for _, o := range p.orders {
 		n := min(len(o.encoded), len(verdicts))
 		o.finish(verdicts[:n], err)
@@ -157,8 +157,8 @@ func (p *parcel) finish(verdicts []batch.Verdict, err error) {
 	}
 }
 
-// await waits for a parcel that is full, or for any once earliest has passed. It is nil if ctx ends.
-func (l *lane) await(ctx context.Context, earliest time.Time) *parcel {
+// await waits for a request that is full, or for any once earliest has passed. It is nil if ctx ends.
+func (l *lane) await(ctx context.Context, earliest time.Time) *pendingBatch {
 	due := time.After(time.Until(earliest))
 	for {
 		if p := l.pack(!time.Now().Before(earliest)); p != nil {
@@ -173,13 +173,13 @@ func (l *lane) await(ctx context.Context, earliest time.Time) *parcel {
 	}
 }
 
-func (l *lane) pack(due bool) *parcel {
+func (l *lane) pack(due bool) *pendingBatch {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.queue.Len() == 0 || !due && !l.full() {
 		return nil
 	}
-	p := &parcel{}
+	p := &pendingBatch{}
 	for l.queue.Len() > 0 && (p.batches == 0 || len(p.body)+l.queue.First().bytes <= l.requestBytes) {
 		o := l.queue.Pop()
 		p.orders, p.body, p.batches = append(p.orders, o), batch.AppendRequest(p.body, o.encoded), p.batches+len(o.encoded)

@@ -43,7 +43,7 @@ type servers struct {
 	list      []*server  // replaced, never modified
 	members   int        // how many, from the first, the cluster has named
 	preferred *server
-	holders   [][]string // by shard; the first is the one that gathers its writes
+	owners    [][]string // by shard; the first is the one that gathers its writes
 	producer  *string
 }
 
@@ -55,7 +55,7 @@ func newServers(seeds []string) *servers {
 
 // learn replaces the learned servers. Those that stay keep their order. A seed that is not among them
 // has been drained, or is another name for one of them, so it comes last.
-func (s *servers) learn(urls []string, holders [][]string) {
+func (s *servers) learn(urls []string, owners [][]string) {
 	trim := func(urls []string) (trimmed []string) {
 		for _, url := range urls {
 			trimmed = append(trimmed, strings.TrimRight(url, "/"))
@@ -80,7 +80,7 @@ func (s *servers) learn(urls []string, holders [][]string) {
 	add(members, 0)
 	s.members = len(list)
 	add(seeds, s.members)
-	s.list, s.holders = list, holders
+	s.list, s.owners = list, owners
 	s.arrange()
 }
 
@@ -99,12 +99,12 @@ func (s *servers) serve(producer string) {
 }
 
 func (s *servers) arrange() {
-	if s.producer == nil || len(s.holders) == 0 {
+	if s.producer == nil || len(s.owners) == 0 {
 		return
 	}
-	holders := s.holders[batch.ShardOf(*s.producer, len(s.holders))]
+	owners := s.owners[batch.ShardOf(*s.producer, len(s.owners))]
 	rank := func(o *server) int {
-		if i := slices.Index(holders, o.url); i >= 0 {
+		if i := slices.Index(owners, o.url); i >= 0 {
 			return min(i, 1)
 		}
 		return 2
@@ -165,7 +165,7 @@ func (u *Uplink) Crowd() int { return int(u.crowd.Load()) }
 func (u *Uplink) discover(ctx context.Context) {
 	for backoff := (Backoff{First: 100 * time.Millisecond, Limit: 2 * time.Second}); ctx.Err() == nil; {
 		own := u.servers.own()
-		err := u.exchange(ctx, u.servers.fromOwn(), request{path: "/internal/v1/cluster", patience: silentAfter}, u.learn)
+		err := u.exchange(ctx, u.servers.fromOwn(), request{path: "/internal/v1/cluster", hedgeDelay: silentAfter}, u.learn)
 		if newOwn := u.servers.own(); newOwn != own {
 			u.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
 		}
@@ -202,7 +202,7 @@ func (u *Uplink) learn(reply []byte) error {
 	var cluster struct {
 		ProducerLabel string   `json:"producer_label"`
 		Servers       []string `json:"servers"`
-		Holders       [][]int  `json:"holders"`
+		Owners        [][]int  `json:"owners"`
 		Turnover      int64    `json:"turnover"`
 		Serving       bool     `json:"serving"`
 		Producers     int64    `json:"producers"`
@@ -213,15 +213,15 @@ func (u *Uplink) learn(reply []byte) error {
 	if cluster.ProducerLabel == "" {
 		return errors.New("it names no producer label; is it a Vouch server?")
 	}
-	holders := make([][]string, len(cluster.Holders))
-	for shard, places := range cluster.Holders {
+	owners := make([][]string, len(cluster.Owners))
+	for shard, places := range cluster.Owners {
 		for _, i := range places {
 			if i >= 0 && i < len(cluster.Servers) {
-				holders[shard] = append(holders[shard], cluster.Servers[i])
+				owners[shard] = append(owners[shard], cluster.Servers[i])
 			}
 		}
 	}
-	u.servers.learn(cluster.Servers, holders)
+	u.servers.learn(cluster.Servers, owners)
 	u.turnover.Store(cluster.Turnover)
 	if u.ProducerLabel() == "" {
 		u.label.name = cluster.ProducerLabel

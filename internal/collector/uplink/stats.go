@@ -9,7 +9,7 @@ import (
 
 // Stats is what an uplink has done since it started.
 type Stats struct {
-	Requests uint64 // to servers, copies and failures included
+	Requests uint64 // to servers, replicas and failures included
 
 	// Batches, counted at each try.
 	Decided    uint64 // their shards gave a verdict

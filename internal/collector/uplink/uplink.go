@@ -45,14 +45,14 @@ type Uplink struct {
 	failing   atomic.Bool  // the last exchange found no server that answered
 	allowance atomic.Int64 // how long verdicts have lately taken
 
-	usual, bulk *lane
+	usual, overQuota *lane
 	stopped     chan struct{}
 	started     time.Time
 
-	mu           sync.Mutex // guards the rest
-	meter        share.Meter
-	crowdedUntil time.Duration // batches have lately had to be sent again
-	deafUntil    time.Duration // this collector has itself lately turned senders away
+	mu            sync.Mutex // guards the rest
+	meter         share.Meter
+	crowdedUntil  time.Duration // batches have lately had to be sent again
+	refusingUntil time.Duration // this collector has itself lately turned senders away
 }
 
 // New returns an uplink to the cluster that the given servers belong to. The client may be nil;
@@ -68,12 +68,12 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	}
 	if client == nil {
 		transport := http.DefaultTransport.(*http.Transport).Clone()
-		transport.MaxIdleConnsPerHost = usualLimits.inFlight + bulkLimits.inFlight
+		transport.MaxIdleConnsPerHost = usualLimits.inFlight + overQuotaLimits.inFlight
 		client = &http.Client{Transport: transport}
 	}
 	return &Uplink{
 		client: client, logger: logger, servers: newServers(seeds), label: &label{known: make(chan struct{})},
-		usual: newLane(usualLimits), bulk: newLane(bulkLimits), outdated: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(),
+		usual: newLane(usualLimits), overQuota: newLane(overQuotaLimits), outdated: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(),
 	}, nil
 }
 
@@ -88,8 +88,8 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 	for len(encoded) > 0 {
 		o := newOrder(encoded)
 		rank, lane := u.charge(o.encoded), u.usual
-		if rank.Bulk {
-			lane = u.bulk
+		if rank.OverQuota {
+			lane = u.overQuota
 		}
 		got, err := lane.send(ctx, o, rank, u.stopped)
 		if errors.Is(err, errNoRoom) {
@@ -137,14 +137,14 @@ func (u *Uplink) refund(encoded [][]byte, verdicts []batch.Verdict, err error) {
 func (u *Uplink) TurnedAway() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.deafUntil = time.Since(u.started) + crowdedFor
+	u.refusingUntil = time.Since(u.started) + crowdedFor
 }
 
 func (u *Uplink) batchesPath() string {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if time.Since(u.started) < u.deafUntil {
-		return "/internal/v1/batches?deaf"
+	if time.Since(u.started) < u.refusingUntil {
+		return "/internal/v1/batches?refusing"
 	}
 	return "/internal/v1/batches"
 }
@@ -155,7 +155,7 @@ func (u *Uplink) Run(ctx context.Context) {
 	defer u.client.CloseIdleConnections()
 	defer wg.Wait()
 	defer close(u.stopped)
-	for _, l := range []*lane{u.usual, u.bulk} {
+	for _, l := range []*lane{u.usual, u.overQuota} {
 		wg.Go(func() { l.run(ctx, u.deliver) })
 	}
 	u.discover(ctx)
@@ -163,9 +163,9 @@ func (u *Uplink) Run(ctx context.Context) {
 
 var errUndecided = errors.New("some batches got no verdict in time")
 
-func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, patience time.Duration) (verdicts []batch.Verdict, err error) {
+func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration) (verdicts []batch.Verdict, err error) {
 	began, allowance := time.Now(), time.Duration(u.allowance.Load())
-	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(), body, patience, silentAfter + allowance}, func(reply []byte) error {
+	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err
@@ -191,7 +191,7 @@ func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, patience
 // Plan returns the encoded part of the plan that can match the producer.
 func (u *Uplink) Plan(ctx context.Context, producer string) (encoded []byte, err error) {
 	path := "/internal/v1/plan?producer=" + url.QueryEscape(producer)
-	err = u.exchange(ctx, u.servers.fromPreferred(), request{path: path, patience: stuckAfter}, func(reply []byte) error {
+	err = u.exchange(ctx, u.servers.fromPreferred(), request{path: path, hedgeDelay: stuckAfter}, func(reply []byte) error {
 		encoded = reply
 		return nil
 	})

@@ -27,7 +27,7 @@ type network struct {
 	conditions map[string]condition
 	requests   []string // the host that each request with batches went to
 	joined     []string // URLs, besides those of a, b and c
-	deaf       bool     // one of them said that senders had been turned away
+	refusing   bool     // one of them said that senders had been turned away
 }
 
 const largeRequest = 20 << 10
@@ -65,7 +65,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	n.mu.Lock()
 	c, servers := n.conditions[req.URL.Host], append([]string{"http://a", "http://b", "http://c"}, n.joined...)
 	if req.Method == http.MethodPost {
-		n.requests, n.deaf = append(n.requests, req.URL.Host), n.deaf || req.URL.Query().Has("deaf")
+		n.requests, n.refusing = append(n.requests, req.URL.Host), n.refusing || req.URL.Query().Has("refusing")
 	}
 	n.mu.Unlock()
 	if c.largeDelay > 0 && req.ContentLength > largeRequest {
@@ -269,7 +269,7 @@ func TestABusyServerIsNotHedged(t *testing.T) {
 		wg.Wait()
 		for _, host := range n.take() {
 			if host != preferred {
-				t.Fatalf("a copy went to %s", host)
+				t.Fatalf("a replica went to %s", host)
 			}
 		}
 	})
@@ -366,26 +366,26 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 		if hosts := slices.Compact(n.take()); refused.Load() < 500 || len(hosts) != 1 {
 			t.Errorf("%d were turned away, and requests went to %v", refused.Load(), hosts)
 		}
-		if !n.deaf {
+		if !n.refusing {
 			t.Error("the cluster was not told, and would declare them absent")
 		}
 	})
 }
 
-func TestAHostTurnsFirstToTheHoldersOfItsShard(t *testing.T) {
+func TestAHostTurnsFirstToTheOwnersOfItsShard(t *testing.T) {
 	urls := []string{"a", "b", "c", "d", "e", "f"}
-	holders, seconds := [][]string{{"a", "b", "c"}, {"e", "f", "d"}}, map[string]bool{}
+	owners, seconds := [][]string{{"a", "b", "c"}, {"e", "f", "d"}}, map[string]bool{}
 	for i := range 200 {
 		s, producer := newServers(urls[:1]), fmt.Sprint("host-", i)
-		s.learn(urls, holders)
+		s.learn(urls, owners)
 		s.serve(producer)
-		order, want := s.fromPreferred(), holders[batch.ShardOf(producer, 2)]
+		order, want := s.fromPreferred(), owners[batch.ShardOf(producer, 2)]
 		if order[0].url != want[0] || !slices.Contains(want, order[1].url) || !slices.Contains(want, order[2].url) {
 			t.Fatalf("%s turns to %s, %s and %s, and its shard is on %v", producer, order[0].url, order[1].url, order[2].url, want)
 		}
 		seconds[order[1].url] = true
 	}
 	if len(seconds) != 4 {
-		t.Errorf("when the first holders fail, all hosts go to %v", seconds)
+		t.Errorf("when the first owners fail, all hosts go to %v", seconds)
 	}
 }

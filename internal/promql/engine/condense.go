@@ -24,7 +24,7 @@ func Condensable(agg *parser.AggregateExpr) bool {
 }
 
 // Condense evaluates an aggregation over some of its members, as far as that loses nothing. If the
-// results for all members, however divided, go into one hole, then Conclude(agg, hole) has the same
+// results for all members, however divided, go into one placeholder, then Conclude(agg, placeholder) has the same
 // bits as agg. They may repeat labels, and are of no other use.
 //
 // A sum cannot be rounded twice, so it comes as a few series that add up to it exactly.

@@ -1,11 +1,11 @@
 // Package engine is Prometheus's PromQL parser and engine, with three additions.
 //
-// A hole is a node that stands for a vector computed elsewhere, which lets the stock engine finish
+// A placeholder is a node that stands for a vector computed elsewhere, which lets the stock engine finish
 // a query whose lower parts came from summaries.
 //
 // A merge is a sum, avg, min, max, stddev or stdvar. Each is computed from a summary of its operand, so
 // its result does not depend on the order of series, and agrees bit for bit with one merged from producers'
-// summaries. The stock engine evaluates the operand, and the result goes back in as a hole.
+// summaries. The stock engine evaluates the operand, and the result goes back in as a placeholder.
 //
 // A scan evaluates a query's leaves over floats, with Prometheus's functions but less copying.
 //
@@ -43,15 +43,15 @@ const (
 type Input struct {
 	Raw storage.Queryable
 
-	// Holes has an entry, even if nil, for each hole in the expression, with points on the steps of
-	// the grid where that hole is evaluated. A hole has no value between or after its points.
-	Holes map[string]promql.Matrix
+	// Placeholders has an entry, even if nil, for each placeholder in the expression, with points on the steps of
+	// the grid where that placeholder is evaluated. A placeholder has no value between or after its points.
+	Placeholders map[string]promql.Matrix
 
 	Lookback   time.Duration // for raw samples
 	MaxSamples int           // in memory at once
 }
 
-// Eval evaluates expr on g. It modifies neither expr nor the holes, and the caller owns the result,
+// Eval evaluates expr on g. It modifies neither expr nor the placeholders, and the caller owns the result,
 // which is a promql.Matrix sorted by labels unless g is an instant.
 func Eval(ctx context.Context, expr parser.Expr, g Grid, in Input) (parser.Value, annotations.Annotations, error) {
 	if t := expr.Type(); g.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
@@ -70,7 +70,7 @@ type evaluation struct {
 	annotations annotations.Annotations
 	held        int      // samples in merges that wait for the expression around them
 	infoDepth   int      // how many calls of info() enclose the current node
-	borrowed    []func() // give back the memory of the holes that it has filled
+	borrowed    []func() // give back the memory of the placeholders that it has filled
 
 	aggregating *parser.AggregateExpr // the last whose operand was begun
 }
@@ -87,8 +87,8 @@ func (ev *evaluation) close() {
 }
 
 func (ev *evaluation) value(expr parser.Expr, g Grid) (parser.Value, error) {
-	if hole := asHole(expr); hole != nil {
-		m, err := ev.hole(hole, g)
+	if placeholder := asPlaceholder(expr); placeholder != nil {
+		m, err := ev.placeholder(placeholder, g)
 		if err != nil {
 			return nil, err
 		}
@@ -121,8 +121,8 @@ func (ev *evaluation) value(expr parser.Expr, g Grid) (parser.Value, error) {
 // matrix evaluates a prepared vector expression. The result is only to be read, and only until
 // recycle is called.
 func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle func(), err error) {
-	if hole := asHole(expr); hole != nil {
-		m, err = ev.hole(hole, g)
+	if placeholder := asPlaceholder(expr); placeholder != nil {
+		m, err = ev.placeholder(placeholder, g)
 		return m, func() {}, err
 	}
 	if agg := asMerge(expr); agg != nil {
@@ -139,12 +139,12 @@ func (ev *evaluation) matrix(expr parser.Expr, g Grid) (m promql.Matrix, recycle
 	return ToMatrix(v), recycle, err
 }
 
-// substitute makes a prepared expression ready for the stock engine: it fills the holes, and turns
+// substitute makes a prepared expression ready for the stock engine: it fills the placeholders, and turns
 // each merge and scan into one.
 func (ev *evaluation) substitute(expr *parser.Expr, g Grid) error {
-	if hole := asHole(*expr); hole != nil {
-		m, err := ev.hole(hole, g)
-		fill(hole, m, g)
+	if placeholder := asPlaceholder(*expr); placeholder != nil {
+		m, err := ev.placeholder(placeholder, g)
+		fill(placeholder, m, g)
 		return err
 	}
 	if agg := asMerge(*expr); agg != nil {
@@ -154,7 +154,7 @@ func (ev *evaluation) substitute(expr *parser.Expr, g Grid) error {
 		}
 		position := (*expr).PositionRange()
 		m, err := ev.merge(agg, g)
-		*expr = standIn(ref.hole(m, g), position)
+		*expr = standIn(ref.placeholder(m, g), position)
 		return cmp.Or(err, ev.hold(m))
 	}
 	if ev.infoDepth == 0 {
@@ -212,7 +212,7 @@ func readsItsSelector(call *parser.Call) bool {
 		return false
 	}
 	selector, ok := Unwrap(call.Args[0]).(*parser.VectorSelector)
-	return ok && !isHole(selector.LabelMatchers)
+	return ok && !isPlaceholder(selector.LabelMatchers)
 }
 
 // dependsOnOrder is true of the aggregations that choose, and take the first of equals, such as 0 and -0.
@@ -239,17 +239,17 @@ func (ev *evaluation) lineUp(agg *parser.AggregateExpr, g Grid) error {
 	return ev.substitute(&agg.Param, g)
 }
 
-// standIn puts a hole in parentheses. They keep the position of what it replaces, for annotations,
+// standIn puts a placeholder in parentheses. They keep the position of what it replaces, for annotations,
 // and keep timestamp() and absent() from taking it for a selector.
-func standIn(hole *parser.VectorSelector, position posrange.PositionRange) parser.Expr {
-	return &parser.ParenExpr{Expr: hole, PosRange: position}
+func standIn(placeholder *parser.VectorSelector, position posrange.PositionRange) parser.Expr {
+	return &parser.ParenExpr{Expr: placeholder, PosRange: position}
 }
 
-// hole returns the caller's points for a hole, as far as they lie within g.
-func (ev *evaluation) hole(hole *parser.VectorSelector, g Grid) (promql.Matrix, error) {
-	given, ok := ev.in.Holes[hole.Name]
+// placeholder returns the caller's points for a placeholder, as far as they lie within g.
+func (ev *evaluation) placeholder(placeholder *parser.VectorSelector, g Grid) (promql.Matrix, error) {
+	given, ok := ev.in.Placeholders[placeholder.Name]
 	if !ok {
-		return nil, fmt.Errorf("no values were given for the hole %q", hole.Name)
+		return nil, fmt.Errorf("no values were given for the placeholder %q", placeholder.Name)
 	}
 	m := make(promql.Matrix, 0, len(given))
 	for _, s := range given {
@@ -260,8 +260,8 @@ func (ev *evaluation) hole(hole *parser.VectorSelector, g Grid) (promql.Matrix, 
 	return m, nil
 }
 
-func asHole(expr parser.Expr) *parser.VectorSelector {
-	if n, ok := Unwrap(expr).(*parser.VectorSelector); ok && isHole(n.LabelMatchers) {
+func asPlaceholder(expr parser.Expr) *parser.VectorSelector {
+	if n, ok := Unwrap(expr).(*parser.VectorSelector); ok && isPlaceholder(n.LabelMatchers) {
 		return n
 	}
 	return nil

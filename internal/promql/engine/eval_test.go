@@ -40,12 +40,12 @@ func parse(t testing.TB, text string) parser.Expr {
 	return expr
 }
 
-// parseWithHoles turns the selectors a and b into holes.
-func parseWithHoles(t testing.TB, text string) parser.Expr {
+// parseWithPlaceholders turns the selectors a and b into placeholders.
+func parseWithPlaceholders(t testing.TB, text string) parser.Expr {
 	expr := parse(t, text)
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if n, ok := node.(*parser.VectorSelector); ok && (n.Name == "a" || n.Name == "b") {
-			*n = *engine.Hole(n.Name, n.LabelMatchers...)
+			*n = *engine.Placeholder(n.Name, n.LabelMatchers...)
 		}
 		return nil
 	})
@@ -158,19 +158,19 @@ func TestEverySumIsCorrectlyRounded(t *testing.T) {
 
 func TestHoles(t *testing.T) {
 	g := engine.Grid{Start: 1000, End: 4000, Step: 1000}
-	holes := map[string]promql.Matrix{
+	placeholders := map[string]promql.Matrix{
 		"a": {
 			{Metric: labels.FromStrings("k", "2"), Floats: []promql.FPoint{{T: 0, F: 9}, {T: 2000, F: 5}}},
 			{Metric: labels.FromStrings("k", "1"), Floats: []promql.FPoint{{T: 1000, F: 1}, {T: 3000, F: 3}}},
 		},
 		"b": nil,
 	}
-	before := fmt.Sprint(holes)
+	before := fmt.Sprint(placeholders)
 	f := func(text string, g engine.Grid, want string) {
 		t.Helper()
-		expr := parseWithHoles(t, text)
+		expr := parseWithPlaceholders(t, text)
 		printed := expr.String()
-		v, _, err := engine.Eval(t.Context(), expr, g, engine.Input{Holes: holes, Raw: brokenStorage})
+		v, _, err := engine.Eval(t.Context(), expr, g, engine.Input{Placeholders: placeholders, Raw: brokenStorage})
 		if err != nil {
 			t.Fatalf("%s: %v", text, err)
 		}
@@ -180,7 +180,7 @@ func TestHoles(t *testing.T) {
 		if m, ok := v.(promql.Matrix); ok && len(m) > 0 {
 			m[0].Floats[0].F++ // The result is ours.
 		}
-		if expr.String() != printed || fmt.Sprint(holes) != before {
+		if expr.String() != printed || fmt.Sprint(placeholders) != before {
 			t.Fatalf("%s: Eval changed its input", text)
 		}
 	}
@@ -193,8 +193,8 @@ func TestHoles(t *testing.T) {
 	f(`absent(a{job="j"})`, g, `{job="j"} => 1 @[4000]`)
 	f(`sum_over_time(a[4s:1s])`, engine.Grid{Start: 4000, End: 4000}, `{k="2"} => 5 @[4000] {k="1"} => 4 @[4000]`)
 
-	if _, _, err := engine.Eval(t.Context(), engine.Hole("c"), g, engine.Input{Holes: holes}); err == nil {
-		t.Error("a hole without values was taken for an empty one")
+	if _, _, err := engine.Eval(t.Context(), engine.Placeholder("c"), g, engine.Input{Placeholders: placeholders}); err == nil {
+		t.Error("a placeholder without values was taken for an empty one")
 	}
 }
 
@@ -225,10 +225,10 @@ func BenchmarkOneStepOfHoles(b *testing.B) {
 	for i := range 20 {
 		m = append(m, promql.Series{Metric: labels.FromStrings("service", fmt.Sprint(i)), Floats: []promql.FPoint{{T: minute, F: 1}}})
 	}
-	in := engine.Input{Holes: map[string]promql.Matrix{"a": m, "b": m}}
+	in := engine.Input{Placeholders: map[string]promql.Matrix{"a": m, "b": m}}
 	for _, text := range []string{`a`, `sum(a)`, `100 * a / b`} {
 		b.Run(text, func(b *testing.B) {
-			expr := parseWithHoles(b, text)
+			expr := parseWithPlaceholders(b, text)
 			b.ReportAllocs()
 			for b.Loop() {
 				if _, _, err := engine.Eval(b.Context(), expr, engine.Grid{Start: minute, End: minute, Step: 15_000}, in); err != nil {

@@ -204,7 +204,7 @@ func durationVaries(expr parser.Expr) bool {
 // If it reads none, or cannot be resolved, from is after to. A lookback of 0 means Lookback.
 func Span(expr parser.Expr, g Grid, lookback time.Duration) (from, to int64) {
 	expr, err := prepare(expr, g)
-	if err != nil || !dropHoles(&expr) {
+	if err != nil || !dropPlaceholders(&expr) {
 		return 0, -1
 	}
 	start, end, step := g.times()
@@ -213,17 +213,17 @@ func Span(expr parser.Expr, g Grid, lookback time.Duration) (from, to int64) {
 	})
 }
 
-// dropHoles replaces holes with constants, and reports whether anything left reads raw samples.
-func dropHoles(expr *parser.Expr) (reads bool) {
+// dropPlaceholders replaces placeholders with constants, and reports whether anything left reads raw samples.
+func dropPlaceholders(expr *parser.Expr) (reads bool) {
 	switch n := (*expr).(type) {
 	case *parser.VectorSelector:
-		if !isHole(n.LabelMatchers) {
+		if !isPlaceholder(n.LabelMatchers) {
 			return true
 		}
 		*expr = &parser.NumberLiteral{}
 	case *parser.Call:
 		reads = isInfo(n)
 	}
-	EachChild(*expr, func(child *parser.Expr) { reads = dropHoles(child) || reads })
+	EachChild(*expr, func(child *parser.Expr) { reads = dropPlaceholders(child) || reads })
 	return reads
 }

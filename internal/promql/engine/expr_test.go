@@ -43,7 +43,7 @@ func TestResolve(t *testing.T) {
 func TestSpan(t *testing.T) {
 	f := func(text string, lookback time.Duration, wantFrom, wantTo int64) {
 		t.Helper()
-		from, to := engine.Span(parseWithHoles(t, text), engine.Grid{Start: 60 * minute, End: 70 * minute, Step: minute}, lookback)
+		from, to := engine.Span(parseWithPlaceholders(t, text), engine.Grid{Start: 60 * minute, End: 70 * minute, Step: minute}, lookback)
 		if from != wantFrom || to != wantTo {
 			t.Errorf("%s reads %d to %d, want %d to %d", text, from, to, wantFrom, wantTo)
 		}

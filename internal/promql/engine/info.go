@@ -9,7 +9,7 @@ import (
 
 // A reference is the offset and @ modifier at which an expression reads its samples. If all of its
 // first argument has the same one, info() looks up labels there, so a merge that stands in that
-// argument must pass its reference on to its hole.
+// argument must pass its reference on to its placeholder.
 type reference struct {
 	at    int64 // a time if fixed, or else the distance from each step
 	fixed bool
@@ -49,13 +49,13 @@ func (r reference) under(timestamp *int64, offset int64) reference {
 	return r
 }
 
-// hole returns a hole that has this reference and yet yields m on g. It modifies m.
-func (r reference) hole(m promql.Matrix, g Grid) *parser.VectorSelector {
-	hole, shift := Hole(""), r.at
+// placeholder returns a placeholder that has this reference and yet yields m on g. It modifies m.
+func (r reference) placeholder(m promql.Matrix, g Grid) *parser.VectorSelector {
+	placeholder, shift := Placeholder(""), r.at
 	if r.fixed {
-		hole.Timestamp, shift = &r.at, r.at-g.Start
+		placeholder.Timestamp, shift = &r.at, r.at-g.Start
 	} else {
-		hole.OriginalOffset = time.Duration(-r.at) * time.Millisecond
+		placeholder.OriginalOffset = time.Duration(-r.at) * time.Millisecond
 	}
 	for _, s := range m {
 		for i := range s.Floats {
@@ -65,8 +65,8 @@ func (r reference) hole(m promql.Matrix, g Grid) *parser.VectorSelector {
 			s.Histograms[i].T += shift
 		}
 	}
-	fill(hole, m, Grid{g.Start + shift, g.End + shift, g.Step})
-	return hole
+	fill(placeholder, m, Grid{g.Start + shift, g.End + shift, g.Step})
+	return placeholder
 }
 
 func isInfo(expr parser.Expr) bool {

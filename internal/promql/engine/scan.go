@@ -25,7 +25,7 @@ const (
 
 // A scan evaluates a selector, or a function of a range selector, over floats. These are the leaves
 // of a query and most of its work. But for steadyIncrease the functions are Prometheus's own: a scan
-// only slides their window along one slice, where the stock engine copies each sample twice.
+// only slides their window along one view, where the stock engine copies each sample twice.
 type scan struct {
 	selector *parser.VectorSelector
 	span     int64 // of a window
@@ -55,7 +55,7 @@ func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
 		leaf.bind(n)
 	}
 	v := leaf.selector
-	if v == nil || isHole(v.LabelMatchers) || v.Timestamp != nil || v.Anchored || v.Smoothed ||
+	if v == nil || isPlaceholder(v.LabelMatchers) || v.Timestamp != nil || v.Anchored || v.Smoothed ||
 		ev.in.Raw == nil || g.Len() == 0 || g.Len() > maxScanSteps {
 		return nil
 	}
@@ -203,7 +203,7 @@ func (s *scan) apply(t int64, points []promql.FPoint) {
 	}
 }
 
-// name gives a result the labels, and the remark on its name, that the stock engine would.
+// name gives a result the labels, and the annotation on its name, that the stock engine would.
 func (s *scan) name(result promql.Series) promql.Series {
 	if s.call == nil {
 		return result
@@ -220,7 +220,7 @@ func (s *scan) name(result promql.Series) promql.Series {
 	return result
 }
 
-// DoubtfulCounter reports whether Prometheus remarks on the rate of a metric with this name.
+// DoubtfulCounter reports whether Prometheus annotations on the rate of a metric with this name.
 func DoubtfulCounter(name string) bool {
 	at := strings.LastIndexByte(name, '_')
 	return name != "" && (at < 0 || !slices.Contains([]string{"_total", "_sum", "_count", "_bucket"}, name[at:]))

@@ -123,7 +123,7 @@ func TestAnAggregationIsTheSameHoweverItIsCondensed(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		got, _, err := engine.Eval(t.Context(), engine.Conclude(agg, engine.Hole("h")), g, engine.Input{Holes: map[string]promql.Matrix{"h": condensed}})
+		got, _, err := engine.Eval(t.Context(), engine.Conclude(agg, engine.Placeholder("h")), g, engine.Input{Placeholders: map[string]promql.Matrix{"h": condensed}})
 		want, _, _ := engine.Eval(t.Context(), agg, g, engine.Input{Raw: engine.Memory(all)})
 		if sorted := func(v parser.Value) string { return sortedText(engine.ToMatrix(v)) }; err != nil || sorted(got) != sorted(want) {
 			t.Fatalf("seed %d: %s is (%v)\n%s\nwant\n%s", seed, text, err, got, want)

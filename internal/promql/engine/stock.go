@@ -33,11 +33,11 @@ type placeholderParser struct{ parser.Parser }
 
 func (placeholderParser) ParseExpr(string) (parser.Expr, error) { return &parser.NumberLiteral{}, nil }
 
-// run executes a prepared expression, whose holes are filled, in Prometheus's engine. Calling
+// run executes a prepared expression, whose placeholders are filled, in Prometheus's engine. Calling
 // recycle gives the result's memory back to the engine.
 func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle func(), err error) {
 	stock := stockEngine(ev.in.MaxSamples)
-	query, err := stock.NewInstantQuery(ev.ctx, &holeQuerier{raw: ev.in.Raw}, nil, "", time.Time{})
+	query, err := stock.NewInstantQuery(ev.ctx, &placeholderQuerier{raw: ev.in.Raw}, nil, "", time.Time{})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// maxCatchUp bounds the work after a collector has stalled. The shard repairs older steps.
 	maxCatchUp = 60_000
-	// maxRowBytes keeps one slice from filling a batch.
+	// maxRowBytes keeps one view from filling a batch.
 	maxRowBytes = 64 << 10
 )
 
@@ -27,8 +27,8 @@ type Evaluator struct {
 	frame      Frame
 }
 
-// NewEvaluator returns an evaluator of the slices.
-func NewEvaluator(slices []*plan.Slice) *Evaluator {
+// NewEvaluator returns an evaluator of the views.
+func NewEvaluator(slices []*plan.View) *Evaluator {
 	e := &Evaluator{index: plan.NewIndex()}
 	for _, s := range slices {
 		e.index.Add(s)
@@ -45,7 +45,7 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 	e.frame.Load(e.names, series)
 	for i := range e.tasks {
 		t := &e.tasks[i]
-		def := t.Slice.Def
+		def := t.View.Def
 		g := Steps(max(after, since+def.Reach-1, through-maxCatchUp), through, def.Step)
 		if g.End < g.Start {
 			continue
@@ -59,7 +59,7 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 			groups = slices.Clone(r.Groups)
 		}
 		for step := range g.Len() {
-			partials = append(partials, batch.Partial{Slice: t.Slice.ID, Step: g.At(step), Groups: groups, Rows: slices.Clone(r.Rows(step))})
+			partials = append(partials, batch.Partial{View: t.View.ID, Step: g.At(step), Groups: groups, Rows: slices.Clone(r.Rows(step))})
 		}
 	}
 	return partials

@@ -22,7 +22,7 @@ import (
 type compiler struct {
 	all   []labels.Labels
 	fed   []int32
-	notes []Note
+	notes []Annotation
 }
 
 func (c *compiler) compile(e parser.Expr) (k kernel) {
@@ -149,7 +149,7 @@ func (c *compiler) noteNonCounters(series []int32) {
 		if !engine.DoubtfulCounter(name) {
 			continue
 		}
-		if note := Note(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()); !slices.Contains(c.notes, note) {
+		if note := Annotation(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()); !slices.Contains(c.notes, note) {
 			c.notes = append(c.notes, note)
 		}
 	}

@@ -121,7 +121,7 @@ func (k *bucketKernel) eval(f *Frame, t int64) []cell {
 		}
 		if len(f.buckets) > 0 {
 			v, forcedMonotonic, _, _, _, _ := promql.BucketQuantile(k.rank, f.buckets)
-			out[i], f.call.remarked = cell{v, true}, f.call.remarked || forcedMonotonic
+			out[i], f.call.annotated = cell{v, true}, f.call.annotated || forcedMonotonic
 		}
 	}
 	return out

@@ -43,22 +43,22 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 				continue
 			}
 			compared++
-			g := partial.Steps(epoch, epoch+16*60_000, m.Slice.Def.Step)
+			g := partial.Steps(epoch, epoch+16*60_000, m.View.Def.Step)
 			got, want := kernels.Evaluate(&task, g), engine.Evaluate(&plain, g)
 			if (got.Err == nil) != (want.Err == nil) || slices.Contains(got.Notes, partial.Unusual) != slices.Contains(want.Notes, partial.Unusual) {
-				t.Fatalf("seed %d: %s: got %v and %q, want %v and %q", seed, m.Slice.Text, got.Err, got.Notes, want.Err, want.Notes)
+				t.Fatalf("seed %d: %s: got %v and %q, want %v and %q", seed, m.View.Text, got.Err, got.Notes, want.Err, want.Notes)
 			}
 			if got, want := sorted(got.Groups), sorted(want.Groups); !slices.Equal(got, want) {
-				t.Fatalf("seed %d: %s has the groups %v, want %v", seed, m.Slice.Text, got, want)
+				t.Fatalf("seed %d: %s has the groups %v, want %v", seed, m.View.Text, got, want)
 			}
 			for i := range g.Len() {
-				if got, want := states(t, m.Slice, got.Rows(i)), states(t, m.Slice, want.Rows(i)); !maps.Equal(got, want) {
-					t.Fatalf("seed %d: %s at step %d: %x, want %x", seed, m.Slice.Text, i, got, want)
+				if got, want := states(t, m.View, got.Rows(i)), states(t, m.View, want.Rows(i)); !maps.Equal(got, want) {
+					t.Fatalf("seed %d: %s at step %d: %x, want %x", seed, m.View.Text, i, got, want)
 				}
 			}
 		}
 	}
-	t.Logf("%d slices had a kernel", compared)
+	t.Logf("%d views had a kernel", compared)
 	if compared < 1000 {
 		t.Error("that is too few to show anything")
 	}
@@ -72,7 +72,7 @@ func sorted(groups []labels.Labels) (texts []string) {
 	return texts
 }
 
-func states(t *testing.T, s *plan.Slice, rows partial.Rows) map[uint64]string {
+func states(t *testing.T, s *plan.View, rows partial.Rows) map[uint64]string {
 	var m partial.Merger
 	m.Reset(s.Def.Merge.Kind)
 	if err := m.Add(rows); err != nil {
@@ -91,7 +91,7 @@ func states(t *testing.T, s *plan.Slice, rows partial.Rows) map[uint64]string {
 	return all
 }
 
-// BenchmarkOneStep evaluates one step of a host's slices, each way.
+// BenchmarkOneStep evaluates one step of a host's views, each way.
 func BenchmarkOneStep(b *testing.B) {
 	const epoch = querytest.Epoch
 	var text strings.Builder

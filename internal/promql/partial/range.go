@@ -29,12 +29,12 @@ type rangeCall struct {
 	helper   promql.EvalNodeHelper
 	window   [1]promql.Series
 	out      [1]promql.Sample
-	remarked bool
+	annotated bool
 }
 
-// A sheet is what one call has given on one grid. Dashboards and rules take the same rate of a
+// A functionCache is what one call has given on one grid. Dashboards and rules take the same rate of a
 // series many times over, and differ in how they group it.
-type sheet struct {
+type functionCache struct {
 	signature unique.Handle[string]
 	grid      engine.Grid
 	ends      []int32 // by series: where its steps end in Frame.shared, or 0
@@ -51,11 +51,11 @@ func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
 
 func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 	out, g := f.take(len(k.series)), f.grid
-	ends, steps, left := f.sheet(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
+	ends, steps, left := f.functionCache(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
 	for i, s := range k.series {
 		if ends != nil && ends[s] == 0 && len(f.shared)+steps <= maxShared {
 			f.shared = k.over(f.shared, f, s, g)
-			if !f.call.remarked { // The next task has to meet the remark too.
+			if !f.call.annotated { // The next task has to meet the annotation too.
 				ends[s] = int32(len(f.shared))
 			}
 		}
@@ -84,7 +84,7 @@ func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []
 		if from < to {
 			c.window[0].Floats, c.helper.Ts, c.helper.Out = points[from:to], t, c.out[:0]
 			result, notes := function(k.scalars, c.window[:], k.call.Args, &c.helper)
-			c.remarked = c.remarked || len(notes) > 0
+			c.annotated = c.annotated || len(notes) > 0
 			if len(result) > 0 {
 				v = cell{result[0].F, true}
 			}
@@ -94,21 +94,21 @@ func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []
 	return dst
 }
 
-// sheet returns the ends of a call's sheet on the present grid, or nil if there is no room for one.
-func (f *Frame) sheet(signature unique.Handle[string]) []int32 {
-	for i := range f.sheets {
-		if s := &f.sheets[i]; s.signature == signature && s.grid == f.grid {
+// functionCache returns the ends of a call's function cache on the present grid, or nil if there is no room for one.
+func (f *Frame) functionCache(signature unique.Handle[string]) []int32 {
+	for i := range f.functionCaches {
+		if s := &f.functionCaches[i]; s.signature == signature && s.grid == f.grid {
 			return s.ends
 		}
 	}
-	const maxSheets = 64
-	n := len(f.sheets)
-	if n == maxSheets || (n+1)*len(f.series) > maxShared {
+	const maxFunctionCaches = 64
+	n := len(f.functionCaches)
+	if n == maxFunctionCaches || (n+1)*len(f.series) > maxShared {
 		return nil
 	}
-	f.sheets = slices.Grow(f.sheets, 1)[:n+1]
-	f.sheets[n] = sheet{signature, f.grid, append(f.sheets[n].ends[:0], make([]int32, len(f.series))...)}
-	return f.sheets[n].ends
+	f.functionCaches = slices.Grow(f.functionCaches, 1)[:n+1]
+	f.functionCaches[n] = functionCache{signature, f.grid, append(f.functionCaches[n].ends[:0], make([]int32, len(f.series))...)}
+	return f.functionCaches[n].ends
 }
 
 func (f *Frame) withoutMarkers(series int32) []promql.FPoint {

@@ -46,8 +46,8 @@ func TestTasksShareRangeResultsOnlyWithinABoundAndOnlyTheirOwn(t *testing.T) {
 			g := partial.Steps(epoch+60_000, epoch+60_000+int64(c.steps)*15_000, 15_000)
 			got, want := kernels.Evaluate(&task, g), engine.Evaluate(&plain, g)
 			for i := range g.Len() {
-				if got, want := states(t, m.Slice, got.Rows(i)), states(t, m.Slice, want.Rows(i)); len(want) == 0 || !maps.Equal(got, want) {
-					t.Fatalf("%+v: %s at step %d: %x, want %x", c, m.Slice.Text, i, got, want)
+				if got, want := states(t, m.View, got.Rows(i)), states(t, m.View, want.Rows(i)); len(want) == 0 || !maps.Equal(got, want) {
+					t.Fatalf("%+v: %s at step %d: %x, want %x", c, m.View.Text, i, got, want)
 				}
 			}
 		}
@@ -57,7 +57,7 @@ func TestTasksShareRangeResultsOnlyWithinABoundAndOnlyTheirOwn(t *testing.T) {
 	}
 }
 
-func TestEachTaskMeetsARemarkOnACallThatTheyShare(t *testing.T) {
+func TestEachTaskMeetsAnAnnotationOnACallThatTheyShare(t *testing.T) {
 	const epoch = querytest.Epoch
 	series := querytest.Series(t, epoch, 15*time.Second, `x{instance="h1"} 1 2 3`)
 	names := []labels.Labels{series[0].Metric}
@@ -67,7 +67,7 @@ func TestEachTaskMeetsARemarkOnACallThatTheyShare(t *testing.T) {
 	for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
 		task := partial.Bind(m, names, nil)
 		if r := frame.Evaluate(&task, partial.Steps(epoch, epoch+30_000, 15_000)); !slices.Contains(r.Notes, partial.Unusual) {
-			t.Errorf("%s: the notes are %q", m.Slice.Text, r.Notes)
+			t.Errorf("%s: the notes are %q", m.View.Text, r.Notes)
 		}
 	}
 }

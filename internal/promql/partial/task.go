@@ -17,12 +17,12 @@ import (
 	"vouch/internal/summary"
 )
 
-// maxSamples bounds the memory that one producer's evaluation of one slice may take.
+// maxSamples bounds the memory that one producer's evaluation of one view may take.
 const maxSamples = 20_000_000
 
-// A Task is a slice bound to the series of one producer that feed it.
+// A Task is a view bound to the series of one producer that feed it.
 type Task struct {
-	Slice *plan.Slice
+	View *plan.View
 	*Program
 
 	// The groups whose labels a Result has carried. There are many tasks, and few have many groups.
@@ -34,7 +34,7 @@ type Task struct {
 type Program struct {
 	Series []int32 // as in plan.Match
 	// Notes are the annotations that follow from the labels alone, if the samples are floats.
-	Notes []Note
+	Notes []Annotation
 
 	kernel  kernel      // nil if only the engine can evaluate it
 	groupOf []int32     // for each of the kernel's outputs
@@ -47,12 +47,12 @@ type taskGroup struct {
 	output int32 // one that falls in the group, from which its labels can be worked out again
 }
 
-// A Note is one of the engine's annotations.
-type Note string
+// An Annotation is one of the engine's annotations.
+type Annotation string
 
 // Unusual stands for every annotation but the everyday ones, on a counter's name and on buckets out
 // of order. The others mean that samples were dropped or misread, which only the exact path can tell in full.
-const Unusual Note = ""
+const Unusual Annotation = ""
 
 // Bind settles everything that depends on labels only, so that a step costs just arithmetic. The
 // task shares like, which may be nil, if its program turns out to be the same.
@@ -61,22 +61,22 @@ func Bind(m plan.Match, series []labels.Labels, like *Program) Task {
 	if reflect.DeepEqual(p, like) {
 		p = like
 	}
-	return Task{Slice: m.Slice, Program: p}
+	return Task{View: m.View, Program: p}
 }
 
 func newProgram(m plan.Match, series []labels.Labels) *Program {
 	t := &Program{Series: m.Series}
 	c := compiler{all: series, fed: m.Series}
-	k := c.compile(m.Slice.Def.Expr)
+	k := c.compile(m.View.Def.Expr)
 	if k == nil {
 		return t
 	}
 	t.kernel, t.Notes, t.groupOf = k, c.notes, make([]int32, k.width())
 	hashes := make([]uint64, k.width())
 	for i := range hashes {
-		hashes[i] = m.Slice.Def.Merge.Group(k.labels(i, series)).Hash()
+		hashes[i] = m.View.Def.Merge.Group(k.labels(i, series)).Hash()
 		t.groups = append(t.groups, taskGroup{hash: hashes[i], output: int32(i)})
-		if merge := m.Slice.Def.Merge; merge.Kind == summary.Distinct {
+		if merge := m.View.Def.Merge; merge.Kind == summary.Distinct {
 			t.items = append(t.items, merge.Item(k.labels(i, series)))
 		}
 	}
@@ -111,7 +111,7 @@ func (t *Task) Yields(rows Rows, series, unnamed []labels.Labels) (_ []labels.La
 }
 
 func (t *Task) labelsOf(group int, series []labels.Labels) labels.Labels {
-	return t.Slice.Def.Merge.Group(t.kernel.labels(int(t.groups[group].output), series))
+	return t.View.Def.Merge.Group(t.kernel.labels(int(t.groups[group].output), series))
 }
 
 // Rename makes the next results carry the labels of their groups again.
@@ -133,7 +133,7 @@ func (t *Task) name(group int) (isNew bool) {
 // A Result is a task's partials for a run of steps. It is valid until the frame's next Evaluate.
 type Result struct {
 	Groups []labels.Labels // at least those that the task has not named before
-	Notes  []Note
+	Notes  []Annotation
 	Err    error // the expression fails on these samples; only the exact path can say how
 	// Fragile means that evaluating again might give other bytes, so these cannot be retracted:
 	// a raw histogram's reset hint depends on where storage began its chunk.
@@ -157,8 +157,8 @@ type Frame struct {
 	series []promql.Series
 	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for
 
-	sheets []sheet
-	shared []cell
+	functionCaches []functionCache
+	shared         []cell
 
 	grid    engine.Grid
 	cells   []cell
@@ -172,7 +172,7 @@ type Frame struct {
 // Load points the frame at samples, which are in time order and include stale markers.
 // names are the labels that tasks were bound to, and series has an element for each.
 func (f *Frame) Load(names []labels.Labels, series []promql.Series) {
-	f.names, f.series, f.sheets, f.shared = names, series, f.sheets[:0], f.shared[:0]
+	f.names, f.series, f.functionCaches, f.shared = names, series, f.functionCaches[:0], f.shared[:0]
 	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
 	clear(f.live)
 }
@@ -193,13 +193,13 @@ func (f *Frame) resetResult() {
 	*r = Result{Groups: r.Groups[:0], rows: r.rows[:0], ends: append(r.ends[:0], 0)}
 }
 
-// runKernel reports false if it met something that the engine would remark on.
+// runKernel reports false if it met something that the engine would annotate.
 func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
-	r, merge := &f.result, t.Slice.Def.Merge
+	r, merge := &f.result, t.View.Def.Merge
 	if n := len(t.groups) - len(f.states); n > 0 {
 		f.states = append(f.states, make([]summary.State, n)...)
 	}
-	f.grid, f.call.remarked = g, false
+	f.grid, f.call.annotated = g, false
 	for at := g.Start; at <= g.End; at += g.Step {
 		for i := range t.groups {
 			f.states[i].Reset(merge.Kind)
@@ -208,11 +208,11 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 		for i, c := range t.kernel.eval(f, at) {
 			if c.ok && t.items != nil {
 				f.states[t.groupOf[i]].AddItem(t.items[i])
-			} else if c.ok && keeps(t.Slice.Filter, c.v) {
+			} else if c.ok && keeps(t.View.Filter, c.v) {
 				f.states[t.groupOf[i]].Add(c.v)
 			}
 		}
-		if f.call.remarked {
+		if f.call.annotated {
 			t.Rename()
 			return false
 		}
@@ -236,7 +236,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 func keeps(f plan.Filter, v float64) bool { return f.Op == 0 || compare(f.Op, v, f.Threshold) }
 
 func (f *Frame) runEngine(t *Task, g engine.Grid) error {
-	r, def := &f.result, t.Slice.Def
+	r, def := &f.result, t.View.Def
 	fed := make([]promql.Series, len(t.Series))
 	for i, at := range t.Series {
 		fed[i] = f.series[at]
@@ -248,7 +248,7 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 	}
 	for _, note := range notes {
 		if errors.Is(note, annotations.PossibleNonCounterInfo) || errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
-			r.Notes = append(r.Notes, Note(note.Error()))
+			r.Notes = append(r.Notes, Annotation(note.Error()))
 		} else {
 			r.Notes = append(r.Notes, Unusual)
 		}
@@ -273,7 +273,7 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 			if len(s.Floats) > 0 && s.Floats[0].T == at {
 				if distinct {
 					state().AddItem(def.Merge.Item(s.Metric))
-				} else if keeps(t.Slice.Filter, s.Floats[0].F) {
+				} else if keeps(t.View.Filter, s.Floats[0].F) {
 					state().Add(s.Floats[0].F)
 				}
 				s.Floats = s.Floats[1:]

@@ -2,10 +2,10 @@
 // numbered sets of them.
 //
 //	sum by (code) (rate(x{depot="d7"}[5m])) > 10     a query
-//	hole > 10                                        what is left for the query node
+//	placeholder > 10                                        what is left for the query node
 //	Sum by (code) of rate(x{depot="d7"}[5m])         its part
 //	Sum by (code) of rate(x[5m]), per depot, 15s     the part's definition, shared by all depots
-//	that definition for depot="d7"                   the slice that is computed and stored
+//	that definition for depot="d7"                   the view that is computed and stored
 //
 // All times are milliseconds.
 package plan
@@ -126,10 +126,10 @@ var kindNames = map[summary.Kind]string{summary.Sum: "exact sum", summary.Count:
 	summary.Max: "maximum", summary.Moments: "exact moments", summary.Quantile: "quantile sketch",
 	summary.Ranks: "rank sketch", summary.Distinct: "HyperLogLog"}
 
-// A Definition is what the slices of one panel or rule have in common.
+// A Definition is what the views of one panel or rule have in common.
 type Definition struct {
 	ID     ID
-	Expr   parser.Expr // to be run on the series that carry a slice's values for Lifted
+	Expr   parser.Expr // to be run on the series that carry a view's values for Lifted
 	Lifted []string
 	Merge  Merge
 
@@ -154,8 +154,8 @@ func (d *Definition) Project(l labels.Labels) labels.Labels {
 	return l
 }
 
-// A Slice is a definition with a value for each lifted label: the unit that is computed and stored.
-type Slice struct {
+// A View is a definition with a value for each lifted label: the unit that is computed and stored.
+type View struct {
 	ID     ID
 	Def    *Definition
 	Values []string
@@ -164,7 +164,7 @@ type Slice struct {
 }
 
 // On puts the part on a grid. The slice joins a definition from shared, or adds its own.
-func (p *Part) On(step int64, shared map[ID]*Definition) *Slice {
+func (p *Part) On(step int64, shared map[ID]*Definition) *View {
 	id := hash("%x %d", p.Shape, step)
 	def := shared[id]
 	if def == nil {
@@ -173,11 +173,11 @@ func (p *Part) On(step int64, shared map[ID]*Definition) *Slice {
 		def.Reach, def.Lag = Window(p.expr)
 		shared[id] = def
 	}
-	return &Slice{ID: hash("%x %d", p.Key, step), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}
+	return &View{ID: hash("%x %d", p.Key, step), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}
 }
 
-// Selectors returns the slice's selectors with the lifted matchers put back.
-func (s *Slice) Selectors() [][]*labels.Matcher {
+// Selectors returns the view's selectors with the lifted matchers put back.
+func (s *View) Selectors() [][]*labels.Matcher {
 	all := make([][]*labels.Matcher, len(s.Def.Selectors))
 	for i, rest := range s.Def.Selectors {
 		all[i] = slices.Clone(rest)
@@ -189,7 +189,7 @@ func (s *Slice) Selectors() [][]*labels.Matcher {
 }
 
 // Excludes reports whether it is sure that no series with all of these labels feeds the slice.
-func (s *Slice) Excludes(common labels.Labels) bool {
+func (s *View) Excludes(common labels.Labels) bool {
 	for i, name := range s.Def.Lifted {
 		if v := common.Get(name); v != "" && v != s.Values[i] {
 			return true

@@ -7,8 +7,8 @@ import (
 	"vouch/internal/promql/engine"
 )
 
-// An Index finds the slices that a producer's series can feed. The work grows with the
-// definitions on those series' names, not with the slices.
+// An Index finds the views that a producer's series can feed. The work grows with the
+// definitions on those series' names, not with the views.
 type Index struct {
 	definitions map[ID]*indexed
 	byName      map[string][]indexedSelector // "" holds the selectors that name no one metric
@@ -16,7 +16,7 @@ type Index struct {
 
 type indexed struct {
 	*Definition
-	byValues map[string][]*Slice
+	byValues map[string][]*View
 }
 
 type indexedSelector struct {
@@ -29,11 +29,11 @@ func NewIndex() *Index {
 	return &Index{definitions: map[ID]*indexed{}, byName: map[string][]indexedSelector{}}
 }
 
-// Add puts a slice in the index.
-func (ix *Index) Add(s *Slice) {
+// Add puts a view in the index.
+func (ix *Index) Add(s *View) {
 	def := ix.definitions[s.Def.ID]
 	if def == nil {
-		def = &indexed{s.Def, map[string][]*Slice{}}
+		def = &indexed{s.Def, map[string][]*View{}}
 		ix.definitions[def.ID] = def
 		for _, matchers := range def.Selectors {
 			name := engine.MetricName(matchers)
@@ -50,16 +50,16 @@ func (ix *Index) Add(s *Slice) {
 // appendValue ends each value with a byte that UTF-8 never uses.
 func appendValue(key []byte, v string) []byte { return append(append(key, v...), 0xff) }
 
-// A Match is a slice with the series that feed it, as ascending positions in a producer's list.
+// A Match is a view with the series that feed it, as ascending positions in a producer's list.
 type Match struct {
-	Slice  *Slice
+	View   *View
 	Series []int32
 }
 
-// Match returns every slice that one of the series feeds.
+// Match returns every view that one of the series feeds.
 func (ix *Index) Match(series []labels.Labels) (matches []Match) {
 	var key []byte
-	positions := map[*Slice]int{}
+	positions := map[*View]int{}
 	try := func(i int32, selectors []indexedSelector) {
 		for _, sel := range selectors {
 			key = key[:0]
@@ -74,7 +74,7 @@ func (ix *Index) Match(series []labels.Labels) (matches []Match) {
 				at, ok := positions[s]
 				if !ok {
 					at, positions[s] = len(matches), len(matches)
-					matches = append(matches, Match{Slice: s})
+					matches = append(matches, Match{View: s})
 				}
 				if m := &matches[at]; !ok || m.Series[len(m.Series)-1] != i {
 					m.Series = append(m.Series, i)

@@ -154,13 +154,13 @@ type Piece struct {
 	Condense bool
 }
 
-// Scatter puts a hole, named by its position in the result, in place of each of the largest
-// pieces of a resolved expression. The hole takes the results of all groups together.
+// Scatter puts a placeholder, named by its position in the result, in place of each of the largest
+// pieces of a resolved expression. The placeholder takes the results of all groups together.
 // It stays out of subqueries, which have their own grids, and of absent, which reads its selector.
 func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
-	hole := func(p Piece, place parser.Expr) parser.Expr {
+	placeholder := func(p Piece, place parser.Expr) parser.Expr {
 		pieces = append(pieces, p)
-		return &parser.ParenExpr{Expr: engine.Hole(strconv.Itoa(len(pieces) - 1)), PosRange: place.PositionRange()}
+		return &parser.ParenExpr{Expr: engine.Placeholder(strconv.Itoa(len(pieces) - 1)), PosRange: place.PositionRange()}
 	}
 	local := locality(producerLabel).local
 	var visit func(*parser.Expr)
@@ -169,11 +169,11 @@ func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
 			return
 		}
 		if (*e).Type() == parser.ValueTypeVector && local(*e) {
-			*e = hole(Piece{Expr: *e}, *e)
+			*e = placeholder(Piece{Expr: *e}, *e)
 		} else if c, ok := (*e).(*parser.Call); ok && readsStatsOnly(c.Func.Name) && !hasRange(c) {
 			return // The engine finds counter resets in the selectors below, and warns if it then adds them up.
 		} else if agg, ok := (*e).(*parser.AggregateExpr); ok && engine.Condensable(agg) && local(agg.Expr) {
-			*e = engine.Conclude(agg, hole(Piece{Expr: agg, Condense: true}, agg.Expr))
+			*e = engine.Conclude(agg, placeholder(Piece{Expr: agg, Condense: true}, agg.Expr))
 		} else {
 			engine.EachChild(*e, visit)
 		}

@@ -27,14 +27,14 @@ type Query struct {
 	Urgent      bool    `json:",omitzero"` // a rule waits for it
 }
 
-// An Entry is a slice with the history that is kept of it.
+// An Entry is a view with the history that is kept of it.
 type Entry struct {
-	*Slice
+	*View
 	History int64
 	Urgent  bool
 }
 
-// A Plan is a numbered set of slices. It never changes.
+// A Plan is a numbered set of views. It never changes.
 type Plan struct {
 	Version uint64
 	Entries []Entry
@@ -82,7 +82,7 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 	p.index = sync.OnceValue(func() *Index {
 		ix := NewIndex()
 		for _, e := range p.Entries {
-			ix.Add(e.Slice)
+			ix.Add(e.View)
 		}
 		return ix
 	})
@@ -112,14 +112,14 @@ func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []
 	if err != nil {
 		return nil
 	}
-	for _, h := range split.Holes {
+	for _, h := range split.Placeholders {
 		needs = append(needs, need{h.Entry(q, shared), h.Part.Key, h.Part.Shape})
 	}
 	return needs
 }
 
-// Entry returns what a plan must hold for the hole, if its query is asked like q.
-func (h *Hole) Entry(q Query, shared map[ID]*Definition) Entry {
+// Entry returns what a plan must hold for the placeholder, if its query is asked like q.
+func (h *Placeholder) Entry(q Query, shared map[ID]*Definition) Entry {
 	step := max(cmp.Or(q.Step, BaseStep), MinStep)
 	if q.Range == 0 && step%BaseStep == 0 {
 		step = BaseStep // An instant query is answered at the newest complete step, which must not be old.
@@ -151,7 +151,7 @@ func (p *Plan) QueriesSince(older *Plan) (added []Query) {
 	return added
 }
 
-// Index returns an index of all the slices.
+// Index returns an index of all the views.
 func (p *Plan) Index() *Index { return p.index() }
 
 // Covers reports whether the plan holds everything that q needs.

@@ -26,7 +26,7 @@ func TestSharing(t *testing.T) {
 	f := func(definitions, slices int, exprs ...string) {
 		t.Helper()
 		if p := build(exprs...); p.Definitions() != definitions || len(p.Entries) != slices {
-			t.Errorf("%q: %d definitions and %d slices, want %d and %d", exprs, p.Definitions(), len(p.Entries), definitions, slices)
+			t.Errorf("%q: %d definitions and %d views, want %d and %d", exprs, p.Definitions(), len(p.Entries), definitions, slices)
 		}
 	}
 	f(1, 2, `sum(x{depot="a"})`, `sum(x{depot="b"})`)
@@ -41,7 +41,7 @@ func TestSharing(t *testing.T) {
 	f(0, 0, `sum(`, `1 + 1`, `x[5m]`)
 }
 
-func TestASliceKeepsTheLongestHistoryAskedOfIt(t *testing.T) {
+func TestAViewKeepsTheLongestHistoryAskedOfIt(t *testing.T) {
 	ask := func(step, span time.Duration) plan.Query { return plan.Query{Expr: `sum(x)`, Step: step, Range: span} }
 	p := plan.Build(1, []plan.Query{ask(15*time.Second, time.Hour), ask(15*time.Second, time.Minute)}, "instance", nil)
 	if len(p.Entries) != 1 || !p.Covers(ask(15*time.Second, time.Hour)) || !p.Covers(ask(time.Minute, time.Hour)) {
@@ -61,7 +61,7 @@ func TestAProducerMeetsOnlyItsOwnOf50000Expressions(t *testing.T) {
 	}
 	p := build(exprs...)
 	if p.Definitions() != 500 || len(p.Entries) != 50_000 {
-		t.Fatalf("%d definitions and %d slices", p.Definitions(), len(p.Entries))
+		t.Fatalf("%d definitions and %d views", p.Definitions(), len(p.Entries))
 	}
 	var got []string
 	for _, m := range p.Index().Match([]labels.Labels{
@@ -70,14 +70,14 @@ func TestAProducerMeetsOnlyItsOwnOf50000Expressions(t *testing.T) {
 		labels.FromStrings("__name__", "m7_total", "depot", "d3", "code", "500"),
 		labels.FromStrings("__name__", "m8_total", "depot", "elsewhere"),
 	}) {
-		got = append(got, fmt.Sprint(m.Slice.Text, m.Series))
+		got = append(got, fmt.Sprint(m.View.Text, m.Series))
 	}
 	if want := []string{`rate(m7_total{depot="d3"}[5m])[0 2]`}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
 
-func TestSlicesKeepTheirIDsOnTheWire(t *testing.T) {
+func TestViewsKeepTheirIDsOnTheWire(t *testing.T) {
 	rng := rand.New(rand.NewPCG(0, 0))
 	var queries []plan.Query
 	for range 5000 {
@@ -93,7 +93,7 @@ func TestSlicesKeepTheirIDsOnTheWire(t *testing.T) {
 }
 
 func TestDecodeRefusesWhatIsNoPlan(t *testing.T) {
-	good := string(plan.Encode(1, []*plan.Slice{build(`sum(x)`).Entries[0].Slice}))
+	good := string(plan.Encode(1, []*plan.View{build(`sum(x)`).Entries[0].View}))
 	for _, change := range [][2]string{{`{`, `[`}, {`"Format":`, `"Format":9`}, {`"x"`, `"x{"`}, {`"x"`, `"1"`}, {`"x"`, `"x[1m]"`}, {`15000`, `0`}} {
 		if bad := strings.Replace(good, change[0], change[1], 1); bad == good {
 			t.Errorf("%s has no %s", good, change[0])

@@ -12,17 +12,17 @@ import (
 	"vouch/internal/summary"
 )
 
-// A Split is a query with a hole in place of each part.
+// A Split is a query with a placeholder in place of each part.
 type Split struct {
-	Expr  parser.Expr
-	Holes []*Hole
+	Expr         parser.Expr
+	Placeholders []*Placeholder
 	// Sketchable is the aggregation that a sketch answers in some variant: QUANTILE, COUNT or none.
 	Sketchable parser.ItemType
 	Boolean    bool // a sketch's value may meet a comparison with bool
 }
 
-// A Hole says how to turn a part's merged summaries into the vector that the query needs there.
-type Hole struct {
+// A Placeholder says how to turn a part's merged summaries into the vector that the query needs there.
+type Placeholder struct {
 	Name string
 	Part *Part
 	Op   parser.ItemType // the aggregation to finish, or 0 for unaggregated series
@@ -33,25 +33,25 @@ type Hole struct {
 	// StatsOnly means that the part is a bare selector under a function such as histogram_count. The
 	// engine then looks for resets, and warns of adding histograms that have one to those that do not.
 	StatsOnly bool
-	// Sibling means that it has the name of the hole before, and that their summaries merge.
+	// Sibling means that it has the name of the placeholder before, and that their summaries merge.
 	Sibling bool
 	// Apart are labels by which the part's groups are to be picked, and then merged as Regroup says.
 	Apart   []string
 	Regroup Merge
 
-	subqueries []*parser.SubqueryExpr // around the hole, outermost first
+	subqueries []*parser.SubqueryExpr // around the placeholder, outermost first
 }
 
-// Grid returns where the hole is evaluated when the query is evaluated on g.
-func (h *Hole) Grid(g engine.Grid) engine.Grid {
+// Grid returns where the placeholder is evaluated when the query is evaluated on g.
+func (h *Placeholder) Grid(g engine.Grid) engine.Grid {
 	for _, sq := range h.subqueries {
 		g = engine.SubqueryGrid(g, sq)
 	}
 	return g
 }
 
-// Nested reports whether the hole is on a subquery's grid rather than the request's.
-func (h *Hole) Nested() bool { return len(h.subqueries) > 0 }
+// Nested reports whether the placeholder is on a subquery's grid rather than the request's.
+func (h *Placeholder) Nested() bool { return len(h.subqueries) > 0 }
 
 // SplitVariant finds the largest parts of expr that producers can evaluate alone. Its error says
 // why the query must always be answered from exact data.
@@ -70,12 +70,12 @@ func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (*Split, er
 	if s.err != nil {
 		return nil, s.err
 	}
-	for _, h := range s.holes {
+	for _, h := range s.placeholders {
 		if err := faultless(h.Part.expr); err != nil {
 			return nil, err
 		}
 	}
-	return &Split{Expr: expr, Holes: s.holes, Sketchable: s.sketchable, Boolean: s.boolean}, nil
+	return &Split{Expr: expr, Placeholders: s.placeholders, Sketchable: s.sketchable, Boolean: s.boolean}, nil
 }
 
 // tolerance says what the rest of the query would do to a sketch's interval.
@@ -89,9 +89,9 @@ const (
 
 type splitter struct {
 	locality
-	variant    Variant
-	holes      []*Hole
-	subqueries []*parser.SubqueryExpr
+	variant      Variant
+	placeholders []*Placeholder
+	subqueries   []*parser.SubqueryExpr
 
 	statsOnly  bool
 	sketchable parser.ItemType
@@ -180,7 +180,7 @@ func (s *splitter) absent(arg parser.Expr) parser.Expr {
 	if arg.Type() == parser.ValueTypeMatrix {
 		arg = call("present_over_time", arg)
 	}
-	return call("absent", s.hole(arg, Merge{Kind: summary.Count}, Filter{}, parser.COUNT, 0, matchers...))
+	return call("absent", s.placeholder(arg, Merge{Kind: summary.Count}, Filter{}, parser.COUNT, 0, matchers...))
 }
 
 func call(name string, arg parser.Expr) *parser.Call {
@@ -216,7 +216,7 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 		s.sketchable = a.Op
 		if s.variant.Estimates {
 			merge := Merge{Kind: summary.Distinct, Grouping: sortedSet(a.Grouping), Items: sortedSet(inner.Grouping)}
-			return s.hole(engine.Unwrap(inner.Expr), merge, Filter{}, a.Op, 0)
+			return s.placeholder(engine.Unwrap(inner.Expr), merge, Filter{}, a.Op, 0)
 		}
 	}
 	switch a.Op {
@@ -233,14 +233,14 @@ func (s *splitter) aggregate(a *parser.AggregateExpr, t tolerance) parser.Expr {
 	return a
 }
 
-// shortlist tells a hole that has just been made if it is all that an ungrouped topk or bottomk reads.
+// shortlist tells a placeholder that has just been made if it is all that an ungrouped topk or bottomk reads.
 func (s *splitter) shortlist(a *parser.AggregateExpr) {
 	k, fixed := engine.Unwrap(a.Param).(*parser.NumberLiteral)
-	hole, direct := engine.Unwrap(a.Expr).(*parser.VectorSelector)
+	placeholder, direct := engine.Unwrap(a.Expr).(*parser.VectorSelector)
 	if !fixed || !direct || a.Without || len(a.Grouping) > 0 || !(k.Val >= 1 && k.Val <= maxShortlist) {
 		return
 	}
-	if h := s.holes[len(s.holes)-1]; h.Name == hole.Name && h.Op == 0 && (a.Op == parser.TOPK || a.Op == parser.BOTTOMK) {
+	if h := s.placeholders[len(s.placeholders)-1]; h.Name == placeholder.Name && h.Op == 0 && (a.Op == parser.TOPK || a.Op == parser.BOTTOMK) {
 		h.Best, h.Lowest = int(k.Val), a.Op == parser.BOTTOMK
 	}
 }
@@ -249,25 +249,25 @@ const maxShortlist = 100
 
 func (s *splitter) merged(a *parser.AggregateExpr, kind summary.Kind, rank float64) parser.Expr {
 	merge := Merge{Kind: kind, Grouping: sortedSet(a.Grouping), Without: a.Without}
-	return s.hole(engine.Unwrap(a.Expr), merge, Filter{}, a.Op, rank)
+	return s.placeholder(engine.Unwrap(a.Expr), merge, Filter{}, a.Op, rank)
 }
 
-// rows makes a part of unaggregated series. A threshold on top becomes the slice's filter, so
+// rows makes a part of unaggregated series. A threshold on top becomes the view's filter, so
 // that rules which differ in it share a definition. It also stays in the query, for histograms.
 func (s *splitter) rows(e parser.Expr) parser.Expr {
 	e = engine.Unwrap(e)
 	if b, ok := e.(*parser.BinaryExpr); ok && b.Op.IsComparisonOperator() && !b.ReturnBool {
 		if limit, ok := engine.Unwrap(b.RHS).(*parser.NumberLiteral); ok {
-			b.LHS = s.hole(engine.Unwrap(b.LHS), Merge{Kind: summary.Value}, Filter{b.Op, limit.Val}, 0, 0)
+			b.LHS = s.placeholder(engine.Unwrap(b.LHS), Merge{Kind: summary.Value}, Filter{b.Op, limit.Val}, 0, 0)
 			return b
 		}
 	}
-	return s.hole(e, Merge{Kind: summary.Value}, Filter{}, 0, 0)
+	return s.placeholder(e, Merge{Kind: summary.Value}, Filter{}, 0, 0)
 }
 
-func (s *splitter) hole(e parser.Expr, merge Merge, filter Filter, op parser.ItemType, rank float64, keep ...*labels.Matcher) parser.Expr {
+func (s *splitter) placeholder(e parser.Expr, merge Merge, filter Filter, op parser.ItemType, rank float64, keep ...*labels.Matcher) parser.Expr {
 	_, bare := e.(*parser.VectorSelector)
-	h := Hole{Name: strconv.Itoa(len(s.holes)), Op: op, Regroup: merge, Rank: rank, StatsOnly: s.statsOnly && bare, subqueries: slices.Clone(s.subqueries)}
+	h := Placeholder{Name: strconv.Itoa(len(s.placeholders)), Op: op, Regroup: merge, Rank: rank, StatsOnly: s.statsOnly && bare, subqueries: slices.Clone(s.subqueries)}
 	merge, h.Apart = s.keepApart(e, merge)
 	all := []parser.Expr{e}
 	if s.variant.Each {
@@ -275,7 +275,7 @@ func (s *splitter) hole(e parser.Expr, merge Merge, filter Filter, op parser.Ite
 	}
 	for i, piece := range all {
 		h.Part, h.Sibling = newPart(piece, merge, filter), i > 0
-		s.holes = append(s.holes, new(h))
+		s.placeholders = append(s.placeholders, new(h))
 	}
-	return engine.Hole(h.Name, keep...)
+	return engine.Placeholder(h.Name, keep...)
 }

@@ -20,7 +20,7 @@ func parts(t *testing.T, text string) string {
 		return "exact: " + err.Error()
 	}
 	var all []string
-	for _, h := range split.Holes {
+	for _, h := range split.Placeholders {
 		all = append(all, strings.NewReplacer("each producer ships ", "", "its ", "", "the ", "").Replace(h.Part.String()))
 	}
 	return strings.Join(all, "; ")

@@ -15,7 +15,7 @@ import (
 	"vouch/internal/summary"
 )
 
-// maxPieces bounds the slices that Variant.Each makes of one part.
+// maxPieces bounds the views that Variant.Each makes of one part.
 const maxPieces = 32
 
 // A Variant chooses among the ways to split one query. The zero value suits a client that takes
@@ -25,7 +25,7 @@ type Variant struct {
 	Ranks     bool `json:",omitempty"` // quantiles come from a sketch that bounds their rank
 	Estimates bool `json:",omitempty"` // distinct counts come from a HyperLogLog
 
-	// Each gives every value in a short list, such as depot=~"(d1|d7)", its own slice, which all
+	// Each gives every value in a short list, such as depot=~"(d1|d7)", its own view, which all
 	// other choices that have the value share.
 	Each bool `json:",omitempty"`
 	// Apart names labels, between commas. Where the query has `label=~".+"`, results are kept apart

@@ -17,10 +17,10 @@ const wireFormat = 2
 type wirePlan struct {
 	Format  int
 	Version uint64
-	Slices  []wireSlice
+	Views   []wireView
 }
 
-type wireSlice struct {
+type wireView struct {
 	Expr      string
 	Merge     Merge
 	Step      int64
@@ -29,10 +29,10 @@ type wireSlice struct {
 }
 
 // Encode writes the part of a plan that one collector is sent.
-func Encode(version uint64, slices []*Slice) []byte {
+func Encode(version uint64, slices []*View) []byte {
 	w := wirePlan{Format: wireFormat, Version: version}
 	for _, s := range slices {
-		w.Slices = append(w.Slices, wireSlice{s.Text, s.Def.Merge, s.Def.Step, s.Filter.Op, math.Float64bits(s.Filter.Threshold)})
+		w.Views = append(w.Views, wireView{s.Text, s.Def.Merge, s.Def.Step, s.Filter.Op, math.Float64bits(s.Filter.Threshold)})
 	}
 	text, err := json.Marshal(w)
 	if err != nil {
@@ -41,9 +41,9 @@ func Encode(version uint64, slices []*Slice) []byte {
 	return text
 }
 
-// Decode reads what Encode wrote. IDs are worked out afresh from the content, so a slice that
+// Decode reads what Encode wrote. IDs are worked out afresh from the content, so a view that
 // the two sides read differently matches nothing on the server.
-func Decode(text []byte) (version uint64, slices []*Slice, err error) {
+func Decode(text []byte) (version uint64, slices []*View, err error) {
 	var w wirePlan
 	if err := json.Unmarshal(text, &w); err != nil {
 		return 0, nil, fmt.Errorf("cannot read the plan: %w", err)
@@ -52,7 +52,7 @@ func Decode(text []byte) (version uint64, slices []*Slice, err error) {
 		return 0, nil, fmt.Errorf("the plan has format %d, not %d; run the servers' version of Vouch here", w.Format, wireFormat)
 	}
 	shared := map[ID]*Definition{}
-	for _, s := range w.Slices {
+	for _, s := range w.Views {
 		expr, err := engine.Parse(s.Expr)
 		if err == nil {
 			expr, err = engine.Resolve(expr, engine.Grid{})

@@ -74,7 +74,7 @@ func TestItReportsACollectorsWrongPartials(t *testing.T) {
 	opened := w.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Seq: 1})
 	for seq := range uint64(36) {
 		w.Advance(5 * time.Second)
-		version, planned := w.ShardOf("a").Slices("a")
+		version, planned := w.ShardOf("a").Views("a")
 		claimed := querytest.Series(t, w.Now(), 0, `x{instance="a"} 666`)
 		b := &batch.Batch{
 			Producer: "a", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq + 1, Seal: w.Now(), Plan: version, Since: batch.Never,

@@ -82,7 +82,7 @@ func (c *Control) Ready() bool {
 // Plan returns the newest plan that this node has. Until Ready, that is the empty version 0.
 func (c *Control) Plan() *plan.Plan { return c.plan.Load() }
 
-// Sets returns the declared queries by the name of their set. The slices are not to be modified.
+// Sets returns the declared queries by the name of their set. The views are not to be modified.
 func (c *Control) Sets() map[string][]plan.Query {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -94,7 +94,7 @@ func (c *Control) Sets() map[string][]plan.Query {
 }
 
 // Saw notes that q was asked, so that it is planned if it recurs. Queries with the same key need
-// the same slices on the same grid. Saw never waits for the log.
+// the same views on the same grid. Saw never waits for the log.
 func (c *Control) Saw(key string, q plan.Query) {
 	c.watcher.saw(keyID(xxhash.Sum64String(key)), q, time.Since(c.opened))
 }

@@ -19,8 +19,8 @@ import (
 	"vouch/tools/testkit"
 )
 
-// patience detects a hang, not slowness.
-const patience = 2 * time.Minute
+// hedgeDelay detects a hang, not slowness.
+const hedgeDelay = 2 * time.Minute
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -29,7 +29,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-var eventually = testkit.Within(patience)
+var eventually = testkit.Within(hedgeDelay)
 
 func openLog(t *testing.T) *shardlog.Log {
 	t.Parallel()

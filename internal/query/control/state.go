@@ -32,7 +32,7 @@ type state struct {
 	Learned map[keyID]learned
 
 	// The plan's content is the keys of holders. The values count the sets and keys that want each.
-	holders      map[plan.Query]int
+	owners       map[plan.Query]int
 	learnedBytes int
 	before       map[plan.Query]bool // for queries that the current record has touched: were they held?
 }
@@ -48,7 +48,7 @@ type learned struct {
 }
 
 func newState() *state {
-	return &state{Sets: map[string]set{}, Learned: map[keyID]learned{}, holders: map[plan.Query]int{}}
+	return &state{Sets: map[string]set{}, Learned: map[keyID]learned{}, owners: map[plan.Query]int{}}
 }
 
 // restore rebuilds a state from its encoding.
@@ -59,11 +59,11 @@ func restore(snapshot []byte) (*state, error) {
 	}
 	for _, set := range s.Sets {
 		for _, q := range set.Queries {
-			s.holders[q]++
+			s.owners[q]++
 		}
 	}
 	for _, l := range s.Learned {
-		s.holders[l.Query]++
+		s.owners[l.Query]++
 		s.learnedBytes += len(l.Query.Expr)
 	}
 	return s, nil
@@ -90,7 +90,7 @@ func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
 	s.sweep()
 
 	for q, held := range s.before {
-		if held != (s.holders[q] > 0) {
+		if held != (s.owners[q] > 0) {
 			s.Version++
 			break
 		}
@@ -165,21 +165,21 @@ func (s *state) sweep() {
 
 func (s *state) hold(delta int, queries ...plan.Query) {
 	for _, q := range queries {
-		n := s.holders[q]
+		n := s.owners[q]
 		if _, touched := s.before[q]; !touched {
 			s.before[q] = n > 0
 		}
 		if n += delta; n > 0 {
-			s.holders[q] = n
+			s.owners[q] = n
 		} else {
-			delete(s.holders, q)
+			delete(s.owners, q)
 		}
 	}
 }
 
 // queries returns the plan's content, in the same order on every node.
 func (s *state) queries() []plan.Query {
-	return slices.SortedFunc(maps.Keys(s.holders), plan.Query.Compare)
+	return slices.SortedFunc(maps.Keys(s.owners), plan.Query.Compare)
 }
 
 // review sorts out the queries that a node has seen recur. It leaves in seen those that are to be

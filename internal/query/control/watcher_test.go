@@ -61,7 +61,7 @@ func TestRoundUp(t *testing.T) {
 	}
 }
 
-func TestFloodNeitherGrowsNorBlindsTheWatcher(t *testing.T) {
+func TestFloodNeitherGrowsNorStallsTheWatcher(t *testing.T) {
 	const recurring, floodPerRefresh = 20_000, 150_000
 	var w watcher
 	next := keyID(recurring)

@@ -232,7 +232,7 @@ func TestASilentHostIsAbsentThenDownThenRetired(t *testing.T) {
 	f.want(thin, 1, "all=2")
 	f.wantAbsent(thin, 2, since("down", "thin0", "thin1")...)
 
-	f.Rules.Retire = 16 * time.Minute
+	f.Limits.Retire = 16 * time.Minute
 	f.run(time.Minute)
 	f.wantAbsent(thin, 2)
 }

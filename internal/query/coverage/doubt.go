@@ -25,7 +25,7 @@ type absence struct {
 func (o *operand) withhold(r *roster.Reading, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	absences, overlap := make([]absence, len(r.Absent)), false
 	for i, a := range r.Absent {
-		absences[i].gone, _ = o.steps(g, batch.Span{From: a.Gone, To: -batch.Never})
+		absences[i].gone, _ = o.steps(g, batch.Span{From: a.Gone, To: batch.Forever})
 		for _, span := range a.Missing {
 			if first, last := o.steps(g, span); first <= last {
 				absences[i].missing, overlap = append(absences[i].missing, [2]int{first, last}), true

@@ -77,7 +77,7 @@ func silenceOne(r *querytest.Rig, rng *rand.Rand) (backlog []promql.Series) {
 			n, m := len(s.Floats), len(s.Histograms)
 			if n == 0 || !value.IsStaleNaN(s.Floats[n-1].F) || m > 0 && s.Histograms[m-1].T > s.Floats[n-1].T {
 				same := slices.IndexFunc(series, func(o promql.Series) bool { return o.Metric.Hash() == s.Metric.Hash() })
-				backlog = append(backlog, querytest.Between(series[same:same+1], epoch, -batch.Never)...)
+				backlog = append(backlog, querytest.Between(series[same:same+1], epoch, batch.Forever)...)
 			}
 		}
 	}

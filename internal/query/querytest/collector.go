@@ -33,7 +33,7 @@ func (r *Rig) Collect(series ...promql.Series) {
 		}
 		c.buffer(all[id])
 		c.seq++
-		version, planned, err := plan.Decode(plan.Encode(r.ShardOf(id).Slices(id)))
+		version, planned, err := plan.Decode(plan.Encode(r.ShardOf(id).Views(id)))
 		r.must(err)
 		r.save(&batch.Batch{
 			Producer: id, Kind: batch.Sequenced, Epoch: c.epoch, Seq: c.seq, Seal: r.Now(), Plan: version, Since: c.since,

@@ -40,7 +40,7 @@ const (
 type Rig struct {
 	Engine *query.Engine
 	Shards []*shard.Shard
-	Rules  shard.Rules // take effect at the next tick
+	Limits shard.Limits // take effect at the next tick
 
 	t          testing.TB
 	now        atomic.Int64
@@ -57,7 +57,7 @@ type Rig struct {
 // New returns a rig with an empty plan, whose clock stands at start.
 func New(t testing.TB, shards int, start int64) *Rig {
 	t.Helper()
-	r := &Rig{t: t, Rules: roster.DefaultRules(), collectors: map[string]*collector{}, mirrors: map[int]*mirrortest.Mirror{}, seen: map[string]plan.Query{}}
+	r := &Rig{t: t, Limits: roster.DefaultLimits(), collectors: map[string]*collector{}, mirrors: map[int]*mirrortest.Mirror{}, seen: map[string]plan.Query{}}
 	for i := range shards {
 		r.dirs = append(r.dirs, t.TempDir())
 		db, _, err := rawstore.Open(rawstore.Config{Dir: r.dirs[i], ProducerLabel: Label})
@@ -98,13 +98,13 @@ func (r *Rig) must(err error) {
 // Now is the simulated time.
 func (r *Rig) Now() int64 { return r.now.Load() }
 
-// Jump sets the clock and ticks once. The shards take a long jump for their own deafness, so nobody
+// Jump sets the clock and ticks once. The shards take a long jump for an outage of their own, so nobody
 // becomes absent through it.
 func (r *Rig) Jump(to int64) {
 	r.now.Store(to)
 	for _, s := range r.Shards {
 		s.Begin(s.Position()+1, to)
-		s.Tick(r.Rules, false)
+		s.Tick(r.Limits, false)
 		r.must(s.Publish())
 	}
 }

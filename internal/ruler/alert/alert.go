@@ -118,12 +118,12 @@ type State struct {
 	// Hurried is when an edit last shortened its interval or offset. No step is overdue from before then.
 	Hurried int64 `json:",omitempty"`
 
-	Decided    bool    `json:",omitempty"`
-	Refused    string  `json:",omitempty"`
-	Withheld   bool    `json:",omitempty"`
-	BlindSince int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
-	Alerts     []Alert `json:",omitempty"`
-	Lost       Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
+	Decided      bool    `json:",omitempty"`
+	Refused      string  `json:",omitempty"`
+	Withheld     bool    `json:",omitempty"`
+	UnknownSince int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
+	Alerts       []Alert `json:",omitempty"`
+	Lost         Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
 
 	// What was decided in the last RecheckFor, beyond what the alerts say.
 	Runs   []Run  `json:",omitempty"`
@@ -225,10 +225,10 @@ func (s *State) remember(previous *State, d *Decision) {
 	}
 	switch {
 	case d.Refused == "" && !d.Withheld:
-	case previous.BlindSince == 0:
-		s.BlindSince, s.Unsure = d.Step, append(slices.Clip(s.Unsure), Span{d.After + 1, d.Step})
+	case previous.UnknownSince == 0:
+		s.UnknownSince, s.Unsure = d.Step, append(slices.Clip(s.Unsure), Span{d.After + 1, d.Step})
 	default:
-		s.BlindSince, s.Unsure = previous.BlindSince, slices.Clone(previous.Unsure)
+		s.UnknownSince, s.Unsure = previous.UnknownSince, slices.Clone(previous.Unsure)
 		s.Unsure[len(s.Unsure)-1].To = d.Step
 	}
 }

@@ -108,7 +108,7 @@ func TestEditsKeepOrResolveAlerts(t *testing.T) {
 	}
 }
 
-func TestBlindnessIsOneAlertAfterTwoMinutes(t *testing.T) {
+func TestUnknownRulesIsOneAlertAfterTwoMinutes(t *testing.T) {
 	l := loaded(rule.Spec{Name: "A"}, rule.Spec{Name: "B"}, rule.Spec{Name: "C"})
 	run := func(steps int, outcomes string, cause Cause, count int) {
 		t.Helper()
@@ -117,7 +117,7 @@ func TestBlindnessIsOneAlertAfterTwoMinutes(t *testing.T) {
 				l.take(r, outcomes[i:i+1])
 			}
 		}
-		if b := l.Blindness(l.Now); b.Cause != cause || b.Count != count {
+		if b := l.UnknownRules(l.Now); b.Cause != cause || b.Count != count {
 			t.Errorf("after %d steps of %s: %+v", steps, outcomes, b)
 		}
 	}
@@ -125,18 +125,18 @@ func TestBlindnessIsOneAlertAfterTwoMinutes(t *testing.T) {
 	run(1, "UUF", Withheld, 2)
 	run(100, "URF", Refused, 2)
 	run(1, "TFU", "", 0)
-	if b := l.Blindness(l.Now + interval + BlindAfter); b.Cause != Stalled || b.Count != 3 {
+	if b := l.UnknownRules(l.Now + interval + UnknownAfter); b.Cause != Stalled || b.Count != 3 {
 		t.Errorf("with no decisions: %+v", b)
 	}
 }
 
-func TestAShorterIntervalIsNotBlindAtOnce(t *testing.T) {
+func TestAShorterIntervalIsNotUnknownAtOnce(t *testing.T) {
 	const edited = start + 30*60_000
 	l, hourly := NewLedger(), file(rule.Spec{Name: "A"})
 	hourly["f"].Groups[0].Interval = 3600_000
 	l.Apply(1, start, &Record{Edit: &Edit{Put: hourly}})
 	l.Apply(2, edited, &Record{Edit: &Edit{Basis: 1, Put: file(rule.Spec{Name: "A"})}})
-	if soon, later := l.Blindness(edited+BlindAfter-1), l.Blindness(edited+BlindAfter); soon.Cause != "" || later.Cause != Stalled {
+	if soon, later := l.UnknownRules(edited+UnknownAfter-1), l.UnknownRules(edited+UnknownAfter); soon.Cause != "" || later.Cause != Stalled {
 		t.Errorf("%+v, and then %+v", soon, later)
 	}
 }

@@ -172,7 +172,7 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 			delete(l.States, r.ID)
 		}
 	}
-	sameViews := slices.EqualFunc(recordings(old), recordings(set), sameMeaning)
+	sameRecordings := slices.EqualFunc(recordings(old), recordings(set), sameMeaning)
 	for id, r := range set.Alerting {
 		was := old.Alerting[id]
 		if was == nil {
@@ -181,7 +181,7 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 			continue
 		}
 		s := *l.States[id]
-		if !sameViews || !sameMeaning(was, r) {
+		if !sameRecordings || !sameMeaning(was, r) {
 			s.Since = r.Next(s.Last) // A decision by the old expression may be on its way.
 		}
 		if r.Group.Interval < was.Group.Interval || r.Group.Offset < was.Group.Offset {

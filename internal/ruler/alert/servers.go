@@ -47,7 +47,7 @@ func (s Server) beat(now int64, able bool) Server {
 }
 
 // Live returns the servers that have been heard of lately, and those of them that can evaluate
-// rules, both sorted. The first live one is the speaker, which sends the notifications.
+// rules, both sorted. The first live one is the notifying server, which sends the notifications.
 func (l *Ledger) Live() (live, able []string) {
 	for name, s := range l.Servers {
 		if l.Now <= s.Heard+Silence {

@@ -18,10 +18,10 @@ const maxExpansions = 500
 
 // An expansion is one query having its recorded names replaced.
 type expansion struct {
-	views *Views
-	path  []string // the names being expanded, outermost first
-	count int
-	err   error
+	recordings *Recordings
+	path       []string // the names being expanded, outermost first
+	count      int
+	err        error
 }
 
 func (x *expansion) expand(place *parser.Expr) {
@@ -38,7 +38,7 @@ func (x *expansion) expand(place *parser.Expr) {
 		}
 	case *parser.VectorSelector:
 		if s != nil && s.OriginalOffset == 0 && s.OriginalOffsetExpr == nil && s.Timestamp == nil && s.StartOrEnd == 0 {
-			*place = x.view(s)
+			*place = x.recording(s)
 		} else if s != nil {
 			*place = call("last_over_time", x.subquery(s))
 		}
@@ -57,7 +57,7 @@ func (x *expansion) recorded(e parser.Expr) *parser.VectorSelector {
 	if m, ok := e.(*parser.MatrixSelector); ok {
 		e = m.VectorSelector
 	}
-	if s, ok := e.(*parser.VectorSelector); ok && x.views.Has(engine.MetricName(s.LabelMatchers)) {
+	if s, ok := e.(*parser.VectorSelector); ok && x.recordings.Has(engine.MetricName(s.LabelMatchers)) {
 		return s
 	}
 	return nil
@@ -65,15 +65,15 @@ func (x *expansion) recorded(e parser.Expr) *parser.VectorSelector {
 
 // subquery returns what would have been recorded in the one interval up to the selector's time.
 func (x *expansion) subquery(s *parser.VectorSelector) *parser.SubqueryExpr {
-	step := time.Duration(x.views.byName[engine.MetricName(s.LabelMatchers)][0].Group.Interval) * time.Millisecond
+	step := time.Duration(x.recordings.byName[engine.MetricName(s.LabelMatchers)][0].Group.Interval) * time.Millisecond
 	return &parser.SubqueryExpr{
-		Expr: x.view(s), Range: step, Step: step,
+		Expr: x.recording(s), Range: step, Step: step,
 		OriginalOffset: s.OriginalOffset, OriginalOffsetExpr: s.OriginalOffsetExpr, Timestamp: s.Timestamp, StartOrEnd: s.StartOrEnd,
 	}
 }
 
-// view returns the series that s selects, from all the rules that record its name.
-func (x *expansion) view(s *parser.VectorSelector) parser.Expr {
+// recording returns the series that s selects, from all the rules that record its name.
+func (x *expansion) recording(s *parser.VectorSelector) parser.Expr {
 	name := engine.MetricName(s.LabelMatchers)
 	x.count++
 	switch {
@@ -87,7 +87,7 @@ func (x *expansion) view(s *parser.VectorSelector) parser.Expr {
 	x.path = append(x.path, name)
 	defer func() { x.path = x.path[:len(x.path)-1] }()
 	var all parser.Expr
-	for _, r := range x.views.byName[name] {
+	for _, r := range x.recordings.byName[name] {
 		if one := x.series(r, s.LabelMatchers); one != nil && all != nil {
 			all = &parser.BinaryExpr{Op: parser.LOR, LHS: all, RHS: one, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}
 		} else if one != nil {

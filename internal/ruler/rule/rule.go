@@ -1,4 +1,4 @@
-// Package rule reads Prometheus rule files, and makes views of their recording rules.
+// Package rule reads Prometheus rule files, and makes recordings of their recording rules.
 //
 // Nothing is ever recorded. A selector on a recorded name is replaced by the rule's expression
 // before the query is planned, so a new rule has history at once and late samples correct it.

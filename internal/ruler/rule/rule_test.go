@@ -102,14 +102,14 @@ func TestEndlessExpansionsAreRefused(t *testing.T) {
 }
 
 func TestMatchersReachTheSelectors(t *testing.T) {
-	views := recording("ratio", "sum by (depot) (rate(bad[1m])) / sum by (depot) (rate(all[1m]))", "über", "ratio * 2").Views
+	recordings := recording("ratio", "sum by (depot) (rate(bad[1m])) / sum by (depot) (rate(all[1m]))", "über", "ratio * 2").Recordings
 	for _, query := range []string{`ratio{depot="d7"}`, `{"über", depot="d7"}`} {
-		if got, err := views.Expand(query); err != nil || strings.Count(got, `{depot="d7"}[1m]`) != 2 {
+		if got, err := recordings.Expand(query); err != nil || strings.Count(got, `{depot="d7"}[1m]`) != 2 {
 			t.Errorf("%s became %s, %v", query, got, err)
 		}
 	}
 	for _, query := range []string{`sum  (x{note="ratio"})`, "ratio +"} {
-		if got, err := views.Expand(query); err != nil || got != query {
+		if got, err := recordings.Expand(query); err != nil || got != query {
 			t.Errorf("%s became %s, %v", query, got, err)
 		}
 	}

@@ -30,10 +30,10 @@ func (r *Rule) Place() string {
 
 // A Set is all of a cluster's rules. It never changes.
 type Set struct {
-	Files    map[string]File
-	Rules    []*Rule // by file name, then as written
-	Alerting map[ID]*Rule
-	Views    *Views
+	Files      map[string]File
+	Rules      []*Rule // by file name, then as written
+	Alerting   map[ID]*Rule
+	Recordings *Recordings
 }
 
 // NewSet takes ownership of files.
@@ -47,7 +47,7 @@ func NewSet(files map[string]File) *Set {
 			}
 		}
 	}
-	s.Views = newViews(s.Rules)
+	s.Recordings = newRecordings(s.Rules)
 	return s
 }
 
@@ -77,7 +77,7 @@ func (s *Set) With(put map[string]File, remove []string) *Set {
 // Check finds what no file shows alone: rules whose recorded names cannot be expanded.
 func (s *Set) Check() error {
 	for _, r := range s.Rules {
-		if _, err := s.Views.Expand(r.Expr); err != nil {
+		if _, err := s.Recordings.Expand(r.Expr); err != nil {
 			return fmt.Errorf("%s: %w", r.Place(), err)
 		}
 	}

@@ -11,31 +11,31 @@ import (
 )
 
 const (
-	// A producer's recent bytes fade over recentSpan, and its habit follows them over habitSpan.
+	// A producer's recent bytes fade over recentSpan, and its usual rate follows them over usualSpan.
 	recentSpan = 10 * time.Second
-	habitSpan  = 30 * time.Second
-	// Its share is headroom times its habit, and leastShare besides. That is small because
-	// thousands of strangers may claim it at once.
+	usualSpan  = 30 * time.Second
+	// Its share is headroom times its usual rate, and leastShare besides. That is small because
+	// thousands of unknown senders may claim it at once.
 	headroom   = 3
 	leastShare = 2 << 10
 
 	forgetAfter = 5 * time.Minute
-	// maxMetered bounds the producers. Those beyond it are strangers at each batch.
+	// maxMetered bounds the producers. Those beyond it are unknown senders at each batch.
 	maxMetered = 500_000
 )
 
 // A Rank is a place in a Queue.
 type Rank struct {
-	Bulk  bool    // beyond its producer's share
-	Bytes float64 // what the producer has lately sent, this included
+	OverQuota bool    // beyond its producer's share
+	Bytes     float64 // what the producer has lately sent, this included
 }
 
 // Compare is negative if r goes before o.
 func (r Rank) Compare(o Rank) int {
 	switch {
-	case r.Bulk == o.Bulk:
+	case r.OverQuota == o.OverQuota:
 		return cmp.Compare(r.Bytes, o.Bytes)
-	case r.Bulk:
+	case r.OverQuota:
 		return 1
 	}
 	return -1
@@ -48,22 +48,22 @@ type Meter struct {
 }
 
 type usage struct {
-	recent, habit float64 // in bytes
+	recent, usual float64 // in bytes
 	at            time.Duration
 }
 
 var seed = maphash.MakeSeed()
 
 // Charge counts bytes against a producer and ranks them. Charges at one time rank in their order.
-// No habit changes while crowded, or a storm that lasted would become usual.
+// No usual rate changes while crowded, or a storm that lasted would become usual.
 func (m *Meter) Charge(producer string, bytes int, now time.Duration, crowded bool) Rank {
 	m.sweep(now)
 	key := maphash.String(seed, producer)
 	u, known := m.producers[key]
 	if gap := now - u.at; known && gap > 0 {
-		// The habit follows the level that each gap began at, so a rare, large scrape is usual too.
+		// The usual rate follows the level that each gap began at, so a rare, large scrape is usual too.
 		if !crowded {
-			u.habit = u.recent + (u.habit-u.recent)*fade(gap, habitSpan)
+			u.usual = u.recent + (u.usual-u.recent)*fade(gap, usualSpan)
 		}
 		u.recent *= fade(gap, recentSpan)
 	}
@@ -71,7 +71,7 @@ func (m *Meter) Charge(producer string, bytes int, now time.Duration, crowded bo
 	if known || len(m.producers) < maxMetered {
 		m.producers[key] = u
 	}
-	return Rank{Bulk: u.recent > leastShare+headroom*u.habit, Bytes: u.recent}
+	return Rank{OverQuota: u.recent > leastShare+headroom*u.usual, Bytes: u.recent}
 }
 
 // Refund takes back bytes that were turned away, so that being refused costs nobody their next turn.

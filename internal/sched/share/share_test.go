@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestAProducerIsHeldToItsOwnHabit(t *testing.T) {
+func TestAProducerIsHeldToItsOwnUsualRate(t *testing.T) {
 	const large = 1 << 20
 	for _, interval := range []time.Duration{time.Second, 15 * time.Second, 2 * time.Minute} {
 		var m Meter
@@ -14,22 +14,22 @@ func TestAProducerIsHeldToItsOwnHabit(t *testing.T) {
 		scrape := func(producer string, crowded bool) (bulk bool) {
 			for range 10 {
 				now += time.Millisecond
-				bulk = m.Charge(producer, large/10, now, crowded).Bulk
+				bulk = m.Charge(producer, large/10, now, crowded).OverQuota
 			}
 			return bulk
 		}
 		if !scrape("old", false) {
-			t.Error("a stranger's megabyte is usual")
+			t.Error("a unknown sender's megabyte is usual")
 		}
 		for ; now < 5*time.Minute; now += interval {
 			scrape("old", false)
 		}
 		for ; now < time.Hour; now += interval {
 			if scrape("old", true) || !scrape("new", true) {
-				t.Fatalf("every %v, at %v: the old producer is bulk, or the new one has become usual in a crowd", interval, now)
+				t.Fatalf("every %v, at %v: the old producer is over-quota data, or the new one has become usual in a crowd", interval, now)
 			}
 		}
-		if !m.Charge("old", 100*large, now, true).Bulk {
+		if !m.Charge("old", 100*large, now, true).OverQuota {
 			t.Error("a hundred scrapes at once are usual")
 		}
 		m.Refund("old", 100*large)

@@ -29,7 +29,7 @@ func (a *API) backup(c *call) error {
 	default:
 		c.w.Header()["Content-Type"] = binaryType
 		if err := b.Store.Backup(c.r.Context(), stream, c.w); err != nil {
-			return certificate.Refuse(certificate.Unavailable, "no server can give an image of %s: %v", stream, err)
+			return certificate.Refuse(certificate.Unavailable, "no server can give a snapshot of %s: %v", stream, err)
 		}
 		return nil
 	}

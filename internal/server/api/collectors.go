@@ -24,7 +24,7 @@ func (a *API) batches(c *call) error {
 		return badRequest("cannot read the batches: %v", err)
 	}
 	// A gateway that has turned senders away says so. One host may not keep the others from being declared absent.
-	if c.r.URL.RawQuery == "deaf" && access.GrantOf(c.r.Context()).Has(access.Write) {
+	if c.r.URL.RawQuery == "refusing" && access.GrantOf(c.r.Context()).Has(access.Write) {
 		b.Store.TurnedAway()
 	}
 	verdicts, err := submitPermitted(c.r.Context(), b, encoded)
@@ -73,7 +73,7 @@ func submitFailed(err error, b *Backend) error {
 	return certificate.Refuse(certificate.Unavailable, "%v", err)
 }
 
-// producerPlan sends a collector the slices that can match its producer.
+// producerPlan sends a collector the views that can match its producer.
 func (a *API) producerPlan(c *call) error {
 	p, b := c.params(), a.Node.Backend()
 	if p.err != nil {
@@ -86,7 +86,7 @@ func (a *API) producerPlan(c *call) error {
 	if b == nil || !b.Control.Ready() {
 		return errStarting
 	}
-	encoded, err := b.Store.Slices(c.r.Context(), producer)
+	encoded, err := b.Store.Views(c.r.Context(), producer)
 	if err != nil {
 		return err
 	}

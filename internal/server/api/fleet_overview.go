@@ -19,24 +19,24 @@ import (
 const (
 	// lateAfter is how far a live producer's seal may lag. A collector seals every five seconds.
 	lateAfter = 7 * time.Second
-	// namedHolders is how many of those who hold the watermark are named.
-	namedHolders = 5
+	// namedLaggards is how many of those who hold the watermark are named.
+	namedLaggards = 5
 )
 
-// A standing is a roster's state, with the late told from the live. The gravest is the lowest.
-type standing uint8
+// A fleetState is a roster's state, with the late told from the live. The gravest is the lowest.
+type fleetState uint8
 
 const (
-	absent standing = iota
+	absent fleetState = iota
 	late
 	down
 	live
 	retired
 )
 
-var standingNames = [...]string{absent: "absent", late: "late", down: "down", live: "live", retired: "retired"}
+var fleetStateNames = [...]string{absent: "absent", late: "late", down: "down", live: "live", retired: "retired"}
 
-func standingOf(m *roster.Member, now int64) standing {
+func fleetStateOf(m *roster.Member, now int64) fleetState {
 	switch {
 	case m.State == roster.Absent:
 		return absent
@@ -57,8 +57,8 @@ type FleetOverview struct {
 
 	// These cover the producers that pass `match` and `search`.
 	FleetGroup
-	Holders    []Producer   `json:"holders"` // the late producers, the one at the watermark first
-	Groups     []FleetGroup `json:"groups"`  // the gravest first
+	Laggards   []Producer   `json:"laggards"` // the late producers, the one at the watermark first
+	Groups     []FleetGroup `json:"groups"`   // the gravest first
 	GroupCount int          `json:"group_count"`
 
 	// These must be in a `state` too.
@@ -74,11 +74,11 @@ type FleetGroup struct {
 }
 
 type fleetTally struct {
-	counts    [len(standingNames)]int
+	counts    [len(fleetStateNames)]int
 	watermark int64
 }
 
-func (t *fleetTally) add(m *roster.Member, s standing) {
+func (t *fleetTally) add(m *roster.Member, s fleetState) {
 	if m.State == roster.Live && (t.counts[live]+t.counts[late] == 0 || m.Seal < t.watermark) {
 		t.watermark = m.Seal
 	}
@@ -88,13 +88,13 @@ func (t *fleetTally) add(m *roster.Member, s standing) {
 func (t *fleetTally) group(value string) FleetGroup {
 	g := FleetGroup{Value: value, States: map[string]int{}, Watermark: certificate.Seconds(max(t.watermark, 0))}
 	for s, n := range t.counts {
-		g.States[standingNames[s]] = n
+		g.States[fleetStateNames[s]] = n
 	}
 	return g
 }
 
-// A fleetView is the part of the fleet that a client wants to see.
-type fleetView struct {
+// A fleetFilter is the part of the fleet that a client wants to see.
+type fleetFilter struct {
 	by                         string
 	matchers                   []*labels.Matcher
 	search                     string
@@ -102,64 +102,64 @@ type fleetView struct {
 	offset, groupOffset, limit int
 }
 
-func (v fleetView) admits(m *roster.Member) bool {
+func (v fleetFilter) admits(m *roster.Member) bool {
 	return strings.Contains(m.ID, v.search) && engine.Matches(v.matchers, m.Labels)
 }
 
-type standingMember struct {
+type memberState struct {
 	*roster.Member
-	standing standing
+	fleetState fleetState
 }
 
 // overview takes members in the order of their IDs.
-func (v fleetView) overview(members []roster.Member, now int64) FleetOverview {
+func (v fleetFilter) overview(members []roster.Member, now int64) FleetOverview {
 	var (
-		whole           fleetTally
-		groups          = map[string]*fleetTally{}
-		names           = map[string]bool{}
-		listed, holders []standingMember
+		whole            fleetTally
+		groups           = map[string]*fleetTally{}
+		names            = map[string]bool{}
+		listed, laggards []memberState
 	)
 	for i := range members {
-		m := standingMember{&members[i], standingOf(&members[i], now)}
+		m := memberState{&members[i], fleetStateOf(&members[i], now)}
 		m.Labels.Range(func(l labels.Label) { names[l.Name] = true })
 		if !v.admits(m.Member) {
 			continue
 		}
-		whole.add(m.Member, m.standing)
+		whole.add(m.Member, m.fleetState)
 		if v.by != "" {
 			value := m.Labels.Get(v.by)
 			if groups[value] == nil {
 				groups[value] = &fleetTally{}
 			}
-			groups[value].add(m.Member, m.standing)
+			groups[value].add(m.Member, m.fleetState)
 		}
-		if m.standing == late {
-			holders = append(holders, m)
+		if m.fleetState == late {
+			laggards = append(laggards, m)
 		}
-		if len(v.states) == 0 || slices.Contains(v.states, standingNames[m.standing]) {
+		if len(v.states) == 0 || slices.Contains(v.states, fleetStateNames[m.fleetState]) {
 			listed = append(listed, m)
 		}
 	}
 	delete(names, model.MetricNameLabel)
 	return FleetOverview{
 		Now: certificate.Seconds(now), Labels: append([]string{}, slices.Sorted(maps.Keys(names))...),
-		FleetGroup: whole.group(""), Holders: gravestProducers(holders, 0, namedHolders),
+		FleetGroup: whole.group(""), Laggards: gravestProducers(laggards, 0, namedLaggards),
 		Groups: gravestGroups(groups, v.groupOffset, v.limit), GroupCount: len(groups),
 		Producers: gravestProducers(listed, v.offset, v.limit), ProducerCount: len(listed),
 	}
 }
 
 // gravestProducers leaves the live in order, or they would change places at every seal.
-func gravestProducers(all []standingMember, offset, limit int) []Producer {
-	slices.SortStableFunc(all, func(a, b standingMember) int {
-		if a.standing == b.standing && a.standing != live {
+func gravestProducers(all []memberState, offset, limit int) []Producer {
+	slices.SortStableFunc(all, func(a, b memberState) int {
+		if a.fleetState == b.fleetState && a.fleetState != live {
 			return cmp.Compare(a.Seal, b.Seal)
 		}
-		return cmp.Compare(a.standing, b.standing)
+		return cmp.Compare(a.fleetState, b.fleetState)
 	})
 	shown := []Producer{}
 	for _, m := range page(all, offset, limit) {
-		shown = append(shown, describeProducer(m.Member, standingNames[m.standing]))
+		shown = append(shown, describeProducer(m.Member, fleetStateNames[m.fleetState]))
 	}
 	return shown
 }
@@ -185,13 +185,13 @@ func gravestGroups(groups map[string]*fleetTally, offset, limit int) []FleetGrou
 
 func fleetOverview(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
-	v := fleetView{
+	v := fleetFilter{
 		by: p.Get("by"), matchers: param(&p, "match", nil, engine.ParseSelector), search: p.Get("search"), states: p.Values["state"],
 		offset: param(&p, "offset", 0, parseLimit), groupOffset: param(&p, "group_offset", 0, parseLimit), limit: pageSize(&p),
 	}
 	for _, state := range v.states {
-		if !slices.Contains(standingNames[:], state) {
-			p.reject("state", "%q is not one of %q", state, standingNames)
+		if !slices.Contains(fleetStateNames[:], state) {
+			p.reject("state", "%q is not one of %q", state, fleetStateNames)
 		}
 	}
 	if p.err != nil {

@@ -64,10 +64,10 @@ func FuzzPlanSet(f *testing.F) {
 		if err != nil {
 			return
 		}
-		var slices []*plan.Slice
+		var slices []*plan.View
 		var sent, got []plan.ID
 		for _, e := range plan.Build(1, queries, "instance", nil).Entries {
-			slices, sent = append(slices, e.Slice), append(sent, e.Slice.ID)
+			slices, sent = append(slices, e.View), append(sent, e.View.ID)
 		}
 		_, slices, err = plan.Decode(plan.Encode(1, slices))
 		for _, s := range slices {

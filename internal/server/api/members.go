@@ -19,16 +19,16 @@ type Joiner struct {
 	LogAddr string `json:"log_addr"`
 }
 
-// A Ticket is all that a new server needs to know of its cluster.
-type Ticket struct {
+// A JoinReply is all that a new server needs to know of its cluster.
+type JoinReply struct {
 	Layout layout.Layout `json:"layout"`
 	Flags  []string      `json:"flags"` // the tuning that the admitting server was given, as name=value
 }
 
-// Placement is where the copies are, as one server sees it.
+// Placement is where the replicas are, as one server sees it.
 type Placement struct {
 	Version uint64 `json:"version"`
-	// Settled says that every server is ready, every copy is whole and nothing is to move.
+	// Settled says that every server is ready, every replica is whole and nothing is to move.
 	Settled   bool              `json:"settled"`
 	Unsettled string            `json:"unsettled,omitempty"` // why not
 	Servers   []ServerPlacement `json:"servers"`
@@ -44,7 +44,7 @@ type ServerPlacement struct {
 	Risk       string   `json:"risk,omitempty"` // why not
 }
 
-// A Move is a copy on its way. The log's part of it goes first, and the store's finishes it.
+// A Move is a replica on its way. The log's part of it goes first, and the store's finishes it.
 type Move struct {
 	Stream     string  `json:"stream"`
 	From       string  `json:"from"`
@@ -103,10 +103,10 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return membersFailure(err)
 	}
-	return c.sendJSON(Ticket{joined, a.Flags})
+	return c.sendJSON(JoinReply{joined, a.Flags})
 }
 
-// drain starts to move a server's copies off. The cluster removes it once it has none.
+// drain starts to move a server's replicas off. The cluster removes it once it has none.
 func (a *API) drain(ctx context.Context, c *call, b *Backend) error {
 	if err := b.Log.Leave(ctx, c.r.PathValue("name")); err != nil {
 		return membersFailure(err)

@@ -38,11 +38,11 @@ func TestFleetOverviewPutsTroubleFirstAndStaysSmall(t *testing.T) {
 		return all
 	}
 	members := largeFleet()
-	o := fleetView{by: "depot", offset: 99, limit: 5}.overview(members, overviewAt)
+	o := fleetFilter{by: "depot", offset: 99, limit: 5}.overview(members, overviewAt)
 	if s := o.States; s["live"] != 39_897 || s["late"] != 2 || s["absent"] != 100 || s["down"] != 1 || o.Watermark != o.Now-9 {
 		t.Errorf("the whole is %+v", o.FleetGroup)
 	}
-	if got := ids(o.Holders); !slices.Equal(got, []string{"host-30000 late", "host-20000 late"}) {
+	if got := ids(o.Laggards); !slices.Equal(got, []string{"host-30000 late", "host-20000 late"}) {
 		t.Errorf("the watermark is held by %q", got)
 	}
 	if got := ids(o.Producers); !slices.Equal(got, []string{"host-00799 absent", "host-30000 late", "host-20000 late", "host-00005 down", "host-00000 live"}) {
@@ -53,12 +53,12 @@ func TestFleetOverviewPutsTroubleFirstAndStaysSmall(t *testing.T) {
 	}
 
 	dark := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "depot", "d00[07]")}
-	o = fleetView{matchers: dark, search: "5", states: []string{"down"}, limit: 5}.overview(members, overviewAt)
-	if o.States["absent"] != 19 || o.States["live"] != 18 || o.ProducerCount != 1 || len(o.Holders) != 0 {
+	o = fleetFilter{matchers: dark, search: "5", states: []string{"down"}, limit: 5}.overview(members, overviewAt)
+	if o.States["absent"] != 19 || o.States["live"] != 18 || o.ProducerCount != 1 || len(o.Laggards) != 0 {
 		t.Errorf("filtered, it is %+v", o)
 	}
 
-	text, err := json.Marshal(fleetView{by: "instance", limit: defaultPage}.overview(members, overviewAt))
+	text, err := json.Marshal(fleetFilter{by: "instance", limit: defaultPage}.overview(members, overviewAt))
 	if err != nil || len(text) > 20_000 {
 		t.Errorf("a group for each host takes %d bytes, %v", len(text), err)
 	}
@@ -87,7 +87,7 @@ func BenchmarkFleetOverview(b *testing.B) {
 	for _, by := range []string{"depot", "instance"} {
 		b.Run(by, func(b *testing.B) {
 			for b.Loop() {
-				fleetView{by: by, limit: defaultPage}.overview(members, overviewAt)
+				fleetFilter{by: by, limit: defaultPage}.overview(members, overviewAt)
 			}
 		})
 	}

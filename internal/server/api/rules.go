@@ -50,9 +50,9 @@ type Alerting struct {
 	Annotations   labels.Labels `json:"annotations"`
 	Alerts        []Alert       `json:"alerts"`
 
-	Server     string    `json:"server"`
-	BlindSince time.Time `json:"blindSince,omitzero"`
-	LostSteps  Steps     `json:"lostSteps,omitzero"` // the last that were missed, and lay beyond the retention
+	Server       string    `json:"server"`
+	UnknownSince time.Time `json:"unknownSince,omitzero"`
+	LostSteps    Steps     `json:"lostSteps,omitzero"` // the last that were missed, and lay beyond the retention
 }
 
 // Steps are a rule's from one to another, both included.
@@ -141,7 +141,7 @@ func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) Ru
 	described.Type, described.LastError = "alerting", s.Refused
 	described.Alerting = &Alerting{
 		State: "inactive", Duration: certificate.Seconds(r.For), KeepFiringFor: certificate.Seconds(r.KeepFiringFor),
-		Annotations: r.Annotations, Alerts: []Alert{}, Server: alert.Owner(r.ID, servers), BlindSince: when(s.BlindSince),
+		Annotations: r.Annotations, Alerts: []Alert{}, Server: alert.Owner(r.ID, servers), UnknownSince: when(s.UnknownSince),
 		LostSteps: Steps{when(s.Lost.From), when(s.Lost.To)},
 	}
 	if !s.Decided {

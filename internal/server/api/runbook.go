@@ -10,7 +10,7 @@ import (
 func runbook(c *call) error {
 	entry, ok := docs.RunbookEntry(c.r.PathValue("entry"))
 	if !ok {
-		return notFound("the runbook has entries for Vouch's own alerts, such as VouchBlind, and for refusals, such as stale")
+		return notFound("the runbook has entries for Vouch's own alerts, such as VouchRulesUnknown, and for refusals, such as stale")
 	}
 	c.send(http.StatusOK, textType, []byte(entry))
 	return nil

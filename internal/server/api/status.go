@@ -36,7 +36,7 @@ const (
 type Status struct {
 	Settings
 	Format   int            `json:"format"`
-	Copies   int            `json:"copies"` // of each acknowledged sample in the log
+	Replicas int            `json:"replicas"` // of each acknowledged sample in the log
 	Self     string         `json:"self"`
 	Servers  []ServerStatus `json:"servers"`
 	Turnover int            `json:"-"` // no newer than Servers
@@ -63,13 +63,13 @@ type ServerStatus struct {
 type Directory struct {
 	Settings
 	Format   int      `json:"format"`
-	Servers  []string `json:"servers"`           // but for those that are joining or leaving
-	Holders  [][]int  `json:"holders,omitempty"` // of each shard, as places in Servers, the one to write to first
-	Turnover int      `json:"turnover"`          // see batch.TurnoverHeader
-	State    State    `json:"state"`             // of the server that was asked, like the rest
+	Servers  []string `json:"servers"`          // but for those that are joining or leaving
+	Owners   [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
+	Turnover int      `json:"turnover"`         // see batch.TurnoverHeader
+	State    State    `json:"state"`            // of the server that was asked, like the rest
 
 	Serving   bool `json:"serving"`   // collectors may move to it
-	Holding   int  `json:"holding"`   // shards that it keeps a copy of
+	Owned     int  `json:"holding"`   // shards that it keeps a replica of
 	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
 }
 
@@ -97,12 +97,12 @@ func (a *API) describe() Directory {
 	}
 	if b := a.Node.Backend(); b != nil {
 		d.Serving, d.Producers = d.State == Ready || d.State == Backfilling, b.Store.Producers()
-		d.Holding = b.Store.Holding()
-		d.Holders = make([][]int, d.Shards)
+		d.Owned = b.Store.Owned()
+		d.Owners = make([][]int, d.Shards)
 		for shard, stream := range store.Streams(d.Shards) {
 			for _, name := range b.Log.Holders(stream) {
 				if place, ok := places[name]; ok {
-					d.Holders[shard] = append(d.Holders[shard], place)
+					d.Owners[shard] = append(d.Owners[shard], place)
 				}
 			}
 		}

@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// patience is how long a holder may say nothing to anyone before another is asked as well.
-	patience = 30 * time.Millisecond
-	readWait = 3 * time.Second
+	// hedgeDelay is how long an owner may say nothing to anyone before another is asked as well.
+	hedgeDelay = 30 * time.Millisecond
+	readWait   = 3 * time.Second
 )
 
 // A Client reads summaries from the servers that hold them. It is safe for concurrent use.
 type Client struct {
-	// Holders names the servers to ask for a shard, best first. Shards that share their first are asked for together.
-	Holders func(shard int) []string
-	// Exchange has a server's Holder reply to a request.
+	// Owners names the servers to ask for a shard, best first. Shards that share their first are asked for together.
+	Owners func(shard int) []string
+	// Exchange has a server's Responder reply to a request.
 	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
 
 	peers sync.Map // by name
@@ -34,31 +34,31 @@ func (c *Client) peer(name string) *peer {
 	return p.(*peer)
 }
 
-// A read is one set of asks on its way to the holders.
+// A read is one set of asks on its way to the owners.
 type read struct {
 	*Client
-	ctx     context.Context
-	asks    []shard.Ask
-	open    []shard.Place // no answer covers them yet
-	waiting []*call
-	refused []*peer // gave no answer
-	done    chan *call
+	ctx      context.Context
+	requests []shard.ReadRequest
+	open     []shard.Place // no answer covers them yet
+	waiting  []*call
+	refused  []*peer // gave no answer
+	done     chan *call
 }
 
-// Read adds the shards, each at its position, to the excerpt of each ask. It turns to other holders
+// Read adds the shards, each at its position, to the read response of each ask. It turns to other owners
 // when one fails or falls silent, and takes whichever answer comes first.
-func (c *Client) Read(ctx context.Context, places []shard.Place, asks []shard.Ask, excerpts []shard.Excerpt) error {
+func (c *Client) Read(ctx context.Context, places []shard.Place, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := read{Client: c, ctx: ctx, asks: asks, open: slices.Clone(places), done: make(chan *call, 4*len(places))}
+	r := read{Client: c, ctx: ctx, requests: requests, open: slices.Clone(places), done: make(chan *call, 4*len(places))}
 	r.dispatch(false)
-	began, timer := time.Now(), time.NewTimer(patience)
+	began, timer := time.Now(), time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for len(r.open) > 0 {
 		select {
 		case call := <-r.done:
 			if r.settle(call) {
-				if err := addAnswer(call.answer, asks, excerpts); err != nil {
+				if err := addAnswer(call.answer, requests, responses); err != nil {
 					return certificate.Refuse(certificate.Unavailable, "the summaries from %s cannot be read: %v", call.peer.name, err)
 				}
 			}
@@ -69,14 +69,14 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, asks []shard.As
 				return certificate.Refuse(certificate.Unavailable, "no server that holds shard %d answers; retry shortly", r.open[0].Shard)
 			}
 			r.dispatch(true)
-			timer.Reset(max(patience, waited/2))
+			timer.Reset(max(hedgeDelay, waited/2))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 	for _, call := range r.waiting {
 		if call.peer.silent() {
-			call.peer.shun()
+			call.peer.markUnhealthy()
 		}
 	}
 	return nil
@@ -86,7 +86,7 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, asks []shard.As
 func (r *read) settle(c *call) bool {
 	r.waiting = slices.DeleteFunc(r.waiting, func(o *call) bool { return o == c })
 	if len(c.answer) == 0 {
-		c.peer.shun()
+		c.peer.markUnhealthy()
 		r.refused = append(r.refused, c.peer)
 		return false
 	}
@@ -102,7 +102,7 @@ func (r *read) useful(c *call) bool {
 }
 
 // dispatch asks for the open shards that no call is bringing. A retry also gives up on silent
-// holders, and goes back to those that have refused.
+// owners, and goes back to those that have refused.
 func (r *read) dispatch(retry bool) {
 	first := len(r.waiting)
 	for _, place := range r.open {
@@ -119,15 +119,15 @@ func (r *read) dispatch(retry bool) {
 		}
 	}
 	for _, c := range r.waiting[first:] {
-		c.question = encodeQuestion(c.places, r.asks)
+		c.question = encodeQuestion(c.places, r.requests)
 		c.peer.send(c)
 	}
 }
 
-// choose returns the best holder that is not being waited for. It may be nil.
+// choose returns the best owner that is not being waited for. It may be nil.
 func (r *read) choose(place shard.Place, waiting []*call, retry bool) (best *peer) {
 	bestRank := 0
-	for _, name := range r.Holders(place.Shard) {
+	for _, name := range r.Owners(place.Shard) {
 		p, rank := r.peer(name), 0
 		if slices.ContainsFunc(waiting, func(c *call) bool { return c.peer == p && slices.Contains(c.places, place) && r.useful(c) }) {
 			continue
@@ -138,7 +138,7 @@ func (r *read) choose(place shard.Place, waiting []*call, retry bool) (best *pee
 				continue
 			}
 		}
-		if p.shunned() {
+		if p.unhealthy() {
 			rank++
 		}
 		if best == nil || rank < bestRank {

@@ -25,9 +25,9 @@ const now = 1_800_000_000_000
 
 // A fleet is three shards, whose hosts have the values 1, 10 and 100, so that a sum shows each.
 type fleet struct {
-	shards []*shard.Shard
-	places []shard.Place
-	asks   []shard.Ask
+	shards   []*shard.Shard
+	places   []shard.Place
+	requests []shard.ReadRequest
 }
 
 func newFleet(t testing.TB) *fleet {
@@ -37,7 +37,7 @@ func newFleet(t testing.TB) *fleet {
 		}
 	}
 	p, g := plan.Build(1, []plan.Query{{Expr: "sum by (depot) (m)"}}, "instance", nil), engine.Grid{Start: now, End: now}
-	f := &fleet{asks: []shard.Ask{{Slice: p.Entries[0].ID, Grid: g, Rows: g}}}
+	f := &fleet{requests: []shard.ReadRequest{{View: p.Entries[0].ID, Grid: g, Rows: g}}}
 	for i, value := range []float64{1, 10, 100} {
 		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
 		must(err)
@@ -57,8 +57,8 @@ func newFleet(t testing.TB) *fleet {
 	return f
 }
 
-func (f *fleet) holder() *Holder {
-	return &Holder{Open: func(p shard.Place) *shard.Shard {
+func (f *fleet) owner() *Responder {
+	return &Responder{Open: func(p shard.Place) *shard.Shard {
 		if p.Shard < 0 || p.Shard >= len(f.shards) {
 			return nil
 		}
@@ -67,20 +67,20 @@ func (f *fleet) holder() *Holder {
 }
 
 func (f *fleet) sum(ctx context.Context, c *Client) (float64, error) {
-	excerpts := make([]shard.Excerpt, 1)
-	excerpts[0].Reset()
-	if err := c.Read(ctx, f.places, f.asks, excerpts); err != nil {
+	responses := make([]shard.ReadResponse, 1)
+	responses[0].Reset()
+	if err := c.Read(ctx, f.places, f.requests, responses); err != nil {
 		return 0, err
 	}
 	var m partial.Merger
 	m.Reset(summary.Sum)
-	for _, rows := range excerpts[0].Cells {
+	for _, rows := range responses[0].Cells {
 		if err := m.Add(rows); err != nil {
 			return 0, err
 		}
 	}
 	group, state := m.At(0)
-	if l, _ := excerpts[0].Labels(group); l.Get("depot") != "d" {
+	if l, _ := responses[0].Labels(group); l.Get("depot") != "d" {
 		return 0, errors.New("the group has lost its labels")
 	}
 	return state.Sum(), nil
@@ -90,7 +90,7 @@ func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
 	const never, dead, behind = time.Hour, -1, -2
 	f := newFleet(t)
 	// Server a holds all three shards, b the first two and c the last two.
-	holders := [][]string{{"a", "b"}, {"a", "b", "c"}, {"a", "c"}}
+	owners := [][]string{{"a", "b"}, {"a", "b", "c"}, {"a", "c"}}
 	for name, c := range map[string]struct {
 		delays map[string]time.Duration
 		within time.Duration // or -1 for a refusal
@@ -98,16 +98,16 @@ func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
 		"all is well":                      {nil, 0},
 		"the first is dead":                {map[string]time.Duration{"a": dead}, 0},
 		"the first is behind":              {map[string]time.Duration{"a": behind}, 0},
-		"the first is frozen":              {map[string]time.Duration{"a": never}, patience},
-		"it wakes between the two others":  {map[string]time.Duration{"a": patience + 2*time.Millisecond, "c": 5 * time.Millisecond}, 2 * patience},
-		"it wakes, and the third does not": {map[string]time.Duration{"a": 4 * patience, "c": never}, 10 * patience},
+		"the first is frozen":              {map[string]time.Duration{"a": never}, hedgeDelay},
+		"it wakes between the two others":  {map[string]time.Duration{"a": hedgeDelay + 2*time.Millisecond, "c": 5 * time.Millisecond}, 2 * hedgeDelay},
+		"it wakes, and the third does not": {map[string]time.Duration{"a": 4 * hedgeDelay, "c": never}, 10 * hedgeDelay},
 		"nobody has the last shard":        {map[string]time.Duration{"a": dead, "c": never}, -1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				client := &Client{Holders: func(shard int) []string { return holders[shard] }}
+				client := &Client{Owners: func(shard int) []string { return owners[shard] }}
 				client.Exchange = func(ctx context.Context, server string, request []byte) ([]byte, error) {
-					h := f.holder()
+					h := f.owner()
 					switch c.delays[server] {
 					case dead:
 						return nil, errors.New("connection refused")
@@ -142,13 +142,13 @@ func TestABusyHolderGetsFewRequestsAndNoRival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		requests := map[string]int{}
-		client := &Client{Holders: func(int) []string { return []string{"a", "b"} }}
+		client := &Client{Owners: func(int) []string { return []string{"a", "b"} }}
 		client.Exchange = func(_ context.Context, server string, request []byte) ([]byte, error) {
 			mu.Lock()
 			requests[server]++
 			mu.Unlock()
-			time.Sleep(patience * 2 / 3)
-			return f.holder().Reply(nil, request)
+			time.Sleep(hedgeDelay * 2 / 3)
+			return f.owner().Reply(nil, request)
 		}
 		var wg sync.WaitGroup
 		for range 1000 {
@@ -165,19 +165,19 @@ func TestABusyHolderGetsFewRequestsAndNoRival(t *testing.T) {
 	})
 }
 
-// FuzzExchange holds that no request makes a holder panic, and no answer its client.
+// FuzzExchange holds that no request makes an owner panic, and no answer its client.
 func FuzzExchange(f *testing.F) {
 	fleet := newFleet(f)
-	question := encodeQuestion(fleet.places, fleet.asks)
-	request := append([]byte{excerptFormat, byte(len(question))}, question...)
-	reply, _ := fleet.holder().Reply(nil, request)
+	question := encodeQuestion(fleet.places, fleet.requests)
+	request := append([]byte{readFormat, byte(len(question))}, question...)
+	reply, _ := fleet.owner().Reply(nil, request)
 	f.Add(request, reply[1:])
 	f.Fuzz(func(t *testing.T, request, answer []byte) {
-		_, _ = fleet.holder().Reply(nil, request)
-		excerpts := make([]shard.Excerpt, 1)
-		if addAnswer(answer, fleet.asks, excerpts) == nil {
-			for _, rows := range excerpts[0].Cells {
-				rows.Groups(func(group uint64) { excerpts[0].Labels(group) })
+		_, _ = fleet.owner().Reply(nil, request)
+		responses := make([]shard.ReadResponse, 1)
+		if addAnswer(answer, fleet.requests, responses) == nil {
+			for _, rows := range responses[0].Cells {
+				rows.Groups(func(group uint64) { responses[0].Labels(group) })
 			}
 		}
 	})

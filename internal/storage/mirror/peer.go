@@ -16,11 +16,11 @@ const (
 	// the next, so the busier a server is, the less each costs.
 	maxRequests = 3
 	maxCalls    = 64 // in a request
-	// shunFor is how long a holder that has failed is the last to be asked.
-	shunFor = 2 * time.Second
+	// unhealthyFor is how long an owner that has failed is the last to be asked.
+	unhealthyFor = 2 * time.Second
 )
 
-// A call is one question to one holder.
+// A call is one question to one owner.
 type call struct {
 	ctx      context.Context
 	peer     *peer
@@ -35,30 +35,30 @@ type peer struct {
 	name     string
 	exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
 
-	mu       sync.Mutex // guards the rest
-	queue    []*call
-	requests int
-	owing    time.Time // since when it has had a request and given no reply
-	shunEnd  time.Time
+	mu             sync.Mutex // guards the rest
+	queue          []*call
+	requests       int
+	owing          time.Time // since when it has had a request and given no reply
+	unhealthyUntil time.Time
 }
 
 // silent tells a frozen peer from one that is only busy, which asking others would make worse.
 func (p *peer) silent() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.requests > 0 && time.Since(p.owing) >= patience
+	return p.requests > 0 && time.Since(p.owing) >= hedgeDelay
 }
 
-func (p *peer) shun() {
+func (p *peer) markUnhealthy() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.shunEnd = time.Now().Add(shunFor)
+	p.unhealthyUntil = time.Now().Add(unhealthyFor)
 }
 
-func (p *peer) shunned() bool {
+func (p *peer) unhealthy() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Now().Before(p.shunEnd)
+	return time.Now().Before(p.unhealthyUntil)
 }
 
 func (p *peer) send(c *call) {
@@ -98,7 +98,7 @@ func (p *peer) take(heard bool) []*call {
 }
 
 func (p *peer) request(calls []*call) (heard bool) {
-	request := []byte{excerptFormat}
+	request := []byte{readFormat}
 	for _, c := range calls {
 		request = append(binary.AppendUvarint(request, uint64(len(c.question))), c.question...)
 	}

@@ -1,8 +1,8 @@
 // Package mirror lets a server answer for the shards that other servers hold.
 //
-// A shard's roster is small and every query needs it, so it is pushed: a holder feeds its deltas
+// A shard's roster is small and every query needs it, so it is pushed: an owner feeds its deltas
 // to a Shard here, and cuts, watermarks and coverage stay local. Summaries are large and each query
-// needs a few, so they are pulled: a Client asks the holders for excerpts at the cut, which they
+// needs a few, so they are pulled: a Client asks the owners for read responses at the cut, which they
 // merge before they send. Raw samples are pulled too, by package remoteraw.
 //
 // A mirror says nothing of how current it is. That takes a lease, which is the store's business.
@@ -28,7 +28,7 @@ type Config struct {
 	ProducerLabel string
 	Budget        shard.Budget
 	Raw           *remoteraw.Client
-	Status        func() shard.Status // of the holders
+	Status        func() shard.Status // of the owners
 }
 
 // A Shard is a shard.Reader. One goroutine applies deltas to it.

@@ -94,18 +94,18 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func TestImageIsInstalledWholeOrNotAtAll(t *testing.T) {
+func TestSnapshotIsInstalledWholeOrNotAtAll(t *testing.T) {
 	sender := withEverything(t)
-	image, err := OpenImage(sender.dir)
+	snapshot, err := OpenSnapshot(sender.dir)
 	sender.must(err)
-	defer image.Close()
+	defer snapshot.Close()
 	saved, position := sender.saved, sender.position
 
-	// The sender moves on while the image is open.
+	// The sender moves on while the snapshot is open.
 	sender.hours(12, 20)
 	sender.save()
 	var stream bytes.Buffer
-	sender.must(image.Send(&stream))
+	sender.must(snapshot.Send(&stream))
 
 	f := start(t)
 	f.add(point{4, 4})
@@ -116,7 +116,7 @@ func TestImageIsInstalledWholeOrNotAtAll(t *testing.T) {
 	for _, bad := range [][]byte{nil, whole[:40], whole[:len(whole)-1], flipped} {
 		f.close()
 		if Install(f.dir, bytes.NewReader(bad)) == nil {
-			t.Fatalf("installed a bad image of %d bytes", len(bad))
+			t.Fatalf("installed a bad snapshot of %d bytes", len(bad))
 		}
 		f.open()
 	}

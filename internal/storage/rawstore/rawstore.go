@@ -10,7 +10,7 @@
 //	damaged/    the last checkpoint that failed verification, for a person to look at
 //
 // Open deletes the segments that the manifest does not list, so a crash, a clean stop and a peer's
-// image all take one path, and the DB then holds exactly the samples that it held at the Mark.
+// snapshot all take one path, and the DB then holds exactly the samples that it held at the Mark.
 package rawstore
 
 import (
@@ -32,9 +32,9 @@ import (
 )
 
 var (
-	// ErrDamaged means that a checkpoint or an image is not what was written.
+	// ErrDamaged means that a checkpoint or a snapshot is not what was written.
 	ErrDamaged = segment.ErrDamaged
-	// ErrVersion means that a checkpoint or an image is sound, but in another format.
+	// ErrVersion means that a checkpoint or a snapshot is sound, but in another format.
 	ErrVersion = errors.New("the checkpoint was written by another version of Vouch")
 	// ErrClosed is returned to queries that arrive after Close, as when their shard has just moved. They may go elsewhere.
 	ErrClosed error = certificate.Refuse(certificate.Unavailable, "the raw store is closing; retry, or ask another server")

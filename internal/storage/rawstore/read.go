@@ -65,7 +65,7 @@ func (db *DB) read(r *bundle.Reading, check func() error) error {
 	db.mu.RLock()
 	for _, s := range db.segments {
 		if s.Span.Overlaps(span) {
-			s.holders.Add(1)
+			s.refs.Add(1)
 			segments = append(segments, s)
 		}
 	}

@@ -22,14 +22,14 @@ type stored struct {
 	*segment.Segment
 	file
 	open    *os.File
-	holders atomic.Int32
+	refs atomic.Int32
 	spill   int       // the number of the last head that went into it, or zero if it was there at Open
 	goesAt  time.Time // zero until the horizon has passed it; guarded by the DB's lock
 }
 
 func hold(segments []*stored) []*stored {
 	for _, s := range segments {
-		s.holders.Add(1)
+		s.refs.Add(1)
 	}
 	return slices.Clone(segments)
 }
@@ -37,14 +37,14 @@ func hold(segments []*stored) []*stored {
 // release leaves a file that it cannot delete to the next Open.
 func release(segments []*stored) {
 	for _, s := range segments {
-		if s.holders.Add(-1) == 0 {
+		if s.refs.Add(-1) == 0 {
 			s.open.Close()
 			os.Remove(s.open.Name())
 		}
 	}
 }
 
-// openStored returns a segment with one holder. It reads all of it only to verify it.
+// openStored returns a segment with one reference. It reads all of it only to verify it.
 func openStored(dir string, f file, verify bool) (*stored, error) {
 	open, err := os.Open(f.in(dir))
 	if err != nil {
@@ -57,7 +57,7 @@ func openStored(dir string, f file, verify bool) (*stored, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", open.Name(), err), open.Close())
 	}
-	s.holders.Store(1)
+	s.refs.Store(1)
 	return s, nil
 }
 

@@ -17,7 +17,7 @@ import (
 // Silence is counted in ticks that the client was awake for, so that its own pause blames nobody.
 const (
 	tick = 50 * time.Millisecond
-	// suspectTicks of silence bring in the next holder. The silent one may still answer first.
+	// suspectTicks of silence bring in the next owner. The silent one may still answer first.
 	suspectTicks = 8
 	// hopelessTicks of silence from all of them end the request.
 	hopelessTicks = 60
@@ -28,11 +28,11 @@ type outcome struct {
 	err   error
 }
 
-// ask returns the first whole reply from any of the shard's holders.
+// ask returns the first whole reply from any of the shard's owners.
 func (c *Client) ask(ctx context.Context, op operation, req request, room *room) (*reply, error) {
 	req.Claim = exact.ClaimOf(ctx)
 	body, _ := json.Marshal(req) // Plain values cannot fail.
-	holders := c.Holders(req.Shard)
+	owners := c.Owners(req.Shard)
 
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -42,20 +42,20 @@ func (c *Client) ask(ctx context.Context, op operation, req request, room *room)
 	defer ticks.Stop()
 
 	var (
-		outcomes, heard = make(chan outcome, len(holders)), make(chan struct{}, 1)
+		outcomes, heard = make(chan outcome, len(owners)), make(chan struct{}, 1)
 		failed          failures
 		asked, silence  int
 	)
 	for {
-		if idle := asked == len(failed); asked < len(holders) && (idle || silence >= suspectTicks) {
-			url := holders[asked] + PathPrefix + string(op)
+		if idle := asked == len(failed); asked < len(owners) && (idle || silence >= suspectTicks) {
+			url := owners[asked] + PathPrefix + string(op)
 			calls.Go(func() {
 				r, err := c.post(ctx, url, body, room, heard)
 				outcomes <- outcome{r, err}
 			})
 			asked, silence = asked+1, 0
 		} else if idle || silence >= hopelessTicks {
-			return nil, failed.verdict(req.Shard, len(holders))
+			return nil, failed.verdict(req.Shard, len(owners))
 		}
 		select {
 		case o := <-outcomes:
@@ -75,7 +75,7 @@ func (c *Client) ask(ctx context.Context, op operation, req request, room *room)
 	}
 }
 
-// post asks one holder, and signals whenever bytes come from it.
+// post asks one owner, and signals whenever bytes come from it.
 func (c *Client) post(ctx context.Context, url string, body []byte, room *room, heard chan<- struct{}) (*reply, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {

@@ -15,12 +15,12 @@ import (
 )
 
 // A Client reads shards that other servers hold. It is safe for concurrent use. Each read queues at
-// its holder under the exact.Claim of its context.
+// its owner under the exact.Claim of its context.
 type Client struct {
 	// HTTP should have no timeout, and keep a few dozen idle connections to each host.
 	HTTP *http.Client
-	// Holders returns the base URLs of the servers that hold a shard, best first.
-	Holders func(shard int) []string
+	// Owners returns the base URLs of the servers that hold a shard, best first.
+	Owners func(shard int) []string
 
 	held atomic.Int64 // bytes, in all rooms
 }
@@ -36,7 +36,7 @@ func (c *Client) Latest(shard int, position uint64) storage.Queryable {
 	return c.queryable(request{Shard: shard, Position: position, Latest: true})
 }
 
-// Evaluate has one of a shard's holders evaluate an expression that has no holes.
+// Evaluate has one of a shard's owners evaluate an expression that has no holes.
 func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
 	// The space keeps every node from position 0, where the engine puts a note that has no place.
 	text, room := " "+e.Expr.String(), &room{all: &c.held}

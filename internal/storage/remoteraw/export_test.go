@@ -31,7 +31,7 @@ func Requests(position uint64, g engine.Grid, m *labels.Matcher, expr string) ma
 	return all
 }
 
-// Damaged reports whether a reply is malformed, rather than a result or a holder's error.
+// Damaged reports whether a reply is malformed, rather than a result or an owner's error.
 func Damaged(reply, request []byte) bool {
 	_, err := parse(reply, request)
 	return errors.Is(err, errDamaged)

@@ -12,7 +12,7 @@ import (
 
 var errMalformed = errors.New("the request is malformed; run one version on all servers")
 
-// A failure is a holder's error on the wire. With no other field set, it is just its message.
+// A failure is an owner's error on the wire. With no other field set, it is just its message.
 type failure struct {
 	Message []byte
 	Expired bool                 `json:",omitzero"`
@@ -41,18 +41,18 @@ func (f failure) err() error {
 	case f.Refusal != nil:
 		return f.Refusal
 	}
-	return holderError(f.Message)
+	return ownerError(f.Message)
 }
 
-// A holderError is the engine's verdict on a query, or the fault of one holder's disk.
-type holderError string
+// An ownerError is the engine's verdict on a query, or the fault of one owner's disk.
+type ownerError string
 
-func (e holderError) Error() string { return string(e) }
+func (e ownerError) Error() string { return string(e) }
 
-// failures is what the holders that were asked have said so far.
+// failures is what the owners that were asked have said so far.
 type failures []error
 
-// add reports whether an error is the query's own, so that no other holder need be asked. An
+// add reports whether an error is the query's own, so that no other owner need be asked. An
 // overload counts: passing the work on would only spread it.
 func (f *failures) add(err error) (final bool) {
 	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok && refusal.Reason != certificate.Unavailable {
@@ -61,18 +61,18 @@ func (f *failures) add(err error) (final bool) {
 	if _, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
 		return true
 	}
-	if said, ok := errors.AsType[holderError](err); ok && errors.Is(errors.Join(*f...), said) {
+	if said, ok := errors.AsType[ownerError](err); ok && errors.Is(errors.Join(*f...), said) {
 		return true
 	}
 	*f = append(*f, err)
 	return false
 }
 
-// verdict is the error of a request that none of a shard's holders answered.
-func (f failures) verdict(shard, holders int) error {
+// verdict is the error of a request that none of a shard's owners answered.
+func (f failures) verdict(shard, owners int) error {
 	expired, last := 0, errors.New("none is responding")
 	for _, err := range f {
-		if _, ok := errors.AsType[holderError](err); ok {
+		if _, ok := errors.AsType[ownerError](err); ok {
 			return err
 		} else if errors.Is(err, roster.ErrExpired) {
 			expired++
@@ -80,7 +80,7 @@ func (f failures) verdict(shard, holders int) error {
 			last = err
 		}
 	}
-	if expired > 0 && expired == holders {
+	if expired > 0 && expired == owners {
 		return roster.ErrExpired
 	}
 	return certificate.Refuse(certificate.Unavailable,

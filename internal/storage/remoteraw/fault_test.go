@@ -37,12 +37,12 @@ func (l *pipeListener) Accept() (net.Conn, error) {
 func (l *pipeListener) Close() error { close(l.closed); return nil }
 func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
-// pipedClient is clientOf for a synctest bubble. A nil holder refuses connections.
-func pipedClient(t *testing.T, holders ...http.Handler) *remoteraw.Client {
+// pipedClient is clientOf for a synctest bubble. A nil owner refuses connections.
+func pipedClient(t *testing.T, owners ...http.Handler) *remoteraw.Client {
 	var urls []string
 	listeners := map[string]*pipeListener{}
-	for i, h := range holders {
-		address := fmt.Sprintf("holder-%d:80", i)
+	for i, h := range owners {
+		address := fmt.Sprintf("owner-%d:80", i)
 		urls = append(urls, "http://"+address)
 		if h != nil {
 			l, server := &pipeListener{make(chan net.Conn), make(chan struct{})}, &http.Server{Handler: h}
@@ -60,7 +60,7 @@ func pipedClient(t *testing.T, holders ...http.Handler) *remoteraw.Client {
 		return ours, nil
 	}}
 	t.Cleanup(transport.CloseIdleConnections)
-	return &remoteraw.Client{HTTP: &http.Client{Transport: transport}, Holders: func(int) []string { return urls }}
+	return &remoteraw.Client{HTTP: &http.Client{Transport: transport}, Owners: func(int) []string { return urls }}
 }
 
 // spoiled serves what spoil makes of a good reply, and then ends it or freezes.
@@ -97,12 +97,12 @@ func TestAFailingHolderCostsUnderASecondAndNoSample(t *testing.T) {
 			began := time.Now()
 			got, err := dump(t.Context(), pipedClient(t, fail(good), fail(good), good).At(0, s.Position(), end), nil, everything)
 			if took := time.Since(began); err != nil || !slices.Equal(got, want) || took >= time.Second {
-				t.Errorf("past two holders that are %s: %d series of %d in %s, %v", name, len(got), len(want), took, err)
+				t.Errorf("past two owners that are %s: %d series of %d in %s, %v", name, len(got), len(want), took, err)
 			}
 			began = time.Now()
 			got, err = dump(t.Context(), pipedClient(t, fail(good), fail(good)).At(0, s.Position(), end), nil, everything)
 			if took := time.Since(began); len(got) > 0 || !refusedAs(err, certificate.Unavailable) || took > 4*time.Second {
-				t.Errorf("with all holders %s: %d series in %s, %v", name, len(got), took, err)
+				t.Errorf("with all owners %s: %d series in %s, %v", name, len(got), took, err)
 			}
 		})
 	}
@@ -123,7 +123,7 @@ func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
 		s := rig.Shards[0]
 		busy := remoteraw.NewHandler(holding(s), exact.Config{Slots: 1})
 		release := occupy(t, busy)
-		c := pipedClient(t, busy, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the work was given to a second holder") }))
+		c := pipedClient(t, busy, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the work was given to a second owner") }))
 		done := make(chan exact.Class, 2)
 		for _, class := range []exact.Class{exact.Person, exact.Alert} {
 			go func() {
@@ -158,7 +158,7 @@ func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
 	})
 }
 
-func TestGivingUpEndsTheHoldersWork(t *testing.T) {
+func TestGivingUpEndsTheOwnersWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ended := make(chan struct{}, 2)
 		c := pipedClient(t, remoteraw.NewHandler(func(ctx context.Context, _ int, _ uint64) (*shard.Shard, error) {
@@ -177,7 +177,7 @@ func TestGivingUpEndsTheHoldersWork(t *testing.T) {
 		q.Close()
 		synctest.Wait()
 		if len(ended) != 2 {
-			t.Errorf("%d of 2 requests ended at the holder", len(ended))
+			t.Errorf("%d of 2 requests ended at the owner", len(ended))
 		}
 	})
 }

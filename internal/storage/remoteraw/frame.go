@@ -6,11 +6,11 @@
 //
 // The checksum is the CRC-32C of the request and of every kind, length and payload so far. So a
 // frame that is damaged, missing, or meant for another request fails it. Only a reply that reaches
-// its end frame counts. While a holder queues or computes it sends beats, which is how the client
-// tells a busy holder from a frozen one.
+// its end frame counts. While an owner queues or computes it sends beats, which is how the client
+// tells a busy owner from a frozen one.
 //
 // The client takes a whole reply in, still compressed, before anyone reads from it. So it can turn to
-// another holder at any point, and a holder never waits for a query that is waiting for a holder.
+// another owner at any point, and an owner never waits for a query that is waiting for an owner.
 package remoteraw
 
 import (

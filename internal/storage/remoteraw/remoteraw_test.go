@@ -46,15 +46,15 @@ func holding(s *shard.Shard) func(context.Context, int, uint64) (*shard.Shard, e
 	return func(context.Context, int, uint64) (*shard.Shard, error) { return s, nil }
 }
 
-// clientOf returns a client of holders that each listen on a port.
-func clientOf(t *testing.T, holders ...http.Handler) *remoteraw.Client {
+// clientOf returns a client of owners that each listen on a port.
+func clientOf(t *testing.T, owners ...http.Handler) *remoteraw.Client {
 	var urls []string
-	for _, h := range holders {
+	for _, h := range owners {
 		server := httptest.NewServer(h)
 		t.Cleanup(server.Close)
 		urls = append(urls, server.URL)
 	}
-	return &remoteraw.Client{HTTP: http.DefaultClient, Holders: func(int) []string { return urls }}
+	return &remoteraw.Client{HTTP: http.DefaultClient, Owners: func(int) []string { return urls }}
 }
 
 var everything = labels.MustNewMatcher(labels.MatchRegexp, "instance", "h.*")
@@ -178,12 +178,12 @@ func TestARemoteEvaluationIsTheLocalOne(t *testing.T) {
 		warnings, infos := notes.AsStrings(text, 0, 0)
 		wantWarnings, wantInfos := wantNotes.AsStrings(text, 0, 0)
 		if !sameSet(warnings, wantWarnings) || !sameSet(infos, wantInfos) {
-			t.Fatalf("%s: remarks %q %q, want %q %q", text, warnings, infos, wantWarnings, wantInfos)
+			t.Fatalf("%s: annotations %q %q, want %q %q", text, warnings, infos, wantWarnings, wantInfos)
 		}
 		answered, remarked = answered+min(1, len(want)), remarked+min(1, len(wantNotes))
 	}
 	if answered < 200 || remarked < 20 {
-		t.Errorf("only %d had a result, and %d a remark", answered, remarked)
+		t.Errorf("only %d had a result, and %d an annotation", answered, remarked)
 	}
 }
 
@@ -202,20 +202,20 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	s := rig.Shards[0]
 	good := remoteraw.NewHandler(holding(s), exact.Config{})
 	behind := remoteraw.NewHandler(func(context.Context, int, uint64) (*shard.Shard, error) { return nil, errors.New("behind") }, exact.Config{})
-	ask := func(e shard.Evaluation, holders ...http.Handler) error {
-		_, _, err := clientOf(t, holders...).Evaluate(t.Context(), 0, e)
+	ask := func(e shard.Evaluation, owners ...http.Handler) error {
+		_, _, err := clientOf(t, owners...).Evaluate(t.Context(), 0, e)
 		return err
 	}
 
 	e := evaluation(t, s, "queue")
 	if err := ask(e, behind, http.NotFoundHandler(), good); err != nil {
-		t.Errorf("with one good holder: %v", err)
+		t.Errorf("with one good owner: %v", err)
 	}
 	if err := ask(e, behind, http.NotFoundHandler()); !refusedAs(err, certificate.Unavailable) {
-		t.Errorf("with no good holder: %v", err)
+		t.Errorf("with no good owner: %v", err)
 	}
 	if err := ask(e); !refusedAs(err, certificate.Unavailable) {
-		t.Errorf("with no holder: %v", err)
+		t.Errorf("with no owner: %v", err)
 	}
 	small := e
 	small.MaxSamples = 3
@@ -235,11 +235,11 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 		t.Errorf("a select at an old position: %v", err)
 	}
 	if err := ask(e, good, behind); !refusedAs(err, certificate.Unavailable) {
-		t.Errorf("at an old position that another holder may still have: %v", err)
+		t.Errorf("at an old position that another owner may still have: %v", err)
 	}
 }
 
-func TestAHolderWhoseStoreFailsIsPassedOver(t *testing.T) {
+func TestAnOwnerWhoseStoreFailsIsPassedOver(t *testing.T) {
 	t.Parallel()
 	closed, _ := newShard(t)
 	closed.Close()

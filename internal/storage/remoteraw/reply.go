@@ -15,9 +15,9 @@ import (
 
 const (
 	beatEvery = 100 * time.Millisecond
-	// writeSize is how much a holder gathers before it writes.
+	// writeSize is how much an owner gathers before it writes.
 	writeSize = 64 << 10
-	// writeTimeout is how long a frozen client can keep a holder's slot.
+	// writeTimeout is how long a frozen client can keep an owner's slot.
 	writeTimeout = 2 * time.Second
 	// frameOverhead is about what a client keeps beside each payload.
 	frameOverhead = 64
@@ -99,14 +99,14 @@ func (out *replyWriter) sendJSON(k kind, v any) error {
 	return out.send(k, payload)
 }
 
-// A reply is all that a holder sent.
+// A reply is all that an owner sent.
 type reply struct {
 	series []*packedSeries
 	texts  []string
 	notes  []*note
 }
 
-// readReply returns a whole reply, or the holder's error, or its own.
+// readReply returns a whole reply, or the owner's error, or its own.
 func readReply(body io.Reader, request []byte, room *room) (*reply, error) {
 	var (
 		r       reply

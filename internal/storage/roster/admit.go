@@ -56,16 +56,16 @@ func (r *Roster) resolve(p *Producer, s *batch.Samples) (series []int32, names [
 	invalid := func(format string, args ...any) batch.Verdict {
 		return batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf(format, args...)}
 	}
-	if len(s.Layout) > 0 {
-		s.Digest = s.Layout.Digest()
+	if len(s.SeriesList) > 0 {
+		s.Digest = s.SeriesList.Digest()
 	}
-	if i := slices.IndexFunc(p.layouts, func(l layout) bool { return l.digest == s.Digest }); i >= 0 {
-		series = p.layouts[i].series
-	} else if len(s.Layout) == 0 {
-		return nil, nil, batch.Verdict{Outcome: batch.UnknownLayout}
+	if i := slices.IndexFunc(p.lists, func(l seriesList) bool { return l.digest == s.Digest }); i >= 0 {
+		series = p.lists[i].series
+	} else if len(s.SeriesList) == 0 {
+		return nil, nil, batch.Verdict{Outcome: batch.UnknownSeriesList}
 	} else {
 		var err error
-		if names, err = s.Layout.Decode(); err != nil {
+		if names, err = s.SeriesList.Decode(); err != nil {
 			return nil, nil, invalid("bad series: %v", err)
 		}
 		for _, l := range names {
@@ -85,18 +85,18 @@ func (r *Roster) resolve(p *Producer, s *batch.Samples) (series []int32, names [
 	return series, names, v
 }
 
-// remember lets later batches leave out their layout, if all of its series exist by now.
+// remember lets later batches leave out their series list, if all of its series exist by now.
 func (p *Producer) remember(digest batch.Digest, series []int32) {
-	if i := slices.IndexFunc(p.layouts, func(l layout) bool { return l.digest == digest }); i >= 0 {
-		p.layouts = slices.Delete(p.layouts, i, i+1)
+	if i := slices.IndexFunc(p.lists, func(l seriesList) bool { return l.digest == digest }); i >= 0 {
+		p.lists = slices.Delete(p.lists, i, i+1)
 	}
 	if len(series) == 0 || slices.Contains(series, -1) {
 		return
 	}
-	if len(p.layouts) == maxLayouts {
-		p.layouts = slices.Delete(p.layouts, 0, 1)
+	if len(p.lists) == maxSeriesLists {
+		p.lists = slices.Delete(p.lists, 0, 1)
 	}
-	p.layouts = append(p.layouts, layout{digest, series})
+	p.lists = append(p.lists, seriesList{digest, series})
 }
 
 // Finish applies the rest of a batch once its samples are saved.
@@ -106,7 +106,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 	r.describe(b.Metadata)
 	if b.Kind == batch.Sequenced {
 		p.seq = b.Seq
-		if b.Seal <= r.clock+r.rules.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
+		if b.Seal <= r.clock+r.limits.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
 			p.sealed = max(p.sealed, b.Seal)
 		}
 		if in.expired != (batch.Span{}) {
@@ -141,7 +141,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 func (r *Roster) LoseUntil(restored int64) {
 	for _, p := range r.producers {
 		from := r.clock
-		if r.clock <= p.through+r.rules.Down.Milliseconds() {
+		if r.clock <= p.through+r.limits.Down.Milliseconds() {
 			from = min(from, p.seal)
 		}
 		if p.state != Retired {
@@ -152,7 +152,7 @@ func (r *Roster) LoseUntil(restored int64) {
 }
 
 func (p *Producer) addGap(lost batch.Span) {
-	if lost.From >= lost.To || lost.From < batch.Never || lost.To > -batch.Never {
+	if lost.From >= lost.To || lost.From < batch.Never || lost.To > batch.Forever {
 		return
 	}
 	gaps := slices.Clone(p.gaps) // Readers hold the old list.

@@ -20,7 +20,7 @@ func (p *Producer) times() []*int64 {
 	return []*int64{&p.seal, &p.due, &p.sealed, &p.through, &p.earliest, &p.heard, &p.arrived, &p.interval, &p.foreign, &p.forgotten}
 }
 
-func (r *Rules) durations() []*time.Duration {
+func (r *Limits) durations() []*time.Duration {
 	return []*time.Duration{&r.Overdue, &r.Down, &r.Retire, &r.Late, &r.Ahead}
 }
 
@@ -32,16 +32,16 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint64(r.position)
 	e.PutVarint64(r.clock)
 	e.PutVarint64(r.listening)
-	for _, d := range r.rules.durations() {
+	for _, d := range r.limits.durations() {
 		e.PutVarint64(int64(*d))
 	}
-	e.PutUvarint(r.rules.MaxSeries)
+	e.PutUvarint(r.limits.MaxSeries)
 	e.PutUvarint(len(r.metadata))
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
 		putMetadata(&e, r.metadata[name])
 	}
 	e.PutUvarint(len(r.producers))
-	var names batch.Layout
+	var names batch.SeriesList
 	for _, p := range r.producers {
 		names = names[:0]
 		for _, l := range p.names {
@@ -51,7 +51,7 @@ func (r *Roster) Checkpoint() []byte {
 		e.PutUvarintBytes(names)
 		p.encode(&e)
 	}
-	r.encodeReplicas(&e)
+	r.encodeHA(&e)
 	return e.Get()
 }
 
@@ -83,8 +83,8 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.PutByte(byte(s.flags))
 	}
 	putSpans(e, p.gaps)
-	e.PutUvarint(len(p.layouts))
-	for _, l := range p.layouts {
+	e.PutUvarint(len(p.lists))
+	for _, l := range p.lists {
 		e.PutUvarintBytes(l.digest[:])
 		e.PutUvarint(len(l.series))
 		for _, i := range l.series {
@@ -106,10 +106,10 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	r := New(label)
 	r.position, r.clock, r.listening = d.Uvarint64(), d.Varint64(), d.Varint64()
-	for _, field := range r.rules.durations() {
+	for _, field := range r.limits.durations() {
 		*field = time.Duration(d.Varint64())
 	}
-	r.rules.MaxSeries = d.Uvarint()
+	r.limits.MaxSeries = d.Uvarint()
 	for range d.Count() {
 		m := readMetadata(&d)
 		r.metadata[m.Metric] = m
@@ -120,14 +120,14 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 			return nil, err
 		}
 	}
-	if r.decodeReplicas(&d) != nil || d.End() != nil {
+	if r.decodeHA(&d) != nil || d.End() != nil {
 		return nil, errDamaged
 	}
 	return r, nil
 }
 
 func (r *Roster) decodeProducer(p *Producer, d *codec.Decoder) error {
-	names, err := batch.Layout(d.Bytes()).Decode()
+	names, err := batch.SeriesList(d.Bytes()).Decode()
 	p.epoch, p.seq, p.nonce, p.revisedAt = d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), d.Uvarint64()
 	state := State(d.Byte())
 	if err != nil || d.Err() != nil || state > Retired {
@@ -143,7 +143,7 @@ func (r *Roster) decodeProducer(p *Producer, d *codec.Decoder) error {
 	}
 	p.gaps = readSpans(d)
 	for range d.Count() {
-		var l layout
+		var l seriesList
 		copy(l.digest[:], d.Bytes())
 		for range d.Count() {
 			i := d.Uvarint64()
@@ -152,7 +152,7 @@ func (r *Roster) decodeProducer(p *Producer, d *codec.Decoder) error {
 			}
 			l.series = append(l.series, int32(i))
 		}
-		p.layouts = append(p.layouts, l)
+		p.lists = append(p.lists, l)
 	}
 	return d.Err()
 }

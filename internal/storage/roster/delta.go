@@ -11,7 +11,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A Delta is an encoded bulletin, which takes a mirror from one position to a later one. Replicas
+// A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
 // publish alike, so a mirror may take each delta from a different one.
 //
 //	format  after  position clock down  metadata...  producers...  revisions...
@@ -58,7 +58,7 @@ func (l *deltaLog) add(d keptDelta) {
 // snapshot if the position is 0 or too old, and nothing if it is not behind. Any goroutine may call it.
 func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 	r.mu.RLock()
-	now := r.moments[len(r.moments)-1]
+	now := r.publications[len(r.publications)-1]
 	if after >= now.position {
 		r.mu.RUnlock()
 		return dst, after
@@ -70,13 +70,13 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		r.mu.RUnlock()
 		return dst, now.position
 	}
-	b := bulletin{moment: now, metadata: slices.Collect(maps.Values(r.metadata)), items: slices.Clone(r.published)}
+	b := update{publication: now, metadata: slices.Collect(maps.Values(r.metadata)), items: slices.Clone(r.published)}
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.position
 }
 
-// encode writes the bulletin for a mirror that has the given producers, as they were at a position.
-func (b *bulletin) encode(after uint64, has []published) Delta {
+// encode writes the update for a mirror that has the given producers, as they were at a position.
+func (b *update) encode(after uint64, has []published) Delta {
 	e := deltaEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, 32+24*len(b.items))}}
 	e.PutByte(deltaFormat)
 	e.PutUvarint64(after)
@@ -121,10 +121,10 @@ func bit(set bool) byte {
 
 type deltaEncoder struct {
 	encoding.Encbuf
-	spelled map[string]int // the abridged names so far, numbered from 1
-	builder labels.ScratchBuilder
-	name    labels.Labels
-	layout  batch.Layout
+	spelled    map[string]int // the abridged names so far, numbered from 1
+	builder    labels.ScratchBuilder
+	name       labels.Labels
+	seriesList batch.SeriesList
 }
 
 func (e *deltaEncoder) putCatalog(old, c *Catalog) {
@@ -167,17 +167,17 @@ func (e *deltaEncoder) putCatalog(old, c *Catalog) {
 
 // putLabels spells a set out the first time, after a 0, and gives its number from then on.
 func (e *deltaEncoder) putLabels(l labels.Labels) {
-	e.layout = e.layout[:0]
+	e.seriesList = e.seriesList[:0]
 	if !l.IsEmpty() {
-		e.layout = e.layout.Append(l)
+		e.seriesList = e.seriesList.Append(l)
 	}
-	number := e.spelled[string(e.layout)]
+	number := e.spelled[string(e.seriesList)]
 	e.PutUvarint(number)
 	if number == 0 {
 		if e.spelled == nil {
 			e.spelled = map[string]int{}
 		}
-		e.spelled[string(e.layout)] = len(e.spelled) + 1
-		e.PutUvarintBytes(e.layout)
+		e.spelled[string(e.seriesList)] = len(e.spelled) + 1
+		e.PutUvarintBytes(e.seriesList)
 	}
 }

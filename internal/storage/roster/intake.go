@@ -75,7 +75,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		return v
 	}
 	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0]}
-	oldest, newest := r.clock-r.rules.Late.Milliseconds(), r.clock+r.rules.Ahead.Milliseconds()
+	oldest, newest := r.clock-r.limits.Late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
 	next := 0
 	for i, end := range b.Samples.Ends {
 		for ; next < int(end); next++ {
@@ -86,10 +86,10 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			why := ""
 			switch {
 			case s.T < oldest:
-				why = fmt.Sprintf("more than %s old", r.rules.Late)
+				why = fmt.Sprintf("more than %s old", r.limits.Late)
 				in.expire(s.T)
 			case s.T > newest:
-				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.rules.Ahead)
+				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
 			case series[i] < 0 && !r.enroll(in, &series[i], names[i]):
@@ -105,7 +105,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 		}
 	}
-	if b.Replica != 0 {
+	if b.HAReplica != 0 {
 		r.elect(in)
 	}
 	in.order()
@@ -117,7 +117,7 @@ func (r *Roster) enroll(in *Intake, at *int32, l labels.Labels) bool {
 	p := in.Producer
 	if i, ok := p.Find(l); ok {
 		*at = i
-	} else if len(p.names) < r.rules.MaxSeries {
+	} else if len(p.names) < r.limits.MaxSeries {
 		*at, in.revision = p.addSeries(l, series{last: batch.Never, added: r.position}), true
 		r.touch(p)
 	}
@@ -168,7 +168,7 @@ func (in *Intake) refuse(l labels.Labels, t int64, why string) {
 		in.reasons = append(in.reasons, fmt.Sprintf("%s at %s: %s", l, time.UnixMilli(t).UTC().Format(time.RFC3339Nano), why))
 	}
 	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
-		in.Producer.foreign = max(in.Producer.foreign, min(t, -batch.Never))
+		in.Producer.foreign = max(in.Producer.foreign, min(t, batch.Forever))
 	}
 }
 
@@ -192,7 +192,7 @@ func (in *Intake) detail() string {
 
 // Span returns the times of the samples that satisfy keep. From is after To if there are none.
 func (in *Intake) Span(keep func(*Sample) bool) batch.Span {
-	span := batch.Span{From: -batch.Never, To: batch.Never}
+	span := batch.Span{From: batch.Forever, To: batch.Never}
 	for i := range in.Samples {
 		if s := &in.Samples[i]; keep(s) {
 			span = batch.Span{From: min(span.From, s.T-1), To: max(span.To, s.T)}
@@ -239,16 +239,16 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		if s.T <= state.last {
 			continue
 		}
-		if in.batch.Replica != 0 {
-			p.noteHole(s)
+		if in.batch.HAReplica != 0 {
+			p.noteMissed(s)
 		}
 		var flags seriesFlags
-		if state.last != batch.Never && state.replica != in.batch.Replica {
+		if state.last != batch.Never && state.replica != in.batch.HAReplica {
 			flags, p.handover = inherited, max(p.handover, s.T)
 		} else if state.last != batch.Never {
 			state.gaps = [2]int32{int32(min(s.T-state.last, maxGap)), state.gaps[0]}
 		}
-		state.replica = in.batch.Replica
+		state.replica = in.batch.HAReplica
 		if in.batch.Kind == batch.Push {
 			flags |= pushed
 		}

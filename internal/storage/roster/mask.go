@@ -37,7 +37,7 @@ func (r *Roster) noteLate(in *Intake) {
 		span := batch.Span{From: s.T - 1, To: s.T}
 		// A series that was forgotten and has come back has older samples than its last says.
 		if last := max(p.series[s.Series].last, p.forgotten); s.T > last {
-			span = batch.Span{From: last, To: -batch.Never} // A scrape's series share this span.
+			span = batch.Span{From: last, To: batch.Forever} // A scrape's series share this span.
 		}
 		if runs == nil {
 			runs = map[batch.Span]*building{}

@@ -47,7 +47,7 @@ func (m *Mirror) Apply(delta Delta) error {
 	if after == 0 {
 		r = New(m.label)
 	}
-	b := d.bulletin(r.published)
+	b := d.update(r.published)
 	if d.End() != nil || after != r.position || b.position <= m.Position() {
 		return errDelta
 	}
@@ -70,8 +70,8 @@ type deltaDecoder struct {
 	spelled []labels.Labels
 }
 
-func (d *deltaDecoder) bulletin(has []published) (b bulletin) {
-	b.moment = moment{d.Uvarint64(), d.Varint64(), d.Varint64()}
+func (d *deltaDecoder) update(has []published) (b update) {
+	b.publication = publication{d.Uvarint64(), d.Varint64(), d.Varint64()}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
 	}
@@ -146,15 +146,15 @@ func (d *deltaDecoder) labels() labels.Labels {
 		}
 		return d.spelled[number-1]
 	}
-	layout, shared := d.Bytes(), d.mirror.shared
-	l, ok := shared[string(layout)]
-	if !ok && len(layout) > 0 {
-		if sets, err := batch.Layout(layout).Decode(); d.Require(err == nil && len(sets) == 1) {
+	seriesList, shared := d.Bytes(), d.mirror.shared
+	l, ok := shared[string(seriesList)]
+	if !ok && len(seriesList) > 0 {
+		if sets, err := batch.SeriesList(seriesList).Decode(); d.Require(err == nil && len(sets) == 1) {
 			if len(shared) == maxShared {
 				clear(shared)
 			}
 			l = sets[0]
-			shared[string(layout)] = l
+			shared[string(seriesList)] = l
 		}
 	}
 	d.spelled = append(d.spelled, l)

@@ -33,9 +33,9 @@ func push(r *Roster, t int64, series ...labels.Labels) {
 // churn publishes a record in which hosts come, gain series, lose common labels and are forgotten.
 func churn(r *Roster, rng *rand.Rand) {
 	r.Begin(r.Position()+1, max(start, r.Clock())+rng.Int64N(2000)+rng.Int64N(40)/39*600_000)
-	rules := DefaultRules()
-	rules.Late, rules.Retire = time.Minute, 2*time.Minute
-	r.Tick(rules, false)
+	limits := DefaultLimits()
+	limits.Late, limits.Retire = time.Minute, 2*time.Minute
+	r.Tick(limits, false)
 	for range rng.IntN(4) {
 		host := rng.IntN(12)
 		push(r, r.Clock()-rng.Int64N(3000), labels.FromStrings("__name__", fmt.Sprint("m", rng.IntN(3)), "instance", fmt.Sprint("h", host),

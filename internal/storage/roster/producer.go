@@ -16,9 +16,9 @@ const (
 	// maxGap is the longest interval at which replicas are told apart.
 	maxGap = 24 * 3600_000
 	// oneRound is how far apart a pusher may stamp the samples that it takes together.
-	oneRound   = 1000
-	maxLayouts = 4
-	maxGaps    = 64
+	oneRound       = 1000
+	maxSeriesLists = 4
+	maxGaps        = 64
 )
 
 // A Producer is one value of the producer label.
@@ -41,8 +41,8 @@ type Producer struct {
 	gaps              []batch.Span
 	names             []labels.Labels // only appended to, or replaced whole: catalogs share it
 	series            []series
-	layouts           []layout // newest last
-	replicas
+	lists             []seriesList // newest last
+	haState
 
 	byHash     map[uint64]int32
 	revisedAt  uint64 // the position of its last revision
@@ -52,9 +52,9 @@ type Producer struct {
 	recatalog  bool
 	repaired   bool
 
-	history   []Standing // published, guarded by the roster's lock, like the next three
+	history   []Progress // published, guarded by the roster's lock, like the next three
 	turned    uint64     // the position at which its state last changed
-	editions  []edition
+	undos     []catalogUndo
 	late      []lateRun
 	lateCount atomic.Uint64 // of all runs ever added
 }
@@ -66,7 +66,7 @@ type series struct {
 	gaps  [2]int32 // between its newest three samples; 0 if unknown
 	flags seriesFlags
 
-	replica batch.Replica // that its newest sample came from
+	replica batch.HAReplica // that its newest sample came from
 }
 
 type seriesFlags uint8
@@ -79,16 +79,16 @@ const (
 	inherited                         // its newest sample is the first from its replica
 )
 
-// A layout is a list of the producer's series that batches refer to by digest.
-type layout struct {
+// A seriesList is a list of the producer's series that batches refer to by digest.
+type seriesList struct {
 	digest batch.Digest
 	series []int32
 }
 
 func newProducer(id string, index int) *Producer {
 	return &Producer{ID: id, Index: index, byHash: map[uint64]int32{}, recatalog: true, repaired: true,
-		seal: batch.Never, due: batch.Never, sealed: batch.Never, through: batch.Never, earliest: -batch.Never,
-		foreign: batch.Never, forgotten: batch.Never, replicas: replicas{handover: batch.Never}}
+		seal: batch.Never, due: batch.Never, sealed: batch.Never, through: batch.Never, earliest: batch.Forever,
+		foreign: batch.Never, forgotten: batch.Never, haState: haState{handover: batch.Never}}
 }
 
 // Names returns the labels of the producer's series, and a number that changes when they do.
@@ -171,8 +171,8 @@ func (s *series) interval() int64 {
 // still to come in any of its series. A series that has missed its turn while others have kept
 // theirs is waited for until it is overdue at time now, and no longer.
 func (r *Roster) reseal(p *Producer, now int64) {
-	const none = -batch.Never
-	overdue, down := r.rules.Overdue.Milliseconds(), r.rules.Down.Milliseconds()
+	const none = batch.Forever
+	overdue, down := r.limits.Overdue.Milliseconds(), r.limits.Down.Milliseconds()
 	seal, due, interval, ended := none, none, none, len(p.series) > 0
 	for i := range p.series {
 		s := &p.series[i]
@@ -231,7 +231,7 @@ func (r *Roster) welcome(p *Producer) {
 		r.setState(p, Absent)
 	}
 	r.reseal(p, p.through)
-	if p.state == Absent && r.clock < p.due+r.rules.Overdue.Milliseconds()*3/4 {
+	if p.state == Absent && r.clock < p.due+r.limits.Overdue.Milliseconds()*3/4 {
 		r.setState(p, Live)
 		p.arrived = min(p.arrived, r.clock-1)
 	}
@@ -239,7 +239,7 @@ func (r *Roster) welcome(p *Producer) {
 
 // judge runs a producer's timers. before is the time of the previous record.
 func (r *Roster) judge(p *Producer, before int64) {
-	overdue := func(since int64) bool { return r.clock > max(since, r.listening)+r.rules.Overdue.Milliseconds() }
+	overdue := func(since int64) bool { return r.clock > max(since, r.listening)+r.limits.Overdue.Milliseconds() }
 	if len(p.held) > 0 && r.late(p.heldDue) {
 		r.handovers = append(r.handovers, p)
 	}
@@ -254,11 +254,11 @@ func (r *Roster) judge(p *Producer, before int64) {
 		}
 	case Absent:
 		// A pusher of history was never live, so this is when its missing samples become overdue.
-		quiet := (max(p.heard, r.listening) + r.rules.Overdue.Milliseconds()) / sweepEvery
+		quiet := (max(p.heard, r.listening) + r.limits.Overdue.Milliseconds()) / sweepEvery
 		if p.seal < p.through && before/sweepEvery <= quiet && quiet < r.clock/sweepEvery {
 			r.reseal(p, r.clock)
 		}
-		if r.clock > p.heard+r.rules.Retire.Milliseconds() {
+		if r.clock > p.heard+r.limits.Retire.Milliseconds() {
 			r.setState(p, Retired)
 		}
 	}
@@ -266,13 +266,13 @@ func (r *Roster) judge(p *Producer, before int64) {
 
 // forget drops the series that are too old to get another sample without our noticing.
 func (r *Roster) forget(p *Producer) {
-	horizon := r.clock - max(r.rules.Late, r.rules.Retire).Milliseconds() - CutLife.Milliseconds()
+	horizon := r.clock - max(r.limits.Late, r.limits.Retire).Milliseconds() - CutLife.Milliseconds()
 	old := func(s series) bool { return s.last < horizon }
 	if !slices.ContainsFunc(p.series, old) {
 		return
 	}
 	names, all := p.names, p.series
-	p.names, p.series, p.layouts, p.byHash = nil, nil, nil, map[uint64]int32{}
+	p.names, p.series, p.lists, p.byHash = nil, nil, nil, map[uint64]int32{}
 	for i, s := range all {
 		if old(s) {
 			p.forgotten = max(p.forgotten, s.last)

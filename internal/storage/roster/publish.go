@@ -7,8 +7,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A Standing is how far a producer had come at a position.
-type Standing struct {
+// A Progress is how far a producer had come at a position.
+type Progress struct {
 	position      uint64
 	Seal, Through int64
 	forgotten     int64
@@ -19,7 +19,7 @@ type Standing struct {
 
 // published is what readers see of a producer now. A query scans these, so they lie side by side.
 type published struct {
-	Standing
+	Progress
 	earliest int64
 	arrived  int64
 	catalog  *Catalog
@@ -35,9 +35,9 @@ type changeLog struct {
 
 func (l *changeLog) end() int { return l.dropped + len(l.producers) }
 
-// A bulletin is what one position changes for readers.
-type bulletin struct {
-	moment
+// An update is what one position changes for readers.
+type update struct {
+	publication
 	items     []published // the new producers come in order
 	revisions []Revision
 	metadata  []batch.Metadata
@@ -45,9 +45,9 @@ type bulletin struct {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := bulletin{moment{r.position, r.clock, r.rules.Down.Milliseconds()}, r.items[:0], r.revised, r.described}
+	b := update{publication{r.position, r.clock, r.limits.Down.Milliseconds()}, r.items[:0], r.revised, r.described}
 	for _, p := range r.touched {
-		item := published{Standing{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}, p.earliest, p.arrived, nil, p}
+		item := published{Progress{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}, p.earliest, p.arrived, nil, p}
 		if p.recatalog {
 			item.catalog = p.catalog()
 		} else {
@@ -56,8 +56,8 @@ func (r *Roster) Publish() {
 		b.items, p.touched, p.recatalog = append(b.items, item), false, false
 	}
 	delta := keptDelta{clock: r.clock}
-	if n := len(r.moments); n > 0 {
-		delta.after = r.moments[n-1].position
+	if n := len(r.publications); n > 0 {
+		delta.after = r.publications[n-1].position
 	}
 	if delta.after > 0 {
 		delta.delta = b.encode(delta.after, r.published)
@@ -72,27 +72,27 @@ func (r *Roster) Publish() {
 	r.items, r.touched, r.revised, r.described = b.items, r.touched[:0], r.revised[:0], nil
 }
 
-// show applies a bulletin to what readers see. The caller holds the lock.
-func (r *Roster) show(b *bulletin) {
-	if len(r.moments) == 0 {
+// show applies an update to what readers see. The caller holds the lock.
+func (r *Roster) show(b *update) {
+	if len(r.publications) == 0 {
 		r.unlisted = b.position
 	}
-	r.moments = append(r.moments, b.moment)
-	for len(r.moments) > 1 && r.moments[0].clock < b.clock-CutLife.Milliseconds()-tidyEvery {
-		r.moments = r.moments[1:]
+	r.publications = append(r.publications, b.publication)
+	for len(r.publications) > 1 && r.publications[0].clock < b.clock-CutLife.Milliseconds()-tidyEvery {
+		r.publications = r.publications[1:]
 	}
-	r.oldest = max(r.oldest, r.moments[0].position)
+	r.oldest = max(r.oldest, r.publications[0].position)
 	r.noteTurns(b)
 	for _, item := range b.items {
 		p := item.producer
 		if p.Index == len(r.published) {
 			r.published = append(r.published, published{})
 		} else {
-			p.history = append(p.history, r.published[p.Index].Standing)
+			p.history = append(p.history, r.published[p.Index].Progress)
 		}
 		if old := r.published[p.Index].catalog; old != item.catalog {
 			if old != nil {
-				p.editions = append(p.editions, newEdition(b.position, old, item.catalog))
+				p.undos = append(p.undos, newCatalogUndo(b.position, old, item.catalog))
 				if old.renumbered != item.catalog.renumbered {
 					r.forgotAt = b.position
 				}
@@ -113,8 +113,8 @@ func (p *Producer) expire(oldest uint64) {
 	for len(p.history) > 1 && p.history[1].position <= oldest {
 		p.history = p.history[1:]
 	}
-	for len(p.editions) > 0 && p.editions[0].replaced <= oldest {
-		p.editions[0], p.editions = edition{}, p.editions[1:]
+	for len(p.undos) > 0 && p.undos[0].replaced <= oldest {
+		p.undos[0], p.undos = catalogUndo{}, p.undos[1:]
 	}
 	for len(p.late) > 0 && p.late[0].position <= oldest {
 		p.late = p.late[1:]
@@ -129,26 +129,26 @@ func (r *Roster) Keeps(position uint64) bool {
 	return ok
 }
 
-func (r *Roster) at(position uint64) (moment, bool) {
-	i, ok := len(r.moments)-1, true
-	if i < 0 || r.moments[i].position != position {
-		i, ok = slices.BinarySearchFunc(r.moments, position, func(m moment, position uint64) int { return cmp.Compare(m.position, position) })
+func (r *Roster) at(position uint64) (publication, bool) {
+	i, ok := len(r.publications)-1, true
+	if i < 0 || r.publications[i].position != position {
+		i, ok = slices.BinarySearchFunc(r.publications, position, func(m publication, position uint64) int { return cmp.Compare(m.position, position) })
 	}
 	if !ok || position < r.oldest {
-		return moment{}, false
+		return publication{}, false
 	}
-	return r.moments[i], true
+	return r.publications[i], true
 }
 
 // at reports false for a producer that had not yet been heard of.
-func (p *published) at(position uint64) (Standing, bool) {
+func (p *published) at(position uint64) (Progress, bool) {
 	if p.position <= position {
-		return p.Standing, true
+		return p.Progress, true
 	}
 	for _, s := range slices.Backward(p.producer.history) {
 		if s.position <= position {
 			return s, true
 		}
 	}
-	return Standing{}, false
+	return Progress{}, false
 }

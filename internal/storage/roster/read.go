@@ -37,7 +37,7 @@ type Absentee struct {
 // Reset empties the reading and keeps its memory.
 func (g *Reading) Reset() {
 	clear(g.Complete)
-	*g = Reading{Watermark: -batch.Never, Absent: g.Absent[:0], Complete: g.Complete[:0]}
+	*g = Reading{Watermark: batch.Forever, Absent: g.Absent[:0], Complete: g.Complete[:0]}
 }
 
 // Read adds the scope's producers, as they were at a position, to a reading. reads is the span of
@@ -53,20 +53,20 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (
 	g.Watermark = min(g.Watermark, now.clock, r.forgottenSeal(position, reads.From))
 	for _, m := range members {
 		p := &r.published[m.producer]
-		standing, ok := p.at(position)
-		if !ok || m.since > position || standing.State == Retired {
+		progress, ok := p.at(position)
+		if !ok || m.since > position || progress.State == Retired {
 			continue
 		}
-		a := Absentee{Catalog: p.catalogAt(position), State: standing.State, Through: standing.Through, Gone: -batch.Never}
+		a := Absentee{Catalog: p.catalogAt(position), State: progress.State, Through: progress.Through, Gone: batch.Forever}
 		for _, gap := range a.gaps {
 			if gap.From < reads.To && gap.To > reads.From {
 				a.Missing = append(a.Missing, gap)
 			}
 		}
-		if standing.State == Live {
-			g.Watermark = min(g.Watermark, standing.Seal)
+		if progress.State == Live {
+			g.Watermark = min(g.Watermark, progress.Seal)
 			g.Required++
-			if standing.repaired {
+			if progress.repaired {
 				g.Repaired++
 			}
 			if a.Missing == nil {
@@ -74,8 +74,8 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (
 				continue
 			}
 		} else {
-			a.Gone = standing.Through + now.down
-			a.Missing = append(a.Missing, batch.Span{From: standing.Seal, To: a.Gone})
+			a.Gone = progress.Through + now.down
+			a.Missing = append(a.Missing, batch.Span{From: progress.Seal, To: a.Gone})
 			if now.clock > a.Gone {
 				a.State = Down
 			}
@@ -94,8 +94,8 @@ func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps 
 	defer r.mu.RUnlock()
 	return position < r.oldest || slices.ContainsFunc(members, func(m member) bool {
 		p := &r.published[m.producer]
-		standing, ok := p.at(position)
-		return ok && m.since <= position && standing.Through > span.From && p.earliest <= span.To
+		progress, ok := p.at(position)
+		return ok && m.since <= position && progress.Through > span.From && p.earliest <= span.To
 	}), r.forgotten
 }
 
@@ -109,7 +109,7 @@ func (r *Roster) Lacks(s *Scope, position uint64, span batch.Span) bool {
 // samples after a time. No scope can tell whether those match, and summaries hold a live producer
 // only up to its seal, so a query that reaches that far back must wait for all of them.
 func (r *Roster) forgottenSeal(position uint64, after int64) int64 {
-	seal := -batch.Never
+	seal := batch.Forever
 	for i := 0; r.forgotten > after && i < len(r.published); i++ {
 		if s, ok := r.published[i].at(position); ok && s.State == Live && s.forgotten > after {
 			seal = min(seal, s.Seal)
@@ -151,7 +151,7 @@ func (r *Roster) Members(dst []Member) []Member {
 	defer r.mu.RUnlock()
 	for _, p := range r.published {
 		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, len(p.catalog.names)}
-		if now := r.moments[len(r.moments)-1]; m.State == Absent && now.clock > m.Through+now.down {
+		if now := r.publications[len(r.publications)-1]; m.State == Absent && now.clock > m.Through+now.down {
 			m.State = Down
 		}
 		if m.Series > 0 {

@@ -10,7 +10,7 @@ import (
 const (
 	// maxRevisions bounds the list. Whoever asks about older ones is told that anything may have changed.
 	maxRevisions = 1 << 16
-	unrevised    = -batch.Never
+	unrevised    = batch.Forever
 )
 
 // A Revision says that answers which could match a producer may have changed from a time on.
@@ -51,8 +51,8 @@ func (r *Roster) LastRevision() uint64 {
 func (r *Roster) Revisions(after uint64) (all []Revision, through uint64) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if len(r.moments) > 0 {
-		through = r.moments[len(r.moments)-1].position
+	if len(r.publications) > 0 {
+		through = r.publications[len(r.publications)-1].position
 	}
 	if after < r.unlisted {
 		for i := range r.published {
@@ -67,7 +67,7 @@ func (r *Roster) Revisions(after uint64) (all []Revision, through uint64) {
 	return slices.Clip(r.revisions[first:]), through
 }
 
-// FirstRevised returns the earliest time of the revisions that are in the scope, or -batch.Never.
+// FirstRevised returns the earliest time of the revisions that are in the scope, or batch.Forever.
 func (r *Roster) FirstRevised(s *Scope, revisions []Revision) int64 {
 	if len(revisions) == 0 {
 		return unrevised

@@ -19,8 +19,8 @@ import (
 const (
 	// CutLife is how long a published position can still be read.
 	CutLife = 15 * time.Minute
-	// deafGap is a silence of the whole log. Servers tick more often, so it means that we were away.
-	deafGap = 2500
+	// outageGap is a silence of the whole log. Servers tick more often, so it means that we were away.
+	outageGap = 2500
 	// sweepEvery is how often the timers of all producers are looked at.
 	sweepEvery = 250
 	// tidyEvery is how often old series and old history are dropped.
@@ -28,8 +28,8 @@ const (
 	maxMetadata = 100_000
 )
 
-// Rules are the limits that a shard applies. They reach it through the log, so replicas agree.
-type Rules struct {
+// Limits are the limits that a shard applies. They reach it through the log, so replicas agree.
+type Limits struct {
 	Overdue   time.Duration // after this, a producer is absent
 	Down      time.Duration // this long after its last sample, it no longer counts against coverage
 	Retire    time.Duration // silent for this long, it is no longer named
@@ -38,13 +38,13 @@ type Rules struct {
 	MaxSeries int           // of one producer
 }
 
-// DefaultRules are those of the public interface.
-func DefaultRules() Rules {
-	return Rules{Overdue: 10 * time.Second, Down: 15 * time.Minute, Retire: 24 * time.Hour,
+// DefaultLimits are those of the public interface.
+func DefaultLimits() Limits {
+	return Limits{Overdue: 10 * time.Second, Down: 15 * time.Minute, Retire: 24 * time.Hour,
 		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000}
 }
 
-// State is a producer's standing in the roster.
+// State is a producer's state in the roster.
 type State uint8
 
 // The states. Down is Absent for long enough, and is only ever reported.
@@ -60,7 +60,7 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 // A Roster is the producers of one shard.
 type Roster struct {
 	label     string
-	rules     Rules
+	limits    Limits
 	position  uint64
 	clock     int64
 	listening int64 // timers count from here at the earliest
@@ -74,24 +74,24 @@ type Roster struct {
 	described []batch.Metadata
 	items     []published // its memory, for the next
 
-	mu        sync.RWMutex // guards what follows, and the published fields of each Producer
-	byID      map[string]*Producer
-	metadata  map[string]batch.Metadata
-	published []published // by producer
-	changes   changeLog
-	forgotten int64 // the newest sample of any series that is in no catalog any more
-	moments   []moment
-	oldest    uint64     // the first position that can still be read
-	forgotAt  uint64     // the last at which series were forgotten
-	revisions []Revision // only appended to, or cut from the front
-	unlisted  uint64     // the last position whose revisions may be missing there
-	deltas    deltaLog
-	index     index
-	unsteady  map[*Producer]struct{} // absent, or in another state at some position that is kept
+	mu           sync.RWMutex // guards what follows, and the published fields of each Producer
+	byID         map[string]*Producer
+	metadata     map[string]batch.Metadata
+	published    []published // by producer
+	changes      changeLog
+	forgotten    int64 // the newest sample of any series that is in no catalog any more
+	publications []publication
+	oldest       uint64     // the first position that can still be read
+	forgotAt     uint64     // the last at which series were forgotten
+	revisions    []Revision // only appended to, or cut from the front
+	unlisted     uint64     // the last position whose revisions may be missing there
+	deltas       deltaLog
+	index        index
+	unsteady     map[*Producer]struct{} // absent, or in another state at some position that is kept
 }
 
-// A moment is the shard at a published position.
-type moment struct {
+// A publication is the shard at a published position.
+type publication struct {
 	position uint64
 	clock    int64
 	down     int64 // Rules.Down
@@ -99,7 +99,7 @@ type moment struct {
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
-	return &Roster{label: label, rules: DefaultRules(), forgotten: batch.Never, away: map[*Producer]struct{}{},
+	return &Roster{label: label, limits: DefaultLimits(), forgotten: batch.Never, away: map[*Producer]struct{}{},
 		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}, unsteady: map[*Producer]struct{}{}}
 }
 
@@ -107,7 +107,7 @@ func New(label string) *Roster {
 func (r *Roster) Begin(position uint64, logTime int64) {
 	before := r.clock
 	r.position, r.clock = position, max(r.clock, logTime)
-	if r.clock-before > deafGap {
+	if r.clock-before > outageGap {
 		r.listening = r.clock
 	}
 	if r.clock/sweepEvery != before/sweepEvery {
@@ -118,15 +118,15 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	if r.clock/tidyEvery != before/tidyEvery {
 		for _, p := range r.producers {
 			r.forget(p)
-			p.expireHoles(r.clock)
+			p.expireMissed(r.clock)
 		}
 	}
 }
 
-// Tick adopts a server's rules. A deaf server has turned producers away, which is not their silence.
-func (r *Roster) Tick(rules Rules, deaf bool) {
-	r.rules = rules
-	if deaf {
+// Tick adopts a server's rules. A refusing server has turned producers away, which is not their silence.
+func (r *Roster) Tick(limits Limits, refusing bool) {
+	r.limits = limits
+	if refusing {
 		r.listening = r.clock
 	}
 }

@@ -140,7 +140,7 @@ type Size struct {
 // Size measures the scope at the newest published position.
 func (s *Scope) Size(r *Roster) Size {
 	const assumedInterval = 15_000
-	members, size := s.refresh(r), Size{Earliest: -batch.Never, Latest: batch.Never}
+	members, size := s.refresh(r), Size{Earliest: batch.Forever, Latest: batch.Never}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, m := range members {

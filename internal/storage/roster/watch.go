@@ -17,7 +17,7 @@ func (r *Roster) Await(s *Scope, t int64, from int) (place int, complete bool) {
 	members := s.refresh(r)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if len(r.moments) == 0 || r.moments[len(r.moments)-1].clock < t {
+	if len(r.publications) == 0 || r.publications[len(r.publications)-1].clock < t {
 		return from, false
 	}
 	for ; from < len(members); from++ {
@@ -35,17 +35,17 @@ type Change struct {
 }
 
 // noteTurns keeps the cost of asking who was absent from growing with the roster. It comes before
-// the bulletin's items are shown.
-func (r *Roster) noteTurns(b *bulletin) {
-	if n := len(r.moments); n > 1 && r.moments[n-2].clock/tidyEvery != b.clock/tidyEvery {
+// the update's items are shown.
+func (r *Roster) noteTurns(b *update) {
+	if n := len(r.publications); n > 1 && r.publications[n-2].clock/tidyEvery != b.clock/tidyEvery {
 		maps.DeleteFunc(r.unsteady, func(p *Producer, _ struct{}) bool {
 			return p.turned <= r.oldest && r.published[p.Index].State != Absent
 		})
 	}
 	for _, item := range b.items {
-		p, was := item.producer, item.Standing
+		p, was := item.producer, item.Progress
 		if p.Index < len(r.published) {
-			if was = r.published[p.Index].Standing; was.State == item.State && was.Through != batch.Never {
+			if was = r.published[p.Index].Progress; was.State == item.State && was.Through != batch.Never {
 				continue
 			}
 		}
@@ -60,10 +60,10 @@ func (r *Roster) noteTurns(b *bulletin) {
 func (r *Roster) Remembers() int64 {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if len(r.moments) == 0 {
+	if len(r.publications) == 0 {
 		return batch.Never
 	}
-	return r.moments[0].clock
+	return r.publications[0].clock
 }
 
 // Presence visits each producer with its changes in order, from the last one at or before since. With
@@ -72,10 +72,10 @@ func (r *Roster) Remembers() int64 {
 func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Catalog, []Change)) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if len(r.moments) == 0 {
+	if len(r.publications) == 0 {
 		return
 	}
-	first := r.moments[max(0, sort.Search(len(r.moments), func(i int) bool { return r.moments[i].clock > since })-1)]
+	first := r.publications[max(0, sort.Search(len(r.publications), func(i int) bool { return r.publications[i].clock > since })-1)]
 	var changes []Change
 	trace := func(p *published) {
 		if p.State != Absent && p.producer.turned <= first.position {
@@ -101,7 +101,7 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 
 // appendChanges goes back from the newest to the one that held at a position.
 func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64) []Change {
-	first, last := p.Standing, p.Standing // of the spell in one state that is being traced back
+	first, last := p.Progress, p.Progress // of the spell in one state that is being traced back
 	for _, s := range slices.Backward(p.producer.history) {
 		if s.Through == batch.Never || first.position <= position && first.State != Absent {
 			break
@@ -118,11 +118,11 @@ func (r *Roster) appendChanges(changes []Change, p *published, position uint64, 
 	return append(changes, r.changeTo(p, first, last, false, overdue))
 }
 
-func (r *Roster) changeTo(p *published, first, last Standing, wasLive bool, overdue int64) Change {
+func (r *Roster) changeTo(p *published, first, last Progress, wasLive bool, overdue int64) Change {
 	c := Change{r.clockAt(first.position), first.State}
 	switch {
 	case c.State != Absent:
-	case first.position <= r.moments[0].position: // It began before all that is kept.
+	case first.position <= r.publications[0].position: // It began before all that is kept.
 		c.At = max(min(c.At, first.Through+overdue), p.arrived+overdue)
 	case !wasLive: // A newcomer is absent until it has caught up, which is no news unless it falls silent.
 		c.At = r.clockAt(last.position) + overdue
@@ -132,5 +132,5 @@ func (r *Roster) changeTo(p *published, first, last Standing, wasLive bool, over
 
 // clockAt returns the time of a position, or of the oldest that is kept.
 func (r *Roster) clockAt(position uint64) int64 {
-	return r.moments[sort.Search(len(r.moments)-1, func(i int) bool { return r.moments[i].position >= position })].clock
+	return r.publications[sort.Search(len(r.publications)-1, func(i int) bool { return r.publications[i].position >= position })].clock
 }

@@ -69,7 +69,7 @@ func (s *Shard) since(t *table, w *worker) int64 {
 	return t.from
 }
 
-// SetPlan starts to keep the plan's slices, and drops all others. Those that it already keeps are
+// SetPlan starts to keep the plan's views, and drops all others. Those that it already keeps are
 // not disturbed. It must follow Publish.
 func (s *Shard) SetPlan(p *plan.Plan) {
 	s.plans++
@@ -77,7 +77,7 @@ func (s *Shard) SetPlan(p *plan.Plan) {
 	for _, e := range p.Entries {
 		t := s.tables[e.ID]
 		if t == nil || t.closed && s.roster.Clock() > t.closedAt+retryClosed {
-			t = &table{slice: e.Slice, from: unwanted, failed: nowhere}
+			t = &table{view: e.View, from: unwanted, failed: nowhere}
 			added = append(added, t)
 		}
 		t.history, t.urgent, t.planned = e.History, e.Urgent, s.plans
@@ -92,10 +92,10 @@ func (s *Shard) SetPlan(p *plan.Plan) {
 	}
 	s.mu.Lock()
 	for _, t := range dropped {
-		delete(s.tables, t.slice.ID)
+		delete(s.tables, t.view.ID)
 	}
 	for _, t := range added {
-		s.tables[t.slice.ID] = t
+		s.tables[t.view.ID] = t
 	}
 	s.plan = p
 	s.mu.Unlock()
@@ -104,7 +104,7 @@ func (s *Shard) SetPlan(p *plan.Plan) {
 
 // wanted is the first step that a table should cover now.
 func (s *Shard) wanted(t *table) int64 {
-	return partial.Floor(s.roster.Clock()-t.history, t.slice.Def.Step)
+	return partial.Floor(s.roster.Clock()-t.history, t.view.Def.Step)
 }
 
 func (s *Shard) enqueue(t *table) {
@@ -142,7 +142,7 @@ func (s *Shard) Backfill() (more bool, err error) {
 }
 
 func (s *Shard) startJob(tables []*table) *job {
-	// A slice that left the plan and came back waits as two tables. Indexed twice, it would be added twice.
+	// A view that left the plan and came back waits as two tables. Indexed twice, it would be added twice.
 	j := &job{tables: slices.DeleteFunc(tables, func(t *table) bool { return t.closed }), index: plan.NewIndex()}
 	earliest := unwanted
 	for _, p := range s.roster.Producers() {
@@ -150,13 +150,13 @@ func (s *Shard) startJob(tables []*table) *job {
 	}
 	for _, t := range j.tables {
 		s.thaw(t, batch.Never)
-		step := t.slice.Def.Step
+		step := t.view.Def.Step
 		t.filling = max(s.wanted(t), partial.Floor(min(t.from, s.roster.Clock())-max(jobSpan, step), step))
 		if t.filling <= earliest {
 			t.filling = s.wanted(t)
 		}
 		t.job = j
-		j.index.Add(t.slice)
+		j.index.Add(t.view)
 	}
 	return j
 }
@@ -190,7 +190,7 @@ func (s *Shard) mayFeed(w *worker, tables []*table) bool {
 	if c == nil || len(c.Names()) != len(w.names) { // It does not speak for series that it has forgotten.
 		return true
 	}
-	return slices.ContainsFunc(tables, func(t *table) bool { return !t.slice.Excludes(c.Common) })
+	return slices.ContainsFunc(tables, func(t *table) bool { return !t.view.Excludes(c.Common) })
 }
 
 func (s *Shard) finishJob(j *job) {

@@ -9,20 +9,20 @@ import (
 	"vouch/internal/promql/plan"
 )
 
-// A Budget keeps one query from hurting the fleet or the server. A slice that goes over it is
+// A Budget keeps one query from hurting the fleet or the server. A view that goes over it is
 // dropped from this shard, and its queries are answered from exact data.
 type Budget struct {
-	ProducerSeries  int   // that one slice may read from one producer, which also bounds its rows
+	ProducerSeries  int   // that one view may read from one producer, which also bounds its rows
 	ProducerSamples int64 // likewise at each step, taking them to be 15 s apart
-	CollectorSeries int   // that a collector evaluates for all its slices; the shard repairs the rest
-	SliceBytes      int64 // of one slice's summaries in this shard
+	CollectorSeries int   // that a collector evaluates for all its views; the shard repairs the rest
+	ViewBytes       int64 // of one view's summaries in this shard
 	ShardBytes      int64 // of all of them
 }
 
 // DefaultBudget suits a shard with 4 GiB of memory to itself.
 func DefaultBudget() Budget {
 	return Budget{ProducerSeries: 100_000, ProducerSamples: 4_000_000, CollectorSeries: 20_000,
-		SliceBytes: 64 << 20, ShardBytes: 1 << 30}
+		ViewBytes: 64 << 20, ShardBytes: 1 << 30}
 }
 
 // SetBudget must come before SetPlan.
@@ -50,10 +50,10 @@ func (b Budget) CheckProducer(id string, def *plan.Definition, series int) strin
 	return ""
 }
 
-// CheckSlice says how a slice of this size in one shard is over budget, if it is.
-func (b Budget) CheckSlice(bytes int64) string {
-	if bytes > b.SliceBytes {
-		return fmt.Sprintf("its summaries need more than the budget of %d KiB in one shard; aggregate further, or shorten the range", b.SliceBytes>>10)
+// CheckView says how a view of this size in one shard is over budget, if it is.
+func (b Budget) CheckView(bytes int64) string {
+	if bytes > b.ViewBytes {
+		return fmt.Sprintf("its summaries need more than the budget of %d KiB in one shard; aggregate further, or shorten the range", b.ViewBytes>>10)
 	}
 	return ""
 }
@@ -61,7 +61,7 @@ func (b Budget) CheckSlice(bytes int64) string {
 // enforceBudget follows the growth of a table. Rules go last: one that finds the shard full takes the
 // room of the largest other tables, whether or not those are growing.
 func (s *Shard) enforceBudget(t *table) {
-	if t.urgent && s.bytes > s.budget.limitFor(t) && t.bytes <= s.budget.SliceBytes {
+	if t.urgent && s.bytes > s.budget.limitFor(t) && t.bytes <= s.budget.ViewBytes {
 		for _, other := range slices.SortedFunc(maps.Values(s.tables), func(a, b *table) int { return cmp.Compare(b.bytes, a.bytes) }) {
 			if s.bytes > s.budget.ShardBytes && !other.urgent && other.bytes > 0 {
 				s.close(other, s.budget.full())
@@ -70,7 +70,7 @@ func (s *Shard) enforceBudget(t *table) {
 	}
 	if s.bytes > s.budget.limitFor(t) {
 		s.close(t, s.budget.full())
-	} else if why := s.budget.CheckSlice(t.bytes); why != "" {
+	} else if why := s.budget.CheckView(t.bytes); why != "" {
 		s.close(t, why)
 	}
 }
@@ -81,7 +81,7 @@ func (b Budget) limitFor(t *table) int64 {
 	switch {
 	case t.urgent:
 		return b.ShardBytes + b.ShardBytes/4
-	case t.bytes <= b.SliceBytes/16:
+	case t.bytes <= b.ViewBytes/16:
 		return b.ShardBytes + b.ShardBytes/8
 	}
 	return b.ShardBytes

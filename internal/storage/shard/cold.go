@@ -17,15 +17,15 @@ const (
 
 // coldFirst is the step of the first block's first cell.
 func (t *table) coldFirst() int64 {
-	return t.first - int64(len(t.cold))*blockSteps*t.slice.Def.Step
+	return t.first - int64(len(t.cold))*blockSteps*t.view.Def.Step
 }
 
 // freeze packs a table's old cells.
 func (s *Shard) freeze(t *table) {
-	if t.slice.Def.Merge.Kind == summary.Ranks { // Each of its cells remembers how it was thinned.
+	if t.view.Def.Merge.Kind == summary.Ranks { // Each of its cells remembers how it was thinned.
 		return
 	}
-	step := t.slice.Def.Step
+	step := t.view.Def.Step
 	n := int(min(int64(len(t.cells)-1), (s.roster.Clock()-t.first)/step-hotSteps)) / blockSteps * blockSteps
 	if n <= 0 || t.history < 2*blockSteps*step {
 		return
@@ -51,7 +51,7 @@ func (s *Shard) thaw(t *table, step int64) {
 	if len(t.cold) == 0 || step >= t.first {
 		return
 	}
-	kept := int(max(0, step-t.coldFirst()) / t.slice.Def.Step / blockSteps)
+	kept := int(max(0, step-t.coldFirst()) / t.view.Def.Step / blockSteps)
 	var cells []cell
 	for _, block := range t.cold[kept:] {
 		s.charge(t, -len(block))
@@ -62,6 +62,6 @@ func (s *Shard) thaw(t *table, step int64) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.cold, t.first, t.cells = t.cold[:kept], t.first-int64(len(cells))*t.slice.Def.Step, append(cells, t.cells...)
+	t.cold, t.first, t.cells = t.cold[:kept], t.first-int64(len(cells))*t.view.Def.Step, append(cells, t.cells...)
 	s.expire(t, t.from)
 }

@@ -64,7 +64,7 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 				if askTwice(t, e, i, now.Load()) == certificate.Summary {
 					summary.Add(1)
 				}
-				r.Slices("host-0")
+				r.Views("host-0")
 				asked.Add(1)
 			}
 		})

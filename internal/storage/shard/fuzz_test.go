@@ -79,10 +79,10 @@ func (r *replica) restart(t *testing.T) {
 
 // apply returns the verdicts on one record as text, and notes each producer's sequence number.
 func (r *replica) apply(t *testing.T, now int64, record [][]byte, seqs map[string]uint64) (verdicts string) {
-	rules := roster.DefaultRules()
-	rules.MaxSeries = 8
+	limits := roster.DefaultLimits()
+	limits.MaxSeries = 8
 	r.Begin(r.Position()+1, now)
-	r.Tick(rules, false)
+	r.Tick(limits, false)
 	for _, encoded := range record {
 		var b batch.Batch
 		if b.Decode(encoded) == nil {
@@ -102,7 +102,7 @@ func (r *replica) apply(t *testing.T, now int64, record [][]byte, seqs map[strin
 
 // dump lists the raw samples at a position. A stale marker is one whatever type it is stored as.
 func (r *replica) dump(position uint64) string {
-	q := must(r.At(position, -batch.Never).Querier(batch.Never, -batch.Never))
+	q := must(r.At(position, batch.Forever).Querier(batch.Never, batch.Forever))
 	defer q.Close()
 	var text strings.Builder
 	set := q.Select(context.Background(), true, nil, labels.MustNewMatcher(labels.MatchRegexp, label, ".*"))
@@ -150,7 +150,7 @@ func oneOf[T any](h *hostile, list ...T) T { return list[h.below(len(list))] }
 
 func (h *hostile) time() int64 {
 	if h.below(8) == 7 {
-		return oneOf(h, math.MinInt64, batch.Never, -1, 0, -batch.Never, math.MaxInt64, h.now-24*3600_000, h.now-3*3600_000, h.now+60_000)
+		return oneOf(h, math.MinInt64, batch.Never, -1, 0, batch.Forever, math.MaxInt64, h.now-24*3600_000, h.now-3*3600_000, h.now+60_000)
 	}
 	return h.now - h.now%5000 + int64(2-h.below(8))*5000
 }
@@ -187,7 +187,7 @@ func (h *hostile) float() float64 {
 func (h *hostile) samples(producer string) (s batch.Samples) {
 	for range h.below(4) {
 		set := map[string]string{"__name__": oneOf(h, "x", "x", "y", ""), "le": oneOf(h, "", "", "1", "+Inf"), label: producer}
-		s.Layout = s.Layout.Append(labels.NewBuilder(labels.FromMap(set)).Labels())
+		s.SeriesList = s.SeriesList.Append(labels.NewBuilder(labels.FromMap(set)).Labels())
 		for range h.below(4) {
 			if h.below(3) == 2 {
 				s.Append(h.time(), 0, h.histogram())
@@ -197,9 +197,9 @@ func (h *hostile) samples(producer string) (s batch.Samples) {
 		}
 		s.Ends = append(s.Ends, uint32(len(s.Times)))
 	}
-	s.Digest = s.Layout.Digest()
+	s.Digest = s.SeriesList.Digest()
 	if h.below(8) == 7 {
-		s.Layout = nil
+		s.SeriesList = nil
 	}
 	return s
 }
@@ -217,7 +217,7 @@ func (h *hostile) partial() batch.Partial {
 	if h.below(4) == 3 {
 		rows[h.below(len(rows))] = byte(h.below(256))
 	}
-	return batch.Partial{Slice: e.ID, Step: h.now - h.now%15_000, Groups: []labels.Labels{group}, Rows: rows}
+	return batch.Partial{View: e.ID, Step: h.now - h.now%15_000, Groups: []labels.Labels{group}, Rows: rows}
 }
 
 func (h *hostile) batch() []byte {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// unwanted, as the time after which a series is wanted, leaves it unread.
-	unwanted = -batch.Never
+	unwanted = batch.Forever
 	// keptPoints bounds the memory that reads keep for the next one.
 	keptPoints = 1 << 20
 )

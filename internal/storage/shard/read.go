@@ -7,7 +7,7 @@ import (
 
 // Everything in this file may be called from any goroutine.
 
-// Weigh returns the recent size of a slice's summaries, or why they are over budget.
+// Weigh returns the recent size of a view's summaries, or why they are over budget.
 func (s *Shard) Weigh(id plan.ID) (bytes int64, overBudget string) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -17,8 +17,8 @@ func (s *Shard) Weigh(id plan.ID) (bytes int64, overBudget string) {
 	return 0, ""
 }
 
-// Slices returns what a producer's collector should evaluate.
-func (s *Shard) Slices(producer string) (version uint64, sent []*plan.Slice) {
+// Views returns what a producer's collector should evaluate.
+func (s *Shard) Views(producer string) (version uint64, sent []*plan.View) {
 	s.mu.RLock()
 	p, left := s.plan, s.budget.CollectorSeries
 	s.mu.RUnlock()
@@ -33,8 +33,8 @@ func (s *Shard) Slices(producer string) (version uint64, sent []*plan.Slice) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, m := range matches {
-		if t := s.tables[m.Slice.ID]; t != nil && !t.closed && len(m.Series) <= left && m.Slice.Def.Reach <= collectorReach {
-			sent, left = append(sent, m.Slice), left-len(m.Series)
+		if t := s.tables[m.View.ID]; t != nil && !t.closed && len(m.Series) <= left && m.View.Def.Reach <= collectorReach {
+			sent, left = append(sent, m.View), left-len(m.Series)
 		}
 	}
 	return p.Version, sent

@@ -36,16 +36,16 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 			sent = map[sentKey]*batch.Partial{}
 		}
 		for i, part := range b.Partials {
-			sent[sentKey{part.Slice, part.Step}] = &b.Partials[i]
+			sent[sentKey{part.View, part.Step}] = &b.Partials[i]
 		}
 	}
 	repaired, vouched := false, false
 	w.next = unwanted
 	err := s.evaluate(w, func(t *task) batch.Span {
-		step, rest := t.Slice.Def.Step, span
+		step, rest := t.View.Def.Step, span
 		w.next = min(w.next, partial.Floor(span.To, step)+step)
 		for at := partial.Floor(span.From, step) + step; at <= span.To && len(sent) > 0; at += step {
-			part := sent[sentKey{t.Slice.ID, at}]
+			part := sent[sentKey{t.View.ID, at}]
 			if part == nil {
 				break
 			} else if !s.accept(w, t, part, b.Since) {
@@ -70,13 +70,13 @@ func (s *Shard) advance(p *roster.Producer, b *batch.Batch) error {
 }
 
 type sentKey struct {
-	slice plan.ID
-	step  int64
+	view plan.ID
+	step int64
 }
 
 // accept merges a collector's partial if it was computed from exactly the saved samples.
 func (s *Shard) accept(w *worker, t *task, part *batch.Partial, since int64) bool {
-	def := t.Slice.Def
+	def := t.View.Def
 	if from := part.Step - def.Reach; from < since || !w.Vouches(from) || part.Step < s.since(t.table, w) {
 		return false
 	}
@@ -119,7 +119,7 @@ func (s *Shard) revise(w *worker, samples []roster.Sample, save func()) error {
 	s.work.revisions.Add(1)
 	s.added = spansBySeries(s.added[:0], samples)
 	touched := func(t *task) batch.Span {
-		def, span := t.Slice.Def, nowhere
+		def, span := t.View.Def, nowhere
 		for _, i := range t.Series {
 			if int(i) < len(s.added) {
 				span = batch.Span{From: min(span.From, s.added[i].From), To: max(span.To, s.added[i].To)}
@@ -196,7 +196,7 @@ func (s *Shard) rebuild() error {
 	var feeders []int32
 	for t, span := range s.rebuilds {
 		feeders = append(feeders, t.feeders...)
-		for g, i := partial.Steps(span.From, span.To, t.slice.Def.Step), 0; i < g.Len() && !t.closed; i++ {
+		for g, i := partial.Steps(span.From, span.To, t.view.Def.Step), 0; i < g.Len() && !t.closed; i++ {
 			s.set(t, s.edit(t, g.At(i)), nil)
 		}
 	}

@@ -37,8 +37,8 @@ type Raw interface {
 	Horizon() int64
 }
 
-// Rules are the limits that a shard applies.
-type Rules = roster.Rules
+// Limits are the limits that a shard applies.
+type Limits = roster.Limits
 
 // A Shard is the state of one stream of the log.
 type Shard struct {
@@ -123,8 +123,8 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 // Restored comes before the first record after a backup, with its time.
 func (s *Shard) Restored(logTime int64) { s.roster.LoseUntil(logTime) }
 
-// Tick applies a server's tick. A deaf server has lately turned producers away.
-func (s *Shard) Tick(rules Rules, deaf bool) { s.roster.Tick(rules, deaf) }
+// Tick applies a server's tick. A refusing server has lately turned producers away.
+func (s *Shard) Tick(limits Limits, refusing bool) { s.roster.Tick(limits, refusing) }
 
 // Admit decides on a batch of the current record. The verdict may be given only once every query
 // node has published the position after, or has lost its lease.

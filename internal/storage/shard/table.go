@@ -24,9 +24,9 @@ const (
 	nameBytes              = 64 // besides the labels themselves
 )
 
-// A table is one slice's summaries in this shard, a cell for each step.
+// A table is one view's summaries in this shard, a cell for each step.
 type table struct {
-	slice   *plan.Slice
+	view    *plan.View
 	planned uint64 // Shard.plans, when it was last in one
 	history int64
 	urgent  bool  // a rule reads it
@@ -49,7 +49,7 @@ type table struct {
 	cells    []cell
 	cold     []partial.Packed // the steps just before first
 	names    map[uint64]labels.Labels
-	notes    map[partial.Note]batch.Span
+	notes    map[partial.Annotation]batch.Span
 	closed   bool
 	closedAt int64
 	weighed  int64  // bytes, when steps last expired
@@ -84,7 +84,7 @@ type cellKey struct {
 }
 
 func (t *table) at(step int64) *cell {
-	if i := (step - t.first) / t.slice.Def.Step; step >= t.first && i < int64(len(t.cells)) {
+	if i := (step - t.first) / t.view.Def.Step; step >= t.first && i < int64(len(t.cells)) {
 		return &t.cells[i]
 	}
 	return nil
@@ -92,7 +92,7 @@ func (t *table) at(step int64) *cell {
 
 // reserve makes a cell for a step. The caller holds the lock.
 func (s *Shard) reserve(t *table, step int64) *cell {
-	had, every := len(t.cells), t.slice.Def.Step
+	had, every := len(t.cells), t.view.Def.Step
 	switch {
 	case had == 0:
 		t.first, t.cells = step, make([]cell, 1)
@@ -220,7 +220,7 @@ func (s *Shard) add(t *table, step int64, rows partial.Rows) {
 }
 
 func (s *Shard) merge(t *table, c *cell, more partial.Rows) {
-	s.merger.Reset(t.slice.Def.Merge.Kind)
+	s.merger.Reset(t.view.Def.Merge.Kind)
 	if s.merger.Add(c.rows) != nil || s.merger.Add(more) != nil {
 		s.fail(t, batch.Never, unwanted)
 	}
@@ -236,7 +236,7 @@ func (s *Shard) replace(t *table, step int64, old, rows partial.Rows) {
 	}
 	c, m := s.edit(t, step), &s.merger
 	start := func() bool {
-		m.Reset(t.slice.Def.Merge.Kind)
+		m.Reset(t.view.Def.Merge.Kind)
 		return c.thinning != thinned && m.Add(c.rows) == nil
 	}
 	// A maximum can be taken back once a larger one is in, and a lone value only before another is.
@@ -266,7 +266,7 @@ func (s *Shard) mergeDown(n int) {
 }
 
 // note records the engine's annotations, with the steps that they were seen over.
-func (s *Shard) note(t *table, notes []partial.Note, g engine.Grid) {
+func (s *Shard) note(t *table, notes []partial.Annotation, g engine.Grid) {
 	for _, n := range notes {
 		span, ok := t.notes[n]
 		if !ok {
@@ -276,7 +276,7 @@ func (s *Shard) note(t *table, notes []partial.Note, g engine.Grid) {
 		if wider != span && (ok || len(t.notes) < maxNotes || n == partial.Unusual) {
 			s.mu.Lock()
 			if t.notes == nil {
-				t.notes = map[partial.Note]batch.Span{}
+				t.notes = map[partial.Annotation]batch.Span{}
 			}
 			t.notes[n] = wider
 			s.mu.Unlock()
@@ -287,16 +287,16 @@ func (s *Shard) note(t *table, notes []partial.Note, g engine.Grid) {
 // expire drops the steps before from. The caller holds the lock.
 func (s *Shard) expire(t *table, from int64) {
 	t.from, t.weighed = max(t.from, from), t.bytes
-	for len(t.cold) > 0 && t.coldFirst()+blockSteps*t.slice.Def.Step <= t.from {
+	for len(t.cold) > 0 && t.coldFirst()+blockSteps*t.view.Def.Step <= t.from {
 		s.charge(t, -len(t.cold[0]))
 		t.cold = t.cold[1:]
 	}
-	n := int(min(max(0, (t.from-t.first)/t.slice.Def.Step), int64(len(t.cells))))
+	n := int(min(max(0, (t.from-t.first)/t.view.Def.Step), int64(len(t.cells))))
 	for _, c := range t.cells[:n] {
 		s.charge(t, -cellBytes-len(c.rows))
 	}
 	if n > 0 {
-		t.first, t.cells = t.first+int64(n)*t.slice.Def.Step, slices.Delete(t.cells, 0, n)
+		t.first, t.cells = t.first+int64(n)*t.view.Def.Step, slices.Delete(t.cells, 0, n)
 	}
 }
 

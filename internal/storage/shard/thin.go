@@ -20,12 +20,12 @@ const (
 // thin shrinks a table's old cells of ranks. Readers thin whatever they are given in the same way,
 // so they cannot tell when it happens, and replicas need not do it together.
 func (s *Shard) thin(t *table) {
-	if t.slice.Def.Merge.Kind != summary.Ranks {
+	if t.view.Def.Merge.Kind != summary.Ranks {
 		return
 	}
 	for i := range t.cells {
 		c := &t.cells[i]
-		if t.first+int64(i)*t.slice.Def.Step > s.roster.Clock()-thinAfter {
+		if t.first+int64(i)*t.view.Def.Step > s.roster.Clock()-thinAfter {
 			return
 		}
 		if c.thinning != whole {

@@ -80,15 +80,15 @@ func (s *Shard) bind(w *worker) error {
 	return nil
 }
 
-// addTasks binds the slices of an index that the producer can feed and has no task for.
+// addTasks binds the views of an index that the producer can feed and has no task for.
 func (s *Shard) addTasks(w *worker, ix *plan.Index) {
 	had := w.tasks
 	for _, m := range ix.Match(w.names) {
-		t := s.tables[m.Slice.ID]
+		t := s.tables[m.View.ID]
 		if t == nil || t.closed || slices.ContainsFunc(had, func(o task) bool { return o.table == t }) {
 			continue
 		}
-		if why := s.budget.CheckProducer(w.ID, m.Slice.Def, len(m.Series)); why != "" {
+		if why := s.budget.CheckProducer(w.ID, m.View.Def, len(m.Series)); why != "" {
 			s.close(t, why)
 			continue
 		}
@@ -125,13 +125,13 @@ func (s *Shard) evaluate(w *worker, choose func(*task) batch.Span, visit func(*t
 	e.runs = e.runs[:0]
 	for i := range w.tasks {
 		t := &w.tasks[i]
-		def, span := t.Slice.Def, choose(t)
+		def, span := t.View.Def, choose(t)
 		after := max(span.From, s.since(t.table, w)-1, saved.From+def.Lag)
 		if g := partial.Steps(after, min(span.To, saved.To+def.Reach-1), def.Step); g.Start <= g.End {
 			e.runs = append(e.runs, run{t, g})
 		}
 	}
-	pass := func(r run) int { return int(r.task.Slice.Def.Lag / passWidth) }
+	pass := func(r run) int { return int(r.task.View.Def.Lag / passWidth) }
 	slices.SortStableFunc(e.runs, func(a, b run) int { return pass(a) - pass(b) })
 	for rest := e.runs; len(rest) > 0; {
 		n := 1
@@ -155,7 +155,7 @@ func (s *Shard) evaluate(w *worker, choose func(*task) batch.Span, visit func(*t
 func (s *Shard) load(w *worker, runs []run) error {
 	want, through := s.raw.want(len(w.names)), batch.Never
 	for _, r := range runs {
-		def := r.task.Slice.Def
+		def := r.task.View.Def
 		through = max(through, r.grid.End-def.Lag)
 		for _, i := range r.task.Series {
 			want[i] = min(want[i], r.grid.Start-def.Reach)

@@ -20,40 +20,40 @@ const (
 	checkpointPoll = 20 * time.Millisecond
 )
 
-// Backup sends an image of a shard with all that was acknowledged before the call. It comes from any
-// one of the shard's copies, so another call may do better. After an error nothing has been sent; an
-// image that breaks off is no error, as its receiver can tell.
+// Backup sends a snapshot of a shard with all that was acknowledged before the call. It comes from any
+// one of the shard's replicas, so another call may do better. After an error nothing has been sent; an
+// snapshot that breaks off is no error, as its receiver can tell.
 func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter) error {
-	index := slices.Index(Streams(len(s.seats)), stream)
+	index := slices.Index(Streams(len(s.handles)), stream)
 	if index < 0 {
 		return errors.New("there is no such shard")
 	}
-	holders, errs := s.cfg.Log.Holders(stream), []error{}
-	for _, i := range rand.Perm(len(holders)) {
-		err := s.backupFrom(ctx, holders[i], index, w)
+	owners, errs := s.cfg.Log.Holders(stream), []error{}
+	for _, i := range rand.Perm(len(owners)) {
+		err := s.backupFrom(ctx, owners[i], index, w)
 		if err == nil {
 			return nil
 		}
-		errs = append(errs, fmt.Errorf("%s: %w", holders[i], err))
+		errs = append(errs, fmt.Errorf("%s: %w", owners[i], err))
 	}
 	return errors.Join(errs...)
 }
 
 func (s *Store) backupFrom(ctx context.Context, name string, index int, w http.ResponseWriter) error {
 	if name == s.cfg.Name {
-		return s.seats[index].replica.backup(ctx, w)
+		return s.handles[index].replica.backup(ctx, w)
 	}
-	if c, fresh := s.directory.copyOf(name, index); !fresh || !c.Serving {
+	if c, fresh := s.directory.replicaOf(name, index); !fresh || !c.Serving {
 		return errNotHere
 	}
 	ctx, cancel := s.directory.whileAlive(ctx, name)
 	defer cancel()
-	image, err := s.open(ctx, name, http.MethodGet, fmt.Sprintf("shards/%d/backup", index), nil)
+	snapshot, err := s.open(ctx, name, http.MethodGet, fmt.Sprintf("shards/%d/backup", index), nil)
 	if err != nil {
 		return err
 	}
-	defer image.Close()
-	_, _ = io.Copy(impatientWriter{w}, image)
+	defer snapshot.Close()
+	_, _ = io.Copy(stallWriter{w}, snapshot)
 	return nil
 }
 
@@ -64,17 +64,17 @@ func serveBackup(w http.ResponseWriter, req *http.Request, r *replica) {
 }
 
 func (r *replica) backup(ctx context.Context, w http.ResponseWriter) error {
-	image, err := r.freshImage(ctx)
+	snapshot, err := r.freshSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	defer image.Close()
-	_ = image.Send(impatientWriter{w})
+	defer snapshot.Close()
+	_ = snapshot.Send(stallWriter{w})
 	return nil
 }
 
-// freshImage appends a barrier, and has the follower take a checkpoint that covers it.
-func (r *replica) freshImage(ctx context.Context) (*rawstore.Image, error) {
+// freshSnapshot appends a barrier, and has the follower take a checkpoint that covers it.
+func (r *replica) freshSnapshot(ctx context.Context) (*rawstore.Snapshot, error) {
 	if !r.serving() {
 		return nil, errNotHere
 	}
@@ -88,16 +88,16 @@ func (r *replica) freshImage(ctx context.Context) (*rawstore.Image, error) {
 	for r.serving() && pause.For(ctx, checkpointPoll) {
 		if r.checkpointed() < position {
 			r.wanted.Store(position)
-		} else if image, err := rawstore.OpenImage(r.dir); err == nil && image.Position >= position {
-			return image, nil
+		} else if snapshot, err := rawstore.OpenSnapshot(r.dir); err == nil && snapshot.Position >= position {
+			return snapshot, nil
 		} else if err == nil {
-			image.Close()
+			snapshot.Close()
 		}
 	}
 	return nil, errors.Join(errors.New("the shard could not be checkpointed"), ctx.Err())
 }
 
-// restore installs the backup's image, if this cluster has one and a log that starts at first follows on from it.
+// restore installs the backup's snapshot, if this cluster has one and a log that starts at first follows on from it.
 func (r *replica) restore(first uint64) (restored bool, err error) {
 	b := r.store.cfg.Restore
 	if b == nil || b.Piece(r.stream).Position+1 < first {
@@ -105,7 +105,7 @@ func (r *replica) restore(first uint64) (restored bool, err error) {
 	}
 	piece, began := b.Piece(r.stream), now()
 	r.logger.Info("restoring from the backup", "bytes", piece.Bytes)
-	if err := b.Read(piece, func(image io.Reader) error { return rawstore.Install(r.dir, image) }); err != nil {
+	if err := b.Read(piece, func(snapshot io.Reader) error { return rawstore.Install(r.dir, snapshot) }); err != nil {
 		return false, err
 	}
 	r.logger.Info("restored from the backup", "took", now()-began)

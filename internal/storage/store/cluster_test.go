@@ -25,8 +25,8 @@ import (
 	"vouch/tools/testkit"
 )
 
-// patience bounds every wait in these tests. It detects a hang, not slowness.
-const patience = 90 * time.Second
+// timeout bounds every wait in these tests. It detects a hang, not slowness.
+const timeout = 90 * time.Second
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -35,16 +35,16 @@ func must(t testing.TB, err error) {
 	}
 }
 
-var eventually = testkit.Within(patience)
+var eventually = testkit.Within(timeout)
 
 // A node is a member of the log, and a store that can be stopped and started beside it.
 type node struct {
-	t      testing.TB
-	cfg    Config
-	store  atomic.Pointer[Store]
-	link   link
-	images atomic.Int32 // requests for them
-	pace   atomic.Int64 // how long it takes to send each byte of one
+	t         testing.TB
+	cfg       Config
+	store     atomic.Pointer[Store]
+	link      link
+	snapshots atomic.Int32 // requests for them
+	pace      atomic.Int64 // how long it takes to send each byte of one
 }
 
 // startCluster returns once every node is ready. adjust may be nil.
@@ -55,7 +55,7 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 	for i := range size {
 		name := string(rune('a' + i))
 		n := &node{t: t, cfg: Config{
-			Name: name, Dir: t.TempDir(), Shards: 2, ProducerLabel: "instance", Rules: roster.DefaultRules(), Peers: func() map[string]string { return urls },
+			Name: name, Dir: t.TempDir(), Shards: 2, ProducerLabel: "instance", Limits: roster.DefaultLimits(), Peers: func() map[string]string { return urls },
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 		}}
 		n.link.mend()
@@ -69,7 +69,7 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 		nodes, members = append(nodes, n), append(members, shardlog.Member{Name: name, Addr: testkit.LogAddress(t)})
 	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	errs := make([]error, size)
 	var wg sync.WaitGroup
@@ -94,8 +94,8 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 }
 
 func (n *node) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	if strings.HasSuffix(req.URL.Path, "/image") {
-		n.images.Add(1)
+	if strings.HasSuffix(req.URL.Path, "/snapshot") {
+		n.snapshots.Add(1)
 		w = slowWriter{w, time.Duration(n.pace.Load())}
 	}
 	if s := n.store.Load(); s != nil {
@@ -146,7 +146,7 @@ func (n *node) awaitReady() {
 }
 
 func (n *node) replicaOf(producer string) *replica {
-	return n.store.Load().seats[batch.ShardOf(producer, n.cfg.Shards)].replica
+	return n.store.Load().handles[batch.ShardOf(producer, n.cfg.Shards)].replica
 }
 
 // stall stops a shard's follower, as a long pause would, while the node believes all is well.

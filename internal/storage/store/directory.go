@@ -17,26 +17,26 @@ import (
 const (
 	inventoryTopic = "store"
 	inventoryEvery = 250 * time.Millisecond
-	// inventoryLife is how long a store's word on its copies is good for. It may since have stopped, or lost its disk.
+	// inventoryLife is how long a store's word on its replicas is good for. It may since have stopped, or lost its disk.
 	inventoryLife = 1500 * time.Millisecond
 )
 
-// An inventory tells every store which copies one has. Inventories may be lost: that delays moves
+// An inventory tells every store which replicas one has. Inventories may be lost: that delays moves
 // and trimming, sends reads the long way round, and does no other harm.
 type inventory struct {
-	Store  string           `json:"store"`
-	Time   int64            `json:"time"`   // by its own clock
-	Copies map[int]copyInfo `json:"copies"` // those that are open, by shard
+	Store    string              `json:"store"`
+	Time     int64               `json:"time"`     // by its own clock
+	Replicas map[int]replicaInfo `json:"replicas"` // those that are open, by shard
 }
 
-type copyInfo struct {
+type replicaInfo struct {
 	Checkpoint uint64       `json:"checkpoint"`
 	Serving    bool         `json:"serving"` // it is keeping up with the log
 	Filled     bool         `json:"filled"`  // it has finished its first backfill
 	Status     shard.Status `json:"status"`
 }
 
-func (c copyInfo) whole() bool { return c.Serving && c.Filled }
+func (c replicaInfo) whole() bool { return c.Serving && c.Filled }
 
 // A directory is the newest inventory of each store, this one included.
 type directory struct {
@@ -75,24 +75,24 @@ func (d *directory) list(heard inventory) {
 	d.agree()
 }
 
-// copyOf reports false unless the store has lately said that it has the shard open.
-func (d *directory) copyOf(name string, index int) (c copyInfo, ok bool) {
+// replicaOf reports false unless the store has lately said that it has the shard open.
+func (d *directory) replicaOf(name string, index int) (c replicaInfo, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if l := d.stores[name]; l != nil {
-		c, ok = l.Copies[index]
+		c, ok = l.Replicas[index]
 		ok = ok && l.alive.Err() == nil
 	}
 	return c, ok
 }
 
-// copies returns the shard's serving copies.
-func (d *directory) copies(index int) map[string]copyInfo {
+// replicas returns the shard's serving replicas.
+func (d *directory) replicas(index int) map[string]replicaInfo {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	found := map[string]copyInfo{}
+	found := map[string]replicaInfo{}
 	for name, l := range d.stores {
-		if c := l.Copies[index]; c.Serving && l.alive.Err() == nil {
+		if c := l.Replicas[index]; c.Serving && l.alive.Err() == nil {
 			found[name] = c
 		}
 	}
@@ -112,13 +112,13 @@ func (d *directory) whileAlive(ctx context.Context, name string) (context.Contex
 	return ctx, func() { stop(); cancel() }
 }
 
-// statusOf gives how far the slowest of a shard's whole copies has come with the plan, and the
+// statusOf gives how far the slowest of a shard's whole replicas has come with the plan, and the
 // latest horizon of any.
 func (d *directory) statusOf(index int) func() shard.Status {
 	return func() shard.Status {
 		status, found := shard.Status{Backfilling: true}, false
 		var horizon int64
-		for _, c := range d.copies(index) {
+		for _, c := range d.replicas(index) {
 			horizon = max(horizon, c.Status.Horizon)
 			if c.Filled && !found {
 				status, found = c.Status, true
@@ -131,20 +131,20 @@ func (d *directory) statusOf(index int) func() shard.Status {
 	}
 }
 
-// Copies names the stores that have a shard caught up and backfilled right now.
-func (s *Store) Copies(shard int) []string {
-	copies := s.directory.copies(shard)
-	maps.DeleteFunc(copies, func(_ string, c copyInfo) bool { return !c.whole() })
-	return slices.Sorted(maps.Keys(copies))
+// Replicas names the stores that have a shard caught up and backfilled right now.
+func (s *Store) Replicas(shard int) []string {
+	replicas := s.directory.replicas(shard)
+	maps.DeleteFunc(replicas, func(_ string, c replicaInfo) bool { return !c.whole() })
+	return slices.Sorted(maps.Keys(replicas))
 }
 
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Time: s.cfg.Now().UnixMilli(), Copies: map[int]copyInfo{}}
-		for i, t := range s.seats {
+		own := inventory{Store: s.cfg.Name, Time: s.cfg.Now().UnixMilli(), Replicas: map[int]replicaInfo{}}
+		for i, t := range s.handles {
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
-				own.Copies[i] = copyInfo{r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
+				own.Replicas[i] = replicaInfo{r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
 			}
 		}
 		data, _ := json.Marshal(own) // Plain values cannot fail.
@@ -165,16 +165,16 @@ func (s *Store) chooseRoutes() routes {
 	r := routes{urls: s.cfg.Peers()}
 	self := max(0, slices.Index(slices.Sorted(maps.Keys(r.urls)), s.cfg.Name))
 	chosen := map[string]bool{}
-	for i, t := range s.seats {
-		copies, names := s.directory.copies(i), slices.Clone(s.cfg.Log.Holders(t.stream))
-		for _, name := range slices.Sorted(maps.Keys(copies)) {
+	for i, t := range s.handles {
+		replicas, names := s.directory.replicas(i), slices.Clone(s.cfg.Log.Holders(t.stream))
+		for _, name := range slices.Sorted(maps.Keys(replicas)) {
 			if !slices.Contains(names, name) {
 				names = append(names, name)
 			}
 		}
 		names = slices.DeleteFunc(names, func(name string) bool { return name == s.cfg.Name })
 		byHealth := func(a, b string) int {
-			return cmp.Or(trueFirst(copies[a].whole(), copies[b].whole()), trueFirst(copies[a].Serving, copies[b].Serving))
+			return cmp.Or(trueFirst(replicas[a].whole(), replicas[b].whole()), trueFirst(replicas[a].Serving, replicas[b].Serving))
 		}
 		reads := slices.Sorted(slices.Values(names))
 		if len(reads) > 0 {

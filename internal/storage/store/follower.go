@@ -141,7 +141,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 		f.revised.raise()
 	}
 	if f.reportDue {
-		f.reported, f.reportDue = f.seat.report(f.core), false
+		f.reported, f.reportDue = f.handle.report(f.core), false
 	}
 	f.settle()
 	return f.checkpointer.startIfDue()
@@ -170,7 +170,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	ours := r.writer == f.store.cfg.Name
 	if r.has(isTick) {
-		f.core.Tick(r.rules, r.has(isDeaf))
+		f.core.Tick(r.limits, r.has(isRefusing))
 		f.reportDue = true
 	}
 	if r.has(claimsLease) && !ours {
@@ -212,14 +212,14 @@ func (f *follower) settle() {
 	}
 	hold := f.peers.hold()
 	for _, a := range f.ours {
-		if !f.seat.has(f.core) { // The seat has gone to a mirror, which may not have this record yet.
+		if !f.handle.has(f.core) { // The handle has gone to a mirror, which may not have this record yet.
 			a.decisions = nil
 		}
 		p := f.writer.settle(a, hold)
 		if p != nil && (p.header.has(isTick) || f.store.cfg.BarrierReads) {
 			f.caughtUp = true
 			f.ticked.Store(int64(p.sent))
-			f.seat.confirm(f.core, p.sent)
+			f.handle.confirm(f.core, p.sent)
 		}
 	}
 	clear(f.ours)

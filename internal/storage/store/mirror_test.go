@@ -17,18 +17,18 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-func (n *node) holds(index int) bool { return n.store.Load().seats[index].kept.Load() }
+func (n *node) holds(index int) bool { return n.store.Load().handles[index].kept.Load() }
 
-// mirrorOf returns a node that has no copy of a producer's shard, and those that have.
-func mirrorOf(nodes []*node, producer string) (mirror *node, holders []*node) {
+// mirrorOf returns a node that has no replica of a producer's shard, and those that have.
+func mirrorOf(nodes []*node, producer string) (mirror *node, owners []*node) {
 	for _, n := range nodes {
 		if n.holds(batch.ShardOf(producer, n.cfg.Shards)) {
-			holders = append(holders, n)
+			owners = append(owners, n)
 		} else {
 			mirror = n
 		}
 	}
-	return mirror, holders
+	return mirror, owners
 }
 
 func TestAcknowledgedRevisionsAreInEveryMirrorThatAnswers(t *testing.T) {
@@ -45,12 +45,12 @@ func TestAcknowledgedRevisionsAreInEveryMirrorThatAnswers(t *testing.T) {
 			}
 
 			// A mirror that gets no feed must have stopped answering by the time of the ack.
-			cutOff, holders := mirrorOf(nodes, "new-0")
-			if cutOff == nil || len(holders) != 3 {
-				t.Fatalf("the shard has %d copies on five nodes", len(holders))
+			cutOff, owners := mirrorOf(nodes, "new-0")
+			if cutOff == nil || len(owners) != 3 {
+				t.Fatalf("the shard has %d replicas on five nodes", len(owners))
 			}
 			cutOff.link.cut()
-			saved := holders[0].save("new-", 1)
+			saved := owners[0].save("new-", 1)
 			wantUnavailable(t, cutOff)
 			cutOff.link.mend()
 			cutOff.wantAtOnce(saved)
@@ -66,23 +66,23 @@ func (n *node) count() (total uint64, err error) {
 		return 0, err
 	}
 	at := partial.Floor(time.Now().UnixMilli(), 1000) - 1000
-	g, excerpts := engine.Grid{Start: at, End: at}, make([]shard.Excerpt, 1)
-	asks := []shard.Ask{{Slice: planOf(1, "sum(m)").Entries[0].ID, Grid: g, Rows: g}}
-	excerpts[0].Reset()
+	g, responses := engine.Grid{Start: at, End: at}, make([]shard.ReadResponse, 1)
+	requests := []shard.ReadRequest{{View: planOf(1, "sum(m)").Entries[0].ID, Grid: g, Rows: g}}
+	responses[0].Reset()
 	var distant []shard.Place
 	for i, r := range readers {
 		if core, ok := r.(*shard.Shard); ok {
-			core.Read(&asks[0], r.Position(), &excerpts[0])
+			core.Read(&requests[0], r.Position(), &responses[0])
 		} else {
 			distant = append(distant, shard.Place{Shard: i, Position: r.Position()})
 		}
 	}
-	if err := s.ReadDistant(n.t.Context(), distant, asks, excerpts); err != nil {
+	if err := s.ReadDistant(n.t.Context(), distant, requests, responses); err != nil {
 		return 0, err
 	}
 	var m partial.Merger
 	m.Reset(summary.Sum)
-	for _, rows := range excerpts[0].Cells {
+	for _, rows := range responses[0].Cells {
 		must(n.t, m.Add(rows))
 	}
 	if m.Len() > 0 {
@@ -92,12 +92,12 @@ func (n *node) count() (total uint64, err error) {
 	return total, nil
 }
 
-func TestAMirrorOutlivesAllButOneOfItsHolders(t *testing.T) {
+func TestAMirrorOutlivesAllButOneOfItsOwners(t *testing.T) {
 	t.Parallel()
-	nodes := startCluster(t, 6, func(cfg *Config) { cfg.Rules.Overdue = 200 * time.Millisecond })
-	mirror, holders := mirrorOf(nodes, "host-0")
+	nodes := startCluster(t, 6, func(cfg *Config) { cfg.Limits.Overdue = 200 * time.Millisecond })
+	mirror, owners := mirrorOf(nodes, "host-0")
 	saved := mirror.save("host-", 8)
-	for i, gone := range holders[:2] {
+	for i, gone := range owners[:2] {
 		gone.stop()
 		saved = append(saved, mirror.save(fmt.Sprint("after-", i, "-"), 4)...)
 		mirror.wantAtOnce(saved)
@@ -113,20 +113,20 @@ type keepers []*node
 
 func (k keepers) Ready(stream, member string) bool {
 	index := slices.Index(Streams(k[0].cfg.Shards), stream)
-	return index < 0 || slices.Contains(k[0].store.Load().Copies(index), member)
+	return index < 0 || slices.Contains(k[0].store.Load().Replicas(index), member)
 }
 
 func (k keepers) Busy(member string) bool {
-	return slices.ContainsFunc(k, func(n *node) bool { return n.cfg.Name == member && n.store.Load().Holding() > 0 })
+	return slices.ContainsFunc(k, func(n *node) bool { return n.cfg.Name == member && n.store.Load().Owned() > 0 })
 }
 
 func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 4, eager)
-	leaving := nodes[slices.IndexFunc(nodes[1:], func(n *node) bool { return n.store.Load().Holding() == 2 })+1]
+	leaving := nodes[slices.IndexFunc(nodes[1:], func(n *node) bool { return n.store.Load().Owned() == 2 })+1]
 	saved := nodes[0].save("before-", 8)
 	for _, n := range nodes {
-		if n.store.Load().Holding() == 2 {
+		if n.store.Load().Owned() == 2 {
 			n.awaitTrimmed(n.store.Load().Status())
 		}
 	}
@@ -149,10 +149,10 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 		for _, n := range staying {
 			n.wantAtOnce(saved)
 		}
-		return leaving.store.Load().Holding() == 0
+		return leaving.store.Load().Owned() == 0
 	})
 	for _, n := range staying {
-		if n.store.Load().Holding() != 2 {
+		if n.store.Load().Owned() != 2 {
 			t.Errorf("%s has not got both shards", n.cfg.Name)
 		}
 	}
@@ -163,7 +163,7 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 			}
 		}
 	}
-	if _, err := os.Stat(leaving.store.Load().seats[0].replica.dir); err == nil {
+	if _, err := os.Stat(leaving.store.Load().handles[0].replica.dir); err == nil {
 		t.Error("the old copy is still on disk")
 	}
 }

@@ -10,12 +10,12 @@ import (
 	"vouch/internal/storage/lease"
 )
 
-// A progress tells a shard's copies how far another node has come. It may be lost: that delays
+// A progress tells a shard's replicas how far another node has come. It may be lost: that delays
 // acknowledgements, and does no other harm.
 type progress struct {
 	Store     string  `json:"store"`
 	Published uint64  `json:"published,omitempty"` // to that node's queries
-	Applied   *uint64 `json:"applied,omitempty"`   // by its copy, if that is keeping up
+	Applied   *uint64 `json:"applied,omitempty"`   // by its replica, if that is keeping up
 }
 
 func (r *replica) hear(data []byte) {
@@ -25,16 +25,16 @@ func (r *replica) hear(data []byte) {
 	}
 }
 
-// peers is what a copy knows of the other nodes' progress in its shard.
+// peers is what a replica knows of the other nodes' progress in its shard.
 type peers struct {
 	reported signal
 
-	mu     sync.Mutex // guards the rest
-	leases lease.Holders
-	copies map[string]heardCopy
+	mu       sync.Mutex // guards the rest
+	leases   lease.Holders
+	replicas map[string]heardReplica
 }
 
-type heardCopy struct {
+type heardReplica struct {
 	applied uint64
 	at      time.Duration
 }
@@ -44,11 +44,11 @@ func (p *peers) heard(news progress) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leases.Published(news.Store, news.Published)
-	if p.copies == nil {
-		p.copies = map[string]heardCopy{}
+	if p.replicas == nil {
+		p.replicas = map[string]heardReplica{}
 	}
 	if news.Applied != nil {
-		p.copies[news.Store] = heardCopy{*news.Applied, now()}
+		p.replicas[news.Store] = heardReplica{*news.Applied, now()}
 	}
 }
 

@@ -11,60 +11,60 @@ import (
 
 const placeEvery = 250 * time.Millisecond
 
-// A placer keeps a copy of a shard where the log keeps its stream, and a mirror elsewhere. Through
+// A placer keeps a replica of a shard where the log keeps its stream, and a mirror elsewhere. Through
 // a move, whichever this node had goes on answering until the other is ready.
 type placer struct {
-	*seat
-	copying, mirroring *task
-	watcher            *watcher // while mirroring
+	*handle
+	replicating, mirroring *task
+	watcher                *watcher // while mirroring
 }
 
-func (t *seat) place(ctx context.Context) {
-	p := placer{seat: t}
+func (t *handle) place(ctx context.Context) {
+	p := placer{handle: t}
 	defer func() {
-		p.copying.stop()
+		p.replicating.stop()
 		p.mirroring.stop()
 	}()
 	if err := t.replica.sweep(); err != nil {
-		t.logger.Warn("cannot delete the copy of a shard that has moved away", "err", err)
+		t.logger.Warn("cannot delete the replica of a shard that has moved away", "err", err)
 	}
 	if _, err := os.Stat(t.replica.dir); err == nil { // Even if it has been moved away, it may be needed.
-		p.startCopy(ctx)
+		p.startReplica(ctx)
 	}
 	for running := true; running; running = pause.For(ctx, placeEvery) {
 		t.forgetFormer()
 		switch {
 		case slices.Contains(t.store.cfg.Log.Holders(t.stream), t.store.cfg.Name):
 			p.hold(ctx)
-		case p.copying == nil || p.watcher != nil || t.replica.core.Load() == nil || t.replaced(ctx):
+		case p.replicating == nil || p.watcher != nil || t.replica.core.Load() == nil || t.replaced(ctx):
 			p.mirror(ctx)
 		}
 	}
 }
 
-func (p *placer) startCopy(ctx context.Context) {
+func (p *placer) startReplica(ctx context.Context) {
 	p.kept.Store(true)
-	p.replica.mayTakeSeat.Store(p.watcher == nil)
-	p.copying = startTask(ctx, p.replica.run)
+	p.replica.mayServe.Store(p.watcher == nil)
+	p.replicating = startTask(ctx, p.replica.run)
 }
 
 func (p *placer) hold(ctx context.Context) {
-	if p.copying == nil {
-		p.startCopy(ctx)
+	if p.replicating == nil {
+		p.startReplica(ctx)
 	}
 	core := p.replica.core.Load()
 	if p.watcher == nil || core == nil || !p.replica.serving() || !p.replica.filled.Load() && !p.empty() {
 		return
 	}
-	p.watcher.mayTakeSeat.Store(false)
+	p.watcher.mayServe.Store(false)
 	p.offer(core)
 	if p.has(core) {
-		p.replica.mayTakeSeat.Store(true)
+		p.replica.mayServe.Store(true)
 		p.mirroring.stop()
 		p.mirroring, p.watcher = nil, nil
 		if p.replica.core.Load() != core { // It was reopened just then, and did not offer itself.
-			p.copying.stop()
-			p.startCopy(ctx)
+			p.replicating.stop()
+			p.startReplica(ctx)
 		}
 		p.logger.Info("the shard has moved here")
 	}
@@ -72,33 +72,33 @@ func (p *placer) hold(ctx context.Context) {
 
 func (p *placer) mirror(ctx context.Context) {
 	if p.watcher == nil {
-		p.watcher = newWatcher(p.seat)
+		p.watcher = newWatcher(p.handle)
 		p.mirroring = startTask(ctx, p.watcher.run)
 	}
-	p.replica.mayTakeSeat.Store(false)
-	p.watcher.mayTakeSeat.Store(true)
-	if p.copying == nil || p.watcher.Position() == 0 {
+	p.replica.mayServe.Store(false)
+	p.watcher.mayServe.Store(true)
+	if p.replicating == nil || p.watcher.Position() == 0 {
 		return
 	}
 	p.offer(p.watcher)
 	if !p.has(p.watcher) || !p.replaced(ctx) {
 		return
 	}
-	p.copying.stop()
-	p.copying = nil
+	p.replicating.stop()
+	p.replicating = nil
 	if err := p.replica.discard(); err != nil {
-		p.logger.Warn("cannot delete the copy of a shard that has moved away", "err", err)
+		p.logger.Warn("cannot delete the replica of a shard that has moved away", "err", err)
 	}
 	p.kept.Store(false)
 	p.logger.Info("the shard has moved away")
 }
 
 // replaced reports whether everyone who should hold the shard has all of it, on disk or in the log.
-func (t *seat) replaced(ctx context.Context) bool {
-	holders := t.store.cfg.Log.Holders(t.stream)
+func (t *handle) replaced(ctx context.Context) bool {
+	owners := t.store.cfg.Log.Holders(t.stream)
 	oldest := ^uint64(0) - 1
-	for _, name := range holders {
-		c, ok := t.store.directory.copyOf(name, t.index)
+	for _, name := range owners {
+		c, ok := t.store.directory.replicaOf(name, t.index)
 		if !ok || !c.whole() {
 			return false
 		}
@@ -107,12 +107,12 @@ func (t *seat) replaced(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, trimWait)
 	defer cancel()
 	first, err := t.store.cfg.Log.First(ctx, t.stream)
-	return err == nil && len(holders) > 0 && first <= oldest+1
+	return err == nil && len(owners) > 0 && first <= oldest+1
 }
 
-// Holding is the number of shards that this node keeps a copy of.
-func (s *Store) Holding() (n int) {
-	for _, t := range s.seats {
+// Owned is the number of shards that this node keeps a replica of.
+func (s *Store) Owned() (n int) {
+	for _, t := range s.handles {
 		if t.kept.Load() {
 			n++
 		}

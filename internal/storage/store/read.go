@@ -29,10 +29,10 @@ func (s *Store) Shards(ctx context.Context) ([]shard.Reader, error) {
 
 // confirmedSince returns the shards if each has published a record of ours that was sent after
 // since, and otherwise one that has not.
-func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, behind *seat) {
+func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, behind *handle) {
 	for {
 		loaded := s.readers.Load()
-		for _, t := range s.seats {
+		for _, t := range s.handles {
 			if !t.confirmedSince(since) {
 				return nil, t
 			}
@@ -47,7 +47,7 @@ func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, beh
 // awaitConfirmed need not ask for a tick: without a lease, one is overdue and so on its way.
 func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration) ([]shard.Reader, error) {
 	if s.cfg.BarrierReads {
-		for _, t := range s.seats {
+		for _, t := range s.handles {
 			t.replica.writer.wantBarrier(since)
 			pause.Nudge(t.barrier)
 		}

@@ -11,7 +11,7 @@ import (
 
 // A record is one entry of a shard's log. A field is a uvarint length and that many bytes.
 //
-//	version  flags  nonce  time  writer  rules, in a tick  batches
+//	version  flags  nonce  time  writer  limits, in a tick  batches
 //	1 byte   1      8      8     field   field, JSON       a field each, to the end
 //
 // A record with no batches that is not a tick is a barrier.
@@ -20,18 +20,18 @@ type record struct {
 	nonce   uint64 // random; by it a writer knows its own records from an earlier incarnation's
 	time    int64  // when it was sent, by most servers' clocks
 	writer  string
-	rules   shard.Rules
+	limits  shard.Limits
 	batches [][]byte
 }
 
 type recordFlags uint8
 
 const (
-	isTick      recordFlags = 1 << iota
-	isDeaf                  // the tick's writer has lately turned producers away
-	claimsLease             // the tick's writer will answer queries on the strength of it
-	hasBulk                 // some of the batches are beyond their producers' usual shares
-	fromMirror              // its writer has no copy of the shard, and only wants to know that its mirror is current
+	isTick       recordFlags = 1 << iota
+	isRefusing               // the tick's writer has lately turned producers away
+	claimsLease              // the tick's writer will answer queries on the strength of it
+	hasOverQuota             // some of the batches are beyond their producers' usual shares
+	fromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
 )
 
 const (
@@ -44,8 +44,10 @@ var errBadRecord = errors.New("not a record of this version")
 
 func (r *record) has(flag recordFlags) bool { return r.flags&flag != 0 }
 
-// isBulk tells without decoding whether a record has bulk.
-func isBulk(src []byte) bool { return len(src) >= fixedHeader && recordFlags(src[1])&hasBulk != 0 }
+// isOverQuota tells without decoding whether a record has over-quota data.
+func isOverQuota(src []byte) bool {
+	return len(src) >= fixedHeader && recordFlags(src[1])&hasOverQuota != 0
+}
 
 // appendHeader appends all but the batches.
 func (r *record) appendHeader(dst []byte) []byte {
@@ -54,8 +56,8 @@ func (r *record) appendHeader(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, uint64(r.time))
 	dst = appendField(dst, []byte(r.writer))
 	if r.has(isTick) {
-		rules, _ := json.Marshal(r.rules) // Plain numbers cannot fail.
-		dst = appendField(dst, rules)
+		limits, _ := json.Marshal(r.limits) // Plain numbers cannot fail.
+		dst = appendField(dst, limits)
 	}
 	return dst
 }
@@ -71,7 +73,7 @@ func (r *record) decode(src []byte) error {
 	d := codec.NewDecoder(src[fixedHeader:])
 	r.writer = d.Text()
 	if r.has(isTick) {
-		d.Require(json.Unmarshal(d.Bytes(), &r.rules) == nil)
+		d.Require(json.Unmarshal(d.Bytes(), &r.limits) == nil)
 	}
 	for d.Len() > 0 && d.Err() == nil {
 		r.batches = append(r.batches, d.Bytes())

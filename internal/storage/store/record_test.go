@@ -17,13 +17,13 @@ func encodeRecord(r record) []byte {
 
 var sampleRecords = []record{
 	{nonce: 1, writer: "barrier"},
-	{flags: isTick | isDeaf | claimsLease, nonce: 1 << 63, writer: "a", rules: roster.DefaultRules()},
-	{flags: isTick, writer: "b", rules: roster.DefaultRules(), batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
+	{flags: isTick | isRefusing | claimsLease, nonce: 1 << 63, writer: "a", limits: roster.DefaultLimits()},
+	{flags: isTick, writer: "b", limits: roster.DefaultLimits(), batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
 }
 
 func TestRecordRoundTrip(t *testing.T) {
 	for _, want := range sampleRecords {
-		got := record{rules: roster.DefaultRules(), flags: isDeaf} // Left over from another record.
+		got := record{limits: roster.DefaultLimits(), flags: isRefusing} // Left over from another record.
 		if err := got.decode(encodeRecord(want)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
 		}

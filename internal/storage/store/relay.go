@@ -53,8 +53,8 @@ func (r *relay) send(ctx context.Context, name string, group []int) bool {
 		defer context.AfterFunc(r.cfg.Answering(name), cancel)()
 	}
 	path := "batches"
-	if now() < time.Duration(r.deafUntil.Load()) {
-		path += "/deaf"
+	if now() < time.Duration(r.refusingUntil.Load()) {
+		path += "/refusing"
 	}
 	reply, err := r.exchange(ctx, name, http.MethodPost, path, request)
 	if err != nil {

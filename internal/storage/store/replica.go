@@ -27,10 +27,10 @@ const (
 	discarded = ".moved" // ends the name of a folder that is being deleted
 )
 
-// A replica is this node's copy of one shard. It lasts as long as the store, while its DB, core
+// A replica is this node's replica of one shard. It lasts as long as the store, while its DB, core
 // and follower are replaced at each reopening.
 type replica struct {
-	seat   *seat
+	handle *handle
 	store  *Store
 	stream string
 	dir    string
@@ -39,7 +39,7 @@ type replica struct {
 	writer      *writer
 	peers       peers
 	planChanged chan struct{}
-	mayTakeSeat atomic.Bool // when it is opened; otherwise a mirror has it
+	mayServe    atomic.Bool // when it is opened; otherwise a mirror has it
 
 	// These are nil or false while it is closed.
 	db     atomic.Pointer[rawstore.DB]
@@ -53,7 +53,7 @@ type replica struct {
 	wanted           atomic.Uint64 // a backup waits for a checkpoint of this position
 
 	trimmed uint64 // belongs to the goroutine that trims
-	source  string // the peer that gave the last image; belongs to run
+	source  string // the peer that gave the last snapshot; belongs to run
 
 	mu          sync.Mutex // guards the rest
 	state       State
@@ -61,9 +61,9 @@ type replica struct {
 	checkpoints []uint64 // the positions of the last few, oldest first; the newest is on disk
 }
 
-func newReplica(t *seat) *replica {
+func newReplica(t *handle) *replica {
 	r := &replica{
-		seat: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
+		handle: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
 		planChanged: make(chan struct{}, 1), state: Loading,
 	}
 	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.store.directory.agreedTime, r.absent, r.logger)
@@ -71,10 +71,10 @@ func newReplica(t *seat) *replica {
 	return r
 }
 
-// serving reports whether the copy has caught up with its log within the last lease term.
+// serving reports whether the replica has caught up with its log within the last lease term.
 func (r *replica) serving() bool { return time.Duration(r.ticked.Load()) > now()-lease.Term }
 
-// discard deletes the closed copy, in such a way that a crash cannot leave half of one.
+// discard deletes the closed replica, in such a way that a crash cannot leave half of one.
 func (r *replica) discard() error {
 	r.resetCheckpoints(0)
 	if err := errors.Join(r.sweep(), os.Rename(r.dir, r.dir+discarded)); err != nil {
@@ -83,7 +83,7 @@ func (r *replica) discard() error {
 	return r.sweep()
 }
 
-// sweep deletes what is left of a discarded copy.
+// sweep deletes what is left of a discarded replica.
 func (r *replica) sweep() error { return os.RemoveAll(r.dir + discarded) }
 
 func (r *replica) setState(state State, trouble error) {
@@ -102,7 +102,7 @@ func (r *replica) run(ctx context.Context) {
 		err := r.serve(ctx, suspect)
 		if errors.Is(err, shardlog.ErrTrimmed) {
 			r.setState(Fetching, nil)
-			if err = r.fetchImage(ctx); err == nil {
+			if err = r.fetchSnapshot(ctx); err == nil {
 				continue
 			}
 		}
@@ -147,8 +147,8 @@ func (r *replica) serve(ctx context.Context, suspect bool) error {
 	}
 	r.db.Store(db)
 	r.core.Store(core)
-	if r.mayTakeSeat.Load() {
-		r.seat.offer(core)
+	if r.mayServe.Load() {
+		r.handle.offer(core)
 	}
 	r.setState(CatchingUp, nil)
 	r.writer.start(core.Position())
@@ -156,7 +156,7 @@ func (r *replica) serve(ctx context.Context, suspect bool) error {
 	err = newFollower(r, db, core).run(ctx)
 
 	r.core.Store(nil)
-	r.seat.vacate(core)
+	r.handle.vacate(core)
 	r.ticked.Store(int64(never))
 	r.filled.Store(false)
 	r.writer.stop()

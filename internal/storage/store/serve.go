@@ -22,28 +22,28 @@ import (
 const PathPrefix = "/internal/v1/store/"
 
 const (
-	// A peer's cut came from some copy a moment ago, so ours has it or soon will. If not, another has.
-	excerptWait = 10 * time.Millisecond
-	rawWait     = 300 * time.Millisecond
+	// A peer's cut came from some replica a moment ago, so ours has it or soon will. If not, another has.
+	readPositionWait = 10 * time.Millisecond
+	rawWait          = 300 * time.Millisecond
 
 	maxPeerBody = 64 << 20
 )
 
-var errNotHere = errors.New("this server has no current copy of that shard")
+var errNotHere = errors.New("this server has no current replica of that shard")
 
 func (s *Store) ServeHTTP(w http.ResponseWriter, req *http.Request) { s.mux.ServeHTTP(w, req) }
 
 func (s *Store) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/image", s.ofShard(serveImage))
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/snapshot", s.ofShard(serveSnapshot))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/backup", s.ofShard(serveBackup))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
-	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/slices", s.ofShard(serveSlices))
-	mux.HandleFunc("POST "+PathPrefix+"excerpts", exchanges(s.serveExcerpts))
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
+	mux.HandleFunc("POST "+PathPrefix+"read responses", exchanges(s.serveReads))
 	mux.HandleFunc("POST "+PathPrefix+"batches", exchanges(s.serveBatches))
-	mux.HandleFunc("POST "+PathPrefix+"batches/deaf", exchanges(s.serveDeafBatches))
+	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", exchanges(s.serveBatchesWhileRefusing))
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {
-		if core := s.copyAt(ctx, shard.Place{Shard: index, Position: position}, rawWait); core != nil {
+		if core := s.replicaAt(ctx, shard.Place{Shard: index, Position: position}, rawWait); core != nil {
 			return core, nil
 		}
 		return nil, errNotHere
@@ -54,11 +54,11 @@ func (s *Store) newMux() *http.ServeMux {
 func (s *Store) ofShard(serve func(http.ResponseWriter, *http.Request, *replica)) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		index, err := strconv.Atoi(req.PathValue("shard"))
-		if err != nil || index < 0 || index >= len(s.seats) {
+		if err != nil || index < 0 || index >= len(s.handles) {
 			http.Error(w, "want a shard of this cluster", http.StatusBadRequest)
 			return
 		}
-		serve(w, req, s.seats[index].replica)
+		serve(w, req, s.handles[index].replica)
 	}
 }
 
@@ -78,25 +78,25 @@ func exchanges(serve func(ctx context.Context, request []byte) ([]byte, error)) 
 	}
 }
 
-// copyAt returns this node's copy of a shard if that reaches a position in time. It needs no lease:
+// replicaAt returns this node's replica of a shard if that reaches a position in time. It needs no lease:
 // the peer's cut has one.
-func (s *Store) copyAt(ctx context.Context, p shard.Place, wait time.Duration) *shard.Shard {
-	if p.Shard < 0 || p.Shard >= len(s.seats) {
+func (s *Store) replicaAt(ctx context.Context, p shard.Place, wait time.Duration) *shard.Shard {
+	if p.Shard < 0 || p.Shard >= len(s.handles) {
 		return nil
 	}
-	r := s.seats[p.Shard].replica
+	r := s.handles[p.Shard].replica
 	if core := r.core.Load(); core != nil && awaitPosition(ctx, core, &r.advanced, p.Position, wait) {
 		return core
 	}
 	return nil
 }
 
-var holders = sync.Pool{New: func() any { return new(mirror.Holder) }}
+var owners = sync.Pool{New: func() any { return new(mirror.Responder) }}
 
-func (s *Store) serveExcerpts(ctx context.Context, request []byte) ([]byte, error) {
-	h, deadline := holders.Get().(*mirror.Holder), now()+excerptWait
-	defer holders.Put(h)
-	h.Open = func(p shard.Place) *shard.Shard { return s.copyAt(ctx, p, deadline-now()) }
+func (s *Store) serveReads(ctx context.Context, request []byte) ([]byte, error) {
+	h, deadline := owners.Get().(*mirror.Responder), now()+readPositionWait
+	defer owners.Put(h)
+	h.Open = func(p shard.Place) *shard.Shard { return s.replicaAt(ctx, p, deadline-now()) }
 	return h.Reply(nil, request)
 }
 
@@ -109,9 +109,9 @@ func (s *Store) serveBatches(ctx context.Context, request []byte) ([]byte, error
 	return batch.AppendVerdicts(nil, verdicts), err
 }
 
-// serveDeafBatches takes batches from a store whose gateways are turning senders away.
-func (s *Store) serveDeafBatches(ctx context.Context, request []byte) ([]byte, error) {
-	s.deafen()
+// serveBatchesWhileRefusing takes batches from a store whose gateways are turning senders away.
+func (s *Store) serveBatchesWhileRefusing(ctx context.Context, request []byte) ([]byte, error) {
+	s.pauseAbsence()
 	return s.serveBatches(ctx, request)
 }
 
@@ -122,18 +122,18 @@ func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {
 		http.Error(w, fmt.Sprintf("%v, or after=POSITION is missing", errNotHere), http.StatusServiceUnavailable)
 		return
 	}
-	// It ends when the mirror hangs up, as it does soon after this copy stops publishing.
+	// It ends when the mirror hangs up, as it does soon after this replica stops publishing.
 	ctx, cancel := context.WithCancel(req.Context())
 	defer cancel()
 	defer context.AfterFunc(r.store.closing, cancel)()
-	_ = mirror.Feed(ctx, impatientWriter{w}, core.Roster(), after, r.revised.next)
+	_ = mirror.Feed(ctx, stallWriter{w}, core.Roster(), after, r.revised.next)
 }
 
-func serveSlices(w http.ResponseWriter, req *http.Request, r *replica) {
+func serveViews(w http.ResponseWriter, req *http.Request, r *replica) {
 	core := r.core.Load()
 	if core == nil || !r.serving() {
 		http.Error(w, errNotHere.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	w.Write(plan.Encode(core.Slices(req.FormValue("producer"))))
+	w.Write(plan.Encode(core.Views(req.FormValue("producer"))))
 }

@@ -5,16 +5,16 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// State says what a node's copy of a shard is doing.
+// State says what a node's replica of a shard is doing.
 type State string
 
 // The states.
 const (
 	Loading    State = "loading"     // from its checkpoint
-	Fetching   State = "fetching"    // a peer's image, because the log no longer reaches back far enough
+	Fetching   State = "fetching"    // a peer's snapshot, because the log no longer reaches back far enough
 	CatchingUp State = "catching up" // with the log, or cut off from it
 	Serving    State = "serving"
-	Mirrored   State = "mirrored" // this node has no copy, and serves it from those of others
+	Mirrored   State = "mirrored" // this node has no replica, and serves it from those of others
 	Failed     State = "failed"   // and about to be reopened
 	Stopped    State = "stopped"
 )
@@ -25,7 +25,7 @@ type Status struct {
 	Shards []ShardStatus `json:"shards"`
 }
 
-// ShardStatus describes a node's copy of one shard.
+// ShardStatus describes a node's replica of one shard.
 type ShardStatus struct {
 	Shard       int    `json:"shard"`
 	State       State  `json:"state"`
@@ -49,14 +49,14 @@ func (s *Store) Ready() bool {
 // Status never waits for the log or the disk.
 func (s *Store) Status() Status {
 	status := Status{Ready: s.Ready()}
-	for _, t := range s.seats {
+	for _, t := range s.handles {
 		status.Shards = append(status.Shards, t.status())
 	}
 	return status
 }
 
 var outcomeNames = [...]string{
-	batch.Saved: "saved", batch.Unknown: "unknown", batch.UnknownLayout: "unknown_layout",
+	batch.Saved: "saved", batch.Unknown: "unknown", batch.UnknownSeriesList: "unknown_series_list",
 	batch.Gap: "gap", batch.Fenced: "fenced", batch.Invalid: "invalid", batch.Busy: "busy",
 }
 
@@ -69,7 +69,7 @@ func (s *Store) Verdicts() map[string]uint64 {
 	return counts
 }
 
-func (t *seat) status() ShardStatus {
+func (t *handle) status() ShardStatus {
 	if t.kept.Load() {
 		return t.replica.status()
 	}
@@ -84,7 +84,7 @@ func (t *seat) status() ShardStatus {
 }
 
 func (r *replica) status() ShardStatus {
-	status := ShardStatus{Shard: r.seat.index, Copy: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
+	status := ShardStatus{Shard: r.handle.index, Copy: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
 		Samples: r.samples.Load(), Refused: r.refused.Load()}
 	if core := r.core.Load(); core != nil {
 		status.Position = core.Position()

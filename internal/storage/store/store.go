@@ -1,15 +1,15 @@
-// Package store gives this node every shard: a copy of those whose streams the log keeps here, and a
+// Package store gives this node every shard: a replica of those whose streams the log keeps here, and a
 // mirror of the others. It gives the pure core in package shard its log, disk, clock and peers.
 //
-// For each copy, a writer gathers submitted batches into log records and a follower applies the
-// log, whoever wrote it. For each mirror, a watcher follows some copy's feed. These hold throughout:
+// For each replica, a writer gathers submitted batches into log records and a follower applies the
+// log, whoever wrote it. For each mirror, a watcher follows some replica's feed. These hold throughout:
 //
 //  1. A verdict comes only from applying a record, and is given only when every node that may
 //     answer queries has published what it depends on (see package lease).
 //  2. A lease comes only from publishing a tick of this node's, and all that the node has reported.
 //  3. The log is trimmed only behind positions that two stores have lately said are checkpointed.
 //  4. After any error, a shard is reopened from its checkpoint, or from a peer's.
-//  5. A copy is deleted only when all who should hold the shard have all of it.
+//  5. A replica is deleted only when all who should hold the shard have all of it.
 package store
 
 import (
@@ -47,7 +47,7 @@ type Config struct {
 	Log           *shardlog.Log // must have the Streams, and outlive the store
 	Shards        int
 	ProducerLabel string
-	Rules         shard.Rules
+	Limits        shard.Limits
 	Budget        shard.Budget // of the plan, in each shard; zero for the default
 	Spare         *spare.Cores // for backfill; nil if the store need not share them
 
@@ -78,25 +78,25 @@ func Streams(shards int) []string {
 	return names
 }
 
-// A Store is this node's copy or mirror of every shard. It is an http.Handler for the paths under PathPrefix.
+// A Store is this node's replica or mirror of every shard. It is an http.Handler for the paths under PathPrefix.
 type Store struct {
-	cfg   Config
-	seats []*seat
-	mux   *http.ServeMux
-	lock  fileutil.Releaser
+	cfg     Config
+	handles []*handle
+	mux     *http.ServeMux
+	lock    fileutil.Releaser
 
-	plan      atomic.Pointer[plan.Plan]
-	bulkTurns chan struct{} // held while a record with bulk is applied
-	verdicts  [len(outcomeNames)]atomic.Uint64
-	deafUntil atomic.Int64 // one of our gateways has lately turned senders away
+	plan           atomic.Pointer[plan.Plan]
+	overQuotaTurns chan struct{} // held while a record with over-quota batches is applied
+	verdicts       [len(outcomeNames)]atomic.Uint64
+	refusingUntil  atomic.Int64 // one of our gateways has lately turned senders away
 
-	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a seat changes hands
+	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
 
 	directory directory
 	routes    atomic.Pointer[routes]
 	client    *http.Client
-	excerpts  *mirror.Client
+	responses *mirror.Client
 	raw       *remoteraw.Client
 
 	closing context.Context
@@ -124,10 +124,10 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
 	}
 
-	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}, quorum: min(2, len(cfg.Peers()))}, bulkTurns: newBulkTurns()}
+	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}, quorum: min(2, len(cfg.Peers()))}, overQuotaTurns: newOverQuotaTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
-		s.seats = append(s.seats, newSeat(s, i, stream))
+		s.handles = append(s.handles, newHandle(s, i, stream))
 	}
 	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
 	s.routes.Store(new(s.chooseRoutes()))
@@ -157,7 +157,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.takeInventory(ctx) })
 	s.awaitAgreement(ctx)
-	for _, t := range s.seats {
+	for _, t := range s.handles {
 		wg.Go(func() { t.place(ctx) })
 	}
 	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
@@ -169,8 +169,8 @@ func (s *Store) Run(ctx context.Context) error {
 // inTurn does a chore for one shard at a time, going round once in each period.
 func (s *Store) inTurn(ctx context.Context, period time.Duration, chore func(*replica, context.Context)) {
 	// Nodes start at different shards, so that they seldom work on the same one at once.
-	for i := rand.IntN(len(s.seats)); pause.For(ctx, period/time.Duration(len(s.seats))); i++ {
-		chore(s.seats[i%len(s.seats)].replica, ctx)
+	for i := rand.IntN(len(s.handles)); pause.For(ctx, period/time.Duration(len(s.handles))); i++ {
+		chore(s.handles[i%len(s.handles)].replica, ctx)
 	}
 }
 
@@ -186,7 +186,7 @@ func (s *Store) Close() error {
 // SetPlan has every shard take up p, as soon as it has caught up with its log.
 func (s *Store) SetPlan(p *plan.Plan) {
 	s.plan.Store(p)
-	for _, t := range s.seats {
+	for _, t := range s.handles {
 		pause.Nudge(t.replica.planChanged)
 	}
 }

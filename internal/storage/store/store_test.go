@@ -171,15 +171,15 @@ func TestNodeRecoversFromAPeer(t *testing.T) {
 
 			c.start()
 			c.wantAtOnce(saved)
-			if a.images.Load()+b.images.Load() == 0 {
-				t.Fatal("no image was fetched: the test proves nothing")
+			if a.snapshots.Load()+b.snapshots.Load() == 0 {
+				t.Fatal("no snapshot was fetched: the test proves nothing")
 			}
 			a.wantAtOnce(c.save("after-", 8))
 		})
 	}
 }
 
-// The log is trimmed past a large image while that is on its way, and would be past the next.
+// The log is trimmed past a large snapshot while that is on its way, and would be past the next.
 func TestAShardArrivesThoughItTakesLongerThanTheLogIsKept(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3, eager)
@@ -213,8 +213,8 @@ func TestPausedNodeFindsTheLogTrimmed(t *testing.T) {
 	a.awaitTrimmed(a.store.Load().Status())
 	resume()
 	c.wantAtOnce(saved)
-	if a.images.Load()+b.images.Load() == 0 {
-		t.Fatal("no image was fetched: the test proves nothing")
+	if a.snapshots.Load()+b.snapshots.Load() == 0 {
+		t.Fatal("no snapshot was fetched: the test proves nothing")
 	}
 }
 
@@ -316,7 +316,7 @@ func TestShardsTakeUpThePlanAndBackfillIt(t *testing.T) {
 		eventually(t, fmt.Sprint("plan ", want, " is backfilled"), func() bool {
 			cores, err := n.store.Load().Shards(t.Context())
 			return err == nil && !slices.ContainsFunc(cores, func(core shard.Reader) bool {
-				version, _ := core.(*shard.Shard).Slices("host-0")
+				version, _ := core.(*shard.Shard).Views("host-0")
 				return version != want || core.Status().Backfilling
 			})
 		})
@@ -327,21 +327,21 @@ func TestShardsTakeUpThePlanAndBackfillIt(t *testing.T) {
 	await(2)
 }
 
-func TestImageRequests(t *testing.T) {
+func TestSnapshotRequests(t *testing.T) {
 	t.Parallel()
 	n := startCluster(t, 1, eager)[0]
-	r := n.store.Load().seats[0].replica
+	r := n.store.Load().handles[0].replica
 	eventually(t, "there is a checkpoint", func() bool { return r.checkpointed() > 0 })
 	for query, want := range map[string]string{
-		"shards/2/image?first=1":       "400",
-		"shards/-1/image?first=1":      "400",
-		"shards/0/image":               "400",
-		"shards/0/image?first=1000000": "404",
+		"shards/2/snapshot?first=1":       "400",
+		"shards/-1/snapshot?first=1":      "400",
+		"shards/0/snapshot":               "400",
+		"shards/0/snapshot?first=1000000": "404",
 	} {
 		eventually(t, query+" gets "+want, func() bool { // It is 503 while a checkpoint is being replaced.
-			image, err := r.store.open(t.Context(), "a", http.MethodGet, query, nil)
+			snapshot, err := r.store.open(t.Context(), "a", http.MethodGet, query, nil)
 			if err == nil {
-				image.Close()
+				snapshot.Close()
 			}
 			return err != nil && strings.HasPrefix(err.Error(), want)
 		})

@@ -36,8 +36,8 @@ func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Ve
 func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bool) ([]batch.Verdict, error) {
 	var (
 		r       = relay{s, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
-		tickets = make([]ticket, len(encodedBatches))
-		byShard = make([][]*ticket, len(s.seats))
+		batches = make([]pendingBatch, len(encodedBatches))
+		byShard = make([][]*pendingBatch, len(s.handles))
 		readers = *s.readers.Load()
 		distant []int
 		waiting sync.WaitGroup
@@ -48,20 +48,20 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 			r.verdicts[i] = invalid(err)
 			continue
 		}
-		index := batch.ShardOf(h.Producer, len(s.seats))
+		index := batch.ShardOf(h.Producer, len(s.handles))
 		r.shards[i], r.verdicts[i].Outcome = index, batch.Unknown
-		if _, mirrored := readers[index].(*watcher); mirrored || !s.seats[index].kept.Load() {
+		if _, mirrored := readers[index].(*watcher); mirrored || !s.handles[index].kept.Load() {
 			distant = append(distant, i)
 		} else {
-			tickets[i] = ticket{encoded: encoded, producer: h.Producer, kind: h.Kind, knock: batch.IsKnock(h, encoded), waiting: &waiting}
-			byShard[index] = append(byShard[index], &tickets[i])
+			batches[i] = pendingBatch{encoded: encoded, producer: h.Producer, kind: h.Kind, probe: batch.IsProbe(h, encoded), waiting: &waiting}
+			byShard[index] = append(byShard[index], &batches[i])
 		}
 	}
 
 	taken, turnedAway := false, len(distant) > 0
 	for index, chosen := range byShard {
 		if len(chosen) > 0 {
-			ok := s.seats[index].replica.writer.enqueue(chosen)
+			ok := s.handles[index].replica.writer.enqueue(chosen)
 			taken, turnedAway = taken || ok, turnedAway || !ok
 		}
 	}
@@ -70,7 +70,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 	ctx, cancel := context.WithTimeout(ctx, verdictWait)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
-		for _, t := range s.seats {
+		for _, t := range s.handles {
 			t.replica.writer.withdraw(&waiting)
 		}
 	})()
@@ -81,9 +81,9 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 		return nil, ErrOverloaded
 	}
 	waiting.Wait()
-	for i := range tickets {
-		if k := &tickets[i]; k.waiting != nil {
-			r.verdicts[i] = s.seats[r.shards[i]].replica.await(ctx, k)
+	for i := range batches {
+		if k := &batches[i]; k.waiting != nil {
+			r.verdicts[i] = s.handles[r.shards[i]].replica.await(ctx, k)
 		}
 	}
 	return r.verdicts, nil
@@ -92,19 +92,19 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 // TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
 // The stores that we relay to are told as well, and pass it no further.
 func (s *Store) TurnedAway() {
-	s.deafUntil.Store(int64(now() + deafFor))
-	s.deafen()
+	s.refusingUntil.Store(int64(now() + refusingFor))
+	s.pauseAbsence()
 }
 
-func (s *Store) deafen() {
-	for _, t := range s.seats {
-		t.replica.writer.deafen()
+func (s *Store) pauseAbsence() {
+	for _, t := range s.handles {
+		t.replica.writer.pauseAbsence()
 	}
 }
 
 // Producers is about how many have lately submitted batches to this server.
 func (s *Store) Producers() (n int) {
-	for _, t := range s.seats {
+	for _, t := range s.handles {
 		n += t.replica.writer.producers()
 	}
 	return n
@@ -121,37 +121,37 @@ func invalid(err error) batch.Verdict {
 	return batch.Verdict{Outcome: batch.Invalid, Detail: err.Error()}
 }
 
-// absent reports whether this copy waits for nothing from a producer, so that refusing it cannot be held against it.
+// absent reports whether this replica waits for nothing from a producer, so that refusing it cannot be held against it.
 func (r *replica) absent(producer string) bool {
 	core := r.core.Load()
 	return core != nil && !core.Roster().IsLive(producer)
 }
 
 // await returns a batch's verdict once it may be given.
-func (r *replica) await(ctx context.Context, k *ticket) batch.Verdict {
+func (r *replica) await(ctx context.Context, k *pendingBatch) batch.Verdict {
 	unknown := batch.Verdict{Outcome: batch.Unknown}
 	switch {
-	case k.invited:
+	case k.granted:
 		return batch.Verdict{Outcome: batch.Saved}
 	case k.busy:
 		return batch.Verdict{Outcome: batch.Busy}
-	case k.parcel == nil:
+	case k.flight == nil:
 		return unknown
 	}
 	select {
-	case <-k.parcel.done:
+	case <-k.flight.done:
 	case <-ctx.Done():
 	}
 	select {
-	case <-k.parcel.done:
+	case <-k.flight.done:
 	default:
 		return unknown
 	}
-	if k.parcel.decisions == nil {
+	if k.flight.decisions == nil {
 		return unknown
 	}
-	d := k.parcel.decisions[k.slot]
-	if d.after != 0 && !r.peers.awaitRelease(ctx, k.parcel.hold, d.after) {
+	d := k.flight.decisions[k.slot]
+	if d.after != 0 && !r.peers.awaitRelease(ctx, k.flight.hold, d.after) {
 		return unknown
 	}
 	return d.verdict

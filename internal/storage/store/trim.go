@@ -30,23 +30,23 @@ func trimPosition(claims []claim, grace uint64) uint64 {
 			fresh = append(fresh, c.position)
 		}
 	}
-	copies := min(2, len(claims))
-	if len(fresh) < copies {
+	replicas := min(2, len(claims))
+	if len(fresh) < replicas {
 		return 0
 	}
 	slices.Sort(fresh)
-	return min(fresh[len(fresh)-copies], max(slowest, grace))
+	return min(fresh[len(fresh)-replicas], max(slowest, grace))
 }
 
 func (r *replica) trim(ctx context.Context) {
-	// A copy that is moving away does not count, as it is about to be deleted.
-	holders := r.store.cfg.Log.Holders(r.stream)
-	if !slices.Contains(holders, r.store.cfg.Name) {
+	// A replica that is moving away does not count, as it is about to be deleted.
+	owners := r.store.cfg.Log.Holders(r.stream)
+	if !slices.Contains(owners, r.store.cfg.Name) {
 		return
 	}
 	var claims []claim
-	for _, name := range holders {
-		c, fresh := r.store.directory.copyOf(name, r.seat.index)
+	for _, name := range owners {
+		c, fresh := r.store.directory.replicaOf(name, r.handle.index)
 		claims = append(claims, claim{c.Checkpoint, fresh})
 	}
 	grace, _ := r.checkpointRange()

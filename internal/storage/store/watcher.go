@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// feedStall is how long a feed may bring nothing, or not bring our tick, before another holder's
+	// feedStall is how long a feed may bring nothing, or not bring our tick, before another owner's
 	// is tried. Every node ticks more often. It doubles while nothing comes, since a snapshot takes a while.
 	feedStall    = 1500 * time.Millisecond
 	maxFeedStall = 12 * time.Second
@@ -23,42 +23,42 @@ const (
 
 var errFeedBehind = errors.New("its feed is behind the log")
 
-// A watcher keeps the mirror of a shard fed, and earns it a lease as a copy does: by publishing a
+// A watcher keeps the mirror of a shard fed, and earns it a lease as a replica does: by publishing a
 // tick of its own.
 type watcher struct {
 	*mirror.Shard
-	seat        *seat
-	mayTakeSeat atomic.Bool
-	advanced    signal
-	abandon     atomic.Pointer[context.CancelCauseFunc] // ends the present feed
-	reported    uint64                                  // belongs to the goroutine that follows
+	handle   *handle
+	mayServe atomic.Bool
+	advanced signal
+	abandon  atomic.Pointer[context.CancelCauseFunc] // ends the present feed
+	reported uint64                                  // belongs to the goroutine that follows
 }
 
-func newWatcher(t *seat) *watcher { return &watcher{seat: t, Shard: mirror.New(t.mirrorConfig())} }
+func newWatcher(t *handle) *watcher { return &watcher{handle: t, Shard: mirror.New(t.mirrorConfig())} }
 
-func (t *seat) mirrorConfig() mirror.Config {
+func (t *handle) mirrorConfig() mirror.Config {
 	s := t.store
 	return mirror.Config{Index: t.index, ProducerLabel: s.cfg.ProducerLabel, Budget: s.cfg.Budget, Raw: s.raw, Status: s.directory.statusOf(t.index)}
 }
 
 func (w *watcher) run(ctx context.Context) {
-	defer w.seat.vacate(w)
+	defer w.handle.vacate(w)
 	var ticker sync.WaitGroup
 	defer ticker.Wait()
 	ticker.Go(func() { w.tick(ctx) })
 
 	var last string
 	for failures := 0; ctx.Err() == nil; failures++ {
-		if holders := w.seat.store.route(w.seat.index); len(holders) > 0 {
-			i := failures % len(holders)
-			if holders[i] == last {
-				i = (i + 1) % len(holders)
+		if owners := w.handle.store.route(w.handle.index); len(owners) > 0 {
+			i := failures % len(owners)
+			if owners[i] == last {
+				i = (i + 1) % len(owners)
 			}
-			last = holders[i]
+			last = owners[i]
 			from := w.Position()
-			err := w.follow(ctx, last, min(feedStall<<min(failures/len(holders), 3), maxFeedStall))
+			err := w.follow(ctx, last, min(feedStall<<min(failures/len(owners), 3), maxFeedStall))
 			if w.Position() > from && ctx.Err() == nil {
-				w.seat.logger.Info("turning to another holder's feed", "peer", last, "err", err)
+				w.handle.logger.Info("turning to another owner's feed", "peer", last, "err", err)
 				failures = -1
 			}
 		}
@@ -66,45 +66,45 @@ func (w *watcher) run(ctx context.Context) {
 	}
 }
 
-func (w *watcher) follow(ctx context.Context, holder string, patience time.Duration) error {
+func (w *watcher) follow(ctx context.Context, owner string, timeout time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	w.abandon.Store(&cancel)
-	watchdog := time.AfterFunc(patience, func() { cancel(errors.New("its feed has stalled")) })
+	watchdog := time.AfterFunc(timeout, func() { cancel(errors.New("its feed has stalled")) })
 	defer watchdog.Stop()
-	feed, err := w.seat.store.open(ctx, holder, http.MethodGet, fmt.Sprintf("shards/%d/feed?after=%d", w.seat.index, w.Position()), nil)
+	feed, err := w.handle.store.open(ctx, owner, http.MethodGet, fmt.Sprintf("shards/%d/feed?after=%d", w.handle.index, w.Position()), nil)
 	if err != nil {
 		return err
 	}
 	defer feed.Close()
-	return w.Follow(&impatientReader{feed, watchdog, patience, feedStall}, w.applied)
+	return w.Follow(&stallReader{feed, watchdog, timeout, feedStall}, w.applied)
 }
 
 func (w *watcher) applied() {
-	if w.mayTakeSeat.Load() && w.seat.empty() {
-		w.seat.offer(w)
+	if w.mayServe.Load() && w.handle.empty() {
+		w.handle.offer(w)
 	}
-	if w.seat.has(w) && w.Roster().LastRevision() > w.reported {
-		w.reported = w.seat.report(w)
+	if w.handle.has(w) && w.Roster().LastRevision() > w.reported {
+		w.reported = w.handle.report(w)
 	}
 	w.advanced.raise()
 }
 
 // tick sends the next one only after the last has come back: each holds up everyone's revisions.
 func (w *watcher) tick(ctx context.Context) {
-	cfg := &w.seat.store.cfg
+	cfg := &w.handle.store.cfg
 	header := record{flags: fromMirror, writer: cfg.Name}
 	if !cfg.BarrierReads {
 		header.flags |= claimsLease
 	}
 	for ctx.Err() == nil {
 		sent := now()
-		if !w.seat.has(w) {
+		if !w.handle.has(w) {
 			pause.For(ctx, feedBackoff)
 			continue
 		}
 		limited, cancel := context.WithTimeout(ctx, appendWait)
-		position, err := cfg.Log.Append(limited, w.seat.stream, header.appendHeader(nil))
+		position, err := cfg.Log.Append(limited, w.handle.stream, header.appendHeader(nil))
 		cancel()
 		if err != nil {
 			pause.For(ctx, appendBackoff)
@@ -116,10 +116,10 @@ func (w *watcher) tick(ctx context.Context) {
 		for ctx.Err() == nil && !awaitPosition(ctx, w, &w.advanced, position, time.Minute) {
 		}
 		if w.Position() >= position {
-			w.seat.confirm(w, sent)
-			w.seat.report(w)
+			w.handle.confirm(w, sent)
+			w.handle.report(w)
 		}
-		pause.Until(ctx, w.seat.barrier, sent+tickEvery-now())
+		pause.Until(ctx, w.handle.barrier, sent+tickEvery-now())
 	}
 }
 

@@ -26,16 +26,16 @@ const (
 	recordBytes   = 256 << 10 // a record is closed at this size, unless one batch is larger
 	maxBatchBytes = shardlog.MaxEntry - headerRoom - binary.MaxVarintLen32
 
-	maxLag  = 2 * time.Second // from a record's append to its publication here, and in the lineup before
-	deafFor = 3 * time.Second // after turning a producer away
+	maxLag      = 2 * time.Second // from a record's append to its publication here, and in the write queue before
+	refusingFor = 3 * time.Second // after turning a producer away
 )
 
-// A parcel is one of our own records, from its first batch to its verdicts.
-type parcel struct {
-	body    []byte // the batches, until they are sent
-	size    int
-	bulk    int // bytes of it
-	batches int
+// A flight is one of our own records, from its first batch to its verdicts.
+type flight struct {
+	body      []byte // the batches, until they are sent
+	size      int
+	overQuota int // bytes of it
+	batches   int
 
 	header   record
 	sent     time.Duration
@@ -62,12 +62,12 @@ type writer struct {
 	clock  func() int64
 	wake   chan struct{}
 
-	mu      sync.Mutex // guards the rest
-	active  bool       // a follower is there to apply what we append
-	base    uint64     // the position at which it was opened
-	lineup  lineup     // not yet sent
-	flights []*parcel  // sent and not yet applied, oldest first
-	window  bulkWindow
+	mu         sync.Mutex // guards the rest
+	active     bool       // a follower is there to apply what we append
+	base       uint64     // the position at which it was opened
+	writeQueue writeQueue // not yet sent
+	flights    []*flight  // sent and not yet applied, oldest first
+	window     overQuotaWindow
 
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
 	barrierAfter                 time.Duration // a query waits for a record sent after this
@@ -77,23 +77,23 @@ func newWriter(cfg *Config, stream string, peers *peers, clock func() int64, abs
 	return &writer{
 		cfg: cfg, stream: stream, peers: peers, clock: clock, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
-		lineup: lineup{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: bulkWindow{cleared: never},
+		writeQueue: writeQueue{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
 	}
 }
 
-// enqueue lines up all of the tickets, or none.
-func (w *writer) enqueue(tickets []*ticket) bool {
+// enqueue lines up all of the pending batches, or none.
+func (w *writer) enqueue(batches []*pendingBatch) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := now()
-	w.lineup.expire(t)
-	if !w.active || w.lagging() || w.lineup.stalled(t) {
-		w.lineup.turnedAway = t
+	w.writeQueue.expire(t)
+	if !w.active || w.lagging() || w.writeQueue.stalled(t) {
+		w.writeQueue.turnedAway = t
 		return false
 	}
-	idle := w.lineup.queue.Len() == 0
-	w.lineup.addAll(tickets, t)
-	if idle && w.lineup.queue.Len() > 0 || w.pressed() {
+	idle := w.writeQueue.queue.Len() == 0
+	w.writeQueue.addAll(batches, t)
+	if idle && w.writeQueue.queue.Len() > 0 || w.pressed() {
 		pause.Nudge(w.wake)
 	}
 	return true
@@ -103,7 +103,7 @@ func (w *writer) enqueue(tickets []*ticket) bool {
 func (w *writer) withdraw(waiting *sync.WaitGroup) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.lineup.drop(func(k *ticket) bool { return k.waiting == waiting })
+	w.writeQueue.drop(func(k *pendingBatch) bool { return k.waiting == waiting })
 }
 
 func (w *writer) lagging() bool {
@@ -112,8 +112,8 @@ func (w *writer) lagging() bool {
 
 // pressed reports whether enough is waiting to fill a record, which then need not keep its distance.
 func (w *writer) pressed() bool {
-	q := &w.lineup.queue
-	return q.Bytes() > recordBytes || q.Len() > 0 && q.First().bulk && q.Bytes() > w.window.bytes/2
+	q := &w.writeQueue.queue
+	return q.Bytes() > recordBytes || q.Len() > 0 && q.First().overQuota && q.Bytes() > w.window.bytes/2
 }
 
 // sendable reports whether the first in line may go into the log: not while a full record of ours is still
@@ -123,8 +123,8 @@ func (w *writer) sendable(t time.Duration) bool {
 	for _, p := range w.flights {
 		unapplied += p.size
 	}
-	q := &w.lineup.queue
-	return q.Len() > 0 && unapplied < recordBytes && (!q.First().bulk || w.window.room(t) > 0)
+	q := &w.writeQueue.queue
+	return q.Len() > 0 && unapplied < recordBytes && (!q.First().overQuota || w.window.room(t) > 0)
 }
 
 // wantBarrier asks for some record to be sent after the given time.
@@ -138,26 +138,26 @@ func (w *writer) wantBarrier(after time.Duration) {
 func (w *writer) queuedBytes() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.lineup.queue.Bytes()
+	return w.writeQueue.queue.Bytes()
 }
 
-// measure is told how long this copy took to apply a record with bulk, whoever wrote it.
+// measure is told how long this replica took to apply a record with over-quota batches, whoever wrote it.
 func (w *writer) measure(bytes int, took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.window.resize(bytes, took)
 }
 
-func (w *writer) deafen() {
+func (w *writer) pauseAbsence() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.lineup.turnedAway = now()
+	w.writeQueue.turnedAway = now()
 }
 
 func (w *writer) producers() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.lineup.meter.Producers()
+	return w.writeQueue.meter.Producers()
 }
 
 func (w *writer) run(ctx context.Context) {
@@ -178,23 +178,23 @@ func (w *writer) run(ctx context.Context) {
 	}
 }
 
-// next puts a parcel in flight if one is due, and otherwise says when to look again.
-func (w *writer) next() (p *parcel, wait time.Duration) {
+// next puts a record in flight if one is due, and otherwise says when to look again.
+func (w *writer) next() (p *flight, wait time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := now()
-	w.lineup.expire(t)
+	w.writeQueue.expire(t)
 	w.window.clear(t, w.peers.keptUp)
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	p = &parcel{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.clock(), writer: w.cfg.Name, rules: w.cfg.Rules}}
+	p = &flight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.clock(), writer: w.cfg.Name, limits: w.cfg.Limits}}
 	if w.sendable(t) {
-		w.lineup.fill(p, w.window.room(t))
+		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
 	}
-	if p.bulk > 0 {
-		p.header.flags, w.window.out = hasBulk, append(w.window.out, p)
+	if p.overQuota > 0 {
+		p.header.flags, w.window.out = hasOverQuota, append(w.window.out, p)
 	}
 	if t >= w.lastTick+tickEvery && !w.tickInFlight() {
 		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
@@ -213,7 +213,7 @@ func (w *writer) due(t time.Duration) time.Duration {
 		return t
 	case sendable:
 		due = w.lastData + recordSpacing
-	case w.lineup.queue.Len() > 0:
+	case w.writeQueue.queue.Len() > 0:
 		due = t + peerPoll
 	}
 	if len(w.window.out) > 0 {
@@ -227,13 +227,13 @@ func (w *writer) due(t time.Duration) time.Duration {
 }
 
 func (w *writer) tickInFlight() bool {
-	return slices.ContainsFunc(w.flights, func(p *parcel) bool { return p.header.has(isTick) })
+	return slices.ContainsFunc(w.flights, func(p *flight) bool { return p.header.has(isTick) })
 }
 
 func (w *writer) tickFlags(t time.Duration) recordFlags {
 	flags := isTick
-	if w.lineup.deaf(t) {
-		flags |= isDeaf
+	if w.writeQueue.refusing(t) {
+		flags |= isRefusing
 	}
 	if !w.cfg.BarrierReads {
 		flags |= claimsLease
@@ -241,7 +241,7 @@ func (w *writer) tickFlags(t time.Duration) recordFlags {
 	return flags
 }
 
-func (w *writer) send(ctx context.Context, p *parcel) {
+func (w *writer) send(ctx context.Context, p *flight) {
 	data := append(p.header.appendHeader(nil), p.body...)
 	p.body = nil
 	limited, cancel := context.WithTimeout(ctx, appendWait)
@@ -264,9 +264,9 @@ func (w *writer) send(ctx context.Context, p *parcel) {
 	}
 }
 
-// giveUp abandons a parcel whose append failed, unless it has been settled anyway. The lineup goes
+// giveUp abandons a record in flight whose append failed, unless it has been settled anyway. The write queue goes
 // with it: the record may yet land, and batches sent after it must not overtake it.
-func (w *writer) giveUp(p *parcel) bool {
+func (w *writer) giveUp(p *flight) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i := slices.Index(w.flights, p)
@@ -278,16 +278,16 @@ func (w *writer) giveUp(p *parcel) bool {
 	return true
 }
 
-// abandon leaves parcels and the lineup without verdicts, and has a tick sent at once in their place.
-func (w *writer) abandon(parcels ...*parcel) {
-	if w.lineup.queue.Len() > 0 || slices.ContainsFunc(parcels, func(p *parcel) bool { return p.batches > 0 }) {
-		w.lineup.turnedAway = now()
+// abandon leaves records in flight and the write queue without verdicts, and has a tick sent at once in their place.
+func (w *writer) abandon(parcels ...*flight) {
+	if w.writeQueue.queue.Len() > 0 || slices.ContainsFunc(parcels, func(p *flight) bool { return p.batches > 0 }) {
+		w.writeQueue.turnedAway = now()
 	}
 	for _, p := range parcels {
 		close(p.done)
 	}
-	w.lineup.drop(func(*ticket) bool { return true })
-	w.window = bulkWindow{cleared: never}
+	w.writeQueue.drop(func(*pendingBatch) bool { return true })
+	w.window = overQuotaWindow{cleared: never}
 	w.lastSent, w.lastTick = never, never
 }
 
@@ -308,21 +308,21 @@ func (w *writer) stop() {
 }
 
 // settle hands a published record's decisions to those who wait for them. It returns the record's
-// parcel, or nil if it is not one that we have in flight.
-func (w *writer) settle(a applied, hold lease.Hold) *parcel {
+// record in flight, or nil if it is not one that we have in flight.
+func (w *writer) settle(a applied, hold lease.Hold) *flight {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	i := slices.IndexFunc(w.flights, func(p *parcel) bool { return p.header.nonce == a.nonce })
+	i := slices.IndexFunc(w.flights, func(p *flight) bool { return p.header.nonce == a.nonce })
 	if i < 0 {
 		return nil
 	}
 	p := w.flights[i]
 	w.flights = slices.Delete(w.flights, i, i+1)
 	p.decisions, p.position, p.hold = a.decisions, a.position, hold
-	w.lineup.settled = now()
+	w.writeQueue.settled = now()
 	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
 	close(p.done)
-	if p.header.has(isTick) || w.lineup.queue.Len() > 0 {
+	if p.header.has(isTick) || w.writeQueue.queue.Len() > 0 {
 		pause.Nudge(w.wake)
 	}
 	return p

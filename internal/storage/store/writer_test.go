@@ -25,25 +25,25 @@ func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 }
 
 // offer lines up batches of a producer that usually sends as much.
-func offer(w *writer, batches ...[]byte) (tickets []*ticket, taken bool) {
+func offer(w *writer, encoded ...[]byte) (batches []*pendingBatch, taken bool) {
 	producer := fmt.Sprint(rand.Uint64())
-	w.lineup.meter.Charge(producer, maxQueuedBytes, now()-2*time.Minute, false)
-	return offerAs(w, producer, batches...)
+	w.writeQueue.meter.Charge(producer, maxQueuedBytes, now()-2*time.Minute, false)
+	return offerAs(w, producer, encoded...)
 }
 
-func offerAs(w *writer, producer string, batches ...[]byte) (tickets []*ticket, taken bool) {
+func offerAs(w *writer, producer string, encoded ...[]byte) (batches []*pendingBatch, taken bool) {
 	waiting := new(sync.WaitGroup)
-	for _, b := range batches {
-		tickets = append(tickets, &ticket{encoded: b, producer: producer, waiting: waiting})
+	for _, b := range encoded {
+		batches = append(batches, &pendingBatch{encoded: b, producer: producer, waiting: waiting})
 	}
-	return tickets, w.enqueue(tickets)
+	return batches, w.enqueue(batches)
 }
 
-func settle(w *writer, p *parcel) *parcel {
+func settle(w *writer, p *flight) *flight {
 	return w.settle(applied{nonce: p.header.nonce, position: 1}, w.peers.hold())
 }
 
-func wantSent(t *testing.T, w *writer, flags recordFlags, batches int) *parcel {
+func wantSent(t *testing.T, w *writer, flags recordFlags, batches int) *flight {
 	t.Helper()
 	p, wait := w.next()
 	if p == nil {
@@ -69,11 +69,11 @@ func TestWriterSendsAtOnceWhenIdleAndGathersUnderLoad(t *testing.T) {
 		wantSent(t, w, 0, 1)
 
 		reused := []byte("2")
-		tickets, _ := offer(w, reused, []byte("3"))
+		batches, _ := offer(w, reused, []byte("3"))
 		wantQuiet(t, w, recordSpacing)
 		time.Sleep(recordSpacing)
 		p := wantSent(t, w, 0, 2)
-		tickets[0].waiting.Wait() // From then on, the buffer is the caller's again.
+		batches[0].waiting.Wait() // From then on, the buffer is the caller's again.
 		reused[0] = '!'
 		if !bytes.Equal(p.body, []byte("\x012\x013")) {
 			t.Errorf("the record holds %q", p.body)
@@ -96,80 +96,80 @@ func TestWriterThatIsBehindStopsTickingAndTurnsProducersAway(t *testing.T) {
 		}
 
 		settle(w, tick)
-		settle(w, wantSent(t, w, isTick|claimsLease|isDeaf, 0))
-		time.Sleep(deafFor)
+		settle(w, wantSent(t, w, isTick|claimsLease|isRefusing, 0))
+		time.Sleep(refusingFor)
 		wantSent(t, w, isTick|claimsLease, 0)
 	})
 }
 
-func TestAFullLineupTurnsAwayTheHeaviest(t *testing.T) {
+func TestAFullWriteQueueTurnsAwayTheHeaviest(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		storm, _ := offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, recordBytes-ticketBytes)}, maxQueuedBytes/recordBytes)...)
-		modest, _ := offerAs(w, "modest", make([]byte, minBulkWindow))
+		storm, _ := offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, recordBytes-pendingBatchBytes)}, maxQueuedBytes/recordBytes)...)
+		modest, _ := offerAs(w, "modest", make([]byte, minOverQuotaWindow))
 		last := len(storm) - 1
 		if modest[0].busy || storm[last-1].busy || !storm[last].busy || w.queuedBytes() > maxQueuedBytes {
 			t.Fatalf("it holds %d bytes, or turned away another than the storm's last", w.queuedBytes())
 		}
-		if p := wantSent(t, w, hasBulk, 1); modest[0].parcel != p {
+		if p := wantSent(t, w, hasOverQuota, 1); modest[0].flight != p {
 			t.Error("the lighter producer did not go first")
 		}
 	})
 }
 
-func TestUsualBatchesPassBulkWhichIsThenTurnedAway(t *testing.T) {
+func TestUsualBatchesPassOverQuotaWhichIsThenTurnedAway(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		storm, _ := offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minBulkWindow)}, 3)...)
-		first := wantSent(t, w, hasBulk, 1)
+		storm, _ := offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minOverQuotaWindow)}, 3)...)
+		first := wantSent(t, w, hasOverQuota, 1)
 		time.Sleep(recordSpacing)
 		wantQuiet(t, w, peerPoll)
-		offer(w, make([]byte, 4*minBulkWindow))
+		offer(w, make([]byte, 4*minOverQuotaWindow))
 		settle(w, wantSent(t, w, 0, 1))
 
 		time.Sleep(maxLag)
 		settle(w, first)
-		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
+		wantSent(t, w, isTick|claimsLease|isRefusing, 0)
 		if !storm[1].busy || !storm[2].busy {
-			t.Error("bulk still waits")
+			t.Error("over-quota data still waits")
 		}
 	})
 }
 
 func TestAWriterThatIsCutOffDoesNotSayBusy(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		bulk, _ := offerAs(w, "spool", make([]byte, minBulkWindow))
+		overQuota, _ := offerAs(w, "spool", make([]byte, minOverQuotaWindow))
 		time.Sleep(maxLag + 1)
 		offer(w, []byte("1"))
-		bulk[0].waiting.Wait()
-		if bulk[0].busy {
+		overQuota[0].waiting.Wait()
+		if overQuota[0].busy {
 			t.Error("its sender would not try another server")
 		}
 	})
 }
 
-func TestBulkKeepsPaceWithTheSlowestCopy(t *testing.T) {
+func TestOverQuotaKeepsPaceWithTheSlowestCopy(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		w.peers.ticked("b")
 		w.peers.heard(progress{Store: "b", Applied: new(uint64(0))})
-		offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minBulkWindow)}, 3)...)
-		settle(w, wantSent(t, w, hasBulk, 1))
-		time.Sleep(bulkDelay)
+		offerAs(w, "storm", slices.Repeat([][]byte{make([]byte, minOverQuotaWindow)}, 3)...)
+		settle(w, wantSent(t, w, hasOverQuota, 1))
+		time.Sleep(overQuotaDelay)
 		wantQuiet(t, w, peerPoll)
 		w.peers.heard(progress{Store: "b", Applied: new(uint64(1))})
-		wantSent(t, w, hasBulk, 1)
+		wantSent(t, w, hasOverQuota, 1)
 	})
 }
 
 func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		large := make([]byte, recordBytes)
-		tickets, _ := offer(w, large, large)
+		batches, _ := offer(w, large, large)
 		w.giveUp(wantSent(t, w, 0, 1))
-		tickets[0].waiting.Wait()
-		<-tickets[0].parcel.done
-		if tickets[0].parcel.decisions != nil || tickets[1].parcel != nil {
+		batches[0].waiting.Wait()
+		<-batches[0].flight.done
+		if batches[0].flight.decisions != nil || batches[1].flight != nil {
 			t.Error("a batch has a verdict without having been applied, or was sent after the failure")
 		}
-		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
+		wantSent(t, w, isTick|claimsLease|isRefusing, 0)
 		if n := w.queuedBytes(); n != 0 {
 			t.Errorf("%d bytes are still counted", n)
 		}
@@ -212,7 +212,7 @@ func TestBacklogWaitsInTheQueueAndTicksPassIt(t *testing.T) {
 		first := wantSent(t, w, 0, 1)
 		wantQuiet(t, w, peerPoll)
 		time.Sleep(maxLag + 1)
-		settle(w, wantSent(t, w, isTick|claimsLease|isDeaf, 0))
+		settle(w, wantSent(t, w, isTick|claimsLease|isRefusing, 0))
 
 		settle(w, first)
 		wantSent(t, w, 0, 1)
@@ -223,130 +223,130 @@ func TestBacklogWaitsInTheQueueAndTicksPassIt(t *testing.T) {
 }
 
 func TestAHeavyProducerIsNotRefusedForEver(t *testing.T) {
-	var l lineup
+	var l writeQueue
 	var waiting sync.WaitGroup
 	// In each round there is room for one batch, and a new producer comes with a quarter of the bytes.
 	for round := range 15 {
 		at := time.Duration(round) * 2 * time.Second
-		heavy := &ticket{encoded: make([]byte, 64<<10), producer: "heavy", waiting: &waiting}
+		heavy := &pendingBatch{encoded: make([]byte, 64<<10), producer: "heavy", waiting: &waiting}
 		l.add(heavy, at, false)
-		l.add(&ticket{encoded: make([]byte, 16<<10), producer: fmt.Sprint(round), waiting: &waiting}, at, false)
-		l.fill(new(parcel), 1)
-		if heavy.parcel != nil {
+		l.add(&pendingBatch{encoded: make([]byte, 16<<10), producer: fmt.Sprint(round), waiting: &waiting}, at, false)
+		l.fill(new(flight), 1)
+		if heavy.flight != nil {
 			if round < 2 {
 				t.Errorf("it went first in round %d already", round)
 			}
 			return
 		}
-		l.drop(func(*ticket) bool { return true })
+		l.drop(func(*pendingBatch) bool { return true })
 		l.turnedAway = at
 	}
 	t.Error("it has had no turn in half a minute")
 }
 
-func knock(w *writer, producer string) *ticket {
-	k := &ticket{encoded: batch.Knock(producer), producer: producer, kind: batch.Resend, knock: true, waiting: new(sync.WaitGroup)}
-	w.enqueue([]*ticket{k})
+func probe(w *writer, producer string) *pendingBatch {
+	k := &pendingBatch{encoded: batch.Probe(producer), producer: producer, kind: batch.Resend, probe: true, waiting: new(sync.WaitGroup)}
+	w.enqueue([]*pendingBatch{k})
 	return k
 }
 
-func fillDoor(t *testing.T, w *writer) {
+func fillAdmission(t *testing.T, w *writer) {
 	t.Helper()
-	for i := range maxGuests {
-		if !knock(w, fmt.Sprint(i)).invited {
-			t.Fatalf("guest %d is not invited", i)
+	for i := range maxGrants {
+		if !probe(w, fmt.Sprint(i)).granted {
+			t.Fatalf("guest %d is not admitted", i)
 		}
 	}
 }
 
 func TestAFewCollectorsAtATimeBringTheirBacklogs(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		fillDoor(t, w)
-		offerAs(w, "0", make([]byte, minBulkWindow), make([]byte, minBulkWindow))
-		first := wantSent(t, w, hasBulk, 1)
-		if k := knock(w, "late"); k.invited || !k.busy {
-			t.Error("another was invited while a guest's backlog was still in line")
+		fillAdmission(t, w)
+		offerAs(w, "0", make([]byte, minOverQuotaWindow), make([]byte, minOverQuotaWindow))
+		first := wantSent(t, w, hasOverQuota, 1)
+		if k := probe(w, "late"); k.granted || !k.busy {
+			t.Error("another was admitted while a guest's backlog was still in line")
 		}
 		settle(w, first)
 		time.Sleep(recordSpacing)
-		wantSent(t, w, hasBulk, 1)
-		if !knock(w, "late").invited || knock(w, "later").invited {
+		wantSent(t, w, hasOverQuota, 1)
+		if !probe(w, "late").granted || probe(w, "later").granted {
 			t.Error("one guest left, and not one came in")
 		}
 	})
 }
 
-func TestTheDoorNarrowsWhileGuestsWaitInVain(t *testing.T) {
-	var d door
-	round := func(served bool) (invited int) {
-		for d.knock(fmt.Sprint(invited), 0) {
-			invited++
+func TestTheAdmissionNarrowsWhileSendersWaitInVain(t *testing.T) {
+	var d backlogAdmission
+	round := func(served bool) (granted int) {
+		for d.probe(fmt.Sprint(granted), 0) {
+			granted++
 		}
-		for i := range invited {
+		for i := range granted {
 			d.leave(fmt.Sprint(i), served)
 		}
-		return invited
+		return granted
 	}
 	if got := []int{round(false), round(false), round(true), round(true), round(true), round(true), round(true)}; !slices.Equal(got, []int{32, 4, 4, 8, 16, 32, 32}) {
-		t.Errorf("the rounds had %v guests", got)
+		t.Errorf("the rounds had %v admitted senders", got)
 	}
 }
 
-func TestGuestsWhoNeverComeDoNotKeepTheDoorShut(t *testing.T) {
+func TestSendersWhoNeverComeDoNotKeepTheAdmissionShut(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		fillDoor(t, w)
+		fillAdmission(t, w)
 		time.Sleep(maxLag + 1)
-		if k := knock(w, "late"); k.invited || k.busy {
+		if k := probe(w, "late"); k.granted || k.busy {
 			t.Error("the log has stood still, and the collector would not try another server")
 		}
-		time.Sleep(invitationLife - maxLag)
-		if !knock(w, "late").invited {
-			t.Error("the door is still shut")
+		time.Sleep(grantLife - maxLag)
+		if !probe(w, "late").granted {
+			t.Error("the admission is still shut")
 		}
 	})
 }
 
 func TestRefusingThoseWhoAreAbsentAlreadyLeavesAShardListening(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		fillDoor(t, w)
-		knock(w, "absent")
+		fillAdmission(t, w)
+		probe(w, "absent")
 		time.Sleep(tickEvery)
 		settle(w, wantSent(t, w, isTick|claimsLease, 0))
-		knock(w, "live")
+		probe(w, "live")
 		time.Sleep(tickEvery)
-		wantSent(t, w, isTick|claimsLease|isDeaf, 0)
+		wantSent(t, w, isTick|claimsLease|isRefusing, 0)
 	})
 }
 
-func TestAHostThatHasCaughtUpIsUsualThoughNobodyKnowsItsHabit(t *testing.T) {
+func TestAHostThatHasCaughtUpIsUsualThoughNobodyKnowsItsUsualRate(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		w.deafen()
+		w.pauseAbsence()
 		for _, size := range []int{100 << 10, 7 << 10} {
-			k := &ticket{encoded: make([]byte, size), producer: "host", kind: batch.Sequenced, waiting: new(sync.WaitGroup)}
-			w.enqueue([]*ticket{k})
-			if k.bulk != (size > modestBytes) {
-				t.Errorf("%d bytes: bulk is %v", size, k.bulk)
+			k := &pendingBatch{encoded: make([]byte, size), producer: "host", kind: batch.Sequenced, waiting: new(sync.WaitGroup)}
+			w.enqueue([]*pendingBatch{k})
+			if k.overQuota != (size > modestBytes) {
+				t.Errorf("%d bytes: over-quota data is %v", size, k.overQuota)
 			}
 		}
 	})
 }
 
-func TestTheBulkWindowFollowsTheCostOfApplyingAndNotTheLogsDelay(t *testing.T) {
+func TestTheOverQuotaWindowFollowsTheCostOfApplyingAndNotTheLogsDelay(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
-		serve := func(perKiB time.Duration) (bulk int) {
+		serve := func(perKiB time.Duration) (overQuota int) {
 			for range 20 {
 				offerAs(w, "spool", slices.Repeat([][]byte{make([]byte, 4<<10)}, 100)...)
 				p, _ := w.next()
 				p.appended = now()
-				time.Sleep(3 * bulkDelay)
+				time.Sleep(3 * overQuotaDelay)
 				w.measure(p.size, perKiB*time.Duration(p.size>>10))
 				settle(w, p)
-				bulk = p.bulk
+				overQuota = p.overQuota
 			}
-			return bulk
+			return overQuota
 		}
 		if cheap, dear := serve(time.Millisecond), serve(10*time.Millisecond); cheap < 100<<10 || dear > 12<<10 {
-			t.Errorf("records took %d bytes of cheap bulk, and %d of dear", cheap, dear)
+			t.Errorf("records took %d bytes of cheap over-quota data, and %d of dear", cheap, dear)
 		}
 	})
 }

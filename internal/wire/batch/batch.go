@@ -14,6 +14,9 @@ import (
 // Never is a time before every sample. It leaves room to subtract any duration.
 const Never int64 = math.MinInt64 / 2
 
+// Forever is a time after every sample. It leaves room to add any duration.
+const Forever = -Never
+
 // ShardOf places a producer. Changing it would strand every saved sample.
 func ShardOf(producer string, shards int) int {
 	return int(xxhash.Sum64String(producer) % uint64(shards))
@@ -44,7 +47,7 @@ type Batch struct {
 	Epoch    uint64 // Sequenced and sign-off: as granted by Open
 	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch
 
-	Replica Replica // Push: which of several senders of the same series it came from
+	HAReplica HAReplica // Push: which of several senders of the same series it came from
 
 	Samples  Samples
 	Metadata []Metadata
@@ -57,15 +60,15 @@ type Batch struct {
 	Partials []Partial // for steps after the previous batch's seal, up to this one's
 }
 
-// A Replica stands for a value of the replica label. It is zero for a sender that has none.
-type Replica uint32
+// A HAReplica stands for a value of the replica label. It is zero for a sender that has none.
+type HAReplica uint32
 
-// ReplicaOf returns the Replica for a value of the replica label.
-func ReplicaOf(value []byte) Replica {
+// HAReplicaOf returns the Replica for a value of the replica label.
+func HAReplicaOf(value []byte) HAReplica {
 	if len(value) == 0 {
 		return 0
 	}
-	return max(1, Replica(xxhash.Sum64(value)))
+	return max(1, HAReplica(xxhash.Sum64(value)))
 }
 
 // A Span is the times after From, up to and including To.
@@ -73,10 +76,10 @@ type Span struct{ From, To int64 }
 
 // Samples holds series in columns. Series i has the samples [Ends[i-1], Ends[i]), in any order.
 type Samples struct {
-	// Layout is the series' label sets. A producer mostly repeats it, so it may be left out
+	// SeriesList is the series' label sets. A producer mostly repeats it, so it may be left out
 	// once the shard has accepted it, in which case Digest stands for it.
-	Layout Layout
-	Digest Digest
+	SeriesList SeriesList
+	Digest     Digest
 
 	Ends       []uint32
 	Times      []int64
@@ -84,8 +87,8 @@ type Samples struct {
 	Histograms []*histogram.FloatHistogram // nil, or as long as Times with nil for each float
 }
 
-// A Layout is a list of label sets, encoded.
-type Layout []byte
+// A SeriesList is a list of label sets, encoded.
+type SeriesList []byte
 
 // A Digest identifies a Layout.
 type Digest [16]byte
@@ -93,10 +96,10 @@ type Digest [16]byte
 // Metadata describes a metric family.
 type Metadata struct{ Metric, Type, Unit, Help string }
 
-// A Partial is one producer's result for one slice of a definition at one step.
+// A Partial is one producer's result for one view of a definition at one step.
 // Empty Rows is the proof of having looked and found nothing.
 type Partial struct {
-	Slice  [16]byte
+	View   [16]byte
 	Step   int64
 	Groups []labels.Labels // the labels of the groups in Rows, unless they follow from the producer's series
 	Rows   []byte
@@ -110,8 +113,8 @@ const (
 	Saved Outcome = iota + 1
 	// Unknown is never the shard's own word: no verdict came in time. Send the batch again.
 	Unknown
-	// UnknownLayout took nothing. Send the batch again with its Layout.
-	UnknownLayout
+	// UnknownSeriesList took nothing. Send the batch again with its Layout.
+	UnknownSeriesList
 	// Gap took nothing, because an earlier sequence number is missing. Verdict.Seq is the last one saved.
 	Gap
 	// Fenced took nothing, because a newer epoch has been opened.

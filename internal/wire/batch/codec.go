@@ -17,19 +17,19 @@ const version = 1
 // replicaPush is the kind, on the wire, of a Push that has a Replica.
 const replicaPush = Retire + 1
 
-// AppendTo appends the batch's encoding to dst, with the layout's digest if Digest is zero:
+// AppendTo appends the batch's encoding to dst, with the series list's digest if Digest is zero:
 //
 //	version | producer | kind | replica, if the kind says so | epoch | seq
-//	digest | block(layout) | runs of times | numbers | histograms
+//	digest | block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | plan | since | block(partials)
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
 	dst = appendBytes(append(dst, version), b.Producer)
-	if b.Replica == 0 {
+	if b.HAReplica == 0 {
 		dst = append(dst, byte(b.Kind))
 	} else {
-		dst = binary.AppendUvarint(append(dst, byte(replicaPush)), uint64(b.Replica))
+		dst = binary.AppendUvarint(append(dst, byte(replicaPush)), uint64(b.HAReplica))
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
 	dst = b.Samples.appendTo(dst)
@@ -42,16 +42,16 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	return appendBlock(dst, encodePartials(b.Partials))
 }
 
-// Decode replaces b with the batch in src. It reuses b's slices, and Layout and the partials'
+// Decode replaces b with the batch in src. It reuses b's views, and Layout and the partials'
 // Rows may alias src; strings, labels and histograms are the caller's to keep. The columns are sure
-// to agree with each other, but not with the layout, and histograms are not validated.
+// to agree with each other, but not with the series list, and histograms are not validated.
 func (b *Batch) Decode(src []byte) error { return b.DecodeIn(nil, src) }
 
 // DecodeIn is Decode with room, which may be nil, for the partials' Rows. They last until it is used again.
 func (b *Batch) DecodeIn(room *[]byte, src []byte) error {
 	r := reader{rest: src}
 	h := r.header()
-	b.Producer, b.Kind, b.Replica, b.Epoch, b.Seq = h.Producer, h.Kind, h.Replica, h.Epoch, r.uvarint()
+	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.uvarint()
 	b.Samples.decode(&r)
 	b.Metadata = r.metadata(b.Metadata[:0])
 	b.Seal, b.Lost = r.varint(), b.Lost[:0]
@@ -79,10 +79,10 @@ func ProducerOf(encoded []byte) (string, error) {
 
 // A Header is the start of a batch: enough to tell who may send it.
 type Header struct {
-	Producer string
-	Kind     Kind
-	Replica  Replica
-	Epoch    uint64
+	Producer  string
+	Kind      Kind
+	HAReplica HAReplica
+	Epoch     uint64
 }
 
 // HeaderOf reads an encoded batch's header. It succeeds for any batch that Decode takes.
@@ -96,7 +96,7 @@ func (r *reader) header() Header {
 	r.version()
 	h := Header{Producer: r.string(), Kind: Kind(r.byte())}
 	if h.Kind == replicaPush {
-		h.Kind, h.Replica = Push, Replica(r.uvarint())
+		h.Kind, h.HAReplica = Push, HAReplica(r.uvarint())
 	}
 	h.Epoch = r.uvarint()
 	if h.Kind > Retire {
@@ -133,10 +133,10 @@ func (r *reader) metadata(dst []Metadata) []Metadata {
 
 func encodePartials(list []Partial) (dst []byte) {
 	for _, p := range list {
-		dst = binary.AppendVarint(append(dst, p.Slice[:]...), p.Step)
+		dst = binary.AppendVarint(append(dst, p.View[:]...), p.Step)
 		dst = appendCount(dst, len(p.Groups))
 		for _, group := range p.Groups {
-			dst = Layout(dst).Append(group)
+			dst = SeriesList(dst).Append(group)
 		}
 		dst = appendBytes(dst, p.Rows)
 	}
@@ -148,7 +148,7 @@ func (r *reader) partials(dst []Partial, room *[]byte) []Partial {
 	var builder labels.ScratchBuilder
 	for len(block.rest) > 0 {
 		var p Partial
-		block.fill(p.Slice[:])
+		block.fill(p.View[:])
 		p.Step = block.varint()
 		for range block.count(1) {
 			p.Groups = append(p.Groups, block.labels(&builder))

@@ -59,7 +59,7 @@ func randomBatch(rng *rand.Rand) Batch {
 		b.Metadata = append(b.Metadata, Metadata{"parcels", "counter", "", strings.Repeat("help ", int(i))})
 		b.Lost = append(b.Lost, Span{Never, i})
 		b.Partials = append(b.Partials, Partial{
-			Slice: [16]byte{byte(i)}, Step: -i, Rows: bytes.Repeat([]byte{1}, int(i)),
+			View: [16]byte{byte(i)}, Step: -i, Rows: bytes.Repeat([]byte{1}, int(i)),
 			Groups: []labels.Labels{labels.EmptyLabels(), labels.FromStrings("depot", "d7")},
 		})
 	}
@@ -69,9 +69,9 @@ func randomBatch(rng *rand.Rand) Batch {
 // listSamples writes a line for each sample, with the bits of its value.
 func listSamples(t *testing.T, s *Samples) (lines []string) {
 	t.Helper()
-	sets, err := s.Layout.Decode()
+	sets, err := s.SeriesList.Decode()
 	if err != nil || len(sets) != len(s.Ends) {
-		t.Fatalf("the layout has %d sets for %d series: %v", len(sets), len(s.Ends), err)
+		t.Fatalf("the series list has %d sets for %d series: %v", len(sets), len(s.Ends), err)
 	}
 	for i, set := range sets {
 		for at, to := s.Bounds(i); at < to; at++ {
@@ -96,7 +96,7 @@ func TestEveryBatchSurvivesBitForBit(t *testing.T) {
 		if g, w := listSamples(t, &got.Samples), listSamples(t, &want.Samples); !slices.Equal(g, w) {
 			t.Fatalf("seed %d: samples are\n%v, want\n%v", seed, g, w)
 		}
-		if got.Samples.Digest != want.Samples.Layout.Digest() {
+		if got.Samples.Digest != want.Samples.SeriesList.Digest() {
 			t.Fatalf("seed %d: the digest was not filled in", seed)
 		}
 		rest := got
@@ -162,7 +162,7 @@ func TestBombsAllocateLittle(t *testing.T) {
 }
 
 func TestLayoutsAreValidated(t *testing.T) {
-	for name, layout := range map[string]string{
+	for name, seriesList := range map[string]string{
 		"no labels":     "\x00",
 		"out of order":  "\x02\x01b\x01x\x01a\x01x",
 		"repeated name": "\x02\x01a\x01x\x01a\x01y",
@@ -171,7 +171,7 @@ func TestLayoutsAreValidated(t *testing.T) {
 		"not UTF-8":     "\x01\x01a\x01\xff",
 		"cut short":     "\x02\x01a\x01x",
 	} {
-		if sets, err := Layout(layout).Decode(); err == nil {
+		if sets, err := SeriesList(seriesList).Decode(); err == nil {
 			t.Errorf("%s: decoded as %v", name, sets)
 		}
 	}
@@ -212,12 +212,12 @@ func FuzzDecode(f *testing.F) {
 	for seed := range uint64(20) {
 		b := randomBatch(rand.New(rand.NewPCG(seed, 0)))
 		f.Add(b.AppendTo(nil))
-		f.Add([]byte(b.Samples.Layout))
-		b.Samples.Layout = nil // which no mutation would survive, because of the digest
+		f.Add([]byte(b.Samples.SeriesList))
+		b.Samples.SeriesList = nil // which no mutation would survive, because of the digest
 		f.Add(b.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = Layout(data).Decode()
+		_, _ = SeriesList(data).Decode()
 		_, _ = SplitRequest(data)
 		_, _ = DecodeVerdicts(data)
 		var b, again Batch
@@ -256,14 +256,14 @@ func scrape(samples int) *Batch {
 
 func BenchmarkCodec(b *testing.B) {
 	for _, c := range []struct {
-		name    string
-		samples int
-		layout  bool
-	}{{"scrape", 1, false}, {"scrape with layout", 1, true}, {"history", 20, false}} {
+		name       string
+		samples    int
+		seriesList bool
+	}{{"scrape", 1, false}, {"scrape with series list", 1, true}, {"history", 20, false}} {
 		in := scrape(c.samples)
-		in.Samples.Digest = in.Samples.Layout.Digest()
-		if !c.layout {
-			in.Samples.Layout = nil
+		in.Samples.Digest = in.Samples.SeriesList.Digest()
+		if !c.seriesList {
+			in.Samples.SeriesList = nil
 		}
 		encoded := in.AppendTo(nil)
 		b.Run("encode/"+c.name, func(b *testing.B) {
@@ -271,7 +271,7 @@ func BenchmarkCodec(b *testing.B) {
 				encoded = in.AppendTo(encoded[:0])
 			}
 			b.ReportMetric(float64(len(encoded)), "bytes")
-			b.ReportMetric(float64(len(in.Samples.Layout)), "layout-bytes")
+			b.ReportMetric(float64(len(in.Samples.SeriesList)), "series list-bytes")
 		})
 		b.Run("decode/"+c.name, func(b *testing.B) {
 			var out Batch

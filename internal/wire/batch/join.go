@@ -1,6 +1,6 @@
 package batch
 
-// Join returns the samples of all the parts, which must have their layouts, with each series once.
+// Join returns the samples of all the parts, which must have their series lists, with each series once.
 // A series' samples keep the parts' order.
 func Join(parts ...*Samples) (joined Samples) {
 	type piece struct {
@@ -10,14 +10,14 @@ func Join(parts ...*Samples) (joined Samples) {
 	var pieces [][]piece // by series
 	index := map[string]int{}
 	for _, part := range parts {
-		rest := part.Layout
+		rest := part.SeriesList
 		for i := range part.Ends {
 			name := rest[:rest.offset(1)]
 			rest = rest[len(name):]
 			series, known := index[string(name)]
 			if !known {
 				series, index[string(name)] = len(pieces), len(pieces)
-				pieces, joined.Layout = append(pieces, nil), append(joined.Layout, name...)
+				pieces, joined.SeriesList = append(pieces, nil), append(joined.SeriesList, name...)
 			}
 			from, to := part.Bounds(i)
 			pieces[series] = append(pieces[series], piece{part, from, to})
@@ -35,6 +35,6 @@ func Join(parts ...*Samples) (joined Samples) {
 		}
 		joined.Ends = append(joined.Ends, uint32(len(joined.Times)))
 	}
-	joined.Digest = joined.Layout.Digest()
+	joined.Digest = joined.SeriesList.Digest()
 	return joined
 }

@@ -20,7 +20,7 @@ func TestJoinNamesEachSeriesOnce(t *testing.T) {
 	want.Add(a, []promql.FPoint{one, two}, three)
 	want.Add(b, []promql.FPoint{one}, nil)
 	want.Add(c, []promql.FPoint{two}, nil)
-	want.Digest = want.Layout.Digest()
+	want.Digest = want.SeriesList.Digest()
 	if got := Join(&first, &Samples{}, &second); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 )
 
-// Add appends one series. It clears Digest, which no longer describes the layout.
+// Add appends one series. It clears Digest, which no longer describes the series list.
 func (s *Samples) Add(l labels.Labels, floats []promql.FPoint, histograms []promql.HPoint) {
-	s.Layout, s.Digest = s.Layout.Append(l), Digest{}
+	s.SeriesList, s.Digest = s.SeriesList.Append(l), Digest{}
 	for _, p := range floats {
 		s.Append(p.T, p.F, nil)
 	}
@@ -33,7 +33,7 @@ func (s *Samples) Append(t int64, f float64, h *histogram.FloatHistogram) {
 	}
 }
 
-// Reset empties the samples and keeps the columns' memory, but not the layout's, which may be shared.
+// Reset empties the samples and keeps the columns' memory, but not the series list's, which may be shared.
 func (s *Samples) Reset() {
 	*s = Samples{Ends: s.Ends[:0], Times: s.Times[:0], Floats: s.Floats[:0]}
 }
@@ -54,9 +54,9 @@ func (s *Samples) timesOf(i int) []int64 {
 func (s *Samples) appendTo(dst []byte) []byte {
 	digest := s.Digest
 	if digest == (Digest{}) {
-		digest = s.Layout.Digest()
+		digest = s.SeriesList.Digest()
 	}
-	dst = appendBlock(append(dst, digest[:]...), s.Layout)
+	dst = appendBlock(append(dst, digest[:]...), s.SeriesList)
 	dst = s.appendTimes(dst)
 	for i := range s.Ends {
 		from, to := s.Bounds(i)
@@ -71,10 +71,10 @@ func (s *Samples) appendTo(dst []byte) []byte {
 func (s *Samples) decode(r *reader) {
 	s.Reset()
 	r.fill(s.Digest[:])
-	if layout := Layout(r.block(nil)); len(layout) > 0 {
-		s.Layout = layout
-		if layout.Digest() != s.Digest {
-			r.fail(errors.New("its digest is not that of its layout"))
+	if seriesList := SeriesList(r.block(nil)); len(seriesList) > 0 {
+		s.SeriesList = seriesList
+		if seriesList.Digest() != s.Digest {
+			r.fail(errors.New("its digest is not that of its series list"))
 		}
 	}
 	s.decodeTimes(r)

@@ -12,12 +12,12 @@ func (s *Samples) Halves() (first, second Samples) {
 		next++
 	}
 	first = Samples{
-		Layout: s.Layout[:s.Layout.offset(last+1)],
-		Ends:   append(slices.Clone(s.Ends[:last]), uint32(middle)),
-		Times:  s.Times[:middle],
-		Floats: s.Floats[:middle],
+		SeriesList: s.SeriesList[:s.SeriesList.offset(last+1)],
+		Ends:       append(slices.Clone(s.Ends[:last]), uint32(middle)),
+		Times:      s.Times[:middle],
+		Floats:     s.Floats[:middle],
 	}
-	second = Samples{Layout: s.Layout[s.Layout.offset(next):], Times: s.Times[middle:], Floats: s.Floats[middle:]}
+	second = Samples{SeriesList: s.SeriesList[s.SeriesList.offset(next):], Times: s.Times[middle:], Floats: s.Floats[middle:]}
 	for _, end := range s.Ends[next:] {
 		second.Ends = append(second.Ends, end-uint32(middle))
 	}
@@ -28,7 +28,7 @@ func (s *Samples) Halves() (first, second Samples) {
 }
 
 // offset returns where label set i starts.
-func (l Layout) offset(i int) int {
+func (l SeriesList) offset(i int) int {
 	r := reader{rest: l}
 	for range i {
 		for range 2 * r.count(2) {

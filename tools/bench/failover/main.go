@@ -17,15 +17,15 @@ import (
 )
 
 const (
-	// patience is how long a server may take before the next is asked too.
-	patience = 100 * time.Millisecond
-	// shunFor is how long a server that was overtaken is asked last.
-	shunFor = time.Second
+	// hedgeDelay is how long a server may take before the next is asked too.
+	hedgeDelay = 100 * time.Millisecond
+	// unhealthyFor is how long a server that was overtaken is asked last.
+	unhealthyFor = time.Second
 )
 
 type server struct {
-	url     string
-	shunned atomic.Int64 // until then
+	url       string
+	unhealthy atomic.Int64 // until then
 }
 
 type proxy struct {
@@ -52,18 +52,18 @@ func main() {
 	log.Fatal(http.ListenAndServe(os.Args[1], p))
 }
 
-// order takes the servers in turn, with the shunned ones last.
+// order takes the servers in turn, with the marked unhealthy ones last.
 func (p *proxy) order() []*server {
-	var good, shunned []*server
+	var good, unhealthy []*server
 	for _, s := range p.servers {
-		if s.shunned.Load() > time.Now().UnixNano() {
-			shunned = append(shunned, s)
+		if s.unhealthy.Load() > time.Now().UnixNano() {
+			unhealthy = append(unhealthy, s)
 		} else {
 			good = append(good, s)
 		}
 	}
 	first := int(p.turn.Add(1) % uint64(max(1, len(good))))
-	return append(append(good[first:], good[:first]...), shunned...)
+	return append(append(good[first:], good[:first]...), unhealthy...)
 }
 
 func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -76,7 +76,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		var overdue <-chan time.Time
 		if asked < len(order) {
 			go func(i int) { replies <- p.ask(r.Context(), i, order[i].url, r, body) }(asked)
-			asked, overdue = asked+1, time.After(patience)
+			asked, overdue = asked+1, time.After(hedgeDelay)
 		}
 		select {
 		case <-overdue:
@@ -86,7 +86,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 				continue
 			}
 			for _, s := range order[:got.from] {
-				s.shunned.Store(time.Now().Add(shunFor).UnixNano())
+				s.unhealthy.Store(time.Now().Add(unhealthyFor).UnixNano())
 			}
 			w.WriteHeader(got.status)
 			w.Write(got.body)

@@ -14,8 +14,8 @@ import (
 const (
 	// tries is how many servers a panel may be sent to.
 	tries = 3
-	// shunFor is how long clients avoid a server that failed or fell silent, as a load balancer would.
-	shunFor = 2 * time.Second
+	// unhealthyFor is how long clients avoid a server that failed or fell silent, as a load balancer would.
+	unhealthyFor = 2 * time.Second
 )
 
 // A client asks one server, and the next as well if that fails or stalls.
@@ -23,12 +23,12 @@ type client struct {
 	http     *http.Client
 	servers  []*server
 	patience time.Duration
-	failedAt atomic.Int64 // the last time that any server was shunned
+	failedAt atomic.Int64 // the last time that any server was marked unhealthy
 }
 
 type server struct {
-	url            string
-	heard, shunned atomic.Int64 // when, in Unix nanoseconds
+	url              string
+	heard, unhealthy atomic.Int64 // when, in Unix nanoseconds
 }
 
 // A response is what one server made of a query. Its status is 0 if nothing came.
@@ -76,14 +76,14 @@ func (c *client) ask(ctx context.Context, home int, path string) (r response) {
 		select {
 		case <-stalled.C:
 			if s := order[started-1]; since(&s.heard) >= c.patience {
-				c.shun(s)
+				c.markUnhealthy(s)
 			}
 		case r = <-responses:
 			ended++
 			if r.final() {
 				continue
 			} else if r.status == 0 {
-				c.shun(r.server)
+				c.markUnhealthy(r.server)
 			}
 		}
 		tryNext()
@@ -92,7 +92,7 @@ func (c *client) ask(ctx context.Context, home int, path string) (r response) {
 	return r
 }
 
-// order puts shunned servers last. A server's clients fall back on different ones.
+// order puts marked unhealthy servers last. A server's clients fall back on different ones.
 func (c *client) order(home int) []*server {
 	n := len(c.servers)
 	var good, bad []*server
@@ -101,7 +101,7 @@ func (c *client) order(home int) []*server {
 		if i > 0 {
 			step = 1 + (i+home/n)%(n-1)
 		}
-		if s := c.servers[(home+step)%n]; since(&s.shunned) < shunFor {
+		if s := c.servers[(home+step)%n]; since(&s.unhealthy) < unhealthyFor {
 			bad = append(bad, s)
 		} else {
 			good = append(good, s)
@@ -110,8 +110,8 @@ func (c *client) order(home int) []*server {
 	return append(good, bad...)[:min(n, tries)]
 }
 
-func (c *client) shun(s *server) {
-	s.shunned.Store(time.Now().UnixNano())
+func (c *client) markUnhealthy(s *server) {
+	s.unhealthy.Store(time.Now().UnixNano())
 	c.failedAt.Store(time.Now().UnixNano())
 }
 

@@ -25,7 +25,7 @@ type Config struct {
 	Servers  api.Cluster
 	Share    world.Share
 	Warmup   time.Duration // before the start; it is not measured
-	Patience time.Duration // after which a panel is sent to another server as well
+	Timeout time.Duration // after which a panel is sent to another server as well
 	Checks   int           // about how many answers the whole run draws uniformly
 	Progress io.Writer
 }
@@ -45,7 +45,7 @@ type load struct {
 
 // Run returns when the last refresh has ended, or ctx has.
 func Run(ctx context.Context, cfg Config) *record.Record {
-	l := &load{Config: cfg, fleet: cfg.Fleet(), client: newClient(cfg.Servers, cfg.Patience), record: record.New(cfg.Run)}
+	l := &load{Config: cfg, fleet: cfg.Fleet(), client: newClient(cfg.Servers, cfg.Timeout), record: record.New(cfg.Run)}
 	l.hosts, l.dashboards = l.fleet.Hosts(world.All), l.fleet.Dashboards()
 	for _, d := range l.dashboards {
 		l.edited = append(l.edited, d.Edited())

@@ -18,7 +18,7 @@ import (
 // Judged says, in place of an analysis of the query, what its coverage is judged on.
 type Judged uint8
 
-// The ways.
+// The variants.
 const (
 	Groups   Judged = iota // a result is fed by the series that have its labels
 	Presence               // nothing is ever withheld

@@ -30,10 +30,10 @@ type Limits struct{ Overdue, Down, Retire, Late, Ahead int64 }
 
 // An Oracle is the history of one cluster.
 type Oracle struct {
-	limits    Limits
-	logs      [][]moment // by shard, then position
-	producers map[string]*producer
-	layouts   map[batch.Digest][]labels.Labels
+	limits      Limits
+	logs        [][]moment // by shard, then position
+	producers   map[string]*producer
+	seriesLists map[batch.Digest][]labels.Labels
 }
 
 // A moment is a position of a log.
@@ -89,7 +89,7 @@ type debt struct {
 
 // New returns the oracle of an empty cluster.
 func New(shards int, limits Limits) *Oracle {
-	o := &Oracle{limits: limits, producers: map[string]*producer{}, layouts: map[batch.Digest][]labels.Labels{}}
+	o := &Oracle{limits: limits, producers: map[string]*producer{}, seriesLists: map[batch.Digest][]labels.Labels{}}
 	for range shards {
 		o.logs = append(o.logs, []moment{{}})
 	}
@@ -104,9 +104,9 @@ func (o *Oracle) producer(id string) *producer {
 }
 
 // Record notes the time of a log's next record, and whether producers were being turned away.
-func (o *Oracle) Record(shard int, clock int64, deaf bool) {
+func (o *Oracle) Record(shard int, clock int64, refusing bool) {
 	m := o.logs[shard][len(o.logs[shard])-1]
-	if deaf || clock-m.clock > outage {
+	if refusing || clock-m.clock > outage {
 		m.since = clock
 	} else {
 		m.listened += clock - m.clock
@@ -121,14 +121,14 @@ func (o *Oracle) Sent(b *batch.Batch) (err error) {
 	if b.Kind == batch.Sequenced {
 		p.promised = max(p.promised, b.Seal)
 	}
-	if len(b.Samples.Layout) > 0 {
-		o.layouts[b.Samples.Digest], err = b.Samples.Layout.Decode()
+	if len(b.Samples.SeriesList) > 0 {
+		o.seriesLists[b.Samples.Digest], err = b.Samples.SeriesList.Decode()
 	}
 	return err
 }
 
 func (o *Oracle) each(b *batch.Batch, visit func(labels.Labels, sample)) {
-	for i, l := range o.layouts[b.Samples.Digest] {
+	for i, l := range o.seriesLists[b.Samples.Digest] {
 		for j, end := b.Samples.Bounds(i); j < end; j++ {
 			s := sample{t: b.Samples.Times[j], f: b.Samples.Floats[j], pushed: b.Kind == batch.Push}
 			if b.Samples.Histograms != nil {

@@ -24,8 +24,8 @@ export async function ask(params, signal) {
     name: seriesName(metric),
     points: new Map([value, histogram].filter(Boolean).concat(values, histograms)),
   }));
-  const remarks = [...warnings, ...infos].filter(text => text !== truncation && !repeatsCertificate.test(text));
-  return { params, series, certificate, remarks, truncated: warnings.includes(truncation) };
+  const annotations = [...warnings, ...infos].filter(text => text !== truncation && !repeatsCertificate.test(text));
+  return { params, series, certificate, annotations, truncated: warnings.includes(truncation) };
 }
 
 export const toNumber = value => (typeof value === 'string' ? Number(value.replace('Inf', 'Infinity')) : NaN);
@@ -42,7 +42,7 @@ export async function verify(answer, signal) {
   const exact = await ask({ ...upToWatermark(answer), source: 'exact', cut, limit: null }, signal);
   const shown = new Set(answer.series.map(s => s.name));
   const found = compare(answer.series, exact.series.filter(s => !answer.truncated || shown.has(s.name)), error.bound);
-  if (found.differences.length && exact.remarks.some(text => text.includes('beyond the retention'))) {
+  if (found.differences.length && exact.annotations.some(text => text.includes('beyond the retention'))) {
     throw new Error('the query reads beyond the retention, where summaries may have what the raw samples have lost');
   }
   return found;

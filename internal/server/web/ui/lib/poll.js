@@ -1,4 +1,4 @@
-const patience = 10_000;
+const timeout = 10_000;
 
 // poll calls load now, and again some seconds after each time it ends, while the page is in sight and
 // until signal aborts. It hands each outcome to show or to fail, and returns a function that loads at once.
@@ -12,7 +12,7 @@ export function poll({ signal, every = 2, load, show, fail }) {
     round = new AbortController();
     const superseded = AbortSignal.any([signal, round.signal]);
     try {
-      const data = await load(AbortSignal.any([superseded, AbortSignal.timeout(patience)]));
+      const data = await load(AbortSignal.any([superseded, AbortSignal.timeout(timeout)]));
       if (!superseded.aborted) show(data);
     } catch (error) {
       if (!superseded.aborted) fail(error);

@@ -33,9 +33,9 @@ function summary({ states: counts, builtin }, { search }) {
   const { firing = 0, unknown = 0, pending = 0, inactive = 0 } = counts;
   const all = firing + unknown + pending + inactive;
   const rules = n => count(n, search ? 'matching rule' : 'rule');
-  const blind = unknown > 0 && `${rules(unknown)} cannot be decided`;
-  if (firing) return headline('bad', `${rules(firing)} ${firing === 1 ? 'is' : 'are'} firing`, blind && `Besides, ${blind}.`);
-  if (unknown) return headline('unknown', blind, 'No rule is known to be firing, which is not to say that all is well.');
+  const undecided = unknown > 0 && `${rules(unknown)} cannot be decided`;
+  if (firing) return headline('bad', `${rules(firing)} ${firing === 1 ? 'is' : 'are'} firing`, undecided && `Besides, ${undecided}.`);
+  if (unknown) return headline('unknown', undecided, 'No rule is known to be firing, which is not to say that all is well.');
   if (builtin.length) return headline('bad', 'Vouch has an alert of its own');
   if (all) return headline('good', search ? 'No matching rule is firing' : 'Nothing is firing', 'Every rule was decided at its last step.');
   return headline('', search ? 'No rule matches' : 'There are no alerting rules');
@@ -63,7 +63,7 @@ function rule(r) {
 function whyUnknown(r) {
   if (r.cause === 'stalled') return ['Its steps are not being decided. See ', h('a', { href: link('cluster') }, 'the cluster'), '.'];
   if (!r.cause) return 'It has not been evaluated yet.';
-  const since = `Since ${clock(unix(r.blindSince))}`;
+  const since = `Since ${clock(unix(r.unknownSince))}`;
   if (r.cause === 'refused') return `${since} its query gets no answer. ${sentence(r.lastError ?? '')}`;
   return [`${since} some of its groups are withheld, because `, h('a', { href: link('fleet', { state: 'absent' }) }, 'producers are absent'), '.'];
 }

@@ -32,19 +32,19 @@ function describeServer(server, reports, placement) {
     ...server, error, exact: data?.exact,
     state: data?.servers.find(({ name }) => name === server.name)?.state ?? 'unreachable',
     place: placement?.servers.find(({ name }) => name === server.name),
-    copies: data?.store?.shards.filter(copy => copy.state !== 'mirrored') ?? [],
+    replicas: data?.store?.shards.filter(copy => copy.state !== 'mirrored') ?? [],
     streams: data?.log?.streams ?? [],
   };
 }
 
-// describeShard lists the copies that should be there, and how many of the log's records each has yet to
+// describeShard lists the replicas that should be there, and how many of the log's records each has yet to
 // apply. That is NaN if nobody who is in touch with the log can say.
 function describeShard(index, servers) {
   const name = `shard-${index}`;
   const streamOf = server => server.streams.find(stream => stream.name === name);
-  const copyAt = server => server.copies.find(copy => copy.shard === index);
+  const copyAt = server => server.replicas.find(copy => copy.shard === index);
   const serving = servers.filter(server => copyAt(server)?.state === 'serving');
-  const copies = servers.flatMap(server => {
+  const replicas = servers.flatMap(server => {
     const copy = copyAt(server);
     if (server.place ? !server.place.streams.includes(name) && copy?.state !== 'serving' : !copy) return [];
     if (!copy) return { server: server.name, state: server.state === 'ready' ? 'arriving' : server.state, lag: 0, series: 0 };
@@ -53,36 +53,36 @@ function describeShard(index, servers) {
     const lag = judges.length ? Math.max(0, ...judges.map(judge => streamOf(judge)?.committed - copy.position)) : NaN;
     return { ...copy, server: server.name, lag };
   });
-  return { index, copies, leader: servers.find(server => streamOf(server)?.leading)?.name };
+  return { index, replicas, leader: servers.find(server => streamOf(server)?.leading)?.name };
 }
 
-function summary({ copies, placement, self }, servers, shards) {
+function summary({ replicas, placement, self }, servers, shards) {
   const unready = servers.filter(server => server.state !== 'ready');
-  const unserved = shards.filter(shard => !shard.copies.some(copy => copy.state === 'serving')).length;
+  const unserved = shards.filter(shard => !shard.replicas.some(copy => copy.state === 'serving')).length;
   const who = unready.map(server => `${server.name} is ${server.state}. `);
   if (unserved) return headline('bad', `${whole(unserved)} of ${count(shards.length, 'shard')} cannot be read`, who, `If ${self} is the one that is cut off, the others may be well. Collectors keep what they cannot send.`);
   if (unready.length) return headline('warn', `${whole(unready.length)} of ${count(servers.length, 'server')} ${unready.length === 1 ? 'is' : 'are'} not ready`, who, 'Every shard is still served.');
   if (placement?.unsettled) return headline('warn', 'The cluster is settling', `Every shard is served, but ${placement.unsettled}.`);
   return headline('good', servers.length === 1 ? 'The server is ready' : `All ${servers.length} servers are ready`,
-    copies === 1 ? 'It keeps one copy: losing its disk loses the data.' : `The log keeps ${copies} copies of every saved sample.`);
+    replicas === 1 ? 'It keeps one replica: losing its disk loses the data.' : `The log keeps ${replicas} replicas of every saved sample.`);
 }
 
 function serverTable(servers, shards, self) {
   const known = cell => server => (server.exact ? cell(server) : nothing());
-  const held = server => shards.flatMap(shard => shard.copies).filter(copy => copy.server === server.name);
+  const held = server => shards.flatMap(shard => shard.replicas).filter(copy => copy.server === server.name);
   return card('Servers', null, table([
     ['Name', s => [h('a', { href: `${s.url}/#/cluster` }, s.name), s.name === self && h('span.muted', ' (this one)')]],
     ['State', s => h('span', { title: s.error }, badge(toneOf(s.state), s.state), s.joining && ' joining', s.leaving && ' leaving')],
     ['Safe to stop', s => (!s.place || s.state === 'unreachable' ? nothing() : s.place.safe_to_stop ? 'Yes' : [h('b.warn.tinted', 'No'), `: ${s.place.risk}`]), 'wide'],
     ['Shards served', known(s => `${held(s).filter(copy => copy.state === 'serving').length} of ${held(s).length}`), 'number'],
     ['Lag', known(s => records(sum(held(s).map(copy => copy.lag)))), 'number'],
-    ['Writes queued', known(s => bytes(sum(s.copies.map(copy => copy.queued_bytes)))), 'number'],
-    ['Series', known(s => whole(sum(s.copies.map(copy => copy.series)))), 'number'],
+    ['Writes queued', known(s => bytes(sum(s.replicas.map(copy => copy.queued_bytes)))), 'number'],
+    ['Series', known(s => whole(sum(s.replicas.map(copy => copy.series)))), 'number'],
     ['Log', known(s => bytes(sum(s.streams.map(stream => stream.bytes)))), 'number'],
   ], servers));
 }
 
-const moves = placement => card('Copies on the move', `${count(placement.moves_due, 'move')} to go, these included.`, table([
+const moves = placement => card('Replicas on the move', `${count(placement.moves_due, 'move')} to go, these included.`, table([
   ['Stream', move => move.stream],
   ['From', move => move.from || nothing()],
   ['To', move => move.to],
@@ -102,12 +102,12 @@ function budgets(servers) {
 
 function shardTable(shards) {
   const copyBadge = ({ server, state }) => badge(toneOf(state), state === 'serving' ? server : `${server}: ${state}`);
-  const most = (shard, field) => Math.max(0, ...shard.copies.map(copy => copy[field]));
+  const most = (shard, field) => Math.max(0, ...shard.replicas.map(copy => copy[field]));
   return card('Shards', null, table([
     ['Shard', shard => shard.index],
-    ['Copies', ({ copies }) => [
-      h('span.chips', copies.map(copyBadge)),
-      copies.map(copy => copy.error && h('p.muted', `${copy.server}: ${sentence(copy.error)}`)),
+    ['Replicas', ({ replicas }) => [
+      h('span.chips', replicas.map(copyBadge)),
+      replicas.map(copy => copy.error && h('p.muted', `${copy.server}: ${sentence(copy.error)}`)),
     ], 'wide'],
     ['Log led by', shard => shard.leader ?? h('b.bad.tinted', 'nobody')],
     ['Worst lag', shard => records(most(shard, 'lag')), 'number'],

@@ -39,7 +39,7 @@ export function fleetPage(route, signal) {
 
 const total = counts => counts.live + counts.late + counts.absent + counts.down;
 
-function summary({ states: counts, watermark, holders, now }, { match, search }) {
+function summary({ states: counts, watermark, laggards, now }, { match, search }) {
   const all = total(counts);
   const these = count(all, match || search ? 'matching producer' : 'producer');
   const missing = counts.absent + counts.down;
@@ -47,10 +47,10 @@ function summary({ states: counts, watermark, holders, now }, { match, search })
   const title = missing ? `${whole(missing)} of ${these} ${missing === 1 ? 'is' : 'are'} missing`
     : counts.late ? `${whole(counts.late)} of ${these} ${counts.late === 1 ? 'is' : 'are'} late`
       : `${all === 1 ? `${these} is` : `All ${these} are`} on time`;
-  const names = holders.map((p, i) => [i > 0 && ', ', h('b', p.id)]);
+  const names = laggards.map((p, i) => [i > 0 && ', ', h('b', p.id)]);
   return headline(missing ? 'bad' : counts.late ? 'warn' : 'good', title,
     watermark ? [`The watermark is ${clock(watermark)}, ${age(now - watermark)} ago. `,
-      counts.late ? ['It is held back by ', names, counts.late > holders.length && ` and ${whole(counts.late - holders.length)} more`, '.'] : 'Nobody holds it back.']
+      counts.late ? ['It is held back by ', names, counts.late > laggards.length && ` and ${whole(counts.late - laggards.length)} more`, '.'] : 'Nobody holds it back.']
       : 'There is nobody left to wait for.');
 }
 

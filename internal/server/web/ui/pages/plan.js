@@ -29,7 +29,7 @@ function summary({ active, rolling_out: next, backfilling, definitions }) {
 
 const figures = r => h('div.tiles',
   tile({ label: 'Definitions', value: r.definitions, about: 'Pieces of queries that producers evaluate' }),
-  tile({ label: 'Slices', value: r.slices, about: "One for each value of a dashboard's variables" }),
+  tile({ label: 'Views', value: r.views, about: "One for each value of a dashboard's variables" }),
   tile({ label: 'Summaries', value: bytes(r.bytes), about: 'In memory' }),
   tile({ label: 'Collectors behind', value: r.collectors_behind, about: 'On an older plan. Servers do their share' }));
 
@@ -56,7 +56,7 @@ function costliest(definitions) {
       h('p.muted', d.merge, d.lifted && `, for each ${d.lifted.join(' and ')} that is asked about`),
       d.over_budget && h('p.bad.tinted', `Over budget: ${d.over_budget}.`),
     ], 'wide'],
-    ['Slices', d => whole(d.slices), 'number'],
+    ['Views', d => whole(d.views), 'number'],
     ['Step', d => duration(d.step), 'number'],
     ['History', d => duration(d.history), 'number'],
     ['Memory', d => (d.bytes ? bytes(d.bytes) : h('span.muted', '–')), 'number'],

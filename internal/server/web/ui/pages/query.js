@@ -49,7 +49,7 @@ export function queryPage(route, signal) {
     outcome.ariaBusy = 'true';
     try {
       const answer = await ask(request(route.params, end), superseded);
-      show([remarks(answer), values(answer, chart)], certificate(answer, end, superseded));
+      show([annotations(answer), values(answer, chart)], certificate(answer, end, superseded));
       if (answer.params.step) chart.show(answer, answer.params.start, end);
     } catch (error) {
       if (!superseded.aborted) show(failure(error, change), error.certificate?.cut && certificate(error, end));
@@ -110,9 +110,9 @@ async function share(route, button) {
   }
 }
 
-const remarks = answer => [
+const annotations = answer => [
   answer.truncated && notice('warn', `Only the first ${mostSeries} series are shown. Aggregate, or add a matcher.`),
-  answer.remarks.map(remark => notice('warn', sentence(remark.replace(/^Vouch: /, '')))),
+  answer.annotations.map(annotation => notice('warn', sentence(annotation.replace(/^Vouch: /, '')))),
 ];
 
 function values({ series, params, certificate }, chart) {
@@ -139,7 +139,7 @@ function values({ series, params, certificate }, chart) {
 function certificate(answer, end, signal) {
   const c = answer.certificate;
   return [
-    h('div.row', h('h2', 'Certificate'), badge(...verdict(c, answer.remarks?.some(remark => remark.startsWith('Vouch: '))))),
+    h('div.row', h('h2', 'Certificate'), badge(...verdict(c, answer.annotations?.some(annotation => annotation.startsWith('Vouch: '))))),
     c.cut && c.source && c.source !== 'exact' && verification(answer, signal),
     certificateFacts(c, end),
   ];

@@ -6,10 +6,10 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// An edition says how to get back from a producer's catalog to the one that it replaced. An answer
+// A catalogUndo says how to get back from a producer's catalog to the one that it replaced. An answer
 // at an earlier cut must name and withhold what it did then, and under churn whole catalogs
 // would be too many to keep.
-type edition struct {
+type catalogUndo struct {
 	replaced uint64 // the position
 	series   int
 	flipped  []int32 // the series that have become active, or ceased to be
@@ -17,11 +17,11 @@ type edition struct {
 	whole    *Catalog // instead of the rest, if series were forgotten
 }
 
-func newEdition(position uint64, old, now *Catalog) edition {
+func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 	if old.renumbered != now.renumbered {
-		return edition{replaced: position, whole: old}
+		return catalogUndo{replaced: position, whole: old}
 	}
-	e := edition{replaced: position, series: len(old.names), gaps: old.gaps}
+	e := catalogUndo{replaced: position, series: len(old.names), gaps: old.gaps}
 	for i, entry := range old.entries {
 		if entry.active != now.entries[i].active {
 			e.flipped = append(e.flipped, int32(i))
@@ -36,7 +36,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 	if p.position <= position {
 		return c
 	}
-	for _, e := range slices.Backward(p.producer.editions) {
+	for _, e := range slices.Backward(p.producer.undos) {
 		if e.replaced <= position {
 			break
 		} else if e.whole != nil {
@@ -64,7 +64,7 @@ func (s *Scope) membersAt(r *Roster, position uint64) []member {
 		earlier = map[int32]*Catalog{}
 		for i := range r.published {
 			p := &r.published[i]
-			if slices.ContainsFunc(p.producer.editions, func(e edition) bool { return e.whole != nil && e.replaced > position }) {
+			if slices.ContainsFunc(p.producer.undos, func(e catalogUndo) bool { return e.whole != nil && e.replaced > position }) {
 				earlier[int32(i)] = p.catalogAt(position)
 			}
 		}

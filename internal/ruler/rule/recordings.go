@@ -12,8 +12,8 @@ import (
 // maxRemembered bounds the bytes of expansions that are kept.
 const maxRemembered = 64 << 20
 
-// Views are the recording rules, by name. They are safe for concurrent use.
-type Views struct {
+// Recordings are the recording rules, by name. They are safe for concurrent use.
+type Recordings struct {
 	byName map[string][]*Rule
 	quoted []string // names that are not words
 
@@ -22,8 +22,8 @@ type Views struct {
 	bytes      int
 }
 
-func newViews(rules []*Rule) *Views {
-	v := &Views{byName: map[string][]*Rule{}, expansions: map[string]string{}}
+func newRecordings(rules []*Rule) *Recordings {
+	v := &Recordings{byName: map[string][]*Rule{}, expansions: map[string]string{}}
 	for _, r := range rules {
 		if r.Records {
 			v.byName[r.Name] = append(v.byName[r.Name], r)
@@ -36,14 +36,14 @@ func newViews(rules []*Rule) *Views {
 }
 
 // Names returns the recorded names, sorted.
-func (v *Views) Names() []string { return slices.Sorted(maps.Keys(v.byName)) }
+func (v *Recordings) Names() []string { return slices.Sorted(maps.Keys(v.byName)) }
 
 // Has reports whether a name is recorded.
-func (v *Views) Has(name string) bool { return v.byName[name] != nil }
+func (v *Recordings) Has(name string) bool { return v.byName[name] != nil }
 
 // Expand returns a query that means the same as text and selects no recorded name. Text that
 // selects none, or is not PromQL, comes back as it is.
-func (v *Views) Expand(text string) (string, error) {
+func (v *Recordings) Expand(text string) (string, error) {
 	if !v.mentioned(text) {
 		return text, nil
 	}
@@ -57,7 +57,7 @@ func (v *Views) Expand(text string) (string, error) {
 	if err != nil {
 		return text, nil
 	}
-	x := expansion{views: v}
+	x := expansion{recordings: v}
 	x.expand(&expr)
 	if x.err != nil {
 		return "", x.err
@@ -70,7 +70,7 @@ func (v *Views) Expand(text string) (string, error) {
 	return expanded, nil
 }
 
-func (v *Views) remember(text, expanded string) {
+func (v *Recordings) remember(text, expanded string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.bytes > maxRemembered {
@@ -79,8 +79,8 @@ func (v *Views) remember(text, expanded string) {
 	v.expansions[text], v.bytes = expanded, v.bytes+len(text)+len(expanded)
 }
 
-// mentioned spares the queries that have nothing to do with views a second parse.
-func (v *Views) mentioned(text string) bool {
+// mentioned spares the queries that have nothing to do with recordings a second parse.
+func (v *Recordings) mentioned(text string) bool {
 	if len(v.byName) == 0 {
 		return false
 	}

@@ -10,8 +10,8 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-// encodeReplicas ends a checkpoint with the producers that have had replicas.
-func (r *Roster) encodeReplicas(e *encoding.Encbuf) {
+// encodeHA ends a checkpoint with the producers that have had replicas.
+func (r *Roster) encodeHA(e *encoding.Encbuf) {
 	for _, p := range r.producers {
 		if p.leader == 0 {
 			continue
@@ -23,9 +23,9 @@ func (r *Roster) encodeReplicas(e *encoding.Encbuf) {
 		for _, s := range p.series {
 			e.PutUvarint32(uint32(s.replica))
 		}
-		e.PutUvarint(len(p.holes))
-		for _, series := range slices.Sorted(maps.Keys(p.holes)) {
-			for _, n := range []int64{int64(series), p.holes[series].from, p.holes[series].to, p.holes[series].interval} {
+		e.PutUvarint(len(p.missed))
+		for _, series := range slices.Sorted(maps.Keys(p.missed)) {
+			for _, n := range []int64{int64(series), p.missed[series].from, p.missed[series].to, p.missed[series].interval} {
 				e.PutVarint64(n)
 			}
 		}
@@ -42,28 +42,28 @@ func (r *Roster) encodeReplicas(e *encoding.Encbuf) {
 	}
 }
 
-func (r *Roster) decodeReplicas(d *codec.Decoder) error {
+func (r *Roster) decodeHA(d *codec.Decoder) error {
 	for d.Len() > 0 && d.Err() == nil {
 		index := d.Uvarint64()
 		if index >= uint64(len(r.producers)) {
 			return errDamaged
 		}
 		p := r.producers[index]
-		p.replicas = replicas{leader: batch.Replica(d.Uvarint32()), handover: d.Varint64(), heldDue: d.Varint64()}
+		p.haState = haState{leader: batch.HAReplica(d.Uvarint32()), handover: d.Varint64(), heldDue: d.Varint64()}
 		for i := range p.series {
-			p.series[i].replica = batch.Replica(d.Uvarint32())
+			p.series[i].replica = batch.HAReplica(d.Uvarint32())
 		}
-		p.holes = map[int32]hole{}
+		p.missed = map[int32]missedScrapes{}
 		for range d.Count() {
 			series := int32(d.Varint64())
-			p.holes[series] = hole{d.Varint64(), d.Varint64(), d.Varint64()}
+			p.missed[series] = missedScrapes{d.Varint64(), d.Varint64(), d.Varint64()}
 		}
 		var held batch.Batch
 		if p.leader == 0 || held.Decode(d.Bytes()) != nil {
 			return errDamaged
 		}
 		for i, t := range held.Samples.Times {
-			series, replica := d.Uvarint32(), batch.Replica(d.Uvarint32())
+			series, replica := d.Uvarint32(), batch.HAReplica(d.Uvarint32())
 			if uint64(series) >= uint64(len(p.series)) || replica == 0 {
 				return errDamaged
 			}

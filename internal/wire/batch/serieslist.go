@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// Append returns the layout with one more label set. Layouts may also be concatenated.
-func (l Layout) Append(set labels.Labels) Layout {
+// Append returns the series list with one more label set. Layouts may also be concatenated.
+func (l SeriesList) Append(set labels.Labels) SeriesList {
 	l = appendCount(l, set.Len())
 	set.Range(func(label labels.Label) {
 		l = appendBytes(appendBytes(l, label.Name), label.Value)
@@ -19,9 +19,9 @@ func (l Layout) Append(set labels.Labels) Layout {
 	return l
 }
 
-// Decode returns the label sets, which share no memory with the layout. It refuses a set that
+// Decode returns the label sets, which share no memory with the series list. It refuses a set that
 // is empty, is not sorted by name, repeats a name, or has a name or value that is empty or not UTF-8.
-func (l Layout) Decode() ([]labels.Labels, error) {
+func (l SeriesList) Decode() ([]labels.Labels, error) {
 	var (
 		r       = reader{rest: l}
 		sets    []labels.Labels
@@ -33,15 +33,15 @@ func (l Layout) Decode() ([]labels.Labels, error) {
 			r.fail(errors.New("it has no labels"))
 		}
 		if r.err != nil {
-			return nil, fmt.Errorf("cannot decode series %d of the layout: %w", len(sets), r.err)
+			return nil, fmt.Errorf("cannot decode series %d of the series list: %w", len(sets), r.err)
 		}
 		sets = append(sets, set)
 	}
 	return sets, nil
 }
 
-// Digest identifies the layout. The empty layout has the zero Digest.
-func (l Layout) Digest() Digest {
+// Digest identifies the series list. The empty series list has the zero Digest.
+func (l SeriesList) Digest() Digest {
 	if len(l) == 0 {
 		return Digest{}
 	}

@@ -9,9 +9,9 @@ import (
 	"slices"
 )
 
-// An Image is a checkpoint on its way to a peer. As a stream it is the manifest's length in four
+// A Snapshot is a checkpoint on its way to a peer. As a stream it is the manifest's length in four
 // bytes, the manifest, and each file in the manifest's order, but for those that the peer has.
-type Image struct {
+type Snapshot struct {
 	Position uint64 // zero if the shard has saved nothing
 
 	manifest []byte
@@ -19,23 +19,23 @@ type Image struct {
 	open     []*os.File // keeps the files while newer checkpoints replace this one
 }
 
-// OpenImage opens the checkpoint in a shard's folder, whether or not a DB is using it.
+// OpenSnapshot opens the checkpoint in a shard's folder, whether or not a DB is using it.
 // It may fail if the checkpoint is being replaced at that moment.
-func OpenImage(dir string) (*Image, error) {
+func OpenSnapshot(dir string) (*Snapshot, error) {
 	m, encoded, err := loadManifest(dir)
 	if err != nil {
 		return nil, err
 	}
-	image := &Image{Position: m.Position, manifest: encoded, files: m.Files}
+	snapshot := &Snapshot{Position: m.Position, manifest: encoded, files: m.Files}
 	for _, f := range m.Files {
 		opened, err := os.Open(f.in(dir))
 		if err != nil {
-			image.Close()
+			snapshot.Close()
 			return nil, err
 		}
-		image.open = append(image.open, opened)
+		snapshot.open = append(snapshot.open, opened)
 	}
-	return image, nil
+	return snapshot, nil
 }
 
 // Segments names those of the checkpoint in a shard's folder.
@@ -47,8 +47,8 @@ func Segments(dir string) (ids []uint64, _ error) {
 	return ids, err
 }
 
-// Send writes the image to w, once. It leaves out the Segments that the receiver has.
-func (m *Image) Send(w io.Writer, has ...uint64) error {
+// Send writes the snapshot to w, once. It leaves out the Segments that the receiver has.
+func (m *Snapshot) Send(w io.Writer, has ...uint64) error {
 	if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(m.manifest))), m.manifest...)); err != nil {
 		return err
 	}
@@ -63,42 +63,42 @@ func (m *Image) Send(w io.Writer, has ...uint64) error {
 	return nil
 }
 
-// Close lets go of the image's files.
-func (m *Image) Close() {
+// Close lets go of the snapshot's files.
+func (m *Snapshot) Close() {
 	for _, f := range m.open {
 		f.Close()
 	}
 }
 
-// Install verifies an image and makes it the checkpoint in a shard's folder, which no DB may be
+// Install verifies a snapshot and makes it the checkpoint in a shard's folder, which no DB may be
 // using. has is what Send was given. If it fails, the folder keeps the checkpoint that it had.
-func Install(dir string, image io.Reader, has ...uint64) error {
+func Install(dir string, snapshot io.Reader, has ...uint64) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
-	err := install(dir, image, has)
+	err := install(dir, snapshot, has)
 	if m, _, unreadable := loadManifest(dir); unreadable == nil {
 		err = errors.Join(err, sweep(dir, m.Files))
 	}
 	return err
 }
 
-// CheckImage reads an image to its end, and returns its position if it is whole and sound.
-func CheckImage(image io.Reader) (position uint64, err error) {
-	m, _, err := receiveManifest(image)
+// CheckSnapshot reads a snapshot to its end, and returns its position if it is whole and sound.
+func CheckSnapshot(snapshot io.Reader) (position uint64, err error) {
+	m, _, err := receiveManifest(snapshot)
 	if err != nil {
 		return 0, err
 	}
 	for _, f := range m.Files {
-		if err := f.copy(io.Discard, image); err != nil {
+		if err := f.copy(io.Discard, snapshot); err != nil {
 			return 0, fmt.Errorf("cannot receive %s: %w", f.in(""), err)
 		}
 	}
 	return m.Position, nil
 }
 
-func install(dir string, image io.Reader, has []uint64) error {
-	m, encoded, err := receiveManifest(image)
+func install(dir string, snapshot io.Reader, has []uint64) error {
+	m, encoded, err := receiveManifest(snapshot)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func install(dir string, image io.Reader, has []uint64) error {
 		if slices.Contains(has, f.ID) {
 			continue
 		}
-		if err := replace(f.in(dir), func(w io.Writer) error { return f.copy(w, image) }); err != nil {
+		if err := replace(f.in(dir), func(w io.Writer) error { return f.copy(w, snapshot) }); err != nil {
 			return fmt.Errorf("cannot receive %s: %w", f.in(dir), err)
 		}
 	}

@@ -10,10 +10,10 @@ import (
 	"vouch/internal/ruler/rule"
 )
 
-// BlindAfter is how long a rule may be unknown, or undecided, before that is an alert in itself.
-const BlindAfter = 2 * 60_000
+// UnknownAfter is how long a rule may be unknown, or undecided, before that is an alert in itself.
+const UnknownAfter = 2 * 60_000
 
-// A Cause is why rules are blind.
+// A Cause is why rules are unknown.
 type Cause string
 
 // The causes, from the mildest.
@@ -25,22 +25,22 @@ const (
 
 var gravity = map[Cause]int{Withheld: 1, Refused: 2, Stalled: 3}
 
-// Blindness sums up the rules that have been blind for BlindAfter. It has no Cause if none has.
-type Blindness struct {
+// UnknownRules sums up the rules that have been unknown for UnknownAfter. It has no Cause if none has.
+type UnknownRules struct {
 	Cause Cause // the gravest
 	Since int64
 	Count int
 	Rules []*rule.Rule // the first few with that cause
 }
 
-// Blindness takes the time from its caller, since the log may be what has stopped.
-func (l *Ledger) Blindness(now int64) (b Blindness) {
+// UnknownRules takes the time from its caller, since the log may be what has stopped.
+func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 	const examples = 10
 	for _, r := range l.rules.Rules {
 		if r.Records {
 			continue
 		}
-		cause, since := l.States[r.ID].blind(r, now)
+		cause, since := l.States[r.ID].longUnknown(r, now)
 		if cause == "" {
 			continue
 		}
@@ -57,22 +57,22 @@ func (l *Ledger) Blindness(now int64) (b Blindness) {
 	return b
 }
 
-func (s *State) blind(r *rule.Rule, now int64) (_ Cause, since int64) {
+func (s *State) longUnknown(r *rule.Rule, now int64) (_ Cause, since int64) {
 	switch due := max(r.Next(s.Last)+r.Group.Offset, s.Hurried); {
-	case now-due >= BlindAfter:
+	case now-due >= UnknownAfter:
 		return Stalled, due
-	case s.BlindSince == 0 || s.Last-s.BlindSince < BlindAfter:
+	case s.UnknownSince == 0 || s.Last-s.UnknownSince < UnknownAfter:
 		return "", 0
 	case s.Withheld:
-		return Withheld, s.BlindSince
+		return Withheld, s.UnknownSince
 	}
-	return Refused, s.BlindSince
+	return Refused, s.UnknownSince
 }
 
 // Unknown says why a rule's last step was not wholly decided, or is long past. It is "" if all is known.
 func (s *State) Unknown(r *rule.Rule, now int64) Cause {
-	switch cause, _ := s.blind(r, now); {
-	case cause != "" || s.BlindSince == 0:
+	switch cause, _ := s.longUnknown(r, now); {
+	case cause != "" || s.UnknownSince == 0:
 		return cause
 	case s.Withheld:
 		return Withheld
@@ -86,18 +86,18 @@ var advice = map[Cause]string{
 	Stalled:  "Their steps are not being decided; see /api/v1/status/cluster.",
 }
 
-// Alert returns the one alert that stands for all the blind rules.
-func (b Blindness) Alert(externalURL string) Alert {
+// Alert returns the one alert that stands for all the unknown rules.
+func (b UnknownRules) Alert(externalURL string) Alert {
 	var names []string
 	for _, r := range b.Rules {
 		names = append(names, r.Name)
 	}
-	return Alert{ActiveAt: b.Since, FiredAt: b.Since + BlindAfter, Instance: Instance{
-		Labels: labels.FromStrings(labels.AlertName, "VouchBlind", "cause", string(b.Cause), "severity", "page"),
+	return Alert{ActiveAt: b.Since, FiredAt: b.Since + UnknownAfter, Instance: Instance{
+		Labels: labels.FromStrings(labels.AlertName, "VouchRulesUnknown", "cause", string(b.Cause), "severity", "page"),
 		Annotations: labels.FromStrings(
-			"summary", fmt.Sprintf("Rules that have been blind for %d minutes or more: %d.", BlindAfter/60_000, b.Count),
+			"summary", fmt.Sprintf("Rules that have been unknown for %d minutes or more: %d.", UnknownAfter/60_000, b.Count),
 			"description", fmt.Sprintf("They include %s. Their alerts neither fire nor resolve. %s", strings.Join(names, ", "), advice[b.Cause]),
-			"runbook_url", externalURL+"/runbook/VouchBlind",
+			"runbook_url", externalURL+"/runbook/VouchRulesUnknown",
 		),
 		Value: strconv.FormatFloat(float64(b.Count), 'e', -1, 64),
 	}}

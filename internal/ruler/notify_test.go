@@ -13,7 +13,7 @@ import (
 	"vouch/internal/ruler/alert"
 )
 
-func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
+func TestTheNotifyingServerRetriesAndReportsUnknownRules(t *testing.T) {
 	var down atomic.Bool
 	posted := make(chan notifier.Alert, 100)
 	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -30,7 +30,7 @@ func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
 	defer endpoint.Close()
 	d := newDesk(t, epoch)
 	d.cfg.Name, d.opened, d.alerting = "b", time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
-	s := speaker{Ruler: d.Ruler, sender: must(d.startSender())}
+	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
 	defer s.sender.close()
 	round := func(after time.Duration, live ...string) {
 		d.Advance(after)
@@ -62,32 +62,32 @@ func TestTheSpeakerRetriesAndReportsBlindness(t *testing.T) {
 	expect("Always", false)
 
 	round(3*time.Minute, "b")
-	expect("VouchBlind", false)
+	expect("VouchRulesUnknown", false)
 	expect("Always", false)
 	d.catchUp()
 	round(time.Second, "b")
-	expect("VouchBlind", true)
+	expect("VouchRulesUnknown", true)
 }
 
-func TestAThawedServerIsNotBlindUnlessItStaysCutOff(t *testing.T) {
+func TestAThawedServerIsNotUnknownUnlessItStaysCutOff(t *testing.T) {
 	d := newDesk(t, epoch)
 	d.cfg.Name, d.opened, d.alerting = "b", time.Now().Add(-time.Hour), must(Settings{}.alertingConfig())
-	s := speaker{Ruler: d.Ruler, sender: must(d.startSender())}
+	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender())}
 	defer s.sender.close()
 	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
-	d.confirmed.Store(1) // An hour ago.
+	d.confirmed.Store(1) // A hour ago.
 	s.round(t.Context(), time.UnixMilli(d.Now()))
 
 	d.Advance(3 * time.Minute)
 	for awake := time.Duration(0); awake <= frozenAfter; awake += time.Second {
 		s.round(t.Context(), time.UnixMilli(d.Now()))
-		if s.blind != nil {
-			t.Fatalf("%s after waking, it believes %v", awake, s.blind)
+		if s.longUnknown != nil {
+			t.Fatalf("%s after waking, it believes %v", awake, s.longUnknown)
 		}
 		d.Advance(time.Second)
 	}
 	s.round(t.Context(), time.UnixMilli(d.Now()))
-	if s.blindAt.IsZero() {
+	if s.unknownAt.IsZero() {
 		t.Error("it is cut off, and does not say so")
 	}
 }

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	watermarkNote   = "vouch_watermark"
-	overhearTimeout = 5 * time.Second
-	maxOverheard    = 256 << 20 // bytes
+	watermarkNote        = "vouch_watermark"
+	alertmanagerTimeout  = 5 * time.Second
+	maxAlertmanagerReply = 256 << 20 // bytes
 )
 
 // newestWatermark returns how far the cluster had decided, by the alerts that its Alertmanagers hold.
@@ -53,7 +53,7 @@ func addressesOf(am *config.AlertmanagerConfig) (all []string) {
 }
 
 func heldAlerts(ctx context.Context, am *config.AlertmanagerConfig, url string) (alerts []struct{ Annotations map[string]string }) {
-	ctx, cancel := context.WithTimeout(ctx, overhearTimeout)
+	ctx, cancel := context.WithTimeout(ctx, alertmanagerTimeout)
 	defer cancel()
 	client, err := promconfig.NewClientFromConfig(am.HTTPClientConfig, "alertmanager", promconfig.WithKeepAlivesDisabled())
 	if err != nil {
@@ -68,7 +68,7 @@ func heldAlerts(ctx context.Context, am *config.AlertmanagerConfig, url string) 
 		return nil
 	}
 	defer resp.Body.Close()
-	if json.NewDecoder(io.LimitReader(resp.Body, maxOverheard)).Decode(&alerts) != nil {
+	if json.NewDecoder(io.LimitReader(resp.Body, maxAlertmanagerReply)).Decode(&alerts) != nil {
 		return nil
 	}
 	return alerts

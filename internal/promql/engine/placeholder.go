@@ -11,33 +11,35 @@ import (
 	"github.com/prometheus/prometheus/storage"
 )
 
-// holeMark is every hole's first matcher. It is recognized by its address, so no query text can
-// forge a hole, and it is on a metadata label, which absent() leaves out of its result.
-var holeMark = labels.MustNewMatcher(labels.MatchEqual, "__type__", "hole")
+// placeholderMark is every placeholder's first matcher. It is recognized by its address, so no query text can
+// forge a placeholder, and it is on a metadata label, which absent() leaves out of its result.
+var placeholderMark = labels.MustNewMatcher(labels.MatchEqual, "__type__", "placeholder")
 
-// Hole returns a node that stands for the vector Input.Holes[name], computed elsewhere. The
+// Placeholder returns a node that stands for the vector Input.Placeholders[name], computed elsewhere. The
 // matchers in keep filter nothing: absent() takes its labels from them.
-func Hole(name string, keep ...*labels.Matcher) *parser.VectorSelector {
-	return &parser.VectorSelector{Name: name, LabelMatchers: append([]*labels.Matcher{holeMark}, keep...)}
+func Placeholder(name string, keep ...*labels.Matcher) *parser.VectorSelector {
+	return &parser.VectorSelector{Name: name, LabelMatchers: append([]*labels.Matcher{placeholderMark}, keep...)}
 }
 
-func isHole(matchers []*labels.Matcher) bool { return len(matchers) > 0 && matchers[0] == holeMark }
+func isPlaceholder(matchers []*labels.Matcher) bool {
+	return len(matchers) > 0 && matchers[0] == placeholderMark
+}
 
-// fill makes the engine read m, whose points are on g, from a hole.
-func fill(hole *parser.VectorSelector, m promql.Matrix, g Grid) {
-	hole.Series = make([]storage.Series, len(m)) // Not nil, or the engine would ask the storage.
+// fill makes the engine read m, whose points are on g, from a placeholder.
+func fill(placeholder *parser.VectorSelector, m promql.Matrix, g Grid) {
+	placeholder.Series = make([]storage.Series, len(m)) // Not nil, or the engine would ask the storage.
 	for i, s := range m {
-		hole.Series[i] = promql.NewStorageSeries(promql.Series{
+		placeholder.Series[i] = promql.NewStorageSeries(promql.Series{
 			Metric: s.Metric, Floats: markGaps(s, g), Histograms: s.Histograms,
 		})
 	}
 }
 
-// filled returns a hole that yields m.
+// filled returns a placeholder that yields m.
 func filled(m promql.Matrix, g Grid) *parser.VectorSelector {
-	hole := Hole("")
-	fill(hole, m, g)
-	return hole
+	placeholder := Placeholder("")
+	fill(placeholder, m, g)
+	return placeholder
 }
 
 // markGaps returns the floats of s with a stale marker at the first step of each gap, which keeps
@@ -61,9 +63,9 @@ func markGaps(s promql.Series, g Grid) []promql.FPoint {
 	return marked
 }
 
-// holeQuerier keeps the selects that the engine makes for holes away from the raw storage, and
+// placeholderQuerier keeps the selects that the engine makes for placeholders away from the raw storage, and
 // opens that only if something else is selected.
-type holeQuerier struct {
+type placeholderQuerier struct {
 	storage.LabelQuerier // never used by the engine, except for Close
 
 	raw        storage.Queryable
@@ -71,13 +73,13 @@ type holeQuerier struct {
 	opened     storage.Querier
 }
 
-func (q *holeQuerier) Querier(mint, maxt int64) (storage.Querier, error) {
+func (q *placeholderQuerier) Querier(mint, maxt int64) (storage.Querier, error) {
 	q.mint, q.maxt = mint, maxt
 	return q, nil
 }
 
-func (q *holeQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if q.raw == nil || isHole(matchers) {
+func (q *placeholderQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if q.raw == nil || isPlaceholder(matchers) {
 		return storage.EmptySeriesSet()
 	}
 	if q.opened == nil {
@@ -90,7 +92,7 @@ func (q *holeQuerier) Select(ctx context.Context, sorted bool, hints *storage.Se
 	return q.opened.Select(ctx, sorted, hints, matchers...)
 }
 
-func (q *holeQuerier) Close() error {
+func (q *placeholderQuerier) Close() error {
 	if q.opened == nil {
 		return nil
 	}

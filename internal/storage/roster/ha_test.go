@@ -20,8 +20,8 @@ func TestHeldSamplesOutliveACheckpoint(t *testing.T) {
 		for second := range int64(60) {
 			r.Begin(r.Position()+1, start+1000*second)
 			batches := r.Handovers()
-			if replica := map[int64]batch.Replica{0: 1, 7: 2}[second%10]; replica == 1 && second <= 20 || replica == 2 && second < 40 {
-				b := batch.Batch{Producer: "a", Replica: replica}
+			if replica := map[int64]batch.HAReplica{0: 1, 7: 2}[second%10]; replica == 1 && second <= 20 || replica == 2 && second < 40 {
+				b := batch.Batch{Producer: "a", HAReplica: replica}
 				b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), []promql.FPoint{{T: r.Clock()}}, nil)
 				batches = append(batches, b)
 			}

@@ -18,27 +18,27 @@ import (
 )
 
 const (
-	speakEvery  = 500 * time.Millisecond
+	notifyEvery = 500 * time.Millisecond
 	resendEvery = 30 * time.Second
 	resendEnded = 15 * time.Minute // as in Prometheus
 	retryEvery  = 3 * time.Second  // while an Alertmanager does not take what it is sent
 	// validFor is how long Alertmanager keeps an alert firing with no word from us. Prometheus's four
 	// minutes would let an outage of Vouch resolve everything.
 	validFor = time.Hour
-	// The blind alert may come from a server that nobody can take over from, so it lapses sooner.
-	blindValidFor = 4 * resendEvery
+	// The alert on unknown rules may come from a server that nobody can take over from, so it lapses sooner.
+	unknownValidFor = 4 * resendEvery
 	// frozenAfter is a gap between rounds that means that the server was not running. It then has as
 	// long again to reach the others, before it takes itself for cut off.
 	frozenAfter = 30 * time.Second
 )
 
-// A speaker sends what the ledger says, and nothing that has not been committed.
-type speaker struct {
+// A notifyLoop sends what the ledger says, and nothing that has not been committed.
+type notifyLoop struct {
 	*Ruler
-	sender   *sender
-	resentAt time.Time // zero while another server speaks
-	blind    *notifier.Alert
-	blindAt  time.Time // when that was sent
+	sender      *sender
+	resentAt    time.Time // zero while another server notifies
+	longUnknown *notifier.Alert
+	unknownAt   time.Time // when that was sent
 
 	mismatch *alert.Mismatch // the last that was sent
 
@@ -46,7 +46,7 @@ type speaker struct {
 	askedAt, othersAt time.Time // when it last asked Alertmanager about the others, and how far they had decided
 }
 
-func (r *Ruler) speak(ctx context.Context) {
+func (r *Ruler) notify(ctx context.Context) {
 	if !r.notifies() {
 		return
 	}
@@ -56,35 +56,35 @@ func (r *Ruler) speak(ctx context.Context) {
 		return
 	}
 	defer sender.close()
-	s := speaker{Ruler: r, sender: sender}
+	s := notifyLoop{Ruler: r, sender: sender}
 	busy := func(l *alert.Ledger) bool {
-		return len(l.States)+len(r.outbox) > 0 || s.blind != nil || l.Mismatch.Fires(time.Now().UnixMilli())
+		return len(l.States)+len(r.outbox) > 0 || s.longUnknown != nil || l.Mismatch.Fires(time.Now().UnixMilli())
 	}
-	for r.await(ctx, busy) == nil && pause.Until(ctx, r.news, speakEvery) {
+	for r.await(ctx, busy) == nil && pause.Until(ctx, r.news, notifyEvery) {
 		s.round(ctx, time.Now())
 	}
 }
 
-func (s *speaker) round(ctx context.Context, now time.Time) {
-	current, speaking := s.confirmedLately(), s.speaking()
+func (s *notifyLoop) round(ctx context.Context, now time.Time) {
+	current, notifying := s.confirmedLately(), s.notifying()
 	s.mu.Lock()
 	episodes := s.outbox
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
-	speaking, s.outbox = speaking || len(s.ledger.States) == 0, nil
+	notifying, s.outbox = notifying || len(s.ledger.States) == 0, nil
 	switch since := now.Sub(s.resentAt); {
-	case speaking && since > retryEvery && s.sender.failed.Swap(false):
-		episodes, s.resentAt = append(episodes, standing(s.ledger, now.Add(-validFor))...), now
-	case speaking && since > resendEvery:
-		episodes, s.resentAt = append(episodes, standing(s.ledger, now.Add(-resendEnded))...), now
+	case notifying && since > retryEvery && s.sender.failed.Swap(false):
+		episodes, s.resentAt = append(episodes, activeEpisodes(s.ledger, now.Add(-validFor))...), now
+	case notifying && since > resendEvery:
+		episodes, s.resentAt = append(episodes, activeEpisodes(s.ledger, now.Add(-resendEnded))...), now
 	}
-	blindness, mismatch := s.ledger.Blindness(now.UnixMilli()), s.ledger.Mismatch
+	unknownRules, mismatch := s.ledger.UnknownRules(now.UnixMilli()), s.ledger.Mismatch
 	s.mu.Unlock()
 
 	// To a server that is behind, every rule looks stalled. It says so only if nobody else is heard.
-	if alone := s.cutOff(now) && !s.othersDecide(ctx, now); current || speaking || alone {
-		s.reportBlindness(blindness, speaking || alone, now)
+	if alone := s.cutOff(now) && !s.othersDecide(ctx, now); current || notifying || alone {
+		s.reportUnknownRules(unknownRules, notifying || alone, now)
 	}
-	if !speaking {
+	if !notifying {
 		s.resentAt = time.Time{}
 		return
 	}
@@ -105,25 +105,25 @@ func (s *speaker) round(ctx context.Context, now time.Time) {
 }
 
 // cutOff reports whether the server has long been without the log, and not because it was frozen.
-func (s *speaker) cutOff(now time.Time) bool {
+func (s *notifyLoop) cutOff(now time.Time) bool {
 	if now.Sub(s.lastRound) > frozenAfter {
 		s.wokeAt = now
 	}
 	s.lastRound = now
-	return s.unconfirmed() > millis(alert.BlindAfter) && now.Sub(s.wokeAt) > frozenAfter
+	return s.unconfirmed() > millis(alert.UnknownAfter) && now.Sub(s.wokeAt) > frozenAfter
 }
 
 // othersDecide asks Alertmanager, which is the one place that both sides of a partition may reach.
-func (s *speaker) othersDecide(ctx context.Context, now time.Time) bool {
-	recent := func() bool { return now.Sub(s.othersAt) < millis(alert.BlindAfter) }
+func (s *notifyLoop) othersDecide(ctx context.Context, now time.Time) bool {
+	recent := func() bool { return now.Sub(s.othersAt) < millis(alert.UnknownAfter) }
 	if !recent() && now.Sub(s.askedAt) > resendEvery {
 		s.askedAt, s.othersAt = now, newestWatermark(ctx, s.alerting)
 	}
 	return recent()
 }
 
-// standing returns the alerts that have resolved since a time, and then all that fire.
-func standing(l *alert.Ledger, since time.Time) (all []*alert.Episode) {
+// activeEpisodes returns the alerts that have resolved since a time, and then all that fire.
+func activeEpisodes(l *alert.Ledger, since time.Time) (all []*alert.Episode) {
 	for _, e := range l.Ended {
 		if e.Pages() && e.EndedAt > since.UnixMilli() {
 			all = append(all, e)
@@ -139,7 +139,7 @@ func standing(l *alert.Ledger, since time.Time) (all []*alert.Episode) {
 	return all
 }
 
-func (s *speaker) notification(e *alert.Episode, now time.Time) *notifier.Alert {
+func (s *notifyLoop) notification(e *alert.Episode, now time.Time) *notifier.Alert {
 	v, notes := e.Evidence, labels.NewBuilder(e.Annotations)
 	absent := strings.Join(v.Absent, ", ")
 	if more := v.AbsentCount - len(v.Absent); more > 0 {
@@ -159,32 +159,32 @@ func (s *speaker) notification(e *alert.Episode, now time.Time) *notifier.Alert 
 	return a
 }
 
-// reportBlindness goes past the log, which may be the trouble. Every server works it out alike, so
-// the next speaker carries on.
-func (s *speaker) reportBlindness(b alert.Blindness, send bool, now time.Time) {
-	if s.blind != nil && s.blind.Labels.Get("cause") != string(b.Cause) {
-		ended := *s.blind
+// reportUnknownRules goes past the log, which may be the trouble. Every server works it out alike, so
+// the next notifying server carries on.
+func (s *notifyLoop) reportUnknownRules(b alert.UnknownRules, send bool, now time.Time) {
+	if s.longUnknown != nil && s.longUnknown.Labels.Get("cause") != string(b.Cause) {
+		ended := *s.longUnknown
 		ended.EndsAt = now
-		if send || !s.blindAt.IsZero() {
+		if send || !s.unknownAt.IsZero() {
 			s.sender.Send(&ended)
 		}
-		s.blind, s.blindAt = nil, time.Time{}
+		s.longUnknown, s.unknownAt = nil, time.Time{}
 	}
 	if b.Cause == "" {
 		return
 	}
-	s.blind = s.builtin(b.Alert(s.cfg.ExternalURL), now.Add(blindValidFor), "rules")
-	if send && (now.Sub(s.blindAt) > resendEvery || s.resentAt.Equal(now)) {
-		s.sender.Send(s.blind)
-		s.blindAt = now
+	s.longUnknown = s.builtin(b.Alert(s.cfg.ExternalURL), now.Add(unknownValidFor), "rules")
+	if send && (now.Sub(s.unknownAt) > resendEvery || s.resentAt.Equal(now)) {
+		s.sender.Send(s.longUnknown)
+		s.unknownAt = now
 	}
 }
 
-func (s *speaker) builtin(a alert.Alert, until time.Time, path string) *notifier.Alert {
+func (s *notifyLoop) builtin(a alert.Alert, until time.Time, path string) *notifier.Alert {
 	notes := labels.NewBuilder(a.Annotations).Set("vouch_reported_by", s.cfg.Name)
 	return &notifier.Alert{Labels: a.Labels, Annotations: notes.Labels(), StartsAt: time.UnixMilli(a.FiredAt), EndsAt: until, GeneratorURL: s.link(path)}
 }
 
-func (s *speaker) link(path string) string { return s.cfg.ExternalURL + "/api/v1/" + path }
+func (s *notifyLoop) link(path string) string { return s.cfg.ExternalURL + "/api/v1/" + path }
 
 func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

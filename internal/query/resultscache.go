@@ -15,31 +15,31 @@ import (
 	"vouch/internal/wire/promjson"
 )
 
-// maxMemos is the number of grids and ways in which one expression's points are kept.
-const maxMemos = 8
+// maxResultsCaches is the number of grids and variants in which one expression's points are kept.
+const maxResultsCaches = 8
 
-// A memo keeps a range query's finished points as JSON, so that a refresh computes one new step
+// A resultsCache keeps a range query's finished points as JSON, so that a refresh computes one new step
 // and copies the rest. It holds the answer over all saved samples: what is withheld depends on the
 // request, and is left out while copying.
-type memo struct {
+type resultsCache struct {
 	mu        sync.Mutex
-	positions []uint64       // the cut at which its points were last known to hold; nil if they are not to be kept
-	taken     int64          // when that cut was
-	notes     []partial.Note // on the slices that they came from
+	positions []uint64             // the cut at which its points were last known to hold; nil if they are not to be kept
+	taken     int64                // when that cut was
+	notes     []partial.Annotation // on the views that they came from
 
-	grid    engine.Grid
-	series  []*memoSeries // sorted by labels
-	bounds  []stepBound   // by step, if there is a sketch
-	remarks []remark
-	bytes   int64
+	grid      engine.Grid
+	series    []*cachedSeries // sorted by labels
+	bounds    []stepBound     // by step, if there is a sketch
+	annotated []stepAnnotations
+	bytes     int64
 }
 
-type memoKey struct {
-	way                *way
+type cacheKey struct {
+	variant            *variant
 	step, phase, steps int64
 }
 
-type memoSeries struct {
+type cachedSeries struct {
 	labels labels.Labels
 	head   []byte // its JSON, up to the points
 	// The API lists floats and histograms apart.
@@ -84,36 +84,36 @@ func (t *track) keep(first, end int) {
 	}
 }
 
-// memo returns the request's, or nil if it is not of the kind that recurs.
-func (a *attempt) memo() *memo {
+// resultsCache returns the request's, or nil if it is not of the kind that recurs.
+func (a *attempt) resultsCache() *resultsCache {
 	q, g := a.query, a.req.Grid
 	if g.Step == 0 || a.req.Encode == nil || a.req.Cut != "" || a.req.Limit > 0 || q.split == nil {
 		return nil
 	}
-	key := memoKey{a.way, g.Step, g.Start % g.Step, int64(g.Len())}
+	key := cacheKey{a.variant, g.Step, g.Start % g.Step, int64(g.Len())}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for other, m := range q.memos {
+	for other, m := range q.caches {
 		// A range that is no multiple of the step has now one step more, now one less.
-		if other.way == key.way && other.step == key.step && other.phase == key.phase && max(other.steps-key.steps, key.steps-other.steps) <= 1 {
+		if other.variant == key.variant && other.step == key.step && other.phase == key.phase && max(other.steps-key.steps, key.steps-other.steps) <= 1 {
 			return m
 		}
 	}
-	if q.memos == nil || len(q.memos) == maxMemos {
-		q.memos = map[memoKey]*memo{}
+	if q.caches == nil || len(q.caches) == maxResultsCaches {
+		q.caches = map[cacheKey]*resultsCache{}
 		q.bytes.Store(q.ownBytes)
 	}
-	q.memos[key] = new(memo)
-	return q.memos[key]
+	q.caches[key] = new(resultsCache)
+	return q.caches[key]
 }
 
-// trim brings a memo to the attempt's cut, and returns the steps of the request that it lacks.
-func (a *attempt) trim(m *memo) (fresh engine.Grid) {
+// trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks.
+func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	g := a.grid
 	// One step before the start stays, for a viewer whose clock is a little behind.
 	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m)
 	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
-		m.grid, m.series, m.bounds, m.remarks = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil, nil
+		m.grid, m.series, m.bounds, m.annotated = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil, nil
 	} else {
 		m.keep(first, end)
 	}
@@ -121,8 +121,8 @@ func (a *attempt) trim(m *memo) (fresh engine.Grid) {
 	return engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}
 }
 
-// refresh adds the fresh steps to a memo, and answers from it.
-func (a *attempt) refresh(ctx context.Context, m *memo) error {
+// refresh adds the fresh steps to a results cache, and answers from it.
+func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 	g := a.grid
 	var unkept annotations.Annotations
 	if a.fresh.Len() > 0 {
@@ -131,14 +131,14 @@ func (a *attempt) refresh(ctx context.Context, m *memo) error {
 			return err
 		}
 		m.extend(a.fresh, r)
-		if len(r.notes) > 0 && r.remarks == nil {
+		if len(r.notes) > 0 && r.annotated == nil {
 			m.positions, unkept = nil, r.notes
 		}
 		bytes := m.size()
 		a.query.bytes.Add(bytes - m.bytes)
 		m.bytes = bytes
 	}
-	a.annotate(unkept.Merge(remarksOn(m.remarks, g)))
+	a.annotate(unkept.Merge(annotationsOn(m.annotated, g)))
 	first := int((g.Start - m.grid.Start) / g.Step)
 	if m.bounds != nil {
 		a.bound(m.bounds[first : first+g.Len()])
@@ -149,13 +149,13 @@ func (a *attempt) refresh(ctx context.Context, m *memo) error {
 	return nil
 }
 
-// validSteps counts the memo's steps up to the first that a revision has touched since.
-func (a *attempt) validSteps(m *memo) int {
+// validSteps counts the results cache's steps up to the first that a revision has touched since.
+func (a *attempt) validSteps(m *resultsCache) int {
 	// A revision is found by its producer's series, which the roster may forget a CutLife later.
 	if m.positions == nil || a.cut.taken-m.taken > idleFor {
 		return 0
 	}
-	stable := -batch.Never
+	stable := batch.Forever
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
 		if m.positions[i] > a.cut.positions[i] { // The shard has gone from a copy to a mirror, or back.
 			return 0
@@ -170,11 +170,11 @@ func (a *attempt) validSteps(m *memo) int {
 	return int(min(int64(m.grid.Len()), (stable-m.grid.Start-1)/m.grid.Step+1))
 }
 
-func (m *memo) keep(first, end int) {
+func (m *resultsCache) keep(first, end int) {
 	if first == 0 && end == m.grid.Len() {
 		return
 	}
-	m.series = slices.DeleteFunc(m.series, func(s *memoSeries) bool {
+	m.series = slices.DeleteFunc(m.series, func(s *cachedSeries) bool {
 		s.floats.keep(first, end)
 		s.histograms.keep(first, end)
 		return len(s.floats.text)+len(s.histograms.text) == 0
@@ -183,20 +183,20 @@ func (m *memo) keep(first, end int) {
 		m.bounds = slices.Delete(m.bounds[:end], 0, first)
 	}
 	m.grid.Start, m.grid.End = m.grid.At(first), m.grid.At(end-1)
-	m.remarks = slices.DeleteFunc(m.remarks, func(r remark) bool { return r.step < m.grid.Start || r.step > m.grid.End })
+	m.annotated = slices.DeleteFunc(m.annotated, func(r stepAnnotations) bool { return r.step < m.grid.Start || r.step > m.grid.End })
 }
 
-// extend appends the result of the steps that follow the memo's.
-func (m *memo) extend(g engine.Grid, r result) {
+// extend appends the result of the steps that follow the results cache's.
+func (m *resultsCache) extend(g engine.Grid, r result) {
 	m.grid.End = g.End
-	m.bounds, m.remarks = append(m.bounds, r.bounds...), append(m.remarks, r.remarks...)
+	m.bounds, m.annotated = append(m.bounds, r.bounds...), append(m.annotated, r.annotated...)
 	step := func(t int64) int { return int((t - m.grid.Start) / g.Step) }
 	point := make([]byte, 0, 64)
 	for _, s := range r.value.(promql.Matrix) {
-		i, ok := slices.BinarySearchFunc(m.series, s.Metric, func(s *memoSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
+		i, ok := slices.BinarySearchFunc(m.series, s.Metric, func(s *cachedSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
 		if !ok {
 			head := promjson.AppendLabels([]byte(`{"metric":`), s.Metric)
-			m.series = slices.Insert(m.series, i, &memoSeries{labels: s.Metric, head: head})
+			m.series = slices.Insert(m.series, i, &cachedSeries{labels: s.Metric, head: head})
 		}
 		for _, p := range s.Floats {
 			point = promjson.AppendPoint(point[:0], p.T, p.F)
@@ -209,8 +209,8 @@ func (m *memo) extend(g engine.Grid, r result) {
 	}
 }
 
-func (m *memo) size() (bytes int64) {
-	for _, r := range m.remarks {
+func (m *resultsCache) size() (bytes int64) {
+	for _, r := range m.annotated {
 		bytes += int64(512 * len(r.notes))
 	}
 	for _, s := range m.series {
@@ -220,7 +220,7 @@ func (m *memo) size() (bytes int64) {
 }
 
 // appendData writes the API's `data` for the steps from first up to end, less what is withheld.
-func (m *memo) appendData(dst []byte, first, end int, withheld *withholding) (_ []byte, empty bool) {
+func (m *resultsCache) appendData(dst []byte, first, end int, withheld *withholding) (_ []byte, empty bool) {
 	dst = append(dst, `{"resultType":"matrix","result":[`...)
 	start, hasBare := len(dst), false
 	var spans []batch.Span
@@ -243,7 +243,7 @@ func (m *memo) appendData(dst []byte, first, end int, withheld *withholding) (_ 
 	return append(dst, "]}"...), empty
 }
 
-func (m *memo) appendTrack(dst []byte, opening string, t *track, first, end int, withheld []batch.Span) []byte {
+func (m *resultsCache) appendTrack(dst []byte, opening string, t *track, first, end int, withheld []batch.Span) []byte {
 	before := len(dst)
 	dst = append(dst, opening...)
 	if len(withheld) == 0 {

@@ -24,10 +24,10 @@ import (
 func (s *Store) connect() {
 	client := *s.cfg.Client
 	client.Timeout, s.client = 0, &client
-	s.excerpts = &mirror.Client{Holders: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
-		return s.exchange(ctx, name, http.MethodPost, "excerpts", request)
+	s.responses = &mirror.Client{Owners: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
+		return s.exchange(ctx, name, http.MethodPost, "read responses", request)
 	}}
-	s.raw = &remoteraw.Client{HTTP: s.client, Holders: func(shard int) (urls []string) {
+	s.raw = &remoteraw.Client{HTTP: s.client, Owners: func(shard int) (urls []string) {
 		r := s.routes.Load()
 		for _, name := range r.reads[shard] {
 			urls = append(urls, r.urls[name])
@@ -36,21 +36,21 @@ func (s *Store) connect() {
 	}}
 }
 
-// ReadDistant adds to the excerpts the shards that Shards gave mirrors of.
-func (s *Store) ReadDistant(ctx context.Context, places []shard.Place, asks []shard.Ask, excerpts []shard.Excerpt) error {
-	return s.excerpts.Read(ctx, places, asks, excerpts)
+// ReadDistant adds to the read responses the shards that Shards gave mirrors of.
+func (s *Store) ReadDistant(ctx context.Context, places []shard.Place, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
+	return s.responses.Read(ctx, places, requests, responses)
 }
 
-// Slices returns, encoded, what a producer's collector should evaluate.
-func (s *Store) Slices(ctx context.Context, producer string) ([]byte, error) {
-	t := s.seats[batch.ShardOf(producer, len(s.seats))]
+// Views returns, encoded, what a producer's collector should evaluate.
+func (s *Store) Views(ctx context.Context, producer string) ([]byte, error) {
+	t := s.handles[batch.ShardOf(producer, len(s.handles))]
 	if core := t.local(); core != nil && t.replica.serving() {
-		return plan.Encode(core.Slices(producer)), nil
+		return plan.Encode(core.Views(producer)), nil
 	}
 	err := errNotHere
 	for _, name := range s.routes.Load().writes[t.index] {
 		var encoded []byte
-		path := fmt.Sprintf("shards/%d/slices?producer=%s", t.index, url.QueryEscape(producer))
+		path := fmt.Sprintf("shards/%d/views?producer=%s", t.index, url.QueryEscape(producer))
 		if encoded, err = s.exchange(ctx, name, http.MethodGet, path, nil); err == nil {
 			return encoded, nil
 		}
@@ -99,28 +99,28 @@ func (s *Store) open(ctx context.Context, name, method, path string, body []byte
 	return &replyBody{resp.Body, resp.ContentLength}, nil
 }
 
-// An impatientReader runs a watchdog while it waits for the peer, and not while we work on what came.
-type impatientReader struct {
-	r              io.Reader
-	watchdog       *time.Timer
-	patience, then time.Duration // for the next read, and those after it
+// A stallReader runs a watchdog while it waits for the peer, and not while we work on what came.
+type stallReader struct {
+	r             io.Reader
+	watchdog      *time.Timer
+	timeout, then time.Duration // for the next read, and those after it
 }
 
-func (r *impatientReader) Read(p []byte) (int, error) {
-	r.watchdog.Reset(r.patience)
-	r.patience = r.then
+func (r *stallReader) Read(p []byte) (int, error) {
+	r.watchdog.Reset(r.timeout)
+	r.timeout = r.then
 	defer r.watchdog.Stop()
 	return r.r.Read(p)
 }
 
-// An impatientWriter sends each write at once, and gives it its own deadline in place of the server's
-// for the whole reply. It is generous, because the receiver of an image stops to fsync.
-type impatientWriter struct{ w http.ResponseWriter }
+// A stallWriter sends each write at once, and gives it its own deadline in place of the server's
+// for the whole reply. It is generous, because the receiver of a snapshot stops to fsync.
+type stallWriter struct{ w http.ResponseWriter }
 
-func (w impatientWriter) Write(p []byte) (int, error) {
+func (w stallWriter) Write(p []byte) (int, error) {
 	controller := http.NewResponseController(w.w)
 	// A wrapped ResponseWriter may not support deadlines, and then goes without.
-	_ = controller.SetWriteDeadline(time.Now().Add(6 * imageStall))
+	_ = controller.SetWriteDeadline(time.Now().Add(6 * snapshotStall))
 	n, err := w.w.Write(p)
 	return n, errors.Join(err, controller.Flush())
 }

@@ -20,23 +20,23 @@ import (
 // heldPerSeries and leastHeld bound a producer's held samples. A replica that is further ahead takes over.
 const heldPerSeries, leastHeld = 16, 4096
 
-// replicas is a producer's part in this.
-type replicas struct {
-	leader   batch.Replica
+// haState is a producer's part in this.
+type haState struct {
+	leader   batch.HAReplica
 	handover int64 // every later sample of a series is from its present replica
 	held     []heldSample
-	heldDue  int64          // the earliest time at which a series that has held samples expects its next
-	holes    map[int32]hole // by series
+	heldDue  int64                   // the earliest time at which a series that has held samples expects its next
+	missed   map[int32]missedScrapes // by series
 }
 
 type heldSample struct {
 	Sample
-	replica batch.Replica
+	replica batch.HAReplica
 }
 
 // late reports whether a sample that was expected at a time has had long enough.
 func (r *Roster) late(due int64) bool {
-	return r.clock > max(due, r.listening)+r.rules.Overdue.Milliseconds()*3/4
+	return r.clock > max(due, r.listening)+r.limits.Overdue.Milliseconds()*3/4
 }
 
 // Handovers returns an empty batch for each replica whose held samples may be needed by now. Admitting
@@ -45,8 +45,8 @@ func (r *Roster) Handovers() (batches []batch.Batch) {
 	for _, p := range r.handovers {
 		first := len(batches)
 		for _, h := range p.held {
-			if !slices.ContainsFunc(batches[first:], func(b batch.Batch) bool { return b.Replica == h.replica }) {
-				batches = append(batches, batch.Batch{Producer: p.ID, Kind: batch.Push, Replica: h.replica})
+			if !slices.ContainsFunc(batches[first:], func(b batch.Batch) bool { return b.HAReplica == h.replica }) {
+				batches = append(batches, batch.Batch{Producer: p.ID, Kind: batch.Push, HAReplica: h.replica})
 			}
 		}
 	}
@@ -56,7 +56,7 @@ func (r *Roster) Handovers() (batches []batch.Batch) {
 
 // elect leaves in an intake those of its replica's samples, new or held, that are to be saved.
 func (r *Roster) elect(in *Intake) {
-	p, replica := in.Producer, in.batch.Replica
+	p, replica := in.Producer, in.batch.HAReplica
 	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
 		state := &p.series[s.Series]
 		if state.last != batch.Never && state.replica != replica {
@@ -76,7 +76,7 @@ func (r *Roster) elect(in *Intake) {
 	}) {
 		p.leader = replica
 	}
-	p.heldDue = -batch.Never
+	p.heldDue = batch.Forever
 	p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
 		switch due, needed := e.weigh(h); {
 		case needed == notNeeded && p.fill(h.Sample):
@@ -136,7 +136,7 @@ func (s *series) ownInterval() int64 {
 }
 
 type replicaSeries struct {
-	replica batch.Replica
+	replica batch.HAReplica
 	series  int32
 }
 
@@ -164,7 +164,7 @@ func (p *Producer) heldRhythms() (rhythms map[replicaSeries]rhythm) {
 // renumberHeld follows the series from their old positions in names to their present ones.
 func (p *Producer) renumberHeld(names []labels.Labels) {
 	all := p.held
-	p.held, p.holes = nil, nil
+	p.held, p.missed = nil, nil
 	for _, h := range all {
 		if i, ok := p.Find(names[h.Series]); ok {
 			h.Series = i

@@ -12,58 +12,58 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// An Ask is for one slice's summaries, at times that are among its steps.
-type Ask struct {
-	Slice plan.ID
-	Grid  engine.Grid // where evidence is wanted
-	Rows  engine.Grid // the part of it where rows are too, which may be empty
+// A ReadRequest is for one view's summaries, at times that are among its steps.
+type ReadRequest struct {
+	View plan.ID
+	Grid engine.Grid // where evidence is wanted
+	Rows engine.Grid // the part of it where rows are too, which may be empty
 }
 
-// An Excerpt is what some shards say to an Ask, each at one position.
-type Excerpt struct {
+// A ReadResponse is what some shards say to an Ask, each at one position.
+type ReadResponse struct {
 	Dropped    bool // one of them does not keep the slice
 	OverBudget string
 	Failed     bool
 	From       int64 // the first step that all of them cover
 	Stable     int64 // the first that one of them can no longer show as it was
-	Notes      []partial.Note
+	Notes      []partial.Annotation
 
 	// Cells is layers to be merged, each with rows for every step of Ask.Rows. They never change.
 	// Some are missing if the evidence above does not cover those steps.
 	Cells []partial.Rows
 	Kind  summary.Kind
 	// Named has the labels of the groups in layers that came from other servers.
-	Named map[uint64]batch.Layout
+	Named map[uint64]batch.SeriesList
 
-	slice  plan.ID
+	view   plan.ID
 	shards []*Shard
 }
 
-// Reset empties the excerpt, and keeps its memory.
-func (x *Excerpt) Reset() {
+// Reset empties the read response, and keeps its memory.
+func (x *ReadResponse) Reset() {
 	clear(x.Cells)
 	clear(x.shards)
-	*x = Excerpt{From: batch.Never, Stable: unwanted, Cells: x.Cells[:0], shards: x.shards[:0]}
+	*x = ReadResponse{From: batch.Never, Stable: unwanted, Cells: x.Cells[:0], shards: x.shards[:0]}
 }
 
-// Note adds one of the engine's annotations.
-func (x *Excerpt) Note(n partial.Note) {
+// Annotate adds one of the engine's annotations.
+func (x *ReadResponse) Annotate(n partial.Annotation) {
 	if !slices.Contains(x.Notes, n) {
 		x.Notes = append(x.Notes, n)
 	}
 }
 
 // Labels returns those of a group in the cells.
-func (x *Excerpt) Labels(group uint64) (l labels.Labels, ok bool) {
-	if layout, named := x.Named[group]; named {
-		if len(layout) == 0 {
+func (x *ReadResponse) Labels(group uint64) (l labels.Labels, ok bool) {
+	if seriesList, named := x.Named[group]; named {
+		if len(seriesList) == 0 {
 			return labels.EmptyLabels(), true
-		} else if sets, err := layout.Decode(); err == nil {
+		} else if sets, err := seriesList.Decode(); err == nil {
 			return sets[0], true
 		}
 	}
 	for _, s := range x.shards {
-		if l, ok = s.groupLabels(x.slice, group); ok {
+		if l, ok = s.groupLabels(x.view, group); ok {
 			break
 		}
 	}
@@ -79,10 +79,10 @@ func (s *Shard) groupLabels(id plan.ID, group uint64) (l labels.Labels, ok bool)
 	return l, ok
 }
 
-// Read adds this shard, as it was at a position, to an excerpt. Any goroutine may call it.
-func (s *Shard) Read(ask *Ask, position uint64, x *Excerpt) {
+// Read adds this shard, as it was at a position, to a read response. Any goroutine may call it.
+func (s *Shard) Read(req *ReadRequest, position uint64, x *ReadResponse) {
 	s.mu.RLock()
-	t := s.tables[ask.Slice]
+	t := s.tables[req.View]
 	if t == nil || t.closed {
 		x.Dropped = true
 		if t != nil {
@@ -91,8 +91,8 @@ func (s *Shard) Read(ask *Ask, position uint64, x *Excerpt) {
 		s.mu.RUnlock()
 		return
 	}
-	t.inspect(ask.Grid, position, x)
-	g, n := ask.Rows, ask.Rows.Len()
+	t.inspect(req.Grid, position, x)
+	g, n := req.Rows, req.Rows.Len()
 	if n == 0 || g.Start < x.From || x.Stable <= g.End {
 		s.mu.RUnlock()
 		return
@@ -107,22 +107,22 @@ func (s *Shard) Read(ask *Ask, position uint64, x *Excerpt) {
 	cold, first, undo := t.cold, t.coldFirst(), s.undo.since(t, position)
 	s.mu.RUnlock()
 
-	unpack(cold, first, t.slice.Def.Step, g, rows)
+	unpack(cold, first, t.view.Def.Step, g, rows)
 	rewind(undo, t, g, rows)
 	if slices.ContainsFunc(rows, func(r partial.Rows) bool { return len(r) > 0 }) {
-		x.slice, x.Kind, x.shards = ask.Slice, t.slice.Def.Merge.Kind, append(x.shards, s)
+		x.view, x.Kind, x.shards = req.View, t.view.Def.Merge.Kind, append(x.shards, s)
 	} else {
 		x.Cells = x.Cells[:len(x.Cells)-n]
 	}
 }
 
-func (t *table) inspect(g engine.Grid, position uint64, x *Excerpt) {
+func (t *table) inspect(g engine.Grid, position uint64, x *ReadResponse) {
 	overlaps := func(span batch.Span) bool { return span.From < g.End && span.To >= g.Start }
 	x.From, x.Failed = max(x.From, t.from), x.Failed || overlaps(t.failed)
 	x.Stable = min(x.Stable, t.changes.stable(position), t.revised.stable(position))
 	for note, span := range t.notes {
 		if overlaps(span) {
-			x.Note(note)
+			x.Annotate(note)
 		}
 	}
 }

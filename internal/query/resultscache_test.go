@@ -35,7 +35,7 @@ func TestRefreshesEqualFreshAnswers(t *testing.T) {
 		w.Declare(queries...)
 		for range refreshes {
 			w.step()
-			if rng.IntN(6) == 0 { // Some slices go, and come back as new ones.
+			if rng.IntN(6) == 0 { // Some views go, and come back as new ones.
 				w.Declare(queries[:len(queries)/2]...)
 				w.sendLate(w.hosts[0])
 				w.Declare(queries...)
@@ -53,8 +53,8 @@ func TestRefreshesEqualFreshAnswers(t *testing.T) {
 	}
 }
 
-// A slice may leave the plan and come back between two refreshes, and know nothing of what happened.
-func TestARefreshSeesARevisionFromWhileItsSliceWasAway(t *testing.T) {
+// A view may leave the plan and come back between two refreshes, and know nothing of what happened.
+func TestARefreshSeesARevisionFromWhileItsViewWasAway(t *testing.T) {
 	r := twoHosts(t, `sum(x)`)
 	queries := []plan.Query{{Expr: `sum(x)`, Step: millis(step), Range: time.Minute}}
 	refresh := func() string {
@@ -117,7 +117,7 @@ func (w *world) compareRefresh(t *testing.T, expr string, g engine.Grid, coverag
 func TestARefreshSeesARevisionOfSeriesThatAreForgottenSince(t *testing.T) {
 	t.Parallel()
 	r, g := querytest.New(t, 1, epoch), engine.Grid{Start: epoch - step, End: epoch, Step: step}
-	r.Rules.Late, r.Rules.Retire = time.Minute, time.Minute
+	r.Limits.Late, r.Limits.Retire = time.Minute, time.Minute
 	r.Declare(plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Hour})
 	ask := func(source certificate.Source) string {
 		a, err := r.Ask(`sum(x)`, g, querytest.MinCoverage(0), querytest.From(source), func(r *query.Request) { r.Encode = []byte{} })
@@ -164,14 +164,14 @@ func TestARefreshSeesWhatAProducerSendsAfterItsReturn(t *testing.T) {
 }
 
 // The engine's remark on one step must not cost a refresh all the others.
-func TestARefreshKeepsARemarkForAsLongAsItShowsItsStep(t *testing.T) {
+func TestARefreshKeepsAnAnnotationForAsLongAsItShowsItsStep(t *testing.T) {
 	t.Parallel()
 	const expr = `histogram_quantile(0.5, sum by (le) (x_bucket))`
 	r, declared := querytest.New(t, 1, epoch), plan.Query{Expr: expr, Step: millis(step), Range: time.Hour}
 	r.Declare(declared)
 	r.Push(querytest.Series(t, epoch-4*step, millis(step), `x_bucket{instance="a",le="1"} 1 9 9 1 1`+"\n"+`x_bucket{instance="a",le="+Inf"} 5 5 5 5 5`)...)
 	r.Advance(5 * time.Second)
-	remark := func(start int64) string {
+	stepAnnotations := func(start int64) string {
 		t.Helper()
 		a, err := r.Ask(expr, engine.Grid{Start: start, End: start + 2*step, Step: step}, querytest.From(certificate.Summary), func(r *query.Request) { r.Encode = []byte{} })
 		if err != nil {
@@ -182,22 +182,22 @@ func TestARefreshKeepsARemarkForAsLongAsItShowsItsStep(t *testing.T) {
 	between := func(from, to int64) string {
 		return fmt.Sprintf("from %s to %s", time.UnixMilli(from).UTC().Format(time.RFC3339), time.UnixMilli(to).UTC().Format(time.RFC3339))
 	}
-	first := remark(epoch - 4*step)
+	first := stepAnnotations(epoch - 4*step)
 	if want := between(epoch-3*step, epoch-2*step); !strings.Contains(first, want) {
-		t.Errorf("got %q, want a remark %s", first, want)
+		t.Errorf("got %q, want an annotation %s", first, want)
 	}
 	r.SetPlan()
-	r.SetPlan(declared) // With no backfill, only the memo can answer.
-	if again := remark(epoch - 4*step); again != first {
+	r.SetPlan(declared) // With no backfill, only the results cache can answer.
+	if again := stepAnnotations(epoch - 4*step); again != first {
 		t.Errorf("got %q, and then %q", first, again)
 	}
 	r.Backfill()
-	if got, want := remark(epoch-2*step), between(epoch-2*step, epoch-2*step); !strings.Contains(got, want) {
-		t.Errorf("got %q, want a remark %s", got, want)
+	if got, want := stepAnnotations(epoch-2*step), between(epoch-2*step, epoch-2*step); !strings.Contains(got, want) {
+		t.Errorf("got %q, want an annotation %s", got, want)
 	}
 	r.Push(querytest.Series(t, epoch+step, millis(step), `x_bucket{instance="a",le="1"} 1`+"\n"+`x_bucket{instance="a",le="+Inf"} 5`)...)
 	r.Advance(millis(step))
-	if got := remark(epoch - step); got != "" {
+	if got := stepAnnotations(epoch - step); got != "" {
 		t.Errorf("got %q for steps that are in order", got)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 var long = flag.Bool("long", false, "run the tests that take minutes")
 
-const blindAfter = 2 * time.Minute
+const unknownAfter = 2 * time.Minute
 
 // A ward is a cluster and its pager, without the example's rules, so that nothing is inhibited.
 type ward struct {
@@ -71,47 +71,47 @@ func (w *ward) watchDepots() *fleet {
 	return f
 }
 
-// expectOneBlindAlert holds the whole record to the jam, which must not have resolved, and one VouchBlind.
-func (w *ward) expectOneBlindAlert(cause string, began time.Time) {
-	w.await(w.t, "resolved VouchBlind")
+// expectOneUnknownRulesAlert holds the whole record to the jam, which must not have resolved, and one VouchRulesUnknown.
+func (w *ward) expectOneUnknownRulesAlert(cause string, began time.Time) {
+	w.await(w.t, "resolved VouchRulesUnknown")
 	w.wait(35 * time.Second) // Whatever a server still believes, it has sent again by now.
 	var record strings.Builder
 	for _, p := range w.all() {
 		fmt.Fprintf(&record, "\n%6.1f s: %s %s, by %s", p.heard.Sub(began).Seconds(), p, p.Labels["cause"], p.Annotations["vouch_reported_by"])
 	}
 	w.t.Log(record.String())
-	if wrong, missed := w.score([]string{"firing Jammed b", "firing VouchBlind", "resolved VouchBlind"}); len(wrong)+len(missed) > 0 {
+	if wrong, missed := w.score([]string{"firing Jammed b", "firing VouchRulesUnknown", "resolved VouchRulesUnknown"}); len(wrong)+len(missed) > 0 {
 		w.t.Errorf("false %q, missed %q", wrong, missed)
 	}
-	// Blindness is counted from a step, which may be just before the fault.
-	if p := w.await(w.t, "firing VouchBlind"); p.Labels["cause"] != cause || p.heard.Sub(began) < blindAfter-2*pushEvery {
+	// Being unknown is counted from a step, which may be just before the fault.
+	if p := w.await(w.t, "firing VouchRulesUnknown"); p.Labels["cause"] != cause || p.heard.Sub(began) < unknownAfter-2*pushEvery {
 		w.t.Errorf("%s after the fault, it paged as %v", p.heard.Sub(began), p.Labels)
 	}
 }
 
-func TestBlindForLackOfADepotIsOneAlert(t *testing.T) {
+func TestUnknownForLackOfADepotIsOneAlert(t *testing.T) {
 	w := newWard(t)
 	f := w.watchDepots()
 	began := time.Now()
 	f.do(func() { f.depots[1].cutOff = true })
-	w.signal(0, syscall.SIGSTOP) // The speaker sleeps through it, and wakes with an old ledger.
-	w.wait(blindAfter)
-	w.await(t, "firing VouchBlind")
+	w.signal(0, syscall.SIGSTOP) // The notifying server sleeps through it, and wakes with an old ledger.
+	w.wait(unknownAfter)
+	w.await(t, "firing VouchRulesUnknown")
 	w.wait(5 * time.Second)
 	w.signal(0, syscall.SIGCONT)
 	w.wait(10 * time.Second)
 	f.do(func() { f.depots[1].cutOff = false })
-	w.expectOneBlindAlert("withheld", began)
+	w.expectOneUnknownRulesAlert("withheld", began)
 }
 
-func TestBlindForLackOfAMajorityIsOneAlert(t *testing.T) {
+func TestUnknownForLackOfAMajorityIsOneAlert(t *testing.T) {
 	w := newWard(t)
 	w.watchDepots()
 	began := time.Now()
 	w.kill(0)
 	w.kill(1)
-	w.wait(blindAfter)
-	w.await(t, "firing VouchBlind")
+	w.wait(unknownAfter)
+	w.await(t, "firing VouchRulesUnknown")
 	w.revive(0, 1)
-	w.expectOneBlindAlert("stalled", began)
+	w.expectOneUnknownRulesAlert("stalled", began)
 }

@@ -14,10 +14,10 @@ import (
 	"vouch/internal/storage/shard"
 )
 
-// A seat is where this node's queries find one shard: its copy or its mirror. The lease belongs to
-// the seat, so it outlasts a change from one to the other, and only who is in the seat may tell the
+// A handle is where this node's queries find one shard: its replica or its mirror. The lease belongs to
+// the handle, so it outlasts a change from one to the other, and only who is in the handle may tell the
 // other nodes what this one has published.
-type seat struct {
+type handle struct {
 	store   *Store
 	index   int
 	stream  string
@@ -31,81 +31,81 @@ type seat struct {
 	confirmed    atomic.Int64
 	confirmation signal
 
-	mu     sync.Mutex // guards the rest
-	reader shard.Reader
-	heir   shard.Reader // takes over once it has reached floor; until then, nobody speaks for the seat
-	floor  uint64       // the furthest that an earlier reader had come
-	former []former
+	mu      sync.Mutex // guards the rest
+	reader  shard.Reader
+	pending shard.Reader // takes over once it has reached floor; until then, nobody serves the handle
+	floor   uint64       // the furthest that an earlier reader had come
+	former  []former
 }
 
-// A former reader is kept for the cuts that it gave out, since its heir's roster starts later.
+// A former reader is kept for the cuts that it gave out, since its pending reader's roster starts later.
 type former struct {
 	*mirror.Shard
 	until time.Duration
 }
 
-func newSeat(s *Store, index int, stream string) *seat {
-	t := &seat{store: s, index: index, stream: stream, logger: s.cfg.Logger.With("shard", index), barrier: make(chan struct{}, 1)}
+func newHandle(s *Store, index int, stream string) *handle {
+	t := &handle{store: s, index: index, stream: stream, logger: s.cfg.Logger.With("shard", index), barrier: make(chan struct{}, 1)}
 	t.confirmed.Store(int64(never))
 	t.replica = newReplica(t)
 	return t
 }
 
-// offer has r take the seat as soon as it lacks nothing that the seat has shown.
-func (t *seat) offer(r shard.Reader) {
+// offer has r take the handle as soon as it lacks nothing that the handle has shown.
+func (t *handle) offer(r shard.Reader) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch t.reader {
 	case r:
-		t.heir = nil
+		t.pending = nil
 	case nil:
-		t.seatReader(r)
+		t.setReader(r)
 	default:
-		if t.heir != r {
-			t.heir, t.floor = r, max(t.floor, t.reader.Position())
+		if t.pending != r {
+			t.pending, t.floor = r, max(t.floor, t.reader.Position())
 		}
 	}
 }
 
-func (t *seat) seatReader(r shard.Reader) {
-	t.reader, t.heir = r, nil
+func (t *handle) setReader(r shard.Reader) {
+	t.reader, t.pending = r, nil
 	t.store.setReader(t.index, r)
 }
 
 // vacate is called when r has stopped following the shard.
-func (t *seat) vacate(r shard.Reader) {
+func (t *handle) vacate(r shard.Reader) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch r {
-	case t.heir:
-		t.heir = nil
+	case t.pending:
+		t.pending = nil
 	case t.reader:
 		t.confirmed.Store(int64(never))
 		t.confirmation.raise()
 		t.floor = max(t.floor, r.Position())
-		t.seatReader(nil)
+		t.setReader(nil)
 	}
 }
 
-// has reports whether r speaks for the seat. If r is the heir and has come far enough, it does from now on.
-func (t *seat) has(r shard.Reader) bool {
+// has reports whether r serves the handle. If r is the pending reader and has come far enough, it does from now on.
+func (t *handle) has(r shard.Reader) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.speaks(r)
+	return t.serves(r)
 }
 
-func (t *seat) speaks(r shard.Reader) bool {
-	if r == t.heir && r.Position() >= t.floor {
+func (t *handle) serves(r shard.Reader) bool {
+	if r == t.pending && r.Position() >= t.floor {
 		frozen := mirror.Frozen(t.mirrorConfig(), t.reader.Roster(), t.reader.Position())
 		t.former = append(t.former, former{frozen, now() + roster.CutLife})
-		t.seatReader(r)
+		t.setReader(r)
 	}
-	return r == t.reader && t.heir == nil
+	return r == t.reader && t.pending == nil
 }
 
 // Former returns a reader that this node had for a shard before it moved, if one keeps the position.
 func (s *Store) Former(p shard.Place) shard.Reader {
-	t := s.seats[p.Shard]
+	t := s.handles[p.Shard]
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range t.former {
@@ -116,42 +116,42 @@ func (s *Store) Former(p shard.Place) shard.Reader {
 	return nil
 }
 
-func (t *seat) forgetFormer() {
+func (t *handle) forgetFormer() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.former = slices.DeleteFunc(t.former, func(f former) bool { return f.until < now() })
 }
 
-func (t *seat) empty() bool {
+func (t *handle) empty() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.reader == nil
 }
 
 // confirm is called when r has published a record that this node sent at the given time.
-func (t *seat) confirm(r shard.Reader, sent time.Duration) {
+func (t *handle) confirm(r shard.Reader, sent time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.speaks(r) && r.Position() >= t.floor {
+	if t.serves(r) && r.Position() >= t.floor {
 		t.confirmed.Store(max(t.confirmed.Load(), int64(sent)))
 		t.confirmation.raise()
 	}
 }
 
-func (t *seat) confirmedSince(since time.Duration) bool {
+func (t *handle) confirmedSince(since time.Duration) bool {
 	return time.Duration(t.confirmed.Load()) > since
 }
 
-// report tells the shard's copies how far r has come, and returns that.
-func (t *seat) report(r shard.Reader) uint64 {
+// report tells the shard's replicas how far r has come, and returns that.
+func (t *handle) report(r shard.Reader) uint64 {
 	t.mu.Lock()
-	position, speaks := r.Position(), t.speaks(r)
+	position, speaks := r.Position(), t.serves(r)
 	t.mu.Unlock()
 	p := progress{Store: t.store.cfg.Name}
-	if speaks {
+	if serves {
 		p.Published = position
 	}
-	if _, isCopy := r.(*shard.Shard); isCopy && t.replica.serving() {
+	if _, isReplica := r.(*shard.Shard); isReplica && t.replica.serving() {
 		p.Applied = &position
 	}
 	data, _ := json.Marshal(p) // Plain values cannot fail.
@@ -159,9 +159,9 @@ func (t *seat) report(r shard.Reader) uint64 {
 	return position
 }
 
-// local returns this node's copy if it is in the seat. Only then may it take batches, as its
+// local returns this node's replica if it is in the handle. Only then may it take batches, as its
 // acknowledgements do not wait for this node's own mirror.
-func (t *seat) local() *shard.Shard {
+func (t *handle) local() *shard.Shard {
 	if core := t.replica.core.Load(); core != nil && t.has(core) {
 		return core
 	}

@@ -22,8 +22,8 @@ const (
 	cutWait = 2 * time.Second
 )
 
-// A view is the shards at a cut, as far as one query is concerned.
-type view struct {
+// A cutState is the shards at a cut, as far as one query is concerned.
+type cutState struct {
 	shards  []shard.Reader
 	cut     cut
 	reading *roster.Reading
@@ -32,31 +32,31 @@ type view struct {
 
 // scratch is the memory that a view borrows.
 type scratch struct {
-	reading  roster.Reading
-	matched  []bool // by shard: some producer there may have samples for the query
-	asks     []shard.Ask
-	excerpts []shard.Excerpt // by hole
-	rows     rows
+	reading   roster.Reading
+	matched   []bool // by shard: some producer there may have samples for the query
+	requests  []shard.ReadRequest
+	responses []shard.ReadResponse // by placeholder
+	rows      rows
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) excerptsFor(holes int) []shard.Excerpt {
-	s.excerpts = slices.Grow(s.excerpts[:0], holes)[:holes]
-	return s.excerpts
+func (s *scratch) responsesFor(placeholders int) []shard.ReadResponse {
+	s.responses = slices.Grow(s.responses[:0], placeholders)[:placeholders]
+	return s.responses
 }
 
 func (s *scratch) rowsOf(first, end int) *rows {
 	r := &s.rows
-	r.hole, r.grid, r.excerpts, r.picks, r.names = first, s.asks[first].Rows, s.excerpts[first:end], nil, nil
+	r.placeholder, r.grid, r.responses, r.picks, r.names = first, s.requests[first].Rows, s.responses[first:end], nil, nil
 	return r
 }
 
-func (v *view) release() {
+func (v *cutState) release() {
 	if s := v.scratch; s != nil {
 		s.reading.Reset()
-		for i := range s.excerpts {
-			s.excerpts[i].Reset()
+		for i := range s.responses {
+			s.responses[i].Reset()
 		}
 		s.rows.picks, s.rows.names = nil, nil
 		scratches.Put(s)
@@ -103,7 +103,7 @@ func (a *attempt) reads(g engine.Grid) batch.Span {
 
 func (a *attempt) fixCut(ctx context.Context) (err error) {
 	if a.req.Cut == "" {
-		a.cut = cut{positions: make([]uint64, len(a.shards)), taken: a.now, ceiling: -batch.Never}
+		a.cut = cut{positions: make([]uint64, len(a.shards)), taken: a.now, ceiling: batch.Forever}
 		for i, s := range a.shards {
 			a.cut.positions[i] = s.Position()
 		}

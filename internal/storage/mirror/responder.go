@@ -16,11 +16,11 @@ import (
 )
 
 // A request is a format byte and then questions, and its reply an answer to each. Both come behind
-// their lengths. An empty answer means that this holder cannot give one now.
+// their lengths. An empty answer means that this owner cannot give one now.
 //
 //	question  places...  asks...
 //	answer    for each ask:  flags  over budget  from  stable  notes...  cells...  (group, labels)...
-const excerptFormat = 1
+const readFormat = 1
 
 // maxSteps is far more than any table holds.
 const maxSteps = 1 << 22
@@ -30,17 +30,17 @@ const (
 	failed
 )
 
-func encodeQuestion(places []shard.Place, asks []shard.Ask) []byte {
-	e := encoding.Encbuf{B: make([]byte, 0, 8*len(places)+64*len(asks))}
+func encodeQuestion(places []shard.Place, requests []shard.ReadRequest) []byte {
+	e := encoding.Encbuf{B: make([]byte, 0, 8*len(places)+64*len(requests))}
 	e.PutUvarint(len(places))
 	for _, p := range places {
 		e.PutUvarint(p.Shard)
 		e.PutUvarint64(p.Position)
 	}
-	e.PutUvarint(len(asks))
-	for i := range asks {
-		e.PutUvarintBytes(asks[i].Slice[:])
-		for _, g := range []engine.Grid{asks[i].Grid, asks[i].Rows} {
+	e.PutUvarint(len(requests))
+	for i := range requests {
+		e.PutUvarintBytes(requests[i].View[:])
+		for _, g := range []engine.Grid{requests[i].Grid, requests[i].Rows} {
 			e.PutVarint64(g.Start)
 			e.PutVarint64(g.End - g.Start)
 			e.PutVarint64(g.Step)
@@ -57,27 +57,27 @@ func decodeGrid(d *codec.Decoder) engine.Grid {
 	return g
 }
 
-// A Holder answers questions from this server's shards. It keeps its memory from one to the next,
+// A Responder answers questions from this server's shards. It keeps its memory from one to the next,
 // and is for one goroutine.
-type Holder struct {
+type Responder struct {
 	// Open returns this server's copy of a shard if that has published a position, or does in a moment.
 	Open func(shard.Place) *shard.Shard
 
-	excerpt shard.Excerpt
-	merger  partial.Merger
-	answer  encoding.Encbuf
-	rows    partial.Rows
-	groups  []uint64
-	layout  batch.Layout
+	response   shard.ReadResponse
+	merger     partial.Merger
+	answer     encoding.Encbuf
+	rows       partial.Rows
+	groups     []uint64
+	seriesList batch.SeriesList
 }
 
 // Reply appends the reply to a request.
-func (h *Holder) Reply(dst, request []byte) ([]byte, error) {
+func (h *Responder) Reply(dst, request []byte) ([]byte, error) {
 	d := codec.NewDecoder(request)
-	if format := d.Byte(); format != excerptFormat {
-		return nil, fmt.Errorf("a peer asks for summaries in format %d, and this version of Vouch reads %d", format, excerptFormat)
+	if format := d.Byte(); format != readFormat {
+		return nil, fmt.Errorf("a peer asks for summaries in format %d, and this version of Vouch reads %d", format, readFormat)
 	}
-	defer h.excerpt.Reset()
+	defer h.response.Reset()
 	for d.Len() > 0 && d.Err() == nil {
 		h.answer.Reset()
 		if !h.respond(codec.NewDecoder(d.Bytes())) {
@@ -88,7 +88,7 @@ func (h *Holder) Reply(dst, request []byte) ([]byte, error) {
 	return dst, d.End()
 }
 
-func (h *Holder) respond(d codec.Decoder) bool {
+func (h *Responder) respond(d codec.Decoder) bool {
 	n := d.Count()
 	places, shards := make([]shard.Place, n), make([]*shard.Shard, n)
 	for i := range places {
@@ -98,25 +98,25 @@ func (h *Holder) respond(d codec.Decoder) bool {
 		}
 	}
 	for range d.Count() {
-		var ask shard.Ask
-		copy(ask.Slice[:], d.Bytes())
+		var ask shard.ReadRequest
+		copy(ask.View[:], d.Bytes())
 		ask.Grid, ask.Rows = decodeGrid(&d), decodeGrid(&d)
 		if d.Err() != nil {
 			return false
 		}
-		h.excerpt.Reset()
+		h.response.Reset()
 		for i, s := range shards {
-			s.Read(&ask, places[i].Position, &h.excerpt)
+			s.Read(&ask, places[i].Position, &h.response)
 		}
-		if !h.putExcerpt(ask.Rows.Len()) {
+		if !h.putResponse(ask.Rows.Len()) {
 			return false
 		}
 	}
 	return d.End() == nil
 }
 
-func (h *Holder) putExcerpt(steps int) bool {
-	e, x := &h.answer, &h.excerpt
+func (h *Responder) putResponse(steps int) bool {
+	e, x := &h.answer, &h.response
 	var flags byte
 	if x.Dropped {
 		flags |= dropped
@@ -138,22 +138,22 @@ func (h *Holder) putExcerpt(steps int) bool {
 	e.PutUvarint(len(h.groups))
 	for _, group := range h.groups {
 		l, ok := x.Labels(group)
-		h.layout = h.layout[:0]
+		h.seriesList = h.seriesList[:0]
 		if !l.IsEmpty() {
-			h.layout = h.layout.Append(l)
+			h.seriesList = h.seriesList.Append(l)
 		}
 		e.PutBE64(group)
 		if !ok {
 			return false
 		}
-		e.PutUvarintBytes(h.layout)
+		e.PutUvarintBytes(h.seriesList)
 	}
 	return true
 }
 
-// putCells writes the excerpt's layers merged into one, and leaves their groups in h.groups.
-func (h *Holder) putCells(steps int) bool {
-	e, x := &h.answer, &h.excerpt
+// putCells writes the read response's layers merged into one, and leaves their groups in h.groups.
+func (h *Responder) putCells(steps int) bool {
+	e, x := &h.answer, &h.response
 	h.groups = h.groups[:0]
 	if len(x.Cells) <= steps || x.Kind == summary.Ranks { // Ranks are thinned shard by shard, wherever the shards are.
 		e.PutUvarint(len(x.Cells))
@@ -184,29 +184,29 @@ func (h *Holder) putCells(steps int) bool {
 	return true
 }
 
-func (h *Holder) noteGroup(group uint64) { h.groups = append(h.groups, group) }
+func (h *Responder) noteGroup(group uint64) { h.groups = append(h.groups, group) }
 
-// addAnswer adds to the excerpts, which then alias the answer. After an error they are of no use.
-func addAnswer(answer []byte, asks []shard.Ask, excerpts []shard.Excerpt) error {
+// addAnswer adds to the read responses, which then alias the answer. After an error they are of no use.
+func addAnswer(answer []byte, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
 	d := codec.NewDecoder(answer)
-	for i := range asks {
-		x, flags := &excerpts[i], d.Byte()
+	for i := range requests {
+		x, flags := &responses[i], d.Byte()
 		x.Dropped, x.Failed = x.Dropped || flags&dropped != 0, x.Failed || flags&failed != 0
 		if why := d.Text(); why != "" {
 			x.OverBudget = why
 		}
 		x.From, x.Stable = max(x.From, d.Varint64()), min(x.Stable, d.Varint64())
 		for range d.Count() {
-			x.Note(partial.Note(d.Text()))
+			x.Annotate(partial.Annotation(d.Text()))
 		}
-		cells, steps := d.Count(), asks[i].Rows.Len()
+		cells, steps := d.Count(), requests[i].Rows.Len()
 		d.Require(cells == 0 || steps > 0 && cells%steps == 0)
 		for range cells {
 			x.Cells = append(x.Cells, d.Bytes())
 		}
 		groups := d.Count()
 		if x.Named == nil && groups > 0 {
-			x.Named = make(map[uint64]batch.Layout, groups)
+			x.Named = make(map[uint64]batch.SeriesList, groups)
 		}
 		for range groups {
 			group := d.Be64()

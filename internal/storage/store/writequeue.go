@@ -1,0 +1,180 @@
+package store
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"vouch/internal/sched/share"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	maxQueuedBytes    = 16 << 20 // submitted to a shard and not yet sent
+	pendingBatchBytes = 128      // what a batch counts for there, besides its own
+	// A producer that keeps being refused counts as half as heavy after this, a third after twice this, and
+	// so on. Its request grows meanwhile, so that it would otherwise never be the lightest.
+	ageingSpan  = 4 * time.Second
+	maxRefused  = 100_000
+	expireEvery = 100 * time.Millisecond
+	// A collector sends once in five seconds, so this much in its epoch is usual whatever the meter knows.
+	// A server that has just started knows nobody's usual rate, and learns none while it is crowded.
+	modestBytes = 12 << 10
+)
+
+// A pendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
+type pendingBatch struct {
+	encoded  []byte
+	producer string
+	kind     batch.Kind
+	probe    bool
+	waiting  *sync.WaitGroup // counts the pending batches of its call that are still in a write queue
+
+	queued    time.Duration
+	overQuota bool
+	last      bool // of its producer's in the call
+
+	flight  *flight // nil if it was never sent
+	slot    int
+	busy    bool // it had to make way for others
+	granted bool // it is a probe, and there is room
+}
+
+// A writeQueue is the batches that wait for a shard's log: those within their producers' usual shares
+// first, and then the lightest producers'. The writer's lock guards it.
+type writeQueue struct {
+	meter            share.Meter
+	queue            share.Queue[*pendingBatch]
+	refused          map[string]time.Duration // since when each has had nothing taken
+	backlogAdmission backlogAdmission
+	absent           func(producer string) bool // it has been declared so already
+
+	expired    time.Duration // when the queue was last searched for batches that waited too long
+	crowded    time.Duration // when anybody was last refused
+	turnedAway time.Duration // likewise, of those who could be declared absent for it
+	settled    time.Duration // when a record of ours last came back from the log
+}
+
+// refusing reports whether some producer's silence may be our own doing.
+func (l *writeQueue) refusing(t time.Duration) bool { return t < l.turnedAway+refusingFor }
+
+// refuse notes that a pending batch got nowhere. If the log has stood still, we are not busy but perhaps cut off,
+// and another server should be tried.
+func (l *writeQueue) refuse(k *pendingBatch, t time.Duration) {
+	k.busy, l.crowded = t-l.settled < maxLag, t
+	if k.kind == batch.Push || !l.absent(k.producer) {
+		l.turnedAway = t
+	}
+}
+
+// addAll lines up the pending batches of one call, and answers its probes.
+func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
+	for len(batches) > 0 {
+		first, n, bytes := batches[0], 1, len(batches[0].encoded)
+		for ; n < len(batches) && batches[n].producer == first.producer; n++ {
+			bytes += len(batches[n].encoded)
+		}
+		batches[n-1].last = true
+		for _, k := range batches[:n] {
+			if !k.probe {
+				l.add(k, t, bytes <= modestBytes && k.kind != batch.Push && k.kind != batch.Resend)
+			} else if k.granted = l.backlogAdmission.probe(k.producer, t); !k.granted {
+				l.refuse(k, t)
+			}
+		}
+		batches = batches[n:]
+	}
+}
+
+func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
+	rank := l.meter.Charge(k.producer, len(k.encoded), t, t < max(l.crowded, l.turnedAway)+refusingFor)
+	rank.OverQuota = rank.OverQuota && !modest
+	if since, ok := l.refused[k.producer]; ok {
+		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
+	}
+	k.queued, k.overQuota = t, rank.OverQuota
+	k.waiting.Add(1)
+	l.queue.Push(k, rank, len(k.encoded)+pendingBatchBytes)
+	l.queue.Shed(maxQueuedBytes, func(last *pendingBatch) {
+		l.refuse(last, t)
+		last.busy = true
+		l.dismiss(last)
+	})
+}
+
+// stalled reports whether even the first in line has waited too long, so that the log must be away.
+func (l *writeQueue) stalled(t time.Duration) bool {
+	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag
+}
+
+// expire turns away the over-quota data that has waited too long. The rest may wait out an election.
+func (l *writeQueue) expire(t time.Duration) {
+	if t < l.expired+expireEvery {
+		return
+	}
+	l.expired = t
+	if t > max(l.crowded, l.turnedAway)+time.Minute {
+		l.refused = nil
+	}
+	l.drop(func(k *pendingBatch) bool {
+		if t-k.queued <= maxLag {
+			return false
+		}
+		if k.overQuota {
+			l.refuse(k, t)
+		} else {
+			l.turnedAway = t
+		}
+		return k.overQuota
+	})
+}
+
+// drop lets the chosen pending batches go unsent.
+func (l *writeQueue) drop(chosen func(*pendingBatch) bool) {
+	l.queue.Remove(func(k *pendingBatch) bool {
+		if !chosen(k) {
+			return false
+		}
+		l.dismiss(k)
+		return true
+	})
+}
+
+func (l *writeQueue) dismiss(k *pendingBatch) {
+	l.meter.Refund(k.producer, len(k.encoded))
+	if l.refused == nil {
+		l.refused = map[string]time.Duration{}
+	}
+	if _, already := l.refused[k.producer]; !already && len(l.refused) < maxRefused {
+		l.refused[k.producer] = k.queued
+	}
+	l.release(k)
+}
+
+func (l *writeQueue) release(k *pendingBatch) {
+	if k.last {
+		l.backlogAdmission.leave(k.producer, k.flight != nil)
+	}
+	k.waiting.Done()
+}
+
+// fill moves batches into a record in flight, until it is full or has taken about overQuotaRoom bytes of over-quota data.
+func (l *writeQueue) fill(p *flight, overQuotaRoom int) {
+	p.body = make([]byte, 0, min(l.queue.Bytes()+binary.MaxVarintLen32*l.queue.Len(), recordBytes))
+	for l.queue.Len() > 0 {
+		k := l.queue.First()
+		if k.overQuota && p.overQuota >= overQuotaRoom || p.batches > 0 && len(p.body)+len(k.encoded) > recordBytes {
+			break
+		}
+		l.queue.Pop()
+		if k.overQuota {
+			p.overQuota += len(k.encoded)
+		}
+		k.flight, k.slot = p, p.batches
+		delete(l.refused, k.producer)
+		p.body = appendField(p.body, k.encoded)
+		p.batches++
+		l.release(k)
+	}
+	p.size = len(p.body)
+}
