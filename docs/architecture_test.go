@@ -29,9 +29,14 @@ func listedPackages(t *testing.T) map[string]row {
 }
 
 // rowOf returns the name that an import path is listed under, and whether it lies beneath that.
-func rowOf(importPath string) (name string, beneath bool) {
-	folders := strings.Split(importPath, "/")[1:]
-	return strings.TrimPrefix(path.Join(folders[:min(2, len(folders))]...), "internal/"), len(folders) > 2
+func rowOf(rows map[string]row, importPath string) (name string, beneath bool) {
+	name = strings.TrimPrefix(strings.TrimPrefix(importPath, "vouch/"), "internal/")
+	for ; strings.Contains(name, "/"); name, beneath = path.Dir(name), true {
+		if _, listed := rows[name]; listed {
+			break
+		}
+	}
+	return name, beneath
 }
 
 func TestEveryPackageIsListedAndImportsPointDown(t *testing.T) {
@@ -42,7 +47,7 @@ func TestEveryPackageIsListedAndImportsPointDown(t *testing.T) {
 	rows, found := listedPackages(t), map[string]bool{}
 	for line := range strings.Lines(string(output)) {
 		paths := strings.Fields(line)
-		from, beneath := rowOf(paths[0])
+		from, beneath := rowOf(rows, paths[0])
 		found[from] = true
 		if r, ok := rows[from]; !ok || beneath && !strings.Contains(r.text, "`"+path.Base(paths[0])+"`") {
 			t.Errorf("architecture.md does not list %s", paths[0])
@@ -51,7 +56,7 @@ func TestEveryPackageIsListedAndImportsPointDown(t *testing.T) {
 			if !strings.HasPrefix(imported, "vouch/") {
 				continue
 			}
-			switch to, _ := rowOf(imported); {
+			switch to, _ := rowOf(rows, imported); {
 			case rows[to].rank < rows[from].rank:
 				t.Errorf("%s imports %s, which is above it in architecture.md", paths[0], imported)
 			case from == "tools/faults" && to != from:

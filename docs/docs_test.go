@@ -29,7 +29,7 @@ func TestEveryAlertAndRefusalHasAnEntry(t *testing.T) {
 	f("../examples/rules/*.yml", `alert: (\w+)`)
 	f("../examples/rules/*.yml", `/runbook/(\w+)`)
 	f("../internal/ruler/alert/*.go", `"(Vouch\w+)"`)
-	f("../internal/certificate/*.go", `Reason = "(\w+)"`)
+	f("../internal/wire/refusal/*.go", `Reason = "(\w+)"`)
 }
 
 func TestTheJournalsIndexHasEveryEntry(t *testing.T) {

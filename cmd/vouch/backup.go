@@ -14,9 +14,9 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -100,10 +100,10 @@ type sources struct {
 	failures atomic.Int64
 }
 
-func newSources(r *remote, status api.Status) *sources {
+func newSources(r *remote, status apiv1.Status) *sources {
 	s := &sources{remote: r, urls: []string{r.URL}}
 	for _, server := range status.Servers {
-		if server.Name != status.Self && server.State == api.Ready {
+		if server.Name != status.Self && server.State == apiv1.Ready {
 			s.urls = append(s.urls, server.URL)
 		}
 	}

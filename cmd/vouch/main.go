@@ -9,9 +9,9 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"github.com/spf13/cobra"
+	"vouch/internal/wire/apiv1"
 
-	"vouch/internal/server/api"
+	"github.com/spf13/cobra"
 )
 
 func main() {
@@ -48,7 +48,7 @@ func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		name = info.Main.Version
 	}
-	return fmt.Sprintf("%s, format %d", name, api.Format)
+	return fmt.Sprintf("%s, format %d", name, apiv1.Format)
 }
 
 // arguments accepts from least to most arguments, or any number from least if most is negative.

@@ -11,7 +11,7 @@ import (
 	"vouch/internal/cli/client"
 	"vouch/internal/cli/render"
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -55,12 +55,12 @@ func leaveCommand(leave func(client.Client, context.Context, string) error, cmd 
 		if err := leave(r.Client, ctx, name); err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(status.Servers, func(s api.ServerStatus) bool { return s.Name != name && s.State == api.Ready }); i >= 0 && status.Self == name {
+		if i := slices.IndexFunc(status.Servers, func(s apiv1.ServerStatus) bool { return s.Name != name && s.State == apiv1.Ready }); i >= 0 && status.Self == name {
 			r.URL = status.Servers[i].URL // The one that was asked is about to stop.
 		}
 		if wait > 0 {
-			err = await(cmd, r, wait, 0, func(s api.Status) string {
-				if slices.ContainsFunc(s.Servers, func(s api.ServerStatus) bool { return s.Name == name }) {
+			err = await(cmd, r, wait, 0, func(s apiv1.Status) string {
+				if slices.ContainsFunc(s.Servers, func(s apiv1.ServerStatus) bool { return s.Name == name }) {
 					return name + " is still a member"
 				}
 				return ""
@@ -78,7 +78,7 @@ func leaveCommand(leave func(client.Client, context.Context, string) error, cmd 
 }
 
 // await returns once nothing has been amiss for a while. It tells a person of each change.
-func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, amiss func(api.Status) string) error {
+func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, amiss func(apiv1.Status) string) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), limit+steady+waitPoll)
 	defer cancel()
 	told, lastAmiss := "", time.Now()
@@ -100,7 +100,7 @@ func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, amiss fun
 	}
 }
 
-func ask(ctx context.Context, r *remote, amiss func(api.Status) string) string {
+func ask(ctx context.Context, r *remote, amiss func(apiv1.Status) string) string {
 	status, err := r.Status(ctx)
 	switch {
 	case err != nil:

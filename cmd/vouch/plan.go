@@ -13,8 +13,7 @@ import (
 
 	"vouch/internal/cli/planfile"
 	"vouch/internal/cli/render"
-	"vouch/internal/query"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 func planCommand() *cobra.Command {
@@ -44,7 +43,7 @@ func newReader(cmd *cobra.Command) *reader {
 	return in
 }
 
-func (in *reader) read(cmd *cobra.Command, files []string) ([]api.Declared, error) {
+func (in *reader) read(cmd *cobra.Command, files []string) ([]apiv1.Declared, error) {
 	in.options.Variables = map[string][]string{}
 	for _, v := range in.variables {
 		name, value, ok := strings.Cut(v, "=")
@@ -85,11 +84,11 @@ func applyCommand(r *remote) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		version, err := r.PutSet(cmd.Context(), args[0], api.Set{Queries: queries})
+		version, err := r.PutSet(cmd.Context(), args[0], apiv1.Set{Queries: queries})
 		if err != nil {
 			return err
 		}
-		return show(cmd, r, version, func(w io.Writer, v api.Version) {
+		return show(cmd, r, version, func(w io.Writer, v apiv1.Version) {
 			fmt.Fprintf(w, "Plan %d has the set %q, of %s. `vouch plan show` follows its backfill.\n", v.Version, args[0], render.Count(len(queries), "query"))
 		})
 	}
@@ -106,12 +105,12 @@ func explainCommand(r *remote) *cobra.Command {
 	in := newReader(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var files []string
-		var set api.Set
+		var set apiv1.Set
 		for _, arg := range args {
 			if slices.Contains([]string{".json", ".yml", ".yaml", ".rules"}, filepath.Ext(arg)) {
 				files = append(files, arg)
 			} else {
-				set.Queries = append(set.Queries, api.Declared{Expr: arg, Range: api.Duration(in.options.Range)})
+				set.Queries = append(set.Queries, apiv1.Declared{Expr: arg, Range: apiv1.Duration(in.options.Range)})
 			}
 		}
 		queries, err := in.read(cmd, files)
@@ -142,8 +141,8 @@ func showCommand(r *remote) *cobra.Command {
 				return show(cmd, r, set, render.Set)
 			}
 			type whole struct {
-				query.Rollout
-				api.SetList
+				apiv1.Rollout
+				apiv1.SetList
 			}
 			var p whole
 			if p.Rollout, err = r.Rollout(cmd.Context()); err != nil {
@@ -170,7 +169,7 @@ func deleteCommand(r *remote) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return show(cmd, r, version, func(w io.Writer, v api.Version) {
+			return show(cmd, r, version, func(w io.Writer, v apiv1.Version) {
 				fmt.Fprintf(w, "Plan %d has no set %q.\n", v.Version, args[0])
 			})
 		},

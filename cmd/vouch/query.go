@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"vouch/internal/cli/render"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // question is the flags that say when a query is about, and what it demands of the answer.
@@ -58,7 +58,7 @@ func (q *question) params(expr string) (url.Values, error) {
 	case q.step < time.Millisecond:
 		return nil, errors.New("--step must be at least 1ms")
 	case q.at != "":
-		ms, err := api.ParseTime(q.at)
+		ms, err := apiv1.ParseTime(q.at)
 		if err != nil {
 			return nil, fmt.Errorf("--time: %w", err)
 		}

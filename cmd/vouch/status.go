@@ -8,15 +8,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/render"
-	"vouch/internal/query"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // overview has no plan or fleet if the cluster cannot answer, which is when it is most wanted.
 type overview struct {
-	Cluster api.Status     `json:"cluster"`
-	Plan    *query.Rollout `json:"plan,omitempty"`
-	Fleet   *api.Fleet     `json:"fleet,omitempty"`
+	Cluster apiv1.Status   `json:"cluster"`
+	Plan    *apiv1.Rollout `json:"plan,omitempty"`
+	Fleet   *apiv1.Fleet   `json:"fleet,omitempty"`
 }
 
 func writeOverview(w io.Writer, o overview) {
@@ -42,7 +41,7 @@ func statusCommand() *cobra.Command {
 	durationVar(cmd.Flags(), &wait, "wait", "first wait up to this long until the cluster has settled, so that any one server may stop, and fail if it has not")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if wait > 0 {
-			if err := await(cmd, r, wait, settledFor, func(s api.Status) string { return s.Placement.Unsettled }); err != nil {
+			if err := await(cmd, r, wait, settledFor, func(s apiv1.Status) string { return s.Placement.Unsettled }); err != nil {
 				return err
 			}
 		}
@@ -54,7 +53,7 @@ func statusCommand() *cobra.Command {
 		rollout, err := r.Rollout(cmd.Context())
 		if err == nil {
 			o.Plan = &rollout
-			var fleet api.Fleet
+			var fleet apiv1.Fleet
 			if fleet, err = r.Fleet(cmd.Context(), *limit, "absent", "down"); err == nil {
 				o.Fleet = &fleet
 			}

@@ -15,7 +15,7 @@ import (
 	"vouch/internal/cli/planfile"
 	"vouch/internal/cli/render"
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // firstQuery is the one that the README and the help texts use.
@@ -27,7 +27,7 @@ func tour(ctx context.Context, out io.Writer, c client.Client, hosts int) error 
 	if err := errors.Join(found.Add(examples.Rules, planfile.Options{}), found.Add(examples.Dashboard, planfile.Options{})); err != nil {
 		return err
 	}
-	found.Queries = append(found.Queries, api.Declared{Expr: firstQuery, Range: api.Duration(time.Hour)})
+	found.Queries = append(found.Queries, apiv1.Declared{Expr: firstQuery, Range: apiv1.Duration(time.Hour)})
 	panels, err := demo.Panels()
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func tour(ctx context.Context, out io.Writer, c client.Client, hosts int) error 
 	for _, p := range panels {
 		found.Queries = append(found.Queries, p.Declared())
 	}
-	if _, err := c.PutSet(ctx, "tallowmere", api.Set{Queries: found.Queries}); err != nil {
+	if _, err := c.PutSet(ctx, "tallowmere", apiv1.Set{Queries: found.Queries}); err != nil {
 		return err
 	}
 	if err := loadExampleRules(ctx, c); err != nil {

@@ -2,7 +2,7 @@
 // travels with it.
 package certificate
 
-import "fmt"
+import "vouch/internal/wire/refusal"
 
 // Source says where an answer came from, or may come from.
 type Source string
@@ -26,17 +26,17 @@ const (
 
 // A Certificate accompanies every reply to a query. Its times are Unix seconds.
 type Certificate struct {
-	Source        Source     `json:"source,omitempty"`
-	Refused       Reason     `json:"refused,omitempty"`
-	Plan          uint64     `json:"plan"`
-	Cut           string     `json:"cut,omitempty"`
-	Watermark     float64    `json:"watermark"`
-	MaxStaleness  float64    `json:"max_staleness"`
-	Error         Bound      `json:"error"`
-	Producers     Producers  `json:"producers"`
-	WithheldCount int        `json:"withheld_count"`
-	Withheld      []Withheld `json:"withheld"`
-	Checks        []Check    `json:"checks"`
+	Source        Source         `json:"source,omitempty"`
+	Refused       refusal.Reason `json:"refused,omitempty"`
+	Plan          uint64         `json:"plan"`
+	Cut           string         `json:"cut,omitempty"`
+	Watermark     float64        `json:"watermark"`
+	MaxStaleness  float64        `json:"max_staleness"`
+	Error         Bound          `json:"error"`
+	Producers     Producers      `json:"producers"`
+	WithheldCount int            `json:"withheld_count"`
+	Withheld      []Withheld     `json:"withheld"`
+	Checks        []Check        `json:"checks"`
 }
 
 // A Bound holds for every value in an answer.
@@ -79,38 +79,4 @@ type Check struct {
 	Name   string `json:"name"`
 	OK     bool   `json:"ok"`
 	Detail string `json:"detail,omitempty"`
-}
-
-// Reason is why a query was refused.
-type Reason string
-
-// The reasons.
-const (
-	Stale       Reason = "stale"
-	Incomplete  Reason = "incomplete"
-	Accuracy    Reason = "accuracy"
-	Unplanned   Reason = "unplanned"
-	CutExpired  Reason = "cut_expired"
-	Unavailable Reason = "unavailable"
-	Overloaded  Reason = "overloaded"
-)
-
-// A Refusal is the error for a query that cannot be answered as asked.
-type Refusal struct {
-	Reason  Reason
-	Message string // what happened and what to do
-	Final   bool   // retrying cannot help
-}
-
-func (r *Refusal) Error() string { return r.Message }
-
-// Refuse makes a refusal that a retry may overcome.
-func Refuse(reason Reason, format string, args ...any) *Refusal {
-	return &Refusal{Reason: reason, Message: fmt.Sprintf(format, args...)}
-}
-
-// ForGood marks a refusal as one that a retry cannot overcome.
-func (r *Refusal) ForGood() *Refusal {
-	r.Final = true
-	return r
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"vouch/internal/wire/refusal"
 )
 
 // Evidence is what a query node has found out about one answer. Its times are Unix milliseconds.
@@ -43,7 +45,7 @@ type Part struct {
 // The seven checks. Each returns nil, or the refusal of a client that takes only summaries.
 var checks = [...]struct {
 	name string
-	run  func(*Evidence) *Refusal
+	run  func(*Evidence) *refusal.Error
 }{
 	{"plan", checkPlan},
 	{"labels", checkLabels},
@@ -55,8 +57,8 @@ var checks = [...]struct {
 }
 
 // Verify runs every check, appends the outcomes to dst, and returns the first failure.
-func (e *Evidence) Verify(dst []Check) ([]Check, *Refusal) {
-	var first *Refusal
+func (e *Evidence) Verify(dst []Check) ([]Check, *refusal.Error) {
+	var first *refusal.Error
 	for _, c := range checks {
 		outcome := Check{Name: c.name, OK: true}
 		if failure := c.run(e); failure != nil {
@@ -72,66 +74,66 @@ func (e *Evidence) Verify(dst []Check) ([]Check, *Refusal) {
 
 const declare = "declare it with PUT /api/v1/plan/sets/<name>, or keep asking until it is learned"
 
-func checkPlan(e *Evidence) *Refusal {
+func checkPlan(e *Evidence) *refusal.Error {
 	if e.Unplannable != nil {
-		return Refuse(Unplanned, "summaries cannot answer this query: %v; use source=auto", e.Unplannable).ForGood()
+		return refusal.New(refusal.Unplanned, "summaries cannot answer this query: %v; use source=auto", e.Unplannable).ForGood()
 	}
 	for _, p := range e.Parts {
 		switch {
 		case !p.Defined:
-			return Refuse(Unplanned, "the query is not in the plan; %s", declare)
+			return refusal.New(refusal.Unplanned, "the query is not in the plan; %s", declare)
 		case p.OverBudget != "":
-			return Refuse(Unplanned, "the query is over the plan's budget: %s", p.OverBudget).ForGood()
+			return refusal.New(refusal.Unplanned, "the query is over the plan's budget: %s", p.OverBudget).ForGood()
 		case p.Dropped:
-			return Refuse(Unplanned, "the plan is changing for this query; retry shortly")
+			return refusal.New(refusal.Unplanned, "the plan is changing for this query; retry shortly")
 		}
 	}
 	return nil
 }
 
-func checkLabels(e *Evidence) *Refusal {
+func checkLabels(e *Evidence) *refusal.Error {
 	if e.Unlisted {
-		return Refuse(Unplanned, "the query's long list of label values leaves some out; refresh the list, or keep asking until it is learned")
+		return refusal.New(refusal.Unplanned, "the query's long list of label values leaves some out; refresh the list, or keep asking until it is learned")
 	}
 	for _, p := range e.Parts {
 		switch {
 		case p.Defined && !p.HasValues:
-			return Refuse(Unplanned, "the query is planned, but for other label values or thresholds; %s", declare)
+			return refusal.New(refusal.Unplanned, "the query is planned, but for other label values or thresholds; %s", declare)
 		case p.Unnamed:
-			return Refuse(Unplanned, "the summaries do not give each result its own labels; use source=auto")
+			return refusal.New(refusal.Unplanned, "the summaries do not give each result its own labels; use source=auto")
 		}
 	}
 	return nil
 }
 
-func checkRange(e *Evidence) *Refusal {
+func checkRange(e *Evidence) *refusal.Error {
 	for _, p := range e.Parts {
 		switch {
 		case p.HasValues && !p.OnGrid:
-			return Refuse(Unplanned, "the query is planned, but not at these times; ask at multiples of its step, or %s", declare)
+			return refusal.New(refusal.Unplanned, "the query is planned, but not at these times; ask at multiples of its step, or %s", declare)
 		case p.OnGrid && p.First <= p.Last && p.First < p.From:
-			return Refuse(Unplanned, "the summaries do not reach back to %s yet; wait for the backfill, or declare a longer range", clock(p.First))
+			return refusal.New(refusal.Unplanned, "the summaries do not reach back to %s yet; wait for the backfill, or declare a longer range", clock(p.First))
 		}
 	}
 	return nil
 }
 
-func checkComplete(e *Evidence) *Refusal {
+func checkComplete(e *Evidence) *refusal.Error {
 	if e.Blank {
-		return Refuse(Incomplete, "every group is withheld, because too many of its producers are absent; see who in the certificate, or lower min_coverage")
+		return refusal.New(refusal.Incomplete, "every group is withheld, because too many of its producers are absent; see who in the certificate, or lower min_coverage")
 	}
 	for _, p := range e.Parts {
 		if p.Failed {
-			return Refuse(Incomplete, "the query fails on some producer's samples; use source=auto to see how").ForGood()
+			return refusal.New(refusal.Incomplete, "the query fails on some producer's samples; use source=auto to see how").ForGood()
 		}
 	}
 	return nil
 }
 
 // Stale is the one check that holds exact answers back too: the raw store lacks the same samples.
-func (e *Evidence) Stale() *Refusal {
+func (e *Evidence) Stale() *refusal.Error {
 	if lag := e.Asked - e.Watermark; lag > e.MaxStaleness.Milliseconds() {
-		return Refuse(Stale, "the data is complete only up to %s, which is %.1fs behind, and the limit is %s; retry, or raise max_staleness",
+		return refusal.New(refusal.Stale, "the data is complete only up to %s, which is %.1fs behind, and the limit is %s; retry, or raise max_staleness",
 			clock(e.Watermark), float64(lag)/1000, e.MaxStaleness)
 	}
 	return nil
@@ -139,20 +141,20 @@ func (e *Evidence) Stale() *Refusal {
 
 // checkSequence holds the summaries to exactly the batches up to the cut. A shard applies each
 // producer's batches in unbroken sequence, so it remains to show that none from later got in.
-func checkSequence(e *Evidence) *Refusal {
+func checkSequence(e *Evidence) *refusal.Error {
 	for _, p := range e.Parts {
 		switch {
 		case !p.OnGrid || p.First > p.Last || p.Stable > p.Last:
 		case e.Pinned:
-			return Refuse(CutExpired, "the summaries have been revised since this cut; use source=auto").ForGood()
+			return refusal.New(refusal.CutExpired, "the summaries have been revised since this cut; use source=auto").ForGood()
 		default:
-			return Refuse(Unavailable, "the summaries kept changing while they were read; retry")
+			return refusal.New(refusal.Unavailable, "the summaries kept changing while they were read; retry")
 		}
 	}
 	return nil
 }
 
-func checkAccuracy(e *Evidence) *Refusal {
+func checkAccuracy(e *Evidence) *refusal.Error {
 	b, most := e.Bound, e.Accepted
 	why := e.Inexact
 	switch {
@@ -169,7 +171,7 @@ func checkAccuracy(e *Evidence) *Refusal {
 	if why == "" {
 		return nil
 	}
-	return Refuse(Accuracy, "%s; use source=auto for the exact answer", why).ForGood()
+	return refusal.New(refusal.Accuracy, "%s; use source=auto for the exact answer", why).ForGood()
 }
 
 func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 // twoHosts has ten minutes of samples up to epoch, at which both hosts are complete.
@@ -76,7 +77,7 @@ func (q question) passes(t *testing.T, want string) {
 
 // failsOnly wants a refusal of source=summary, and for source=auto the fallback's values or,
 // if that is "", the same refusal.
-func (q question) failsOnly(t *testing.T, check string, reason certificate.Reason, fallback string) {
+func (q question) failsOnly(t *testing.T, check string, reason refusal.Reason, fallback string) {
 	t.Helper()
 	for _, source := range []certificate.Source{certificate.Summary, certificate.Auto} {
 		a, err := q.ask(source)
@@ -87,7 +88,7 @@ func (q question) failsOnly(t *testing.T, check string, reason certificate.Reaso
 			if err != nil || a.Certificate.Source != certificate.Exact || values(a) != fallback {
 				t.Errorf("%s = %s from %q, %v; want %s from exact data", q.expr, values(a), a.Certificate.Source, err, fallback)
 			}
-		} else if r, ok := errors.AsType[*certificate.Refusal](err); !ok || r.Reason != reason || a.Certificate.Refused != reason || a.Value != nil {
+		} else if r, ok := errors.AsType[*refusal.Error](err); !ok || r.Reason != reason || a.Certificate.Refused != reason || a.Value != nil {
 			t.Errorf("%s from %s: %v, refused as %q with value %v; want %s", q.expr, source, err, a.Certificate.Refused, a.Value, reason)
 		}
 	}
@@ -96,30 +97,30 @@ func (q question) failsOnly(t *testing.T, check string, reason certificate.Reaso
 func TestPlanCheck(t *testing.T) {
 	r := twoHosts(t, `sum(x)`, `sum(x @ 1728000000)`)
 	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 3")
-	question{r, `max(x)`, epoch, nil}.failsOnly(t, "plan", certificate.Unplanned, "{} 2")
-	question{r, `sum(x @ 1728000000)`, epoch, nil}.failsOnly(t, "plan", certificate.Unplanned, "{} 3")
+	question{r, `max(x)`, epoch, nil}.failsOnly(t, "plan", refusal.Unplanned, "{} 2")
+	question{r, `sum(x @ 1728000000)`, epoch, nil}.failsOnly(t, "plan", refusal.Unplanned, "{} 3")
 	lookback := func(r *query.Request) { r.Lookback = time.Minute }
-	question{r, `sum(x)`, epoch, []querytest.Option{lookback}}.failsOnly(t, "plan", certificate.Unplanned, "{} 3")
+	question{r, `sum(x)`, epoch, []querytest.Option{lookback}}.failsOnly(t, "plan", refusal.Unplanned, "{} 3")
 
 	r.ShardOf("a").SetPlan(plan.Build(9, nil, querytest.Label, nil)) // One shard is ahead of the query node.
-	question{r, `sum(x)`, epoch, nil}.failsOnly(t, "plan", certificate.Unplanned, "{} 3")
+	question{r, `sum(x)`, epoch, nil}.failsOnly(t, "plan", refusal.Unplanned, "{} 3")
 }
 
 func TestLabelsCheck(t *testing.T) {
 	r := twoHosts(t, `sum(x{depot="d1"})`, `x > 1`)
 	question{r, `sum(x{depot="d1"})`, epoch, nil}.passes(t, "{} 1")
-	question{r, `sum(x{depot="d2"})`, epoch, nil}.failsOnly(t, "labels", certificate.Unplanned, "{} 2")
-	question{r, `x > 1.5`, epoch, nil}.failsOnly(t, "labels", certificate.Unplanned, `{__name__="x", depot="d2", instance="b"} 2`)
+	question{r, `sum(x{depot="d2"})`, epoch, nil}.failsOnly(t, "labels", refusal.Unplanned, "{} 2")
+	question{r, `x > 1.5`, epoch, nil}.failsOnly(t, "labels", refusal.Unplanned, `{__name__="x", depot="d2", instance="b"} 2`)
 }
 
 func TestRangeCheck(t *testing.T) {
 	r := twoHosts(t, `sum(x)`)
 	question{r, `sum(x)`, epoch - minute, nil}.passes(t, "{} 3")
-	question{r, `sum(x)`, epoch - minute + 1, nil}.failsOnly(t, "range", certificate.Unplanned, "{} 3")
-	question{r, `sum(x)`, epoch - 8*minute, nil}.failsOnly(t, "range", certificate.Unplanned, "{} 3")
+	question{r, `sum(x)`, epoch - minute + 1, nil}.failsOnly(t, "range", refusal.Unplanned, "{} 3")
+	question{r, `sum(x)`, epoch - 8*minute, nil}.failsOnly(t, "range", refusal.Unplanned, "{} 3")
 
 	r.SetPlan(plan.Query{Expr: `max(x)`})
-	question{r, `max(x)`, epoch, nil}.failsOnly(t, "range", certificate.Unplanned, "{} 2")
+	question{r, `max(x)`, epoch, nil}.failsOnly(t, "range", refusal.Unplanned, "{} 2")
 	r.Backfill()
 	question{r, `max(x)`, epoch, nil}.passes(t, "{} 2")
 }
@@ -128,7 +129,7 @@ func TestCompleteCheck(t *testing.T) {
 	r := twoHosts(t, `sum(x)`)
 	r.Advance(45 * time.Second)
 	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 3")
-	question{r, `sum(x)`, epoch + 30*second, nil}.failsOnly(t, "complete", certificate.Incomplete, "")
+	question{r, `sum(x)`, epoch + 30*second, nil}.failsOnly(t, "complete", refusal.Incomplete, "")
 }
 
 // One producer's failure spoils the steps around it for summaries, though not for the engine.
@@ -137,7 +138,7 @@ func TestCompleteCheckOnAFailedPartial(t *testing.T) {
 	r.Push(querytest.Series(t, epoch-minute, 15*time.Second, `y{instance="a",depot="d1",twin="1"} 1 stale`)...)
 	const expr = `count(x * on (instance) y)`
 	declare(r, expr)
-	question{r, expr, epoch, nil}.failsOnly(t, "complete", certificate.Incomplete, "{} 2")
+	question{r, expr, epoch, nil}.failsOnly(t, "complete", refusal.Incomplete, "{} 2")
 	if a, err := r.Ask(expr, querytest.At(epoch-minute)); err == nil || a.Certificate.Refused != "" || a.Certificate.Cut == "" {
 		t.Errorf("where the join has two partners: %v, with %+v", err, a.Certificate)
 	}
@@ -146,7 +147,7 @@ func TestCompleteCheckOnAFailedPartial(t *testing.T) {
 func TestFreshCheck(t *testing.T) {
 	r := twoHosts(t, `sum(x)`)
 	r.Jump(epoch + 90*second) // Nobody is absent yet: it was the cluster that was away.
-	question{r, `sum(x)`, epoch + 90*second, nil}.failsOnly(t, "fresh", certificate.Stale, "")
+	question{r, `sum(x)`, epoch + 90*second, nil}.failsOnly(t, "fresh", refusal.Stale, "")
 	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 3")
 	patient := func(r *query.Request) { r.MaxStaleness = 90 * time.Second }
 	question{r, `sum(x)`, epoch + 90*second, []querytest.Option{patient}}.passes(t, "{} 3")
@@ -162,7 +163,7 @@ func TestSequenceCheck(t *testing.T) {
 	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a",late="1"} 10`)...)
 	atCut.passes(t, "{} 3") // For a moment, the revision can be undone.
 	r.Advance(5 * time.Second)
-	atCut.failsOnly(t, "sequence", certificate.CutExpired, "{} 3")
+	atCut.failsOnly(t, "sequence", refusal.CutExpired, "{} 3")
 	r.Retire("a") // Or its new series would be waited for.
 	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 13")
 }
@@ -184,9 +185,9 @@ func TestAccuracyCheck(t *testing.T) {
 		t.Fatalf("%s = %v, %v, within %+v", median, got, err, b)
 	}
 	for _, demand := range []querytest.Option{exactValues, func(r *query.Request) { r.MaxError = b.Bound / 2 }} {
-		question{r, median, epoch, []querytest.Option{demand}}.failsOnly(t, "accuracy", certificate.Accuracy, "{} 3.3")
+		question{r, median, epoch, []querytest.Option{demand}}.failsOnly(t, "accuracy", refusal.Accuracy, "{} 3.3")
 	}
-	question{r, median + ` >= 3.3`, epoch, nil}.failsOnly(t, "accuracy", certificate.Accuracy, "{} 3.3")
+	question{r, median + ` >= 3.3`, epoch, nil}.failsOnly(t, "accuracy", refusal.Accuracy, "{} 3.3")
 	question{r, median + ` > bool 3`, epoch, nil}.passes(t, "{} 1")
 
 	a, err = r.Ask(`sum({__name__=~"x|h"})`, querytest.At(epoch))
@@ -220,7 +221,7 @@ func TestWhatIsOverBudgetStaysExactAndExplainSaysWhy(t *testing.T) {
 			explain("before")
 			r.Declare(queries...)
 			explain("after")
-			question{r, large, epoch, nil}.failsOnly(t, "plan", certificate.Unplanned, "{} 4")
+			question{r, large, epoch, nil}.failsOnly(t, "plan", refusal.Unplanned, "{} 4")
 			question{r, `count(x)`, epoch, nil}.passes(t, "{} 2")
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/exact"
+	"vouch/internal/wire/apiv1"
 )
 
 // A Cost is what one definition's summaries take on this server. It may be half a minute old.
@@ -57,7 +58,7 @@ func (e *Engine) Costliest(ctx context.Context, limit int) ([]Cost, error) {
 func (e *Engine) Fallbacks() []exact.Fallback { return e.fallbacks.Recurring(e.cfg.Now()) }
 
 // ExactUsage says how much of this server's budget for exact queries is taken.
-func (e *Engine) ExactUsage() exact.Usage { return e.cfg.Budget.Usage() }
+func (e *Engine) ExactUsage() apiv1.ExactUsage { return e.cfg.Budget.Usage() }
 
 // noteFallback counts an exact answer, unless the client asked for one or it read no samples.
 func (a *attempt) noteFallback() {

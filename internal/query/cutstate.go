@@ -13,6 +13,7 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -120,7 +121,7 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 		if a.shards[i].Position() >= a.cut.positions[i] {
 			i++
 		} else if waited += pause; waited > cutWait || ctx.Err() != nil {
-			return certificate.Refuse(certificate.Unavailable, "this server has not reached that cut; retry, or ask another")
+			return refusal.New(refusal.Unavailable, "this server has not reached that cut; retry, or ask another")
 		} else {
 			time.Sleep(pause)
 		}
@@ -142,9 +143,9 @@ func (a *attempt) expired(err error) error {
 	case !errors.Is(err, roster.ErrExpired):
 		return err
 	case a.req.Cut == "":
-		return certificate.Refuse(certificate.Unavailable, "this server is catching up; retry, or ask another")
+		return refusal.New(refusal.Unavailable, "this server is catching up; retry, or ask another")
 	}
-	return certificate.Refuse(certificate.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart; ask again without cut", roster.CutLife).ForGood()
+	return refusal.New(refusal.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart; ask again without cut", roster.CutLife).ForGood()
 }
 
 // setWatermark leaves off the steps after t, or moves an instant back to it.
@@ -166,7 +167,7 @@ func (a *attempt) setWatermark(t int64) {
 }
 
 // certify fills in the certificate from the evidence, and returns the first check that failed.
-func (a *attempt) certify(source certificate.Source) *certificate.Refusal {
+func (a *attempt) certify(source certificate.Source) *refusal.Error {
 	c, r := &a.answer.Certificate, a.reading
 	given := a.cut
 	given.ceiling = a.evidence.Watermark

@@ -11,13 +11,14 @@ import (
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/summary"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
 // Explain says where a query's answers will come from once it is planned, and at what cost on the
 // fleet as it is now.
-func (e *Engine) Explain(ctx context.Context, q plan.Query) Explanation {
-	x := Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
+func (e *Engine) Explain(ctx context.Context, q plan.Query) apiv1.Explanation {
+	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
 	var p *prepared
 	text, err := e.expand(q.Expr)
 	if err == nil {

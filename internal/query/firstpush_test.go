@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/refusal"
 )
 
 // OpenTelemetry stamps each instrument as it collects it, so one push has several timestamps.
@@ -30,7 +30,7 @@ func TestHistoryIsCompleteOnceItsMissingSamplesAreOverdue(t *testing.T) {
 	r.Declare(plan.Query{Expr: `sum(x)`, Range: time.Hour})
 	last := question{r, `sum(x)`, epoch - minute, nil}
 	r.Advance(r.Limits.Overdue)
-	last.failsOnly(t, "complete", certificate.Incomplete, "") // The rest of that scrape may yet come.
+	last.failsOnly(t, "complete", refusal.Incomplete, "") // The rest of that scrape may yet come.
 	r.Advance(time.Second)
 	last.passes(t, "{} 3")
 }
@@ -42,5 +42,5 @@ func TestAPusherThatDiesInMidScrapeIsMissingFromAllItsGroups(t *testing.T) {
 		x{instance="a",s="sent"} 2x4`)...)
 	r.Declare(plan.Query{Expr: `sum(x{s="unsent"})`, Range: time.Hour})
 	r.Advance(time.Minute)
-	question{r, `sum(x{s="unsent"})`, epoch + 45_000, nil}.failsOnly(t, "complete", certificate.Incomplete, "")
+	question{r, `sum(x{s="unsent"})`, epoch + 45_000, nil}.failsOnly(t, "complete", refusal.Incomplete, "")
 }

@@ -16,7 +16,9 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/promjson"
+	"vouch/internal/wire/refusal"
 )
 
 // Readers race revisions, backfills and changes of plan. Whatever they get must be the answer at
@@ -67,7 +69,7 @@ func checkAtCut(t *testing.T, r *querytest.Rig, expr string) (compared bool) {
 	end := r.Now() / step * step
 	g := engine.Grid{Start: end - 3*minute, End: end, Step: step}
 	got, err := r.Ask(expr, g, querytest.From(certificate.Summary), func(r *query.Request) { r.Encode = []byte{} })
-	if _, refused := errors.AsType[*certificate.Refusal](err); refused {
+	if _, refused := errors.AsType[*refusal.Error](err); refused {
 		return false
 	}
 	want, wantErr := r.Ask(expr, g, querytest.From(certificate.Exact), func(r *query.Request) { r.Cut = got.Certificate.Cut })
@@ -149,7 +151,7 @@ func TestABackfillForOneDepotFindsAHostThatHasLeftIt(t *testing.T) {
 	wantExact(t, r, queries)
 }
 
-func rollout(t *testing.T, r *querytest.Rig) query.Rollout {
+func rollout(t *testing.T, r *querytest.Rig) apiv1.Rollout {
 	status, err := r.Engine.Rollout(t.Context())
 	if err != nil || status.Backfilling {
 		t.Fatalf("%+v, %v", status, err)
@@ -177,7 +179,7 @@ func TestAQueryWhoseCopyClosesUnderItMayGoElsewhere(t *testing.T) {
 	r.Push(querytest.Series(t, epoch-minute, time.Second, `x{instance="a"} 1x60`)...)
 	r.Close()
 	for _, expr := range []string{`x`, `sum(rate(x[1m]))`, `sort(x offset 1s)`, `x[1m]`} {
-		if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(certificate.Exact)); a.Certificate.Refused != certificate.Unavailable {
+		if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(certificate.Exact)); a.Certificate.Refused != refusal.Unavailable {
 			t.Errorf("%s: refused as %q, with %v", expr, a.Certificate.Refused, err)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 func hostName(i int) string { return fmt.Sprintf("host-%d.example.com:9100", i) }
@@ -84,12 +85,12 @@ func TestAListThatLeavesNothingOutNeedsNoPlanOfItsOwn(t *testing.T) {
 		wantEqualToExact(t, r, fmt.Sprintf(format, hostList(hosts[0], hosts[1])), g)
 	}
 	all := fmt.Sprintf(format, hostList(1, 50))
-	wantRefused(t, r, certificate.Unplanned, fmt.Sprintf(format, hostList(2, 50)), g)
-	wantRefused(t, r, certificate.Unplanned, all, engine.Grid{Start: now - 3600_000, End: now, Step: 15_000}) // Host 0 was there then.
+	wantRefused(t, r, refusal.Unplanned, fmt.Sprintf(format, hostList(2, 50)), g)
+	wantRefused(t, r, refusal.Unplanned, all, engine.Grid{Start: now - 3600_000, End: now, Step: 15_000}) // Host 0 was there then.
 
 	before, _ := r.Ask(all, g)
 	r.Push(requests(t, 50, 51, now-60_000, 5)...)
-	wantRefused(t, r, certificate.Unplanned, all, g)
+	wantRefused(t, r, refusal.Unplanned, all, g)
 	wantEqualToExact(t, r, fmt.Sprintf(format, hostList(1, 51)), g)
 	wantEqualToExact(t, r, all, engine.Grid{Start: now - 120_000, End: now - 75_000, Step: 15_000})
 	if _, err := r.Ask(all, g, func(r *query.Request) { r.Cut = before.Certificate.Cut }); err != nil {
@@ -111,7 +112,7 @@ func TestAListIsHeldAgainstSeriesThatTheRosterHasForgotten(t *testing.T) {
 	g := engine.Grid{Start: then, End: then + day, Step: 3600_000}
 	for range 2 {
 		wantEqualToExact(t, r, fmt.Sprintf(format, hostList(0, 40)), g)
-		wantRefused(t, r, certificate.Unplanned, fmt.Sprintf(format, hostList(1, 40)), g)
+		wantRefused(t, r, refusal.Unplanned, fmt.Sprintf(format, hostList(1, 40)), g)
 	}
 }
 
@@ -162,7 +163,7 @@ func TestListsThatCannotBePickedOutOfSummariesAreNot(t *testing.T) {
 	} {
 		general := fmt.Sprintf(c.format, `".+"`, `".+"`)
 		r.Declare(plan.Query{Expr: general}, plan.Query{Expr: general, Variant: plan.Variant{Apart: c.label}})
-		wantRefused(t, r, certificate.Unplanned, fmt.Sprintf(c.format, c.first, c.second), querytest.At(now))
+		wantRefused(t, r, refusal.Unplanned, fmt.Sprintf(c.format, c.first, c.second), querytest.At(now))
 	}
 }
 

@@ -10,11 +10,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {
@@ -28,23 +28,23 @@ func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {
 		Shards: func(context.Context) ([]shard.Reader, error) { return r.Readers(), nil },
 		Budget: exact.NewBudget(exact.Config{Slots: 1, Samples: 1_100_000, Wait: 10 * time.Millisecond}),
 	})
-	lookup := func(instance string) (func(), *certificate.Refusal) {
+	lookup := func(instance string) (func(), *refusal.Error) {
 		_, release, err := e.Lookup(t.Context(), [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "instance", instance)}})
-		refusal, _ := errors.AsType[*certificate.Refusal](err)
-		return release, refusal
+		refused, _ := errors.AsType[*refusal.Error](err)
+		return release, refused
 	}
-	if _, refusal := lookup(".+"); refusal == nil || !refusal.Final {
-		t.Fatalf("a lookup larger than the whole budget: %v", refusal)
+	if _, refused := lookup(".+"); refused == nil || !refused.Final {
+		t.Fatalf("a lookup larger than the whole budget: %v", refused)
 	}
-	release, refusal := lookup("1")
-	if refusal != nil {
-		t.Fatal(refusal)
+	release, refused := lookup("1")
+	if refused != nil {
+		t.Fatal(refused)
 	}
-	if _, refusal := lookup("1"); refusal == nil || refusal.Reason != certificate.Overloaded || refusal.Final {
-		t.Fatalf("a lookup with no slot free: %v", refusal)
+	if _, refused := lookup("1"); refused == nil || refused.Reason != refusal.Overloaded || refused.Final {
+		t.Fatalf("a lookup with no slot free: %v", refused)
 	}
 	release()
-	if _, refusal := lookup("1"); refusal != nil {
-		t.Fatal(refusal)
+	if _, refused := lookup("1"); refused != nil {
+		t.Fatal(refused)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -63,13 +64,13 @@ func New(cfg Config) *Engine {
 }
 
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
-// which is a *certificate.Refusal, Invalid, or the engine's own.
+// which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	a := e.newAttempt(req)
 	err := a.run(ctx)
 	c := &a.answer.Certificate
-	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok {
-		c.Refused = refusal.Reason
+	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+		c.Refused = refused.Reason
 	}
 	if err != nil {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil

@@ -26,6 +26,7 @@ import (
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 // A spreadRig has an engine that holds a rig's first shard and reaches the others over HTTP, and
@@ -107,7 +108,7 @@ func (r *spreadRig) compare(t *testing.T, expr string, g engine.Grid) (numbers i
 	got, err := r.spread.Query(t.Context(), req)
 	req.Cut = got.Certificate.Cut
 	want, wantErr := r.whole.Query(t.Context(), req)
-	if _, refused := errors.AsType[*certificate.Refusal](err); refused || (err == nil) != (wantErr == nil) {
+	if _, refused := errors.AsType[*refusal.Error](err); refused || (err == nil) != (wantErr == nil) {
 		t.Errorf("%s: %v, want %v", expr, err, wantErr)
 		return 0
 	}

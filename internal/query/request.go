@@ -61,16 +61,3 @@ type Answer struct {
 type Invalid struct{ error }
 
 func (e Invalid) Unwrap() error { return e.error }
-
-// An Explanation says where a query's answers will come from once it is planned.
-type Explanation struct {
-	Expr   string `json:"expr"`
-	Source string `json:"source"` // summary, exact or invalid
-	Reason string `json:"reason"`
-
-	Definitions []string `json:"definitions,omitempty"`
-	Producers   int      `json:"producers"`
-	Series      int      `json:"series"`
-	RowsPerStep int      `json:"rows_per_step"`
-	Bytes       int64    `json:"bytes"` // of one copy of the summaries, over all shards
-}

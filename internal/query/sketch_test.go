@@ -20,6 +20,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/summary"
+	"vouch/internal/wire/refusal"
 )
 
 func byRank(r *query.Request) { r.ErrorKind = certificate.Rank }
@@ -53,10 +54,10 @@ func answerFrom(t *testing.T, r *querytest.Rig, source certificate.Source, expr 
 	return querytest.Flatten(a.Value), a.Certificate.Error
 }
 
-func wantRefused(t *testing.T, r *querytest.Rig, reason certificate.Reason, expr string, g engine.Grid, options ...querytest.Option) {
+func wantRefused(t *testing.T, r *querytest.Rig, reason refusal.Reason, expr string, g engine.Grid, options ...querytest.Option) {
 	t.Helper()
 	_, err := r.Ask(expr, g, append(options, querytest.From(certificate.Summary), querytest.MinCoverage(0))...)
-	if refusal, ok := errors.AsType[*certificate.Refusal](err); !ok || refusal.Reason != reason {
+	if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != reason {
 		t.Errorf("%.200s: got %v, want it refused as %s", expr, err, reason)
 	}
 }
@@ -97,10 +98,10 @@ func TestRankSketchHoldsItsBoundWhereBinsCannot(t *testing.T) {
 	}
 	got, _ := answerFrom(t, r, certificate.Summary, "quantile by (depot) (0.5, weight)", g, byRank)
 	for _, compare := range []string{">", "> bool"} {
-		wantRefused(t, r, certificate.Accuracy, fmt.Sprint("quantile by (depot) (0.5, weight) ", compare, " ", slices.Max(slices.Collect(maps.Values(got)))), g, byRank)
+		wantRefused(t, r, refusal.Accuracy, fmt.Sprint("quantile by (depot) (0.5, weight) ", compare, " ", slices.Max(slices.Collect(maps.Values(got)))), g, byRank)
 	}
-	wantRefused(t, r, certificate.Accuracy, "quantile by (depot) (0.5, weight)", g) // It is near zero.
-	wantRefused(t, r, certificate.Unplanned, "abs(quantile by (depot) (0.5, weight))", g, byRank)
+	wantRefused(t, r, refusal.Accuracy, "quantile by (depot) (0.5, weight)", g) // It is near zero.
+	wantRefused(t, r, refusal.Unplanned, "abs(quantile by (depot) (0.5, weight))", g, byRank)
 }
 
 func TestAnyPlannedSummaryServesTheRequestsThatItSatisfies(t *testing.T) {
@@ -111,8 +112,8 @@ func TestAnyPlannedSummaryServesTheRequestsThatItSatisfies(t *testing.T) {
 
 	r.Declare(plan.Query{Expr: expr})
 	checkRank(t, r, format, 0.9, g)
-	wantRefused(t, r, certificate.Accuracy, "quantile(0, weight)", g, byRank) // A bin's middle may be below the least value.
-	wantRefused(t, r, certificate.Accuracy, expr, g, exactValues)
+	wantRefused(t, r, refusal.Accuracy, "quantile(0, weight)", g, byRank) // A bin's middle may be below the least value.
+	wantRefused(t, r, refusal.Accuracy, expr, g, exactValues)
 
 	r.Declare(plan.Query{Expr: expr}, plan.Query{Expr: expr, Variant: plan.Variant{Exact: true}})
 	want, _ := answerFrom(t, r, certificate.Exact, expr, g)
@@ -221,9 +222,9 @@ func TestDistinctCountsAreEstimatedOnlyForThoseWhoAllowIt(t *testing.T) {
 	if b.Kind != certificate.Relative || b.Bound > 0.01 || math.Abs(b.Confidence-(1-4*summary.DistinctRisk)) > 1e-12 || got.Differences(want, b.Bound) != nil {
 		t.Errorf("got %v with the error %+v, want %v", got, b, want)
 	}
-	wantRefused(t, r, certificate.Unplanned, expr, g)
-	wantRefused(t, r, certificate.Accuracy, expr, g, confidence(1-summary.DistinctRisk))
-	wantRefused(t, r, certificate.Accuracy, expr+" > 6000", g, confidence(0.99))
+	wantRefused(t, r, refusal.Unplanned, expr, g)
+	wantRefused(t, r, refusal.Accuracy, expr, g, confidence(1-summary.DistinctRisk))
+	wantRefused(t, r, refusal.Accuracy, expr+" > 6000", g, confidence(0.99))
 	if got, b := answerFrom(t, r, certificate.Summary, expr+" > 7000", g, confidence(0.99)); len(got) > 0 || b.Confidence == 1 {
 		t.Errorf("a threshold far above an estimate gives %v, with the error %+v", got, b)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
@@ -33,22 +34,10 @@ func (e *Engine) Fleet(ctx context.Context) ([]roster.Member, error) {
 	return all, err
 }
 
-// Rollout is how far the newest plan has come on this server. A version is active once the shards
-// keep it. Collectors follow in their own time, and are repaired until they do.
-type Rollout struct {
-	Active           uint64  `json:"active"`
-	RollingOut       *uint64 `json:"rolling_out"`
-	Backfilling      bool    `json:"backfilling"`
-	Definitions      int     `json:"definitions"`
-	Views            int     `json:"views"`
-	CollectorsBehind int     `json:"collectors_behind"`
-	Bytes            int64   `json:"bytes"`
-}
-
 // Rollout reports on the plan.
-func (e *Engine) Rollout(ctx context.Context) (Rollout, error) {
+func (e *Engine) Rollout(ctx context.Context) (apiv1.Rollout, error) {
 	p := e.cfg.Plan()
-	r := Rollout{Active: p.Version, Definitions: p.Definitions(), Views: len(p.Entries)}
+	r := apiv1.Rollout{Active: p.Version, Definitions: p.Definitions(), Views: len(p.Entries)}
 	shards, err := e.cfg.Shards(ctx)
 	for _, s := range shards {
 		status := s.Status()

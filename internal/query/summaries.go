@@ -9,17 +9,18 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/wire/refusal"
 )
 
 // errCheck means that the evidence now holds a reason not to use summaries.
 var errCheck = errors.New("a check failed")
 
 // fromSummaries answers, or returns the check that failed.
-func (a *attempt) fromSummaries(ctx context.Context) (failure *certificate.Refusal, err error) {
+func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, err error) {
 	for _, a.variant = range a.variants(make([]*variant, 0, 4)) {
 		if failure, err = a.try(ctx); failure == nil {
 			break
-		} else if failure.Reason == certificate.Accuracy {
+		} else if failure.Reason == refusal.Accuracy {
 			a.inaccurate = append(a.inaccurate, a.variant)
 		}
 	}
@@ -27,7 +28,7 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *certificate.Refus
 }
 
 // try is fromSummaries in one variant.
-func (a *attempt) try(ctx context.Context) (failure *certificate.Refusal, err error) {
+func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	m := a.resultsCache()
 	if m != nil {
 		m.mu.Lock() // Before the cut is fixed, so that a results cache's cuts only move forward.
@@ -51,7 +52,7 @@ func (a *attempt) try(ctx context.Context) (failure *certificate.Refusal, err er
 			return nil, nil
 		} else if a.evidence.Blank {
 			return nil, failure // The raw store lacks the same producers.
-		} else if failure.Reason != certificate.Unavailable {
+		} else if failure.Reason != refusal.Unavailable {
 			break
 		}
 		time.Sleep(retryPause << (2 * i))

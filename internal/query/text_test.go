@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/refusal"
 )
 
 // Views are named by their text, and text is what collectors and other servers are sent. Each of
@@ -30,6 +30,6 @@ func TestAnExpressionMeansTheSameWhereverItsTextGoes(t *testing.T) {
 		wantEqualToExact(t, r.Rig, expr, g)
 	}
 	for _, expr := range unprintable {
-		wantRefused(t, r.Rig, certificate.Unplanned, expr, g)
+		wantRefused(t, r.Rig, refusal.Unplanned, expr, g)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -147,14 +148,14 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 }
 
 func rangeFailure(err error, source certificate.Source) error {
-	switch refusal, refused := errors.AsType[*certificate.Refusal](err); {
+	switch refused, isRefusal := errors.AsType[*refusal.Error](err); {
 	case errors.Is(err, context.Canceled):
 		return errNotYet
-	case !refused, refusal.Reason == certificate.Stale, refusal.Reason == certificate.Incomplete:
+	case !isRefusal, refused.Reason == refusal.Stale, refused.Reason == refusal.Incomplete:
 		return errTooFar
 	case source == certificate.Summary:
 		return errNeedsExact
-	case refusal.Final:
+	case refused.Final:
 		return errTooFar
 	}
 	return errNotYet

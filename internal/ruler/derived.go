@@ -17,11 +17,12 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/sched/exact"
+	"vouch/internal/wire/refusal"
 )
 
 // errNotReady is the refusal of a server that does not know the rules yet, and so cannot tell a
 // recorded name from one that has no series.
-var errNotReady = certificate.Refuse(certificate.Unavailable, "this server has not caught up with the rules yet; retry, or ask another")
+var errNotReady = refusal.New(refusal.Unavailable, "this server has not caught up with the rules yet; retry, or ask another")
 
 // Expand implements query.Derived.
 func (r *Ruler) Expand(expr string) (string, error) {

@@ -23,6 +23,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/exact"
+	"vouch/internal/wire/refusal"
 )
 
 // maxInstances is the limit of a group that sets none. It keeps a decision within one record.
@@ -59,7 +60,7 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	began := time.Now()
 	d := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
 	answer, err := e.ask(ctx, r.Expr, engine.Grid{Start: d.Step, End: d.Step}, source)
-	refusal, refused := errors.AsType[*certificate.Refusal](err)
+	refused, isRefusal := errors.AsType[*refusal.Error](err)
 	// An instant query that is too early is answered, or withheld, for an earlier time.
 	early := answer.Certificate.Watermark < certificate.Seconds(d.Step)
 	switch {
@@ -67,17 +68,17 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 		return d, errNotYet
 	case err == nil:
 		err = e.observe(ctx, r, s, sight{vectorOf(answer), answer.Withheld, &answer.Certificate}, &d)
-	case !refused:
-	case refusal.Reason == certificate.Incomplete && !refusal.Final:
+	case !isRefusal:
+	case refused.Reason == refusal.Incomplete && !refused.Final:
 		d.Withheld = true
 		if early {
 			return d, errNotYet
 		}
-	case refusal.Reason == certificate.Stale:
+	case refused.Reason == refusal.Stale:
 		return d, errNotYet
 	case source == certificate.Summary:
 		return d, errNeedsExact
-	case !refusal.Final: // The step can wait, and is caught up.
+	case !refused.Final: // The step can wait, and is caught up.
 		return d, errNotYet
 	}
 	if err != nil {
@@ -172,7 +173,7 @@ func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, fr
 	patient := *e
 	patient.options.Class = exact.Person // The present comes first.
 	answer, err := patient.ask(ctx, r.Expr, g, certificate.Auto)
-	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok && !refusal.Final && refusal.Reason != certificate.Incomplete {
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && refused.Reason != refusal.Incomplete {
 		return nil, err
 	} else if err != nil {
 		return nil, nil // There is no answer to compare with.

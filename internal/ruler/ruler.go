@@ -22,12 +22,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/config"
 
-	"vouch/internal/certificate"
 	"vouch/internal/log/statelog"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/refusal"
 )
 
 // Stream is the name of the log's stream that this package keeps to itself.
@@ -140,12 +140,12 @@ func (r *Ruler) Run(ctx context.Context) {
 func (r *Ruler) Ready() bool { return r.rules.Load() != nil }
 
 // Current returns a copy of the state of all rules, with everything that was committed before the call.
-// Its error is a *certificate.Refusal.
+// Its error is a *refusal.Error.
 func (r *Ruler) Current(ctx context.Context) (*alert.Ledger, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
 	if _, err := r.write(ctx, alert.Record{}); err != nil {
-		return nil, certificate.Refuse(certificate.Unavailable, "%s cannot confirm that its alerts are current (%v); retry, or ask another server", r.cfg.Name, err)
+		return nil, refusal.New(refusal.Unavailable, "%s cannot confirm that its alerts are current (%v); retry, or ask another server", r.cfg.Name, err)
 	}
 	return r.Ledger(), nil
 }

@@ -16,10 +16,10 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
-	"vouch/internal/server/api"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -50,7 +50,7 @@ type Config struct {
 
 // Tuning is what an operator gives all of a cluster's servers alike.
 type Tuning struct {
-	api.Settings
+	apiv1.Settings
 	Limits         roster.Limits
 	Defaults       query.Options
 	QueryTimeout   time.Duration
@@ -65,7 +65,7 @@ type Tuning struct {
 // Defaults are those of the public interface.
 func Defaults() Tuning {
 	return Tuning{
-		Settings: api.Settings{ProducerLabel: "instance", Shards: 8},
+		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
 		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: shard.DefaultBudget(),
 		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour,
 	}

@@ -9,9 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/prometheus/prometheus/tsdb/fileutil"
+	"vouch/internal/wire/apiv1"
 
-	"vouch/internal/server/api"
+	"github.com/prometheus/prometheus/tsdb/fileutil"
 )
 
 // An identity is what a folder's data was written under, and can only be read under.
@@ -19,14 +19,14 @@ type identity struct {
 	Format  int    `json:"format"`
 	Name    string `json:"name"`
 	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
-	api.Settings
+	apiv1.Settings
 }
 
 func (c Config) identity() identity {
 	if c.Joined != nil {
-		return identity{api.Format, c.Name, len(c.Joined.Members), c.Settings}
+		return identity{apiv1.Format, c.Name, len(c.Joined.Members), c.Settings}
 	}
-	return identity{api.Format, c.Name, len(c.Members), c.Settings}
+	return identity{apiv1.Format, c.Name, len(c.Members), c.Settings}
 }
 
 func (c Config) identityFile() string { return filepath.Join(c.Dir, "server.json") }
@@ -68,14 +68,14 @@ func (c Config) checkIdentity() error {
 
 // sameFormat takes none for the first, which was not always written down.
 func sameFormat(theirs int, whose string) error {
-	if theirs = cmp.Or(theirs, 1); theirs != api.Format {
-		return fmt.Errorf("%s has format %d, and this version of Vouch has %d; run a version with format %[2]d", whose, theirs, api.Format)
+	if theirs = cmp.Or(theirs, 1); theirs != apiv1.Format {
+		return fmt.Errorf("%s has format %d, and this version of Vouch has %d; run a version with format %[2]d", whose, theirs, apiv1.Format)
 	}
 	return nil
 }
 
 // agree explains a difference between our settings and those of whose.
-func agree(ours, theirs api.Settings, whose string) error {
+func agree(ours, theirs apiv1.Settings, whose string) error {
 	if ours == theirs {
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/server/api"
-	"vouch/internal/storage/store"
+	"vouch/internal/wire/apiv1"
 )
 
 // rolloutWait keeps a scrape short on a server that cannot read its shards, which is when it is most wanted.
@@ -27,7 +27,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r := reading(out)
 	r.gauge("vouch_ready", "1 while this server answers queries itself.", bit(g.Ready()))
 	for _, p := range g.members.others() {
-		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(p.seen.Load().state != api.Unreachable), "peer", p.Name)
+		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(p.seen.Load().state != apiv1.Unreachable), "peer", p.Name)
 	}
 	r.disk(g.cfg.Dir)
 	if b := g.Backend(); b != nil {
@@ -62,11 +62,11 @@ func (r reading) shards(b *api.Backend) {
 	}
 	for i, s := range status.Shards { // The shards' streams come first.
 		shard := []string{"shard", strconv.Itoa(s.Shard)}
-		r.gauge("vouch_shard_current", "1 while this server's copy or mirror of the shard holds a lease.", bit(s.State == store.Serving || s.State == store.Mirrored), shard...)
-		r.gauge("vouch_shard_mirrored", "1 if this server has no replica of the shard, and reads it from others.", bit(!s.Copy), shard...)
+		r.gauge("vouch_shard_current", "1 while this server's copy or mirror of the shard holds a lease.", bit(s.State == apiv1.ShardServing || s.State == apiv1.ShardMirrored), shard...)
+		r.gauge("vouch_shard_mirrored", "1 if this server has no replica of the shard, and reads it from others.", bit(!s.Replica), shard...)
 		r.gauge("vouch_shard_lag_records", "Committed records that the replica or mirror has yet to show. A mirror is sent them in bundles.",
 			float64(max(log.Streams[i].Committed, s.Position)-s.Position), shard...)
-		if s.Copy {
+		if s.Replica {
 			r.replica(s, shard)
 		}
 	}
@@ -75,7 +75,7 @@ func (r reading) shards(b *api.Backend) {
 	}
 }
 
-func (r reading) replica(s store.ShardStatus, shard []string) {
+func (r reading) replica(s apiv1.ShardStatus, shard []string) {
 	r.counter("vouch_shard_samples_total", "Samples that this replica has acknowledged, replays included. Every copy counts them.", s.Samples, shard...)
 	r.counter("vouch_shard_refused_samples_total", "Samples that it will never take: too old, too new, in conflict or over a limit.", s.Refused, shard...)
 	r.gauge("vouch_shard_series", "Series within retention.", float64(s.Series), shard...)

@@ -5,11 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/log/shardlog/layout"
 	"vouch/internal/sched/pause"
 	"vouch/internal/server/api"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
 )
 
 // A restarted server leaves its queries to its peers while it rebuilds its summaries, or they would
@@ -20,18 +21,18 @@ const firstBackfill, relievedBackfill = 2 * time.Minute, 30 * time.Minute
 func (s *server) Backend() *api.Backend { return s.backend.Load() }
 
 // Ready implements api.Node.
-func (s *server) Ready() bool { return s.state() == api.Ready }
+func (s *server) Ready() bool { return s.state() == apiv1.Ready }
 
-func (s *server) state() api.State {
+func (s *server) state() apiv1.State {
 	switch b := s.Backend(); {
 	case b == nil:
-		return api.Starting
+		return apiv1.Starting
 	case !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.Ready():
-		return api.CatchingUp
+		return apiv1.CatchingUp
 	case !s.backfilled.Load():
-		return api.Backfilling
+		return apiv1.Backfilling
 	default:
-		return api.Ready
+		return apiv1.Ready
 	}
 }
 
@@ -40,7 +41,7 @@ func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
 	return func(ctx context.Context) ([]shard.Reader, error) {
 		shards, err := b.Store.Shards(ctx)
 		if err == nil && !b.Control.Ready() {
-			return nil, certificate.Refuse(certificate.Unavailable, "this server is still reading the plan; retry, or ask another")
+			return nil, refusal.New(refusal.Unavailable, "this server is still reading the plan; retry, or ask another")
 		}
 		return shards, err
 	}
@@ -48,15 +49,15 @@ func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
 
 // Peers implements api.Node. Those that are backfilling will do if this server cannot answer at all.
 func (s *server) Peers() []api.Peer {
-	peers := s.peersIn(api.Ready)
-	if len(peers) == 0 && s.state() != api.Backfilling {
-		peers = s.peersIn(api.Backfilling)
+	peers := s.peersIn(apiv1.Ready)
+	if len(peers) == 0 && s.state() != apiv1.Backfilling {
+		peers = s.peersIn(apiv1.Backfilling)
 	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	return peers
 }
 
-func (s *server) peersIn(state api.State) (peers []api.Peer) {
+func (s *server) peersIn(state apiv1.State) (peers []api.Peer) {
 	for _, p := range s.members.others() {
 		if seen := p.seen.Load(); seen.state == state {
 			peers = append(peers, api.Peer{URL: p.url, Alive: seen.alive})
@@ -66,33 +67,33 @@ func (s *server) peersIn(state api.State) (peers []api.Peer) {
 }
 
 // Status implements api.Node.
-func (s *server) Status() api.Status {
+func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := api.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(layout.Copies, len(members)), Self: s.cfg.Name}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(layout.Copies, len(members)), Self: s.cfg.Name}
 	for _, m := range members {
-		status.Servers = append(status.Servers, api.ServerStatus{
+		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: s.stateOf(m.Name), Joining: m.Joining, Leaving: m.Leaving,
 		})
 	}
 	return status
 }
 
-func (s *server) stateOf(member string) api.State {
+func (s *server) stateOf(member string) apiv1.State {
 	if member == s.cfg.Name {
 		return s.state()
 	}
 	if p := s.members.peer(member); p != nil {
 		return p.seen.Load().state
 	}
-	return api.Unreachable
+	return apiv1.Unreachable
 }
 
 // warmUp follows a server that has just started until it is ready for the first time.
 func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 	const poll = 50 * time.Millisecond
 	began := time.Now()
-	for s.state() != api.Backfilling {
+	for s.state() != apiv1.Backfilling {
 		if !pause.For(ctx, poll) {
 			return
 		}
@@ -106,7 +107,7 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 		if r, err := b.Engine.Rollout(ctx); err == nil && r.Active >= version && !r.Backfilling {
 			break
 		}
-		waited, others := time.Since(caughtUp), len(s.peersIn(api.Ready)) > 0
+		waited, others := time.Since(caughtUp), len(s.peersIn(apiv1.Ready)) > 0
 		relieved = relieved || others && waited < firstBackfill/2 // Later, a peer may only have given up waiting.
 		if waited > relievedBackfill || waited > firstBackfill && !(relieved && others) {
 			break

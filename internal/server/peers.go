@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -31,7 +31,7 @@ type peer struct {
 
 // A sighting's alive ends when the peer next fails to respond.
 type sighting struct {
-	state   api.State
+	state   apiv1.State
 	holding int // shards
 	alive   context.Context
 	lose    context.CancelFunc
@@ -45,11 +45,11 @@ func (c Config) newPeer(m Member) *peer {
 
 func unreachable() *sighting {
 	alive, lose := context.WithCancel(context.Background())
-	return &sighting{api.Unreachable, 0, alive, lose}
+	return &sighting{apiv1.Unreachable, 0, alive, lose}
 }
 
 // probe asks the peer for its state. The only error is that it disagrees with our settings.
-func (p *peer) probe(ctx context.Context, ours api.Settings) (err error) {
+func (p *peer) probe(ctx context.Context, ours apiv1.Settings) (err error) {
 	last := p.seen.Load()
 	if d, ok := p.directory(ctx); ok {
 		if err = cmp.Or(sameFormat(d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
@@ -62,7 +62,7 @@ func (p *peer) probe(ctx context.Context, ours api.Settings) (err error) {
 	return err
 }
 
-func (p *peer) directory(ctx context.Context) (d api.Directory, ok bool) {
+func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url+"/internal/v1/cluster", nil)
 	if err != nil {
 		return d, false
@@ -83,7 +83,7 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 	answered, missed := time.Now(), false
 	for warned := false; pause.For(ctx, probeEvery); {
 		err := p.probe(ctx, s.cfg.Settings)
-		if p.seen.Load().state != api.Unreachable {
+		if p.seen.Load().state != apiv1.Unreachable {
 			if missed {
 				s.log.Info("a peer answers again", "peer", p.Name, "after", time.Since(answered))
 			}

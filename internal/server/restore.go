@@ -9,9 +9,9 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
-	"vouch/internal/server/api"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
+	"vouch/internal/wire/apiv1"
 )
 
 // A restore keeps no state of its own. The log is founded as if it had been trimmed up to the backup,
@@ -31,7 +31,7 @@ func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
 	}
-	whose, theirs := "the backup in "+c.Restore, api.Settings{ProducerLabel: b.ProducerLabel, Shards: b.Shards}
+	whose, theirs := "the backup in "+c.Restore, apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: b.Shards}
 	if err := cmp.Or(sameFormat(b.Format, whose), agree(c.Settings, theirs, whose)); err != nil {
 		return nil, nil, err
 	}

@@ -33,6 +33,7 @@ import (
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
 )
 
 type server struct {
@@ -132,7 +133,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 
 	var budget *exact.Budget
 	cores := spare.New(func() bool {
-		return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(api.Ready)) == 0
+		return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(apiv1.Ready)) == 0
 	})
 	cfg.Exact.Backfilling = cores.Wanted
 	budget = exact.NewBudget(cfg.Exact)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"vouch/internal/wire/codec"
 )
 
 // cell counts the samples that touched a key, and may keep their sum.
@@ -120,12 +122,12 @@ func (c cells[T]) appendCell(dst []byte, i int) []byte {
 }
 
 // readCell appends the next cell, with a key from 1 to maxKey and a count from 1 to limit.
-func (c *cells[T]) readCell(r *reader, maxKey, limit uint64) *cell[T] {
+func (c *cells[T]) readCell(r *codec.Decoder, maxKey, limit uint64) *cell[T] {
 	var key uint64
 	if n := len(*c); n > 0 {
 		key = (*c)[n-1].key
 	}
-	key += r.count(maxKey - key)
-	*c = append(*c, cell[T]{key: key, count: r.count(limit)})
+	key += r.Positive(maxKey - key)
+	*c = append(*c, cell[T]{key: key, count: r.Positive(limit)})
 	return &(*c)[len(*c)-1]
 }

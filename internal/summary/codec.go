@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"vouch/internal/wire/codec"
 )
 
 const hasHistograms = 0x80
@@ -57,10 +59,10 @@ func (s *State) decode(encoded []byte) error {
 	if kind := Kind(encoded[0] &^ hasHistograms); kind != s.kind {
 		return fmt.Errorf("cannot decode summary: it is of kind %d, not %d", kind, s.kind)
 	}
-	r := reader{data: encoded, next: 1}
-	s.floats = r.upTo(maxCount)
+	r := codec.NewDecoder(encoded[1:])
+	s.floats = r.UpTo(maxCount)
 	if encoded[0]&hasHistograms != 0 {
-		s.histograms = r.count(maxCount)
+		s.histograms = r.Positive(maxCount)
 	}
 	if s.floats > 0 {
 		s.readFloats(&r)
@@ -69,20 +71,20 @@ func (s *State) decode(encoded []byte) error {
 		s.bulk = borrowBulk()
 		s.bulk.layouts.read(&r, s.histograms)
 	}
-	if r.failed || r.left() > 0 {
+	if r.Err() != nil || r.Len() > 0 {
 		return errMalformed
 	}
 	return nil
 }
 
-func (s *State) readFloats(r *reader) {
+func (s *State) readFloats(r *codec.Decoder) {
 	switch s.kind {
 	case Sum:
 		s.sum.read(r, s.floats)
 	case Min, Max:
-		s.word, s.copies = r.word(), r.count(s.floats)
+		s.word, s.copies = r.Le64(), r.Positive(s.floats)
 	case Value:
-		s.word = r.word()
+		s.word = r.Le64()
 	case Moments:
 		s.bulk = borrowBulk()
 		s.sum.read(r, s.floats)
@@ -93,59 +95,9 @@ func (s *State) readFloats(r *reader) {
 	case Ranks:
 		s.bulk = borrowBulk()
 		s.bulk.bins = readBins(s.bulk.bins, r, math.MaxUint64, s.floats)
-		s.word = r.upTo(s.floats / thinness)
+		s.word = r.UpTo(s.floats / thinness)
 	case Distinct:
 		s.bulk = borrowBulk()
 		s.bulk.readDistinct(r, s.floats)
 	}
-}
-
-// reader parses untrusted bytes. After the first fault it stays failed and yields zeros.
-type reader struct {
-	data   []byte
-	next   int
-	failed bool
-}
-
-func (r *reader) left() uint64 { return uint64(len(r.data) - r.next) }
-
-func (r *reader) require(ok bool) {
-	if !ok {
-		r.next, r.failed = len(r.data), true
-	}
-}
-
-// upTo reads a uvarint that must not exceed limit.
-func (r *reader) upTo(limit uint64) uint64 {
-	v, n := binary.Uvarint(r.data[r.next:])
-	if n <= 0 || v > limit {
-		r.require(false)
-		return 0
-	}
-	r.next += n
-	return v
-}
-
-// count reads a uvarint from 1 to limit.
-func (r *reader) count(limit uint64) uint64 {
-	v := r.upTo(limit)
-	r.require(v > 0)
-	return v
-}
-
-// bytes returns the next n bytes without copying them.
-func (r *reader) bytes(n uint64) []byte {
-	if n > r.left() {
-		r.require(false)
-		return nil
-	}
-	r.next += int(n)
-	return r.data[r.next-int(n) : r.next]
-}
-
-func (r *reader) word() uint64 {
-	if b := r.bytes(8); b != nil {
-		return binary.LittleEndian.Uint64(b)
-	}
-	return 0
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"vouch/internal/wire/codec"
 )
 
 const (
@@ -109,25 +111,25 @@ func (b *bulk) appendDistinct(dst []byte) []byte {
 	return append(dst, 0)
 }
 
-func (b *bulk) readDistinct(r *reader, floats uint64) {
-	if r.left() == 0 || r.data[r.next] != 0 {
+func (b *bulk) readDistinct(r *codec.Decoder, floats uint64) {
+	if r.Len() == 0 || r.Rest()[0] != 0 {
 		b.bins = readBins(b.bins, r, math.MaxUint64, floats)
-		r.require(len(b.bins) <= maxItems)
+		r.Require(len(b.bins) <= maxItems)
 		return
 	}
 	// So many items fill at least this many registers, so a few bytes cannot claim them all.
 	const fewest = maxItems / 2
-	r.require(r.left() > fewest)
-	if r.failed {
+	r.Require(uint64(r.Len()) > fewest)
+	if r.Err() != nil {
 		return
 	}
-	r.next++
+	r.Byte()
 	b.needRegisters()
 	filled := 0
 	for next := uint64(0); ; filled++ {
-		word := r.upTo(registerCount << levelBits)
+		word := r.UpTo(registerCount << levelBits)
 		if next += word >> levelBits; word&maxLevel == 0 || next >= registerCount {
-			r.require(word == 0 && filled >= fewest)
+			r.Require(word == 0 && filled >= fewest)
 			return
 		}
 		b.registers[next] = uint8(word & maxLevel)

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"vouch/internal/wire/codec"
+
 	"github.com/prometheus/prometheus/model/histogram"
 )
 
@@ -160,16 +162,16 @@ func (ls layouts) appendTo(dst []byte) []byte {
 }
 
 // read fills an empty list with layouts that must hold the given number of histograms.
-func (ls *layouts) read(r *reader, histograms uint64) {
+func (ls *layouts) read(r *codec.Decoder, histograms uint64) {
 	var previous []byte
-	for range r.count(r.left()) {
+	for range r.Positive(uint64(r.Len())) {
 		l := ls.next()
 		l.read(r, histograms)
-		r.require(bytes.Compare(previous, l.bounds) < 0)
-		if r.failed {
+		r.Require(bytes.Compare(previous, l.bounds) < 0)
+		if r.Err() != nil {
 			return
 		}
 		previous, histograms = l.bounds, histograms-l.samples()
 	}
-	r.require(histograms == 0)
+	r.Require(histograms == 0)
 }

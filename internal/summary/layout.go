@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"vouch/internal/wire/codec"
+
 	"github.com/prometheus/prometheus/model/histogram"
 )
 
@@ -146,14 +148,14 @@ func (l *layout) appendTo(dst []byte) []byte {
 }
 
 // read fills an empty layout of at most limit histograms.
-func (l *layout) read(r *reader, limit uint64) {
-	l.bounds = append(l.bounds, r.bytes(r.count(r.left()))...)
-	for n := r.count(r.left()); n > 0 && !r.failed; n-- {
+func (l *layout) read(r *codec.Decoder, limit uint64) {
+	l.bounds = append(l.bounds, r.Take(r.Positive(uint64(r.Len())))...)
+	for n := r.Positive(uint64(r.Len())); n > 0 && r.Err() == nil; n-- {
 		field := l.fields.readCell(r, maxFieldKey, limit)
 		field.sum.read(r, field.count)
 		limit = l.samples()
 	}
-	r.require(!r.failed && l.valid())
+	r.Require(r.Err() == nil && l.valid())
 }
 
 // valid reports whether Prometheus's code can safely be given l's histogram.

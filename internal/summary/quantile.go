@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"vouch/internal/wire/codec"
 )
 
 const (
@@ -147,10 +149,10 @@ func appendBins(dst []byte, bins cells[struct{}]) []byte {
 }
 
 // readBins reads bins whose counts must add up to floats.
-func readBins(bins cells[struct{}], r *reader, maxKey, floats uint64) cells[struct{}] {
-	for n := r.count(r.left()); n > 0 && !r.failed; n-- {
+func readBins(bins cells[struct{}], r *codec.Decoder, maxKey, floats uint64) cells[struct{}] {
+	for n := r.Positive(uint64(r.Len())); n > 0 && r.Err() == nil; n-- {
 		floats -= bins.readCell(r, maxKey, floats).count
 	}
-	r.require(floats == 0)
+	r.Require(floats == 0)
 	return bins
 }

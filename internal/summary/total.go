@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"vouch/internal/wire/codec"
 )
 
 // Places count 64-bit words from the binary point: the word at place p weighs 2^(64p).
@@ -199,19 +201,19 @@ func (t *total) appendTo(dst []byte) []byte {
 }
 
 // read fills an empty total, of which at most terms may be NaN or infinite.
-func (t *total) read(r *reader, terms uint64) {
-	header := r.upTo(math.MaxUint16)
+func (t *total) read(r *codec.Decoder, terms uint64) {
+	header := r.UpTo(math.MaxUint16)
 	if size := header >> flagBits; size > 0 {
-		zigzag := int(r.upTo(math.MaxUint16))
+		zigzag := int(r.UpTo(math.MaxUint16))
 		from := zigzag>>1 ^ -(zigzag & 1)
-		r.require(from >= 8*minPlace && from+int(size) <= 8*maxPlace)
-		t.addBytes(r.bytes(size), from, header&flagNegative != 0)
+		r.Require(from >= 8*minPlace && from+int(size) <= 8*maxPlace)
+		t.addBytes(r.Take(size), from, header&flagNegative != 0)
 	}
 	if header&flagSpecials != 0 {
 		s := t.needSpill()
-		s.nans = r.upTo(terms)
-		s.posInfs = r.upTo(terms - s.nans)
-		s.negInfs = r.upTo(terms - s.nans - s.posInfs)
+		s.nans = r.UpTo(terms)
+		s.posInfs = r.UpTo(terms - s.nans)
+		s.negInfs = r.UpTo(terms - s.nans - s.posInfs)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 )
 
@@ -42,7 +42,7 @@ func TestLiveRulesPageWhileOthersCatchUpTenHours(t *testing.T) {
 	load(0)
 	harness.Eventually(t, func() error {
 		var reply struct {
-			Data struct{ Groups []api.RuleGroup }
+			Data struct{ Groups []apiv1.RuleGroup }
 		}
 		page, err := harness.Do(t.Context(), "GET", w.Query[0]+"/api/v1/rules?file[]=old", nil)
 		if err != nil || json.Unmarshal([]byte(page.Text), &reply) != nil || len(reply.Data.Groups) != 1 || reply.Data.Groups[0].Last.Before(from) {

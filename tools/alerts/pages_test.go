@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 	"vouch/tools/testkit"
 )
@@ -94,7 +94,7 @@ func (w *world) settle(d time.Duration) {
 	until := time.Now().Add(d)
 	harness.Eventually(w.t, func() error {
 		groups, err := w.vouch.Server(2).Rules(w.t.Context())
-		if slices.ContainsFunc(groups, func(g api.RuleGroup) bool { return g.Last.Before(until) }) {
+		if slices.ContainsFunc(groups, func(g apiv1.RuleGroup) bool { return g.Last.Before(until) }) {
 			return fmt.Errorf("some rule has not reached %s: %+v", until, groups)
 		}
 		return err
@@ -113,7 +113,7 @@ func (w *world) expect(pages ...string) {
 	}
 }
 
-func (w *world) awaitAlert(name, state string) (found api.Alert) {
+func (w *world) awaitAlert(name, state string) (found apiv1.Alert) {
 	w.t.Helper()
 	harness.Eventually(w.t, func() error {
 		alerts, err := w.vouch.Server(2).Alerts(w.t.Context())
@@ -136,9 +136,9 @@ func TestASpikePagesAndRoutineTroubleDoesNot(t *testing.T) {
 			d.good, d.bad, d.jams = 0, 0, 0
 		}
 	})
-	var rollout api.Set
+	var rollout apiv1.Set
 	for i := range 300 {
-		rollout.Queries = append(rollout.Queries, api.Declared{Expr: fmt.Sprintf("sum(rate(requests_total[%ds]))", 20+i), Range: api.Duration(time.Hour)})
+		rollout.Queries = append(rollout.Queries, apiv1.Declared{Expr: fmt.Sprintf("sum(rate(requests_total[%ds]))", 20+i), Range: apiv1.Duration(time.Hour)})
 	}
 	_, err := w.vouch.Server(0).PutSet(ctx, "rollout", rollout)
 	harness.Must(t, err)
@@ -182,7 +182,7 @@ func TestADarkDepotIsOnePage(t *testing.T) {
 	// The errors that nobody could see come to light.
 	harness.Eventually(t, func() error {
 		found, err := w.vouch.Server(1).Corrections(t.Context())
-		if !slices.ContainsFunc(found, func(c api.Correction) bool { return c.Rule == "ErrorSpike" && c.Was == "unknown" && c.Is == "true" }) {
+		if !slices.ContainsFunc(found, func(c apiv1.Correction) bool { return c.Rule == "ErrorSpike" && c.Was == "unknown" && c.Is == "true" }) {
 			return fmt.Errorf("corrections: %v, %v", found, err)
 		}
 		return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 )
 
@@ -38,8 +38,8 @@ func TestPagesOfOneServer(t *testing.T) {
 	}
 
 	pushHistory(t, c)
-	_, err := c.Server(0).PutSet(t.Context(), "parcels", api.Set{Queries: []api.Declared{
-		{Expr: total, Range: api.Duration(2 * time.Hour)}, {Expr: sketched, Range: api.Duration(2 * time.Hour)},
+	_, err := c.Server(0).PutSet(t.Context(), "parcels", apiv1.Set{Queries: []apiv1.Declared{
+		{Expr: total, Range: apiv1.Duration(2 * time.Hour)}, {Expr: sketched, Range: apiv1.Duration(2 * time.Hour)},
 	}})
 	harness.Must(t, err)
 	b.open(c.Query[0] + "/#/plan")

@@ -14,8 +14,8 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"vouch/internal/server/api"
 	"vouch/internal/storage/backup"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 	"vouch/tools/testkit"
 )
@@ -29,7 +29,7 @@ groups:
       - {record: belts:count, expr: 'count(count_over_time(parcels[30m]))'}
 `
 
-func awaitFiring(t *testing.T, c *harness.Cluster) (alert api.Alert) {
+func awaitFiring(t *testing.T, c *harness.Cluster) (alert apiv1.Alert) {
 	t.Helper()
 	harness.Eventually(t, func() error {
 		alerts, err := c.Server(0).Alerts(t.Context())
@@ -141,7 +141,7 @@ func TestAScrapingCollectorCarriesOnAfterARestore(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--nodes", "1")
 	const expr = `sum(count_over_time(up[5s]))`
-	_, err := c.Server(0).PutSet(t.Context(), "up", api.Set{Queries: []api.Declared{{Expr: expr, Step: api.Duration(time.Second), Range: api.Duration(10 * time.Minute)}}})
+	_, err := c.Server(0).PutSet(t.Context(), "up", apiv1.Set{Queries: []apiv1.Declared{{Expr: expr, Step: apiv1.Duration(time.Second), Range: apiv1.Duration(10 * time.Minute)}}})
 	harness.Must(t, err)
 	gateway, _ := url.Parse(c.Push[0])
 	harness.Start(t, harness.Vouch(), "collector", "--servers", c.Query[0], "--dir", t.TempDir(), "--config", harness.File(t, "prometheus.yml",

@@ -17,7 +17,7 @@ import (
 	sdk "go.opentelemetry.io/otel/sdk/metric"
 	"go.opentelemetry.io/otel/sdk/resource"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 	"vouch/tools/testkit"
 )
@@ -33,7 +33,7 @@ func TestNodeExporterIsScrapedAndReadBack(t *testing.T) {
 	exporter, promtool := harness.Installed(t, "prometheus-node-exporter"), harness.Installed(t, "promtool")
 	c, ctx := harness.Up(t, "--gateways", "0"), t.Context()
 	const cpus = `count(node_cpu_seconds_total{mode="idle"})`
-	_, err := c.Server(0).PutSet(ctx, "node", api.Set{Queries: []api.Declared{{Expr: cpus}}})
+	_, err := c.Server(0).PutSet(ctx, "node", apiv1.Set{Queries: []apiv1.Declared{{Expr: cpus}}})
 	harness.Must(t, err)
 
 	target := testkit.Address(testkit.Ports(t))

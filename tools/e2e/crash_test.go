@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 )
 
@@ -37,7 +37,7 @@ const (
 )
 
 func newTraffic(t *testing.T, c *harness.Cluster) *traffic {
-	_, err := c.Server(0).PutSet(t.Context(), "belts", api.Set{Queries: []api.Declared{{Expr: beltSum}}})
+	_, err := c.Server(0).PutSet(t.Context(), "belts", apiv1.Set{Queries: []apiv1.Declared{{Expr: beltSum}}})
 	harness.Must(t, err)
 	tr := &traffic{c: c, start: time.Now().Add(-10 * time.Minute).UnixMilli()}
 	for i := range 16 {
@@ -198,7 +198,7 @@ func TestAServerComesBackWithAnEmptiedFolder(t *testing.T) {
 
 	harness.Eventually(t, func() error {
 		status, err := c.Server(1).Status(t.Context())
-		if err == nil && status.Servers[0].State != api.Ready {
+		if err == nil && status.Servers[0].State != apiv1.Ready {
 			err = fmt.Errorf("server-0 is %s", status.Servers[0].State)
 		}
 		return err

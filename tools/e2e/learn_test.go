@@ -14,7 +14,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/cli/client"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 )
 
@@ -76,8 +76,8 @@ func TestSketchesAndListsAreLearnedAndServersAgree(t *testing.T) {
 	}
 
 	const distinct = "count(count by (parcel) (weight))"
-	set := api.Set{Queries: []api.Declared{{Expr: distinct, Step: api.Duration(20 * time.Second), Range: api.Duration(7 * time.Hour),
-		ErrorKind: certificate.Relative, MaxError: new(0.01), MinConfidence: new(0.99)}}}
+	set := apiv1.Set{Queries: []apiv1.Declared{{Expr: distinct, Step: apiv1.Duration(20 * time.Second), Range: apiv1.Duration(7 * time.Hour),
+		ErrorKind: string(certificate.Relative), MaxError: new(0.01), MinConfidence: new(0.99)}}}
 	_, err := c.Server(0).PutSet(t.Context(), "parcels", set)
 	harness.Must(t, err)
 	if got, err := c.Server(0).Set(t.Context(), "parcels"); err != nil || !reflect.DeepEqual(got, set) {

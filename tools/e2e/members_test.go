@@ -19,6 +19,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/server/api"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 	"vouch/tools/testkit"
 )
@@ -38,7 +39,7 @@ type changing struct {
 func underLoad(t *testing.T, flags ...string) *changing {
 	c := &changing{Cluster: harness.Up(t, flags...), t: t}
 	c.traffic = newTraffic(t, c.Cluster)
-	_, err := c.Server(0).PutSet(t.Context(), "each", api.Set{Queries: []api.Declared{{Expr: eachBelt}}})
+	_, err := c.Server(0).PutSet(t.Context(), "each", apiv1.Set{Queries: []apiv1.Declared{{Expr: eachBelt}}})
 	harness.Must(t, err)
 	stopPushing := c.traffic.run(t)
 	c.traffic.awaitMore(t)
@@ -112,7 +113,7 @@ func (c *changing) finish(servers ...int) {
 	c.traffic.auditAll(c.t)
 }
 
-func (c *changing) status() api.Status {
+func (c *changing) status() apiv1.Status {
 	c.t.Helper()
 	status, err := c.Server(0).Status(c.t.Context())
 	harness.Must(c.t, err)
@@ -123,7 +124,7 @@ func (c *changing) status() api.Status {
 func (c *changing) awaitMove() {
 	c.t.Helper()
 	harness.Eventually(c.t, func() error {
-		if !slices.ContainsFunc(c.status().Placement.Moves, func(m api.Move) bool { return strings.HasPrefix(m.Stream, "shard-") }) {
+		if !slices.ContainsFunc(c.status().Placement.Moves, func(m apiv1.Move) bool { return strings.HasPrefix(m.Stream, "shard-") }) {
 			return errors.New("no shard is moving")
 		}
 		return nil

@@ -20,7 +20,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 )
 
@@ -31,7 +31,7 @@ func TestAPairOfPrometheusServersIsCountedOnce(t *testing.T) {
 	prometheus := harness.Installed(t, "prometheus")
 	c, ctx := harness.Up(t, "--gateways", "2"), t.Context()
 	const perTenSeconds = `sum(count_over_time(scraper[10s]))`
-	_, err := c.Server(0).PutSet(ctx, "pair", api.Set{Queries: []api.Declared{{Expr: perTenSeconds, Step: api.Duration(time.Second), Range: api.Duration(5 * time.Minute)}}})
+	_, err := c.Server(0).PutSet(ctx, "pair", apiv1.Set{Queries: []apiv1.Declared{{Expr: perTenSeconds, Step: apiv1.Duration(time.Second), Range: apiv1.Duration(5 * time.Minute)}}})
 	harness.Must(t, err)
 
 	// The target tells each replica its own number, so the saved samples show where they came from.
@@ -144,7 +144,7 @@ func TestAPairIsCountedOnceWhileServersFail(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--nodes", "4", "--gateways", "2", "--shards", "4")
 	const count = "sum(count_over_time(paired[10s]))"
-	_, err := c.Server(0).PutSet(t.Context(), "pair", api.Set{Queries: []api.Declared{{Expr: count, Step: api.Duration(time.Second), Range: api.Duration(10 * time.Minute)}}})
+	_, err := c.Server(0).PutSet(t.Context(), "pair", apiv1.Set{Queries: []apiv1.Declared{{Expr: count, Step: apiv1.Duration(time.Second), Range: apiv1.Duration(10 * time.Minute)}}})
 	harness.Must(t, err)
 	p := &pair{c: c, start: time.Now().UnixMilli()}
 	stopFirst := p.send(t, 0)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/harness"
 )
 
@@ -25,7 +25,7 @@ func TestRetentionDropsOldSamplesAndSaysSo(t *testing.T) {
 			t.Parallel()
 			c := harness.Up(t, append(flags, "--shards", "1")...)
 			const long, short, beyond = "sum(count_over_time(aged[6h]))", "sum(count_over_time(aged[5s]))", "beyond the retention"
-			_, err := c.Server(0).PutSet(t.Context(), "aged", api.Set{Queries: []api.Declared{{Expr: long}}})
+			_, err := c.Server(0).PutSet(t.Context(), "aged", apiv1.Set{Queries: []apiv1.Declared{{Expr: long}}})
 			harness.Must(t, err)
 			push := func(age time.Duration, v float64) {
 				harness.Eventually(t, func() error {

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/refusal"
 	"vouch/tools/sim/oracle"
 )
 
@@ -75,7 +76,7 @@ func (w *world) request(p panel) query.Request {
 
 func (s *server) query(req query.Request) exchange {
 	answer, err := s.engine.Query(context.Background(), req)
-	if _, refused := errors.AsType[*certificate.Refusal](err); err != nil && !refused {
+	if _, refused := errors.AsType[*refusal.Error](err); err != nil && !refused {
 		s.fail("%s on %s: %v", req.Expr, s.name, err)
 	}
 	x := exchange{req, oracle.Answer{Positions: s.positions(), Certificate: answer.Certificate, Values: oracle.ValuesOf(answer.Value)}, s.now}
@@ -90,9 +91,9 @@ func (s *server) query(req query.Request) exchange {
 func (s *server) ask(p panel, req query.Request) exchange {
 	x := s.query(req)
 	switch x.Refused {
-	case "", certificate.Stale, certificate.Incomplete:
+	case "", refusal.Stale, refusal.Incomplete:
 	default:
-		if s.leased() && (x.Refused != certificate.Unplanned || req.Source != certificate.Summary) {
+		if s.leased() && (x.Refused != refusal.Unplanned || req.Source != certificate.Summary) {
 			s.fail("%s refused %s", s.name, x)
 		}
 		return x
@@ -150,7 +151,7 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 	for i, r := range s.replicas {
 		expired = expired || r.opened > x.Positions[i]
 	}
-	if expired && y.Refused == certificate.CutExpired {
+	if expired && y.Refused == refusal.CutExpired {
 		s.reached["cuts expired"]++
 		return y
 	}

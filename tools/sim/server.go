@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/sched/exact"
@@ -15,6 +14,7 @@ import (
 	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -136,7 +136,7 @@ func (s *server) leased() bool {
 
 func (s *server) shards(context.Context) (cores []shard.Reader, err error) {
 	if !s.leased() {
-		return nil, certificate.Refuse(certificate.Unavailable, "%s holds no lease", s.name)
+		return nil, refusal.New(refusal.Unavailable, "%s holds no lease", s.name)
 	}
 	for _, r := range s.replicas {
 		if r.mirror != nil {

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"vouch/internal/server/api"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/wire/apiv1"
 )
 
 // backupStall is how long a piece may make no progress. It outlasts the server's wait for a checkpoint.
@@ -32,7 +32,7 @@ func (c Client) Backup(ctx context.Context, stream string, w io.Writer) (positio
 		return 0, c.failure(resp.StatusCode, body)
 	}
 	w = watchedWriter{w, watchdog}
-	text := resp.Header.Get(api.PositionHeader)
+	text := resp.Header.Get(apiv1.PositionHeader)
 	if text == "" {
 		return rawstore.CheckSnapshot(io.TeeReader(resp.Body, w))
 	}

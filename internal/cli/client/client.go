@@ -14,9 +14,8 @@ import (
 	"strconv"
 	"strings"
 
-	"vouch/internal/query"
-	"vouch/internal/server/api"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
 )
 
 // A Client talks to the server at one URL.
@@ -32,46 +31,46 @@ func New(url string, credentials *access.Credentials) Client {
 }
 
 // Status asks the server how it sees the cluster.
-func (c Client) Status(ctx context.Context) (api.Status, error) {
-	reply, err := call[struct{ Data api.Status }](ctx, c, http.MethodGet, "status/cluster", nil)
+func (c Client) Status(ctx context.Context) (apiv1.Status, error) {
+	reply, err := call[struct{ Data apiv1.Status }](ctx, c, http.MethodGet, "status/cluster", nil)
 	return reply.Data, err
 }
 
 // Fleet counts the producers, and lists the first limit of those in the given states.
-func (c Client) Fleet(ctx context.Context, limit int, states ...string) (api.Fleet, error) {
+func (c Client) Fleet(ctx context.Context, limit int, states ...string) (apiv1.Fleet, error) {
 	filter := url.Values{"limit": {strconv.Itoa(limit)}, "state": states}
-	reply, err := call[struct{ Data api.Fleet }](ctx, c, http.MethodGet, "fleet?"+filter.Encode(), nil)
+	reply, err := call[struct{ Data apiv1.Fleet }](ctx, c, http.MethodGet, "fleet?"+filter.Encode(), nil)
 	return reply.Data, err
 }
 
 // Rollout says how far the plan has got.
-func (c Client) Rollout(ctx context.Context) (query.Rollout, error) {
-	return call[query.Rollout](ctx, c, http.MethodGet, "plan", nil)
+func (c Client) Rollout(ctx context.Context) (apiv1.Rollout, error) {
+	return call[apiv1.Rollout](ctx, c, http.MethodGet, "plan", nil)
 }
 
 // Sets lists the declared sets.
-func (c Client) Sets(ctx context.Context) (api.SetList, error) {
-	return call[api.SetList](ctx, c, http.MethodGet, "plan/sets", nil)
+func (c Client) Sets(ctx context.Context) (apiv1.SetList, error) {
+	return call[apiv1.SetList](ctx, c, http.MethodGet, "plan/sets", nil)
 }
 
 // Set returns one declared set.
-func (c Client) Set(ctx context.Context, name string) (api.Set, error) {
-	return call[api.Set](ctx, c, http.MethodGet, setPath(name), nil)
+func (c Client) Set(ctx context.Context, name string) (apiv1.Set, error) {
+	return call[apiv1.Set](ctx, c, http.MethodGet, setPath(name), nil)
 }
 
 // PutSet declares a set, in place of any with its name.
-func (c Client) PutSet(ctx context.Context, name string, set api.Set) (api.Version, error) {
-	return call[api.Version](ctx, c, http.MethodPut, setPath(name), set)
+func (c Client) PutSet(ctx context.Context, name string, set apiv1.Set) (apiv1.Version, error) {
+	return call[apiv1.Version](ctx, c, http.MethodPut, setPath(name), set)
 }
 
 // DeleteSet takes a set out of the plan.
-func (c Client) DeleteSet(ctx context.Context, name string) (api.Version, error) {
-	return call[api.Version](ctx, c, http.MethodDelete, setPath(name), nil)
+func (c Client) DeleteSet(ctx context.Context, name string) (apiv1.Version, error) {
+	return call[apiv1.Version](ctx, c, http.MethodDelete, setPath(name), nil)
 }
 
 // Explain says where each query's answers would come from.
-func (c Client) Explain(ctx context.Context, set api.Set) (api.Explanations, error) {
-	return call[api.Explanations](ctx, c, http.MethodPost, "plan/explain", set)
+func (c Client) Explain(ctx context.Context, set apiv1.Set) (apiv1.Explanations, error) {
+	return call[apiv1.Explanations](ctx, c, http.MethodPost, "plan/explain", set)
 }
 
 func setPath(name string) string { return "plan/sets/" + url.PathEscape(name) }

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // PutRules loads a Prometheus rule file, in place of any with its name.
@@ -21,18 +21,18 @@ func (c Client) DeleteRules(ctx context.Context, name string) error {
 }
 
 // Rules lists all rules, with their alerts.
-func (c Client) Rules(ctx context.Context) ([]api.RuleGroup, error) {
-	return list[api.RuleGroup](ctx, c, "rules", "groups")
+func (c Client) Rules(ctx context.Context) ([]apiv1.RuleGroup, error) {
+	return list[apiv1.RuleGroup](ctx, c, "rules", "groups")
 }
 
 // Alerts lists the alerts that are pending or firing.
-func (c Client) Alerts(ctx context.Context) ([]api.Alert, error) {
-	return list[api.Alert](ctx, c, "alerts", "alerts")
+func (c Client) Alerts(ctx context.Context) ([]apiv1.Alert, error) {
+	return list[apiv1.Alert](ctx, c, "alerts", "alerts")
 }
 
 // Corrections lists the decisions that late samples have contradicted, newest first.
-func (c Client) Corrections(ctx context.Context) ([]api.Correction, error) {
-	return list[api.Correction](ctx, c, "alerts/corrections", "corrections")
+func (c Client) Corrections(ctx context.Context) ([]apiv1.Correction, error) {
+	return list[apiv1.Correction](ctx, c, "alerts/corrections", "corrections")
 }
 
 func list[T any](ctx context.Context, c Client, path, key string) ([]T, error) {

@@ -13,7 +13,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/query/verify"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // Verify asks a query of the summaries, and then of the raw samples. params must have a time or an end.
@@ -28,7 +28,7 @@ func (c Client) Verify(ctx context.Context, params url.Values) (*verify.Verifica
 	// Raw samples may be complete for longer than summaries, which stop at a step.
 	watermark := model.Time(math.Round(cert.Watermark * 1000))
 	for _, name := range []string{"time", "end"} {
-		if asked, err := api.ParseTime(params.Get(name)); err == nil && asked > int64(watermark) {
+		if asked, err := apiv1.ParseTime(params.Get(name)); err == nil && asked > int64(watermark) {
 			params.Set(name, watermark.String())
 		}
 	}

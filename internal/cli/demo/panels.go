@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"vouch/examples"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // The grid is finer and shorter than the Grafana dashboard's, for someone who has only minutes.
@@ -26,8 +26,8 @@ type Panel struct {
 }
 
 // Declared is the panel's query, for a plan.
-func (p Panel) Declared() api.Declared {
-	return api.Declared{Expr: p.Expr, Step: api.Duration(step), Range: api.Duration(span)}
+func (p Panel) Declared() apiv1.Declared {
+	return apiv1.Declared{Expr: p.Expr, Step: apiv1.Duration(step), Range: apiv1.Duration(span)}
 }
 
 // Panels returns what the dashboard shows.

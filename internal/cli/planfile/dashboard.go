@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // What Grafana assumes, or what we assume of it.
@@ -95,10 +95,10 @@ func (f *Found) addTarget(p panel, t target, vars variables, span time.Duration)
 			return fmt.Errorf("%s: %w", expr, err)
 		}
 		if t.Instant {
-			f.add(api.Declared{Expr: expr})
+			f.add(apiv1.Declared{Expr: expr})
 		}
 		if t.Range || !t.Instant {
-			f.add(api.Declared{Expr: expr, Step: api.Duration(step), Range: api.Duration(span)})
+			f.add(apiv1.Declared{Expr: expr, Step: apiv1.Duration(step), Range: apiv1.Duration(span)})
 		}
 	}
 	return nil

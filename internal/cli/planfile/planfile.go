@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // Options say how dashboards will be viewed.
@@ -28,10 +28,10 @@ type Options struct {
 
 // Found is what files held.
 type Found struct {
-	Queries []api.Declared // each only once
-	Skipped []string       // which queries were left out, and why
+	Queries []apiv1.Declared // each only once
+	Skipped []string         // which queries were left out, and why
 
-	seen map[api.Declared]bool
+	seen map[apiv1.Declared]bool
 }
 
 // Add reads one file, of any of the three kinds.
@@ -40,7 +40,7 @@ func (f *Found) Add(content []byte, o Options) error {
 		return f.addRules(content)
 	}
 	var file struct {
-		api.Set
+		apiv1.Set
 		dashboard
 		Dashboard *dashboard // as Grafana's API wraps it
 	}
@@ -62,9 +62,9 @@ func (f *Found) Add(content []byte, o Options) error {
 	return nil
 }
 
-func (f *Found) add(q api.Declared) {
+func (f *Found) add(q apiv1.Declared) {
 	if f.seen == nil {
-		f.seen = map[api.Declared]bool{}
+		f.seen = map[apiv1.Declared]bool{}
 	}
 	if !f.seen[q] {
 		f.Queries, f.seen[q] = append(f.Queries, q), true
@@ -78,7 +78,7 @@ func (f *Found) addRules(content []byte) error {
 	}
 	for _, group := range file.Groups {
 		for _, rule := range group.Rules {
-			f.add(api.Declared{Expr: rule.Expr, Step: api.Duration(group.Interval)})
+			f.add(apiv1.Declared{Expr: rule.Expr, Step: apiv1.Duration(group.Interval)})
 		}
 	}
 	return nil

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 func TestCount(t *testing.T) {
@@ -21,7 +21,7 @@ func TestCount(t *testing.T) {
 func TestRulesSayWhenAnAlertIsUnknown(t *testing.T) {
 	at := time.Unix(1_800_000_000, 0).UTC()
 	var out strings.Builder
-	Rules(&out, []api.RuleGroup{{Rules: []api.Rule{{Alerting: &api.Alerting{Alerts: []api.Alert{
+	Rules(&out, []apiv1.RuleGroup{{Rules: []apiv1.Rule{{Alerting: &apiv1.Alerting{Alerts: []apiv1.Alert{
 		{State: "firing", ActiveAt: at, UnknownSince: at.Add(time.Minute)},
 	}}}}}})
 	if want := "since " + moment(1_800_000_000) + ", but unknown since " + moment(1_800_000_060) + "\n"; !strings.HasSuffix(out.String(), want) {

@@ -7,11 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/common/model"
+	"vouch/internal/wire/apiv1"
 
-	"vouch/internal/query"
-	"vouch/internal/server/api"
-	"vouch/internal/storage/store"
+	"github.com/prometheus/common/model"
 )
 
 // Replicas says how safe an acknowledged sample is.
@@ -23,7 +21,7 @@ func Replicas(n int) string {
 }
 
 // Status writes the servers, their states and shards, and the moves between them.
-func Status(w io.Writer, s api.Status) {
+func Status(w io.Writer, s apiv1.Status) {
 	servers(w, s)
 	if s.Placement != nil {
 		moves(w, *s.Placement)
@@ -32,7 +30,7 @@ func Status(w io.Writer, s api.Status) {
 	defer t.Flush()
 	if s.Store != nil {
 		for _, shard := range s.Store.Shards {
-			if shard.State != store.Serving && shard.State != store.Mirrored {
+			if shard.State != apiv1.ShardServing && shard.State != apiv1.ShardMirrored {
 				t.row("Shard %d of %s is %s. %s", shard.Shard, s.Self, shard.State, shard.Error)
 			}
 		}
@@ -41,7 +39,7 @@ func Status(w io.Writer, s api.Status) {
 }
 
 // Rollout writes how far the plan has got.
-func Rollout(w io.Writer, r query.Rollout) {
+func Rollout(w io.Writer, r apiv1.Rollout) {
 	fmt.Fprintf(w, "Plan %d is active: %s in %s, with %s of summaries.\n", r.Active, Count(r.Views, "view"), Count(r.Definitions, "definition"), Bytes(r.Bytes))
 	if r.RollingOut != nil {
 		fmt.Fprintf(w, "Plan %d is rolling out, with %s to go.\n", *r.RollingOut, Count(r.CollectorsBehind, "collector"))
@@ -52,7 +50,7 @@ func Rollout(w io.Writer, r query.Rollout) {
 }
 
 // Fleet writes how many producers are in each state, and those that are listed.
-func Fleet(w io.Writer, f api.Fleet) {
+func Fleet(w io.Writer, f apiv1.Fleet) {
 	t := newTable(w)
 	defer t.Flush()
 	var counts []string
@@ -72,7 +70,7 @@ func Fleet(w io.Writer, f api.Fleet) {
 }
 
 // Sets writes the names and sizes of the declared sets.
-func Sets(w io.Writer, list api.SetList) {
+func Sets(w io.Writer, list apiv1.SetList) {
 	if len(list.Sets) == 0 {
 		fmt.Fprintln(w, "No set is declared. Queries that recur are planned all the same.")
 		return
@@ -86,7 +84,7 @@ func Sets(w io.Writer, list api.SetList) {
 }
 
 // Set writes a set's queries.
-func Set(w io.Writer, set api.Set) {
+func Set(w io.Writer, set apiv1.Set) {
 	t := newTable(w)
 	defer t.Flush()
 	t.row("STEP\tRANGE\tQUERY")
@@ -100,7 +98,7 @@ func Set(w io.Writer, set api.Set) {
 }
 
 // Explanations writes where each query's answers will come from, why, and at what cost.
-func Explanations(w io.Writer, all api.Explanations) {
+func Explanations(w io.Writer, all apiv1.Explanations) {
 	t := newTable(w)
 	defer t.Flush()
 	summarized := 0

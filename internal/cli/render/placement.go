@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // servers writes each server's state, and what it holds if that is known.
-func servers(w io.Writer, s api.Status) {
+func servers(w io.Writer, s apiv1.Status) {
 	t := newTable(w)
 	defer t.Flush()
 	t.row("SERVER\tURL\tSTATE\tSAFE TO STOP\tSHARDS")
@@ -23,7 +23,7 @@ func servers(w io.Writer, s api.Status) {
 			state += ", leaving"
 		}
 		if p := s.Placement; p != nil {
-			if i := slices.IndexFunc(p.Servers, func(o api.ServerPlacement) bool { return o.Name == server.Name }); i >= 0 {
+			if i := slices.IndexFunc(p.Servers, func(o apiv1.ServerPlacement) bool { return o.Name == server.Name }); i >= 0 {
 				safe, shards = safety(p.Servers[i]), shardsAmong(p.Servers[i].Streams)
 			}
 		}
@@ -32,12 +32,12 @@ func servers(w io.Writer, s api.Status) {
 }
 
 // byNumberedName puts server-2 before server-10.
-func byNumberedName(a, b api.ServerStatus) int {
+func byNumberedName(a, b apiv1.ServerStatus) int {
 	stemA, stemB := strings.TrimRight(a.Name, "0123456789"), strings.TrimRight(b.Name, "0123456789")
 	return cmp.Or(strings.Compare(stemA, stemB), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 }
 
-func safety(s api.ServerPlacement) string {
+func safety(s apiv1.ServerPlacement) string {
 	if s.SafeToStop {
 		return "yes"
 	}
@@ -54,7 +54,7 @@ func shardsAmong(streams []string) (numbers []string) {
 }
 
 // moves writes those under way, and whether the cluster has settled.
-func moves(w io.Writer, p api.Placement) {
+func moves(w io.Writer, p apiv1.Placement) {
 	t := newTable(w)
 	defer t.Flush()
 	if len(p.Moves) > 0 {
@@ -72,7 +72,7 @@ func moves(w io.Writer, p api.Placement) {
 		t.row("\nNot settled: %s, with %s to go.", p.Unsettled, Count(p.MovesDue, "move"))
 	case !p.Settled:
 		t.row("\nNot settled: %s.", p.Unsettled)
-	case !slices.ContainsFunc(p.Servers, func(s api.ServerPlacement) bool { return !s.SafeToStop }):
+	case !slices.ContainsFunc(p.Servers, func(s apiv1.ServerPlacement) bool { return !s.SafeToStop }):
 		t.row("\nSettled: every replica is whole, and it is safe to stop any one server.")
 	}
 }

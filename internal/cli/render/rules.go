@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 
-	"vouch/internal/server/api"
+	"vouch/internal/wire/apiv1"
 )
 
 // Rules writes how many rules each group has, and whichever of them need attention.
-func Rules(w io.Writer, groups []api.RuleGroup) {
+func Rules(w io.Writer, groups []apiv1.RuleGroup) {
 	if len(groups) == 0 {
 		fmt.Fprintln(w, "There are no rules. Load some with `vouch rules apply FILE`.")
 	}
@@ -34,7 +34,7 @@ func Rules(w io.Writer, groups []api.RuleGroup) {
 }
 
 // Corrections writes one line for each.
-func Corrections(w io.Writer, corrections []api.Correction) {
+func Corrections(w io.Writer, corrections []apiv1.Correction) {
 	if len(corrections) == 0 {
 		fmt.Fprintln(w, "No late sample has contradicted a decision.")
 		return

@@ -38,10 +38,10 @@ const (
 
 // A request posts its body, or gets its path if there is none.
 type request struct {
-	path     string
-	body     []byte
+	path       string
+	body       []byte
 	hedgeDelay time.Duration // with a server that is silent
-	first    time.Duration // likewise with the first, if that is longer
+	first      time.Duration // likewise with the first, if that is longer
 }
 
 type attempt struct {

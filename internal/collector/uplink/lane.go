@@ -29,7 +29,7 @@ type limits struct {
 	requestBytes int           // at which a request is full; one order alone may exceed it
 	queueBytes   int           // beyond it, the last in line are turned away
 	wait         time.Duration // in the queue, after which an order is turned away
-	hedgeDelay     time.Duration // see request
+	hedgeDelay   time.Duration // see request
 }
 
 var (

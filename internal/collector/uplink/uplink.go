@@ -46,8 +46,8 @@ type Uplink struct {
 	allowance atomic.Int64 // how long verdicts have lately taken
 
 	usual, overQuota *lane
-	stopped     chan struct{}
-	started     time.Time
+	stopped          chan struct{}
+	started          time.Time
 
 	mu            sync.Mutex // guards the rest
 	meter         share.Meter

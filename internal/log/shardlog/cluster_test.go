@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/testkit"
 )
 
@@ -108,7 +109,7 @@ func (p *process) invoke(method string, req, reply any) error {
 	return client.Call("Remote."+method, req, reply)
 }
 
-func (p *process) isOpen() bool { return p.call("Status", Request{}, new(Status)) == nil }
+func (p *process) isOpen() bool { return p.call("Status", Request{}, new(apiv1.LogStatus)) == nil }
 
 func (p *process) awaitOpen() {
 	p.t.Helper()

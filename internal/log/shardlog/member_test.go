@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/wire/apiv1"
 )
 
 // The fault tests run each member in a process of its own: this test binary,
@@ -131,7 +132,7 @@ func (r *Remote) Snapshot(req Request, _ *bool) error {
 	return r.log.broker.running.Load().JetStreamSnapshotStream("$G", req.Stream)
 }
 
-func (r *Remote) Status(_ Request, status *Status) error {
+func (r *Remote) Status(_ Request, status *apiv1.LogStatus) error {
 	*status = r.log.Status()
 	return nil
 }

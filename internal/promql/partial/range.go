@@ -26,9 +26,9 @@ type rangeKernel struct {
 
 // rangeCall is the memory that such calls share.
 type rangeCall struct {
-	helper   promql.EvalNodeHelper
-	window   [1]promql.Series
-	out      [1]promql.Sample
+	helper    promql.EvalNodeHelper
+	window    [1]promql.Series
+	out       [1]promql.Sample
 	annotated bool
 }
 

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -88,8 +89,8 @@ func (f *fleet) ask(expr string, g engine.Grid, options ...querytest.Option) (st
 }
 
 func describe(a *query.Answer, err error) string {
-	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok {
-		return "refused: " + string(refusal.Reason)
+	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+		return "refused: " + string(refused.Reason)
 	} else if err != nil {
 		return err.Error()
 	}

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/certificate"
+	"vouch/internal/wire/refusal"
 )
 
 // Class says who is asking.
@@ -80,11 +80,11 @@ func NewBudget(c Config) *Budget {
 }
 
 // Acquire waits until a query that reads about this many samples may run. The caller calls release
-// when it has ended. Any error is a *certificate.Refusal.
+// when it has ended. Any error is a *refusal.Error.
 func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, samples int64) (release func(), err error) {
 	s := &b.scheduler
 	if limit := min(s.Samples, largestCost); samples > limit {
-		return nil, certificate.Refuse(certificate.Overloaded,
+		return nil, refusal.New(refusal.Overloaded,
 			"this query would read about %d raw samples, and the limit is %d; shorten its time range, "+
 				"add label matchers, or declare it in a plan set so that summaries answer it", samples, limit).ForGood()
 	}
@@ -110,7 +110,7 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 	defer b.mu.Unlock()
 	if !t.started {
 		s.withdraw(t)
-		return nil, certificate.Refuse(certificate.Overloaded,
+		return nil, refusal.New(refusal.Overloaded,
 			"too many queries are reading raw samples (%d running, %d waiting), and this one got no turn in %s; "+
 				"retry shortly, narrow it, or declare it in a plan set so that summaries answer it",
 			s.running, s.waiting(), time.Since(arrived).Round(time.Millisecond))
@@ -144,7 +144,7 @@ func (b *Budget) acquireSpare(samples int64) (release func(), err error) {
 			return release, nil
 		}
 	}
-	return nil, certificate.Refuse(certificate.Overloaded, "the exact path has no room to spare for %d samples", samples)
+	return nil, refusal.New(refusal.Overloaded, "the exact path has no room to spare for %d samples", samples)
 }
 
 // Borrow lends a core to a query that is running, for one piece of its work. It never waits. The

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"vouch/internal/certificate"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -69,7 +69,7 @@ func (r *rig) count(name string) int {
 
 func checkRefusal(t *testing.T, err error, final bool) {
 	t.Helper()
-	if r, ok := errors.AsType[*certificate.Refusal](err); !ok || r.Reason != certificate.Overloaded || r.Final != final {
+	if r, ok := errors.AsType[*refusal.Error](err); !ok || r.Reason != refusal.Overloaded || r.Final != final {
 		t.Errorf("got %#v, want an overloaded refusal with Final %v", err, final)
 	}
 }

@@ -1,18 +1,11 @@
 package exact
 
-// Usage is how much of a budget is taken.
-type Usage struct {
-	Running     int   `json:"running"`
-	Slots       int   `json:"slots"`
-	Waiting     int   `json:"waiting"`
-	Samples     int64 `json:"samples"` // estimated for the costly queries in flight
-	SampleLimit int64 `json:"sample_limit"`
-}
+import "vouch/internal/wire/apiv1"
 
 // Usage reports on this moment.
-func (b *Budget) Usage() Usage {
+func (b *Budget) Usage() apiv1.ExactUsage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := &b.scheduler
-	return Usage{s.running, s.Slots, s.waiting(), s.costlySamples, s.Samples}
+	return apiv1.ExactUsage{Running: s.running, Slots: s.Slots, Waiting: s.waiting(), Samples: s.costlySamples, SampleLimit: s.Samples}
 }

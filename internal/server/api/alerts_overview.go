@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/apiv1"
 )
 
 // shownAlerts is how many of one rule's alerts an overview has.
@@ -20,7 +21,7 @@ var ruleStates = []string{"firing", "unknown", "pending", "inactive"}
 
 // AlertsOverview is the data of /api/v1/alerts/overview. Its size does not grow with the rules'.
 type AlertsOverview struct {
-	Builtin   []Alert        `json:"builtin"` // Vouch's own, which come from no rule
+	Builtin   []apiv1.Alert  `json:"builtin"` // Vouch's own, which come from no rule
 	States    map[string]int `json:"states"`  // rules that pass `search`
 	Rules     []RuleOverview `json:"rules"`   // those that are in the `state` too, the gravest first
 	RuleCount int            `json:"rule_count"`
@@ -28,7 +29,7 @@ type AlertsOverview struct {
 
 // A RuleOverview is an alerting rule in which unknown is a state, with only its gravest alerts.
 type RuleOverview struct {
-	Rule
+	apiv1.Rule
 	Group      string      `json:"group"`
 	AlertCount int         `json:"alert_count"`
 	Cause      alert.Cause `json:"cause,omitempty"` // why some part of it is unknown
@@ -64,7 +65,7 @@ func alertsOverview(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return err
 	}
-	now, o := time.Now().UnixMilli(), AlertsOverview{Builtin: []Alert{}, States: map[string]int{}, Rules: []RuleOverview{}}
+	now, o := time.Now().UnixMilli(), AlertsOverview{Builtin: []apiv1.Alert{}, States: map[string]int{}, Rules: []RuleOverview{}}
 	for _, a := range b.Ruler.BuiltinAlerts(l) {
 		o.Builtin = append(o.Builtin, describeAlert(a))
 	}

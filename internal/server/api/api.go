@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"vouch/internal/certificate"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
@@ -20,6 +19,8 @@ import (
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
 )
 
 // changeTimeout outlasts an election and the building of a large plan.
@@ -33,7 +34,7 @@ type Node interface {
 	Ready() bool
 	// Peers lists the other servers that are ready, in a random order.
 	Peers() []Peer
-	Status() Status
+	Status() apiv1.Status
 }
 
 // A Backend is the parts of a server that has started.
@@ -168,7 +169,7 @@ func (a *API) anywhere(serve func(context.Context, *call, *Backend) error) http.
 			return errStarting
 		}
 		err := serve(ctx, c, b)
-		if err != nil && !early && classify(err).refused == certificate.Unavailable && a.forward(ctx, c) {
+		if err != nil && !early && classify(err).refused == refusal.Unavailable && a.forward(ctx, c) {
 			return nil
 		}
 		return err
@@ -185,7 +186,7 @@ func (a *API) once(serve func(context.Context, *call, *Backend) error) http.Hand
 			if a.forwardTo(ctx, c, peers[0], false) {
 				return nil
 			}
-			return certificate.Refuse(certificate.Unavailable, "%s did not confirm the change; send it again", peers[0].URL)
+			return refusal.New(refusal.Unavailable, "%s did not confirm the change; send it again", peers[0].URL)
 		}
 		if b := a.Node.Backend(); b != nil {
 			return serve(ctx, c, b)

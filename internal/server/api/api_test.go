@@ -15,14 +15,16 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/query"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/promjson"
+	"vouch/internal/wire/refusal"
 )
 
 // The endpoints themselves are tested on real servers, in tools/e2e.
 
 func fullCertificate() *certificate.Certificate {
 	return &certificate.Certificate{
-		Source: certificate.Summary, Refused: certificate.Stale, Plan: 12, Cut: "AbC", Watermark: 1798761600.25, MaxStaleness: 60,
+		Source: certificate.Summary, Refused: refusal.Stale, Plan: 12, Cut: "AbC", Watermark: 1798761600.25, MaxStaleness: 60,
 		Error: certificate.Bound{Kind: certificate.Relative, Bound: 0.01, Confidence: 1},
 		Producers: certificate.Producers{Required: 4997, Repaired: 2, AbsentCount: 3,
 			Absent: []certificate.Absent{{ID: "host\"17", Through: 1798761540.2, State: "down"}, {}}},
@@ -72,9 +74,9 @@ func TestStatusOfEachFailure(t *testing.T) {
 			t.Errorf("%v: got %d %v %s", err, w.Code, w.Header(), w.Body)
 		}
 	}
-	f(certificate.Refuse(certificate.Stale, "x"), 503, "unavailable", "")
-	f(certificate.Refuse(certificate.Accuracy, "x").ForGood(), 422, "execution", "")
-	f(certificate.Refuse(certificate.Overloaded, "x"), 429, "unavailable", "1")
+	f(refusal.New(refusal.Stale, "x"), 503, "unavailable", "")
+	f(refusal.New(refusal.Accuracy, "x").ForGood(), 422, "execution", "")
+	f(refusal.New(refusal.Overloaded, "x"), 429, "unavailable", "1")
 	f(context.DeadlineExceeded, 503, "timeout", "")
 	f(context.Canceled, 499, "canceled", "")
 	f(badRequest("x"), 400, "bad_data", "")
@@ -92,10 +94,10 @@ func TestGzipOnlyIfAsked(t *testing.T) {
 // starting is a server that never gets any further.
 type starting struct{ peer Peer }
 
-func (*starting) Backend() *Backend { return nil }
-func (*starting) Ready() bool       { return false }
-func (*starting) Status() Status    { return Status{} }
-func (s *starting) Peers() []Peer   { return []Peer{s.peer} }
+func (*starting) Backend() *Backend    { return nil }
+func (*starting) Ready() bool          { return false }
+func (*starting) Status() apiv1.Status { return apiv1.Status{} }
+func (s *starting) Peers() []Peer      { return []Peer{s.peer} }
 
 func TestARequestMakesOneHopAtMost(t *testing.T) {
 	node := &starting{}
@@ -119,7 +121,7 @@ func TestARequestMakesOneHopAtMost(t *testing.T) {
 // cutOff is one of two servers.
 type cutOff struct{ starting }
 
-func (*cutOff) Status() Status { return Status{Servers: make([]ServerStatus, 2)} }
+func (*cutOff) Status() apiv1.Status { return apiv1.Status{Servers: make([]apiv1.ServerStatus, 2)} }
 
 func TestACutIsGoneOnlyIfAPeerSaysSoToo(t *testing.T) {
 	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

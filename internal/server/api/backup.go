@@ -5,13 +5,11 @@ import (
 	"net/http"
 	"strconv"
 
-	"vouch/internal/certificate"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
 )
-
-// PositionHeader comes with the pieces of a backup that are not a shard's. A shard's holds its position itself.
-const PositionHeader = "Vouch-Position"
 
 const backupRoute = "GET /api/v1/backup/{stream}"
 
@@ -29,7 +27,7 @@ func (a *API) backup(c *call) error {
 	default:
 		c.w.Header()["Content-Type"] = binaryType
 		if err := b.Store.Backup(c.r.Context(), stream, c.w); err != nil {
-			return certificate.Refuse(certificate.Unavailable, "no server can give a snapshot of %s: %v", stream, err)
+			return refusal.New(refusal.Unavailable, "no server can give a snapshot of %s: %v", stream, err)
 		}
 		return nil
 	}
@@ -40,9 +38,9 @@ func sendState(c *call, export func(context.Context) (uint64, []byte, error)) er
 	defer cancel()
 	position, state, err := export(ctx)
 	if err != nil {
-		return certificate.Refuse(certificate.Unavailable, "%v; retry, or ask another server", err)
+		return refusal.New(refusal.Unavailable, "%v; retry, or ask another server", err)
 	}
-	c.w.Header().Set(PositionHeader, strconv.FormatUint(position, 10))
+	c.w.Header().Set(apiv1.PositionHeader, strconv.FormatUint(position, 10))
 	c.send(http.StatusOK, binaryType, state)
 	return nil
 }

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/sched/share"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 	bodyTimeout = 30 * time.Second
 )
 
-var errNoRoom = certificate.Refuse(certificate.Overloaded, "this server holds too many large requests; retry shortly, or ask another")
+var errNoRoom = refusal.New(refusal.Overloaded, "this server holds too many large requests; retry shortly, or ask another")
 
 // holdBodies refuses a request whose body there is no room for.
 func holdBodies(next http.Handler) http.Handler {

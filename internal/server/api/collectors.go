@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // batches is never forwarded: a collector knows the other servers, and moves on by itself.
@@ -68,9 +68,9 @@ func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte) ([]batch
 
 func submitFailed(err error, b *Backend) error {
 	if errors.Is(err, store.ErrOverloaded) && b.Store.Ready() {
-		return certificate.Refuse(certificate.Overloaded, "%v", err)
+		return refusal.New(refusal.Overloaded, "%v", err)
 	}
-	return certificate.Refuse(certificate.Unavailable, "%v", err)
+	return refusal.New(refusal.Unavailable, "%v", err)
 }
 
 // producerPlan sends a collector the views that can match its producer.

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/wire/promjson"
+	"vouch/internal/wire/refusal"
 )
 
 // A failure is an error as a client sees it.
@@ -18,7 +19,7 @@ type failure struct {
 	status  int
 	kind    string // Prometheus's errorType
 	message string
-	refused certificate.Reason // if it is a refusal
+	refused refusal.Reason // if it is a refusal
 }
 
 func (f *failure) Error() string { return f.message }
@@ -31,7 +32,7 @@ func notFound(format string, args ...any) error {
 	return &failure{status: http.StatusNotFound, kind: "not_found", message: fmt.Sprintf(format, args...)}
 }
 
-var errStarting = certificate.Refuse(certificate.Unavailable, "this server is still starting; retry shortly, or ask another")
+var errStarting = refusal.New(refusal.Unavailable, "this server is still starting; retry shortly, or ask another")
 
 // statusClientGone is what Prometheus logs for a client that hung up.
 const statusClientGone = 499
@@ -41,14 +42,14 @@ func classify(err error) *failure {
 		return f
 	}
 	f := &failure{status: http.StatusUnprocessableEntity, kind: "execution", message: err.Error()}
-	refusal, refused := errors.AsType[*certificate.Refusal](err)
+	r, refused := errors.AsType[*refusal.Error](err)
 	if refused {
-		f.refused = refusal.Reason
+		f.refused = r.Reason
 	}
 	switch {
-	case f.refused == certificate.Overloaded && !refusal.Final:
+	case f.refused == refusal.Overloaded && !r.Final:
 		f.status, f.kind = http.StatusTooManyRequests, "unavailable"
-	case refused && !refusal.Final:
+	case refused && !r.Final:
 		f.status, f.kind = http.StatusServiceUnavailable, "unavailable"
 	case refused:
 	case isA[query.Invalid](err):

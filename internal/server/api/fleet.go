@@ -5,31 +5,15 @@ import (
 	"context"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/certificate"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
-// Fleet is the data of /api/v1/fleet.
-type Fleet struct {
-	States    map[string]int `json:"states"`    // how many producers are in each, whatever the filter
-	Producers []Producer     `json:"producers"` // the furthest behind first
-}
-
-// A Producer is one member of the fleet. Its times are Unix seconds, or 0 for never.
-type Producer struct {
-	ID      string        `json:"id"`
-	Labels  labels.Labels `json:"labels"`
-	State   string        `json:"state"`
-	Seal    float64       `json:"seal"`
-	Through float64       `json:"through"`
-	Series  int           `json:"series"`
-}
-
-func describeProducer(m *roster.Member, state string) Producer {
-	return Producer{m.ID, m.Labels, state, certificate.Seconds(max(m.Seal, 0)), certificate.Seconds(max(m.Through, 0)), m.Series}
+func describeProducer(m *roster.Member, state string) apiv1.Producer {
+	return apiv1.Producer{ID: m.ID, Labels: m.Labels, State: state, Seal: certificate.Seconds(max(m.Seal, 0)), Through: certificate.Seconds(max(m.Through, 0)), Series: m.Series}
 }
 
 // fleet lists producers: at most `limit` of them, in any of the given `state`s.
@@ -46,7 +30,7 @@ func fleet(ctx context.Context, c *call, b *Backend) error {
 	slices.SortFunc(members, func(a, b roster.Member) int {
 		return cmp.Or(cmp.Compare(a.Seal, b.Seal), cmp.Compare(a.ID, b.ID))
 	})
-	f := Fleet{States: map[string]int{}, Producers: []Producer{}}
+	f := apiv1.Fleet{States: map[string]int{}, Producers: []apiv1.Producer{}}
 	for _, m := range members {
 		state := m.State.String()
 		f.States[state]++
@@ -79,7 +63,7 @@ func retire(ctx context.Context, c *call, b *Backend) error {
 		switch v.Outcome {
 		case batch.Saved:
 		case batch.Unknown, batch.Busy:
-			return certificate.Refuse(certificate.Unavailable, "the log did not confirm that %q is retired; send the request again", producers[i])
+			return refusal.New(refusal.Unavailable, "the log did not confirm that %q is retired; send the request again", producers[i])
 		default:
 			return badRequest("cannot retire %q: %s", producers[i], v.Detail)
 		}

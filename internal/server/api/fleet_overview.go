@@ -14,6 +14,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -57,13 +58,13 @@ type FleetOverview struct {
 
 	// These cover the producers that pass `match` and `search`.
 	FleetGroup
-	Laggards   []Producer   `json:"laggards"` // the late producers, the one at the watermark first
-	Groups     []FleetGroup `json:"groups"`   // the gravest first
-	GroupCount int          `json:"group_count"`
+	Laggards   []apiv1.Producer `json:"laggards"` // the late producers, the one at the watermark first
+	Groups     []FleetGroup     `json:"groups"`   // the gravest first
+	GroupCount int              `json:"group_count"`
 
 	// These must be in a `state` too.
-	Producers     []Producer `json:"producers"` // the gravest first, and then the furthest behind
-	ProducerCount int        `json:"producer_count"`
+	Producers     []apiv1.Producer `json:"producers"` // the gravest first, and then the furthest behind
+	ProducerCount int              `json:"producer_count"`
 }
 
 // A FleetGroup counts the producers that have one value for a label.
@@ -150,14 +151,14 @@ func (v fleetFilter) overview(members []roster.Member, now int64) FleetOverview 
 }
 
 // gravestProducers leaves the live in order, or they would change places at every seal.
-func gravestProducers(all []memberState, offset, limit int) []Producer {
+func gravestProducers(all []memberState, offset, limit int) []apiv1.Producer {
 	slices.SortStableFunc(all, func(a, b memberState) int {
 		if a.fleetState == b.fleetState && a.fleetState != live {
 			return cmp.Compare(a.Seal, b.Seal)
 		}
 		return cmp.Compare(a.fleetState, b.fleetState)
 	})
-	shown := []Producer{}
+	shown := []apiv1.Producer{}
 	for _, m := range page(all, offset, limit) {
 		shown = append(shown, describeProducer(m.Member, fleetStateNames[m.fleetState]))
 	}

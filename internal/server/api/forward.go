@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/certificate"
+	"vouch/internal/wire/refusal"
 )
 
 // forwardedHeader marks a request that has had its one hop.
@@ -77,7 +77,7 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) 
 	if _, err := io.Copy(body, resp.Body); err != nil {
 		return false
 	}
-	if needsCut && resp.StatusCode != http.StatusOK && bytes.Contains(body.Bytes(), []byte(`"refused":"`+certificate.CutExpired+`"`)) {
+	if needsCut && resp.StatusCode != http.StatusOK && bytes.Contains(body.Bytes(), []byte(`"refused":"`+refusal.CutExpired+`"`)) {
 		c.cutDenied = true
 		return false
 	}

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"vouch/internal/certificate"
 	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
 )
 
 // JoinPath is where a new server posts a Joiner, and gets a Ticket.
@@ -25,43 +26,15 @@ type JoinReply struct {
 	Flags  []string      `json:"flags"` // the tuning that the admitting server was given, as name=value
 }
 
-// Placement is where the replicas are, as one server sees it.
-type Placement struct {
-	Version uint64 `json:"version"`
-	// Settled says that every server is ready, every replica is whole and nothing is to move.
-	Settled   bool              `json:"settled"`
-	Unsettled string            `json:"unsettled,omitempty"` // why not
-	Servers   []ServerPlacement `json:"servers"`
-	Moves     []Move            `json:"moves"`     // under way
-	MovesDue  int               `json:"moves_due"` // those included
-}
-
-// ServerPlacement is one server's part of a Placement.
-type ServerPlacement struct {
-	Name       string   `json:"name"`
-	Streams    []string `json:"streams"` // that it should hold
-	SafeToStop bool     `json:"safe_to_stop"`
-	Risk       string   `json:"risk,omitempty"` // why not
-}
-
-// A Move is a replica on its way. The log's part of it goes first, and the store's finishes it.
-type Move struct {
-	Stream     string  `json:"stream"`
-	From       string  `json:"from"`
-	To         string  `json:"to"`
-	Log        float64 `json:"log"` // the share of the stream's entries that has arrived
-	StoreReady bool    `json:"store_ready"`
-}
-
-func placementOf(b *Backend, servers []ServerStatus) *Placement {
+func placementOf(b *Backend, servers []apiv1.ServerStatus) *apiv1.Placement {
 	in, health := b.Log.Layout(), lessUnreachable(b.Log.Health(b.Keepers), servers)
-	p := &Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []Move{}, MovesDue: in.Due()}
-	if i := slices.IndexFunc(servers, func(s ServerStatus) bool { return s.State != Ready }); i >= 0 {
+	p := &apiv1.Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []apiv1.Move{}, MovesDue: in.Due()}
+	if i := slices.IndexFunc(servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }); i >= 0 {
 		p.Unsettled = servers[i].Name + " is " + string(servers[i].State)
 	}
 	p.Settled = p.Unsettled == ""
 	for _, name := range in.Names() {
-		server := ServerPlacement{Name: name, Streams: []string{}, Risk: in.Risk(name, health)}
+		server := apiv1.ServerPlacement{Name: name, Streams: []string{}, Risk: in.Risk(name, health)}
 		server.SafeToStop = server.Risk == ""
 		for _, s := range in.Streams {
 			if slices.Contains(s.Holders, name) {
@@ -72,7 +45,7 @@ func placementOf(b *Backend, servers []ServerStatus) *Placement {
 	}
 	for _, s := range in.Streams {
 		if s.Moving() {
-			p.Moves = append(p.Moves, Move{s.Name, s.From, s.To, b.Log.Progress(s.Name, s.To), b.Keepers.Ready(s.Name, s.To)})
+			p.Moves = append(p.Moves, apiv1.Move{Stream: s.Name, From: s.From, To: s.To, Log: b.Log.Progress(s.Name, s.To), StoreReady: b.Keepers.Ready(s.Name, s.To)})
 		}
 	}
 	return p
@@ -80,9 +53,9 @@ func placementOf(b *Backend, servers []ServerStatus) *Placement {
 
 // lessUnreachable leaves out the servers that have just stopped. The log takes seconds to miss one, in
 // which it would seem safe to stop another.
-func lessUnreachable(h layout.Health, servers []ServerStatus) layout.Health {
+func lessUnreachable(h layout.Health, servers []apiv1.ServerStatus) layout.Health {
 	gone := func(name string) bool {
-		return slices.ContainsFunc(servers, func(s ServerStatus) bool { return s.Name == name && s.State == Unreachable })
+		return slices.ContainsFunc(servers, func(s apiv1.ServerStatus) bool { return s.Name == name && s.State == apiv1.Unreachable })
 	}
 	h.Up = slices.DeleteFunc(h.Up, gone)
 	for stream, holders := range h.Whole {
@@ -96,8 +69,8 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	if err := c.decode(&j); err != nil {
 		return err
 	}
-	if j.Format != Format {
-		return badRequest("the cluster has format %d, and %s has %d; run the cluster's version of Vouch there", Format, j.Name, j.Format)
+	if j.Format != apiv1.Format {
+		return badRequest("the cluster has format %d, and %s has %d; run the cluster's version of Vouch there", apiv1.Format, j.Name, j.Format)
 	}
 	joined, err := b.Log.Join(ctx, layout.Member{Name: j.Name, Addr: j.LogAddr})
 	if err != nil {
@@ -117,7 +90,7 @@ func (a *API) drain(ctx context.Context, c *call, b *Backend) error {
 // remove drains a server that is gone. It refuses one that answers, as the name is then likely a mistake.
 func (a *API) remove(ctx context.Context, c *call, b *Backend) error {
 	for _, s := range a.Node.Status().Servers {
-		if s.Name == c.r.PathValue("name") && s.State != Unreachable {
+		if s.Name == c.r.PathValue("name") && s.State != apiv1.Unreachable {
 			return badRequest("%s is running; check the name, or take it out with `vouch drain %[1]s`", s.Name)
 		}
 	}
@@ -128,5 +101,5 @@ func membersFailure(err error) error {
 	if errors.Is(err, layout.ErrRefused) {
 		return badRequest("%v", err)
 	}
-	return certificate.Refuse(certificate.Unavailable, "%v; send it again", err)
+	return refusal.New(refusal.Unavailable, "%v; send it again", err)
 }

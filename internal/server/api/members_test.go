@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/wire/apiv1"
 )
 
 func TestAServerThatHasJustStoppedMakesItUnsafeToStopAnother(t *testing.T) {
 	for _, size := range []int{3, 5} { // Of five, the majority is safe, and only the shard is not.
-		in, servers := layout.Layout{}, []ServerStatus{}
+		in, servers := layout.Layout{}, []apiv1.ServerStatus{}
 		for i := range size {
-			in.Members, servers = append(in.Members, layout.Member{Name: fmt.Sprint(i)}), append(servers, ServerStatus{Name: fmt.Sprint(i), State: Ready})
+			in.Members, servers = append(in.Members, layout.Member{Name: fmt.Sprint(i)}), append(servers, apiv1.ServerStatus{Name: fmt.Sprint(i), State: apiv1.Ready})
 		}
 		in.Streams = []layout.Stream{{Name: "shard-0", Holders: []string{"0", "1", "2"}}}
 		risk := func(name string) string {
@@ -19,7 +20,7 @@ func TestAServerThatHasJustStoppedMakesItUnsafeToStopAnother(t *testing.T) {
 			return in.Risk(name, lessUnreachable(asTheLogHasIt, servers))
 		}
 		before := risk("1")
-		servers[0].State = Unreachable
+		servers[0].State = apiv1.Unreachable
 		if before != "" || risk("1") == "" || risk("0") != "" {
 			t.Errorf("of %d servers, the risk of stopping 1 was %q and is %q, and that of stopping 0 is %q", size, before, risk("1"), risk("0"))
 		}

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/apiv1"
 )
 
 const overviewAt = 1_000_000_000
@@ -31,7 +32,7 @@ func largeFleet() []roster.Member {
 }
 
 func TestFleetOverviewPutsTroubleFirstAndStaysSmall(t *testing.T) {
-	ids := func(producers []Producer) (all []string) {
+	ids := func(producers []apiv1.Producer) (all []string) {
 		for _, p := range producers {
 			all = append(all, p.ID+" "+p.State)
 		}

@@ -3,24 +3,20 @@ package api
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net/url"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/prometheus/common/model"
-
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
 	// maxPoints is Prometheus's limit on the steps of a range query.
 	maxPoints = 11_000
-	// farthest bounds times, in milliseconds, so that arithmetic on them cannot overflow.
-	farthest = 1 << 53
 )
 
 // params reads a request's parameters and remembers the first that was wrong. One that is
@@ -68,7 +64,7 @@ func choice[T ~string](p *params, name string, fallback T, choices ...T) T {
 
 // options reads what a client demands of an answer, on top of the cluster's defaults.
 func (p *params) options(o query.Options) query.Options {
-	o.MaxStaleness = param(p, "max_staleness", o.MaxStaleness, ParseDuration)
+	o.MaxStaleness = param(p, "max_staleness", o.MaxStaleness, apiv1.ParseDuration)
 	o.MaxError = param(p, "max_error", o.MaxError, parseBound)
 	o.ErrorKind = choice(p, "error_kind", o.ErrorKind, certificate.Relative, certificate.Rank)
 	o.MinConfidence = param(p, "min_confidence", o.MinConfidence, parseShare)
@@ -76,22 +72,22 @@ func (p *params) options(o query.Options) query.Options {
 	o.Source = choice(p, "source", o.Source, certificate.Auto, certificate.Summary, certificate.Exact)
 	o.Full = choice(p, "certificate", "brief", "brief", "full") == "full"
 	o.Cut = p.Get("cut")
-	o.Lookback = param(p, "lookback_delta", 0, ParseDuration)
+	o.Lookback = param(p, "lookback_delta", 0, apiv1.ParseDuration)
 	o.Limit = param(p, "limit", 0, parseLimit)
 	return o
 }
 
 func instantGrid(p *params) engine.Grid {
-	at := param(p, "time", time.Now().UnixMilli(), ParseTime)
+	at := param(p, "time", time.Now().UnixMilli(), apiv1.ParseTime)
 	return engine.Grid{Start: at, End: at}
 }
 
 func rangeGrid(p *params) engine.Grid {
 	p.require("start", "end", "step")
 	g := engine.Grid{
-		Start: param(p, "start", 0, ParseTime),
-		End:   param(p, "end", 0, ParseTime),
-		Step:  param(p, "step", 0, ParseDuration).Milliseconds(),
+		Start: param(p, "start", 0, apiv1.ParseTime),
+		End:   param(p, "end", 0, apiv1.ParseTime),
+		Step:  param(p, "step", 0, apiv1.ParseDuration).Milliseconds(),
 	}
 	switch {
 	case g.End < g.Start:
@@ -102,34 +98,6 @@ func rangeGrid(p *params) engine.Grid {
 		p.reject("step", "it gives more than %d points a series; raise it or shorten the range", maxPoints)
 	}
 	return g
-}
-
-// ParseTime reads Unix seconds or an RFC 3339 time, and returns Unix milliseconds.
-func ParseTime(text string) (int64, error) {
-	if seconds, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(seconds) && !math.IsInf(seconds, 0) {
-		// Clients ask for "all of time" with enormous numbers.
-		return int64(min(max(math.Round(seconds*1000), -farthest), farthest)), nil
-	}
-	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
-		return t.UnixMilli(), nil
-	}
-	return 0, fmt.Errorf("%q is neither Unix seconds nor an RFC 3339 time", text)
-}
-
-// ParseDuration reads seconds or a Prometheus duration, such as 1m30s.
-func ParseDuration(text string) (time.Duration, error) {
-	seconds, err := strconv.ParseFloat(text, 64)
-	if err != nil {
-		d, err := model.ParseDuration(text)
-		if err != nil {
-			return 0, fmt.Errorf("%q is neither seconds nor a duration such as 1m30s", text)
-		}
-		return time.Duration(d), nil
-	}
-	if !(seconds >= 0 && seconds*1e9 < math.MaxInt64) {
-		return 0, fmt.Errorf("%s seconds is negative or too long", text)
-	}
-	return time.Duration(math.Round(seconds * 1e9)), nil
 }
 
 func parseShare(text string) (float64, error) {

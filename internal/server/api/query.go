@@ -9,6 +9,8 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
 )
 
 var replies = sync.Pool{New: func() any { return new([]byte) }}
@@ -36,10 +38,10 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		answer, err := a.answer(ctx, req)
 		if err != nil {
 			f := classify(err)
-			passedOn := !early && (f.refused == certificate.Unavailable && a.forward(ctx, c) ||
-				f.refused == certificate.CutExpired && a.forwardOldCut(ctx, c))
-			if f.refused == certificate.CutExpired && a.peersMayKeepCut(c) {
-				f = classify(certificate.Refuse(certificate.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
+			passedOn := !early && (f.refused == refusal.Unavailable && a.forward(ctx, c) ||
+				f.refused == refusal.CutExpired && a.forwardOldCut(ctx, c))
+			if f.refused == refusal.CutExpired && a.peersMayKeepCut(c) {
+				f = classify(refusal.New(refusal.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
 			}
 			if !passedOn {
 				a.fail(c, f, answer.Certificate)
@@ -64,7 +66,7 @@ func (a *API) readQuery(c *call, grid func(*params) engine.Grid) (query.Request,
 	p := c.params()
 	p.require("query")
 	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: p.options(a.Defaults)}
-	timeout := param(&p, "timeout", 0, ParseDuration)
+	timeout := param(&p, "timeout", 0, apiv1.ParseDuration)
 	if timeout == 0 || timeout > a.Timeout {
 		timeout = a.Timeout
 	}

@@ -6,90 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/certificate"
 	"vouch/internal/ruler"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/apiv1"
 )
-
-// A RuleGroup is Prometheus's.
-type RuleGroup struct {
-	Name     string  `json:"name"`
-	File     string  `json:"file"`
-	Rules    []Rule  `json:"rules"`
-	Interval float64 `json:"interval"`
-	Limit    int     `json:"limit"`
-	Evaluation
-}
-
-// An Evaluation is a rule's last step, or the oldest of a group's.
-type Evaluation struct {
-	Seconds float64   `json:"evaluationTime"`
-	Last    time.Time `json:"lastEvaluation"`
-}
-
-// A Rule is Prometheus's.
-type Rule struct {
-	Type      string        `json:"type"`
-	Name      string        `json:"name"`
-	Query     string        `json:"query"`
-	Labels    labels.Labels `json:"labels"`
-	Health    string        `json:"health"`
-	LastError string        `json:"lastError,omitempty"`
-	Evaluation
-	*Alerting
-}
-
-// Alerting is what only an alerting rule has. Its last three fields are Vouch's own.
-type Alerting struct {
-	State         string        `json:"state"`
-	Duration      float64       `json:"duration"`
-	KeepFiringFor float64       `json:"keepFiringFor"`
-	Annotations   labels.Labels `json:"annotations"`
-	Alerts        []Alert       `json:"alerts"`
-
-	Server       string    `json:"server"`
-	UnknownSince time.Time `json:"unknownSince,omitzero"`
-	LostSteps    Steps     `json:"lostSteps,omitzero"` // the last that were missed, and lay beyond the retention
-}
-
-// Steps are a rule's from one to another, both included.
-type Steps struct {
-	From time.Time `json:"from"`
-	To   time.Time `json:"to"`
-}
-
-// An Alert is Prometheus's, but for its last field.
-type Alert struct {
-	Labels          labels.Labels `json:"labels"`
-	Annotations     labels.Labels `json:"annotations"`
-	State           string        `json:"state"`
-	ActiveAt        time.Time     `json:"activeAt"`
-	KeepFiringSince time.Time     `json:"keepFiringSince,omitzero"`
-	Value           string        `json:"value"`
-
-	UnknownSince time.Time `json:"unknownSince,omitzero"`
-}
-
-// A Correction says that late samples contradict a rule's decisions on one series.
-type Correction struct {
-	Rule    string        `json:"rule"`
-	Series  labels.Labels `json:"series"`
-	From    time.Time     `json:"from"`
-	To      time.Time     `json:"to"`
-	Was     alert.Outcome `json:"was"`
-	Is      alert.Outcome `json:"is"`
-	FoundAt time.Time     `json:"foundAt"`
-}
-
-// A RuleFile is a name that rules were loaded under.
-type RuleFile struct {
-	Name  string `json:"name"`
-	Rules int    `json:"rules"`
-	Local bool   `json:"local"` // from --rules
-}
 
 // withLedger serves a read of the rules' state.
 func withLedger(serve func(*call, *alert.Ledger) error) func(context.Context, *call, *Backend) error {
@@ -113,14 +35,14 @@ func listRules(c *call, l *alert.Ledger) error {
 	}
 	wanted := func(param, v string) bool { return p.Values[param] == nil || slices.Contains(p.Values[param], v) }
 	_, servers := l.Live()
-	groups, last := []RuleGroup{}, (*rule.Group)(nil)
+	groups, last := []apiv1.RuleGroup{}, (*rule.Group)(nil)
 	for _, r := range l.Rules().Rules {
 		if kind != "" && r.Records != (kind == "record") || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", r.File) {
 			continue
 		}
 		described := describeRule(r, l, servers, bare)
 		if r.Group != last {
-			groups, last = append(groups, RuleGroup{Name: r.Group.Name, File: r.File, Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
+			groups, last = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: r.File, Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
 		}
 		g := &groups[len(groups)-1]
 		if len(g.Rules) == 0 || described.Last.Before(g.Last) {
@@ -131,23 +53,23 @@ func listRules(c *call, l *alert.Ledger) error {
 	return c.sendData(map[string]any{"groups": groups})
 }
 
-func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) Rule {
-	described := Rule{Type: "recording", Name: r.Name, Query: r.Expr, Labels: r.Labels, Health: "ok"}
+func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) apiv1.Rule {
+	described := apiv1.Rule{Type: "recording", Name: r.Name, Query: r.Expr, Labels: r.Labels, Health: "ok"}
 	if r.Records {
 		described.Last = when(r.Next(time.Now().UnixMilli()) - r.Group.Interval) // A view is never behind.
 		return described
 	}
 	s := l.States[r.ID]
 	described.Type, described.LastError = "alerting", s.Refused
-	described.Alerting = &Alerting{
+	described.Alerting = &apiv1.Alerting{
 		State: "inactive", Duration: certificate.Seconds(r.For), KeepFiringFor: certificate.Seconds(r.KeepFiringFor),
-		Annotations: r.Annotations, Alerts: []Alert{}, Server: alert.Owner(r.ID, servers), UnknownSince: when(s.UnknownSince),
-		LostSteps: Steps{when(s.Lost.From), when(s.Lost.To)},
+		Annotations: r.Annotations, Alerts: []apiv1.Alert{}, Server: alert.Owner(r.ID, servers), UnknownSince: when(s.UnknownSince),
+		LostSteps: apiv1.Steps{From: when(s.Lost.From), To: when(s.Lost.To)},
 	}
 	if !s.Decided {
 		described.Health = "unknown"
 	} else {
-		described.Evaluation = Evaluation{float64(s.Took) / 1e6, when(s.Last)}
+		described.Evaluation = apiv1.Evaluation{Seconds: float64(s.Took) / 1e6, Last: when(s.Last)}
 		if s.Refused != "" {
 			described.Health = "err"
 		}
@@ -163,8 +85,8 @@ func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) Ru
 	return described
 }
 
-func describeAlert(a alert.Alert) Alert {
-	return Alert{a.Labels, a.Annotations, a.Phase(), when(a.ActiveAt), when(a.FalseSince), a.Value, when(a.UnknownSince)}
+func describeAlert(a alert.Alert) apiv1.Alert {
+	return apiv1.Alert{Labels: a.Labels, Annotations: a.Annotations, State: a.Phase(), ActiveAt: when(a.ActiveAt), KeepFiringSince: when(a.FalseSince), Value: a.Value, UnknownSince: when(a.UnknownSince)}
 }
 
 // when takes 0 for never.
@@ -180,7 +102,7 @@ func listAlerts(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return err
 	}
-	all := []Alert{}
+	all := []apiv1.Alert{}
 	for _, a := range b.Ruler.BuiltinAlerts(l) {
 		all = append(all, describeAlert(a))
 	}
@@ -195,17 +117,17 @@ func listAlerts(ctx context.Context, c *call, b *Backend) error {
 }
 
 func listCorrections(c *call, l *alert.Ledger) error {
-	all := []Correction{}
+	all := []apiv1.Correction{}
 	for _, x := range slices.Backward(l.Corrections) {
-		all = append(all, Correction{x.Name, x.Series, when(x.From), when(x.To), x.Was, x.Is, when(x.FoundAt)})
+		all = append(all, apiv1.Correction{Rule: x.Name, Series: x.Series, From: when(x.From), To: when(x.To), Was: string(x.Was), Is: string(x.Is), FoundAt: when(x.FoundAt)})
 	}
 	return c.sendData(map[string]any{"corrections": all})
 }
 
 func listRuleFiles(c *call, l *alert.Ledger) error {
-	all := []RuleFile{}
+	all := []apiv1.RuleFile{}
 	for _, name := range slices.Sorted(maps.Keys(l.Files)) {
-		f := RuleFile{Name: name, Local: l.Files[name].Local}
+		f := apiv1.RuleFile{Name: name, Local: l.Files[name].Local}
 		for _, g := range l.Files[name].Groups {
 			f.Rules += len(g.Rules)
 		}

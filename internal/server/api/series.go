@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
@@ -36,8 +37,8 @@ type lookup struct {
 func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	p := c.params()
 	l := &lookup{
-		start: param(&p, "start", -farthest, ParseTime),
-		end:   param(&p, "end", farthest, ParseTime),
+		start: param(&p, "start", -apiv1.Farthest, apiv1.ParseTime),
+		end:   param(&p, "end", apiv1.Farthest, apiv1.ParseTime),
 		limit: param(&p, "limit", 0, parseLimit),
 	}
 	if l.limit == 0 || l.limit > maxListed {

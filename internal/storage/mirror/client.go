@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -59,14 +59,14 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, requests []shar
 		case call := <-r.done:
 			if r.settle(call) {
 				if err := addAnswer(call.answer, requests, responses); err != nil {
-					return certificate.Refuse(certificate.Unavailable, "the summaries from %s cannot be read: %v", call.peer.name, err)
+					return refusal.New(refusal.Unavailable, "the summaries from %s cannot be read: %v", call.peer.name, err)
 				}
 			}
 			r.dispatch(false)
 		case <-timer.C:
 			waited := time.Since(began)
 			if waited > readWait {
-				return certificate.Refuse(certificate.Unavailable, "no server that holds shard %d answers; retry shortly", r.open[0].Shard)
+				return refusal.New(refusal.Unavailable, "no server that holds shard %d answers; retry shortly", r.open[0].Shard)
 			}
 			r.dispatch(true)
 			timer.Reset(max(hedgeDelay, waited/2))

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
@@ -19,6 +18,7 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 const now = 1_800_000_000_000
@@ -124,9 +124,9 @@ func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
 				defer time.Sleep(2 * readWait) // For the requests that are stuck.
 				began := time.Now()
 				sum, err := f.sum(t.Context(), client)
-				refusal, _ := errors.AsType[*certificate.Refusal](err)
+				refused, _ := errors.AsType[*refusal.Error](err)
 				if c.within < 0 {
-					if refusal == nil || refusal.Reason != certificate.Unavailable {
+					if refused == nil || refused.Reason != refusal.Unavailable {
 						t.Errorf("got %g, %v; want a refusal", sum, err)
 					}
 				} else if sum != 111 || err != nil || time.Since(began) > c.within {

@@ -24,11 +24,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 	"vouch/internal/storage/rawstore/head"
 	"vouch/internal/storage/rawstore/segment"
+	"vouch/internal/wire/refusal"
 )
 
 var (
@@ -37,7 +37,7 @@ var (
 	// ErrVersion means that a checkpoint or a snapshot is sound, but in another format.
 	ErrVersion = errors.New("the checkpoint was written by another version of Vouch")
 	// ErrClosed is returned to queries that arrive after Close, as when their shard has just moved. They may go elsewhere.
-	ErrClosed error = certificate.Refuse(certificate.Unavailable, "the raw store is closing; retry, or ask another server")
+	ErrClosed error = refusal.New(refusal.Unavailable, "the raw store is closing; retry, or ask another server")
 )
 
 // Config says where a DB lives and how much it keeps.

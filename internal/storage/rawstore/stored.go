@@ -21,10 +21,10 @@ import (
 type stored struct {
 	*segment.Segment
 	file
-	open    *os.File
-	refs atomic.Int32
-	spill   int       // the number of the last head that went into it, or zero if it was there at Open
-	goesAt  time.Time // zero until the horizon has passed it; guarded by the DB's lock
+	open   *os.File
+	refs   atomic.Int32
+	spill  int       // the number of the last head that went into it, or zero if it was there at Open
+	goesAt time.Time // zero until the horizon has passed it; guarded by the DB's lock
 }
 
 func hold(segments []*stored) []*stored {

@@ -12,12 +12,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"vouch/internal/wire/refusal"
+
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
-
-	"vouch/internal/certificate"
 )
 
 // bits prints everything about a series, down to the payloads of its NaNs.
@@ -130,8 +130,8 @@ func TestRepliesAreBoundedEachAndTogether(t *testing.T) {
 	if err := read(&full[0]); !errors.Is(err, errTooLarge) {
 		t.Errorf("into a full room: %v", err)
 	}
-	if refusal, ok := errors.AsType[*certificate.Refusal](read(&room{all: &held})); !ok || refusal.Reason != certificate.Overloaded {
-		t.Errorf("beside full rooms: %v", refusal)
+	if refused, ok := errors.AsType[*refusal.Error](read(&room{all: &held})); !ok || refused.Reason != refusal.Overloaded {
+		t.Errorf("beside full rooms: %v", refused)
 	}
 	full[0].vacate()
 	if err := read(&room{all: &held}); err != nil {

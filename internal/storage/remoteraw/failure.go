@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/certificate"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/refusal"
 )
 
 var errMalformed = errors.New("the request is malformed; run one version on all servers")
@@ -15,19 +15,19 @@ var errMalformed = errors.New("the request is malformed; run one version on all 
 // A failure is an owner's error on the wire. With no other field set, it is just its message.
 type failure struct {
 	Message []byte
-	Expired bool                 `json:",omitzero"`
-	TooMany bool                 `json:",omitzero"`
-	Refusal *certificate.Refusal `json:",omitzero"`
+	Expired bool           `json:",omitzero"`
+	TooMany bool           `json:",omitzero"`
+	Refusal *refusal.Error `json:",omitzero"`
 }
 
 func newFailure(err error) failure {
 	f := failure{Message: []byte(err.Error()), Expired: errors.Is(err, roster.ErrExpired)}
-	f.Refusal, _ = errors.AsType[*certificate.Refusal](err)
+	f.Refusal, _ = errors.AsType[*refusal.Error](err)
 	if place, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
 		f.Message, f.TooMany = []byte(place), true
 	}
 	if _, ok := errors.AsType[promql.ErrQueryCanceled](err); ok || errors.Is(err, context.Canceled) {
-		f.Refusal = certificate.Refuse(certificate.Unavailable, "the server is stopping") // Or else nobody listens.
+		f.Refusal = refusal.New(refusal.Unavailable, "the server is stopping") // Or else nobody listens.
 	}
 	return f
 }
@@ -55,7 +55,7 @@ type failures []error
 // add reports whether an error is the query's own, so that no other owner need be asked. An
 // overload counts: passing the work on would only spread it.
 func (f *failures) add(err error) (final bool) {
-	if refusal, ok := errors.AsType[*certificate.Refusal](err); ok && refusal.Reason != certificate.Unavailable {
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason != refusal.Unavailable {
 		return true
 	}
 	if _, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
@@ -83,6 +83,6 @@ func (f failures) verdict(shard, owners int) error {
 	if expired > 0 && expired == owners {
 		return roster.ErrExpired
 	}
-	return certificate.Refuse(certificate.Unavailable,
+	return refusal.New(refusal.Unavailable,
 		"no server that holds the raw samples of shard %d can be read (%v); retry shortly, or see `vouch status`", shard, last)
 }

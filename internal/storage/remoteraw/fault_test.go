@@ -13,10 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 // A pipeListener lets a real HTTP server run on simulated time. Its connections have no buffers.
@@ -101,7 +101,7 @@ func TestAFailingHolderCostsUnderASecondAndNoSample(t *testing.T) {
 			}
 			began = time.Now()
 			got, err = dump(t.Context(), pipedClient(t, fail(good), fail(good)).At(0, s.Position(), end), nil, everything)
-			if took := time.Since(began); len(got) > 0 || !refusedAs(err, certificate.Unavailable) || took > 4*time.Second {
+			if took := time.Since(began); len(got) > 0 || !refusedAs(err, refusal.Unavailable) || took > 4*time.Second {
 				t.Errorf("with all owners %s: %d series in %s, %v", name, len(got), took, err)
 			}
 		})
@@ -152,7 +152,7 @@ func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
 		wedge.Wait()
 
 		defer occupy(t, busy)()
-		if _, _, err := c.Evaluate(t.Context(), 0, evaluation(t, s, "queue")); !refusedAs(err, certificate.Overloaded) {
+		if _, _, err := c.Evaluate(t.Context(), 0, evaluation(t, s, "queue")); !refusedAs(err, refusal.Overloaded) {
 			t.Errorf("with no turn at all: %v", err)
 		}
 	})

@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 type handler struct {
@@ -51,7 +51,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (h *handler) serve(ctx context.Context, op operation, req *request, out *replyWriter) error {
 	s, err := h.open(ctx, req.Shard, req.Position)
 	if err != nil {
-		return certificate.Refuse(certificate.Unavailable, "%v", err)
+		return refusal.New(refusal.Unavailable, "%v", err)
 	}
 	release, err := h.budget.Acquire(ctx, req.Claim.Class, req.Claim.FirstTime, req.Claim.Samples)
 	if err != nil {

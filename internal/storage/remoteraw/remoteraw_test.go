@@ -17,13 +17,13 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 const start, end = querytest.Epoch, querytest.Epoch + 6*60_000
@@ -191,9 +191,9 @@ func sameSet(a, b []string) bool {
 	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
 
-func refusedAs(err error, reason certificate.Reason) bool {
-	refusal, ok := errors.AsType[*certificate.Refusal](err)
-	return ok && refusal.Reason == reason
+func refusedAs(err error, reason refusal.Reason) bool {
+	refused, ok := errors.AsType[*refusal.Error](err)
+	return ok && refused.Reason == reason
 }
 
 func TestErrorsKeepTheirMeaning(t *testing.T) {
@@ -211,10 +211,10 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	if err := ask(e, behind, http.NotFoundHandler(), good); err != nil {
 		t.Errorf("with one good owner: %v", err)
 	}
-	if err := ask(e, behind, http.NotFoundHandler()); !refusedAs(err, certificate.Unavailable) {
+	if err := ask(e, behind, http.NotFoundHandler()); !refusedAs(err, refusal.Unavailable) {
 		t.Errorf("with no good owner: %v", err)
 	}
-	if err := ask(e); !refusedAs(err, certificate.Unavailable) {
+	if err := ask(e); !refusedAs(err, refusal.Unavailable) {
 		t.Errorf("with no owner: %v", err)
 	}
 	small := e
@@ -234,7 +234,7 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	if _, err := dump(t.Context(), clientOf(t, good).At(0, e.Position, end), nil, everything); !errors.Is(err, roster.ErrExpired) {
 		t.Errorf("a select at an old position: %v", err)
 	}
-	if err := ask(e, good, behind); !refusedAs(err, certificate.Unavailable) {
+	if err := ask(e, good, behind); !refusedAs(err, refusal.Unavailable) {
 		t.Errorf("at an old position that another owner may still have: %v", err)
 	}
 }

@@ -3,9 +3,9 @@ package remoteraw
 import (
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/promql"
+	"vouch/internal/wire/refusal"
 
-	"vouch/internal/certificate"
+	"github.com/prometheus/prometheus/promql"
 )
 
 const (
@@ -27,7 +27,7 @@ func (r *room) take(bytes int) error {
 	case own > maxRoom:
 		return errTooLarge
 	case all > maxHeld:
-		return certificate.Refuse(certificate.Overloaded,
+		return refusal.New(refusal.Overloaded,
 			"queries hold %d MiB of other servers' raw samples, which is the limit; retry shortly, or narrow this one", maxHeld>>20)
 	}
 	return nil

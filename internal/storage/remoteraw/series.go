@@ -77,7 +77,7 @@ func decodeSeries(data []byte, builder *labels.ScratchBuilder) (*packedSeries, e
 	if !d.Require(pairs.Err() == nil && len(data)-d.Len() < maxLabels) {
 		return nil, errDamaged
 	}
-	return &packedSeries{builder.Labels(), d.Get()}, nil
+	return &packedSeries{builder.Labels(), d.Rest()}, nil
 }
 
 // maxLabels is the length of a label at which Prometheus's builder panics.
@@ -97,7 +97,7 @@ func (s *packedSeries) unpack(buffer []promql.FPoint) (series promql.Series, err
 		return series, errDamaged
 	}
 	if d.Len() > 0 {
-		series.Histograms, err = decodeHistograms(d.Get())
+		series.Histograms, err = decodeHistograms(d.Rest())
 	}
 	return series, err
 }
@@ -127,7 +127,7 @@ func decodeHistograms(data []byte) (points []promql.HPoint, err error) {
 	if !d.Require(times.Err() == nil) {
 		return nil, errDamaged
 	}
-	column, err := batch.DecodeHistograms(d.Get(), len(points))
+	column, err := batch.DecodeHistograms(d.Rest(), len(points))
 	if err != nil {
 		return nil, errDamaged
 	}

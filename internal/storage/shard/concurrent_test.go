@@ -22,6 +22,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // Every batch gives a and b the same samples, so at any one cut their counts are equal. A query
@@ -100,7 +101,7 @@ func askTwice(t *testing.T, e *query.Engine, i int, now int64) certificate.Sourc
 			t.Errorf("%s from %s:\n%s\nand exactly, at that cut:\n%s", req.Expr, first.Certificate.Source, first.Data, second.Data)
 		}
 	}
-	if refusal, ok := errors.AsType[*certificate.Refusal](err); err != nil && (!ok || refusal.Reason != certificate.Stale && refusal.Reason != certificate.Overloaded) {
+	if refused, ok := errors.AsType[*refusal.Error](err); err != nil && (!ok || refused.Reason != refusal.Stale && refused.Reason != refusal.Overloaded) {
 		t.Errorf("%s: %v", req.Expr, err)
 	} else if i%3 == 0 && err == nil && bytes.Count(first.Data, []byte(`"]`)) != bytes.Count(first.Data, []byte(`,"1"]`)) {
 		t.Errorf("a and b were read at different cuts: %s", first.Data)

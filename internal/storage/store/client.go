@@ -11,13 +11,13 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/refusal"
 )
 
 // connect makes the clients for the shards that other stores hold.
@@ -55,7 +55,7 @@ func (s *Store) Views(ctx context.Context, producer string) ([]byte, error) {
 			return encoded, nil
 		}
 	}
-	return nil, certificate.Refuse(certificate.Unavailable, "no server can give the plan for shard %d: %v", t.index, err)
+	return nil, refusal.New(refusal.Unavailable, "no server can give the plan for shard %d: %v", t.index, err)
 }
 
 // exchange returns a peer's whole reply. It gives up if the peer falls silent.

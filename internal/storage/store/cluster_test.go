@@ -21,6 +21,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
@@ -238,7 +239,7 @@ func (n *node) wantAtOnce(want []sample) {
 }
 
 // awaitTrimmed waits until no stream has what follows the given status's positions.
-func (n *node) awaitTrimmed(past Status) {
+func (n *node) awaitTrimmed(past apiv1.StoreStatus) {
 	n.t.Helper()
 	for i, stream := range Streams(n.cfg.Shards) {
 		eventually(n.t, stream+" is trimmed", func() bool {

@@ -145,7 +145,7 @@ func (t *handle) confirmedSince(since time.Duration) bool {
 // report tells the shard's replicas how far r has come, and returns that.
 func (t *handle) report(r shard.Reader) uint64 {
 	t.mu.Lock()
-	position, speaks := r.Position(), t.serves(r)
+	position, serves := r.Position(), t.serves(r)
 	t.mu.Unlock()
 	p := progress{Store: t.store.cfg.Name}
 	if serves {

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/storage/shard"
 	"vouch/internal/summary"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
@@ -131,7 +132,7 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 		}
 	}
 
-	before := map[*node]Status{}
+	before := map[*node]apiv1.StoreStatus{}
 	for _, n := range nodes {
 		before[n] = n.store.Load().Status()
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/refusal"
 )
 
 // readWait is how long a query waits for a lease or a barrier: enough for the log to hold an election.
@@ -15,7 +15,7 @@ const readWait = 3 * time.Second
 
 // Shards returns every shard, each showing all that was acknowledged before the call began and
 // could change an answer. The slice is shared: do not modify it. If this node cannot vouch for
-// that in time, the error is a *certificate.Refusal.
+// that in time, the error is a *refusal.Error.
 func (s *Store) Shards(ctx context.Context) ([]shard.Reader, error) {
 	since := now()
 	if !s.cfg.BarrierReads {
@@ -67,7 +67,7 @@ func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration) ([]shar
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timeout:
-			return nil, certificate.Refuse(certificate.Unavailable,
+			return nil, refusal.New(refusal.Unavailable,
 				"%s cannot confirm that its view of shard %d is current (%s); retry, or ask another server",
 				s.cfg.Name, behind.index, behind.status().State)
 		}

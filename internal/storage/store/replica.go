@@ -16,6 +16,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -56,7 +57,7 @@ type replica struct {
 	source  string // the peer that gave the last snapshot; belongs to run
 
 	mu          sync.Mutex // guards the rest
-	state       State
+	state       apiv1.ShardState
 	trouble     error
 	checkpoints []uint64 // the positions of the last few, oldest first; the newest is on disk
 }
@@ -64,7 +65,7 @@ type replica struct {
 func newReplica(t *handle) *replica {
 	r := &replica{
 		handle: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
-		planChanged: make(chan struct{}, 1), state: Loading,
+		planChanged: make(chan struct{}, 1), state: apiv1.ShardLoading,
 	}
 	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.store.directory.agreedTime, r.absent, r.logger)
 	r.ticked.Store(int64(never))
@@ -86,7 +87,7 @@ func (r *replica) discard() error {
 // sweep deletes what is left of a discarded replica.
 func (r *replica) sweep() error { return os.RemoveAll(r.dir + discarded) }
 
-func (r *replica) setState(state State, trouble error) {
+func (r *replica) setState(state apiv1.ShardState, trouble error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.state, r.trouble = state, trouble
@@ -94,14 +95,14 @@ func (r *replica) setState(state State, trouble error) {
 
 // run keeps the shard open until ctx ends.
 func (r *replica) run(ctx context.Context) {
-	defer r.setState(Stopped, nil)
+	defer r.setState(apiv1.ShardStopped, nil)
 	defer startTask(ctx, r.writer.run).stop()
 	backoff, suspect := minReopenBackoff, false
 	for {
 		opened := now()
 		err := r.serve(ctx, suspect)
 		if errors.Is(err, shardlog.ErrTrimmed) {
-			r.setState(Fetching, nil)
+			r.setState(apiv1.ShardFetching, nil)
 			if err = r.fetchSnapshot(ctx); err == nil {
 				continue
 			}
@@ -113,7 +114,7 @@ func (r *replica) run(ctx context.Context) {
 			backoff = minReopenBackoff
 		}
 		r.logger.Error("shard failed and will be reopened", "err", err, "in", backoff)
-		r.setState(Failed, err)
+		r.setState(apiv1.ShardFailed, err)
 		if !pause.For(ctx, backoff) {
 			return
 		}
@@ -123,7 +124,7 @@ func (r *replica) run(ctx context.Context) {
 
 // serve opens the shard from its checkpoint and follows the log until something fails or ctx ends.
 func (r *replica) serve(ctx context.Context, suspect bool) error {
-	r.setState(Loading, nil)
+	r.setState(apiv1.ShardLoading, nil)
 	stopListening, err := r.store.cfg.Log.Listen(r.stream, r.hear)
 	if err != nil {
 		return err
@@ -150,7 +151,7 @@ func (r *replica) serve(ctx context.Context, suspect bool) error {
 	if r.mayServe.Load() {
 		r.handle.offer(core)
 	}
-	r.setState(CatchingUp, nil)
+	r.setState(apiv1.ShardCatchingUp, nil)
 	r.writer.start(core.Position())
 
 	err = newFollower(r, db, core).run(ctx)

@@ -2,43 +2,9 @@ package store
 
 import (
 	"vouch/internal/storage/lease"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
-
-// State says what a node's replica of a shard is doing.
-type State string
-
-// The states.
-const (
-	Loading    State = "loading"     // from its checkpoint
-	Fetching   State = "fetching"    // a peer's snapshot, because the log no longer reaches back far enough
-	CatchingUp State = "catching up" // with the log, or cut off from it
-	Serving    State = "serving"
-	Mirrored   State = "mirrored" // this node has no replica, and serves it from those of others
-	Failed     State = "failed"   // and about to be reopened
-	Stopped    State = "stopped"
-)
-
-// Status describes a store, for operators.
-type Status struct {
-	Ready  bool          `json:"ready"`
-	Shards []ShardStatus `json:"shards"`
-}
-
-// ShardStatus describes a node's replica of one shard.
-type ShardStatus struct {
-	Shard       int    `json:"shard"`
-	State       State  `json:"state"`
-	Copy        bool   `json:"copy"`       // or else a mirror, of which only the position is known
-	Position    uint64 `json:"position"`   // the last log record published
-	Checkpoint  uint64 `json:"checkpoint"` // the last one that is safe on this node's disk
-	Series      uint64 `json:"series"`     // in memory
-	Samples     uint64 `json:"samples"`    // acknowledged since the server started
-	Refused     uint64 `json:"refused"`    // likewise
-	Horizon     int64  `json:"horizon"`    // of retention, in Unix ms; zero if nothing has been dropped
-	QueuedBytes int    `json:"queued_bytes"`
-	Error       string `json:"error,omitempty"` // why it is not serving, if something went wrong
-}
 
 // Ready reports whether every shard has caught up with its log within the last lease term.
 func (s *Store) Ready() bool {
@@ -47,8 +13,8 @@ func (s *Store) Ready() bool {
 }
 
 // Status never waits for the log or the disk.
-func (s *Store) Status() Status {
-	status := Status{Ready: s.Ready()}
+func (s *Store) Status() apiv1.StoreStatus {
+	status := apiv1.StoreStatus{Ready: s.Ready()}
 	for _, t := range s.handles {
 		status.Shards = append(status.Shards, t.status())
 	}
@@ -69,22 +35,22 @@ func (s *Store) Verdicts() map[string]uint64 {
 	return counts
 }
 
-func (t *handle) status() ShardStatus {
+func (t *handle) status() apiv1.ShardStatus {
 	if t.kept.Load() {
 		return t.replica.status()
 	}
-	status := ShardStatus{Shard: t.index, State: CatchingUp}
+	status := apiv1.ShardStatus{Shard: t.index, State: apiv1.ShardCatchingUp}
 	if r := (*t.store.readers.Load())[t.index]; r != nil {
 		status.Position = r.Position()
 	}
 	if t.confirmedSince(now() - lease.Term) {
-		status.State = Mirrored
+		status.State = apiv1.ShardMirrored
 	}
 	return status
 }
 
-func (r *replica) status() ShardStatus {
-	status := ShardStatus{Shard: r.handle.index, Copy: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
+func (r *replica) status() apiv1.ShardStatus {
+	status := apiv1.ShardStatus{Shard: r.handle.index, Replica: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
 		Samples: r.samples.Load(), Refused: r.refused.Load()}
 	if core := r.core.Load(); core != nil {
 		status.Position = core.Position()
@@ -96,7 +62,7 @@ func (r *replica) status() ShardStatus {
 	defer r.mu.Unlock()
 	status.State = r.state
 	if r.serving() {
-		status.State = Serving
+		status.State = apiv1.ShardServing
 	} else if r.trouble != nil {
 		status.Error = r.trouble.Error()
 	}

@@ -17,9 +17,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/certificate"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // eager checkpoints after nearly every read of the log, so that it is trimmed within seconds.
@@ -30,7 +31,7 @@ func barrierReads(cfg *Config) { cfg.BarrierReads = true }
 func wantUnavailable(t *testing.T, n *node) {
 	t.Helper()
 	_, err := n.store.Load().Shards(t.Context())
-	if refusal, ok := errors.AsType[*certificate.Refusal](err); !ok || refusal.Reason != certificate.Unavailable {
+	if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.Unavailable {
 		t.Fatalf("Shards on %s returned %v, want a refusal as unavailable", n.cfg.Name, err)
 	}
 }
@@ -247,7 +248,7 @@ func TestShardOutlivesItsDiskFailing(t *testing.T) {
 	saved := n.save("host-", 8)
 
 	point(os.DevNull)
-	eventually(t, "the failure shows", func() bool { return n.store.Load().Status().Shards[0].State == Failed })
+	eventually(t, "the failure shows", func() bool { return n.store.Load().Status().Shards[0].State == apiv1.ShardFailed })
 	wantUnavailable(t, n)
 
 	point(disk)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"vouch/internal/wire/codec"
+
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -49,18 +51,18 @@ func (b *Batch) Decode(src []byte) error { return b.DecodeIn(nil, src) }
 
 // DecodeIn is Decode with room, which may be nil, for the partials' Rows. They last until it is used again.
 func (b *Batch) DecodeIn(room *[]byte, src []byte) error {
-	r := reader{rest: src}
-	h := r.header()
-	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.uvarint()
+	r := codec.NewDecoder(src)
+	h := readHeader(&r)
+	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
 	b.Samples.decode(&r)
-	b.Metadata = r.metadata(b.Metadata[:0])
-	b.Seal, b.Lost = r.varint(), b.Lost[:0]
-	for range r.count(2) {
-		b.Lost = append(b.Lost, Span{From: r.varint(), To: r.varint()})
+	b.Metadata = readMetadata(&r, b.Metadata[:0])
+	b.Seal, b.Lost = r.Varint64(), b.Lost[:0]
+	for range r.CountOf(2) {
+		b.Lost = append(b.Lost, Span{From: r.Varint64(), To: r.Varint64()})
 	}
-	b.Plan, b.Since = r.uvarint(), r.varint()
-	b.Partials = r.partials(b.Partials[:0], room)
-	if err := r.end(); err != nil {
+	b.Plan, b.Since = r.Uvarint64(), r.Varint64()
+	b.Partials = readPartials(&r, b.Partials[:0], room)
+	if err := r.End(); err != nil {
 		return fmt.Errorf("cannot decode batch: %w", err)
 	}
 	return nil
@@ -68,11 +70,11 @@ func (b *Batch) DecodeIn(room *[]byte, src []byte) error {
 
 // ProducerOf reads just enough of an encoded batch to route it.
 func ProducerOf(encoded []byte) (string, error) {
-	r := reader{rest: encoded}
-	r.version()
-	producer := r.string()
-	if r.err != nil {
-		return "", fmt.Errorf("cannot decode batch: %w", r.err)
+	r := codec.NewDecoder(encoded)
+	readVersion(&r)
+	producer := r.Text()
+	if r.Err() != nil {
+		return "", fmt.Errorf("cannot decode batch: %w", r.Err())
 	}
 	return producer, nil
 }
@@ -87,27 +89,27 @@ type Header struct {
 
 // HeaderOf reads an encoded batch's header. It succeeds for any batch that Decode takes.
 func HeaderOf(encoded []byte) (Header, error) {
-	r := reader{rest: encoded}
-	h := r.header()
-	return h, r.err
+	r := codec.NewDecoder(encoded)
+	h := readHeader(&r)
+	return h, r.Err()
 }
 
-func (r *reader) header() Header {
-	r.version()
-	h := Header{Producer: r.string(), Kind: Kind(r.byte())}
+func readHeader(r *codec.Decoder) Header {
+	readVersion(r)
+	h := Header{Producer: r.Text(), Kind: Kind(r.Byte())}
 	if h.Kind == replicaPush {
-		h.Kind, h.HAReplica = Push, HAReplica(r.uvarint())
+		h.Kind, h.HAReplica = Push, HAReplica(r.Uvarint64())
 	}
-	h.Epoch = r.uvarint()
+	h.Epoch = r.Uvarint64()
 	if h.Kind > Retire {
-		r.fail(fmt.Errorf("kind %d is unknown", h.Kind))
+		r.Fail(fmt.Errorf("kind %d is unknown", h.Kind))
 	}
 	return h
 }
 
-func (r *reader) version() {
-	if v := r.byte(); v != version {
-		r.fail(fmt.Errorf("it has format %d and this program reads %d; upgrade the older side", v, version))
+func readVersion(r *codec.Decoder) {
+	if v := r.Byte(); v != version {
+		r.Fail(fmt.Errorf("it has format %d and this program reads %d; upgrade the older side", v, version))
 	}
 }
 
@@ -120,13 +122,13 @@ func encodeMetadata(list []Metadata) (dst []byte) {
 	return dst
 }
 
-func (r *reader) metadata(dst []Metadata) []Metadata {
-	block := reader{rest: r.block(nil)}
-	for len(block.rest) > 0 {
-		dst = append(dst, Metadata{Metric: block.string(), Type: block.string(), Unit: block.string(), Help: block.string()})
+func readMetadata(r *codec.Decoder, dst []Metadata) []Metadata {
+	block := codec.NewDecoder(readBlock(r, nil))
+	for block.Len() > 0 {
+		dst = append(dst, Metadata{Metric: block.Text(), Type: block.Text(), Unit: block.Text(), Help: block.Text()})
 	}
-	if block.err != nil {
-		r.fail(block.err)
+	if block.Err() != nil {
+		r.Fail(block.Err())
 	}
 	return dst
 }
@@ -143,23 +145,23 @@ func encodePartials(list []Partial) (dst []byte) {
 	return dst
 }
 
-func (r *reader) partials(dst []Partial, room *[]byte) []Partial {
-	block := reader{rest: r.block(room)}
+func readPartials(r *codec.Decoder, dst []Partial, room *[]byte) []Partial {
+	block := codec.NewDecoder(readBlock(r, room))
 	var builder labels.ScratchBuilder
-	for len(block.rest) > 0 {
+	for block.Len() > 0 {
 		var p Partial
-		block.fill(p.View[:])
-		p.Step = block.varint()
-		for range block.count(1) {
-			p.Groups = append(p.Groups, block.labels(&builder))
+		block.Fill(p.View[:])
+		p.Step = block.Varint64()
+		for range block.Count() {
+			p.Groups = append(p.Groups, readLabels(&block, &builder))
 		}
-		if rows := block.bytes(); len(rows) > 0 {
+		if rows := block.Bytes(); len(rows) > 0 {
 			p.Rows = rows
 		}
 		dst = append(dst, p)
 	}
-	if block.err != nil {
-		r.fail(block.err)
+	if block.Err() != nil {
+		r.Fail(block.Err())
 	}
 	return dst
 }

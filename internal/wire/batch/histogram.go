@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"vouch/internal/wire/codec"
+
 	"github.com/prometheus/prometheus/model/histogram"
 )
 
@@ -28,27 +30,27 @@ func AppendHistograms(dst []byte, column []*histogram.FloatHistogram) []byte {
 	return append(dst, 0)
 }
 
-func (r *reader) histograms(samples int) (column []*histogram.FloatHistogram) {
-	for i := r.uvarint(); i > 0; i = r.uvarint() {
+func readHistograms(r *codec.Decoder, samples int) (column []*histogram.FloatHistogram) {
+	for i := r.Uvarint64(); i > 0; i = r.Uvarint64() {
 		if i > uint64(samples) {
-			r.fail(errCorrupt)
+			r.Fail(errCorrupt)
 			return nil
 		}
 		if column == nil {
 			column = make([]*histogram.FloatHistogram, samples)
 		}
 		column[i-1] = &histogram.FloatHistogram{
-			CounterResetHint: histogram.CounterResetHint(r.byte()),
-			Schema:           int32(r.varint()),
-			ZeroThreshold:    r.number(new(int64)),
-			ZeroCount:        r.number(new(int64)),
-			Count:            r.number(new(int64)),
-			Sum:              r.number(new(int64)),
-			PositiveSpans:    r.spans(),
-			PositiveBuckets:  r.numbers(),
-			NegativeSpans:    r.spans(),
-			NegativeBuckets:  r.numbers(),
-			CustomValues:     r.numbers(),
+			CounterResetHint: histogram.CounterResetHint(r.Byte()),
+			Schema:           int32(r.Varint64()),
+			ZeroThreshold:    readNumber(r, new(int64)),
+			ZeroCount:        readNumber(r, new(int64)),
+			Count:            readNumber(r, new(int64)),
+			Sum:              readNumber(r, new(int64)),
+			PositiveSpans:    readSpans(r),
+			PositiveBuckets:  readNumbers(r),
+			NegativeSpans:    readSpans(r),
+			NegativeBuckets:  readNumbers(r),
+			CustomValues:     readNumbers(r),
 		}
 	}
 	return column
@@ -62,9 +64,9 @@ func appendSpans(dst []byte, spans []histogram.Span) []byte {
 	return dst
 }
 
-func (r *reader) spans() (spans []histogram.Span) {
-	for range r.count(2) {
-		spans = append(spans, histogram.Span{Offset: int32(r.varint()), Length: uint32(r.uvarint())})
+func readSpans(r *codec.Decoder) (spans []histogram.Span) {
+	for range r.CountOf(2) {
+		spans = append(spans, histogram.Span{Offset: int32(r.Varint64()), Length: uint32(r.Uvarint64())})
 	}
 	return spans
 }
@@ -78,15 +80,15 @@ func appendNumbers(dst []byte, values []float64) []byte {
 	return dst
 }
 
-func (r *reader) numbers() []float64 {
-	n := r.count(1)
+func readNumbers(r *codec.Decoder) []float64 {
+	n := r.Count()
 	if n == 0 {
 		return nil
 	}
 	values := make([]float64, n)
 	var previous int64
 	for i := range values {
-		values[i] = r.number(&previous)
+		values[i] = readNumber(r, &previous)
 	}
 	return values
 }
@@ -118,10 +120,10 @@ func CheckHistogram(h *histogram.FloatHistogram) error {
 
 // DecodeHistograms reads the n histograms that AppendHistograms wrote, and does not validate them.
 func DecodeHistograms(data []byte, n int) ([]*histogram.FloatHistogram, error) {
-	r := reader{rest: data}
-	all := r.histograms(n)
+	r := codec.NewDecoder(data)
+	all := readHistograms(&r, n)
 	if len(all) != n || slices.Contains(all, nil) {
-		r.fail(errCorrupt)
+		r.Fail(errCorrupt)
 	}
-	return all, r.end()
+	return all, r.End()
 }

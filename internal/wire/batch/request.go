@@ -3,6 +3,8 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
+
+	"vouch/internal/wire/codec"
 )
 
 // AppendRequest appends encoded batches to dst, each after its length. Requests may be concatenated.
@@ -17,8 +19,8 @@ func AppendRequest(dst []byte, encoded [][]byte) []byte {
 func SplitRequest(body []byte) ([][]byte, error) {
 	const minBytes = len(Digest{}) // keeps the list from being much larger than the body
 	var encoded [][]byte
-	for r := (reader{rest: body}); len(r.rest) > 0; {
-		b := r.bytes()
+	for r := codec.NewDecoder(body); r.Len() > 0; {
+		b := r.Bytes()
 		if len(b) < minBytes {
 			return nil, fmt.Errorf("cannot read batch %d of the request: %w", len(encoded), errCorrupt)
 		}
@@ -49,20 +51,20 @@ func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
 
 // DecodeVerdicts undoes AppendVerdicts. The result shares no memory with src.
 func DecodeVerdicts(src []byte) ([]Verdict, error) {
-	r := reader{rest: src}
-	r.version()
-	verdicts := make([]Verdict, r.count(6))
+	r := codec.NewDecoder(src)
+	readVersion(&r)
+	verdicts := make([]Verdict, r.CountOf(6))
 	for i := range verdicts {
 		verdicts[i] = Verdict{
-			Outcome: Outcome(r.byte()),
-			Epoch:   r.uvarint(),
-			Seq:     r.uvarint(),
-			Refused: int(r.uvarint()),
-			PlanTag: r.uvarint(),
-			Detail:  r.string(),
+			Outcome: Outcome(r.Byte()),
+			Epoch:   r.Uvarint64(),
+			Seq:     r.Uvarint64(),
+			Refused: int(r.Uvarint64()),
+			PlanTag: r.Uvarint64(),
+			Detail:  r.Text(),
 		}
 	}
-	if err := r.end(); err != nil {
+	if err := r.End(); err != nil {
 		return nil, fmt.Errorf("cannot decode verdicts: %w", err)
 	}
 	return verdicts, nil

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"vouch/internal/wire/codec"
+
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -68,23 +70,23 @@ func (s *Samples) appendTo(dst []byte) []byte {
 	return AppendHistograms(dst, s.Histograms)
 }
 
-func (s *Samples) decode(r *reader) {
+func (s *Samples) decode(r *codec.Decoder) {
 	s.Reset()
-	r.fill(s.Digest[:])
-	if seriesList := SeriesList(r.block(nil)); len(seriesList) > 0 {
+	r.Fill(s.Digest[:])
+	if seriesList := SeriesList(readBlock(r, nil)); len(seriesList) > 0 {
 		s.SeriesList = seriesList
 		if seriesList.Digest() != s.Digest {
-			r.fail(errors.New("its digest is not that of its series list"))
+			r.Fail(errors.New("its digest is not that of its series list"))
 		}
 	}
 	s.decodeTimes(r)
 	for i := range s.Ends {
 		var previous int64
 		for range s.timesOf(i) {
-			s.Floats = append(s.Floats, r.number(&previous))
+			s.Floats = append(s.Floats, readNumber(r, &previous))
 		}
 	}
-	s.Histograms = r.histograms(len(s.Times))
+	s.Histograms = readHistograms(r, len(s.Times))
 }
 
 // appendTimes writes each run of series that share their times once, which for a scrape is once in all.
@@ -105,17 +107,17 @@ func (s *Samples) appendTimes(dst []byte) []byte {
 	return append(dst, 0)
 }
 
-func (s *Samples) decodeTimes(r *reader) {
+func (s *Samples) decodeTimes(r *codec.Decoder) {
 	var previous int64
-	for run := r.count(1); run > 0; run = r.count(1) {
-		n, first := r.count(1), len(s.Times)
+	for run := r.Count(); run > 0; run = r.Count() {
+		n, first := r.Count(), len(s.Times)
 		// Every sample has a byte or more still to come, and empty series are never in a run.
-		if first+run*n > len(r.rest) || n == 0 && run > 1 {
-			r.fail(errCorrupt)
+		if first+run*n > r.Len() || n == 0 && run > 1 {
+			r.Fail(errCorrupt)
 			return
 		}
 		for range n {
-			previous += r.varint()
+			previous += r.Varint64()
 			s.Times = append(s.Times, previous)
 		}
 		s.Ends = append(s.Ends, uint32(len(s.Times)))

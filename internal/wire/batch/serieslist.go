@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"vouch/internal/wire/codec"
+
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -23,17 +25,17 @@ func (l SeriesList) Append(set labels.Labels) SeriesList {
 // is empty, is not sorted by name, repeats a name, or has a name or value that is empty or not UTF-8.
 func (l SeriesList) Decode() ([]labels.Labels, error) {
 	var (
-		r       = reader{rest: l}
+		r       = codec.NewDecoder(l)
 		sets    []labels.Labels
 		builder labels.ScratchBuilder
 	)
-	for len(r.rest) > 0 {
-		set := r.labels(&builder)
+	for r.Len() > 0 {
+		set := readLabels(&r, &builder)
 		if set.IsEmpty() {
-			r.fail(errors.New("it has no labels"))
+			r.Fail(errors.New("it has no labels"))
 		}
-		if r.err != nil {
-			return nil, fmt.Errorf("cannot decode series %d of the series list: %w", len(sets), r.err)
+		if r.Err() != nil {
+			return nil, fmt.Errorf("cannot decode series %d of the series list: %w", len(sets), r.Err())
 		}
 		sets = append(sets, set)
 	}
@@ -49,13 +51,13 @@ func (l SeriesList) Digest() Digest {
 	return Digest(sum[:len(Digest{})])
 }
 
-func (r *reader) labels(builder *labels.ScratchBuilder) labels.Labels {
+func readLabels(r *codec.Decoder, builder *labels.ScratchBuilder) labels.Labels {
 	builder.Reset()
 	var previous []byte
-	for range r.count(2) {
-		name, value := r.bytes(), r.bytes()
+	for range r.CountOf(2) {
+		name, value := r.Bytes(), r.Bytes()
 		if !isLabelText(name) || !isLabelText(value) || bytes.Compare(previous, name) >= 0 {
-			r.fail(fmt.Errorf("label %.100q is empty, repeated, out of order or not UTF-8", name))
+			r.Fail(fmt.Errorf("label %.100q is empty, repeated, out of order or not UTF-8", name))
 			return labels.EmptyLabels()
 		}
 		builder.Add(string(name), string(value))

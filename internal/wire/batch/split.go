@@ -1,6 +1,10 @@
 package batch
 
-import "slices"
+import (
+	"slices"
+
+	"vouch/internal/wire/codec"
+)
 
 // Halves divides two or more samples, which must have their Layout, into two parts that keep their
 // order and share the columns' memory. A series that straddles the middle is in both.
@@ -29,11 +33,11 @@ func (s *Samples) Halves() (first, second Samples) {
 
 // offset returns where label set i starts.
 func (l SeriesList) offset(i int) int {
-	r := reader{rest: l}
+	r := codec.NewDecoder(l)
 	for range i {
-		for range 2 * r.count(2) {
-			r.bytes()
+		for range 2 * r.CountOf(2) {
+			r.Bytes()
 		}
 	}
-	return len(l) - len(r.rest)
+	return len(l) - r.Len()
 }

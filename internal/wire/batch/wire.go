@@ -6,78 +6,12 @@ import (
 	"math"
 	"slices"
 
+	"vouch/internal/wire/codec"
+
 	"github.com/klauspost/compress/zstd"
 )
 
 var errCorrupt = errors.New("it is cut short or corrupt")
-
-// A reader consumes encoded fields. After its first error it returns only zeros,
-// so callers check err once, at the end.
-type reader struct {
-	rest []byte
-	err  error
-}
-
-func (r *reader) fail(err error) {
-	if r.err == nil {
-		r.err = err
-	}
-	r.rest = nil
-}
-
-// end returns the first error, or one for bytes that nothing has read.
-func (r *reader) end() error {
-	if len(r.rest) > 0 {
-		r.fail(errCorrupt)
-	}
-	return r.err
-}
-
-func (r *reader) uvarint() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.fail(errCorrupt)
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
-}
-
-func (r *reader) varint() int64 { return unzigzag(r.uvarint()) }
-
-// count reads the length of a list whose items take at least size bytes each, which
-// keeps a forged length from allocating more than the input justifies.
-func (r *reader) count(size int) int {
-	n := r.uvarint()
-	if n > uint64(len(r.rest)/size) {
-		r.fail(errCorrupt)
-		return 0
-	}
-	return int(n)
-}
-
-func (r *reader) bytes() []byte {
-	n := r.count(1)
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
-}
-
-func (r *reader) string() string { return string(r.bytes()) }
-
-func (r *reader) fill(dst []byte) {
-	if len(r.rest) < len(dst) {
-		r.fail(errCorrupt)
-		return
-	}
-	r.rest = r.rest[copy(dst, r.rest):]
-}
-
-func (r *reader) byte() byte {
-	var b [1]byte
-	r.fill(b[:])
-	return b[0]
-}
 
 func appendCount(dst []byte, n int) []byte { return binary.AppendUvarint(dst, uint64(n)) }
 
@@ -111,12 +45,12 @@ func appendNumber(dst []byte, v float64, previous *int64) []byte {
 	return binary.LittleEndian.AppendUint64(append(dst, verbatim), math.Float64bits(v))
 }
 
-func (r *reader) number(previous *int64) float64 {
-	u := r.uvarint()
+func readNumber(r *codec.Decoder, previous *int64) float64 {
+	u := r.Uvarint64()
 	places := u & 7
 	if places == verbatim {
 		var b [8]byte
-		r.fill(b[:])
+		r.Fill(b[:])
 		return math.Float64frombits(binary.LittleEndian.Uint64(b[:]))
 	}
 	*previous += unzigzag(u >> 3)
@@ -164,9 +98,9 @@ func appendBlock(dst, block []byte) []byte {
 	return appendBytes(append(dst, 0), block)
 }
 
-// block returns a block's bytes. If they have to be inflated and room is not nil, that is done there.
-func (r *reader) block(room *[]byte) []byte {
-	size, stored := r.uvarint(), r.bytes()
+// readBlock returns a block's bytes. If they have to be inflated and room is not nil, that is done there.
+func readBlock(r *codec.Decoder, room *[]byte) []byte {
+	size, stored := r.Uvarint64(), r.Bytes()
 	if size == 0 {
 		return stored
 	}
@@ -183,6 +117,6 @@ func (r *reader) block(room *[]byte) []byte {
 			return block
 		}
 	}
-	r.fail(errCorrupt)
+	r.Fail(errCorrupt)
 	return nil
 }

@@ -25,7 +25,7 @@ type Config struct {
 	Servers  api.Cluster
 	Share    world.Share
 	Warmup   time.Duration // before the start; it is not measured
-	Timeout time.Duration // after which a panel is sent to another server as well
+	Timeout  time.Duration // after which a panel is sent to another server as well
 	Checks   int           // about how many answers the whole run draws uniformly
 	Progress io.Writer
 }

@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // Judged says, in place of an analysis of the query, what its coverage is judged on.
@@ -64,7 +65,7 @@ func (o *Oracle) Check(q Query, a Answer) error {
 	for _, p := range a.Producers.Absent {
 		c.named[p.ID] = p
 	}
-	if err := errors.Join(c.checkFresh(o), c.checkProducers()); err != nil || a.Refused == certificate.Stale {
+	if err := errors.Join(c.checkFresh(o), c.checkProducers()); err != nil || a.Refused == refusal.Stale {
 		return err
 	}
 	c.End = min(c.End, c.watermark)
@@ -80,7 +81,7 @@ func millis(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }
 
 // checkFresh bounds the watermark by the request, and by the time for which anyone may be waited for.
 func (c *check) checkFresh(o *Oracle) error {
-	if stale := min(c.End, c.Now)-c.watermark > c.Query.MaxStaleness; stale != (c.Refused == certificate.Stale) {
+	if stale := min(c.End, c.Now)-c.watermark > c.Query.MaxStaleness; stale != (c.Refused == refusal.Stale) {
 		return fmt.Errorf("the watermark is %d, and the refusal %q", c.watermark, c.Refused)
 	}
 	least := int64(math.MaxInt64)

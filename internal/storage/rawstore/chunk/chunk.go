@@ -12,6 +12,7 @@ import (
 	"errors"
 
 	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/wire/codec"
 )
 
 // maxSamples bounds what a reader decodes in vain at each end of its span.
@@ -73,12 +74,12 @@ type Decoder struct {
 
 // Decode adds the samples within a span to p.
 func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundle.Span) error {
-	for r := (reader{rest: data}); len(r.rest) > 0; {
-		h := header{kind: r.byte(), count: int(r.byte())}
-		h.span.First = base + r.varint()
-		h.span.Last = h.span.First + r.varint()
-		body := r.bytes(r.varint())
-		ok := !r.failed && 0 < h.count && h.count <= maxSamples
+	for r := codec.NewDecoder(data); r.Len() > 0; {
+		h := header{kind: r.Byte(), count: int(r.Byte())}
+		h.span.First = base + r.Varint64()
+		h.span.Last = h.span.First + r.Varint64()
+		body := r.Take(uint64(r.Varint64()))
+		ok := r.Err() == nil && 0 < h.count && h.count <= maxSamples
 		base = h.span.Last
 		switch {
 		case !ok || !h.span.Overlaps(within):
@@ -92,42 +93,4 @@ func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundl
 		}
 	}
 	return nil
-}
-
-// A reader gives zeros once it has failed.
-type reader struct {
-	rest   []byte
-	failed bool
-}
-
-func (r *reader) fail() { r.rest, r.failed = nil, true }
-
-func (r *reader) byte() byte {
-	if len(r.rest) == 0 {
-		r.fail()
-		return 0
-	}
-	b := r.rest[0]
-	r.rest = r.rest[1:]
-	return b
-}
-
-func (r *reader) varint() int64 {
-	v, n := binary.Varint(r.rest)
-	if n <= 0 {
-		r.fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
-}
-
-func (r *reader) bytes(n int64) []byte {
-	if n < 0 || n > int64(len(r.rest)) {
-		r.fail()
-		return nil
-	}
-	b := r.rest[:n]
-	r.rest = r.rest[n:]
-	return b
 }

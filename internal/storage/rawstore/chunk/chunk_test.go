@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/wire/codec"
 )
 
 func encode(t testing.TB, points []promql.FPoint) []byte {
@@ -86,13 +87,13 @@ func FuzzDecodeNeverPanics(f *testing.F) {
 }
 
 func hasHistograms(data []byte) bool {
-	for r := (reader{rest: data}); len(r.rest) > 0; r.bytes(r.varint()) {
-		if r.byte() == histograms {
+	for r := codec.NewDecoder(data); r.Len() > 0; r.Take(uint64(r.Varint64())) {
+		if r.Byte() == histograms {
 			return true
 		}
-		r.byte()
-		r.varint()
-		r.varint()
+		r.Byte()
+		r.Varint64()
+		r.Varint64()
 	}
 	return false
 }

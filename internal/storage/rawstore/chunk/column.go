@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"vouch/internal/wire/codec"
 )
 
 // A column of integers is the first, and then the differences between neighbours, in groups. Each
@@ -73,24 +75,24 @@ func appendGroup(dst []byte, group []int64, least, base int64) []byte {
 }
 
 // column fills values.
-func (d *Decoder) column(r *reader, values []int64) {
-	v, least := r.varint(), int64(0)
+func (d *Decoder) column(r *codec.Decoder, values []int64) {
+	v, least := r.Varint64(), int64(0)
 	values[0] = v
 	for rest := values[1:]; len(rest) > 0; {
-		group, flags, shift := rest[:min(len(rest), groupSize)], r.byte(), byte(0)
+		group, flags, shift := rest[:min(len(rest), groupSize)], r.Byte(), byte(0)
 		rest = rest[len(group):]
 		if flags&rebased != 0 {
-			least += r.varint()
+			least += r.Varint64()
 		}
 		if flags&shifted != 0 {
-			shift = r.byte()
+			shift = r.Byte()
 		}
 		width := uint(flags & widthMask)
 		if width > maxPacked {
 			width = 64
 		}
-		packed := r.bytes(int64(uint(len(group))*width+7) / 8)
-		if r.failed {
+		packed := r.Take(uint64(uint(len(group))*width+7) / 8)
+		if r.Err() != nil {
 			return
 		} else if cap(packed) < len(padded{}) {
 			packed = d.padded[:copy(d.padded[:], packed)]

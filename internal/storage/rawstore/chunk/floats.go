@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/wire/codec"
 )
 
 var scales = [...]float64{1, 10, 100, 1e3, 1e4, 1e5, 1e6, 1e9}
@@ -59,12 +60,12 @@ func (e *Encoder) floats(points []promql.FPoint) {
 }
 
 func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.Span) bool {
-	r, kind, times := reader{rest: body}, h.kind&^uneven, d.times[:h.count]
+	r, kind, times := codec.NewDecoder(body), h.kind&^uneven, d.times[:h.count]
 	if h.kind&uneven != 0 {
 		d.column(&r, times)
 	}
 	d.column(&r, d.values[:h.count])
-	if r.failed || kind > floatBits {
+	if r.Err() != nil || kind > floatBits {
 		return false
 	}
 	first, interval := h.span.First, h.interval()

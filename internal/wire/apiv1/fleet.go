@@ -1,0 +1,19 @@
+package apiv1
+
+import "github.com/prometheus/prometheus/model/labels"
+
+// Fleet is the data of /api/v1/fleet.
+type Fleet struct {
+	States    map[string]int `json:"states"`    // how many producers are in each, whatever the filter
+	Producers []Producer     `json:"producers"` // the furthest behind first
+}
+
+// A Producer is one member of the fleet. Its times are Unix seconds, or 0 for never.
+type Producer struct {
+	ID      string        `json:"id"`
+	Labels  labels.Labels `json:"labels"`
+	State   string        `json:"state"`
+	Seal    float64       `json:"seal"`
+	Through float64       `json:"through"`
+	Series  int           `json:"series"`
+}

@@ -1,0 +1,97 @@
+// Package apiv1 has the bodies of the HTTP API's requests and replies, so that a client need not import a server.
+package apiv1
+
+// Settings are what every server of a cluster must agree on, for as long as it holds data.
+type Settings struct {
+	ProducerLabel string `json:"producer_label"`
+	Shards        int    `json:"shards"`
+}
+
+// Format covers all that servers exchange, or keep in their folders, without a version of its own: the
+// log's records, the plan's and the rules' streams, the layout, and the requests between servers.
+// Raise it when one of those changes in a way that the last version would misread.
+const Format = 2
+
+// State is how far a server is from answering well.
+type State string
+
+// The states, in the order that a server goes through them.
+const (
+	Unreachable State = "unreachable"
+	Starting    State = "starting"
+	CatchingUp  State = "catching up"
+	Backfilling State = "backfilling"
+	Ready       State = "ready"
+)
+
+// Status is the cluster as one server sees it: the data of /api/v1/status/cluster.
+type Status struct {
+	Settings
+	Format   int            `json:"format"`
+	Replicas int            `json:"replicas"` // of each acknowledged sample in the log
+	Self     string         `json:"self"`
+	Servers  []ServerStatus `json:"servers"`
+	Turnover int            `json:"-"` // no newer than Servers
+
+	Placement *Placement `json:"placement,omitempty"` // once Self has started
+
+	// The rest is about Self, once it has started.
+	Store *StoreStatus `json:"store,omitempty"`
+	Log   *LogStatus   `json:"log,omitempty"`
+	Exact *ExactUsage  `json:"exact,omitempty"`
+}
+
+// ServerStatus is one server's part of a Status.
+type ServerStatus struct {
+	Name  string `json:"name"`
+	URL   string `json:"url"`
+	State State  `json:"state"`
+
+	Joining bool `json:"joining,omitempty"`
+	Leaving bool `json:"leaving,omitempty"`
+}
+
+// A Directory tells collectors, and other servers, how the cluster is laid out.
+type Directory struct {
+	Settings
+	Format   int      `json:"format"`
+	Servers  []string `json:"servers"`          // but for those that are joining or leaving
+	Owners   [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
+	Turnover int      `json:"turnover"`         // see batch.TurnoverHeader
+	State    State    `json:"state"`            // of the server that was asked, like the rest
+
+	Serving   bool `json:"serving"`   // collectors may move to it
+	Owned     int  `json:"holding"`   // shards that it keeps a replica of
+	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
+}
+
+// Placement is where the replicas are, as one server sees it.
+type Placement struct {
+	Version uint64 `json:"version"`
+	// Settled says that every server is ready, every replica is whole and nothing is to move.
+	Settled   bool              `json:"settled"`
+	Unsettled string            `json:"unsettled,omitempty"` // why not
+	Servers   []ServerPlacement `json:"servers"`
+	Moves     []Move            `json:"moves"`     // under way
+	MovesDue  int               `json:"moves_due"` // those included
+}
+
+// ServerPlacement is one server's part of a Placement.
+type ServerPlacement struct {
+	Name       string   `json:"name"`
+	Streams    []string `json:"streams"` // that it should hold
+	SafeToStop bool     `json:"safe_to_stop"`
+	Risk       string   `json:"risk,omitempty"` // why not
+}
+
+// A Move is a replica on its way. The log's part of it goes first, and the store's finishes it.
+type Move struct {
+	Stream     string  `json:"stream"`
+	From       string  `json:"from"`
+	To         string  `json:"to"`
+	Log        float64 `json:"log"` // the share of the stream's entries that has arrived
+	StoreReady bool    `json:"store_ready"`
+}
+
+// PositionHeader comes with the pieces of a backup that are not a shard's. A shard's holds its position itself.
+const PositionHeader = "Vouch-Position"

@@ -1,0 +1,64 @@
+package apiv1
+
+// ShardState says what a node's replica of a shard is doing.
+type ShardState string
+
+// The states.
+const (
+	ShardLoading    ShardState = "loading"     // from its checkpoint
+	ShardFetching   ShardState = "fetching"    // a peer's snapshot, because the log no longer reaches back far enough
+	ShardCatchingUp ShardState = "catching up" // with the log, or cut off from it
+	ShardServing    ShardState = "serving"
+	ShardMirrored   ShardState = "mirrored" // this node has no replica, and serves it from those of others
+	ShardFailed     ShardState = "failed"   // and about to be reopened
+	ShardStopped    ShardState = "stopped"
+)
+
+// StoreStatus describes a store, for operators.
+type StoreStatus struct {
+	Ready  bool          `json:"ready"`
+	Shards []ShardStatus `json:"shards"`
+}
+
+// ShardStatus describes a node's replica of one shard.
+type ShardStatus struct {
+	Shard       int        `json:"shard"`
+	State       ShardState `json:"state"`
+	Replica     bool       `json:"replica"`    // or else a mirror, of which only the position is known
+	Position    uint64     `json:"position"`   // the last log record published
+	Checkpoint  uint64     `json:"checkpoint"` // the last one that is safe on this node's disk
+	Series      uint64     `json:"series"`     // in memory
+	Samples     uint64     `json:"samples"`    // acknowledged since the server started
+	Refused     uint64     `json:"refused"`    // likewise
+	Horizon     int64      `json:"horizon"`    // of retention, in Unix ms; zero if nothing has been dropped
+	QueuedBytes int        `json:"queued_bytes"`
+	Error       string     `json:"error,omitempty"` // why it is not serving, if something went wrong
+}
+
+// LogStatus is this member's view of the log.
+type LogStatus struct {
+	Members   int            `json:"members"`
+	Connected int            `json:"connected"` // Members with a route to this one, itself included.
+	Copies    int            `json:"copies"`
+	Streams   []StreamStatus `json:"streams"`
+}
+
+// StreamStatus is this member's view of one stream.
+type StreamStatus struct {
+	Name      string `json:"name"`
+	Leading   bool   `json:"leading"`
+	Committed uint64 `json:"committed"` // The newest position heard of.
+	// The local replica, all zero if there is none.
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	Bytes uint64 `json:"bytes"`
+}
+
+// ExactUsage is how much of the budget for exact queries is taken.
+type ExactUsage struct {
+	Running     int   `json:"running"`
+	Slots       int   `json:"slots"`
+	Waiting     int   `json:"waiting"`
+	Samples     int64 `json:"samples"` // estimated for the costly queries in flight
+	SampleLimit int64 `json:"sample_limit"`
+}
