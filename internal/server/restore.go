@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -18,6 +17,9 @@ import (
 // so every part looks for a newer state as it always does, and finds the backup's. That can be
 // interrupted and repeated, and a server that lacks the backup waits for a peer's copy.
 
+// oldestBackupFormat is the first whose pieces can still be read. Each part keeps a reader for its own.
+const oldestBackupFormat = 2
+
 func (c Config) streams() []string {
 	return append(store.Streams(c.Shards), control.Stream, ruler.Stream)
 }
@@ -32,7 +34,10 @@ func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
 		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
 	}
 	whose, theirs := "the backup in "+c.Restore, apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: b.Shards}
-	if err := cmp.Or(sameFormat(b.Format, whose), agree(c.Settings, theirs, whose)); err != nil {
+	if b.Format < oldestBackupFormat || b.Format > apiv1.Format {
+		return nil, nil, sameFormat(b.Format, whose)
+	}
+	if err := agree(c.Settings, theirs, whose); err != nil {
 		return nil, nil, err
 	}
 	bases := map[string]uint64{}
