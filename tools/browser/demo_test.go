@@ -98,7 +98,7 @@ func TestTokens(t *testing.T) {
 	signIn(access.Read)
 	b.expect(".headline", "All 2 producers are on time")
 	b.click("nav a", "Cluster")
-	b.expect(".headline", "The server is ready", "one copy")
+	b.expect(".headline", "The server is ready", "one replica")
 
 	t.Log("A server has none of the demo.")
 	b.expectCount("nav a", 5)

@@ -21,7 +21,7 @@ func TestFirstFiveMinutes(t *testing.T) {
 	const expr = "sum by (region) (rate(http_requests_total[1m]))"
 	c := harness.Up(t, "--hosts", "4")
 	harness.Eventually(t, func() error { return lacks(c.Up.Output(), "In another terminal") })
-	harness.Must(t, lacks(c.Up.Output(), "3 copies", `{region="`, "summary, under plan", "4 complete"))
+	harness.Must(t, lacks(c.Up.Output(), "3 replicas", `{region="`, "summary, under plan", "4 complete"))
 
 	succeeds(t, c, []string{"query", "--range=5m", expr}, "SHAPE", "summary, under plan", "passed")
 	succeeds(t, c, []string{"verify", "--range=5m", expr}, "0 beyond the bound")
@@ -86,7 +86,7 @@ func TestBadCommandsSayWhatToDo(t *testing.T) {
 	refused(fmt.Sprintf("port %d is not free", port+201), "up", "--dir", dir, "--port", strconv.Itoa(port))
 
 	c := harness.Up(t, "--nodes", "1", "--shards", "2")
-	harness.Eventually(t, func() error { return lacks(c.Up.Output(), "keeps one copy") })
+	harness.Eventually(t, func() error { return lacks(c.Up.Output(), "keeps one replica") })
 	refused("parse error", "query", "sum(", "--server", c.Query[0])
 	refused("not a number from 0 to 1", "query", "up", "--min-coverage", "90%", "--server", c.Query[0])
 	refused("is it a Vouch server", "query", "up", "--server", c.Push[0])
