@@ -405,3 +405,9 @@ All were **found** by running the log's tests under stress, and each has a test.
 
 **Found** by the fault check's `renew`, twice in one instant, in a scenario that had always passed. An exact query held a copy that was then closed, and the raw store's error reached the client as a
 422 with no reason. No value was wrong, but a client would not have gone to another server, and a rule would have called its step unknown. **Fixed** at the source: that error is a refusal, `unavailable`, and so the server passes the query on.
+
+## One producer's backfill expired everybody's cuts
+
+**Found** from outside: after 70,000 late samples of one producer, a cut that was seconds old was refused on every server. The mask kept 72 bytes for each late sample,
+and at 65,536 of them it moved the whole shard's oldest position. It also knew a series by its hash. **Fixed** in `roster/late.go`, which records the holes that late samples fill: that backfill now
+takes under 200 bytes, and a sample in a hole of its own takes 3. Past 256 MiB in a shard, only reads of the producer that sent most expire. Masks go by labels, and are fuzzed against the position at which each sample came.

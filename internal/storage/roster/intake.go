@@ -45,6 +45,7 @@ type Sample struct {
 	Series int32 // in Producer.Names
 	// Doubtful means that its series already has a sample this new, so perhaps this very one.
 	Doubtful bool
+	sameHole bool // no saved sample lies between it and the one before
 	T        int64
 	F        float64
 	H        *histogram.FloatHistogram
@@ -219,6 +220,7 @@ func (in *Intake) Settle(saved []promql.Series) {
 		return false
 	})
 	in.dropRepeats(true)
+	in.joinLate(saved)
 }
 
 // Save passes each sample to put, which must not show it to readers before Save returns. An error

@@ -1,72 +1,17 @@
 package roster
 
 import (
-	"encoding/binary"
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
 )
 
-// maxLateRuns bounds one producer's record of late samples. Beyond it, old cuts expire early.
-const maxLateRuns = 1 << 16
-
-// The raw store cannot read at a log position, so what came after one is masked. Nearly all of
-// that is newer than its producer's Through at the position. A lateRun records the exceptions:
-// some series gained samples in a span, at or before what was then their producer's newest.
-type lateRun struct {
-	position uint64
-	span     batch.Span
-	names    []labels.Labels
-	series   []byte // ascending positions in names, as uvarint differences
-}
-
-// noteLate must come before the samples can be read.
-func (r *Roster) noteLate(in *Intake) {
-	p := in.Producer
-	type building struct {
-		series []byte
-		last   int32
-	}
-	var runs map[batch.Span]*building
-	for _, s := range in.Samples {
-		if s.T > p.through {
-			continue
-		}
-		span := batch.Span{From: s.T - 1, To: s.T}
-		// A series that was forgotten and has come back has older samples than its last says.
-		if last := max(p.series[s.Series].last, p.forgotten); s.T > last {
-			span = batch.Span{From: last, To: batch.Forever} // A scrape's series share this span.
-		}
-		if runs == nil {
-			runs = map[batch.Span]*building{}
-		}
-		run := runs[span]
-		if run == nil {
-			run = &building{last: -1}
-			runs[span] = run
-		}
-		if s.Series != run.last {
-			run.series, run.last = binary.AppendUvarint(run.series, uint64(s.Series-run.last)), s.Series
-		}
-	}
-	if runs == nil {
-		return
-	}
-	r.touch(p)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for span, run := range runs {
-		p.late = append(p.late, lateRun{r.position, span, p.names, run.series})
-	}
-	p.lateCount.Add(uint64(len(runs)))
-	for len(p.late) > maxLateRuns && p.late[0].position < r.position {
-		r.oldest, p.late = max(r.oldest, p.late[0].position), p.late[1:]
-	}
-}
-
 // A Mask hides the samples that one producer has added since a position. It is for one goroutine.
+// Its cost follows the late samples since that position, so it is next to nothing for a recent one.
 type Mask struct {
 	// Through is the time of the newest sample that is not hidden.
 	Through int64
@@ -74,8 +19,18 @@ type Mask struct {
 	roster   *Roster
 	producer *Producer
 	position uint64
-	seen     uint64 // of the producer's lateCount
-	hidden   map[uint64][]batch.Span
+	seen     uint64                   // of the producer's late batches
+	series   map[string]*maskedSeries // by the bytes of its labels, as no hash may stand for a series
+	key      []byte
+
+	// A reader asks about one series many times in a row.
+	asked labels.Labels
+	found *maskedSeries
+}
+
+type maskedSeries struct {
+	holes  []batch.Span
+	merged int // the length of holes when they were last a Hidden
 }
 
 // Mask returns a producer's mask at a position.
@@ -95,48 +50,79 @@ func (r *Roster) Mask(id string, position uint64) (*Mask, error) {
 }
 
 // Hidden is the times at which a series' samples, though at or before Through, came after a position.
+// The spans ascend, and do not overlap.
 type Hidden []batch.Span
 
 // Has reports whether the sample at a time is hidden.
 func (h Hidden) Has(t int64) bool {
-	return slices.ContainsFunc(h, func(span batch.Span) bool { return span.From < t && t <= span.To })
+	i := sort.Search(len(h), func(i int) bool { return h[i].To >= t })
+	return i < len(h) && h[i].From < t
 }
 
 // Hidden holds for the samples that the caller has already read, since late ones keep arriving
-// while a query runs.
+// while a query runs. The result lasts until the next call.
 func (m *Mask) Hidden(series labels.Labels) (Hidden, error) {
-	if m.producer != nil && m.producer.lateCount.Load() != m.seen {
+	if m.producer != nil && m.producer.late.count.Load() != m.seen {
 		if err := m.catchUp(); err != nil {
 			return nil, err
 		}
 	}
-	if m.hidden == nil {
+	if m.series == nil {
 		return nil, nil
 	}
-	return m.hidden[series.Hash()], nil
+	if !labels.Equal(series, m.asked) {
+		m.key = series.Bytes(m.key)
+		m.asked, m.found = series, m.series[string(m.key)]
+	}
+	return m.found.hidden(), nil
 }
 
 func (m *Mask) catchUp() error {
+	l := &m.producer.late
 	m.roster.mu.RLock()
-	runs, count, oldest := m.producer.late, m.producer.lateCount.Load(), m.roster.oldest
+	batches, count, dropped := l.batches, l.count.Load(), l.dropped
 	m.roster.mu.RUnlock()
-	if m.position < oldest {
+	if m.position < dropped {
 		return ErrExpired
 	}
-	runs, m.seen = runs[len(runs)-int(min(uint64(len(runs)), count-m.seen)):], count
-	for _, run := range runs {
-		if run.position <= m.position || run.span.From >= m.Through {
-			continue
-		}
-		if m.hidden == nil {
-			m.hidden = map[uint64][]batch.Span{}
-		}
-		for i, rest := -1, run.series; len(rest) > 0; {
-			step, n := binary.Uvarint(rest)
-			i, rest = i+int(step), rest[n:]
-			hash := run.names[i].Hash()
-			m.hidden[hash] = append(m.hidden[hash], run.span)
+	batches, m.seen = batches[len(batches)-int(min(uint64(len(batches)), count-m.seen)):], count
+	for i := len(batches) - 1; i >= 0 && batches[i].position > m.position; i-- {
+		if batches[i].from < m.Through {
+			batches[i].each(m.hide)
 		}
 	}
+	m.asked, m.found = labels.EmptyLabels(), nil
 	return nil
+}
+
+func (m *Mask) hide(series labels.Labels, holes []batch.Span) {
+	if m.series == nil {
+		m.series = map[string]*maskedSeries{}
+	}
+	m.key = series.Bytes(m.key)
+	s := m.series[string(m.key)]
+	if s == nil {
+		s = new(maskedSeries)
+		m.series[string(m.key)] = s
+	}
+	s.holes = append(s.holes, holes...)
+}
+
+func (s *maskedSeries) hidden() Hidden {
+	if s == nil {
+		return nil
+	}
+	if s.merged < len(s.holes) {
+		slices.SortFunc(s.holes, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
+		merged := s.holes[:1]
+		for _, h := range s.holes[1:] {
+			if last := &merged[len(merged)-1]; h.From <= last.To {
+				last.To = max(last.To, h.To)
+			} else {
+				merged = append(merged, h)
+			}
+		}
+		s.holes, s.merged = merged, len(merged)
+	}
+	return s.holes
 }

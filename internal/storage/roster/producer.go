@@ -2,7 +2,6 @@ package roster
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -52,11 +51,10 @@ type Producer struct {
 	recatalog  bool
 	repaired   bool
 
-	history   []Progress // published, guarded by the roster's lock, like the next three
-	turned    uint64     // the position at which its state last changed
-	undos     []catalogUndo
-	late      []lateRun
-	lateCount atomic.Uint64 // of all runs ever added
+	history []Progress // published, guarded by the roster's lock, like the next three
+	turned  uint64     // the position at which its state last changed
+	undos   []catalogUndo
+	late    lateLog
 }
 
 type series struct {

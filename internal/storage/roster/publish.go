@@ -116,9 +116,6 @@ func (p *Producer) expire(oldest uint64) {
 	for len(p.undos) > 0 && p.undos[0].replaced <= oldest {
 		p.undos[0], p.undos = catalogUndo{}, p.undos[1:]
 	}
-	for len(p.late) > 0 && p.late[0].position <= oldest {
-		p.late = p.late[1:]
-	}
 }
 
 // Keeps reports whether a position can be read.

@@ -82,6 +82,7 @@ type Roster struct {
 	forgotten    int64 // the newest sample of any series that is in no catalog any more
 	publications []publication
 	oldest       uint64     // the first position that can still be read
+	lateBytes    int        // of all producers
 	forgotAt     uint64     // the last at which series were forgotten
 	revisions    []Revision // only appended to, or cut from the front
 	unlisted     uint64     // the last position whose revisions may be missing there
@@ -120,6 +121,9 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 			r.forget(p)
 			p.expireMissed(r.clock)
 		}
+	}
+	if r.clock/tidyEvery != before/tidyEvery || r.lateBytes > maxLateBytes {
+		r.trimLate(maxLateBytes)
 	}
 }
 
