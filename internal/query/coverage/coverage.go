@@ -6,6 +6,7 @@ package coverage
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -33,13 +34,14 @@ func (w Withheld) Covers(l labels.Labels) bool {
 
 // A Rule is the part of the decision that depends only on the query. It is safe for concurrent use.
 type Rule struct {
-	expr     parser.Expr
-	operands map[parser.Expr]*operand
+	expr          parser.Expr
+	producerLabel string
+	operands      map[parser.Expr]*operand
 }
 
 // NewRule analyses an expression in which durations and @ are resolved.
 func NewRule(expr parser.Expr, producerLabel string) *Rule {
-	r := &Rule{expr: expr, operands: map[parser.Expr]*operand{}}
+	r := &Rule{expr: expr, producerLabel: producerLabel, operands: map[parser.Expr]*operand{}}
 	var find func(parser.Expr)
 	find = func(e parser.Expr) {
 		if judged(e) {
@@ -91,13 +93,15 @@ func (r *Rule) Withhold(reading *roster.Reading, least float64, g engine.Grid) (
 	if least == 0 || len(reading.Absent) == 0 {
 		return nil, false
 	}
+	// Pairing takes a pass over all the producers, and is needed only once a group falls short.
+	replacements := sync.OnceValue(func() map[string]Replacement { return Replacements(reading, r.producerLabel) })
 	var walk func(parser.Expr, engine.Grid) []Withheld
 	walk = func(e parser.Expr, g engine.Grid) (found []Withheld) {
 		if g.End < g.Start {
 			return nil
 		}
 		if o := r.operands[e]; o != nil {
-			found, none := o.withhold(reading, least, g)
+			found, none := o.withhold(reading, replacements, least, g)
 			blank = blank || none
 			return found
 		}

@@ -18,19 +18,39 @@ type doubt struct {
 
 // An absence is an absentee's spans, as positions in the grid.
 type absence struct {
+	of      *roster.Absentee
 	missing [][2]int
 	gone    int
 }
 
-func (o *operand) withhold(r *roster.Reading, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
-	absences, overlap := make([]absence, len(r.Absent)), false
-	for i, a := range r.Absent {
-		absences[i].gone, _ = o.steps(g, batch.Span{From: a.Gone, To: batch.Forever})
-		for _, span := range a.Missing {
-			if first, last := o.steps(g, span); first <= last {
-				absences[i].missing, overlap = append(absences[i].missing, [2]int{first, last}), true
-			}
+func (o *operand) absence(a *roster.Absentee, g engine.Grid) absence {
+	found := absence{of: a}
+	found.gone, _ = o.steps(g, batch.Span{From: a.Gone, To: batch.Forever})
+	for _, span := range a.Missing {
+		if first, last := o.steps(g, span); first <= last {
+			found.missing = append(found.missing, [2]int{first, last})
 		}
+	}
+	return found
+}
+
+// excuse stops holding against a group the absentees whose successors can feed it.
+func (o *operand) excuse(d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
+	if _, own := d.pattern.find(o.producerLabel); own {
+		return
+	}
+	for i, a := range d.absentees {
+		if r, ok := replacements()[a.of.ID]; ok && !d.pattern.contradicts(r.By.Common) {
+			d.absentees[i] = new(o.absence(new(r.excuse(*a.of)), g))
+		}
+	}
+}
+
+func (o *operand) withhold(r *roster.Reading, replacements func() map[string]Replacement, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+	absences, overlap := make([]absence, len(r.Absent)), false
+	for i := range r.Absent {
+		absences[i] = o.absence(&r.Absent[i], g)
+		overlap = overlap || absences[i].missing != nil
 	}
 	if !overlap {
 		return nil, false
@@ -47,6 +67,7 @@ func (o *operand) withhold(r *roster.Reading, least float64, g engine.Grid) (wit
 		if d.settled {
 			continue
 		}
+		o.excuse(d, replacements, g)
 		before := len(withheld)
 		if withheld = d.judge(withheld, least, g); len(withheld) == before+1 {
 			dark[group] = withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)

@@ -15,6 +15,8 @@ type Catalog struct {
 	ID string
 	// Common holds the labels that all the series share, which say what kind of host this is.
 	Common labels.Labels
+	// Born is the time of the producer's oldest sample.
+	Born int64
 
 	names      []labels.Labels
 	entries    []catalogEntry
@@ -49,7 +51,7 @@ func (c *Catalog) name(i int, b *labels.ScratchBuilder) labels.Labels {
 }
 
 func (p *Producer) catalog() *Catalog {
-	c := &Catalog{ID: p.ID, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)), gaps: p.gaps, renumbered: p.renumbered}
+	c := &Catalog{ID: p.ID, Born: p.earliest, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)), gaps: p.gaps, renumbered: p.renumbered}
 	var common []labels.Label
 	for i, l := range p.names {
 		s := &p.series[i]

@@ -93,7 +93,7 @@ func (d *deltaDecoder) update(has []published) (b update) {
 		item.interval = int32(d.Varint64())
 		flags := d.Byte()
 		item.State, item.repaired = State(flags>>1), flags&1 != 0
-		if item.catalog = d.catalog(item.producer.ID, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
+		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
 			return b
 		}
 		b.items = append(b.items, item)
@@ -107,13 +107,13 @@ func (d *deltaDecoder) update(has []published) (b update) {
 }
 
 // catalog returns nil for one that does not fit the old.
-func (d *deltaDecoder) catalog(id string, old *Catalog) *Catalog {
+func (d *deltaDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
 	how := d.Byte()
 	if how == sameCatalog {
 		return old
 	}
 	old = cmp.Or(old, &Catalog{})
-	c := &Catalog{ID: id, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog)), abridged: true}
+	c := &Catalog{ID: id, Born: born, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog)), abridged: true}
 	kept := d.Uvarint64()
 	if kept > uint64(len(old.names)) {
 		return nil

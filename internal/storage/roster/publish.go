@@ -48,7 +48,7 @@ func (r *Roster) Publish() {
 	b := update{publication{r.position, r.clock, r.limits.Down.Milliseconds()}, r.items[:0], r.revised, r.described}
 	for _, p := range r.touched {
 		item := published{Progress{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}, p.earliest, p.arrived, nil, p}
-		if p.recatalog {
+		if p.recatalog || r.published[p.Index].catalog.Born != p.earliest {
 			item.catalog = p.catalog()
 		} else {
 			item.catalog = r.published[p.Index].catalog

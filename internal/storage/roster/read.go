@@ -21,6 +21,8 @@ type Reading struct {
 
 	// Complete lists the catalogs of the required producers that are not in Absent.
 	Complete []*Catalog
+	// Retired lists those that have left. They are not named, but say whose place a newcomer took.
+	Retired []Absentee
 }
 
 // An Absentee is a producer that could match a query but is not complete for it.
@@ -37,7 +39,7 @@ type Absentee struct {
 // Reset empties the reading and keeps its memory.
 func (g *Reading) Reset() {
 	clear(g.Complete)
-	*g = Reading{Watermark: batch.Forever, Absent: g.Absent[:0], Complete: g.Complete[:0]}
+	*g = Reading{Watermark: batch.Forever, Absent: g.Absent[:0], Complete: g.Complete[:0], Retired: g.Retired[:0]}
 }
 
 // Read adds the scope's producers, as they were at a position, to a reading. reads is the span of
@@ -54,10 +56,14 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (
 	for _, m := range members {
 		p := &r.published[m.producer]
 		progress, ok := p.at(position)
-		if !ok || m.since > position || progress.State == Retired {
+		if !ok || m.since > position {
 			continue
 		}
 		a := Absentee{Catalog: p.catalogAt(position), State: progress.State, Through: progress.Through, Gone: batch.Forever}
+		if progress.State == Retired {
+			g.Retired = append(g.Retired, a)
+			continue
+		}
 		for _, gap := range a.gaps {
 			if gap.From < reads.To && gap.To > reads.From {
 				a.Missing = append(a.Missing, gap)

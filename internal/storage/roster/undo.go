@@ -12,6 +12,7 @@ import (
 type catalogUndo struct {
 	replaced uint64 // the position
 	series   int
+	born     int64
 	flipped  []int32 // the series that have become active, or ceased to be
 	gaps     []batch.Span
 	whole    *Catalog // instead of the rest, if series were forgotten
@@ -21,7 +22,7 @@ func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 	if old.renumbered != now.renumbered {
 		return catalogUndo{replaced: position, whole: old}
 	}
-	e := catalogUndo{replaced: position, series: len(old.names), gaps: old.gaps}
+	e := catalogUndo{replaced: position, series: len(old.names), born: old.Born, gaps: old.gaps}
 	for i, entry := range old.entries {
 		if entry.active != now.entries[i].active {
 			e.flipped = append(e.flipped, int32(i))
@@ -46,7 +47,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 		if !copied {
 			c, copied = &Catalog{ID: c.ID, Common: c.Common, names: c.names, entries: slices.Clone(c.entries), abridged: c.abridged}, true
 		}
-		c.names, c.entries, c.gaps = c.names[:e.series], c.entries[:e.series], e.gaps
+		c.names, c.entries, c.gaps, c.Born = c.names[:e.series], c.entries[:e.series], e.gaps, e.born
 		for _, i := range e.flipped {
 			c.entries[i].active = !c.entries[i].active
 		}

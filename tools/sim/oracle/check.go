@@ -211,6 +211,7 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		return nil
 	}
 	var complete, missing [2]int // the least and the most
+	var lacking []*view
 	for _, v := range c.views {
 		feeds, sure := v.feeds(group)
 		if !feeds {
@@ -221,7 +222,11 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		sure = sure && v.known()
 		count(&complete, isComplete, sure && !isMissing && (!named || t <= v.through+v.limits.Down))
 		count(&missing, isMissing, sure && !isComplete)
+		if isMissing && sure && !isComplete && a.State != "gap" {
+			lacking = append(lacking, v)
+		}
 	}
+	missing[0] -= c.mostReplaced(lacking)
 	covered := func(complete, missing int) bool {
 		return missing == 0 || complete > 0 && (missing == 1 && c.MinCoverage < 1 || float64(complete)/float64(complete+missing) >= c.MinCoverage)
 	}

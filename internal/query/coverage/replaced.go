@@ -1,0 +1,175 @@
+package coverage
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/schema"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// handover is how far apart an old pod's last sample and a new pod's first may be in one deploy.
+	handover = 2 * 60_000
+	// generation is the least time between the first samples of two producers that did not start together.
+	generation = 15_000
+)
+
+// personal matches the labels that a deploy may change: those of a pod, its machine or its version.
+// A label that is not known here keeps an absentee counted as missing, which is the safe mistake.
+var personal = regexp.MustCompile(`(?i)(^|[_.])((instance|pod|node|host|replicaset|task|alloc|image|build)(_?name|[_.]name|[_.]u?id)?` +
+	`|container[_.]id|ip|address|uid|pid|version|revision|generation|hash|sha|commit)$`)
+
+// A Replacement is a new producer that has taken the place of an absent one.
+type Replacement struct {
+	By *roster.Catalog
+	// From is when the absentee ceased to be missed. It is batch.Never if one followed the other closely.
+	From int64
+}
+
+// excuse returns the absentee as one that is gone from the time that it was replaced.
+func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
+	last := len(a.Missing) - 1
+	if a.Gone == batch.Forever || last < 0 {
+		return a
+	}
+	a.Gone, a.Missing = min(a.Gone, max(a.Missing[last].From, r.From)), slices.Clone(a.Missing)
+	a.Missing[last].To = a.Gone
+	return a
+}
+
+// Replacements pairs silent producers, by ID, with the newcomers that replaced them. Each newcomer
+// stands for one, and only for one of its own kind and of an older generation. So growth in another
+// service excuses nobody, and neither do the hosts that a dead one started beside.
+func Replacements(r *roster.Reading, producerLabel string) map[string]Replacement {
+	var leavers []*roster.Absentee
+	for i := range r.Absent {
+		if r.Absent[i].Gone != batch.Forever {
+			leavers = append(leavers, &r.Absent[i])
+		}
+	}
+	pool := newPool(r, leavers, producerLabel)
+	if len(pool.kinds) == 0 {
+		return nil
+	}
+	for i := range r.Retired { // A pod that signed off has used up its successor too.
+		leavers = append(leavers, &r.Retired[i])
+	}
+	slices.SortFunc(leavers, func(a, b *roster.Absentee) int {
+		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.ID, b.ID))
+	})
+	found := map[string]Replacement{}
+	for _, a := range leavers {
+		if by := pool.take(a, a.Through+handover); by != nil {
+			found[a.ID] = Replacement{by, batch.Never}
+		}
+	}
+	for _, a := range leavers {
+		if _, done := found[a.ID]; done || a.State == roster.Retired {
+			continue
+		}
+		if by := pool.take(a, a.Gone); by != nil {
+			found[a.ID] = Replacement{by, by.Born - 1}
+		}
+	}
+	return found
+}
+
+// firstSuccessor is the earliest time at which a producer can have started in order to replace a.
+func firstSuccessor(a *roster.Absentee) int64 {
+	return max(a.Through-handover, a.Born/2+a.Through/2, a.Born+generation)
+}
+
+// A pool is the newcomers that have not replaced anybody yet.
+type pool struct {
+	producerLabel string
+	kinds         []*kind
+	fitting       map[string][]*kind // by the labels of an absentee's kind
+	personal      map[string]bool    // by label name
+}
+
+// A kind is producers that differ only in personal labels.
+type kind struct {
+	labels labels.Labels
+	free   []*roster.Catalog // oldest first
+}
+
+func byBirth(a, b *roster.Catalog) int {
+	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.ID, b.ID))
+}
+
+func newPool(r *roster.Reading, leavers []*roster.Absentee, producerLabel string) *pool {
+	since := batch.Forever
+	for _, a := range leavers {
+		since = min(since, firstSuccessor(a))
+	}
+	var newcomers []*roster.Catalog
+	for _, c := range r.Complete {
+		if c.Born >= since {
+			newcomers = append(newcomers, c)
+		}
+	}
+	for _, a := range slices.Concat(r.Absent, r.Retired) { // The next deploy may have replaced them in turn.
+		if a.Born >= since {
+			newcomers = append(newcomers, a.Catalog)
+		}
+	}
+	slices.SortFunc(newcomers, byBirth)
+	p, byLabels := &pool{producerLabel, nil, map[string][]*kind{}, map[string]bool{}}, map[string]*kind{}
+	for _, c := range slices.CompactFunc(newcomers, func(a, b *roster.Catalog) bool { return a.ID == b.ID }) {
+		l := p.kindOf(c)
+		k := byLabels[string(l.Bytes(nil))]
+		if k == nil {
+			k = &kind{labels: l}
+			byLabels[string(l.Bytes(nil))], p.kinds = k, append(p.kinds, k)
+		}
+		k.free = append(k.free, c)
+	}
+	return p
+}
+
+func (p *pool) kindOf(c *roster.Catalog) labels.Labels {
+	b := labels.NewScratchBuilder(c.Common.Len())
+	c.Common.Range(func(l labels.Label) {
+		if _, known := p.personal[l.Name]; !known {
+			p.personal[l.Name] = l.Name == p.producerLabel || schema.IsMetadataLabel(l.Name) || personal.MatchString(l.Name)
+		}
+		if !p.personal[l.Name] {
+			b.Add(l.Name, l.Value)
+		}
+	})
+	return b.Labels()
+}
+
+// take removes the oldest newcomer that can have replaced a, and that had started by a time. It may return nil.
+func (p *pool) take(a *roster.Absentee, by int64) (taken *roster.Catalog) {
+	own := p.kindOf(a.Catalog)
+	fitting, known := p.fitting[string(own.Bytes(nil))]
+	if !known {
+		pattern := patternOf(own)
+		fitting = slices.DeleteFunc(slices.Clone(p.kinds), func(k *kind) bool { return pattern.contradicts(k.labels) })
+		p.fitting[string(own.Bytes(nil))] = fitting
+	}
+	var from *kind
+	var place int
+	for _, k := range fitting {
+		i, _ := slices.BinarySearchFunc(k.free, &roster.Catalog{Born: firstSuccessor(a)}, byBirth)
+		if i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0) {
+			taken, from, place = k.free[i], k, i
+		}
+	}
+	if taken != nil {
+		from.free = slices.Delete(from.free, place, place+1)
+	}
+	return taken
+}
+
+// contradicts reports whether no series that has all the common labels can fit the pattern. A label that
+// they lack decides nothing: code="200" is common to a new pod's series only until its first error.
+func (p Pattern) contradicts(common labels.Labels) bool {
+	return slices.ContainsFunc(p, func(l labels.Label) bool { return common.Has(l.Name) && common.Get(l.Name) != l.Value })
+}

@@ -1,0 +1,98 @@
+package coverage_test
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/querytest"
+)
+
+// Pods push x = 1 at the steps from first to last. Four steps are a minute.
+type pods struct {
+	name        string
+	n           int
+	labels      string
+	first, last int
+	signOff     bool
+}
+
+const toTheEnd = 40
+
+func runPods(t *testing.T, all ...pods) *fleet {
+	f := &fleet{Rig: querytest.New(t, 2, epoch), t: t}
+	for at := 1; at <= toTheEnd; at++ {
+		f.Advance(step)
+		for _, p := range all {
+			for i := range p.n {
+				series := querytest.Series(t, f.Now(), step, fmt.Sprintf(`x{instance="%s%d",pod="%[1]s-%[2]d",%s} 1`, p.name, i, p.labels))
+				if p.signOff && at == p.last+1 {
+					series[0].Floats[0].F = math.Float64frombits(value.StaleNaN)
+				} else if at < p.first || at > p.last {
+					continue
+				}
+				f.Push(series...)
+			}
+		}
+	}
+	return f
+}
+
+func TestOnlyASuccessorExcusesAnAbsentee(t *testing.T) {
+	const shop = `job="shop",depot="a"`
+	old := pods{name: "old", n: 4, labels: shop + `,version="1"`, first: 1, last: 20}
+	newcomers := func(n int, labels string, first int) pods {
+		return pods{name: "new", n: n, labels: labels, first: first, last: toTheEnd}
+	}
+	for name, c := range map[string]struct {
+		pods     []pods
+		withheld string // steps
+	}{
+		"a deploy":                          {[]pods{old, newcomers(4, shop+`,version="2"`, 21)}, ""},
+		"the new ones start first":          {[]pods{old, newcomers(4, shop, 15)}, ""},
+		"the new ones take a minute":        {[]pods{old, newcomers(4, shop, 25)}, ""},
+		"the new ones take four minutes":    {[]pods{old, newcomers(4, shop, 36)}, "21-35"},
+		"one is not replaced":               {[]pods{old, newcomers(3, shop, 21)}, ""},
+		"half are not replaced":             {[]pods{old, newcomers(2, shop, 21)}, "21-40"},
+		"two deploys in a row":              {[]pods{old, {name: "mid", n: 4, labels: shop, first: 21, last: 28}, newcomers(4, shop, 29)}, ""},
+		"another depot grows":               {[]pods{old, newcomers(4, `job="shop",depot="b"`, 21)}, "21-40"},
+		"another job grows":                 {[]pods{old, newcomers(4, `job="mail",depot="a"`, 21)}, "21-40"},
+		"the others came long before":       {[]pods{old, newcomers(4, shop, 11)}, "21-40"},
+		"the others started alongside":      {[]pods{{name: "old", n: 4, labels: shop, first: 16, last: 22}, newcomers(4, shop, 17)}, "23-40"},
+		"they replace pods that signed off": {[]pods{old, {name: "done", n: 4, labels: shop, first: 1, last: 17, signOff: true}, newcomers(4, shop, 18)}, "21-40"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := runPods(t, c.pods...)
+			_, a := f.ask(`sum(x)`, engine.Grid{Start: epoch + step.Milliseconds(), End: f.Now(), Step: step.Milliseconds()})
+			var spans []string
+			for _, w := range a.Withheld {
+				spans = append(spans, fmt.Sprint((w.From-epoch)/step.Milliseconds(), "-", (w.To-epoch)/step.Milliseconds()))
+			}
+			if got := strings.Join(spans, " "); got != c.withheld || a.Certificate.Producers.AbsentCount < 4 {
+				t.Errorf("withheld at the steps %q, want %q; named: %+v", got, c.withheld, a.Certificate.Producers)
+			}
+		})
+	}
+}
+
+func TestASuccessorExcusesOnlyInGroupsThatItCanFeed(t *testing.T) {
+	f := runPods(t, pods{name: "old", n: 2, labels: `version="1"`, first: 1, last: 36}, pods{name: "new", n: 2, labels: `version="2"`, first: 37, last: toTheEnd})
+	f.want(`sum by (version) (x)`, 0.9, "2=2 -1")
+	f.want(`sum by (instance) (x)`, 0.9, "new0=1 new1=1 -old0 -old1")
+
+	// The new pods have had no error yet, so they have no such series.
+	f = &fleet{Rig: querytest.New(t, 2, epoch), t: t}
+	for _, text := range []string{`x{instance="old",code="500"} 1` + "\n" + `x{instance="old",code="200"} 1`, `x{instance="new",code="200"} 1` + "\n" + `up{instance="new"} 1`} {
+		for range time.Minute / step {
+			f.Advance(step)
+			f.Push(querytest.Series(t, f.Now(), step, text)...)
+		}
+	}
+	f.want(`(sum(count_over_time(x{code="500"}[30s])) or vector(0)) / sum(count_over_time(x[30s]))`, 0.9, "all=0")
+}
