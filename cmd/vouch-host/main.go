@@ -17,6 +17,7 @@ import (
 )
 
 func main() {
+	syscall.Umask(0o077) // Whatever we or a library write is private to its owner.
 	index := flag.Int("index", 0, "which host this is; it decides the name, depot and service")
 	dir := flag.String("dir", "", "folder for the collector's spool (required)")
 	servers := flag.String("servers", "http://127.0.0.1:9090", "the cluster's URLs, separated by commas")

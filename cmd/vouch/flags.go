@@ -27,6 +27,7 @@ func portFlags(f *pflag.FlagSet, port *access.Port) {
 		return err
 	})
 	f.BoolVar(&port.Open, "open", false, "listen beyond loopback without credentials, for whoever can reach the port")
+	f.StringSliceVar(&port.Hosts, "allowed-hosts", nil, "without credentials: public DNS `names` by which clients reach this node, such as vouch.example.com or *.example.com")
 }
 
 // durationVar defines a flag in Prometheus's units, which include days, with *d as its default.

@@ -99,7 +99,7 @@ func up(cmd *cobra.Command, cfg cluster.Config, browse bool) error {
 	defer touring.Wait()
 	if cfg.Hosts > 0 {
 		touring.Go(func() {
-			if err := demo.Serve(ctx, c.Manifest, log); err != nil {
+			if err := demo.Serve(ctx, c.Manifest); err != nil {
 				cmd.PrintErrln("vouch: cannot serve the dashboard:", err)
 			}
 		})

@@ -106,5 +106,5 @@ func listen(ctx context.Context, cfg Config, address string, handler http.Handle
 		return fmt.Errorf("cannot listen: %w", err)
 	}
 	cfg.Logger.Info("listening", "address", listener.Addr().String())
-	return access.Serve(ctx, &http.Server{Handler: guard(cfg.Port, handler)}, listener, cfg.Logger)
+	return cfg.Port.Named(address).Serve(ctx, guard(cfg.Port, handler), listener, cfg.Logger)
 }

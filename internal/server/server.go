@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -32,7 +31,6 @@ import (
 	"vouch/internal/server/api"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
-	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -114,11 +112,12 @@ func (s *server) meetPeers(ctx context.Context) error {
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	port := &http.Server{
-		Handler:   api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags}),
-		ConnState: newConnections(connectionLimit()).track,
+	handler := api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags})
+	port := s.cfg.Port.Named(s.cfg.Listen)
+	for _, m := range s.cfg.Members {
+		port = port.Named(m.Addr)
 	}
-	return access.Serve(ctx, port, listener, s.log)
+	return port.Serve(ctx, handler, listener, s.log)
 }
 
 func (s *server) runBackend(ctx context.Context) (err error) {

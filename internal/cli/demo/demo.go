@@ -6,7 +6,6 @@ package demo
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"embed"
 	"encoding/json"
 	"fmt"
@@ -17,8 +16,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
-	"sync"
-	"time"
 
 	"vouch/internal/cli/cluster"
 	"vouch/internal/server/web"
@@ -32,7 +29,7 @@ const maxBody = 4 << 20
 var overlay embed.FS
 
 // Serve runs the demo of a cluster at m.Demo, until ctx ends.
-func Serve(ctx context.Context, m cluster.Manifest, log *slog.Logger) error {
+func Serve(ctx context.Context, m cluster.Manifest) error {
 	credentials, err := access.Load(m.FolderOf(access.ForServer(m.Processes[0].Name)))
 	if err != nil {
 		return err
@@ -42,16 +39,7 @@ func Serve(ctx context.Context, m cluster.Manifest, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{
-		Handler:           handler(m, port),
-		ReadHeaderTimeout: 30 * time.Second,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug), // A browser that distrusts the certificate is no news.
-	}
-	var serving sync.WaitGroup
-	serving.Go(func() { server.Serve(listener) }) // It ends with Close.
-	<-ctx.Done()
-	defer serving.Wait()
-	return server.Close()
+	return port.Serve(ctx, handler(m, port), listener, slog.New(slog.DiscardHandler)) // A browser that distrusts the certificate is no news.
 }
 
 func addressOf(url string) string {
@@ -80,7 +68,7 @@ func handler(m cluster.Manifest, port access.Port) http.Handler {
 		}
 		return access.Anyone // The server decides.
 	}
-	return http.NewCrossOriginProtection().Handler(port.Guard(mux, needs, refuse))
+	return port.Guard(mux, needs, refuse)
 }
 
 func serve(do func(*http.Request) (any, error)) http.HandlerFunc {
@@ -114,14 +102,14 @@ func proxy(m cluster.Manifest, credentials *access.Credentials) http.Handler {
 		}
 		return conn, err
 	}}
-	if credentials != nil {
-		transport.TLSClientConfig = &tls.Config{RootCAs: credentials.WithMembers().RootCAs}
-	}
 	first, _ := url.Parse(m.Query[0]) // The cluster has just answered there.
 	forward := &httputil.ReverseProxy{
-		Transport: transport,
+		Transport: credentials.Anonymous(transport),
 		ErrorLog:  slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug), // The page says so, and `up` reports a death.
-		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(first) },
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(first)
+			r.Out.Header.Del("Origin") // It has been checked against this port, and is not the server's.
+		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			refuse(w, r, http.StatusBadGateway, fmt.Errorf("cannot reach a server (%w); cluster.json says how to start one again", err))
 		},

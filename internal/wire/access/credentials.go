@@ -148,6 +148,15 @@ func (c *Credentials) Transport(base *http.Transport) http.RoundTripper {
 	return &holder{base, c.token}
 }
 
+// Anonymous makes base reach the cluster's servers as nobody, for requests that bring a token of their
+// own. It takes base over.
+func (c *Credentials) Anonymous(base *http.Transport) http.RoundTripper {
+	if c == nil {
+		return base
+	}
+	return (&Credentials{roots: c.roots}).Transport(base)
+}
+
 // Client reaches the cluster's servers as the holder.
 func (c *Credentials) Client() *http.Client {
 	base := http.DefaultTransport.(*http.Transport).Clone()

@@ -10,16 +10,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // maxRemembered bounds the tokens whose signatures a port need not check again.
 const maxRemembered = 200_000
 
 // A Port is how a process is reached. With a certificate it speaks TLS and checks every request.
-// Without one it checks nothing, and so stays on loopback unless it is Open.
+// Without one it keeps out only web pages, and so stays on loopback unless it is Open.
 type Port struct {
 	Credentials *Credentials
 	Open        bool
+	Hosts       []string // further names that it answers to without TLS; a leading * stands for anything
 }
 
 // Secure reports whether the port speaks TLS, without which nobody can show it a token.
@@ -47,38 +49,72 @@ func (p Port) Listen(addr string) (net.Listener, error) {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", addr)
-	if err != nil || !p.Secure() {
-		return listener, err
+	if err != nil {
+		return nil, err
+	}
+	return p.withTLS(newConnections(listener.(*net.TCPListener))), nil
+}
+
+func (p Port) withTLS(listener net.Listener) net.Listener {
+	if !p.Secure() {
+		return listener
 	}
 	settings := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.Credentials.certs}
 	if p.Credentials.isMember() {
 		settings.ClientAuth, settings.ClientCAs = tls.VerifyClientCertIfGiven, p.Credentials.roots
 	}
-	return tls.NewListener(listener, settings), nil
+	return tls.NewListener(listener, settings)
 }
 
 // Guard lets a request through to next, its body still unread, if its sender has the role that it
-// needs. Otherwise refuse replies with a status and a reason.
+// needs. Otherwise refuse replies with a status and a reason. Only a sender with credentials has a body.
 func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse func(http.ResponseWriter, *http.Request, int, error)) http.Handler {
-	if p.Credentials == nil {
-		return next
-	}
-	identify := func(*http.Request) (Grant, error) { return p.Credentials.grant, nil } // Local senders act as the holder.
-	if p.Secure() {
-		identify = (&verifier{Credentials: p.Credentials, known: map[[sha256.Size]byte]Grant{}}).identify
-	}
+	identify := p.identifier()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		grant, err := identify(r)
-		switch need := needs(r); {
-		case grant.Has(need):
-			next.ServeHTTP(w, WithGrant(r, grant))
-		case err != nil:
+		need := needs(r)
+		administers := need == Admin || need == Member || p.Secure() && grant.Has(Admin)
+		conn, _ := r.Context().Value(connectionKey{}).(*connection)
+		switch {
+		case err != nil && need != Anyone:
 			w.Header()["Www-Authenticate"] = challenges(r)
-			refuse(w, r, http.StatusUnauthorized, err)
+			refuse(w, withoutBody(w, r), http.StatusUnauthorized, err)
+		case !grant.Has(need):
+			refuse(w, withoutBody(w, r), http.StatusForbidden, fmt.Errorf("this is a %s token, and the request needs %s", grant.Role, credentialFor[need]))
+		case err == nil && conn.recognize(administers):
+			next.ServeHTTP(w, WithGrant(r, grant))
+		case need == Anyone:
+			next.ServeHTTP(w, WithGrant(withoutBody(w, r), grant))
 		default:
-			refuse(w, r, http.StatusForbidden, fmt.Errorf("this is a %s token, and the request needs %s", grant.Role, credentialFor[need]))
+			w.Header().Set("Retry-After", "1")
+			refuse(w, withoutBody(w, r), http.StatusTooManyRequests, errCrowded)
 		}
 	})
+}
+
+var errCrowded = errors.New("all of this node's connections are busy; retry shortly, or ask another")
+
+func (p Port) identifier() func(*http.Request) (Grant, error) {
+	if p.Secure() {
+		return (&verifier{Credentials: p.Credentials, known: map[[sha256.Size]byte]Grant{}}).identify
+	}
+	everyone := Grant{Role: Member}
+	if p.Credentials != nil {
+		everyone = p.Credentials.grant // Local senders act as the holder.
+	}
+	return func(*http.Request) (Grant, error) { return everyone, nil }
+}
+
+// withoutBody keeps a request from taking room for its body. net/http discards a short one before it
+// replies, and is given a moment for that.
+func withoutBody(w http.ResponseWriter, r *http.Request) *http.Request {
+	if r.ContentLength == 0 {
+		return r
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Second)) // Only test recorders have none.
+	bare := *r
+	bare.Body, bare.ContentLength = http.NoBody, 0
+	return &bare
 }
 
 // challenges spares a page's script the offer of basic auth, which would make the browser put up

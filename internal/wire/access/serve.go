@@ -6,16 +6,27 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"time"
 )
 
 // drain is how long requests under way get to finish when a process is told to stop.
 const drain = 3 * time.Second
 
-// Serve runs server, with the usual timeouts, until ctx ends. Clients that then get no reply ask again.
-func Serve(ctx context.Context, server *http.Server, listener net.Listener, log *slog.Logger) error {
-	server.ReadHeaderTimeout, server.IdleTimeout = 30*time.Second, 5*time.Minute
-	server.ErrorLog = slog.NewLogLogger(log.Handler(), slog.LevelWarn)
+type connectionKey struct{}
+
+// Serve answers on a listener from Listen until ctx ends. Clients that then get no reply ask again.
+// The handler must come from Guard, or every connection stays anonymous.
+func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.Listener, log *slog.Logger) error {
+	server := &http.Server{
+		Handler: p.RefuseWebPages(handler), ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
+		ErrorLog:  slog.NewLogLogger(&sparing{Handler: log.Handler()}, slog.LevelWarn),
+		ConnState: func(conn net.Conn, state http.ConnState) { connectionOf(conn).note(state) },
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connectionOf(conn))
+		},
+	}
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
@@ -30,4 +41,17 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, log 
 	_ = server.Shutdown(grace) // Close cuts off what is left.
 	<-failed
 	return nil
+}
+
+// sparing logs one failed handshake a second, or a stranger could fill the disk with them.
+type sparing struct {
+	slog.Handler
+	second atomic.Int64
+}
+
+func (s *sparing) Handle(ctx context.Context, r slog.Record) error {
+	if strings.Contains(r.Message, "TLS handshake error") && s.second.Swap(r.Time.Unix()) == r.Time.Unix() {
+		return nil
+	}
+	return s.Handler.Handle(ctx, r)
 }

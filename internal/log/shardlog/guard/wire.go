@@ -63,7 +63,9 @@ func (g *Guard) listen() error {
 
 func (g *Guard) handler(act func(context.Context) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if _, err := g.receive(r.Body); err != nil {
+		if r.Header.Get("Origin") != "" { // A browser sends it with every POST, and a member never does.
+			http.Error(w, "this port is not for web pages", http.StatusForbidden)
+		} else if _, err := g.receive(r.Body); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		} else if err := act(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -1,0 +1,173 @@
+package access
+
+import (
+	"container/list"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// anonymousCost is about what an open connection holds: a goroutine, and the buffers of TLS and HTTP.
+	anonymousCost = 32 << 10
+	// maxAnonymous leaves room for the handshakes of a fleet that comes back all at once.
+	maxAnonymous = 4096
+)
+
+// connections is a listener that bounds what clients can hold, in two pools that take nothing from each other.
+//
+// Every connection starts anonymous. That pool is small, and makes room by closing its oldest, so a
+// newcomer is never turned away, and health checks are answered. A request with credentials moves its
+// connection to the pool of the known, which makes room by closing the one that has been idle longest.
+type connections struct {
+	*net.TCPListener
+	maxKnown          int
+	maxAnonymousBytes int
+
+	mu             sync.Mutex // guards the rest, and the same in each connection
+	anonymous      list.List  // the oldest first
+	anonymousBytes int
+	known          int
+	idle           list.List // of the known, the longest idle first
+}
+
+type connection struct {
+	*net.TCPConn
+	of    *connections
+	known atomic.Bool // changes under of.mu
+
+	place  *list.Element // in anonymous or idle, or nil
+	bytes  int           // its part of anonymousBytes
+	closed bool
+}
+
+// newConnections leaves over a quarter of the process's descriptors for files and for calls to peers.
+func newConnections(l *net.TCPListener) *connections {
+	limit := syscall.Rlimit{Cur: 1024}
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	files := int(min(limit.Cur, 1<<30))
+	return &connections{TCPListener: l, maxKnown: files / 2, maxAnonymousBytes: min(files/8, maxAnonymous) * anonymousCost}
+}
+
+func (cs *connections) Accept() (net.Conn, error) {
+	tcp, err := cs.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{TCPConn: tcp, of: cs}
+	cs.mu.Lock()
+	c.place = cs.anonymous.PushBack(c)
+	cs.mu.Unlock()
+	c.charge(anonymousCost)
+	return c, nil
+}
+
+// Read charges an anonymous connection for what it sends, since headers are held until they end.
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	if n > 0 && !c.known.Load() {
+		c.charge(n)
+	}
+	return n, err
+}
+
+func (c *connection) charge(bytes int) {
+	cs := c.of
+	var excess []*connection
+	cs.mu.Lock()
+	if !c.closed && !c.known.Load() {
+		c.bytes += bytes
+		cs.anonymousBytes += bytes
+	}
+	for cs.anonymousBytes > cs.maxAnonymousBytes {
+		excess = append(excess, cs.anonymous.Front().Value.(*connection).forget())
+	}
+	cs.mu.Unlock()
+	for _, oldest := range excess {
+		oldest.TCPConn.Close()
+	}
+}
+
+// recognize moves a connection among the known, and reports false if all of those are busy.
+// Administration has some places that nobody else can take.
+func (c *connection) recognize(administers bool) bool {
+	if c == nil || c.known.Load() {
+		return true
+	}
+	cs := c.of
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	switch {
+	case c.closed:
+		return false
+	case cs.known < cs.maxKnown:
+	case cs.idle.Len() > 0:
+		cs.idle.Front().Value.(*connection).forget().TCPConn.Close()
+	case !administers || cs.known > cs.maxKnown+cs.maxKnown/8:
+		return false
+	}
+	c.leavePlace()
+	c.known.Store(true)
+	cs.known++
+	return true
+}
+
+// note follows a connection from one request to the next.
+func (c *connection) note(state http.ConnState) {
+	if c == nil {
+		return
+	}
+	cs := c.of
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	switch known := c.known.Load(); {
+	case c.closed:
+	case known && state == http.StateIdle:
+		c.place = cs.idle.PushBack(c)
+	case known:
+		c.leavePlace()
+	case state == http.StateActive:
+		cs.anonymous.MoveToBack(c.place)
+	case state == http.StateIdle:
+		cs.anonymousBytes -= c.bytes - anonymousCost
+		c.bytes = anonymousCost
+	}
+}
+
+func (c *connection) Close() error {
+	c.of.mu.Lock()
+	c.forget()
+	c.of.mu.Unlock()
+	return c.TCPConn.Close()
+}
+
+// forget takes the connection out of its pool. The caller holds the lock, and must close it.
+func (c *connection) forget() *connection {
+	if !c.closed && c.known.Load() {
+		c.of.known--
+	}
+	c.leavePlace()
+	c.closed = true
+	return c
+}
+
+func (c *connection) leavePlace() {
+	if c.place != nil {
+		c.of.anonymous.Remove(c.place) // A list ignores the elements of another.
+		c.of.idle.Remove(c.place)
+	}
+	c.of.anonymousBytes -= c.bytes
+	c.place, c.bytes = nil, 0
+}
+
+// connectionOf returns nil for one that did not come by Listen.
+func connectionOf(conn net.Conn) *connection {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	c, _ := conn.(*connection)
+	return c
+}
