@@ -32,7 +32,7 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	}
 	f := cmd.Flags()
 	f.StringSliceVar(&cfg.Servers, "servers", []string{defaultServer}, "`URLs` of some servers; the rest are learned")
-	f.StringVar(&cfg.Listen, "listen", "", "`host:port` on which to take pushes")
+	f.StringVar(&cfg.Listen, "listen", "", "`host:port` on which to take pushes, and queries for the servers")
 	f.StringVar(&cfg.Status, "status", "", "`host:port` for /metrics, /-/healthy and /-/ready alone; --listen serves them too")
 	f.StringVar(&cfg.ReplicaLabel, "replica-label", receive.DefaultReplicaLabel, "`label` that tells apart senders of the same series, which are then counted once; the same on every gateway")
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml")

@@ -1,5 +1,5 @@
 // Package collector gets samples into the cluster: it scrapes targets, takes pushes, or both.
-// A gateway is a collector that only takes pushes.
+// A gateway is a collector that only takes pushes. Its proxy also passes the servers' API on.
 //
 //	scraper -> stream, one for each producer -> uplink -> servers
 //	              |  spool, while they are away    ^
@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/collector/proxy"
 	"vouch/internal/collector/receive"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/access"
@@ -27,8 +28,8 @@ import (
 // Config says what a collector does. It needs Listen, ConfigFile or both.
 type Config struct {
 	Servers    []string     // URLs of some of the cluster's servers; the rest are learned
-	Listen     string       // where to take pushes, and to serve health and metrics
-	Status     string       // where to serve only those
+	Listen     string       // where to take pushes and API requests, and to serve health and metrics
+	Status     string       // where to serve only the last two
 	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
 	Dir        string       // for the spool; needed for scraping only
 	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
@@ -71,7 +72,9 @@ func Run(ctx context.Context, cfg Config) error {
 	status := newStatus(link)
 	if cfg.Listen != "" {
 		pushes := receive.Handler(link, cmp.Or(cfg.ReplicaLabel, receive.DefaultReplicaLabel))
-		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, status.routes(pushes)) })
+		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
+		wg.Go(func() { api.Run(linkCtx) })
+		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, withAPI(api, status.routes(pushes))) })
 	}
 	if cfg.Status != "" {
 		group.Go(func() error { return listen(ctx, cfg, cfg.Status, status.routes(http.NotFoundHandler())) })

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"vouch/internal/collector/proxy"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/access"
@@ -74,6 +75,17 @@ func (s *status) routes(pushes http.Handler) http.Handler {
 	return mux
 }
 
+// withAPI leaves to the servers the requests that are theirs.
+func withAPI(api, own http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if proxy.Serves(r) {
+			api.ServeHTTP(w, r)
+		} else {
+			own.ServeHTTP(w, r)
+		}
+	})
+}
+
 // ready stays so through an outage. A gateway that its load balancer had dropped would get no pushes,
 // and so not find out that the cluster is back.
 func (s *status) ready(w http.ResponseWriter, _ *http.Request) {
@@ -90,6 +102,10 @@ func guard(port access.Port, handler http.Handler) http.Handler {
 		switch path := r.URL.Path; {
 		case r.Method == http.MethodGet && (path == "/-/ready" || path == "/-/healthy"):
 			return access.Anyone
+		case proxy.Serves(r) && proxy.IsRead(r): // The server checks the same token again.
+			return access.Read
+		case proxy.Serves(r):
+			return access.Admin
 		case path == "/metrics" && port.Secure(): // On any other port, whoever may push may read them.
 			return access.Read
 		case strings.HasPrefix(path, "/debug/"):
@@ -97,7 +113,11 @@ func guard(port access.Port, handler http.Handler) http.Handler {
 		}
 		return access.Host
 	}
-	return port.Guard(handler, needs, func(w http.ResponseWriter, _ *http.Request, status int, why error) {
-		http.Error(w, "nothing was taken: "+why.Error(), status)
+	return port.Guard(handler, needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
+		if proxy.Serves(r) {
+			proxy.Refuse(w, status, why)
+		} else {
+			http.Error(w, "nothing was taken: "+why.Error(), status)
+		}
 	})
 }

@@ -89,6 +89,9 @@ func (c secure) testRoutes(t *testing.T) {
 	f("member", c.Query[0], "GET /internal/v1/store/0")
 	delete(callers, "member")
 	f("write gateway host", c.Push[0], "POST /api/v1/write", "POST /v1/metrics")
+	f("read basic admin", c.Push[0], "GET /api/v1/query?query=up", "POST /api/v1/query_range", "GET /api/v1/plan", "POST /api/v1/plan/explain")
+	f("admin", c.Push[0], "PUT /api/v1/plan/sets/x", "DELETE /api/v1/plan/sets/x", "POST /api/v1/producers/retire")
+	reader.gets(200, "GET", c.Push[0]+"/api/v1/query?query=1", nil, `"certificate"`)
 
 	if status, reply := callers["admin"].do("GET", c.Query[0]+"/api/v1/labels", nil, "Vouch-Forwarded", "1"); status != 403 {
 		t.Errorf("a request that claims to be forwarded: %d %s", status, reply)

@@ -144,6 +144,16 @@ type label struct {
 	name  string
 }
 
+// Servers returns the URLs of the cluster's members, as last learned, and then those of the other seeds.
+func (u *Uplink) Servers() (urls []string, members int) {
+	u.servers.mu.Lock()
+	defer u.servers.mu.Unlock()
+	for _, s := range u.servers.list {
+		urls = append(urls, s.url)
+	}
+	return urls, u.servers.members
+}
+
 // Connected is closed once a server has described the cluster.
 func (u *Uplink) Connected() <-chan struct{} { return u.label.known }
 

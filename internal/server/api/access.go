@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"strings"
 
+	"vouch/internal/certificate"
 	"vouch/internal/server/web"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // roleFor says who may use a route. One that it does not know is closed to all but administrators,
@@ -48,7 +50,12 @@ func guard(port access.Port, mux *http.ServeMux) http.Handler {
 		return roleFor(pattern)
 	}
 	return port.Guard(holdBodies(mux), needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
-		denied(status, why).send(&call{w: w, r: r}, nil)
+		if status == http.StatusTooManyRequests {
+			busy := &certificate.Certificate{Refused: refusal.Overloaded, Error: certificate.NoError}
+			classify(refusal.New(refusal.Overloaded, "%v", why)).send(&call{w: w, r: r}, busy)
+		} else {
+			denied(status, why).send(&call{w: w, r: r}, nil)
+		}
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/query"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
 )
@@ -77,6 +78,9 @@ func (f *failure) send(c *call, cert *certificate.Certificate) {
 	body = promjson.AppendString(append(body, `,"error":`...), f.message)
 	if cert != nil {
 		body = appendCertificate(append(body, `,"certificate":`...), cert)
+	}
+	if f.refused != "" {
+		c.w.Header().Set(apiv1.RefusedHeader, string(f.refused))
 	}
 	if f.status == http.StatusTooManyRequests {
 		c.w.Header().Set("Retry-After", "1")

@@ -148,7 +148,8 @@ func TestAPortWithoutTLSRefusesWebPagesAndNobodyElse(t *testing.T) {
 		for r.Host = host; len(headers) > 0; headers = headers[2:] {
 			r.Header.Set(headers[0], headers[1])
 		}
-		if handler.ServeHTTP(w, r); w.Code != want {
+		handler.ServeHTTP(w, r)
+		if w.Code != want {
 			t.Errorf("%s %s %v: %d, want %d", method, host, r.Header, w.Code, want)
 		}
 	}

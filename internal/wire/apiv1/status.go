@@ -7,6 +7,10 @@ type Settings struct {
 	Shards        int    `json:"shards"`
 }
 
+// RefusedHeader gives the reason of a server's own refusal, so that a gateway need not read the reply to see
+// whether another server may do better.
+const RefusedHeader = "Vouch-Refused"
+
 // Format covers all that servers exchange, or keep in their folders, without a version of its own: the
 // log's records, the plan's and the rules' streams, the layout, and the requests between servers.
 // Raise it when one of those changes in a way that the last version would misread.

@@ -1,0 +1,139 @@
+package proxy
+
+import "time"
+
+const (
+	// probeEvery is how often a server is asked whether it is ready, while there are readers.
+	probeEvery = 250 * time.Millisecond
+	// probeAfter is how long a server may owe replies and send none before it is probed at once.
+	probeAfter = 20 * time.Millisecond
+	// probeWait is how long a probe may take, beyond twice what those of that server usually do.
+	probeWait = 40 * time.Millisecond
+	// goneAfter is the silence after which requests that have nowhere else to go are given up.
+	goneAfter = 5 * time.Second
+	// maxProbation is how long a server that was away must answer before it is used again.
+	maxProbation = 2 * time.Second
+
+	// A request is late after lateAfter. A server is slow if most of its requests are, and few of the
+	// others'. It is then passed over for slowFor.
+	lateAfter = 100 * time.Millisecond
+	slowFor   = 5 * time.Second
+)
+
+// A state says how much to expect of a server. The best comes first.
+type state int
+
+const (
+	answering state = iota
+	slow
+	unready // it says so, refuses connections, or has only just come back
+	silent
+	gone
+)
+
+// health is what is known of one server. It has no clock of its own.
+type health struct {
+	waiting int       // requests under way
+	quiet   time.Time // since when it has owed a reply and given none
+	late    float64   // the share of recent requests that were
+
+	probed    time.Time // when the last probe was sent
+	probing   bool
+	roundTrip time.Duration // of its probes, smoothed
+
+	failedSince time.Time // zero unless the last news was bad
+	usableFrom  time.Time
+	slowUntil   time.Time
+}
+
+func (h *health) owes() bool { return h.waiting > 0 || h.probing }
+
+func (h *health) asked(now time.Time) {
+	if !h.owes() && h.failedSince.IsZero() {
+		h.quiet = now
+	}
+	h.waiting++
+}
+
+func (h *health) heard(now time.Time) { h.quiet = now }
+
+func (h *health) failed(now time.Time) {
+	if h.failedSince.IsZero() {
+		h.failedSince = now
+	}
+}
+
+// timed notes whether a request was late. It takes eleven in a row to make a prompt server look slow.
+func (h *health) timed(late bool) {
+	h.late -= h.late / 16
+	if late {
+		h.late += 1.0 / 16
+	}
+}
+
+// startProbe reports whether a probe is due, and if so takes it to be sent.
+func (h *health) startProbe(now time.Time) bool {
+	suspect := h.waiting > 0 && now.Sub(h.quiet) >= probeAfter && now.Sub(h.probed) >= probeAfter
+	if h.probing || !suspect && now.Sub(h.probed) < probeEvery {
+		return false
+	}
+	if !h.owes() && h.failedSince.IsZero() {
+		h.quiet = now
+	}
+	h.probing, h.probed = true, now
+	return true
+}
+
+// endProbe puts a server on probation for as long as it was away: no time to speak of after a hiccup,
+// and enough to catch up after a freeze.
+func (h *health) endProbe(now time.Time, ready bool) {
+	h.probing = false
+	if !ready {
+		h.failed(now)
+		return
+	}
+	h.roundTrip += (min(now.Sub(h.probed), 2*h.roundTrip+probeWait) - h.roundTrip) / 8
+	if !h.failedSince.IsZero() {
+		h.usableFrom, h.failedSince = now.Add(min(now.Sub(h.failedSince), maxProbation)), time.Time{}
+	}
+}
+
+// judge returns the server's state.
+func (h *health) judge(now time.Time) state {
+	patience := probeWait + 2*h.roundTrip
+	switch {
+	case h.owes() && !h.failedSince.IsZero() && now.Sub(h.quiet) >= goneAfter:
+		return gone
+	case h.probing && now.Sub(h.probed) >= patience && now.Sub(h.quiet) >= patience:
+		h.failed(now)
+		return silent
+	case !h.failedSince.IsZero() || now.Before(h.usableFrom):
+		return unready
+	case now.Before(h.slowUntil):
+		return slow
+	}
+	return answering
+}
+
+// markSlow passes over a server that alone is slow. If several are, the load is the cause, and moving
+// it would only cool their caches.
+func markSlow(servers []*server, now time.Time) {
+	var suspect *server
+	prompt := 0
+	for _, s := range servers {
+		switch {
+		case s.state == slow:
+			return
+		case s.state != answering:
+		case s.late < 0.1:
+			prompt++
+		case suspect != nil:
+			return
+		default:
+			suspect = s
+		}
+	}
+	if suspect != nil && suspect.late > 0.5 && prompt > 0 {
+		suspect.slowUntil, suspect.late = now.Add(slowFor), 0.4 // A few more late replies will do next time.
+	}
+}

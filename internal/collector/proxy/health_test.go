@@ -1,0 +1,73 @@
+package proxy
+
+import (
+	"testing"
+	"time"
+)
+
+// story runs a server with one request waiting for a second, and returns when it was first passed over.
+func story(probeTakes, replyEvery time.Duration, h health) (passedOver time.Duration) {
+	start := time.Unix(1e9, 0)
+	h.asked(start)
+	for at := watchEvery; at < time.Second; at += watchEvery {
+		now := start.Add(at)
+		if at%replyEvery == 0 {
+			h.heard(now)
+		}
+		if h.probing && now.Sub(h.probed) >= probeTakes {
+			h.heard(now)
+			h.endProbe(now, true)
+		}
+		h.startProbe(now)
+		if h.judge(now) != answering {
+			return at
+		}
+	}
+	return 0
+}
+
+func TestOnlyASilentServerIsPassedOver(t *testing.T) {
+	const ms, never = time.Millisecond, time.Hour
+	f := func(what string, got, want time.Duration) {
+		t.Helper()
+		if got != want {
+			t.Errorf("%s is passed over after %s, want %s", what, got, want)
+		}
+	}
+	f("a frozen server", story(never, never, health{probed: time.Unix(1e9, 0)}), 60*ms)
+	f("a server with one slow query", story(5*ms, never, health{}), 0)
+	f("a busy server whose probes wait too", story(500*ms, 30*ms, health{}), 0)
+	f("a distant server", story(150*ms, never, health{roundTrip: 140 * ms}), 0)
+}
+
+func TestProbationLastsAsLongAsTheAbsence(t *testing.T) {
+	for away, want := range map[time.Duration]time.Duration{10 * time.Millisecond: 10 * time.Millisecond, time.Minute: maxProbation} {
+		var h health
+		back := time.Unix(1e9, 0)
+		h.failed(back.Add(-away))
+		h.endProbe(back, true)
+		if h.judge(back.Add(want-1)) != unready || h.judge(back.Add(want)) != answering {
+			t.Errorf("after %s away, it is used again after %s", away, h.usableFrom.Sub(back))
+		}
+	}
+}
+
+func TestAServerIsSlowOnlyBesidePromptOnes(t *testing.T) {
+	f := func(want bool, lateness ...float64) {
+		t.Helper()
+		var servers []*server
+		for _, late := range lateness {
+			servers = append(servers, &server{health: health{late: late}})
+		}
+		now := time.Unix(1e9, 0)
+		markSlow(servers, now)
+		if got := servers[0].judge(now) == slow; got != want {
+			t.Errorf("the first of %v is slow: %v", lateness, got)
+		}
+	}
+	f(true, 0.8, 0, 0.05)
+	f(false, 0.3, 0, 0)
+	f(false, 0.8, 0.3, 0)
+	f(false, 0.8, 0.8, 0.8)
+	f(false, 0.8)
+}

@@ -1,0 +1,222 @@
+package proxy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"vouch/internal/certificate"
+	"vouch/internal/sched/pause"
+	"vouch/internal/sched/share"
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/refusal"
+)
+
+const (
+	// room bounds the bodies of reads and their replies. Changes have as much again, so readers cannot keep them out.
+	room      = 512 << 20
+	maxPooled = 1 << 20
+	// clientTimeout is how long a client may take over sending its body, and over reading its reply.
+	clientTimeout = 30 * time.Second
+	// maxConnections to one server. More requests than that wait here, where they cost less.
+	maxConnections = 1024
+)
+
+// A Proxy is an http.Handler for the requests that Serves accepts. It moves on from a silent server only while Run runs.
+type Proxy struct {
+	list                   func() (urls []string, members int)
+	reads, changes, probes http.RoundTripper
+	readRoom, changeRoom   share.Room
+	used                   chan struct{}
+	first, hedged, retried prometheus.Counter
+
+	mu       sync.Mutex // guards the rest, and the servers' health
+	servers  []*server
+	listed   time.Time
+	lastRead time.Time
+	changed  chan struct{} // closed and replaced when a server's state changes
+}
+
+// New returns a proxy for the servers that list names, members first. Of the credentials it uses only the authority's certificate.
+func New(list func() (urls []string, members int), credentials *access.Credentials, registry prometheus.Registerer) *Proxy {
+	transport := func(idle int) http.RoundTripper {
+		return credentials.Anonymous(&http.Transport{
+			DialContext:     (&net.Dialer{Timeout: goneAfter}).DialContext,
+			MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: idle, DisableKeepAlives: idle == 0,
+			IdleConnTimeout: time.Minute, TLSHandshakeTimeout: goneAfter, DisableCompression: true,
+		})
+	}
+	attempts := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "vouch_collector_proxied_total", Help: "API requests passed to a server: first, hedged as another was silent, or retried as another had failed.",
+	}, []string{"attempt"})
+	return &Proxy{
+		// A change gets a new connection: on one that had died while idle, nobody could tell whether it was sent.
+		list: list, reads: transport(maxConnections), changes: transport(0), probes: transport(1),
+		readRoom: share.Room{Bytes: room}, changeRoom: share.Room{Bytes: room},
+		used: make(chan struct{}, 1), changed: make(chan struct{}),
+		first: attempts.WithLabelValues("first"), hedged: attempts.WithLabelValues("hedged"), retried: attempts.WithLabelValues("retried"),
+	}
+}
+
+func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	q, control := newRequest(r), http.NewResponseController(w)
+	q.room = &p.changeRoom
+	if q.read {
+		q.room = &p.readRoom
+	}
+	claim := q.room.Claim()
+	defer claim.Release()
+	if r.ContentLength != 0 {
+		_ = control.SetReadDeadline(time.Now().Add(clientTimeout)) // The server lifts it at the end of the body.
+	}
+	var err error
+	if q.body, err = appendAll(nil, r.Body, r.ContentLength, &claim); errors.Is(err, errNoRoom) {
+		Refuse(w, http.StatusTooManyRequests, err)
+		return
+	} else if err != nil {
+		Refuse(w, http.StatusBadRequest, fmt.Errorf("cannot read the request: %w", err))
+		return
+	}
+
+	got := p.pass(r.Context(), q)
+	defer got.release()
+	_ = control.SetWriteDeadline(time.Now().Add(clientTimeout)) // The server lifts it after the reply.
+	switch {
+	case got == nil:
+		Refuse(w, http.StatusServiceUnavailable, errors.New("no server has replied to this gateway; retry shortly, and send a change again"))
+	case errors.Is(got.err, errNoRoom):
+		Refuse(w, http.StatusTooManyRequests, got.err)
+	case got.err != nil:
+		Refuse(w, http.StatusServiceUnavailable, fmt.Errorf("no server has replied to this gateway (%w); retry shortly, and send a change again", got.err))
+	default:
+		copyHeaders(w.Header(), got.header, replyHeaders)
+		w.WriteHeader(got.status)
+		w.Write(got.body) // It fails only if the client has gone.
+	}
+}
+
+// A passage is one request's progress among the servers.
+type passage struct {
+	*request
+	key     uint64
+	asked   []*server
+	pending []*server // those that have yet to reply
+	replies chan *reply
+}
+
+// pass returns the first final reply. Failing that, it returns a server's refusal, an error, or nil.
+func (p *Proxy) pass(ctx context.Context, q *request) (last *reply) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	a := &passage{request: q, key: q.key(), replies: make(chan *reply)}
+	for {
+		changed := p.advance(ctx, a)
+		if changed == nil {
+			return last
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return last
+		case got := <-a.replies:
+			a.pending = slices.DeleteFunc(a.pending, func(s *server) bool { return s == got.from })
+			done := got.final() || !q.read && !neverSent(got.err)
+			if done || last == nil || last.err != nil {
+				last, got = got, last
+			}
+			got.release()
+			if done {
+				return last
+			}
+		}
+	}
+}
+
+func neverSent(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
+// advance asks one more server, if the request waits for none or may do better with another.
+// It returns what to wait for beside the replies, or nil if there is no hope.
+func (p *Proxy) advance(ctx context.Context, a *passage) (changed <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if now.Sub(p.lastRead) >= idleAfter { // What was known of the servers is out of date.
+		p.servers = slices.DeleteFunc(p.servers, func(s *server) bool { return s.waiting == 0 })
+		p.relist()
+	}
+	p.lastRead = now
+	pause.Nudge(p.used)
+
+	hope := gone
+	for _, s := range a.pending {
+		hope = min(hope, s.state)
+	}
+	next := p.best(a.key, a.asked)
+	switch {
+	case next == nil:
+	case len(a.asked) == 0:
+		hope = p.start(ctx, a, next, p.first)
+	case len(a.pending) == 0 && next.state < silent:
+		hope = p.start(ctx, a, next, p.retried)
+	case a.read && next.state < min(hope, silent):
+		hope = p.start(ctx, a, next, p.hedged)
+	}
+	if hope == gone {
+		return nil
+	}
+	return p.changed
+}
+
+// start returns the server's state. The attempt ends soon after ctx.
+func (p *Proxy) start(ctx context.Context, a *passage, s *server, count prometheus.Counter) state {
+	count.Inc()
+	s.asked(time.Now())
+	a.asked, a.pending = append(a.asked, s), append(a.pending, s)
+	go func() {
+		got := p.attempt(ctx, a.request, s)
+		select {
+		case a.replies <- got:
+		case <-ctx.Done():
+			got.release()
+		}
+	}()
+	return s.state
+}
+
+// Refuse replies as a server would. Its certificate vouches for nothing.
+func Refuse(w http.ResponseWriter, status int, why error) {
+	body := struct {
+		Status      string                  `json:"status"`
+		ErrorType   string                  `json:"errorType"`
+		Error       string                  `json:"error"`
+		Certificate certificate.Certificate `json:"certificate"`
+	}{"error", strings.ToLower(http.StatusText(status)), why.Error(), certificate.Certificate{
+		Error: certificate.NoError, Checks: []certificate.Check{}, Withheld: []certificate.Withheld{},
+		Producers: certificate.Producers{Absent: []certificate.Absent{}},
+	}}
+	switch status {
+	case http.StatusBadRequest:
+		body.ErrorType = "bad_data"
+	case http.StatusTooManyRequests:
+		body.ErrorType, body.Certificate.Refused = "unavailable", refusal.Overloaded
+		w.Header().Set("Retry-After", "1")
+	case http.StatusServiceUnavailable:
+		body.ErrorType, body.Certificate.Refused = "unavailable", refusal.Unavailable
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(body) // It fails only if the client has gone.
+}

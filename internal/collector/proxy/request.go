@@ -1,0 +1,182 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/sched/share"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
+)
+
+// Only these headers are passed on, so a client cannot pose as a server that forwards.
+var (
+	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding"}
+	replyHeaders   = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate"}
+)
+
+var errNoRoom = errors.New("this gateway holds too many large requests and replies; retry shortly, or ask a server")
+
+// Serves reports whether a request is for the servers. A backup is too long to hold, and is one server's.
+func Serves(r *http.Request) bool {
+	route, ok := strings.CutPrefix(r.URL.Path, "/api/v1/")
+	return ok && route != "write" && !strings.HasPrefix(route, "backup/")
+}
+
+// IsRead reports whether a request is known to change nothing, so that it may be sent twice.
+func IsRead(r *http.Request) bool {
+	switch route := strings.TrimPrefix(r.URL.Path, "/api/v1/"); route {
+	case "query", "query_range", "query_exemplars", "format_query", "series", "labels", "plan/explain":
+		return true
+	default:
+		return r.Method == http.MethodGet || strings.HasPrefix(route, "label/")
+	}
+}
+
+// A request is a client's, held whole. Attempts that have lost may still read it after the handler has returned.
+type request struct {
+	method, uri string
+	header      http.Header
+	body        []byte
+	read        bool
+	room        *share.Room
+}
+
+func newRequest(r *http.Request) *request {
+	q := &request{method: r.Method, uri: r.URL.RequestURI(), header: make(http.Header, 4), read: IsRead(r)}
+	copyHeaders(q.header, r.Header, requestHeaders)
+	if q.read {
+		q.header["Idempotency-Key"] = nil // Not sent; lets net/http replace a connection that closed while idle.
+	}
+	return q
+}
+
+func copyHeaders(to, from http.Header, names []string) {
+	for _, name := range names {
+		if values, ok := from[name]; ok {
+			to[name] = values
+		}
+	}
+}
+
+// key hashes the expression alone, since the times differ at every refresh. Without one it hashes the path.
+func (q *request) key() uint64 {
+	path, params, _ := strings.Cut(q.uri, "?")
+	for _, form := range [][]byte{q.body, []byte(params)} {
+		for param := range bytes.SplitSeq(form, []byte("&")) {
+			if expr, ok := bytes.CutPrefix(param, []byte("query=")); ok {
+				return xxhash.Sum64(expr)
+			}
+		}
+	}
+	return xxhash.Sum64String(path)
+}
+
+// A reply is the outcome of one attempt. Its receiver must release it.
+type reply struct {
+	from   *server
+	err    error
+	status int
+	header http.Header
+	body   []byte
+	claim  share.Claim
+}
+
+var replies = sync.Pool{New: func() any { return new(reply) }}
+
+func (r *reply) release() {
+	if r == nil {
+		return
+	}
+	r.claim.Release()
+	if cap(r.body) <= maxPooled {
+		*r = reply{body: r.body[:0]}
+		replies.Put(r)
+	}
+}
+
+// final is false if another server may do better. A refusal for overload is final: asking elsewhere would spread it.
+func (r *reply) final() bool {
+	return errors.Is(r.err, errNoRoom) || r.err == nil && r.header.Get(apiv1.RefusedHeader) != string(refusal.Unavailable)
+}
+
+// attempt asks one server, and notes what that shows of its health.
+func (p *Proxy) attempt(ctx context.Context, q *request, s *server) *reply {
+	r := replies.Get().(*reply)
+	r.from, r.claim = s, q.room.Claim()
+	overdue := time.AfterFunc(lateAfter, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		s.timed(true)
+	})
+	r.err = p.exchange(ctx, q, r)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s.waiting--
+	switch prompt := overdue.Stop(); {
+	case r.err == nil:
+		s.heard(time.Now())
+		if prompt {
+			s.timed(false)
+		}
+	case ctx.Err() == nil && !errors.Is(r.err, errNoRoom):
+		s.failed(time.Now())
+	}
+	return r
+}
+
+func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
+	req, err := http.NewRequestWithContext(ctx, q.method, r.from.url+q.uri, bytes.NewReader(q.body))
+	if err != nil {
+		return err
+	}
+	req.Header = q.header
+	transport := p.changes
+	if q.read {
+		transport = p.reads
+	}
+	resp, err := transport.RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	r.status, r.header = resp.StatusCode, resp.Header
+	r.body, err = appendAll(r.body, resp.Body, resp.ContentLength, &r.claim)
+	return err
+}
+
+// appendAll reads a body of that size, or of unknown size if it is negative, and takes room as it goes.
+func appendAll(dst []byte, body io.Reader, size int64, claim *share.Claim) ([]byte, error) {
+	for {
+		step := maxPooled / 16
+		if size >= 0 {
+			step = int(min(size-int64(len(dst)), maxPooled))
+		}
+		if step == 0 {
+			return dst, nil
+		}
+		if !claim.Grow(step) {
+			return dst, errNoRoom
+		}
+		dst = slices.Grow(dst, step)
+		for end := len(dst) + step; len(dst) < end; {
+			n, err := body.Read(dst[len(dst):end])
+			dst = dst[:len(dst)+n]
+			if err == io.EOF {
+				return dst, nil
+			} else if err != nil {
+				return dst, err
+			}
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/sched/pause"
+)
+
+const (
+	watchEvery = 5 * time.Millisecond
+	// idleAfter is how long after its last read a gateway stops probing. Most collectors never start.
+	idleAfter = 2 * time.Minute
+)
+
+type server struct {
+	url  string
+	hash uint64
+
+	// The proxy's mutex guards the rest.
+	member bool // if not, it is a seed that has left, or is another name for a member
+	state  state
+	health
+}
+
+// weight is for rendezvous hashing: a request prefers the server that weighs most for its key. When one
+// fails, only its keys move, and they spread evenly over the rest.
+func (s *server) weight(key uint64) uint64 {
+	w := (key ^ s.hash) * 0x9e3779b97f4a7c15
+	return (w ^ w>>32) * 0x9e3779b97f4a7c15
+}
+
+func (s *server) before(other *server, key uint64) bool {
+	switch {
+	case s.state != other.state:
+		return s.state < other.state
+	case s.member != other.member:
+		return s.member
+	}
+	return s.weight(key) > other.weight(key)
+}
+
+// best returns the first choice among the servers that have not been asked, or nil.
+func (p *Proxy) best(key uint64, asked []*server) (best *server) {
+	for _, s := range p.servers {
+		if !slices.Contains(asked, s) && (best == nil || s.before(best, key)) {
+			best = s
+		}
+	}
+	return best
+}
+
+// relist follows the cluster's members.
+func (p *Proxy) relist() {
+	urls, members := p.list()
+	servers := make([]*server, len(urls))
+	for i, url := range urls {
+		if known := slices.IndexFunc(p.servers, func(s *server) bool { return s.url == url }); known >= 0 {
+			servers[i] = p.servers[known]
+		} else {
+			servers[i] = &server{url: url, hash: xxhash.Sum64String(url)}
+		}
+		servers[i].member = i < members
+	}
+	for _, s := range p.servers {
+		if s.waiting > 0 && !slices.Contains(servers, s) { // It must be watched until nobody waits for it.
+			s.member, servers = false, append(servers, s)
+		}
+	}
+	p.servers, p.listed = servers, time.Now()
+}
+
+// Run watches the servers whenever there are readers, until ctx ends.
+func (p *Proxy) Run(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for pause.Until(ctx, p.used, time.Hour) {
+		for p.watch(ctx, &probes) && pause.For(ctx, watchEvery) {
+		}
+	}
+}
+
+// watch probes and judges the servers, and reports whether anybody is reading.
+func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (reading bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now, changed := time.Now(), false
+	if now.Sub(p.listed) >= probeEvery {
+		p.relist()
+	}
+	markSlow(p.servers, now)
+	for _, s := range p.servers {
+		if s.startProbe(now) {
+			probes.Go(func() { p.probe(ctx, s) })
+		}
+		was := s.state
+		s.state = s.judge(now)
+		changed = changed || s.state != was
+		reading = reading || s.waiting > 0
+	}
+	if changed {
+		close(p.changed)
+		p.changed = make(chan struct{})
+	}
+	return reading || now.Sub(p.lastRead) < idleAfter
+}
+
+func (p *Proxy) probe(ctx context.Context, s *server) {
+	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+	defer cancel()
+	var resp *http.Response
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/-/ready", nil)
+	if err == nil {
+		resp, err = p.probes.RoundTrip(req)
+	}
+	if err == nil {
+		io.Copy(io.Discard, resp.Body) // So that the connection is kept.
+		resp.Body.Close()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err == nil {
+		s.heard(time.Now())
+	}
+	s.endProbe(time.Now(), err == nil && resp.StatusCode == http.StatusOK)
+}

@@ -1,0 +1,65 @@
+package e2e_test
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"vouch/tools/harness"
+)
+
+func TestOneURLOutlivesAnyServer(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t)
+	f := func(method, path, body, want string) {
+		t.Helper()
+		reply, err := harness.Do(t.Context(), method, c.Push[0]+"/api/v1/"+path, []byte(body))
+		if err != nil || reply.StatusCode != 200 || !strings.Contains(reply.Text, want) {
+			t.Fatalf("%s %s: %v, %s", method, path, err, reply.Text)
+		}
+	}
+	f("PUT", "plan/sets/mine", `{"queries": [{"expr": "sum(x)"}]}`, "version")
+	f("POST", "plan/explain", `{"queries": [{"expr": "sum(x)"}]}`, "summary")
+	f("DELETE", "plan/sets/mine", "", "")
+	for _, path := range []string{"plan", "labels", "label/job/values", "series?match[]=x", "metadata", "rules", "alerts", "status/buildinfo"} {
+		f("GET", path, "", "")
+	}
+	askAll := func() { // Some of thirty expressions are each server's.
+		for i := range 30 {
+			f("GET", fmt.Sprintf("query?query=%d", i), "", fmt.Sprintf(`"%d"]`, i))
+		}
+	}
+	frozen := c.Process("server-0").Pid
+	harness.Must(t, syscall.Kill(frozen, syscall.SIGSTOP))
+	defer syscall.Kill(frozen, syscall.SIGCONT)
+	began := time.Now()
+	askAll()
+	if took := time.Since(began); took > 4*time.Second {
+		t.Errorf("getting past a frozen server took %s", took)
+	}
+	harness.Must(t, syscall.Kill(frozen, syscall.SIGCONT))
+	c.Kill("server-1")
+	askAll()
+}
+
+func TestAnOpenClusterIsClosedToWebPagesAndOtherUsers(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes", "1", "--hosts", "1")
+	for _, base := range []string{c.Query[0], c.Push[0], c.Demo} {
+		reply, err := harness.Do(t.Context(), "POST", base+"/api/v1/producers/retire?producer=host-0", nil, "Origin", "http://evil.example")
+		if err != nil || reply.StatusCode != 403 {
+			t.Errorf("%s from another origin: %v, %s", base, err, reply.Text)
+		}
+	}
+	awaitValue(t, c, 0, 1, secureHosts)
+	filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err == nil && path != c.Dir && info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s is %s", path, info.Mode())
+		}
+		return nil
+	})
+}
