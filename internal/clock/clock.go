@@ -1,0 +1,106 @@
+package clock
+
+import (
+	"errors"
+	"sync"
+	"time"
+)
+
+// Tolerance is how far two clocks may differ and still agree.
+const Tolerance = 2 * time.Second
+
+// The reasons for doubt.
+var (
+	ErrUnset    = errors.New("it has not yet heard the time from enough servers")
+	errDisputed = errors.New("the servers' clocks disagree, and too few are up to outvote the wrong one")
+	errJumped   = errors.New("most servers' clocks have jumped ahead, and are followed only if they stay there")
+	errSetBack  = errors.New("the servers' clocks show a time that has already passed")
+)
+
+// A Source reads a machine's two clocks: the wall clock as the time since 1970, and the monotonic one.
+type Source func() (wall, monotonic time.Duration)
+
+// Machine returns the clocks of this machine.
+func Machine() Source {
+	began := time.Now()
+	return func() (wall, monotonic time.Duration) {
+		now := time.Now()
+		return time.Duration(now.UnixNano()), now.Sub(began)
+	}
+}
+
+// A Clock is one process's view of the cluster's time. It is safe for concurrent use.
+// A nil Clock is the machine's wall clock, and is never in doubt.
+//
+// It knows every clock by its origin: what that showed when our monotonic clock read zero.
+// An origin stays the same for as long as nobody sets the clock.
+type Clock struct {
+	name   string
+	source Source
+
+	mu     sync.Mutex    // guards the rest
+	origin time.Duration // our course, or 0 while there is none
+	floor  time.Duration // the latest time that has been given out
+	doubt  error
+
+	// A server's.
+	peers    map[string]peer
+	steered  bool          // Steer has been called
+	outvoted bool          // most wall clocks are far from our course,
+	since    time.Duration // and have been since this monotonic time,
+	proposed time.Duration // at this origin
+	faults   map[Culprit]sighting
+
+	// A collector's.
+	followed bool
+	misdated int
+}
+
+// NewServer returns the clock of a server, which is in doubt until Steer has found the time.
+func NewServer(name string, source Source) *Clock {
+	return &Clock{name: name, source: source, doubt: ErrUnset, peers: map[string]peer{}, faults: map[Culprit]sighting{}}
+}
+
+// Now returns the cluster's time. It stands still while the clock has no course.
+func (c *Clock) Now() time.Time {
+	if c == nil {
+		return time.Now()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, monotonic := c.source()
+	return time.Unix(0, int64(c.at(monotonic)))
+}
+
+func (c *Clock) at(monotonic time.Duration) time.Duration {
+	if c.origin != 0 {
+		c.floor = max(c.floor, c.origin+monotonic)
+	}
+	return c.floor
+}
+
+// Doubt says why Now cannot be relied on, or returns nil.
+func (c *Clock) Doubt() error {
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.doubt
+}
+
+// Skew is how far this machine's wall clock is ahead of the cluster's time.
+func (c *Clock) Skew() time.Duration {
+	if c == nil {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.origin == 0 {
+		return 0
+	}
+	wall, monotonic := c.source()
+	return wall - monotonic - c.origin
+}
+
+func agree(a, b time.Duration) bool { return (a - b).Abs() <= Tolerance }

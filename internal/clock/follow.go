@@ -1,0 +1,49 @@
+package clock
+
+import "time"
+
+const (
+	// slack is how far a collector may be from the servers before it is corrected. Small corrections
+	// would only make its scrapes' timestamps uneven.
+	slack = Tolerance / 2
+	// misdating is the error from which a collector's samples are better lost, and known to be, than saved.
+	misdating = 5 * Tolerance
+)
+
+// NewCollector returns a clock that starts from the wall clock, and from then on heeds only Follow.
+func NewCollector(source Source) *Clock {
+	wall, monotonic := source()
+	return &Clock{source: source, origin: wall - monotonic}
+}
+
+// Follow takes the cluster's time, in Unix milliseconds, from the reply to a request that took roundTrip.
+// A slow reply says less, but nothing false: the time now is between that and roundTrip later.
+func (c *Clock) Follow(serverTime int64, roundTrip time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, monotonic := c.source()
+	earliest := millis(serverTime) - monotonic
+	correction := func(origin time.Duration) time.Duration { return min(max(origin, earliest), earliest+roundTrip) - origin }
+	jump, first := correction(c.origin), !c.followed
+	c.followed = true
+	if jump.Abs() <= slack {
+		return
+	}
+	c.origin += jump
+	if own := wall - monotonic; correction(own).Abs() <= noise {
+		c.origin = own
+	}
+	// To fall behind after having been right is to have been suspended, and then nothing was dated meanwhile.
+	if jump < -misdating || jump > misdating && first {
+		c.floor = 0
+		c.misdated++
+	}
+}
+
+// Misdated counts the times that Follow has shown a collector's earlier timestamps to be wrong.
+// Only then does its time go back.
+func (c *Clock) Misdated() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.misdated
+}

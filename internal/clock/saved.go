@@ -1,0 +1,54 @@
+package clock
+
+import (
+	"os"
+	"strings"
+	"time"
+)
+
+// Uptime is a monotonic clock that outlasts a process. It is zero where the system has none.
+type Uptime struct {
+	Boot    string        `json:"boot"`
+	Elapsed time.Duration `json:"elapsed"`
+}
+
+// ReadUptime asks Linux.
+func ReadUptime() Uptime {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without either, a restart is taken for a reboot.
+	text, _ := os.ReadFile("/proc/uptime")
+	seconds, _, _ := strings.Cut(string(text), " ")
+	elapsed, err := time.ParseDuration(seconds + "s")
+	if err != nil {
+		return Uptime{}
+	}
+	return Uptime{strings.TrimSpace(string(boot)), elapsed}
+}
+
+// Saved is what a server keeps of its clock for its next start.
+type Saved struct {
+	Time   time.Duration `json:"time"`   // since 1970
+	Uptime Uptime        `json:"uptime"` // at that time; zero if the clock had no course
+}
+
+// Save is given the present uptime.
+func (c *Clock) Save(now Uptime) Saved {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.origin == 0 {
+		now = Uptime{}
+	}
+	_, monotonic := c.source()
+	return Saved{c.at(monotonic), now}
+}
+
+// Resume takes up the saved course, unless the machine has rebooted since. Even then, it knows that
+// the saved time has passed. It must precede Steer.
+func (c *Clock) Resume(s Saved, now Uptime) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.floor = s.Time
+	if now.Boot != "" && now.Boot == s.Uptime.Boot && now.Elapsed >= s.Uptime.Elapsed {
+		_, monotonic := c.source()
+		c.origin = s.Time + now.Elapsed - s.Uptime.Elapsed - monotonic
+	}
+}

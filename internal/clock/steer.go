@@ -1,0 +1,170 @@
+package clock
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// readingLife is how long a peer's reading counts.
+	readingLife = 3 * time.Second
+	// noise is the difference that may come from measuring alone. Within it, a server goes by its own wall clock.
+	noise = 250 * time.Millisecond
+	// longestWait bounds how long a jump of most clocks must last before it is followed. A jump that is
+	// followed and then taken back costs as much time as it was long, so a short one waits only that long.
+	longestWait = time.Minute
+	// dispute is how far the courses of two servers may part, with no majority to bring them together.
+	dispute = 5 * Tolerance
+)
+
+// A Reading is what a server says of the time, in Unix milliseconds.
+type Reading struct {
+	Wall  int64 `json:"wall"`
+	Time  int64 `json:"time,omitempty"` // the cluster's, if it has a course
+	Doubt bool  `json:"doubt,omitempty"`
+}
+
+// A peer is another server's last reading, as origins.
+type peer struct {
+	wall, course time.Duration
+	doubts       bool
+	heard        time.Duration
+}
+
+// Read returns what to tell the others.
+func (c *Clock) Read() Reading {
+	if c == nil {
+		now := time.Now().UnixMilli()
+		return Reading{Wall: now, Time: now}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, monotonic := c.source()
+	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil}
+	if c.origin != 0 {
+		r.Time = c.at(monotonic).Milliseconds()
+	}
+	return r
+}
+
+// Hear takes the reading that another server has just given, in reply to a request that took roundTrip.
+func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
+	if r.Wall == 0 || roundTrip > Tolerance/2 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, monotonic := c.source()
+	taken := monotonic - roundTrip/2
+	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, heard: monotonic}
+	if r.Time != 0 {
+		p.course = millis(r.Time) - taken
+	}
+	c.peers[server] = p
+}
+
+// Steer corrects the course by what has lately been heard. The cluster has that many servers, up or not.
+func (c *Clock) Steer(servers int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, monotonic := c.source()
+	maps.DeleteFunc(c.peers, func(_ string, p peer) bool { return monotonic-p.heard > readingLife })
+	walls := []time.Duration{wall - monotonic}
+	for _, p := range c.peers {
+		walls = append(walls, p.wall)
+	}
+	if c.origin == 0 {
+		c.origin, c.doubt = c.findCourse(walls, servers, monotonic)
+	} else if voted, ok := vote(walls, servers/2+1); ok {
+		c.doubt = c.approach(voted, servers, monotonic)
+	} else {
+		c.outvoted, c.doubt = false, c.disputed()
+	}
+	c.steered = true
+	c.noteFaults(walls[0], monotonic)
+}
+
+// vote returns the median of the largest group of clocks that agree, if that is a quorum. The first clock is ours.
+func vote(walls []time.Duration, quorum int) (origin time.Duration, ok bool) {
+	sorted := slices.Sorted(slices.Values(walls))
+	var group []time.Duration
+	for from, to := 0, 0; from < len(sorted); from++ {
+		for to < len(sorted) && agree(sorted[from], sorted[to]) {
+			to++
+		}
+		if to-from > len(group) {
+			group = sorted[from:to]
+		}
+	}
+	origin = group[(len(group)-1)/2]
+	if (walls[0] - origin).Abs() <= noise {
+		origin = walls[0]
+	}
+	return origin, len(group) >= quorum
+}
+
+// findCourse is for a clock that has none. Those that are up have to do, or half a cluster could not restart.
+func (c *Clock) findCourse(walls []time.Duration, servers int, monotonic time.Duration) (origin time.Duration, doubt error) {
+	passed := func(origin time.Duration) bool { return origin+monotonic < c.floor-Tolerance }
+	if voted, ok := vote(walls, max(min(2, servers), len(walls)/2+1)); ok && passed(voted) {
+		return 0, errSetBack
+	} else if ok {
+		return voted, nil
+	}
+	if len(walls) == 1 {
+		return 0, ErrUnset
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.peers)) {
+		if p := c.peers[name]; p.course != 0 && !p.doubts && !passed(p.course) {
+			return p.course, nil
+		}
+	}
+	if possible := slices.DeleteFunc(slices.Clone(walls), passed); len(possible) == 1 && len(walls) == 2 {
+		return possible[0], nil // The other is the one wrong clock.
+	}
+	return 0, errDisputed
+}
+
+// approach follows the majority: at once if it is near, and otherwise once it has stayed where it is.
+func (c *Clock) approach(voted time.Duration, servers int, monotonic time.Duration) (doubt error) {
+	jump := voted - c.origin
+	if !c.outvoted || !agree(voted, c.proposed) {
+		c.outvoted, c.since, c.proposed = true, monotonic, voted
+	}
+	// If a peer is there already, it is we who were wrong: a suspended machine's monotonic clock stands still.
+	settled := c.peerIsAt(voted) || monotonic-c.since >= min(jump.Abs(), longestWait)
+	switch {
+	case agree(voted, c.origin), jump > 0 && settled:
+		c.origin, c.outvoted = voted, false
+	case jump > 0:
+		return errJumped // If they are right, our answers are stale and timely samples look early.
+	case servers == 1 && c.steered:
+		// Going back means waiting, and one clock's word is too little for that. A restart confirms it.
+	case settled || servers == 1:
+		c.origin, c.outvoted = 0, false
+		return errSetBack
+	}
+	return nil
+}
+
+func (c *Clock) peerIsAt(origin time.Duration) bool {
+	for _, p := range c.peers {
+		if p.course != 0 && !p.doubts && agree(p.course, origin) {
+			return true
+		}
+	}
+	return false
+}
+
+// disputed finds whether a course that no majority confirms is contradicted by a peer's.
+func (c *Clock) disputed() error {
+	for _, p := range c.peers {
+		if p.course != 0 && (p.course-c.origin).Abs() > dispute {
+			return errDisputed
+		}
+	}
+	return nil
+}
+
+func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
