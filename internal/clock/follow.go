@@ -23,7 +23,9 @@ func (c *Clock) Follow(serverTime int64, roundTrip time.Duration) {
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
 	earliest := millis(serverTime) - monotonic
-	correction := func(origin time.Duration) time.Duration { return min(max(origin, earliest), earliest+roundTrip) - origin }
+	correction := func(origin time.Duration) time.Duration {
+		return min(max(origin, earliest), earliest+roundTrip) - origin
+	}
 	jump, first := correction(c.origin), !c.followed
 	c.followed = true
 	if jump.Abs() <= slack {

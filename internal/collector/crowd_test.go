@@ -120,7 +120,7 @@ func runHost(ctx context.Context, t *testing.T, id, dir string, c *census) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { link.Run(ctx) })
-	streams := stream.Start(labelled{link, "instance"}, sp, logger)
+	streams := stream.Start(labelled{Uplink: link, label: "instance"}, sp, logger)
 	defer streams.Stop(0)
 	for name := labels.FromStrings("__name__", "x", "instance", id); ctx.Err() == nil; pause.For(ctx, 15*time.Second) {
 		streams.Hold([]string{id}).Commit(map[string]*stream.Scrape{id: {Samples: []stream.Sample{{Labels: name, T: time.Now().UnixMilli()}}}})

@@ -18,18 +18,20 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 )
 
 const (
 	spoolFolder = "spool"
 	labelFile   = "producer-label"
-	// firstContact is how long a collector's very first start waits to be told the producer label.
+	// firstContact is how long a collector that starts waits to be told the producer label and the time.
 	firstContact = 2 * time.Second
 )
 
 // scrapeTargets has to start even if the cluster is away, and so cannot always ask for the producer
-// label. It goes by the one it last heard, or the default, and starts over if that proves wrong.
+// label or the time. It goes by the label that it last heard, or the default, and by its wall clock,
+// and starts over if either proves wrong.
 func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status *status) error {
 	if cfg.Dir == "" {
 		return errors.New("scraping needs a folder for the spool; give the collector one")
@@ -44,24 +46,22 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 	}
 	defer lock.Release()
 	remembered, _ := os.ReadFile(filepath.Join(cfg.Dir, labelFile)) // missing at the first start
-	if len(remembered) == 0 {
-		select {
-		case <-link.Connected():
-		case <-time.After(firstContact):
-		case <-ctx.Done():
-			return nil
+	select {
+	case <-link.Connected():
+	case <-time.After(firstContact):
+	case <-ctx.Done():
+		return nil
+	}
+	for label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel); ; label = cmp.Or(link.ProducerLabel(), label) {
+		assumed := labelled{link, label, link.Clock().Misdated()}
+		if err := scrapeBy(ctx, cfg, targets, assumed, status); err != nil || ctx.Err() != nil {
+			return err
+		}
+		cfg.Logger.Error("dropping the samples spooled so far", "why", assumed.confirm(ctx))
+		if err := os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder)); err != nil {
+			return fmt.Errorf("cannot empty the spool: %w", err)
 		}
 	}
-	label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel)
-	if err := scrapeBy(ctx, cfg, targets, labelled{link, label}, status); err != nil || ctx.Err() != nil {
-		return err
-	}
-	cfg.Logger.Error("the cluster has another producer label than was assumed; dropping the samples spooled so far",
-		"assumed", label, "label", link.ProducerLabel())
-	if err := os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder)); err != nil {
-		return fmt.Errorf("cannot empty the spool: %w", err)
-	}
-	return scrapeBy(ctx, cfg, targets, labelled{link, link.ProducerLabel()}, status)
 }
 
 // lockFolder keeps two collectors from sending, and deleting, each other's spooled samples.
@@ -76,10 +76,10 @@ func lockFolder(dir string) (fileutil.Releaser, error) {
 	return lock, nil
 }
 
-// scrapeBy scrapes until ctx ends or the cluster turns out to have another label.
+// scrapeBy scrapes until ctx ends or the cluster turns out to have another label, or another time.
 func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labelled, status *status) error {
 	limit := cmp.Or(max(0, cfg.SpoolLimit), DefaultSpoolLimit)
-	sp, err := spool.Open(filepath.Join(cfg.Dir, spoolFolder), limit, time.Now().UnixMilli(), cfg.Logger)
+	sp, err := spool.Open(filepath.Join(cfg.Dir, spoolFolder), limit, link.Clock().Now().UnixMilli(), cfg.Logger)
 	if err != nil {
 		return err
 	}
@@ -95,17 +95,19 @@ func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labe
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() {
-		if link.confirm(ctx) != nil {
-			cancel()
+		defer cancel()
+		for link.confirm(ctx) == nil && pause.Until(ctx, link.Misdated(), time.Hour) {
 		}
 	})
 	return scraper.Run(ctx, targets, link.label, streams, cfg.Logger)
 }
 
-// labelled is an uplink for batches that were divided by a certain label. It sends none until the cluster agrees.
+// labelled is an uplink for batches that were divided by a certain label, and dated by the clock as it
+// was. It sends none unless the cluster agrees.
 type labelled struct {
 	*uplink.Uplink
-	label string
+	label    string
+	misdated int
 }
 
 func (l labelled) confirm(ctx context.Context) error {
@@ -113,6 +115,9 @@ func (l labelled) confirm(ctx context.Context) error {
 	case <-l.Connected():
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if l.Clock().Misdated() != l.misdated {
+		return errors.New("they were dated by a clock that has proved wrong")
 	}
 	if l.ProducerLabel() != l.label {
 		return fmt.Errorf("the cluster's producer label is %q, not %q", l.ProducerLabel(), l.label)

@@ -44,6 +44,8 @@ func newStatus(link *uplink.Uplink) *status {
 		func() float64 { return float64(link.Stats().Requests) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_collector_connected", Help: "1 if the last request found a server that answered."}, s.connected)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_collector_spool_bytes", Help: "Scraped samples that wait on disk."}, s.spoolBytes)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_clock_skew_seconds", Help: "How far this host's wall clock is ahead of the cluster's time."},
+		func() float64 { return link.Clock().Skew().Seconds() })
 	return s
 }
 

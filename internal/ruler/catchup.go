@@ -61,7 +61,7 @@ func (e *evaluator) forgotten(ctx context.Context, slot *slot, s *alert.State) (
 	}
 	return alert.Decision{
 		Rule: r.ID, After: s.Last, Step: r.Next(since-1) - r.Group.Interval,
-		Refused: "who was absent is remembered only from " + clock(since),
+		Refused: "who was absent is remembered only from " + timeText(since),
 	}, r.Next(s.Last) < since
 }
 
@@ -113,7 +113,7 @@ func (e *evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s 
 	oldest := min(horizon+min(step-from, (now-horizon)/2), now-r.Group.Offset)
 	return alert.Decision{
 		Rule: r.ID, After: s.Last, Step: r.Next(oldest-1) - r.Group.Interval, Lost: true,
-		Refused: fmt.Sprintf("steps before %s cannot be caught up: their samples are beyond the retention", clock(oldest)),
+		Refused: fmt.Sprintf("steps before %s cannot be caught up: their samples are beyond the retention", timeText(oldest)),
 	}, step < oldest
 }
 

@@ -53,14 +53,14 @@ func (r *Ruler) leave(ctx context.Context) {
 
 // settle frees the slots. Whatever became of their decisions, the ledger says which step is next.
 func (r *Ruler) settle(batch []*slot, committed bool) {
-	now := time.Now().UnixMilli()
+	now := r.now()
 	for _, s := range batch {
 		if committed {
 			complete := max(s.incomplete, s.decisions[0].Step+s.rule.Group.Offset)
 			r.metrics.delay.Observe(millis(now - complete).Seconds())
 		}
 		s.decisions = nil
-		s.release(0)
+		r.release(s, 0)
 	}
 	if len(batch) > 0 {
 		pause.Nudge(r.freed)

@@ -53,7 +53,7 @@ func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 	if hints != nil {
 		q.mint, q.maxt = hints.Start, hints.End
 	}
-	q.mint, q.maxt = max(q.mint, 0), min(q.maxt, time.Now().Add(time.Minute).UnixMilli())
+	q.mint, q.maxt = max(q.mint, 0), min(q.maxt, q.ruler.now()+time.Minute.Milliseconds())
 	all, err := q.ruler.timelines(ctx, matchers, q.mint, hints)
 	if err != nil {
 		return storage.ErrSeriesSet(err)
@@ -103,7 +103,7 @@ func (l listing) series(ctx context.Context, matchers []*labels.Matcher) storage
 	switch rules, name := l.rules.Load(), engine.MetricName(matchers); {
 	case rules == nil:
 	case query.IsBuiltin(name) || rules.Recordings.Has(name):
-		now := time.Now().UnixMilli()
+		now := l.now()
 		req := query.Request{Expr: fmt.Sprintf("{%q}", name), Grid: engine.Grid{Start: now, End: now}, Options: l.cfg.Options, Quiet: true}
 		// A lookup already holds a slot of the exact path, and must not wait for a second.
 		req.MinCoverage, req.Class = 0, exact.Alert

@@ -66,8 +66,8 @@ func newDesk(t testing.TB, start int64) *desk {
 }
 
 func (d *desk) record(r alert.Record) (bytes int) {
-	data := statelog.EncodeQuickly(&entry{Record: r})
-	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Time: d.Now(), Data: data})
+	data := statelog.EncodeQuickly(&entry{Record: r, Time: d.Now()})
+	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data})
 	for _, e := range d.outbox {
 		d.told = append(d.told, news(e.EndedAt != 0, e.Labels))
 	}

@@ -82,6 +82,9 @@ func difference(old, files map[string]rule.File) alert.Edit {
 
 // edit tries until its record is the first edit after the rules that it was checked against.
 func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) error {
+	if doubt := r.cfg.Clock.Doubt(); doubt != nil { // A new rule starts from the time of its record.
+		return fmt.Errorf("the rules were not changed, as this server does not know the time; send the change again: %w", doubt)
+	}
 	for {
 		if _, err := r.write(ctx, alert.Record{}); err != nil {
 			return fmt.Errorf("the rules were not changed; send the change again: %w", err)

@@ -19,6 +19,7 @@ const (
 // An entry of the stream is a record, or a part of a snapshot.
 type entry struct {
 	alert.Record
+	Time int64          `json:",omitempty"` // when it was sent, by the cluster's clock
 	Part *statelog.Part `json:",omitempty"`
 }
 
@@ -42,7 +43,7 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	effects := r.ledger.Apply(raw.Position, raw.Time, &e.Record)
+	effects := r.ledger.Apply(raw.Position, e.Time, &e.Record)
 	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)
 	if e.Part != nil {
 		r.backlog = 0

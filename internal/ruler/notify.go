@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -56,12 +57,17 @@ func (r *Ruler) notify(ctx context.Context) {
 		return
 	}
 	defer sender.close()
+	var clocks sync.WaitGroup
+	defer clocks.Wait()
+	clocks.Go(func() { r.reportClocks(ctx, sender) })
 	s := notifyLoop{Ruler: r, sender: sender}
 	busy := func(l *alert.Ledger) bool {
-		return len(l.States)+len(r.outbox) > 0 || s.longUnknown != nil || l.Mismatch.Fires(time.Now().UnixMilli())
+		return len(l.States)+len(r.outbox) > 0 || s.longUnknown != nil || l.Mismatch.Fires(r.now())
 	}
 	for r.await(ctx, busy) == nil && pause.Until(ctx, r.news, notifyEvery) {
-		s.round(ctx, time.Now())
+		if r.cfg.Clock.Doubt() == nil { // An end that is dated too early would resolve an alert.
+			s.round(ctx, r.cfg.Clock.Now())
+		}
 	}
 }
 
@@ -147,10 +153,10 @@ func (s *notifyLoop) notification(e *alert.Episode, now time.Time) *notifier.Ale
 	}
 	ask := url.Values{"query": {e.Expr}, "time": {strconv.FormatFloat(certificate.Seconds(v.Step), 'f', -1, 64)}}
 	link := s.link("query?" + ask.Encode())
-	notes.Set("vouch_source", string(v.Source)).Set(watermarkNote, clock(int64(v.Watermark*1000))).
+	notes.Set("vouch_source", string(v.Source)).Set(watermarkNote, timeText(int64(v.Watermark*1000))).
 		Set("vouch_absent", cmp.Or(absent, "none")).Set("vouch_answer", link+"&cut="+v.Cut)
 	if e.UnknownSince != 0 {
-		notes.Set("vouch_unknown_since", clock(e.UnknownSince))
+		notes.Set("vouch_unknown_since", timeText(e.UnknownSince))
 	}
 	a := &notifier.Alert{Labels: e.Labels, Annotations: notes.Labels(), StartsAt: time.UnixMilli(e.FiredAt), EndsAt: now.Add(validFor), GeneratorURL: link}
 	if e.EndedAt != 0 {
@@ -187,4 +193,4 @@ func (s *notifyLoop) builtin(a alert.Alert, until time.Time, path string) *notif
 
 func (s *notifyLoop) link(path string) string { return s.cfg.ExternalURL + "/api/v1/" + path }
 
-func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/config"
 
+	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
@@ -56,6 +57,7 @@ type Config struct {
 	Overdue time.Duration // of a producer
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
+	Clock    *clock.Clock
 	Registry prometheus.Registerer
 	Logger   *slog.Logger
 }
@@ -159,14 +161,14 @@ func (r *Ruler) Ledger() *alert.Ledger {
 
 // BuiltinAlerts returns those of a ledger's alerts that come from no rule.
 func (r *Ruler) BuiltinAlerts(l *alert.Ledger) (all []alert.Alert) {
-	now := time.Now().UnixMilli()
+	now := r.now()
 	if b := l.UnknownRules(now); b.Cause != "" {
 		all = append(all, b.Alert(r.cfg.ExternalURL))
 	}
 	if l.Mismatch.Fires(now) {
 		all = append(all, l.Mismatch.Alert(r.cfg.ExternalURL))
 	}
-	return all
+	return append(all, r.clockAlerts()...)
 }
 
 // ReportMismatch raises VouchSummaryWrong.
@@ -206,6 +208,7 @@ func (r *Ruler) awaitAlerting(ctx context.Context) bool {
 }
 
 func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
+	e.Time = r.now()
 	return r.stream.Append(ctx, statelog.EncodeQuickly(e))
 }
 

@@ -99,7 +99,7 @@ func (r *Ruler) reshare(rules *rule.Set, owners []string) {
 
 // dispatch queues the slots that are ready, and returns how long it will be until more may be.
 func (r *Ruler) dispatch(shards []shard.Reader) time.Duration {
-	now := time.Now().UnixMilli()
+	now := r.now()
 	next := now + idleFor.Milliseconds()
 	for _, s := range *r.share.Load() {
 		if s.busy.Load() {
@@ -136,12 +136,12 @@ func (r *Ruler) hand(queue chan<- *slot, s *slot) {
 	select {
 	case queue <- s:
 	default:
-		s.release(retryAfter)
+		r.release(s, retryAfter)
 	}
 }
 
-func (s *slot) release(rest time.Duration) {
-	s.due = time.Now().Add(rest).UnixMilli()
+func (r *Ruler) release(s *slot, rest time.Duration) {
+	s.due = r.now() + rest.Milliseconds()
 	s.busy.Store(false)
 }
 
@@ -177,7 +177,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 		r.prepare(ctx, s)
 		return
 	}
-	now := time.Now().UnixMilli()
+	now := r.now()
 	late := behind(s.rule, state, now)
 	if _, builtin := watch.Builtin(); builtin {
 		source = certificate.Auto // It reads no raw samples.
@@ -193,7 +193,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 		r.metrics.exact.Inc()
 		r.hand(r.slow, s)
 	default:
-		s.release(retryAfter)
+		r.release(s, retryAfter)
 	}
 }
 
@@ -205,9 +205,9 @@ func (r *Ruler) prepare(ctx context.Context, s *slot) {
 		watch, err = r.cfg.Engine.Watch(shards, s.expr)
 	}
 	if err != nil {
-		s.release(retryAfter)
+		r.release(s, retryAfter)
 		return
 	}
 	s.watch.Store(watch)
-	s.release(0)
+	r.release(s, 0)
 }

@@ -30,6 +30,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(p.seen.Load().state != apiv1.Unreachable), "peer", p.Name)
 	}
 	r.disk(g.cfg.Dir)
+	r.clock(g.clock)
 	if b := g.Backend(); b != nil {
 		r.shards(b)
 		r.plan(b)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/apiv1"
 )
@@ -48,11 +49,12 @@ func unreachable() *sighting {
 	return &sighting{apiv1.Unreachable, 0, alive, lose}
 }
 
-// probe asks the peer for its state. The only error is that it disagrees with our settings.
-func (p *peer) probe(ctx context.Context, ours apiv1.Settings) (err error) {
-	last := p.seen.Load()
+// probe asks the peer for its state and its time. The only error is that it disagrees with our settings.
+func (p *peer) probe(ctx context.Context, ours apiv1.Settings, c *clock.Clock) (err error) {
+	last, asked := p.seen.Load(), time.Now()
 	if d, ok := p.directory(ctx); ok {
 		if err = cmp.Or(sameFormat(d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
+			c.Hear(p.Name, d.Clock, time.Since(asked))
 			p.seen.Store(&sighting{d.State, d.Owned, last.alive, last.lose})
 			return nil
 		}
@@ -82,7 +84,7 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
 	answered, missed := time.Now(), false
 	for warned := false; pause.For(ctx, probeEvery); {
-		err := p.probe(ctx, s.cfg.Settings)
+		err := p.probe(ctx, s.cfg.Settings, s.clock)
 		if p.seen.Load().state != apiv1.Unreachable {
 			if missed {
 				s.log.Info("a peer answers again", "peer", p.Name, "after", time.Since(answered))

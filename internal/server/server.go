@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/clock"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/query"
 	"vouch/internal/query/canary"
@@ -38,6 +39,7 @@ type server struct {
 	cfg      Config
 	log      *slog.Logger
 	members  *members
+	clock    *clock.Clock
 	registry *prometheus.Registry
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
@@ -58,7 +60,7 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Release()
-	s := &server{cfg: cfg, log: log, members: newMembers(cfg), registry: prometheus.NewRegistry()}
+	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), registry: prometheus.NewRegistry()}
 	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
 		return err
 	}
@@ -93,6 +95,8 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return nil
 	})
 	group.Go(func() error { return s.watchMembers(ctx) })
+	group.Go(func() error { s.steerClock(ctx); return nil })
+	group.Go(func() error { s.saveClock(ctx); return nil })
 	err = group.Wait()
 	if errors.Is(err, shardlog.ErrRemoved) && s.Backend() != nil {
 		log.Info("drained, and removed from the cluster; its folder can be deleted")
@@ -105,14 +109,14 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 func (s *server) meetPeers(ctx context.Context) error {
 	var probes errgroup.Group
 	for _, p := range s.members.others() {
-		probes.Go(func() error { return p.probe(ctx, s.cfg.Settings) })
+		probes.Go(func() error { return p.probe(ctx, s.cfg.Settings, s.clock) })
 	}
 	return probes.Wait()
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	handler := api.New(api.Config{Node: s, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags})
+	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
 		port = port.Named(m.Addr)
@@ -121,7 +125,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) runBackend(ctx context.Context) (err error) {
-	cfg, b := s.cfg, &api.Backend{}
+	cfg, b := s.cfg, &api.Backend{Clock: s.clock}
 	if b.Log, err = s.openLog(ctx); err != nil {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
@@ -140,14 +144,14 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.Limits, Budget: cfg.PlanBudget, Spare: cores,
-		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, Restore: s.restore, BarrierReads: cfg.BarrierReads, Logger: s.log,
+		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
-	b.Control, err = control.Open(ctx, control.Config{Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Logger: s.log})
+	b.Control, err = control.Open(ctx, control.Config{Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Clock: s.clock, Logger: s.log})
 	if err != nil {
 		return err
 	}
@@ -155,12 +159,12 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Engine = query.New(query.Config{
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
-		Budget: budget,
+		Budget: budget, Now: s.clock.Now,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters,
-		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Able: s.Ready, Registry: s.registry, Logger: s.log,
+		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Able: s.Ready, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err

@@ -35,6 +35,12 @@ func Status(w io.Writer, s apiv1.Status) {
 			}
 		}
 	}
+	if s.TimeUnknown != "" {
+		t.row("%s does not know the time: %s.", s.Self, s.TimeUnknown)
+	}
+	for _, f := range s.WrongClocks {
+		t.row("Warning: %s.", f)
+	}
 	t.row("\n%s, by the label %q. %s", Count(s.Shards, "shard"), s.ProducerLabel, Replicas(s.Replicas))
 }
 

@@ -51,7 +51,7 @@ func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
 		producers = []string{s.withExternal(target.Labels(builder), builder).Get(s.label)}
 	}
 	return &appender{
-		sink: s, target: target, hold: s.streams.Hold(producers), builder: builder,
+		sink: s, target: target, hold: s.streams.Hold(producers), began: readClocks(s.streams.Clock()), builder: builder,
 		scrapes: map[string]*stream.Scrape{},
 	}
 }
@@ -74,6 +74,7 @@ type appender struct {
 	*sink
 	target  *scrape.Target
 	hold    *stream.Hold
+	began   moment
 	builder *labels.Builder
 	scrapes map[string]*stream.Scrape
 	ended   bool // the target has been removed, and these are its stale markers
@@ -82,7 +83,7 @@ type appender struct {
 func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
-	if t > time.Now().Add(maxAhead).UnixMilli() {
+	if t = a.began.date(t, value.IsStaleNaN(v)); t > a.streams.Clock().Now().Add(maxAhead).UnixMilli() {
 		return 0, storage.ErrOutOfBounds
 	}
 	sample := stream.Sample{Labels: a.withExternal(set, a.builder), T: t, F: v}

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/clock"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/rawstore"
@@ -113,6 +114,9 @@ func (c *Cluster) TurnedAway() {}
 
 // Crowd is as for uplink.Uplink.
 func (c *Cluster) Crowd() int { return 0 }
+
+// Clock is the machine's.
+func (c *Cluster) Clock() *clock.Clock { return nil }
 
 // Send is as for uplink.Uplink.
 func (c *Cluster) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/clock"
 	"vouch/internal/collector/spool"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
@@ -26,6 +27,7 @@ type Cluster interface {
 	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
 	Plan(ctx context.Context, producer string) ([]byte, error)
 	Crowd() int
+	Clock() *clock.Clock
 }
 
 // A Sample is a histogram, or a float if H is nil.
@@ -94,6 +96,9 @@ func (s *Set) Stop(grace time.Duration) {
 	s.wg.Wait()
 }
 
+// Clock gives the time by which scrapes must be dated.
+func (s *Set) Clock() *clock.Clock { return s.cluster.Clock() }
+
 func (s *Set) stopped() bool {
 	select {
 	case <-s.stopping:
@@ -113,7 +118,7 @@ type Hold struct {
 // Hold is to be called as a scrape starts, with the producers that it is expected to feed.
 // Samples for any other are still saved, but may be revisions. The caller must call Commit.
 func (s *Set) Hold(producers []string) *Hold {
-	h := &Hold{set: s, seal: time.Now().Add(-holdMargin).UnixMilli()}
+	h := &Hold{set: s, seal: s.Clock().Now().Add(-holdMargin).UnixMilli()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stopped() {

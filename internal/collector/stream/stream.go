@@ -39,7 +39,7 @@ type fetchedPlan struct {
 
 func newStream(set *Set, producer string, in *inbox) *stream {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	sequencer := NewSequencer(producer, set.spool.Queue(producer), cutDelay(set.place, set.cluster.Crowd()), time.Now(), random, set.logger.With("producer", producer))
+	sequencer := NewSequencer(producer, set.spool.Queue(producer), cutDelay(set.place, set.cluster.Crowd()), set.Clock().Now(), random, set.logger.With("producer", producer))
 	return &stream{
 		Sequencer: sequencer, set: set, inbox: in,
 		replies: make(chan reply, 1), plans: make(chan fetchedPlan, 1), backoff: retries,
@@ -58,7 +58,7 @@ func (s *stream) run() {
 	)
 	defer timer.Stop()
 	for {
-		now, last := time.Now(), s.set.stopped()
+		now, last := s.set.Clock().Now(), s.set.stopped()
 		s.delay = cutDelay(s.set.place, s.set.cluster.Crowd())
 		scrapes, limit := s.set.collect(s.inbox)
 		lower := stalled.limit(now, limit)
@@ -91,7 +91,7 @@ func (s *stream) run() {
 
 // sendNext reports false if there is nothing to send.
 func (s *stream) sendNext(ctx context.Context) bool {
-	req := s.Next(time.Now())
+	req := s.Next(s.set.Clock().Now())
 	if req == nil {
 		return false
 	}
@@ -106,7 +106,7 @@ func (s *stream) sendNext(ctx context.Context) bool {
 // settle acts on a reply. After a failure, it returns when to try again.
 func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 	if r.err == nil {
-		r.err = s.Settle(r.request, r.verdicts, time.Now())
+		r.err = s.Settle(r.request, r.verdicts, s.set.Clock().Now())
 	}
 	if r.err != nil {
 		if !s.backoff.Failing() && ctx.Err() == nil {
@@ -122,7 +122,7 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 		s.logger.Info("delivering samples again")
 	}
 	s.backoff.Reset()
-	if last := r.verdicts[len(r.verdicts)-1]; !s.fetching && s.WantsPlan(last, time.Now()) {
+	if last := r.verdicts[len(r.verdicts)-1]; !s.fetching && s.WantsPlan(last, s.set.Clock().Now()) {
 		s.fetching = true
 		s.calls.Go(func() { s.fetchPlan(ctx, last.PlanTag) })
 	}
@@ -141,5 +141,5 @@ func (s *stream) adopt(p fetchedPlan) {
 		s.logger.Debug("cannot fetch the plan", "err", p.err) // the next verdict prompts another try
 		return
 	}
-	s.Adopt(p.tag, p.encoded, time.Now())
+	s.Adopt(p.tag, p.encoded, s.set.Clock().Now())
 }

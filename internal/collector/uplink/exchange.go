@@ -142,7 +142,9 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 		return nil, err
 	}
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
+	u.tellSkew(req.Header)
 	u.counters.requests.Add(1)
+	sent := time.Now()
 	resp, err := u.client.Do(req)
 	if err != nil {
 		return nil, err
@@ -159,6 +161,7 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 		return nil, fmt.Errorf("%s: %.200s", resp.Status, bytes.TrimSpace(reply))
 	}
 	s.heard()
+	u.hearTime(resp.Header, time.Since(sent))
 	u.hearTurnover(resp.Header.Get(batch.TurnoverHeader))
 	return reply, nil
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 )
@@ -154,7 +155,7 @@ func (u *Uplink) Servers() (urls []string, members int) {
 	return urls, u.servers.members
 }
 
-// Connected is closed once a server has described the cluster.
+// Connected is closed once a server has described the cluster, and told its time.
 func (u *Uplink) Connected() <-chan struct{} { return u.label.known }
 
 // ProducerLabel returns the cluster's producer label, or "" until Connected.
@@ -210,12 +211,13 @@ func (u *Uplink) hearTurnover(header string) {
 
 func (u *Uplink) learn(reply []byte) error {
 	var cluster struct {
-		ProducerLabel string   `json:"producer_label"`
-		Servers       []string `json:"servers"`
-		Owners        [][]int  `json:"owners"`
-		Turnover      int64    `json:"turnover"`
-		Serving       bool     `json:"serving"`
-		Producers     int64    `json:"producers"`
+		ProducerLabel string        `json:"producer_label"`
+		Servers       []string      `json:"servers"`
+		Owners        [][]int       `json:"owners"`
+		Turnover      int64         `json:"turnover"`
+		Serving       bool          `json:"serving"`
+		Producers     int64         `json:"producers"`
+		Clock         clock.Reading `json:"clock"`
 	}
 	if err := json.Unmarshal(reply, &cluster); err != nil {
 		return err
@@ -233,6 +235,9 @@ func (u *Uplink) learn(reply []byte) error {
 	}
 	u.servers.learn(cluster.Servers, owners)
 	u.turnover.Store(cluster.Turnover)
+	if cluster.Clock.Doubt { // Nothing may be sent before its timestamps have been checked.
+		return errors.New("it does not know the time")
+	}
 	if u.ProducerLabel() == "" {
 		u.label.name = cluster.ProducerLabel
 	}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/batch"
 )
@@ -32,10 +33,12 @@ var errStopped = errors.New("the collector is shutting down; send to another")
 
 // An Uplink sends batches for as long as Run runs. It is safe for concurrent use.
 type Uplink struct {
-	client  *http.Client
-	logger  *slog.Logger
-	servers *servers
-	label   *label
+	client   *http.Client
+	logger   *slog.Logger
+	servers  *servers
+	label    *label
+	clock    *clock.Clock
+	misdated chan struct{} // the clock may have been found wrong
 
 	turnover atomic.Int64  // of the cluster, when it listed its servers
 	outdated chan struct{} // it has grown since
@@ -72,7 +75,8 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 		client = &http.Client{Transport: transport}
 	}
 	return &Uplink{
-		client: client, logger: logger, servers: newServers(seeds), label: &label{known: make(chan struct{})},
+		client: client, logger: logger, clock: clock.NewCollector(clock.Machine()), misdated: make(chan struct{}, 1),
+		servers: newServers(seeds), label: &label{known: make(chan struct{})},
 		usual: newLane(usualLimits), overQuota: newLane(overQuotaLimits), outdated: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(),
 	}, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 )
@@ -28,6 +29,7 @@ type Config struct {
 	// OnPlan is called from Run with each plan that Plan returns from then on. Versions rise, and may
 	// skip. The first call, with the plan as found, comes before Ready.
 	OnPlan func(*plan.Plan)
+	Clock  *clock.Clock
 	Logger *slog.Logger
 }
 
@@ -100,5 +102,6 @@ func (c *Control) Saw(key string, q plan.Query) {
 }
 
 func (c *Control) append(ctx context.Context, r record) (uint64, error) {
+	r.Time = c.cfg.Clock.Now().UnixMilli()
 	return c.stream.Append(ctx, statelog.Encode(&r))
 }

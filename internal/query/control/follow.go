@@ -27,7 +27,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 			r = record{}
 		}
 		c.mu.Lock()
-		edited := c.state.apply(entry.Position, entry.Time, r)
+		edited := c.state.apply(entry.Position, r.Time, r)
 		c.backlog.note(r, len(entry.Data))
 		if r.Edit != nil && c.waiters[r.Edit.ID] != nil {
 			answers[c.waiters[r.Edit.ID]] = outcome{applied: edited, version: c.state.Version}

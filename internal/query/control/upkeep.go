@@ -38,7 +38,7 @@ func (c *Control) upkeep(ctx context.Context) {
 
 // propose records the queries that have recurred here since the last time.
 func (c *Control) propose(ctx context.Context) error {
-	l, now := learn{Add: c.watcher.drain()}, time.Now().UnixMilli()
+	l, now := learn{Add: c.watcher.drain()}, c.cfg.Clock.Now().UnixMilli()
 
 	c.mu.Lock()
 	l.Renew = c.state.review(l.Add, now)

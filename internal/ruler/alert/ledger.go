@@ -55,7 +55,7 @@ func EpisodeOf(r *rule.Rule, a Alert) *Episode {
 // replaced and never changed, so a reader may keep it.
 type Ledger struct {
 	Position uint64
-	Now      int64    // log time, which here never goes back
+	Now      int64    // the latest time on any record, which is the cluster's and not one machine's
 	Edits    []uint64 // the positions of the last few that took effect
 
 	Files       map[string]rule.File

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
@@ -65,7 +64,7 @@ func alertsOverview(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return err
 	}
-	now, o := time.Now().UnixMilli(), AlertsOverview{Builtin: []apiv1.Alert{}, States: map[string]int{}, Rules: []RuleOverview{}}
+	now, o := b.Clock.Now().UnixMilli(), AlertsOverview{Builtin: []apiv1.Alert{}, States: map[string]int{}, Rules: []RuleOverview{}}
 	for _, a := range b.Ruler.BuiltinAlerts(l) {
 		o.Builtin = append(o.Builtin, describeAlert(a))
 	}

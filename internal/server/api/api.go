@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"vouch/internal/clock"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
@@ -45,11 +46,13 @@ type Backend struct {
 	Log     *shardlog.Log
 	Keepers shardlog.Keepers
 	Ruler   *ruler.Ruler
+	Clock   *clock.Clock
 }
 
 // Config is what an API needs.
 type Config struct {
 	Node     Node
+	Clock    *clock.Clock
 	Defaults query.Options
 	Timeout  time.Duration // of any read; a request may ask for less
 	Registry *prometheus.Registry

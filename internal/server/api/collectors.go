@@ -34,6 +34,8 @@ func (a *API) batches(c *call) error {
 	if layout := b.Log.Layout(); layout.Version > 0 {
 		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(layout.Turnover())}
 	}
+	a.noteSkew(c, encoded, verdicts)
+	tellTime(c, a.Clock.Read())
 	c.send(http.StatusOK, binaryType, batch.AppendVerdicts(nil, verdicts))
 	a.metrics.batches.Observe(time.Since(began).Seconds())
 	return nil

@@ -202,5 +202,5 @@ func fleetOverview(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return err
 	}
-	return c.sendData(v.overview(members, time.Now().UnixMilli()))
+	return c.sendData(v.overview(members, b.Clock.Now().UnixMilli()))
 }

@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"time"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
@@ -23,6 +22,7 @@ const (
 // missing or wrong reads as its fallback.
 type params struct {
 	url.Values
+	now int64 // the time of an instant query that names none
 	err error
 }
 
@@ -78,7 +78,7 @@ func (p *params) options(o query.Options) query.Options {
 }
 
 func instantGrid(p *params) engine.Grid {
-	at := param(p, "time", time.Now().UnixMilli(), apiv1.ParseTime)
+	at := param(p, "time", p.now, apiv1.ParseTime)
 	return engine.Grid{Start: at, End: at}
 }
 

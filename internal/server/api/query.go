@@ -20,6 +20,7 @@ var replies = sync.Pool{New: func() any { return new([]byte) }}
 func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began, c := time.Now(), &call{w: w, r: r}
+		early := !a.Node.Ready()
 		req, timeout, err := a.readQuery(c, grid)
 		if err != nil {
 			a.fail(c, classify(err), blankCertificate(req.Options))
@@ -27,9 +28,12 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), timeout)
 		defer cancel()
-		early := !a.Node.Ready()
 		if early && (req.Cut == "" && a.forward(ctx, c) || req.Cut != "" && a.forwardOldCut(ctx, c)) {
 			return
+		}
+
+		if early { // The server may have learned the time only since.
+			req, _, _ = a.parseQuery(c, grid)
 		}
 
 		buf := replies.Get().(*[]byte)
@@ -63,8 +67,13 @@ func (a *API) readQuery(c *call, grid func(*params) engine.Grid) (query.Request,
 	if err := c.readBody(); err != nil {
 		return query.Request{Options: a.Defaults}, 0, err
 	}
+	return a.parseQuery(c, grid)
+}
+
+func (a *API) parseQuery(c *call, grid func(*params) engine.Grid) (query.Request, time.Duration, error) {
 	p := c.params()
 	p.require("query")
+	p.now = a.Clock.Now().UnixMilli()
 	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: p.options(a.Defaults)}
 	timeout := param(&p, "timeout", 0, apiv1.ParseDuration)
 	if timeout == 0 || timeout > a.Timeout {

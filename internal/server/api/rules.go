@@ -56,7 +56,7 @@ func listRules(c *call, l *alert.Ledger) error {
 func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) apiv1.Rule {
 	described := apiv1.Rule{Type: "recording", Name: r.Name, Query: r.Expr, Labels: r.Labels, Health: "ok"}
 	if r.Records {
-		described.Last = when(r.Next(time.Now().UnixMilli()) - r.Group.Interval) // A view is never behind.
+		described.Last = when(r.Next(l.Now) - r.Group.Interval) // A view is never behind.
 		return described
 	}
 	s := l.States[r.ID]

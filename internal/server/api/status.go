@@ -16,6 +16,10 @@ func (a *API) status(c *call) error {
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
 		status.Exact = new(b.Engine.ExactUsage())
 	}
+	status.WrongClocks = a.Clock.Faults()
+	if doubt := a.Clock.Doubt(); doubt != nil {
+		status.TimeUnknown = doubt.Error()
+	}
 	return c.sendData(status)
 }
 
@@ -42,10 +46,15 @@ func (a *API) describe() apiv1.Directory {
 			}
 		}
 	}
+	d.Clock = a.Clock.Read()
 	return d
 }
 
-func (a *API) directory(c *call) error { return c.sendJSON(a.describe()) }
+func (a *API) directory(c *call) error {
+	d := a.describe()
+	tellTime(c, d.Clock)
+	return c.sendJSON(d)
+}
 
 func healthy(c *call) error {
 	c.send(http.StatusOK, textType, []byte("healthy\n"))

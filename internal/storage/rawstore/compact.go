@@ -36,7 +36,7 @@ func (db *DB) Compact(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(db.closing, cancel)()
 
-	db.expire(time.Now())
+	db.expire(db.cfg.Clock.Now())
 	err := db.spillOver(ctx, db.fullHead())
 	for err == nil {
 		inputs := db.dueForMerge()

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 	"vouch/internal/storage/rawstore/head"
@@ -47,6 +48,7 @@ type Config struct {
 	Retention      time.Duration // zero keeps samples of any age
 	RetentionBytes int64         // zero sets no limit
 	Thorough       bool          // verify every segment at Open, not only the newest
+	Clock          *clock.Clock  // for retention
 }
 
 // State is what the owner keeps in a checkpoint beside the samples.

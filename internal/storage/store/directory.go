@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -25,7 +24,6 @@ const (
 // and trimming, sends reads the long way round, and does no other harm.
 type inventory struct {
 	Store    string              `json:"store"`
-	Time     int64               `json:"time"`     // by its own clock
 	Replicas map[int]replicaInfo `json:"replicas"` // those that are open, by shard
 }
 
@@ -40,9 +38,6 @@ func (c replicaInfo) whole() bool { return c.Serving && c.Filled }
 
 // A directory is the newest inventory of each store, this one included.
 type directory struct {
-	epoch atomic.Int64 // the agreed time at which our monotonic clock read zero; 0 until there is one
-
-	quorum int // of the stores, for agreeing on that
 	mu     sync.Mutex
 	stores map[string]*listing
 }
@@ -51,7 +46,6 @@ type listing struct {
 	inventory
 	alive  context.Context // ends when the inventory is too old, which frees those who wait for its store
 	expiry *time.Timer
-	epoch  int64 // by its clock
 }
 
 func (d *directory) hear(data []byte) {
@@ -70,9 +64,8 @@ func (d *directory) list(heard inventory) {
 		l = &listing{alive: alive, expiry: time.AfterFunc(inventoryLife, end)}
 		d.stores[heard.Store] = l
 	}
-	l.inventory, l.epoch = heard, heard.Time-now().Milliseconds()
+	l.inventory = heard
 	l.expiry.Reset(inventoryLife)
-	d.agree()
 }
 
 // replicaOf reports false unless the store has lately said that it has the shard open.
@@ -141,7 +134,7 @@ func (s *Store) Replicas(shard int) []string {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Time: s.cfg.Now().UnixMilli(), Replicas: map[int]replicaInfo{}}
+		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}}
 		for i, t := range s.handles {
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
 				own.Replicas[i] = replicaInfo{r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}

@@ -151,17 +151,14 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
-	listened := err == nil && !r.has(fromMirror)
-	if listened {
-		e.Time = within(e.Time, r.time)
-	}
 	if f.base > 0 && e.Position == f.base+1 {
-		f.core.Restored(e.Time)
+		f.core.Restored(r.time)
 	}
-	if !listened {
-		e.Time = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
+	listened := r.time
+	if err != nil || r.has(fromMirror) {
+		listened = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
-	f.core.Begin(e.Position, e.Time)
+	f.core.Begin(e.Position, listened)
 	if err != nil {
 		if len(e.Data) > 0 {
 			f.logger.Warn("skipping a log record", "position", e.Position, "err", err)

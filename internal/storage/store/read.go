@@ -17,6 +17,9 @@ const readWait = 3 * time.Second
 // could change an answer. The slice is shared: do not modify it. If this node cannot vouch for
 // that in time, the error is a *refusal.Error.
 func (s *Store) Shards(ctx context.Context) ([]shard.Reader, error) {
+	if err := s.checkClock(); err != nil {
+		return nil, err
+	}
 	since := now()
 	if !s.cfg.BarrierReads {
 		since -= lease.Term

@@ -18,7 +18,7 @@ import (
 type record struct {
 	flags   recordFlags
 	nonce   uint64 // random; by it a writer knows its own records from an earlier incarnation's
-	time    int64  // when it was sent, by most servers' clocks
+	time    int64  // when it was sent, by the cluster's clock
 	writer  string
 	limits  shard.Limits
 	batches [][]byte

@@ -67,7 +67,7 @@ func newReplica(t *handle) *replica {
 		handle: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
 		planChanged: make(chan struct{}, 1), state: apiv1.ShardLoading,
 	}
-	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.store.directory.agreedTime, r.absent, r.logger)
+	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.absent, r.logger)
 	r.ticked.Store(int64(never))
 	return r
 }
@@ -173,6 +173,7 @@ func (r *replica) open(suspect bool) (*rawstore.DB, *shard.Shard, error) {
 		Retention:      cfg.Retention,
 		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
 		Thorough:       suspect,
+		Clock:          cfg.Clock,
 	})
 	r.resetCheckpoints(saved.Position)
 	if err != nil {

@@ -6,10 +6,10 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Ready reports whether every shard has caught up with its log within the last lease term.
+// Ready reports whether every shard has caught up with its log within the last lease term, and the time is known.
 func (s *Store) Ready() bool {
 	_, behind := s.confirmedSince(now() - lease.Term)
-	return behind == nil
+	return behind == nil && s.cfg.Clock.Doubt() == nil
 }
 
 // Status never waits for the log or the disk.

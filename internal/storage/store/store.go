@@ -30,6 +30,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"vouch/internal/clock"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
@@ -66,7 +67,7 @@ type Config struct {
 	BarrierReads bool
 
 	Logger *slog.Logger
-	Now    func() time.Time // this machine's clock; nil for time.Now
+	Clock  *clock.Clock
 }
 
 // Streams names the log's streams, one to a shard.
@@ -111,9 +112,6 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	}
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
 	cfg.Budget = cmp.Or(cfg.Budget, shard.DefaultBudget())
-	if cfg.Now == nil {
-		cfg.Now = time.Now
-	}
 	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
@@ -124,7 +122,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
 	}
 
-	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}, quorum: min(2, len(cfg.Peers()))}, overQuotaTurns: newOverQuotaTurns()}
+	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))
@@ -156,7 +154,7 @@ func (s *Store) Run(ctx context.Context) error {
 
 	var wg sync.WaitGroup
 	wg.Go(func() { s.takeInventory(ctx) })
-	s.awaitAgreement(ctx)
+	s.awaitClock(ctx)
 	for _, t := range s.handles {
 		wg.Go(func() { t.place(ctx) })
 	}

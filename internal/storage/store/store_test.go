@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/clock"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -379,18 +380,34 @@ func BenchmarkRevision(b *testing.B) {
 	}
 }
 
+// steeredClocks returns the clocks of servers whose wall clocks are that far ahead, once they have heard each other.
+func steeredClocks(skews map[string]time.Duration) map[string]*clock.Clock {
+	clocks, machine := map[string]*clock.Clock{}, clock.Machine()
+	for name, skew := range skews {
+		clocks[name] = clock.NewServer(name, func() (wall, monotonic time.Duration) {
+			wall, monotonic = machine()
+			return wall + skew, monotonic
+		})
+	}
+	for name, c := range clocks {
+		for other := range clocks {
+			if other != name {
+				c.Hear(other, clocks[other].Read(), 0)
+			}
+		}
+		c.Steer(len(clocks))
+	}
+	return clocks
+}
+
 func TestOneWrongClockDoesNotMoveAShards(t *testing.T) {
 	t.Parallel()
-	if got := within(48*3600_000, 5000); got != 5000+clockSlack {
-		t.Errorf("a leader that is two days ahead dates a record at %d", got)
-	}
 	for name, off := range map[string]time.Duration{"ahead": 48 * time.Hour, "behind": -48 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			clocks := steeredClocks(map[string]time.Duration{"a": 0, "b": off, "c": 0})
 			nodes := startCluster(t, 3, func(cfg *Config) {
-				if cfg.Name == "b" {
-					cfg.Now = func() time.Time { return time.Now().Add(off) }
-				}
+				cfg.Clock = clocks[cfg.Name]
 			})
 			for _, n := range nodes {
 				n.wantAtOnce(n.save(n.cfg.Name, 4)) // It fails on a sample that is refused as too old, or too new.

@@ -34,6 +34,10 @@ func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Ve
 
 // submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
 func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bool) ([]batch.Verdict, error) {
+	if err := s.checkClock(); err != nil {
+		s.pauseAbsence()
+		return nil, err
+	}
 	var (
 		r       = relay{s, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
 		batches = make([]pendingBatch, len(encodedBatches))

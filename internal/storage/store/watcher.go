@@ -104,6 +104,7 @@ func (w *watcher) tick(ctx context.Context) {
 			continue
 		}
 		limited, cancel := context.WithTimeout(ctx, appendWait)
+		header.time = cfg.Clock.Now().UnixMilli()
 		position, err := cfg.Log.Append(limited, w.handle.stream, header.appendHeader(nil))
 		cancel()
 		if err != nil {

@@ -59,7 +59,6 @@ type writer struct {
 	stream string
 	logger *slog.Logger
 	peers  *peers
-	clock  func() int64
 	wake   chan struct{}
 
 	mu         sync.Mutex // guards the rest
@@ -73,9 +72,9 @@ type writer struct {
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 }
 
-func newWriter(cfg *Config, stream string, peers *peers, clock func() int64, absent func(string) bool, logger *slog.Logger) *writer {
+func newWriter(cfg *Config, stream string, peers *peers, absent func(string) bool, logger *slog.Logger) *writer {
 	return &writer{
-		cfg: cfg, stream: stream, peers: peers, clock: clock, logger: logger, wake: make(chan struct{}, 1),
+		cfg: cfg, stream: stream, peers: peers, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
 		writeQueue: writeQueue{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
 	}
@@ -188,7 +187,7 @@ func (w *writer) next() (p *flight, wait time.Duration) {
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	p = &flight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.clock(), writer: w.cfg.Name, limits: w.cfg.Limits}}
+	p = &flight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
 	if w.sendable(t) {
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t

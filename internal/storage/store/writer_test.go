@@ -17,7 +17,7 @@ import (
 func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
-		w := newWriter(&Config{Name: "a"}, "s", &peers{}, func() int64 { return 0 }, func(p string) bool { return p == "absent" }, nil)
+		w := newWriter(&Config{Name: "a"}, "s", &peers{}, func(p string) bool { return p == "absent" }, nil)
 		w.start(0)
 		settle(w, wantSent(t, w, isTick|claimsLease, 0))
 		f(t, w)

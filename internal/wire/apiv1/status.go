@@ -1,6 +1,8 @@
 // Package apiv1 has the bodies of the HTTP API's requests and replies, so that a client need not import a server.
 package apiv1
 
+import "vouch/internal/clock"
+
 // Settings are what every server of a cluster must agree on, for as long as it holds data.
 type Settings struct {
 	ProducerLabel string `json:"producer_label"`
@@ -39,6 +41,9 @@ type Status struct {
 
 	Placement *Placement `json:"placement,omitempty"` // once Self has started
 
+	WrongClocks []clock.Fault `json:"wrong_clocks,omitempty"` // that Self knows of
+	TimeUnknown string        `json:"time_unknown,omitempty"` // why Self is in doubt, if it is
+
 	// The rest is about Self, once it has started.
 	Store *StoreStatus `json:"store,omitempty"`
 	Log   *LogStatus   `json:"log,omitempty"`
@@ -67,6 +72,8 @@ type Directory struct {
 	Serving   bool `json:"serving"`   // collectors may move to it
 	Owned     int  `json:"holding"`   // shards that it keeps a replica of
 	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
+
+	Clock clock.Reading `json:"clock"`
 }
 
 // Placement is where the replicas are, as one server sees it.

@@ -36,6 +36,13 @@ func SplitRequest(body []byte) ([][]byte, error) {
 // each change, so that a collector learns of new servers before the last one that it knows has gone.
 const TurnoverHeader = "Vouch-Turnover"
 
+// A server's replies to a collector give the cluster's time, in Unix milliseconds. A collector whose wall
+// clock is far from that says in its requests how far it is ahead, as a Go duration.
+const (
+	TimeHeader = "Vouch-Time"
+	SkewHeader = "Vouch-Skew"
+)
+
 // AppendVerdicts appends the encoding of a request's verdicts to dst.
 func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
 	dst = appendCount(append(dst, version), len(verdicts))

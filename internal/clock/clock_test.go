@@ -1,0 +1,256 @@
+package clock
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	beginning = 1_800_000_000 * time.Second
+	round     = 250 * time.Millisecond
+)
+
+// A cluster is machines that exchange readings, and one true time.
+type cluster struct {
+	*testing.T
+	now      time.Duration
+	machines []*machine
+}
+
+type machine struct {
+	*Clock  // nil while it is down
+	name    string
+	skew    time.Duration
+	started time.Duration // when its monotonic clock read zero
+	boots   int
+	saved   Saved
+}
+
+func newCluster(t *testing.T, servers int) *cluster {
+	c := &cluster{T: t, now: beginning}
+	for i := range servers {
+		c.machines = append(c.machines, &machine{name: fmt.Sprint("server-", i)})
+		c.start(c.machines[i])
+	}
+	c.run(time.Second)
+	return c
+}
+
+func (c *cluster) source(m *machine) Source {
+	m.started = c.now
+	return func() (wall, monotonic time.Duration) { return c.now + m.skew, c.now - m.started }
+}
+
+func (c *cluster) uptime(m *machine) Uptime { return Uptime{fmt.Sprint(m.boots), c.now - beginning} }
+
+func (c *cluster) start(m *machine) {
+	m.Clock = NewServer(m.name, c.source(m))
+	if m.saved != (Saved{}) {
+		m.Resume(m.saved, c.uptime(m))
+	}
+}
+
+func (c *cluster) stop(m *machine) { m.saved, m.Clock = m.Save(c.uptime(m)), nil }
+
+func (c *cluster) reboot(machines ...*machine) {
+	for _, m := range machines {
+		c.stop(m)
+		m.boots++
+		c.start(m)
+	}
+}
+
+func (c *cluster) up() (up []*machine) {
+	for _, m := range c.machines {
+		if m.Clock != nil {
+			up = append(up, m)
+		}
+	}
+	return up
+}
+
+func (c *cluster) run(d time.Duration) {
+	for end := c.now + d; c.now < end; {
+		c.now += round
+		for _, m := range c.up() {
+			before := m.Now()
+			for _, other := range c.up() {
+				if other != m {
+					m.Hear(other.name, other.Read(), 0)
+				}
+			}
+			m.Steer(len(c.machines))
+			if m.Now().Before(before) {
+				c.Fatalf("the time of %s went back", m.name)
+			}
+		}
+	}
+}
+
+func (c *cluster) errorOf(m *machine) time.Duration { return time.Duration(m.Now().UnixNano()) - c.now }
+
+// want checks every server that is up. One that is in no doubt must be so far ahead of the true time.
+func (c *cluster) want(doubt error, ahead time.Duration) {
+	c.Helper()
+	for _, m := range c.up() {
+		if m.Doubt() != doubt || doubt == nil && c.errorOf(m) != ahead {
+			c.Fatalf("%s is %s ahead, with doubt %v; want %s and %v", m.name, c.errorOf(m), m.Doubt(), ahead, doubt)
+		}
+	}
+}
+
+func TestOneWrongClockIsReportedAndChangesNothing(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -10 * time.Minute, 5 * time.Second} {
+		c := newCluster(t, 3)
+		good, bad := c.machines[0], c.machines[1]
+		c.stop(c.machines[2])
+		bad.skew = skew
+		c.run(10 * time.Minute)
+		c.want(nil, 0)
+		if got := good.Faults(); len(got) != 1 || got[0] != (Fault{Culprit{Server, bad.name}, skew.Seconds()}) {
+			t.Errorf("skew %s is reported as %v", skew, got)
+		}
+
+		c.reboot(bad) // It takes the other's course.
+		c.run(time.Second)
+		c.want(nil, 0)
+
+		c.stop(good) // Each takes the course that it saved.
+		c.stop(bad)
+		c.run(time.Hour)
+		c.start(good)
+		c.start(bad)
+		c.run(time.Second)
+		c.want(nil, 0)
+
+		bad.skew = 0
+		c.run(faultLife + time.Second)
+		if good.Faults() != nil {
+			t.Errorf("%v is still reported", good.Faults())
+		}
+	}
+}
+
+func TestTwoThatRebootAndDisagree(t *testing.T) {
+	c := newCluster(t, 3)
+	c.stop(c.machines[2])
+	c.machines[1].skew = -time.Hour // That time is known to have passed.
+	c.reboot(c.up()...)
+	c.run(time.Second)
+	c.want(nil, 0)
+
+	c.machines[1].skew = time.Hour // They may have been down for that long.
+	c.reboot(c.up()...)
+	c.run(time.Minute)
+	c.want(errDisputed, 0)
+
+	c.start(c.machines[2])
+	c.run(time.Second)
+	c.want(nil, 0)
+}
+
+func TestWhenEveryClockJumps(t *testing.T) {
+	for _, servers := range []int{1, 3} {
+		c := newCluster(t, servers)
+		skew := func(by, lasting time.Duration) {
+			for _, m := range c.machines {
+				m.skew = by
+			}
+			c.run(lasting)
+		}
+		skew(time.Hour, 50*time.Second)
+		c.want(errJumped, 0)
+		skew(-time.Hour, 50*time.Second)
+		c.want(nil, 0)
+		skew(0, time.Second)
+		c.want(nil, 0)
+
+		skew(time.Hour, longestWait+time.Second)
+		c.want(nil, time.Hour)
+
+		skew(0, longestWait+time.Second)
+		if servers == 1 { // It takes a restart to believe its one clock.
+			c.want(nil, time.Hour)
+			c.stop(c.machines[0])
+			c.start(c.machines[0])
+		}
+		c.run(59 * time.Minute)
+		c.want(errSetBack, 0)
+		c.run(time.Minute + Tolerance)
+		c.want(nil, 0)
+	}
+}
+
+func TestAServerThatWasSuspendedCatchesUpOrDoubts(t *testing.T) {
+	c := newCluster(t, 3)
+	m := c.machines[0]
+	suspend := func() { m.skew, m.started = m.skew-time.Hour, m.started+time.Hour }
+	suspend()
+	c.run(round)
+	c.want(nil, 0)
+
+	c.stop(c.machines[2])
+	c.run(readingLife + time.Second)
+	m.floor = 0 // As if that hour had only now passed.
+	suspend()
+	c.run(time.Second)
+	c.want(errDisputed, 0)
+	m.skew = 0
+	c.run(time.Second)
+	c.want(nil, 0)
+}
+
+// Whatever is done to one wall clock, and whoever stops or reboots, a server is right or says that it may not be.
+func FuzzAServerIsRightOrInDoubt(f *testing.F) {
+	for seed := range uint64(200) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		c := newCluster(t, 2+rng.IntN(4))
+		for range 100 {
+			switch m := c.machines[rng.IntN(len(c.machines))]; rng.IntN(5) {
+			case 0, 1:
+				c.machines[0].skew = time.Duration(rng.Int64N(2<<rng.IntN(25))-rng.Int64N(2<<rng.IntN(25))) * time.Millisecond
+			case 2:
+				if m.Clock != nil {
+					c.stop(m)
+					m.boots += rng.IntN(2)
+				}
+			default:
+				if m.Clock == nil {
+					c.start(m)
+				}
+			}
+			c.run(round << rng.IntN(9))
+			for _, m := range c.up() {
+				if m.Doubt() == nil && c.errorOf(m).Abs() > Tolerance {
+					t.Fatalf("seed %d: %s is sure of a time that is %s ahead", seed, m.name, c.errorOf(m))
+				}
+			}
+		}
+	})
+}
+
+func TestACollectorGoesByTheServers(t *testing.T) {
+	c, m := &cluster{T: t, now: beginning}, &machine{skew: time.Hour}
+	m.Clock = NewCollector(c.source(m))
+	f := func(replyAge, roundTrip, wantAhead time.Duration, wantMisdated int) {
+		t.Helper()
+		c.now += time.Minute
+		m.Follow((c.now - replyAge).Milliseconds(), roundTrip)
+		if c.errorOf(m) != wantAhead || m.Misdated() != wantMisdated {
+			t.Fatalf("it is %s ahead, and was misdated %d times", c.errorOf(m), m.Misdated())
+		}
+	}
+	f(0, 0, 0, 1) // It started with a wrong clock.
+	m.skew = -150 * time.Second
+	f(20*time.Second, 30*time.Second, 0, 1) // A slow reply moves nothing.
+	if m.Skew() != m.skew {
+		t.Errorf("the skew is %s", m.Skew())
+	}
+	m.started += 30 * time.Second // It was suspended.
+	f(0, 0, 0, 1)
+}

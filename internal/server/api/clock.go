@@ -1,0 +1,29 @@
+package api
+
+import (
+	"strconv"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/wire/batch"
+)
+
+// tellTime gives a collector the cluster's time, if this server is sure of it.
+func tellTime(c *call, r clock.Reading) {
+	if !r.Doubt {
+		c.w.Header()[batch.TimeHeader] = []string{strconv.FormatInt(r.Time, 10)}
+	}
+}
+
+// noteSkew hears that a collector's wall clock is wrong, and names its host by the first producer that it
+// has sent for. A gateway dates nothing, so its clock does not matter.
+func (a *API) noteSkew(c *call, encoded [][]byte, verdicts []batch.Verdict) {
+	text := c.r.Header.Get(batch.SkewHeader)
+	if text == "" || len(encoded) == 0 || verdicts[0].Outcome != batch.Saved {
+		return
+	}
+	skew, _ := time.ParseDuration(text) // Zero is no fault.
+	if h, err := batch.HeaderOf(encoded[0]); err == nil && h.Kind != batch.Push {
+		a.Clock.NoteHost(h.Producer, skew)
+	}
+}
