@@ -51,10 +51,12 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [exact-path](exact-path.md): reading raw samples on other servers, and faster
 - [replies](replies.md): writing JSON fast, and byte for byte
 - [forwarding](forwarding.md): what a server does until it is ready
+- [read-proxy](read-proxy.md): one URL for queries, through a server's failure
 - [home-servers](home-servers.md): every server answering everything, or each expression at one
 - [alerts](alerts.md): alerts as decisions in a log
 - [recording-rules](recording-rules.md): recording rules as views
 - [access](access.md): one authority, signed tokens, and certificates for members
+- [ports](ports.md): strangers' connections, web pages, and private folders
 - [web](web.md): the web page
 
 ## Speed and cost

@@ -411,3 +411,8 @@ All were **found** by running the log's tests under stress, and each has a test.
 **Found** from outside: after 70,000 late samples of one producer, a cut that was seconds old was refused on every server. The mask kept 72 bytes for each late sample,
 and at 65,536 of them it moved the whole shard's oldest position. It also knew a series by its hash. **Fixed** in `roster/late.go`, which records the holes that late samples fill: that backfill now
 takes under 200 bytes, and a sample in a hole of its own takes 3. Past 256 MiB in a shard, only reads of the producer that sent most expire. Masks go by labels, and are fuzzed against the position at which each sample came.
+
+## A stranger could lock every port, and a web page could end a cluster
+
+**Found** from outside. Bodies that were declared on a health check and never sent took all the room for real ones. Silent connections pushed out real clients' and were never pushed out themselves.
+A page in a browser wrote samples, and removed every server through the log's port, which adopted a layout before it looked at the sender. **Fixed** in `wire/access` for every port at once; see [ports](ports.md).
