@@ -416,3 +416,19 @@ takes under 200 bytes, and a sample in a hole of its own takes 3. Past 256 MiB i
 
 **Found** from outside. Bodies that were declared on a health check and never sent took all the room for real ones. Silent connections pushed out real clients' and were never pushed out themselves.
 A page in a browser wrote samples, and removed every server through the log's port, which adopted a layout before it looked at the sender. **Fixed** in `wire/access` for every port at once; see [ports](ports.md).
+## A host could pass for another by the hash of its labels
+
+Summaries knew a group by `Labels.Hash`, an unkeyed 64-bit hash that can be inverted, so a host with its own token could choose a `job` whose group had
+another host's hash, and its value was certified under that host's name. Prometheus's engine has the same weakness for the series of a range query and for
+the groups of `count` and `quantile`, so the exact path was open too. Our own code now uses the labels themselves or SHA-256. We cannot change the engine, so
+`engine.distinctHashes` follows the labels through an expression first, and if two sets would meet, the engine gets every label value behind a secret prefix.
+Our first fix failed the query instead, which let one host silence another's alert; that now happens only in an expression that reads label values. The check cannot foresee
+labels that `label_replace`, `count_values` or `group_left` make, nor series with native histograms, which the engine selects itself.
+`TestNoHostCanPassForAnotherByItsLabelsHash` has real collisions for both hashes.
+
+## The checks passed on empty evidence
+
+Each check looked for a recorded flaw, so evidence that nobody had gathered passed all seven, and a full cache hit passed `range` and `sequence` on made-up
+values. Now each check needs something to have been counted: the rosters read, the shards that answered, the steps from the cache and the revisions that were
+looked through. A check that does not apply is left out. We changed each comparison, operator, condition and constant of `certificate` in turn, 200 mutants
+in all, and its own tests fail on every one.

@@ -3,73 +3,60 @@ package certificate
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"vouch/internal/wire/refusal"
 )
 
-// Evidence is what a query node has found out about one answer. Its times are Unix milliseconds.
-type Evidence struct {
-	Unplannable error  // why no plan could hold the query
-	Parts       []Part // one for each piece of the query that producers evaluate
-	Unlisted    bool   // the parts are for every value of a label, and the query lists only some
-
-	Asked        int64 // the requested time, or the cut's if that is earlier
-	Watermark    int64
-	MaxStaleness time.Duration
-	Pinned       bool // the client chose the cut
-	Blank        bool // every group is withheld at every step
-
-	Bound    Bound  // what the answer has
-	Accepted Bound  // the most that the client takes
-	Inexact  string // why merged summaries cannot stand for the engine's own result
-}
-
-// Part is the evidence on one view, over all shards.
-type Part struct {
-	Defined    bool // the plan has its definition
-	Dropped    bool // some shard does not keep it
-	OverBudget string
-
-	HasValues bool // the plan has it for these values of the definition's labels
-	Unnamed   bool // a group's labels are unknown, or two series have the same
-
-	OnGrid      bool  // the plan has it on a grid that includes the steps
-	First, Last int64 // the steps that the query needs
-	From        int64 // the first that every shard covers
-
-	Failed bool  // some producer's partial could not be computed
-	Stable int64 // the first step that has changed since the cut
-}
-
-// The seven checks. Each returns nil, or the refusal of a client that takes only summaries.
+// The seven checks. Each returns nil, or the refusal of a client that takes only summaries. One
+// that does not apply is left out of the certificate: either the answer uses no summaries, or an
+// earlier check has failed, so that there was nothing to look at.
 var checks = [...]struct {
-	name string
-	run  func(*Evidence) *refusal.Error
+	name    string
+	applies func(*Evidence) bool
+	run     func(*Evidence) *refusal.Error
 }{
-	{"plan", checkPlan},
-	{"labels", checkLabels},
-	{"range", checkRange},
-	{"complete", checkComplete},
-	{"fresh", (*Evidence).Stale},
-	{"sequence", checkSequence},
-	{"accuracy", checkAccuracy},
+	{"plan", (*Evidence).usesSummaries, checkPlan},
+	{"labels", func(e *Evidence) bool { return e.everyPart(func(p Part) bool { return p.Defined }) }, checkLabels},
+	{"range", func(e *Evidence) bool { return e.everyPart(func(p Part) bool { return p.HasValues }) }, checkRange},
+	{"complete", (*Evidence).readsSeries, checkComplete},
+	{"fresh", (*Evidence).readsSeries, (*Evidence).Stale},
+	{"sequence", func(e *Evidence) bool { return e.everyPart(func(p Part) bool { return p.OnGrid }) }, checkSequence},
+	{"accuracy", func(*Evidence) bool { return true }, checkAccuracy},
 }
 
-// Verify runs every check, appends the outcomes to dst, and returns the first failure.
+func (e *Evidence) readsSeries() bool   { return !e.Constant }
+func (e *Evidence) usesSummaries() bool { return e.readsSeries() && e.Source != Exact }
+
+func (e *Evidence) everyPart(holds func(Part) bool) bool {
+	return e.usesSummaries() && len(e.Parts) > 0 && !slices.ContainsFunc(e.Parts, func(p Part) bool { return !holds(p) })
+}
+
+// Verify runs the checks, appends their outcomes to dst, and returns the first failure.
 func (e *Evidence) Verify(dst []Check) ([]Check, *refusal.Error) {
 	var first *refusal.Error
 	for _, c := range checks {
-		outcome := Check{Name: c.name, OK: true}
-		if failure := c.run(e); failure != nil {
+		if !c.applies(e) {
+			continue
+		}
+		outcome, failure := Check{Name: c.name, OK: true}, c.run(e)
+		if failure != nil {
 			outcome.OK, outcome.Detail = false, failure.Message
-			if first == nil {
-				first = failure
-			}
+		} else if c.name == "complete" && e.Missing > 0 {
+			outcome.Detail = "but for the producers that are named"
+		}
+		if first == nil {
+			first = failure
 		}
 		dst = append(dst, outcome)
 	}
 	return dst, first
+}
+
+// unproven is the failure of a check whose evidence was never gathered, which is a bug in the caller.
+func unproven(what string) *refusal.Error {
+	return refusal.New(refusal.Unavailable, "this server has no evidence that %s; ask another, and report this as a bug", what)
 }
 
 const declare = "declare it with PUT /api/v1/plan/sets/<name>, or keep asking until it is learned"
@@ -77,6 +64,9 @@ const declare = "declare it with PUT /api/v1/plan/sets/<name>, or keep asking un
 func checkPlan(e *Evidence) *refusal.Error {
 	if e.Unplannable != nil {
 		return refusal.New(refusal.Unplanned, "summaries cannot answer this query: %v; use source=auto", e.Unplannable).ForGood()
+	}
+	if len(e.Parts) == 0 {
+		return unproven("the query is in the plan")
 	}
 	for _, p := range e.Parts {
 		switch {
@@ -97,7 +87,7 @@ func checkLabels(e *Evidence) *refusal.Error {
 	}
 	for _, p := range e.Parts {
 		switch {
-		case p.Defined && !p.HasValues:
+		case !p.HasValues:
 			return refusal.New(refusal.Unplanned, "the query is planned, but for other label values or thresholds; %s", declare)
 		case p.Unnamed:
 			return refusal.New(refusal.Unplanned, "the summaries do not give each result its own labels; use source=auto")
@@ -106,12 +96,20 @@ func checkLabels(e *Evidence) *refusal.Error {
 	return nil
 }
 
+// checkRange accounts for every step: it is in the results cache, or every shard has it for every part.
 func checkRange(e *Evidence) *refusal.Error {
+	if slices.ContainsFunc(e.Parts, func(p Part) bool { return !p.OnGrid }) {
+		return refusal.New(refusal.Unplanned, "the query is planned, but not at these times; ask at multiples of its step, or %s", declare)
+	}
+	if e.Cached.Steps+e.ReadSteps != e.Steps {
+		return unproven("its summaries have every step")
+	}
 	for _, p := range e.Parts {
 		switch {
-		case p.HasValues && !p.OnGrid:
-			return refusal.New(refusal.Unplanned, "the query is planned, but not at these times; ask at multiples of its step, or %s", declare)
-		case p.OnGrid && p.First <= p.Last && p.First < p.From:
+		case e.ReadSteps == 0:
+		case !p.Read || !p.Shards.all():
+			return unproven("every shard has these steps")
+		case p.First <= p.Last && p.First < p.From:
 			return refusal.New(refusal.Unplanned, "the summaries do not reach back to %s yet; wait for the backfill, or declare a longer range", clock(p.First))
 		}
 	}
@@ -119,19 +117,22 @@ func checkRange(e *Evidence) *refusal.Error {
 }
 
 func checkComplete(e *Evidence) *refusal.Error {
-	if e.Blank {
+	switch {
+	case !e.Rosters.some():
+		return unproven("it knows every producer")
+	case e.Blank:
 		return refusal.New(refusal.Incomplete, "every group is withheld, because too many of its producers are absent; see who in the certificate, or lower min_coverage")
-	}
-	for _, p := range e.Parts {
-		if p.Failed {
-			return refusal.New(refusal.Incomplete, "the query fails on some producer's samples; use source=auto to see how").ForGood()
-		}
+	case slices.ContainsFunc(e.Parts, func(p Part) bool { return p.Failed }):
+		return refusal.New(refusal.Incomplete, "the query fails on some producer's samples; use source=auto to see how").ForGood()
 	}
 	return nil
 }
 
-// Stale is the one check that holds exact answers back too: the raw store lacks the same samples.
+// Stale is the check that is made before any sample is read: the raw store lacks what summaries lack.
 func (e *Evidence) Stale() *refusal.Error {
+	if !e.Rosters.some() {
+		return unproven("the data is fresh")
+	}
 	if lag := e.Asked - e.Watermark; lag > e.MaxStaleness.Milliseconds() {
 		return refusal.New(refusal.Stale, "the data is complete only up to %s, which is %.1fs behind, and the limit is %s; retry, or raise max_staleness",
 			clock(e.Watermark), float64(lag)/1000, e.MaxStaleness)
@@ -140,11 +141,18 @@ func (e *Evidence) Stale() *refusal.Error {
 }
 
 // checkSequence holds the summaries to exactly the batches up to the cut. A shard applies each
-// producer's batches in unbroken sequence, so it remains to show that none from later got in.
+// producer's batches in unbroken sequence, so it remains to show that no step was computed before
+// one that changes it, or after one that came later than the cut.
 func checkSequence(e *Evidence) *refusal.Error {
+	if c := e.Cached; c.Steps > 0 && (!c.Revisions.some() || c.FirstRevised <= c.Last) {
+		return unproven("its cached points are unrevised")
+	}
 	for _, p := range e.Parts {
 		switch {
-		case !p.OnGrid || p.First > p.Last || p.Stable > p.Last:
+		case e.ReadSteps == 0:
+		case !p.Read || !p.Shards.all():
+			return unproven("its summaries are those of the cut")
+		case p.First > p.Last || p.Stable > p.Last:
 		case e.Pinned:
 			return refusal.New(refusal.CutExpired, "the summaries have been revised since this cut; use source=auto").ForGood()
 		default:
@@ -158,6 +166,8 @@ func checkAccuracy(e *Evidence) *refusal.Error {
 	b, most := e.Bound, e.Accepted
 	why := e.Inexact
 	switch {
+	case b.Kind == "":
+		return unproven("the answer is accurate")
 	case why != "" || b.Kind == None:
 	case math.IsInf(b.Bound, 0) || math.IsNaN(b.Bound):
 		why = "a sketch's interval includes zero or a threshold"

@@ -52,23 +52,23 @@ func (a *attempt) bound(steps []stepBound) {
 // kind. Nor has one that differs after a comparison with bool.
 func widen(bounds []stepBound, g engine.Grid, answer, other promql.Matrix, boolean bool) {
 	type key struct {
-		series uint64
+		series string
 		t      int64
 	}
 	step := func(t int64) *stepBound { return &bounds[(t-g.Start)/max(g.Step, 1)] }
 	lose := func(t int64) { step(t).relative, step(t).rank = math.Inf(1), math.Inf(1) }
 	left := map[key]float64{}
 	for _, s := range answer {
-		hash := s.Metric.Hash()
+		series := string(s.Metric.Bytes(nil))
 		for _, p := range s.Floats {
-			left[key{hash, p.T}] = p.F
+			left[key{series, p.T}] = p.F
 		}
 	}
 	for _, s := range other {
-		hash := s.Metric.Hash()
+		series := string(s.Metric.Bytes(nil))
 		for _, p := range s.Floats {
-			v, ok := left[key{hash, p.T}]
-			delete(left, key{hash, p.T})
+			v, ok := left[key{series, p.T}]
+			delete(left, key{series, p.T})
 			off, gap := relativeError(v, p.F), v-p.F
 			if !ok || off > 0 && (boolean || math.IsNaN(gap) || math.IsInf(gap, 0)) {
 				lose(p.T)

@@ -65,7 +65,7 @@ func (v *cutState) release() {
 }
 
 // look fixes the cut, reads the roster there, and clips the request to the watermark.
-func (a *attempt) look(ctx context.Context) error {
+func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	if err := a.fixCut(ctx); err != nil {
 		return err
 	}
@@ -85,6 +85,7 @@ func (a *attempt) look(ctx context.Context) error {
 		a.scratch.matched = append(a.scratch.matched, matched)
 	}
 	a.evidence = certificate.Evidence{
+		Source: source, Rosters: certificate.Tally{Needed: len(a.shards), Consulted: len(a.scratch.matched)}, Missing: len(a.reading.Absent),
 		Asked: min(a.req.Grid.End, a.cut.taken), MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",
 		Bound:    certificate.NoError,
 		Accepted: a.req.accepted(),
@@ -167,8 +168,8 @@ func (a *attempt) setWatermark(t int64) {
 }
 
 // certify fills in the certificate from the evidence, and returns the first check that failed.
-func (a *attempt) certify(source certificate.Source) *refusal.Error {
-	c, r := &a.answer.Certificate, a.reading
+func (a *attempt) certify() *refusal.Error {
+	c, r, source := &a.answer.Certificate, a.reading, a.evidence.Source
 	given := a.cut
 	given.ceiling = a.evidence.Watermark
 	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(a.evidence.Watermark), a.evidence.Bound

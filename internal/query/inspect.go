@@ -13,7 +13,6 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/shard"
-	"vouch/internal/wire/batch"
 )
 
 // nowhere is a grid with no steps.
@@ -42,6 +41,7 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	if m != nil && a.grid.Len() > 0 {
 		a.fresh = a.trim(m)
 	}
+	e.Steps, e.ReadSteps = a.grid.Len(), min(a.grid.Len(), a.fresh.Len())
 	candidates := a.candidates()
 	if m != nil && a.grid.Len() > 0 && a.fresh.Len() == 0 { // Its points were certified, and no revision has touched them.
 		a.heed(m.notes)
@@ -66,8 +66,7 @@ func (a *attempt) candidates() [][]plan.Entry {
 		if slices.ContainsFunc(entries, offGrid) {
 			all[i] = slices.DeleteFunc(slices.Clone(entries), offGrid)
 		}
-		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0,
-			First: g.Start, Last: g.End, From: batch.Never, Stable: batch.Forever}
+		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0, First: g.Start, Last: g.End}
 	}
 	a.evidence.Parts = parts
 	return all
@@ -103,6 +102,7 @@ func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (no
 	}
 	for i, x := range responses {
 		p := &parts[i]
+		p.Read, p.Shards = true, certificate.Tally{Needed: a.matchedShards(), Consulted: x.Shards}
 		p.Dropped, p.OverBudget, p.Failed, p.From, p.Stable = x.Dropped, x.OverBudget, x.Failed, x.From, x.Stable
 		for _, n := range x.Notes {
 			if !slices.Contains(notes, n) {
@@ -114,16 +114,27 @@ func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (no
 	return notes, nil
 }
 
-// ask puts the asks to every shard that this server holds, and to those of the others in which a
-// producer can match.
+func (a *attempt) matchedShards() (n int) {
+	for _, matched := range a.scratch.matched {
+		if matched {
+			n++
+		}
+	}
+	return n
+}
+
+// ask puts the requests to every shard in which a producer can match.
 func (a *attempt) ask(ctx context.Context, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
 	var distant []shard.Place
 	for i, reader := range a.shards {
+		if !a.scratch.matched[i] {
+			continue
+		}
 		if s, local := reader.(*shard.Shard); local {
 			for j := range requests {
 				s.Read(&requests[j], a.cut.positions[i], &responses[j])
 			}
-		} else if a.scratch.matched[i] {
+		} else {
 			distant = append(distant, shard.Place{Shard: i, Position: a.cut.positions[i]})
 		}
 	}

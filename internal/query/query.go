@@ -155,7 +155,8 @@ func (a *attempt) constant(ctx context.Context) error {
 	if c.Source = a.req.Source; c.Source == certificate.Auto {
 		c.Source = certificate.Summary
 	}
-	c.Watermark, a.evidence.Bound = certificate.Seconds(max(a.now, a.req.Grid.End)), certificate.NoError
+	c.Watermark = certificate.Seconds(max(a.now, a.req.Grid.End))
+	a.evidence = certificate.Evidence{Constant: true, Bound: certificate.NoError}
 	c.Checks, _ = a.evidence.Verify(nil)
 	value, notes, err := engine.Eval(ctx, a.query.expr, a.req.Grid, engine.Input{})
 	if err == nil {

@@ -24,21 +24,19 @@ func (a *attempt) fromRaw(ctx context.Context) error {
 	c := &a.answer.Certificate
 	failed := slices.DeleteFunc(c.Checks, func(c certificate.Check) bool { return c.OK })
 	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
-	if err := a.look(ctx); err != nil {
+	if err := a.look(ctx, certificate.Exact); err != nil {
 		return err
 	}
 	var err error
 	if a.evidence.Stale() == nil {
 		err = a.evaluateRaw(ctx)
 	}
-	refusal := a.certify(certificate.Exact)
-	for i, check := range c.Checks {
-		if j := slices.IndexFunc(failed, func(f certificate.Check) bool { return f.Name == check.Name }); j >= 0 && check.OK {
-			c.Checks[i] = failed[j]
-		}
-	}
-	if err == nil && refusal != nil {
-		return refusal
+	refused := a.certify()
+	c.Checks = append(failed, slices.DeleteFunc(c.Checks, func(check certificate.Check) bool {
+		return slices.ContainsFunc(failed, func(f certificate.Check) bool { return f.Name == check.Name })
+	})...)
+	if err == nil && refused != nil {
+		return refused
 	}
 	return a.expired(err)
 }

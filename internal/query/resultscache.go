@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/wire/batch"
@@ -111,13 +112,16 @@ func (a *attempt) resultsCache() *resultsCache {
 func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	g := a.grid
 	// One step before the start stays, for a viewer whose clock is a little behind.
-	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m)
+	proof := &a.evidence.Cached
+	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m, proof)
 	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
 		m.grid, m.series, m.bounds, m.annotated = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil, nil
 	} else {
 		m.keep(first, end)
 	}
 	m.positions, m.taken = a.cut.positions, a.cut.taken
+	proof.Last = min(m.grid.End, g.End)
+	proof.Steps = engine.Grid{Start: g.Start, End: proof.Last, Step: g.Step}.Len()
 	return engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}
 }
 
@@ -150,7 +154,7 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 }
 
 // validSteps counts the results cache's steps up to the first that a revision has touched since.
-func (a *attempt) validSteps(m *resultsCache) int {
+func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	// A revision is found by its producer's series, which the roster may forget a CutLife later.
 	if m.positions == nil || a.cut.taken-m.taken > idleFor {
 		return 0
@@ -163,7 +167,9 @@ func (a *attempt) validSteps(m *resultsCache) int {
 		r := a.shards[i].Roster()
 		revisions, _ := r.Revisions(m.positions[i])
 		stable = min(stable, r.FirstRevised(scope, revisions))
+		proof.Revisions.Consulted++
 	}
+	proof.Revisions.Needed, proof.FirstRevised = len(a.shards), stable
 	if stable <= m.grid.Start {
 		return 0
 	}

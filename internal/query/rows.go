@@ -59,7 +59,7 @@ func (a *attempt) mergeCell(r *rows, cell partial.Rows) error {
 				unnamed = errUnnamed
 			}
 			merged := h.Regroup.Group(l)
-			p = pick{merged.Hash(), a.query.lists.picks(l, h.Apart)}
+			p = pick{partial.GroupKey(merged), a.query.lists.picks(l, h.Apart)}
 			r.picks[group], r.names[p.group] = p, merged
 		}
 		return p.group, p.listed

@@ -36,7 +36,7 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	}
 	for i := range attempts {
 		a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
-		if err := a.look(ctx); err != nil {
+		if err := a.look(ctx, certificate.Summary); err != nil {
 			return nil, err
 		}
 		if err := a.inspect(ctx, m); err != nil {
@@ -44,11 +44,11 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		}
 		if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
 			if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
-				a.certify(certificate.Summary) // The cut lets a client see the same error again.
+				a.certify() // The cut lets a client see the same error again.
 				return nil, err
 			}
 		}
-		if failure = a.certify(certificate.Summary); failure == nil {
+		if failure = a.certify(); failure == nil {
 			return nil, nil
 		} else if a.evidence.Blank {
 			return nil, failure // The raw store lacks the same producers.

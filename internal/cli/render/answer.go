@@ -148,9 +148,12 @@ func certify(w io.Writer, c certificate.Certificate) {
 	}
 	var passed []string
 	for _, check := range c.Checks {
-		if check.OK {
+		switch {
+		case check.OK:
 			passed = append(passed, check.Name)
-		} else {
+		case c.Source == certificate.Exact:
+			t.row("  why exact\t%s", check.Detail)
+		default:
 			t.row("  failed\t%s: %s", check.Name, check.Detail)
 		}
 	}

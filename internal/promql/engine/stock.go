@@ -36,6 +36,10 @@ func (placeholderParser) ParseExpr(string) (parser.Expr, error) { return &parser
 // run executes a prepared expression, whose placeholders are filled, in Prometheus's engine. Calling
 // recycle gives the result's memory back to the engine.
 func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle func(), err error) {
+	salted, err := separateHashes(expr)
+	if err != nil {
+		return nil, nil, err
+	}
 	stock := stockEngine(ev.in.MaxSamples)
 	query, err := stock.NewInstantQuery(ev.ctx, &placeholderQuerier{raw: ev.in.Raw}, nil, "", time.Time{})
 	if err != nil {
@@ -49,5 +53,8 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 
 	result := query.Exec(ev.ctx)
 	ev.annotations.Merge(result.Warnings)
+	if salted {
+		removeSalt(result.Value)
+	}
 	return result.Value, query.Close, result.Err
 }

@@ -38,7 +38,7 @@ func (c *compiler) compile(e parser.Expr) (k kernel) {
 	case *parser.AggregateExpr:
 		k = c.aggregate(n)
 	}
-	if k == nil || len(c.hashes(k, labels.Labels.Hash)) < k.width() {
+	if k == nil || len(c.hashes(k, GroupKey)) < k.width() {
 		return nil
 	}
 	return k
@@ -134,7 +134,7 @@ func (c *compiler) buckets(call *parser.Call) kernel {
 func (c *compiler) partition(k kernel, group func(labels.Labels) labels.Labels) (members [][]int32) {
 	positions := map[uint64]int{}
 	for i := range k.width() {
-		hash := group(k.labels(i, c.all)).Hash()
+		hash := GroupKey(group(k.labels(i, c.all)))
 		if _, ok := positions[hash]; !ok {
 			positions[hash], members = len(members), append(members, nil)
 		}
@@ -187,7 +187,7 @@ func (c *compiler) binary(b *parser.BinaryExpr) kernel {
 		return nil
 	}
 	m := b.VectorMatching
-	signature := func(l labels.Labels) uint64 { return l.MatchLabels(m.On, m.MatchingLabels...).Hash() }
+	signature := func(l labels.Labels) uint64 { return GroupKey(l.MatchLabels(m.On, m.MatchingLabels...)) }
 	partners := c.hashes(right, signature)
 	if len(partners) < right.width() || m.Card == parser.CardOneToOne && len(c.hashes(left, signature)) < left.width() {
 		return nil

@@ -9,9 +9,12 @@
 package partial
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/summary"
 )
@@ -20,6 +23,13 @@ import (
 type Rows []byte
 
 var errRows = errors.New("a row is cut short")
+
+// GroupKey stands for a group's labels in rows. The hash is cryptographic, so that no sender can
+// choose labels that pass for another producer's, as it could with Labels.Hash.
+func GroupKey(group labels.Labels) uint64 {
+	sum := sha256.Sum256(group.Bytes(make([]byte, 0, 256)))
+	return binary.LittleEndian.Uint64(sum[:])
+}
 
 // cut splits off the first row.
 func (r Rows) cut() (group uint64, state []byte, rest Rows, err error) {

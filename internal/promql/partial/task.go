@@ -74,7 +74,7 @@ func newProgram(m plan.Match, series []labels.Labels) *Program {
 	t.kernel, t.Notes, t.groupOf = k, c.notes, make([]int32, k.width())
 	hashes := make([]uint64, k.width())
 	for i := range hashes {
-		hashes[i] = m.View.Def.Merge.Group(k.labels(i, series)).Hash()
+		hashes[i] = GroupKey(m.View.Def.Merge.Group(k.labels(i, series)))
 		t.groups = append(t.groups, taskGroup{hash: hashes[i], output: int32(i)})
 		if merge := m.View.Def.Merge; merge.Kind == summary.Distinct {
 			t.items = append(t.items, merge.Item(k.labels(i, series)))
@@ -263,7 +263,7 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 			state := func() *summary.State {
 				if groups[i] == 0 {
 					group := def.Merge.Group(s.Metric)
-					groups[i] = group.Hash()
+					groups[i] = GroupKey(group)
 					if _, named := f.merger.positions[groups[i]]; !named {
 						r.Groups = append(r.Groups, group)
 					}

@@ -12,6 +12,7 @@ package plan
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -54,7 +55,11 @@ func (m Merge) Group(l labels.Labels) labels.Labels {
 }
 
 // Item names what a result stands for in a distinct count.
-func (m Merge) Item(l labels.Labels) uint64 { return l.MatchLabels(true, m.Items...).Hash() }
+// The hash is cryptographic, so that no sender can make its value pass for another.
+func (m Merge) Item(l labels.Labels) uint64 {
+	sum := sha256.Sum256(l.BytesWithLabels(nil, m.Items...))
+	return binary.LittleEndian.Uint64(sum[:])
+}
 
 // A Filter drops the results that an alert's threshold would drop anyway, before they are shipped.
 type Filter struct {

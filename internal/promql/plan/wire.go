@@ -12,7 +12,7 @@ import (
 
 // wireFormat changes with the meaning of a partial: a collector that does not understand it
 // sends none, and is repaired.
-const wireFormat = 2
+const wireFormat = 3
 
 type wirePlan struct {
 	Format  int

@@ -19,8 +19,8 @@ import (
 // their lengths. An empty answer means that this owner cannot give one now.
 //
 //	question  places...  asks...
-//	answer    for each ask:  flags  over budget  from  stable  notes...  cells...  (group, labels)...
-const readFormat = 1
+//	answer    for each ask:  flags  shards  over budget  from  stable  notes...  cells...  (group, labels)...
+const readFormat = 2
 
 // maxSteps is far more than any table holds.
 const maxSteps = 1 << 22
@@ -125,6 +125,7 @@ func (h *Responder) putResponse(steps int) bool {
 		flags |= failed
 	}
 	e.PutByte(flags)
+	e.PutUvarint(x.Shards)
 	e.PutUvarintStr(x.OverBudget)
 	e.PutVarint64(x.From)
 	e.PutVarint64(x.Stable)
@@ -191,6 +192,7 @@ func addAnswer(answer []byte, requests []shard.ReadRequest, responses []shard.Re
 	d := codec.NewDecoder(answer)
 	for i := range requests {
 		x, flags := &responses[i], d.Byte()
+		x.Shards += d.Uvarint()
 		x.Dropped, x.Failed = x.Dropped || flags&dropped != 0, x.Failed || flags&failed != 0
 		if why := d.Text(); why != "" {
 			x.OverBudget = why

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/partial"
 )
 
 func (t *table) knows(group uint64) bool {
@@ -12,7 +14,7 @@ func (t *table) knows(group uint64) bool {
 // name tells a table the labels of groups.
 func (s *Shard) name(t *table, groups []labels.Labels) {
 	for _, l := range groups {
-		if hash := l.Hash(); !t.knows(hash) && !t.closed {
+		if hash := partial.GroupKey(l); !t.knows(hash) && !t.closed {
 			s.mu.Lock()
 			if t.names == nil {
 				t.names = map[uint64]labels.Labels{}

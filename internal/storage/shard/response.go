@@ -21,6 +21,7 @@ type ReadRequest struct {
 
 // A ReadResponse is what some shards say to an Ask, each at one position.
 type ReadResponse struct {
+	Shards     int  // that have answered
 	Dropped    bool // one of them does not keep the slice
 	OverBudget string
 	Failed     bool
@@ -81,6 +82,7 @@ func (s *Shard) groupLabels(id plan.ID, group uint64) (l labels.Labels, ok bool)
 
 // Read adds this shard, as it was at a position, to a read response. Any goroutine may call it.
 func (s *Shard) Read(req *ReadRequest, position uint64, x *ReadResponse) {
+	x.Shards++
 	s.mu.RLock()
 	t := s.tables[req.View]
 	if t == nil || t.closed {
