@@ -30,6 +30,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [log](log.md): JetStream, and the guard that makes it safe
 - [membership](membership.md): three copies on any number of servers, and moving them
 - [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
+- [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different
 - [checkpoints](checkpoints.md): trimming the log, and how checkpoints were made with the TSDB
 - [backup](backup.md): backup and restore
 

@@ -432,3 +432,7 @@ Each check looked for a recorded flaw, so evidence that nobody had gathered pass
 values. Now each check needs something to have been counted: the rosters read, the shards that answered, the steps from the cache and the revisions that were
 looked through. A check that does not apply is left out. We changed each comparison, operator, condition and constant of `certificate` in turn, 200 mutants
 in all, and its own tests fail on every one.
+## One flipped bit on each replica stopped the cluster
+
+**Found** from outside. Nothing read old files, a query that met damage failed, and the shard then set all its files aside to fetch a peer's, which had done the same.
+**Fixed** by [borrowing the damaged series and scrubbing](scrubbing.md). `FuzzDamageOnEveryReplicaLosesNothing` and `TestDamageOnEveryReplicaStopsNothing` hold it.

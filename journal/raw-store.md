@@ -98,7 +98,7 @@ The fault scenarios `flip`, `full-disk`, `old-disk`, `wipe-trimmed`, `second-fai
 - The catalog has every series within retention, in memory and in each manifest. Under heavy churn it levels off only when retention begins.
 - A series is listed for any time between its first sample and its last, gaps included.
 - One series is read whole, and over 512 MiB of it, about 33 million floats, fails the query.
-- A start verifies the newest 1 GiB of a shard. Damage in the rest fails the query that meets it, and the shard is reopened at its next checkpoint.
+- Damage cost a whole replica, until [scrubbing](scrubbing.md).
 - Reads from a cold disk are not measured, and ingest now waits for them if the page cache has lost the last half hour.
 - Folders of the TSDB's format are refused, not converted.
 - Rules do not heed the warning about retention.

@@ -116,6 +116,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever")
+	f.Int64Var(&t.ScrubRate, "scrub-rate", t.ScrubRate, "the most bytes a second that a server reads to check its stored samples for damage")
 	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one replica of all raw samples, in equal parts for the shards; 0 for no limit")
 
 	durationVar(f, &t.Limits.Overdue, "overdue", "how late a producer may be before it is absent")

@@ -67,3 +67,17 @@ groups:
         annotations:
           summary: "{{ $labels.alertmanager }} does not take notifications."
           runbook_url: "{{ $externalURL }}/runbook/VouchNotificationsFailing"
+
+      - alert: VouchDataDamaged
+        expr: sum by (instance) (increase(vouch_shard_repaired_segments_total[1h]) + vouch_shard_damaged_segments) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged stored samples. Other replicas make up for it."
+          runbook_url: "{{ $externalURL }}/runbook/VouchDataDamaged"
+
+      - alert: VouchDataLost
+        expr: max by (shard) (vouch_shard_lost_spans) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Some samples of shard {{ $labels.shard }} are damaged on every replica, and queries that need them are refused."
+          runbook_url: "{{ $externalURL }}/runbook/VouchDataLost"

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
@@ -56,6 +57,7 @@ type Tuning struct {
 	QueryTimeout   time.Duration
 	Retention      time.Duration
 	RetentionBytes int64
+	ScrubRate      int64
 	Exact          exact.Config
 	PlanBudget     shard.Budget
 	BarrierReads   bool
@@ -67,7 +69,7 @@ func Defaults() Tuning {
 	return Tuning{
 		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
 		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: shard.DefaultBudget(),
-		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour,
+		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
 	}
 }
 
@@ -88,6 +90,7 @@ func (t Tuning) Check() error {
 		{t.Limits.Late > 0, "--max-late must be more than 0"},
 		{t.Limits.MaxSeries > 0, "--max-series must be more than 0"},
 		{t.Retention == 0 || t.Retention >= t.Limits.Late, "--retention must be at least --max-late, or 0 to keep everything"},
+		{t.ScrubRate > 0, "--scrub-rate must be above 0"},
 		{t.RetentionBytes >= 0, "--retention-bytes must be 0 or more"},
 		{t.Defaults.MaxError >= 0, "--max-error must be 0 or more"},
 		{share(t.Defaults.MinConfidence), "--min-confidence must be from 0 to 1"},

@@ -177,6 +177,26 @@ func (f *Frame) Load(names []labels.Labels, series []promql.Series) {
 	clear(f.live)
 }
 
+// An Archive has the samples of a frame's series that it was not loaded with.
+type Archive interface {
+	// Read sets into[i] to the samples of series i after a time and through another.
+	Read(into []promql.Series, after []int64, through int64) error
+}
+
+// Want lowers after[i] for each series whose samples the task needs loaded on a grid, if the frame has
+// an archive. It returns the time through which it needs them, or batch.Never.
+func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
+	for _, i := range t.Series {
+		after[i] = min(after[i], g.Start-t.View.Def.Reach)
+	}
+	return g.End - t.View.Def.Lag
+}
+
+// LoadFrom is Load of just the samples that the tasks Want.
+func (f *Frame) LoadFrom(names []labels.Labels, series []promql.Series, _ Archive) {
+	f.Load(names, series)
+}
+
 // Evaluate computes the task's partials on g, which is a range grid.
 func (f *Frame) Evaluate(t *Task, g engine.Grid) *Result {
 	f.resetResult()

@@ -55,10 +55,13 @@ func (a *appender) AppendHistogram(ref storage.SeriesRef, l labels.Labels, t int
 }
 
 func (a *appender) resolve(ref storage.SeriesRef, l labels.Labels) storage.SeriesRef {
-	if ref = a.db.find(ref, l); ref != 0 {
+	series := a.db.catalog.Load()
+	if series.Has(ref) {
+		return ref
+	} else if ref = series.Find(l); ref != 0 {
 		return ref
 	}
-	return a.db.catalog.Load().Add(l)
+	return series.Add(l)
 }
 
 // Commit shows the samples to readers. If they come faster than Compact writes heads out, it does
@@ -139,7 +142,7 @@ func (db *DB) spillThrough(ctx context.Context, last int) error {
 			if err != nil {
 				return fmt.Errorf("cannot write samples to disk: %w", err)
 			}
-			s.spill, written = db.spilled+1, append(written, s)
+			s.spill, s.through, written = db.spilled+1, db.cfg.Peers.Position()+1, append(written, s)
 		}
 		db.mu.Lock()
 		db.segments, db.heads = append(db.segments, written...), slices.Clone(db.heads[1:])

@@ -26,6 +26,11 @@ const (
 // Compact writes out a full head, drops what is past retention and merges segments, if any of that
 // is due. If it fails, or ctx ends while it runs, nothing is lost and it may be tried again.
 func (db *DB) Compact(ctx context.Context) error {
+	return db.maintain(ctx, db.compact)
+}
+
+// maintain runs work that may take segments off the list, one at a time, until ctx ends or the DB closes.
+func (db *DB) maintain(ctx context.Context, work func(context.Context) error) error {
 	if !db.enter() {
 		return ErrClosed
 	}
@@ -35,7 +40,14 @@ func (db *DB) Compact(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(db.closing, cancel)()
+	err := work(ctx)
+	if err != nil && db.closing.Err() != nil {
+		return ErrClosed
+	}
+	return err
+}
 
+func (db *DB) compact(ctx context.Context) error {
 	db.expire(db.cfg.Clock.Now())
 	err := db.spillOver(ctx, db.fullHead())
 	for err == nil {
@@ -44,9 +56,6 @@ func (db *DB) Compact(ctx context.Context) error {
 			return nil
 		}
 		err = db.merge(ctx, inputs)
-	}
-	if db.closing.Err() != nil {
-		return ErrClosed
 	}
 	return err
 }
@@ -78,7 +87,7 @@ func (db *DB) dueForMerge() []*stored {
 			samples, largest = samples+s.Samples, max(largest, s.Samples)
 			// A series is read whole, so the last hour, which is read most, is kept apart from older ones.
 			tooLong := until-from > mostTime || until-from > hour && until > newest-hour
-			if s.doomed() || tooLong || bytes > mostBytes || memory > mostMergedMemory {
+			if s.doomed() || s.damaged.Load() || len(s.Lost) > 0 || tooLong || bytes > mostBytes || memory > mostMergedMemory {
 				break
 			}
 			if n+1 >= leastMerged && samples >= leastGrowth*largest {
@@ -106,9 +115,11 @@ func (db *DB) merge(ctx context.Context, inputs []*stored) error {
 	}
 	merged, err := writeStored(ctx, db.cfg.Dir, inputs[0].Span.Last, sources...)
 	if err != nil {
-		return db.spoilIfDamaged(fmt.Errorf("cannot merge segments in %s: %w", db.cfg.Dir, err))
+		return fmt.Errorf("cannot merge segments in %s: %w", db.cfg.Dir, err)
 	}
-	merged.spill = inputs[len(inputs)-1].spill
+	for _, s := range inputs {
+		merged.spill, merged.through = s.spill, max(merged.through, s.through)
+	}
 	db.mu.Lock()
 	i := slices.Index(db.segments, inputs[0])
 	db.segments = slices.Replace(db.segments, i, i+len(inputs), merged)

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
-
 	"vouch/internal/storage/rawstore/catalog"
 )
 
@@ -19,10 +17,26 @@ func flipBit(path string) error {
 	if err != nil {
 		return err
 	}
-	data[len(data)/2] ^= 4
+	data[len(data)/8] ^= 4
 	return os.WriteFile(path, data, 0o666)
 }
 
+func TestACheckpointWithNoManifestIsSetAside(t *testing.T) {
+	for _, harm := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 20) }} {
+		f := withEverything(t)
+		f.close()
+		f.must(harm(filepath.Join(f.dir, manifestFile)))
+		if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("Open returned %v, want ErrDamaged", err)
+		}
+		_, err := os.Stat(filepath.Join(f.dir, damagedDir))
+		f.must(err)
+		f.saved, f.position = map[point]bool{}, 0
+		f.open()
+	}
+}
+
+// With no other replica, what is damaged is refused for good, and nothing else is.
 func TestDamageIsNeverSilent(t *testing.T) {
 	harms := map[string]func(path string) error{
 		"flipped":   flipBit,
@@ -31,50 +45,31 @@ func TestDamageIsNeverSilent(t *testing.T) {
 	}
 	whole := withEverything(t)
 	whole.close()
-	for i, path := range append(whole.segmentFiles(), manifestFile) {
+	for i, path := range whole.segmentFiles() {
 		for name, harm := range harms {
 			t.Run(fmt.Sprint(i, " ", name), func(t *testing.T) {
 				f := &fixture{T: t, dir: t.TempDir()}
 				f.must(os.CopyFS(f.dir, os.DirFS(whole.dir)))
 				f.must(harm(filepath.Join(f.dir, filepath.Base(path))))
-				if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
-					t.Fatalf("Open returned %v, want ErrDamaged", err)
+				for range 2 { // The second time, it has been written anew.
+					db, _, err := Open(configFor(f.dir))
+					f.must(err)
+					if _, err := readAll(db, math.MinInt64); !errors.Is(err, ErrLost) {
+						t.Errorf("reading returned %v, want ErrLost", err)
+					}
+					_, err = readAll(db, 12*hour)
+					f.must(err)
+					_, err = db.Repair(t.Context())
+					f.must(err)
+					if waiting, lost := db.Damage(); waiting > 0 || lost == 0 {
+						t.Errorf("%d segments wait for repair, and %d spans are lost", waiting, lost)
+					}
+					mark, err := db.Mark()
+					f.must(err)
+					f.must(errors.Join(mark.Save(State{}), db.Close()))
 				}
-				_, err := os.Stat(filepath.Join(f.dir, damagedDir))
-				f.must(err)
-				f.open() // Empty, and at position zero.
-				f.close()
 			})
 		}
-	}
-}
-
-func TestDamageBeforeTheCheckpointIsNoticed(t *testing.T) {
-	f := start(t)
-	f.hours(0, 1)
-	f.must(flipBit(f.segmentFiles()[0]))
-	f.save()
-	f.close()
-	if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("Open returned %v, want ErrDamaged", err)
-	}
-}
-
-func TestDamageWhileOpenFailsTheQueryAndTheNextCheckpoint(t *testing.T) {
-	f := withEverything(t)
-	f.must(flipBit(f.db.segments[0].open.Name()))
-	q, err := f.db.Querier(math.MinInt64, math.MaxInt64)
-	f.must(err)
-	defer q.Close()
-	set := q.Select(t.Context(), false, nil)
-	if !set.Next() {
-		t.Fatal("no series")
-	}
-	if it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone || !errors.Is(it.Err(), ErrDamaged) {
-		t.Errorf("reading returned %v, want ErrDamaged and no samples", it.Err())
-	}
-	if _, err := f.db.Mark(); !errors.Is(err, ErrDamaged) {
-		t.Errorf("Mark returned %v, want ErrDamaged", err)
 	}
 }
 
@@ -129,7 +124,7 @@ func TestSnapshotIsInstalledWholeOrNotAtAll(t *testing.T) {
 
 func FuzzManifest(f *testing.F) {
 	none, _ := catalog.New("instance").Snapshot(0)
-	encoded, err := manifest{Position: 1, Files: []file{{1, 2, 3}}, data: []byte("state")}.encode(none)
+	encoded, err := manifest{Position: 1, Files: []file{{ID: 1, Size: 2, CRC: 3}}, data: []byte("state")}.encode(none)
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -3,6 +3,7 @@ package rawstore
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
@@ -57,11 +58,18 @@ func prepare(dir, producerLabel string) error {
 	return manifest{Horizon: math.MinInt64}.commit(dir, none)
 }
 
+// loadManifest returns the first sound one of the two copies in the file.
 func loadManifest(dir string) (m manifest, encoded []byte, err error) {
-	if encoded, err = os.ReadFile(filepath.Join(dir, manifestFile)); err != nil {
+	contents, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	if err != nil {
 		return m, nil, asDamage(err)
 	}
-	m, err = decodeManifest(encoded)
+	half := max(0, len(contents)-crc32.Size) / 2
+	for _, encoded = range [][]byte{contents[:half], contents[half : 2*half], contents} { // Other versions may not write two.
+		if m, err = decodeManifest(encoded); !errors.Is(err, ErrDamaged) {
+			break
+		}
+	}
 	return m, encoded, err
 }
 
@@ -81,7 +89,7 @@ func commitManifest(dir string, encoded []byte) error {
 		return err
 	}
 	if err := replace(filepath.Join(dir, manifestFile), func(w io.Writer) error {
-		_, err := w.Write(encoded)
+		_, err := w.Write(seal(slices.Concat(encoded, encoded))) // Without it, no segment can be read.
 		return err
 	}); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 )
 
@@ -39,6 +40,10 @@ type file struct {
 	ID   uint64
 	Size int64
 	CRC  uint32
+
+	SpareIndex int64         // where it ends; zero in files from before there was one
+	Span       bundle.Span   // of its samples, and of those that are lost; set if SpareIndex is
+	Lost       []bundle.Hole // what was damaged on every replica, in a file that this one replaced
 }
 
 func (f file) in(dir string) string {
@@ -77,14 +82,19 @@ func seal(body []byte) []byte {
 	return binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
 }
 
+func unseal(sealed []byte) (body []byte, sound bool) {
+	end := len(sealed) - crc32.Size
+	return sealed[:max(0, end)], end >= 0 && crc32.Checksum(sealed[:end], castagnoli) == binary.BigEndian.Uint32(sealed[end:])
+}
+
 func decodeManifest(encoded []byte) (m manifest, err error) {
-	end := len(encoded) - crc32.Size
-	if end < 0 || crc32.Checksum(encoded[:end], castagnoli) != binary.BigEndian.Uint32(encoded[end:]) {
+	body, sound := unseal(encoded)
+	if !sound {
 		return m, fmt.Errorf("%w: its manifest fails its checksum", ErrDamaged)
 	}
-	frame, ok := bytes.CutPrefix(encoded[:end], []byte(manifestVersion))
+	frame, ok := bytes.CutPrefix(body, []byte(manifestVersion))
 	if !ok {
-		line, _, _ := bytes.Cut(encoded[:end], []byte{'\n'})
+		line, _, _ := bytes.Cut(body, []byte{'\n'})
 		return m, wrongVersion(string(line))
 	}
 	// No limit on size: the log is trimmed behind whatever Save wrote, so that must be read.

@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
+	"vouch/internal/wire/refusal"
 )
 
 // These bound the memory of a querier's samples: those that it reads before it is asked to, and
@@ -117,13 +118,17 @@ func (q *querier) readAhead(series []catalog.Series) error {
 		}
 		r.Want(slot, s.Span)
 	}
-	return q.db.read(r, func() error {
+	err := q.db.read(q.db.closing, r, func() error {
 		r.Shed(first, readAheadBytes)
 		if r.Points[first].Bytes() > mostSeriesBytes {
 			return errSeriesTooLong
 		}
 		return nil
 	})
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) {
+		return errors.Join(refusal.New(refusal.Unavailable, "this server cannot read what the query needs; see VouchDataDamaged in the runbook"), err)
+	}
+	return err
 }
 
 type seriesSet struct {

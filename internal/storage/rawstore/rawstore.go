@@ -1,5 +1,5 @@
-// Package rawstore keeps one shard's raw samples, with checkpoints that survive a power cut, show
-// damage, and can be sent to a peer. It has no write-ahead log: the shard's log is that.
+// Package rawstore keeps one shard's raw samples, with checkpoints that survive a power cut, are
+// repaired from other replicas, and can be sent to one. It has no write-ahead log: the shard's log is that.
 //
 // The newest samples are in a head, in memory. At a checkpoint, or when it has grown large, the head
 // is written out as a segment, and small segments are merged in the background. The catalog has the
@@ -7,7 +7,7 @@
 //
 //	segment-X   samples; synced when written, and never changed
 //	manifest    the checkpoint: its segments' sizes and checksums, the catalog, the owner's state
-//	damaged/    the last checkpoint that failed verification, for a person to look at
+//	damaged/    files whose damage could not be repaired, for a person to look at
 //
 // Open deletes the segments that the manifest does not list, so a crash, a clean stop and a peer's
 // snapshot all take one path, and the DB then holds exactly the samples that it held at the Mark.
@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -25,7 +26,6 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 	"vouch/internal/storage/rawstore/head"
 	"vouch/internal/storage/rawstore/segment"
@@ -33,8 +33,11 @@ import (
 )
 
 var (
-	// ErrDamaged means that a checkpoint or a snapshot is not what was written.
+	// ErrDamaged means that a checkpoint or a snapshot is not what was written. From a read, it means
+	// that no other replica could make up for that just now.
 	ErrDamaged = segment.ErrDamaged
+	// ErrLost means that some of the samples that a read wanted are damaged on every replica.
+	ErrLost = errors.New("samples are damaged on every replica")
 	// ErrVersion means that a checkpoint or a snapshot is sound, but in another format.
 	ErrVersion = errors.New("the checkpoint was written by another version of Vouch")
 	// ErrClosed is returned to queries that arrive after Close, as when their shard has just moved. They may go elsewhere.
@@ -47,7 +50,7 @@ type Config struct {
 	ProducerLabel  string
 	Retention      time.Duration // zero keeps samples of any age
 	RetentionBytes int64         // zero sets no limit
-	Thorough       bool          // verify every segment at Open, not only the newest
+	Peers          Peers         // nil if there are no other replicas
 	Clock          *clock.Clock  // for retention
 }
 
@@ -63,13 +66,12 @@ type DB struct {
 	catalog  atomic.Pointer[catalog.Catalog]
 	horizon  atomic.Int64
 	appender appender
-	reading  bundle.Reading // for Read
 
 	closing context.Context // ends at Close
 	stop    context.CancelFunc
 	users   sync.WaitGroup // queriers and compactions
 
-	compacting sync.Mutex // held during Compact
+	compacting sync.Mutex // held during Compact and Repair
 	spilling   sync.Mutex // held while heads are written out
 	saved      []*stored  // what the manifest may list; belongs to the Mark
 
@@ -78,14 +80,19 @@ type DB struct {
 	heads    []*head.Head // likewise, and never changed in place; the last takes the commits
 	spilled  int          // counts the heads that have become segments
 	dropped  int64        // the horizon of the segments that have gone since Open
+	scrubbed uint64       // the ID of the segment that Scrub took last
 	marked   bool
 	spoiled  error // why no further checkpoint may be taken
 }
 
-// Open restores the checkpoint in cfg.Dir, or starts empty if there is none. A damaged checkpoint
-// is set aside and reported as ErrDamaged, so the next Open starts empty.
+// Open restores the checkpoint in cfg.Dir, or starts empty if there is none. Damaged segments are
+// left to Repair. If neither copy of the manifest is sound, the checkpoint is set aside and reported
+// as ErrDamaged, so the next Open starts empty.
 func Open(cfg Config) (*DB, State, error) {
-	db := &DB{cfg: cfg, heads: []*head.Head{head.New()}, dropped: math.MinInt64}
+	if cfg.Peers == nil {
+		cfg.Peers = alone{}
+	}
+	db := &DB{cfg: cfg, heads: []*head.Head{head.New()}, dropped: math.MinInt64, scrubbed: rand.Uint64()}
 	db.appender.db = db
 	db.closing, db.stop = context.WithCancel(context.Background())
 	state, err := db.restore()
@@ -97,10 +104,6 @@ func Open(cfg Config) (*DB, State, error) {
 	}
 	return nil, State{}, fmt.Errorf("cannot open %s: %w", cfg.Dir, err)
 }
-
-// quickVerifyBytes bounds how much of the segments an ordinary Open reads. Older ones have their
-// sizes and indexes checked; damage inside one fails the query that meets it, and the next Mark.
-const quickVerifyBytes = 1 << 30
 
 func (db *DB) restore() (State, error) {
 	dir := db.cfg.Dir
@@ -118,15 +121,13 @@ func (db *DB) restore() (State, error) {
 	db.catalog.Store(series)
 	db.horizon.Store(m.Horizon)
 
-	budget := int64(quickVerifyBytes)
-	for _, f := range slices.Backward(m.Files) {
-		s, err := openStored(dir, f, db.cfg.Thorough || budget > 0)
+	for _, f := range m.Files {
+		s, err := openStored(dir, f)
 		if err != nil {
-			return State{}, asDamage(err)
+			return State{}, err
 		}
-		db.segments, budget = append(db.segments, s), budget-f.Size
+		db.segments = append(db.segments, s)
 	}
-	slices.Reverse(db.segments)
 	db.saved = hold(db.segments)
 	return State{Position: m.Position, Data: m.data}, sweep(dir, m.Files)
 }
@@ -153,7 +154,7 @@ func (db *DB) Close() (err error) {
 	db.mu.Unlock()
 	db.users.Wait()
 	for _, s := range slices.Concat(db.segments, db.saved) {
-		if closed := s.open.Close(); !errors.Is(closed, os.ErrClosed) {
+		if closed := s.open.Close(); s.open != nil && !errors.Is(closed, os.ErrClosed) {
 			err = errors.Join(err, closed)
 		}
 	}

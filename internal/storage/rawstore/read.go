@@ -1,8 +1,8 @@
 package rawstore
 
 import (
+	"context"
 	"errors"
-	"fmt"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -12,27 +12,35 @@ import (
 )
 
 // Read sets into[i] to the committed samples of series i after a time and through another, in
-// into[i]'s memory. A reference is from Append, or zero. It is for the appending goroutine, and
-// quickest for the series of one producer in the order in which they first came.
-func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.SeriesRef, after []int64, through int64) error {
-	r := &db.reading
+// into[i]'s memory. A reference is from Append, or zero, and Read brings it up to date. It is quickest
+// for the series of one producer in the order in which they first came. Any goroutine may call it.
+//
+// After ErrLost, into has all that is left on any replica.
+func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.SeriesRef, after []int64, through int64) (lost error) {
+	if !db.enter() {
+		return ErrClosed
+	}
+	defer db.users.Done()
+	db.catalog.Load().Resolve(refs, names, func(i int) bool { return after[i] < through })
+	r := readings.Get().(*bundle.Reading)
+	defer readings.Put(r)
 	var owners [bundle.Size]*promql.Series
 	finish := func() error {
-		err := db.read(r, func() error { return nil })
+		err := db.read(db.closing, r, func() error { return nil })
 		for slot := range r.Wanted.All() {
 			owners[slot].Floats, owners[slot].Histograms = r.Points[slot].Floats, r.Points[slot].Histograms
 			r.Points[slot] = bundle.Points{}
+		}
+		if errors.Is(err, ErrLost) {
+			lost, err = err, nil
 		}
 		return err
 	}
 	r.Start(0)
 	for i := range into {
 		into[i].Floats, into[i].Histograms = into[i].Floats[:0], nil
-		if after[i] >= through {
-			continue
-		}
-		id, slot := bundle.Of(db.find(refs[i], names[i]))
-		if id == 0 {
+		id, slot := bundle.Of(refs[i])
+		if id == 0 || after[i] >= through {
 			continue
 		} else if id != r.ID || r.Wanted.Has(slot) {
 			if err := finish(); err != nil {
@@ -43,20 +51,26 @@ func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.S
 		owners[slot], r.Points[slot].Floats = &into[i], into[i].Floats
 		r.Want(slot, bundle.Span{First: after[i] + 1, Last: through})
 	}
-	return finish()
-}
-
-// find returns a series' reference, which is likely to be the one given, or zero.
-func (db *DB) find(ref storage.SeriesRef, l labels.Labels) storage.SeriesRef {
-	series := db.catalog.Load()
-	if series.Has(ref) {
-		return ref
+	if err := finish(); err != nil {
+		return err
 	}
-	return series.Find(l)
+	return lost
 }
 
-// read fills a reading with every sample committed so far. It calls check after each segment.
-func (db *DB) read(r *bundle.Reading, check func() error) error {
+// read fills a reading with every sample committed so far, and takes what is damaged from other
+// replicas. It calls check after each segment.
+func (db *DB) read(ctx context.Context, r *bundle.Reading, check func() error) error {
+	through, err := db.readLocal(r, check)
+	if err == nil && len(r.Holes) > 0 {
+		err = db.borrow(ctx, r, through)
+	}
+	r.Finish()
+	r.HintResets()
+	return err
+}
+
+// readLocal leaves holes in the reading. through is the last log record that they may lack samples of.
+func (db *DB) readLocal(r *bundle.Reading, check func() error) (through uint64, _ error) {
 	span := bundle.Never
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])
@@ -74,28 +88,19 @@ func (db *DB) read(r *bundle.Reading, check func() error) error {
 	defer release(segments)
 
 	for _, s := range segments {
+		holes := len(r.Holes)
 		if err := s.Read(r); err != nil {
-			return db.spoilIfDamaged(fmt.Errorf("cannot read %s: %w", s.open.Name(), err))
+			return 0, err
 		} else if err := check(); err != nil {
-			return err
+			return 0, err
+		} else if len(r.Holes) > holes {
+			through = max(through, s.through)
 		}
 	}
 	for _, h := range heads {
 		if err := h.Read(r); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	r.Finish()
-	r.HintResets()
-	return nil
-}
-
-// spoilIfDamaged has the next Mark fail, so that the owner reopens the DB and finds the damage.
-func (db *DB) spoilIfDamaged(err error) error {
-	if err = asDamage(err); errors.Is(err, ErrDamaged) {
-		db.mu.Lock()
-		defer db.mu.Unlock()
-		db.spoiled = err
-	}
-	return err
+	return through, nil
 }

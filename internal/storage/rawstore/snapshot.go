@@ -56,12 +56,20 @@ func (m *Snapshot) Send(w io.Writer, has ...uint64) error {
 		if slices.Contains(has, f.ID) {
 			continue
 		}
-		if _, err := io.CopyN(w, m.open[i], f.Size); err != nil {
-			return fmt.Errorf("cannot send %s: %w", m.open[i].Name(), err)
+		if err := f.copy(w, m.open[i]); err != nil {
+			return unsent{f.ID, fmt.Errorf("cannot send %s: %w", m.open[i].Name(), asDamage(err))}
 		}
 	}
 	return nil
 }
+
+// unsent is the error of a Send, with the segment that it came to.
+type unsent struct {
+	id uint64
+	error
+}
+
+func (u unsent) Unwrap() error { return u.error }
 
 // Close lets go of the snapshot's files.
 func (m *Snapshot) Close() {

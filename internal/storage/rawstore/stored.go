@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/segment"
 )
 
@@ -21,10 +22,14 @@ import (
 type stored struct {
 	*segment.Segment
 	file
-	open   *os.File
-	refs   atomic.Int32
-	spill  int       // the number of the last head that went into it, or zero if it was there at Open
-	goesAt time.Time // zero until the horizon has passed it; guarded by the DB's lock
+	Span    bundle.Span
+	path    string
+	open    *os.File // nil if neither index can be read, so that all of it is a hole
+	refs    atomic.Int32
+	spill   int         // the number of the last head that went into it, or zero if it was there at Open
+	through uint64      // no sample in it is from a later record of the log
+	damaged atomic.Bool // it is waiting for repair
+	goesAt  time.Time   // zero until the horizon has passed it; guarded by the DB's lock
 }
 
 func hold(segments []*stored) []*stored {
@@ -39,37 +44,59 @@ func release(segments []*stored) {
 	for _, s := range segments {
 		if s.refs.Add(-1) == 0 {
 			s.open.Close()
-			os.Remove(s.open.Name())
+			os.Remove(s.path)
 		}
 	}
 }
 
-// openStored returns a segment with one reference. It reads all of it only to verify it.
-func openStored(dir string, f file, verify bool) (*stored, error) {
-	open, err := os.Open(f.in(dir))
-	if err != nil {
-		return nil, err
-	}
-	s := &stored{file: f, open: open}
-	if err = s.check(verify); err == nil {
-		s.Segment, err = segment.Open(open, f.Size)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", open.Name(), err), open.Close())
-	}
+// openStored returns a segment with one reference. It reads only the index.
+func openStored(dir string, f file) (*stored, error) {
+	s := &stored{Segment: new(segment.Segment), file: f, Span: f.Span, path: f.in(dir)}
 	s.refs.Store(1)
+	err := s.openAt(f.Size)
+	if errors.Is(err, ErrDamaged) && f.SpareIndex > 0 {
+		s.damaged.Store(true)
+		if err = s.openAt(f.SpareIndex); errors.Is(err, ErrDamaged) {
+			return s, nil
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.path, err)
+	}
+	if f.SpareIndex == 0 {
+		s.Span = s.Segment.Span
+	}
 	return s, nil
 }
 
-func (s *stored) check(contents bool) error {
-	info, err := s.open.Stat()
-	switch {
-	case err != nil:
-		return err
-	case info.Size() != s.Size:
-		return fmt.Errorf("%w: it has %d bytes, and %d were synced", ErrDamaged, info.Size(), s.Size)
-	case contents:
-		return s.copy(io.Discard, s.open)
+func (s *stored) openAt(indexEnd int64) error {
+	open, err := os.Open(s.path)
+	if err != nil {
+		return asDamage(err)
+	}
+	opened, err := segment.Open(open, indexEnd)
+	if err != nil {
+		return errors.Join(asDamage(err), open.Close())
+	}
+	s.Segment, s.open = opened, open
+	return nil
+}
+
+// Read adds the wanted samples to a reading, or holes in their place. It notes any new damage.
+func (s *stored) Read(r *bundle.Reading) error {
+	holes := len(r.Holes)
+	if s.open == nil {
+		r.Miss(r.Wanted, s.Span)
+	} else if err := s.Segment.Read(r); err != nil {
+		return fmt.Errorf("cannot read %s: %w", s.path, err)
+	}
+	if len(r.Holes) > holes {
+		s.damaged.Store(true)
+	}
+	for _, h := range s.Lost {
+		if id, slot := bundle.Of(h.Ref); id == r.ID {
+			r.Miss(1<<slot, h.Span)
+		}
 	}
 	return nil
 }
@@ -83,15 +110,17 @@ func writeStored(ctx context.Context, dir string, base int64, sources ...segment
 		return nil, err
 	}
 	w := bufio.NewWriterSize(&tally{ctx, out, &f}, 256<<10)
-	if err = segment.Write(w, base, sources...); err == nil {
+	spare, err := segment.Write(w, base, sources...)
+	if err == nil {
 		err = errors.Join(w.Flush(), out.Sync())
 	}
 	if err = errors.Join(err, out.Close()); err == nil {
-		s, err = openStored(dir, f, false)
+		s, err = openStored(dir, f)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(out.Name()))
 	}
+	s.SpareIndex, s.file.Span = spare, s.Span
 	return s, nil
 }
 

@@ -81,7 +81,7 @@ func (r *rawSamples) read(p *roster.Producer, names []labels.Labels, through int
 	err := r.store.Read(series, names, r.refs, r.wanted, through)
 	r.points += room(series)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read raw samples: %w", err)
+		return series, fmt.Errorf("cannot read raw samples: %w", err)
 	}
 	return series, nil
 }

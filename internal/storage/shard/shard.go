@@ -21,6 +21,7 @@ import (
 
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
@@ -181,6 +182,9 @@ func (s *Shard) settleDoubts(in *roster.Intake) error {
 		}
 	}
 	saved, err := s.raw.read(in.Producer, names, span.To)
+	if errors.Is(err, rawstore.ErrLost) { // Every replica gets what is left on any, so they all decide alike.
+		err = nil
+	}
 	if err == nil {
 		in.Settle(saved)
 	}

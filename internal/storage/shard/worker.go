@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -138,11 +140,14 @@ func (s *Shard) evaluate(w *worker, choose func(*task) batch.Span, visit func(*t
 		for n < len(rest) && pass(rest[n]) == pass(rest[0]) {
 			n++
 		}
-		if err := s.load(w, rest[:n]); err != nil {
+		err := s.load(w, rest[:n])
+		if err != nil && !errors.Is(err, rawstore.ErrDamaged) && !errors.Is(err, rawstore.ErrLost) {
 			return err
 		}
 		for _, r := range rest[:n] {
-			if t := r.task; !t.table.closed {
+			if err != nil {
+				s.fail(r.task.table, r.grid.Start, r.grid.End)
+			} else if t := r.task; !t.table.closed {
 				visit(t, r.grid, s.run(t, r.grid))
 			}
 		}

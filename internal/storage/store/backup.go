@@ -69,7 +69,7 @@ func (r *replica) backup(ctx context.Context, w http.ResponseWriter) error {
 		return err
 	}
 	defer snapshot.Close()
-	_ = snapshot.Send(stallWriter{w})
+	_ = r.send(snapshot, w)
 	return nil
 }
 

@@ -50,8 +50,9 @@ type replica struct {
 	ticked            atomic.Int64 // when we sent the newest tick or barrier that the open core has published
 	advanced, revised signal
 
-	samples, refused atomic.Uint64 // for operators
-	wanted           atomic.Uint64 // a backup waits for a checkpoint of this position
+	scrubbed, repaired atomic.Uint64 // bytes and segments, for operators
+	samples, refused   atomic.Uint64 // for operators
+	wanted             atomic.Uint64 // a backup waits for a checkpoint of this position
 
 	trimmed uint64 // belongs to the goroutine that trims
 	source  string // the peer that gave the last snapshot; belongs to run
@@ -97,15 +98,18 @@ func (r *replica) setState(state apiv1.ShardState, trouble error) {
 func (r *replica) run(ctx context.Context) {
 	defer r.setState(apiv1.ShardStopped, nil)
 	defer startTask(ctx, r.writer.run).stop()
-	backoff, suspect := minReopenBackoff, false
+	backoff := minReopenBackoff
 	for {
 		opened := now()
-		err := r.serve(ctx, suspect)
-		if errors.Is(err, shardlog.ErrTrimmed) {
+		err := r.serve(ctx)
+		// A replica that is far behind cannot borrow what it needs to apply the log, so it skips ahead.
+		if errors.Is(err, shardlog.ErrTrimmed) || errors.Is(err, rawstore.ErrDamaged) && r.checkpointed() > 0 {
 			r.setState(apiv1.ShardFetching, nil)
-			if err = r.fetchSnapshot(ctx); err == nil {
+			unfetched := r.fetchSnapshot(ctx)
+			if unfetched == nil {
 				continue
 			}
+			err = errors.Join(err, unfetched)
 		}
 		if ctx.Err() != nil {
 			return
@@ -118,19 +122,19 @@ func (r *replica) run(ctx context.Context) {
 		if !pause.For(ctx, backoff) {
 			return
 		}
-		backoff, suspect = min(2*backoff, maxReopenBackoff), true
+		backoff = min(2*backoff, maxReopenBackoff)
 	}
 }
 
 // serve opens the shard from its checkpoint and follows the log until something fails or ctx ends.
-func (r *replica) serve(ctx context.Context, suspect bool) error {
+func (r *replica) serve(ctx context.Context) error {
 	r.setState(apiv1.ShardLoading, nil)
 	stopListening, err := r.store.cfg.Log.Listen(r.stream, r.hear)
 	if err != nil {
 		return err
 	}
 	defer stopListening()
-	db, core, err := r.open(suspect)
+	db, core, err := r.open()
 	if err != nil {
 		return err
 	}
@@ -165,14 +169,14 @@ func (r *replica) serve(ctx context.Context, suspect bool) error {
 	return err
 }
 
-func (r *replica) open(suspect bool) (*rawstore.DB, *shard.Shard, error) {
+func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 	cfg := &r.store.cfg
 	db, saved, err := rawstore.Open(rawstore.Config{
 		Dir:            r.dir,
 		ProducerLabel:  cfg.ProducerLabel,
 		Retention:      cfg.Retention,
 		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
-		Thorough:       suspect,
+		Peers:          lenders{r},
 		Clock:          cfg.Clock,
 	})
 	r.resetCheckpoints(saved.Position)
@@ -194,7 +198,6 @@ func (r *replica) open(suspect bool) (*rawstore.DB, *shard.Shard, error) {
 	return db, core, nil
 }
 
-// compact leaves a failure to the follower, which meets it at its next checkpoint.
 func (r *replica) compact(ctx context.Context) {
 	db := r.db.Load()
 	if db == nil {

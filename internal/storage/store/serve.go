@@ -37,6 +37,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/snapshot", s.ofShard(serveSnapshot))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/backup", s.ofShard(serveBackup))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/lend", s.ofShard(serveLoan))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"read responses", exchanges(s.serveReads))

@@ -41,7 +41,7 @@ func serveSnapshot(w http.ResponseWriter, req *http.Request, r *replica) {
 		http.Error(w, fmt.Sprintf("its checkpoint is at %d, and the log starts at %d", snapshot.Position, first), http.StatusNotFound)
 		return
 	}
-	if err := snapshot.Send(stallWriter{w}, has...); err != nil {
+	if err := r.send(snapshot, w, has...); err != nil {
 		r.logger.Warn("cannot send a snapshot to a peer", "err", err)
 	}
 }

@@ -51,12 +51,13 @@ func (t *handle) status() apiv1.ShardStatus {
 
 func (r *replica) status() apiv1.ShardStatus {
 	status := apiv1.ShardStatus{Shard: r.handle.index, Replica: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
-		Samples: r.samples.Load(), Refused: r.refused.Load()}
+		Samples: r.samples.Load(), Refused: r.refused.Load(), Scrubbed: r.scrubbed.Load(), Repaired: r.repaired.Load()}
 	if core := r.core.Load(); core != nil {
 		status.Position = core.Position()
 	}
 	if db := r.db.Load(); db != nil {
 		status.Series, status.Horizon = db.Series(), max(0, db.Horizon())
+		status.Damaged, status.Lost = db.Damage()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -59,6 +59,7 @@ type Config struct {
 
 	Retention       time.Duration // zero keeps samples of any age
 	RetentionBytes  int64         // for all shards together; zero sets no limit
+	ScrubRate       int64         // bytes a second, for all shards together; zero for the default
 	CheckpointEvery time.Duration // zero for two minutes
 
 	Restore *backup.Backup // that the log follows on from, if any
@@ -111,6 +112,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, errors.New("a store needs a name and at least one shard")
 	}
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
+	cfg.ScrubRate = cmp.Or(cfg.ScrubRate, DefaultScrubRate)
 	cfg.Budget = cmp.Or(cfg.Budget, shard.DefaultBudget())
 	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
@@ -159,6 +161,8 @@ func (s *Store) Run(ctx context.Context) error {
 		wg.Go(func() { t.place(ctx) })
 	}
 	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
+	wg.Go(func() { s.inTurn(ctx, time.Second, (*replica).repair) })
+	wg.Go(func() { s.scrub(ctx) })
 	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })
 	wg.Wait()
 	return nil

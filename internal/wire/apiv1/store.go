@@ -31,6 +31,10 @@ type ShardStatus struct {
 	Samples     uint64     `json:"samples"`    // acknowledged since the server started
 	Refused     uint64     `json:"refused"`    // likewise
 	Horizon     int64      `json:"horizon"`    // of retention, in Unix ms; zero if nothing has been dropped
+	Scrubbed    uint64     `json:"scrubbed"`   // bytes since the server started
+	Repaired    uint64     `json:"repaired"`   // segments, likewise
+	Damaged     int        `json:"damaged"`    // segments that wait for repair
+	Lost        int        `json:"lost"`       // spans of series that are damaged on every replica
 	QueuedBytes int        `json:"queued_bytes"`
 	Error       string     `json:"error,omitempty"` // why it is not serving, if something went wrong
 }

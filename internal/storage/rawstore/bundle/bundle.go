@@ -88,11 +88,25 @@ type Reading struct {
 	Wanted Slots
 	Spans  [Size]Span
 	Points [Size]Points
+	Holes  []Hole // what a source should have added, and could not
 	Buffer []byte // for a source's own use
 }
 
+// A Hole is a time for which some of a series' samples may be missing, because a file is damaged.
+type Hole struct {
+	Ref  storage.SeriesRef
+	Span Span
+}
+
+// Miss records a hole in each of some series, as far as the reading wants it.
+func (r *Reading) Miss(slots Slots, span Span) {
+	for slot := range (slots & r.During(span)).All() {
+		r.Holes = append(r.Holes, Hole{r.ID.Ref(slot), span.Within(r.Spans[slot])})
+	}
+}
+
 // Start begins a reading that wants nothing yet.
-func (r *Reading) Start(id ID) { r.ID, r.Wanted = id, 0 }
+func (r *Reading) Start(id ID) { r.ID, r.Wanted, r.Holes = id, 0, r.Holes[:0] }
 
 // Want adds a series to the reading.
 func (r *Reading) Want(slot int, span Span) {

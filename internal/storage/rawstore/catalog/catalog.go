@@ -7,6 +7,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -24,7 +25,7 @@ type shape uint32
 // vacant is the shape of a slot whose series has been dropped. No other ever takes the slot.
 const vacant shape = 0
 
-// A Catalog is changed by one goroutine, which alone may call all but Select, Names, Values and Len.
+// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Note and Snapshot.
 type Catalog struct {
 	label string
 
@@ -33,15 +34,15 @@ type Catalog struct {
 	byID      map[string]*producer
 	shapes    []labels.Labels
 	series    int
+	byLabels  map[labels.Labels]shape
+	bundles   map[bundle.ID]*members
 
 	indexing sync.Mutex // guards indexes among those who hold mu for reading
 	indexes  map[string]*index
 
-	byLabels map[labels.Labels]shape
-	bundles  map[bundle.ID]*members
-	newest   bundle.ID
-	recent   *members // the last that was looked up
-	builder  labels.ScratchBuilder
+	newest  bundle.ID
+	recent  *members // the last that was looked up
+	builder labels.ScratchBuilder
 }
 
 // A producer's fields are exported for its snapshot.
@@ -59,6 +60,7 @@ type members struct {
 	Shapes []shape
 	Spans  []bundle.Span // of their samples
 
+	owner   *producer
 	metrics filter // of the metric names in their shapes
 }
 
@@ -92,7 +94,10 @@ func (c *Catalog) Len() int {
 // Has reports whether a reference is still that of a series.
 func (c *Catalog) Has(ref storage.SeriesRef) bool {
 	id, slot := bundle.Of(ref)
-	m := c.members(id)
+	return c.members(id).has(slot)
+}
+
+func (m *members) has(slot int) bool {
 	return m != nil && slot < len(m.Shapes) && m.Shapes[slot] != vacant
 }
 
@@ -108,12 +113,54 @@ func (c *Catalog) members(id bundle.ID) *members {
 }
 
 // Find returns the reference of a series, or zero.
-func (c *Catalog) Find(l labels.Labels) storage.SeriesRef {
+func (c *Catalog) Find(l labels.Labels) storage.SeriesRef { return c.find(&c.builder, l) }
+
+// Resolve replaces each reference that is not that of a series by that of its name, or by zero.
+// It passes over those that are not wanted.
+func (c *Catalog) Resolve(refs []storage.SeriesRef, names []labels.Labels, wanted func(i int) bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	var builder labels.ScratchBuilder
+	var m *members
+	for i, ref := range refs {
+		if !wanted(i) {
+			continue
+		}
+		id, slot := bundle.Of(ref)
+		if m == nil || m.ID != id {
+			m = c.bundles[id]
+		}
+		if !m.has(slot) {
+			refs[i] = c.find(&builder, names[i])
+		}
+	}
+}
+
+// Labels returns those of a series, unless it has been dropped.
+func (c *Catalog) Labels(ref storage.SeriesRef) (_ labels.Labels, ok bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	id, slot := bundle.Of(ref)
+	m := c.bundles[id]
+	if !m.has(slot) {
+		return labels.EmptyLabels(), false
+	}
+	return join(new(labels.ScratchBuilder), c.shapes[m.Shapes[slot]], m.owner.Common), true
+}
+
+// Bundles lists them all.
+func (c *Catalog) Bundles() []bundle.ID {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Collect(maps.Keys(c.bundles))
+}
+
+func (c *Catalog) find(b *labels.ScratchBuilder, l labels.Labels) storage.SeriesRef {
 	p := c.byID[l.Get(c.label)]
 	if p == nil {
 		return 0
 	}
-	rest, shared := c.without(l, p.Common)
+	rest, shared := without(b, l, p.Common)
 	if i, found := p.search(c.byLabels[rest]); found && shared == len(p.Common) {
 		return p.byShape[i].bundle.Ref(int(p.byShape[i].slot))
 	}
@@ -125,16 +172,16 @@ func (p *producer) search(s shape) (int, bool) {
 }
 
 // without returns the labels that are not in common, and counts those that are.
-func (c *Catalog) without(l labels.Labels, common []labels.Label) (rest labels.Labels, shared int) {
-	c.builder.Reset()
+func without(b *labels.ScratchBuilder, l labels.Labels, common []labels.Label) (rest labels.Labels, shared int) {
+	b.Reset()
 	l.Range(func(label labels.Label) {
 		if slices.Contains(common, label) {
 			shared++
 		} else {
-			c.builder.Add(label.Name, label.Value)
+			b.Add(label.Name, label.Value)
 		}
 	})
-	return c.builder.Labels(), shared
+	return b.Labels(), shared
 }
 
 // join is the reverse of without.
@@ -162,13 +209,13 @@ func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
 		l.Range(func(label labels.Label) { p.Common = append(p.Common, label) })
 		c.producers, c.byID[p.ID], c.indexes = append(c.producers, p), p, nil
 	}
-	rest, shared := c.without(l, p.Common)
+	rest, shared := without(&c.builder, l, p.Common)
 	if shared < len(p.Common) {
 		c.narrow(p, l)
 	}
 	if n := len(p.Bundles); n == 0 || len(p.Bundles[n-1].Shapes) == bundle.Size {
 		c.newest++
-		m := &members{ID: c.newest}
+		m := &members{ID: c.newest, owner: p}
 		p.Bundles, c.bundles[m.ID] = append(p.Bundles, m), m
 	}
 	m, s := p.Bundles[len(p.Bundles)-1], c.intern(rest)
@@ -202,6 +249,7 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 func (c *Catalog) index(p *producer) {
 	p.byShape = p.byShape[:0]
 	for _, m := range p.Bundles {
+		m.owner = p
 		for slot, s := range m.Shapes {
 			if s != vacant {
 				p.byShape = append(p.byShape, entry{s, m.ID, uint8(slot)})

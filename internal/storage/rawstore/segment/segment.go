@@ -1,13 +1,14 @@
 // Package segment writes and reads the immutable files that hold raw samples.
 //
-//	file       | part | part | ... | index | trailer |
+//	file       | part | part | ... | index | trailer | index | trailer |
 //	part       | directory | series | series | ... |     one bundle's samples, as package chunk has them
 //	directory  for each series: where it ends in the part, and its checksum
 //	index      for each part: its bundle, slots, times, size, and its directory's checksum
 //	trailer    some totals, the base of times, and the checksum of these and the index
 //
 // The index stays in memory, so some series of a bundle take one pread or two, and all that is read
-// is checked. The format's version is that of the manifest that lists the file.
+// is checked. Damage costs the series that it is in, or in a directory the part; the index is there
+// twice, since it would cost the whole file. The format's version is that of the manifest that lists the file.
 package segment
 
 import (
@@ -18,13 +19,14 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"syscall"
 
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/chunk"
 )
 
 // ErrDamaged means that a file is not what was written.
-var ErrDamaged = errors.New("checkpoint is damaged")
+var ErrDamaged = errors.New("stored data is damaged")
 
 const (
 	entryBytes = 8
@@ -60,7 +62,7 @@ type Segment struct {
 	parts []part // by bundle
 }
 
-// Open reads the index of a file.
+// Open reads the index that ends at a size: the file's, or for the spare index what Write returned.
 func Open(file io.ReaderAt, size int64) (*Segment, error) {
 	var t trailer
 	tailBytes, partBytes := int64(binary.Size(t)+crc32.Size), int64(binary.Size(part{}))
@@ -109,7 +111,7 @@ func (s *Segment) Bundles() []bundle.ID {
 	return ids
 }
 
-// Read adds the wanted samples to a reading.
+// Read adds the wanted samples to a reading, and a hole for each series that is damaged.
 func (s *Segment) Read(r *bundle.Reading) error {
 	i, found := slices.BinarySearchFunc(s.parts, r.ID, func(p part, id bundle.ID) int { return cmp.Compare(p.ID, id) })
 	if !found {
@@ -124,21 +126,30 @@ func (s *Segment) Read(r *bundle.Reading) error {
 	defer func() { r.Buffer = w.data }()
 	var places [bundle.Size]place
 	rest, err := w.locate(places[:0], wanted)
-	if err != nil {
+	if isDamage(err) {
+		r.Miss(wanted, p.Span)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	var decoder chunk.Decoder
 	for ; len(rest) > 0; rest = rest[1:] {
-		data, err := w.series(rest)
-		if err != nil {
-			return err
-		}
 		slot := rest[0].slot
-		if err := decoder.Decode(&r.Points[slot], data, s.base, r.Spans[slot]); err != nil {
+		data, err := w.series(rest)
+		if isDamage(err) {
+			r.Miss(1<<slot, p.Span)
+		} else if err != nil {
+			return err
+		} else if err := decoder.Decode(&r.Points[slot], data, s.base, r.Spans[slot]); err != nil {
 			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 	}
 	return nil
+}
+
+// isDamage tells bytes that are wrong, unreadable or gone from a passing trouble.
+func isDamage(err error) bool {
+	return err != nil && (errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF))
 }
 
 // A place is where a series lies in its part.
@@ -158,7 +169,8 @@ type window struct {
 
 func (w *window) move(start, end int64) error {
 	w.start, w.data = start, slices.Grow(w.data[:0], int(end-start))[:end-start]
-	_, err := w.file.ReadAt(w.data, w.part.Start+start)
+	n, err := w.file.ReadAt(w.data, w.part.Start+start)
+	w.data = w.data[:n]
 	return err
 }
 
@@ -169,7 +181,8 @@ func (w *window) locate(places []place, wanted bundle.Slots) ([]place, error) {
 	if size <= cheapBytes {
 		end = size
 	}
-	if err := w.move(0, end); err != nil {
+	err := w.move(0, end)
+	if int64(len(w.data)) < directory {
 		return nil, err
 	}
 	if err := check(w.data[:directory], w.part.DirectoryCRC); err != nil {
@@ -198,7 +211,8 @@ func (w *window) series(places []place) ([]byte, error) {
 		for n < len(places) && places[n].start-places[n-1].end <= cheapBytes {
 			n++
 		}
-		if err := w.move(p.start, places[n-1].end); err != nil {
+		err := w.move(p.start, places[n-1].end)
+		if p.end > w.start+int64(len(w.data)) {
 			return nil, err
 		}
 	}

@@ -20,7 +20,7 @@ func example(t testing.TB, samples int) (*head.Head, []byte) {
 		h.Add([]bundle.Sample{{Ref: bundle.ID(2).Ref(i % 4), T: int64(i), F: math.Sin(float64(i))}})
 	}
 	var file bytes.Buffer
-	if err := Write(&file, 0, h); err != nil {
+	if _, err := Write(&file, 0, h); err != nil {
 		t.Fatal(err)
 	}
 	return h, file.Bytes()
@@ -34,6 +34,8 @@ func read(from Source, wanted bundle.Slots) (all [][bundle.Size]bundle.Points, _
 		}
 		if err := from.Read(&r); err != nil {
 			return nil, err
+		} else if len(r.Holes) > 0 {
+			return nil, ErrDamaged
 		}
 		all = append(all, r.Points)
 	}
@@ -58,12 +60,16 @@ func TestAnySeriesCanBeReadWithoutTheOthers(t *testing.T) {
 	}
 }
 
+const indexBytes = 2*48 + 32
+
 func TestEveryByteIsChecked(t *testing.T) {
 	_, file := example(t, 40)
 	for i := range file {
 		file[i] ^= 1 << (i % 8)
-		if _, err := readFile(file, math.MaxUint64); !errors.Is(err, ErrDamaged) {
-			t.Errorf("with byte %d of %d flipped, got %v", i, len(file), err)
+		_, err := readFile(file, math.MaxUint64)
+		_, spare := readFile(file[:len(file)-indexBytes-crc32.Size], math.MaxUint64)
+		if !errors.Is(errors.Join(err, spare), ErrDamaged) {
+			t.Errorf("with byte %d of %d flipped, got %v and %v", i, len(file), err, spare)
 		}
 		file[i] ^= 1 << (i % 8)
 	}
@@ -72,7 +78,6 @@ func TestEveryByteIsChecked(t *testing.T) {
 // The index gets a right checksum, or the fuzzer would never get past it.
 func FuzzReadNeverPanics(f *testing.F) {
 	_, file := example(f, 8)
-	const indexBytes = 2*48 + 32
 	end := len(file) - crc32.Size
 	f.Add(file[:end-indexBytes], file[end-indexBytes:end])
 	f.Fuzz(func(t *testing.T, parts, index []byte) {

@@ -17,8 +17,8 @@ type Source interface {
 }
 
 // Write writes all the samples of some sources, oldest written first, as one segment. base is any
-// time near theirs.
-func Write(out io.Writer, base int64, sources ...Source) error {
+// time near theirs. It returns where the spare index ends.
+func Write(out io.Writer, base int64, sources ...Source) (spare int64, _ error) {
 	var ids []bundle.ID
 	for _, s := range sources {
 		ids = append(ids, s.Bundles()...)
@@ -27,10 +27,10 @@ func Write(out io.Writer, base int64, sources ...Source) error {
 	w := &writer{out: out, trailer: trailer{Base: base}}
 	for _, id := range slices.Compact(ids) {
 		if err := w.gather(id, sources); err != nil {
-			return err
+			return 0, err
 		}
 		if err := w.writePart(); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	return w.writeIndex()
@@ -57,6 +57,9 @@ func (w *writer) gather(id bundle.ID, sources []Source) error {
 			return err
 		}
 	}
+	if len(w.reading.Holes) > 0 {
+		return ErrDamaged
+	}
 	w.reading.Finish()
 	return nil
 }
@@ -67,6 +70,9 @@ func (w *writer) writePart() (err error) {
 		if w.reading.Points[slot].Len() > 0 {
 			p.Slots |= 1 << slot
 		}
+	}
+	if p.Slots == 0 {
+		return nil
 	}
 	directory := p.Slots.Len() * entryBytes
 	w.data = slices.Grow(w.data[:0], directory)[:directory]
@@ -88,15 +94,11 @@ func (w *writer) writePart() (err error) {
 	return err
 }
 
-func (w *writer) writeIndex() error {
+func (w *writer) writeIndex() (spare int64, _ error) {
 	w.trailer.Parts = int64(len(w.parts))
-	index, err := binary.Append(nil, order, w.parts)
-	if err != nil {
-		return err
-	}
-	if index, err = binary.Append(index, order, w.trailer); err != nil {
-		return err
-	}
-	_, err = w.out.Write(order.AppendUint32(index, crc32.Checksum(index, castagnoli)))
-	return err
+	index, _ := binary.Append(nil, order, w.parts) // Plain numbers cannot fail.
+	index, _ = binary.Append(index, order, w.trailer)
+	index = order.AppendUint32(index, crc32.Checksum(index, castagnoli))
+	_, err := w.out.Write(append(index, index...))
+	return w.size + int64(len(index)), err
 }

@@ -1,0 +1,182 @@
+package rawstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/chunk"
+)
+
+// Peers are the other replicas of a shard. They cut their files at other times than we do, and number
+// their series differently, so samples are asked for by labels and time. They may also be further along
+// the log, so they answer as of our position: a sample that came early would show at cuts from before
+// it, and be taken for a replay when its own record was applied.
+type Peers interface {
+	// Position is the last log record that this replica has published. At most the next is in the DB too.
+	Position() uint64
+	// Ask has one peer after another Lend, as of a position, until take has had enough or all have
+	// answered. It fails if neither comes about.
+	Ask(ctx context.Context, position uint64, request []byte, take func(reply []byte) (enough bool, _ error)) error
+}
+
+type alone struct{}
+
+func (alone) Position() uint64 { return math.MaxUint64 - 1 }
+
+func (alone) Ask(context.Context, uint64, []byte, func([]byte) (bool, error)) error { return nil }
+
+// A want is one element of a request, and a loan that of the reply.
+type (
+	want struct {
+		Labels map[string]string
+		Span   bundle.Span
+	}
+	loan struct {
+		Chunks []byte
+		Holes  []bundle.Span // where the lender's own copy is damaged, or past retention
+	}
+)
+
+// borrow fills the holes of a reading from other replicas. Each may have holes of its own, so a time is
+// filled once any one of them has none there. After ErrLost, the holes are those that all have.
+func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) error {
+	position := db.cfg.Peers.Position()
+	if position < through {
+		return fmt.Errorf("%w in %s, in samples so new that the other replicas may not have them", ErrDamaged, db.cfg.Dir)
+	}
+	var wants []want
+	var open [][]bundle.Span // for each want
+	asked := slices.DeleteFunc(r.Holes, func(h bundle.Hole) bool {
+		_, slot := bundle.Of(h.Ref)
+		l, known := db.catalog.Load().Labels(h.Ref)
+		span := h.Span.Within(bundle.Span{First: db.Horizon(), Last: math.MaxInt64})
+		if !known || span.Empty() || !r.Wanted.Has(slot) {
+			return true
+		}
+		wants, open = append(wants, want{l.Map(), span}), append(open, []bundle.Span{span})
+		return false
+	})
+	r.Holes = nil
+	if len(asked) == 0 {
+		return nil
+	}
+	err := db.cfg.Peers.Ask(ctx, position, pack(wants), func(reply []byte) (bool, error) {
+		err := takeLoans(r, asked, open, reply)
+		return len(slices.Concat(open...)) == 0, err
+	})
+	if err != nil {
+		return fmt.Errorf("%w in %s, and no other replica can stand in: %v", ErrDamaged, db.cfg.Dir, err)
+	}
+	for i, spans := range open {
+		for _, span := range spans {
+			r.Holes = append(r.Holes, bundle.Hole{Ref: asked[i].Ref, Span: span})
+			err = fmt.Errorf("%w: those of %s from %s to %s", ErrLost, labels.FromMap(wants[i].Labels), timeOf(span.First), timeOf(span.Last))
+		}
+	}
+	return err
+}
+
+func timeOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+
+// takeLoans adds a reply's samples to a reading, and narrows what is open to the lender's holes.
+func takeLoans(r *bundle.Reading, asked []bundle.Hole, open [][]bundle.Span, reply []byte) error {
+	var loans []loan
+	if err := unpack(reply, &loans); err != nil {
+		return err
+	} else if len(loans) != len(asked) {
+		return fmt.Errorf("it answered for %d series of %d", len(loans), len(asked))
+	}
+	var decoder chunk.Decoder
+	for i, loan := range loans {
+		_, slot := bundle.Of(asked[i].Ref)
+		if err := decoder.Decode(&r.Points[slot], loan.Chunks, 0, asked[i].Span); err != nil {
+			return err
+		}
+		var left []bundle.Span
+		for _, ours := range open[i] {
+			for _, theirs := range loan.Holes {
+				if ours.Overlaps(theirs) {
+					left = append(left, ours.Within(theirs))
+				}
+			}
+		}
+		open[i] = left
+	}
+	return nil
+}
+
+// A Mask says which samples of a series had come by some position of the log.
+type Mask func(series labels.Labels) (shown func(t int64) bool, _ error)
+
+// Lend answers the request of another replica's Peers.Ask, with the samples that a mask shows. It asks
+// nobody else in turn.
+func (db *DB) Lend(request []byte, mask Mask) (reply []byte, _ error) {
+	if !db.enter() {
+		return nil, ErrClosed
+	}
+	defer db.users.Done()
+	var wants []want
+	if err := unpack(request, &wants); err != nil {
+		return nil, err
+	}
+	r, loans := new(bundle.Reading), make([]loan, len(wants))
+	for i, w := range wants {
+		if err := db.lend(&loans[i], r, w, mask); err != nil {
+			return nil, err
+		}
+	}
+	return pack(loans), nil
+}
+
+func (db *DB) lend(into *loan, r *bundle.Reading, w want, mask Mask) error {
+	l, ref := labels.FromMap(w.Labels), make([]storage.SeriesRef, 1)
+	db.catalog.Load().Resolve(ref, []labels.Labels{l}, func(int) bool { return true })
+	id, slot := bundle.Of(ref[0])
+	r.Start(id)
+	r.Want(slot, w.Span)
+	if _, err := db.readLocal(r, func() error { return nil }); err != nil {
+		return err
+	}
+	r.Finish()
+	shown, err := mask(l) // Only now does it know of every late sample that the read met.
+	if err != nil {
+		return err
+	}
+	if horizon := db.Horizon(); horizon > w.Span.First {
+		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: horizon - 1})
+	}
+	for _, h := range r.Holes {
+		into.Holes = append(into.Holes, h.Span)
+	}
+	p := &r.Points[slot]
+	p.Floats = slices.DeleteFunc(p.Floats, func(p promql.FPoint) bool { return !shown(p.T) })
+	p.Histograms = slices.DeleteFunc(p.Histograms, func(p promql.HPoint) bool { return !shown(p.T) })
+	into.Chunks, err = new(chunk.Encoder).Append(nil, 0, p)
+	return err
+}
+
+// pack encodes a message with a checksum, since what it carries is kept for good.
+func pack(message any) []byte {
+	var out bytes.Buffer
+	_ = gob.NewEncoder(&out).Encode(message) // Plain values cannot fail.
+	return seal(out.Bytes())
+}
+
+func unpack(data []byte, message any) error {
+	body, sound := unseal(data)
+	if !sound {
+		return errors.New("the message fails its checksum")
+	}
+	return gob.NewDecoder(bytes.NewReader(body)).Decode(message)
+}

@@ -1,0 +1,266 @@
+package rawstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/rawstore/bundle"
+)
+
+// readAll returns the points from a time on, and fails if one comes twice or with another value.
+func readAll(db *DB, from int64) (map[point]bool, error) {
+	q, err := db.Querier(from, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	defer q.Close()
+	found, set := map[point]bool{}, q.Select(context.Background(), false, nil)
+	for set.Next() {
+		n, _ := strconv.Atoi(set.At().Labels().Get("n"))
+		it := set.At().Iterator(nil)
+		s := engine.AppendSamples(promql.Series{}, it)
+		if it.Err() != nil {
+			return nil, it.Err()
+		}
+		for _, h := range s.Histograms {
+			s.Floats = append(s.Floats, promql.FPoint{T: h.T, F: h.H.Sum})
+		}
+		for _, f := range s.Floats {
+			p := point{n, f.T}
+			if found[p] || f.F != p.value() {
+				return nil, fmt.Errorf("%v is %v, or there twice", p, f.F)
+			}
+			found[p] = true
+		}
+	}
+	return found, set.Err()
+}
+
+// A replicaSet applies one log to three DBs, each at its own pace and with its own files.
+type replicaSet struct {
+	*testing.T
+	log      [][]point
+	came     map[point]uint64 // at which position
+	replicas []*testReplica
+}
+
+type testReplica struct {
+	set      *replicaSet
+	dir      string
+	db       *DB
+	position uint64
+}
+
+func (r *testReplica) must(err error) {
+	if err != nil {
+		r.set.Helper()
+		r.set.Fatal(err)
+	}
+}
+
+func (r *testReplica) Position() uint64 { return r.position }
+
+func (r *testReplica) Ask(_ context.Context, position uint64, request []byte, take func([]byte) (bool, error)) error {
+	for _, peer := range r.set.replicas {
+		if peer == r {
+			continue
+		}
+		for peer.position < position {
+			peer.apply()
+		}
+		reply, err := peer.db.Lend(request, func(l labels.Labels) (func(int64) bool, error) {
+			n, _ := strconv.Atoi(l.Get("n"))
+			return func(t int64) bool { return r.set.came[point{n, t}] <= position }, nil
+		})
+		r.must(err)
+		if enough, err := take(reply); enough || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *testReplica) open() {
+	cfg := configFor(r.dir)
+	cfg.Peers = r
+	db, state, err := Open(cfg)
+	r.must(err)
+	r.db, r.position = db, state.Position
+}
+
+func (r *testReplica) apply() {
+	app := r.db.Appender(context.Background())
+	for _, p := range r.set.log[r.position] {
+		var err error
+		l := labels.FromStrings("__name__", "m", "instance", strconv.Itoa(p.series/4), "n", strconv.Itoa(p.series))
+		if p.series%7 == 0 {
+			_, err = app.AppendHistogram(0, l, p.t, nil, &histogram.FloatHistogram{Sum: p.value(), Count: 1, ZeroCount: 1})
+		} else {
+			_, err = app.Append(0, l, p.t, p.value())
+		}
+		r.must(err)
+	}
+	r.must(app.Commit())
+	r.position++
+}
+
+func (r *testReplica) save() {
+	mark, err := r.db.Mark()
+	r.must(err)
+	r.must(mark.Save(State{Position: r.position}))
+}
+
+// check wants just the samples of the replica's own position: none that is missing, and none that a peer had early.
+func (r *testReplica) check(when string) {
+	r.set.Helper()
+	found, err := readAll(r.db, math.MinInt64)
+	want := 0
+	for p, position := range r.set.came {
+		if position <= r.position && !found[p] {
+			err = cmp.Or(err, fmt.Errorf("%v is missing", p))
+		} else if position <= r.position {
+			want++
+		}
+	}
+	if err != nil || len(found) != want {
+		r.set.Fatalf("%s: %d samples, want %d: %v", when, len(found), want, err)
+	}
+}
+
+func newReplicaSet(t *testing.T, rng *rand.Rand) *replicaSet {
+	const records, series = 40, 48
+	s := &replicaSet{T: t, log: make([][]point, records), came: map[point]uint64{}}
+	for i := range records - 8 {
+		for _, n := range rng.Perm(series) {
+			p, at := point{n, int64(i) * 60_000}, i
+			if rng.IntN(5) == 0 { // It comes late.
+				at += rng.IntN(records - i)
+			}
+			s.log[at], s.came[p] = append(s.log[at], p), uint64(at+1)
+		}
+	}
+	for range 3 {
+		r := &testReplica{set: s, dir: t.TempDir()}
+		r.open()
+		t.Cleanup(func() { r.must(r.db.Close()) })
+		for end := uint64(records - 1 - rng.IntN(8)); r.position < end; {
+			r.apply()
+			if rng.IntN(6) == 0 {
+				r.save()
+				r.must(r.db.Compact(t.Context()))
+			}
+		}
+		r.save()
+		r.apply()
+		s.replicas = append(s.replicas, r)
+	}
+	return s
+}
+
+// holes returns the points that a replica cannot read by itself.
+func (r *testReplica) holes() map[point]bool {
+	holes := map[point]bool{}
+	for _, id := range r.db.catalog.Load().Bundles() {
+		var reading bundle.Reading
+		reading.Start(id)
+		for slot := range bundle.Size {
+			reading.Want(slot, bundle.Always)
+		}
+		for _, s := range r.db.segments {
+			if s.open == nil {
+				reading.Miss(reading.Wanted, s.Span)
+			} else {
+				r.must(s.Segment.Read(&reading))
+			}
+		}
+		for _, h := range reading.Holes {
+			l, _ := r.db.catalog.Load().Labels(h.Ref)
+			n, err := strconv.Atoi(l.Get("n"))
+			for t := h.Span.First; t <= h.Span.Last && err == nil; t += 60_000 {
+				holes[point{n, t}] = true
+			}
+		}
+	}
+	return holes
+}
+
+// harm flips a bit anywhere in most files, and now and then loses a segment.
+func (r *testReplica) harm(rng *rand.Rand) {
+	paths, err := listSegments(r.dir)
+	r.must(err)
+	if rng.IntN(8) == 0 {
+		r.must(os.Remove(paths[0]))
+		paths = paths[1:]
+	}
+	for _, path := range append(paths, filepath.Join(r.dir, manifestFile)) {
+		data, err := os.ReadFile(path)
+		r.must(err)
+		if rng.IntN(4) > 0 {
+			data[rng.IntN(len(data))] ^= 1 << rng.IntN(8)
+		}
+		r.must(os.WriteFile(path, data, 0o666))
+	}
+}
+
+func FuzzDamageOnEveryReplicaLosesNothing(f *testing.F) {
+	for seed := range uint64(12) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		set := newReplicaSet(t, rng)
+		var everywhere map[point]bool
+		for i, r := range set.replicas {
+			r.harm(rng)
+			if rng.IntN(2) == 0 {
+				r.must(r.db.Close())
+				r.open()
+			}
+			holes := r.holes()
+			maps.DeleteFunc(holes, func(p point, _ bool) bool { return i > 0 && !everywhere[p] })
+			everywhere = holes
+		}
+		if len(everywhere) > 0 {
+			if _, err := readAll(set.replicas[0].db, math.MinInt64); !errors.Is(err, ErrLost) {
+				t.Fatalf("with the same samples damaged on all three, reading returned %v", err)
+			}
+			return
+		}
+		for _, r := range set.replicas {
+			if rng.IntN(2) == 0 {
+				r.check("damaged")
+			}
+			for range r.db.segments {
+				r.must(r.db.Scrub(t.Context(), func(int) {}))
+			}
+			_, err := r.db.Repair(t.Context())
+			r.must(err)
+			r.save()
+		}
+		for _, r := range set.replicas {
+			r.must(r.db.Close())
+			r.open()
+			r.db.cfg.Peers = alone{}
+			r.check("repaired, and alone")
+			snapshot, err := OpenSnapshot(r.dir)
+			r.must(err)
+			r.must(snapshot.Send(io.Discard)) // It checks every byte.
+			snapshot.Close()
+		}
+	})
+}

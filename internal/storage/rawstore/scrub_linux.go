@@ -1,0 +1,5 @@
+package rawstore
+
+import "syscall"
+
+const uncached = syscall.O_DIRECT

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package rawstore
+
+const uncached = 0

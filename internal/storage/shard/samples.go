@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
+)
+
+// MaskAt says which of the samples that have been read so far had come by a published position.
+func (s *Shard) MaskAt(position uint64) rawstore.Mask {
+	return func(l labels.Labels) (func(int64) bool, error) {
+		mask, err := s.roster.Mask(l.Get(s.label), position)
+		if err != nil {
+			return nil, err
+		}
+		hidden, err := mask.Hidden(l)
+		return func(t int64) bool { return t <= mask.Through && !hidden.Has(t) }, err
+	}
+}
+
+// Samples are those of some of one producer's series, as they were at a position. They are for one goroutine.
+type Samples struct {
+	raw   Raw
+	mask  *roster.Mask
+	names []labels.Labels
+	refs  []storage.SeriesRef
+}
+
+// Samples may be called from any goroutine. refs is nil, or has a reference or a zero for each name,
+// and reads keep it up to date.
+func (s *Shard) Samples(position uint64, producer string, names []labels.Labels, refs []storage.SeriesRef) (*Samples, error) {
+	if refs == nil {
+		refs = make([]storage.SeriesRef, len(names))
+	}
+	mask, err := s.roster.Mask(producer, position)
+	return &Samples{s.raw.store, mask, names, refs}, err
+}
+
+// Read sets into[i] to the samples of series i after a time and through another, in into[i]'s memory.
+func (s *Samples) Read(into []promql.Series, after []int64, through int64) error {
+	if err := s.raw.Read(into, s.names, s.refs, after, min(through, s.mask.Through)); err != nil {
+		return err
+	}
+	for i := range into {
+		series := &into[i]
+		if len(series.Floats)+len(series.Histograms) == 0 {
+			continue
+		}
+		hidden, err := s.mask.Hidden(s.names[i])
+		if err != nil {
+			return err
+		} else if len(hidden) > 0 {
+			series.Floats = slices.DeleteFunc(series.Floats, func(p promql.FPoint) bool { return hidden.Has(p.T) })
+			series.Histograms = hideHistograms(series.Histograms, hidden)
+		}
+	}
+	return nil
+}
+
+// hideHistograms also takes back each hint that there was no reset since a sample that is hidden.
+func hideHistograms(points []promql.HPoint, hidden roster.Hidden) []promql.HPoint {
+	for i, p := range points {
+		if p.H.CounterResetHint == histogram.NotCounterReset && (i == 0 || hidden.Has(points[i-1].T)) {
+			p.H.CounterResetHint = histogram.UnknownCounterReset
+		}
+	}
+	return slices.DeleteFunc(points, func(p promql.HPoint) bool { return hidden.Has(p.T) })
+}
