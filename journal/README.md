@@ -33,6 +33,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different
 - [checkpoints](checkpoints.md): trimming the log, and how checkpoints were made with the TSDB
 - [backup](backup.md): backup and restore
+- [histories](histories.md): telling apart two uses of the same log positions
 
 ## Arithmetic
 

@@ -436,3 +436,12 @@ in all, and its own tests fail on every one.
 
 **Found** from outside. Nothing read old files, a query that met damage failed, and the shard then set all its files aside to fetch a peer's, which had done the same.
 **Fixed** by [borrowing the damaged series and scrubbing](scrubbing.md). `FuzzDamageOnEveryReplicaLosesNothing` and `TestDamageOnEveryReplicaStopsNothing` hold it.
+## A disk, a mirror or a cut from before a restore passed for current
+
+**Found** from outside. A restore or a forced join uses log positions again, and nothing said which use was meant. A server on its old folder resumed its checkpoint, lacked all that had been
+acknowledged under those positions since, and answered clean. So did running mirrors. **Fixed** by naming each history of the log; see [histories.md](histories.md).
+
+## A mirror answered for dropped samples without the warning
+
+**Found** from outside, just after a freeze. The mirror knew its owners' retention from their announcements, and took having heard none for nothing dropped.
+**Fixed**: each reply of a peer carries its horizon, a reply without one is an error, and a server's horizon only rises. There is no unknown left to get wrong.

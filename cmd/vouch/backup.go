@@ -63,13 +63,16 @@ func takeBackup(cmd *cobra.Command, r *remote, dir string) (m backup.Manifest, e
 	if err != nil {
 		return m, err
 	}
+	if status.History == "" {
+		return m, fmt.Errorf("%s is still starting; retry shortly, or ask another server", status.Self)
+	}
 	w, err := backup.Create(dir)
 	if err != nil {
 		return m, err
 	}
 	// The alerts come first, so that the backup has the samples behind each of their decisions.
 	streams := append([]string{ruler.Stream, control.Stream}, store.Streams(status.Shards)...)
-	m = backup.Manifest{Format: status.Format, Began: began, Shards: status.Shards, ProducerLabel: status.ProducerLabel, Pieces: make([]backup.Piece, len(streams))}
+	m = backup.Manifest{Format: status.Format, History: status.History, Began: began, Shards: status.Shards, ProducerLabel: status.ProducerLabel, Pieces: make([]backup.Piece, len(streams))}
 	meter := startProgress(cmd, "Copied", len(streams))
 	defer meter.stop()
 
@@ -96,12 +99,13 @@ func takeBackup(cmd *cobra.Command, r *remote, dir string) (m backup.Manifest, e
 // sources are the servers to ask. Any of them can give any piece, so one is used until it fails.
 type sources struct {
 	*remote
+	history  string
 	urls     []string
 	failures atomic.Int64
 }
 
 func newSources(r *remote, status apiv1.Status) *sources {
-	s := &sources{remote: r, urls: []string{r.URL}}
+	s := &sources{remote: r, history: status.History, urls: []string{r.URL}}
 	for _, server := range status.Servers {
 		if server.Name != status.Self && server.State == apiv1.Ready {
 			s.urls = append(s.urls, server.URL)
@@ -115,7 +119,7 @@ func (s *sources) fetch(ctx context.Context, w backup.Writer, stream string, met
 		server, failures := s.Client, s.failures.Load()
 		server.URL = s.urls[int(failures)%len(s.urls)]
 		piece, err := w.Add(stream, func(file io.Writer) (uint64, error) {
-			return server.Backup(ctx, stream, io.MultiWriter(file, meter))
+			return server.Backup(ctx, s.history, stream, io.MultiWriter(file, meter))
 		})
 		if err == nil {
 			meter.done.Add(1)

@@ -9,10 +9,11 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-const cutFormat = 1
+const cutFormat = 2
 
 // A cut fixes one position for every producer.
 type cut struct {
+	history   uint64   // a digest of the name of the one that the positions are in
 	positions []uint64 // by shard
 	taken     int64
 	// ceiling is the watermark of the answer that the cut came with. Summaries may hold it back to
@@ -22,7 +23,7 @@ type cut struct {
 
 func (c cut) String() string {
 	b := make([]byte, 0, 128)
-	b = binary.AppendVarint(append(b, cutFormat), c.taken)
+	b = binary.AppendVarint(binary.BigEndian.AppendUint64(append(b, cutFormat), c.history), c.taken)
 	b = binary.AppendVarint(b, c.taken-c.ceiling)
 	for _, p := range c.positions {
 		b = binary.AppendUvarint(b, p)
@@ -38,6 +39,7 @@ func parseCut(text string, shards int) (c cut, err error) {
 		return c, errCut
 	}
 	d := codec.NewDecoder(b[1 : len(b)-4])
+	c.history = d.Be64()
 	var times [2]int64
 	for i := range times {
 		times[i] = d.Varint64()

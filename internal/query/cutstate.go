@@ -105,7 +105,7 @@ func (a *attempt) reads(g engine.Grid) batch.Span {
 
 func (a *attempt) fixCut(ctx context.Context) (err error) {
 	if a.req.Cut == "" {
-		a.cut = cut{positions: make([]uint64, len(a.shards)), taken: a.now, ceiling: batch.Forever}
+		a.cut = cut{history: a.history, positions: make([]uint64, len(a.shards)), taken: a.now, ceiling: batch.Forever}
 		for i, s := range a.shards {
 			a.cut.positions[i] = s.Position()
 		}
@@ -113,6 +113,9 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 	}
 	if a.cut, err = parseCut(a.req.Cut, len(a.shards)); err != nil {
 		return Invalid{err}
+	}
+	if a.cut.history != a.history {
+		return refusal.New(refusal.CutExpired, "that cut is from another cluster, or from before this one was restored or recovered; ask again without cut").ForGood()
 	}
 	if a.now-a.cut.taken > roster.CutLife.Milliseconds() {
 		return a.expired(roster.ErrExpired)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
@@ -33,7 +34,11 @@ type Config struct {
 	Distant func(context.Context, []shard.Place, []shard.ReadRequest, []shard.ReadResponse) error
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
-	Plan   func() *plan.Plan
+	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.
+	Horizon func() int64
+	// History names the history of the log that the shards' positions are in.
+	History string
+	Plan    func() *plan.Plan
 	// Saw hears of each query that summaries could answer. key names the views that it needs.
 	Saw func(key string, q plan.Query)
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
@@ -46,11 +51,11 @@ type Config struct {
 // An Engine is a query node. It is safe for concurrent use.
 type Engine struct {
 	cfg     Config
+	history uint64 // as cuts give it
 	cache   cache
 	derived Derived // nil if there are none
 
 	fallbacks exact.Tally
-	horizon   horizon
 
 	scatterCost int64
 }
@@ -60,7 +65,7 @@ func New(cfg Config) *Engine {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	return &Engine{cfg: cfg, scatterCost: scatterCost}
+	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost}
 }
 
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,

@@ -3,31 +3,20 @@ package query
 import (
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/shard"
 )
 
-// horizonLife is how long the shards' word on their horizons is used, in milliseconds. They move
-// those much longer than this before they drop anything.
-const horizonLife = 1000
-
-// A horizon is the time before which some shard may have dropped samples, or zero.
-type horizon struct{ at, askedAt atomic.Int64 }
-
-func (h *horizon) of(shards []shard.Reader, now int64) int64 {
-	if age := now - h.askedAt.Load(); age < 0 || age >= horizonLife {
-		var latest int64
-		for _, s := range shards {
-			latest = max(latest, s.Status().Horizon)
-		}
-		h.at.Store(latest)
-		h.askedAt.Store(now)
-		return latest
+// horizon is the time before which some shard may have dropped samples, or zero.
+func (a *attempt) horizon() (latest int64) {
+	if a.cfg.Horizon != nil {
+		return a.cfg.Horizon()
 	}
-	return h.at.Load()
+	for _, s := range a.shards {
+		latest = max(latest, s.Status().Horizon)
+	}
+	return latest
 }
 
 // warnOfRetention follows the reading, so that it covers what was dropped meanwhile. Summaries are
@@ -36,7 +25,7 @@ func (a *attempt) warnOfRetention() {
 	if len(a.shards) == 0 {
 		return
 	}
-	horizon := a.horizon.of(a.shards, a.cfg.Now().UnixMilli())
+	horizon := a.horizon()
 	if horizon > 0 && a.readsBefore(horizon) {
 		a.answer.BeyondRetention = true
 		a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(

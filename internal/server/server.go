@@ -8,12 +8,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -49,8 +51,24 @@ type server struct {
 	backfilled atomic.Bool
 }
 
+var errSuperseded = errors.New("the cluster has begun another history")
+
 // Run serves until ctx ends, and then takes a last checkpoint.
+//
+// Mirrors, leases, caches, the plan and the alerts are all kept by position, and a new history of the log
+// uses positions again. So the server then starts afresh, and none of them has to know about histories.
 func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
+	for {
+		if err := run(ctx, cfg, log); !errors.Is(err, errSuperseded) {
+			return err
+		}
+		log.Warn("the cluster has begun another history; starting again")
+		cfg.ForceJoin = false
+	}
+}
+
+// run serves within one history.
+func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	cfg, err := cfg.complete()
 	if err != nil {
 		return err
@@ -157,7 +175,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former, Horizon: b.Store.Horizon, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
 		Budget: budget, Now: s.clock.Now,
 	})
@@ -174,8 +192,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })
@@ -183,7 +201,14 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
 	running.Go(func() { s.warmUp(ctx, b) })
-	return b.Store.Run(ctx)
+	running.Go(func() {
+		select {
+		case <-b.Log.Superseded():
+			stop(errSuperseded)
+		case <-ctx.Done():
+		}
+	})
+	return cmp.Or(b.Store.Run(ctx), context.Cause(ctx))
 }
 
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
@@ -191,6 +216,9 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases,
 		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnLayout: s.members.follow,
 		TLS: s.cfg.Port.Credentials.WithMembers(), ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
+	}
+	if s.restore != nil {
+		cfg.Cluster, _, _ = strings.Cut(s.restore.History, "/")
 	}
 	if s.cfg.alone() {
 		return shardlog.Open(ctx, cfg)

@@ -15,14 +15,14 @@ import (
 // backupStall is how long a piece may make no progress. It outlasts the server's wait for a checkpoint.
 const backupStall = 150 * time.Second
 
-// Backup writes one stream's piece of a backup to w, checks that it is whole, and returns its position.
-func (c Client) Backup(ctx context.Context, stream string, w io.Writer) (position uint64, err error) {
+// Backup writes one stream's piece of a backup to w, checks that it is whole, and returns its position in the history.
+func (c Client) Backup(ctx context.Context, history, stream string, w io.Writer) (position uint64, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(backupStall, func() { cancel(fmt.Errorf("nothing came for %s", backupStall)) })
 	defer watchdog.Stop()
 
-	resp, err := c.open(ctx, http.MethodGet, "backup/"+stream, "", nil)
+	resp, err := c.open(ctx, http.MethodGet, "backup/"+stream+"?history="+history, "", nil)
 	if err != nil {
 		return 0, err
 	}

@@ -62,7 +62,7 @@ func (l *Log) barrier(ctx context.Context) error {
 			if err := handle.Purge(ctx, jetstream.WithPurgeSubject("barrier")); err != nil || s.name != l.cfg.Streams[0] {
 				return err
 			}
-			s.learnBase(handle)
+			s.learn(handle)
 			settings := l.settings(s) // With no placement, which a move may be changing.
 			settings.Description = "barrier " + nuid.Next()
 			_, err = l.js.UpdateStream(ctx, settings)

@@ -14,11 +14,8 @@ import (
 
 const baseKey = "base"
 
-func describeBase(base uint64) map[string]string {
-	if base == 0 {
-		return nil
-	}
-	return map[string]string{baseKey: strconv.FormatUint(base, 10)}
+func describe(base uint64, lineage string) map[string]string {
+	return map[string]string{baseKey: strconv.FormatUint(base, 10), lineageKey: lineage}
 }
 
 func (s *stream) learnBase(handle jetstream.Stream) {

@@ -28,7 +28,9 @@ type Config struct {
 	// OnLayout, if set, is told of the first layout and each newer one, from early in Open. It must not block.
 	OnLayout func(layout.Layout)
 	// Bases, for a cluster that begins with a backup, is the position that each stream follows on from.
-	Bases   map[string]uint64
+	Bases map[string]uint64
+	// Cluster is the one that the backup was made of, if it says. A cluster that is founded without it gets a new name.
+	Cluster string
 	Streams []string
 	Light   []string    // Those of Streams that are too small to count in the balance.
 	TLS     *tls.Config // Optional. Both sides of every connection must then show a trusted certificate.

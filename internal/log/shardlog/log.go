@@ -56,6 +56,9 @@ type Log struct {
 
 	compacted atomic.Bool // The metadata has had a snapshot since Open.
 
+	history    History
+	superseded chan struct{}
+
 	life    context.Context // Ends at Close.
 	end     context.CancelFunc
 	workers sync.WaitGroup
@@ -71,7 +74,7 @@ func Open(ctx context.Context, cfg Config) (*Log, error) {
 	if err := tuneRaft(); err != nil {
 		return nil, err
 	}
-	l := &Log{cfg: cfg, streams: map[string]*stream{}, broker: newBroker(cfg)}
+	l := &Log{cfg: cfg, streams: map[string]*stream{}, broker: newBroker(cfg), superseded: make(chan struct{})}
 	l.life, l.end = context.WithCancel(context.Background())
 	for _, name := range cfg.Streams {
 		l.streams[name] = newStream(name)
@@ -121,6 +124,9 @@ func (l *Log) join(ctx context.Context) (err error) {
 		if err := l.pause(ctx, retryPause); err != nil {
 			return fmt.Errorf("cannot compact the log's metadata: %w", err)
 		}
+	}
+	if err := l.enterHistory(ctx); err != nil {
+		return err
 	}
 	return l.guard.Formed(ctx, l.marks(raftGroups(l.broker.running.Load())))
 }

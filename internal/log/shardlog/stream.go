@@ -23,11 +23,12 @@ const (
 // stream is what this member has heard about one stream.
 type stream struct {
 	name, subject string
-	base          atomic.Uint64 // See base.go. It is known once Open has returned.
-	source        atomic.Uint32 // Which peer to fetch from first; it moves on when that one fails.
-	lateFetches   atomic.Uint32 // How many in a row no peer answered in time.
-	unreadable    atomic.Uint64 // A position that the local replica should have had, and did not.
-	cancelled     time.Time     // When Balance last cancelled a move of it.
+	base          atomic.Uint64          // See base.go. It is known once Open has returned.
+	lineage       atomic.Pointer[string] // See history.go.
+	source        atomic.Uint32          // Which peer to fetch from first; it moves on when that one fails.
+	lateFetches   atomic.Uint32          // How many in a row no peer answered in time.
+	unreadable    atomic.Uint64          // A position that the local replica should have had, and did not.
+	cancelled     time.Time              // When Balance last cancelled a move of it.
 
 	mu        sync.Mutex // Guards the fields below.
 	committed uint64
@@ -38,7 +39,9 @@ type stream struct {
 }
 
 func newStream(name string) *stream {
-	return &stream{name: name, subject: "log." + name, advanced: make(chan struct{})}
+	s := &stream{name: name, subject: "log." + name, advanced: make(chan struct{})}
+	s.lineage.Store(new(""))
+	return s
 }
 
 // watch returns the newest position known to be committed, and a channel that

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (l *Log) settings(s *stream) jetstream.StreamConfig {
 		Storage:    jetstream.FileStorage,
 		Replicas:   l.Copies(),
 		Duplicates: dedupWindow,
-		Metadata:   describeBase(s.base.Load()),
+		Metadata:   describe(s.base.Load(), *s.lineage.Load()),
 		// No real limit. Having one halves the blocks that NATS caches, to 4 MB.
 		MaxMsgsPerSubject: 1 << 62,
 	}
@@ -113,13 +114,13 @@ func (l *Log) createStreams(ctx context.Context) error {
 			handle, err := l.js.Stream(ctx, s.name)
 			if errors.Is(err, jetstream.ErrStreamNotFound) {
 				settings := l.settings(s)
-				settings.Placement, settings.Metadata = placementOf(l.Layout(), s.name), describeBase(l.cfg.Bases[s.name])
+				settings.Placement, settings.Metadata = placementOf(l.Layout(), s.name), describe(l.cfg.Bases[s.name], cmp.Or(l.cfg.Cluster, randomID())+" "+randomID())
 				handle, err = l.js.CreateStream(ctx, settings)
 			}
 			if err != nil {
 				return err
 			}
-			s.learnBase(handle)
+			s.learn(handle)
 			if group := handle.CachedInfo().Cluster; !l.cfg.alone() && (group == nil || group.Leader == "") {
 				return errors.New("it has no leader")
 			}

@@ -19,6 +19,9 @@ func (a *API) backup(c *call) error {
 	if b == nil {
 		return errStarting
 	}
+	if want, is := c.r.URL.Query().Get("history"), b.Log.History().String(); want != "" && want != is {
+		return refusal.New(refusal.Unavailable, "the backup was begun in the history %s, and this server is in %s; begin another", want, is)
+	}
 	switch stream := c.r.PathValue("stream"); stream {
 	case control.Stream:
 		return sendState(c, b.Control.Export)

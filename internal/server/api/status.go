@@ -12,7 +12,7 @@ func (a *API) status(c *call) error {
 	status := a.Node.Status()
 	status.Format = apiv1.Format
 	if b := a.Node.Backend(); b != nil {
-		status.Placement = placementOf(b, status.Servers)
+		status.Placement, status.History = placementOf(b, status.Servers), b.Log.History().String()
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
 		status.Exact = new(b.Engine.ExactUsage())
 	}

@@ -31,8 +31,9 @@ const (
 // A Manifest describes a whole backup.
 type Manifest struct {
 	Version       int       `json:"version"`
-	Format        int       `json:"format"` // of the servers that made the pieces
-	Began         time.Time `json:"began"`  // all that was acknowledged by then is in it
+	Format        int       `json:"format"`            // of the servers that made the pieces
+	History       string    `json:"history,omitempty"` // of the log, as cluster/id; every piece is from it
+	Began         time.Time `json:"began"`             // all that was acknowledged by then is in it
 	Shards        int       `json:"shards"`
 	ProducerLabel string    `json:"producer_label"`
 	Pieces        []Piece   `json:"pieces"`

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ import (
 // connect makes the clients for the shards that other stores hold.
 func (s *Store) connect() {
 	client := *s.cfg.Client
-	client.Timeout, s.client = 0, &client
+	client.Timeout, client.Transport, s.client = 0, peerTransport{cmp.Or(client.Transport, http.DefaultTransport), s}, &client
 	s.responses = &mirror.Client{Owners: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
 		return s.exchange(ctx, name, http.MethodPost, "read responses", request)
 	}}

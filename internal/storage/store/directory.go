@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -38,6 +39,8 @@ func (c replicaInfo) whole() bool { return c.Serving && c.Filled }
 
 // A directory is the newest inventory of each store, this one included.
 type directory struct {
+	horizon atomic.Int64 // the latest of any replica, ever
+
 	mu     sync.Mutex
 	stores map[string]*listing
 }
@@ -66,6 +69,9 @@ func (d *directory) list(heard inventory) {
 	}
 	l.inventory = heard
 	l.expiry.Reset(inventoryLife)
+	for _, c := range heard.Replicas {
+		d.raiseHorizon(c.Status.Horizon)
+	}
 }
 
 // replicaOf reports false unless the store has lately said that it has the shard open.
@@ -106,22 +112,36 @@ func (d *directory) whileAlive(ctx context.Context, name string) (context.Contex
 }
 
 // statusOf gives how far the slowest of a shard's whole replicas has come with the plan, and the
-// latest horizon of any.
+// latest horizon that any store has told of.
 func (d *directory) statusOf(index int) func() shard.Status {
 	return func() shard.Status {
 		status, found := shard.Status{Backfilling: true}, false
-		var horizon int64
 		for _, c := range d.replicas(index) {
-			horizon = max(horizon, c.Status.Horizon)
 			if c.Filled && !found {
 				status, found = c.Status, true
 			} else if c.Filled {
 				status.Plan, status.Backfilling = min(status.Plan, c.Status.Plan), status.Backfilling || c.Status.Backfilling
 			}
 		}
-		status.Horizon = horizon
+		status.Horizon = d.horizon.Load()
 		return status
 	}
+}
+
+func (d *directory) raiseHorizon(to int64) {
+	for had := d.horizon.Load(); had < to && !d.horizon.CompareAndSwap(had, to); had = d.horizon.Load() {
+	}
+}
+
+// Horizon is the time before which retention may have dropped samples, or zero. It covers all that this
+// node has read so far, and is never unknown: inventories may be lost, but each reply of a peer brings its own.
+func (s *Store) Horizon() int64 {
+	for _, t := range s.handles {
+		if db := t.replica.db.Load(); db != nil {
+			s.directory.raiseHorizon(db.Horizon())
+		}
+	}
+	return s.directory.horizon.Load()
 }
 
 // Replicas names the stores that have a shard caught up and backfilled right now.
@@ -141,7 +161,7 @@ func (s *Store) takeInventory(ctx context.Context) {
 			}
 		}
 		data, _ := json.Marshal(own) // Plain values cannot fail.
-		s.cfg.Log.Announce(inventoryTopic, data)
+		s.cfg.Log.Announce(s.topic(inventoryTopic), data)
 		s.routes.Store(new(s.chooseRoutes()))
 	}
 }

@@ -155,7 +155,7 @@ func (t *handle) report(r shard.Reader) uint64 {
 		p.Applied = &position
 	}
 	data, _ := json.Marshal(p) // Plain values cannot fail.
-	t.store.cfg.Log.Announce(t.stream, data)
+	t.store.cfg.Log.Announce(t.store.topic(t.stream), data)
 	return position
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -198,4 +199,26 @@ func (l *link) RoundTrip(req *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(req.Context())
 	context.AfterFunc(open, cancel)
 	return http.DefaultTransport.RoundTrip(req.WithContext(ctx))
+}
+
+func TestAPeersReplyBringsItsHorizonAndNeedsItsHistory(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 2, nil)
+	asking, asked := nodes[0].store.Load(), nodes[1].store.Load()
+	const path = "shards/0/views"
+
+	asked.directory.raiseHorizon(42) // No inventory has it: they give their replicas' own.
+	_, err := asking.exchange(t.Context(), "b", http.MethodGet, path, nil)
+	if err != nil || asking.Horizon() != 42 {
+		t.Errorf("after a reply, the horizon is %d (%v)", asking.Horizon(), err)
+	}
+
+	stranger := &Store{cfg: asking.cfg, history: "another/history"}
+	stranger.routes.Store(asking.routes.Load())
+	stranger.connect()
+	for _, path := range []string{path, "shards/0/feed?after=0", "shards/0/snapshot?first=1", "shards/0/backup"} {
+		if _, err := stranger.open(t.Context(), "b", http.MethodGet, path, nil); err == nil || !strings.Contains(err.Error(), "another/history") {
+			t.Errorf("%s from another history: %v", path, err)
+		}
+	}
 }

@@ -129,7 +129,7 @@ func (r *replica) run(ctx context.Context) {
 // serve opens the shard from its checkpoint and follows the log until something fails or ctx ends.
 func (r *replica) serve(ctx context.Context) error {
 	r.setState(apiv1.ShardLoading, nil)
-	stopListening, err := r.store.cfg.Log.Listen(r.stream, r.hear)
+	stopListening, err := r.store.cfg.Log.Listen(r.store.topic(r.stream), r.hear)
 	if err != nil {
 		return err
 	}

@@ -31,8 +31,6 @@ const (
 
 var errNotHere = errors.New("this server has no current replica of that shard")
 
-func (s *Store) ServeHTTP(w http.ResponseWriter, req *http.Request) { s.mux.ServeHTTP(w, req) }
-
 func (s *Store) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/snapshot", s.ofShard(serveSnapshot))

@@ -10,6 +10,7 @@
 //  3. The log is trimmed only behind positions that two stores have lately said are checkpointed.
 //  4. After any error, a shard is reopened from its checkpoint, or from a peer's.
 //  5. A replica is deleted only when all who should hold the shard have all of it.
+//  6. Nothing from another history of the log is opened, fetched or heard (see history.go).
 package store
 
 import (
@@ -83,6 +84,7 @@ func Streams(shards int) []string {
 // A Store is this node's replica or mirror of every shard. It is an http.Handler for the paths under PathPrefix.
 type Store struct {
 	cfg     Config
+	history string
 	handles []*handle
 	mux     *http.ServeMux
 	lock    fileutil.Releaser
@@ -124,7 +126,10 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
 	}
 
-	s := &Store{cfg: cfg, lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns()}
+	if err := adoptFolder(cfg); err != nil {
+		return nil, errors.Join(err, lock.Release())
+	}
+	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))
@@ -148,7 +153,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	stopListening, err := s.cfg.Log.Listen(inventoryTopic, s.directory.hear)
+	stopListening, err := s.cfg.Log.Listen(s.topic(inventoryTopic), s.directory.hear)
 	if err != nil {
 		return fmt.Errorf("cannot listen to the other stores: %w", err)
 	}

@@ -98,7 +98,7 @@ func (w *watcher) tick(ctx context.Context) {
 		header.flags |= claimsLease
 	}
 	for ctx.Err() == nil {
-		sent := now()
+		sent, from := now(), w.Position()
 		if !w.handle.has(w) {
 			pause.For(ctx, feedBackoff)
 			continue
@@ -107,7 +107,7 @@ func (w *watcher) tick(ctx context.Context) {
 		header.time = cfg.Clock.Now().UnixMilli()
 		position, err := cfg.Log.Append(limited, w.handle.stream, header.appendHeader(nil))
 		cancel()
-		if err != nil {
+		if err != nil || position <= from { // A log that has gone back is in another history, and gives no lease.
 			pause.For(ctx, appendBackoff)
 			continue
 		}

@@ -40,6 +40,7 @@ type Status struct {
 	Turnover int            `json:"-"` // no newer than Servers
 
 	Placement *Placement `json:"placement,omitempty"` // once Self has started
+	History   string     `json:"history,omitempty"`   // likewise: that of the log, as cluster/id
 
 	WrongClocks []clock.Fault `json:"wrong_clocks,omitempty"` // that Self knows of
 	TimeUnknown string        `json:"time_unknown,omitempty"` // why Self is in doubt, if it is

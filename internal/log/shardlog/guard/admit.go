@@ -83,7 +83,8 @@ func (g *Guard) awaitGrounds(ctx context.Context) (rebuild bool, err error) {
 			return false, ErrRemoved
 		}
 		if v.self.Formed && v.barrierPossible() && g.passBarrier(ctx, v) {
-			return v.self.Disk != sound || v.self.Holed && v.hasWholePeer(), nil
+			foreign := v.countPeers(func(p report) bool { return p.Running && p.Founding != "" && p.Founding != v.self.Founding }) >= v.majority()
+			return foreign || v.self.Disk != sound || v.self.Holed && v.hasWholePeer(), nil
 		}
 		if v.mayJoin(time.Since(began) > grace) {
 			return v.self.Formed && !isWhole(v.self), nil

@@ -74,6 +74,9 @@ type Guard struct {
 // DataDir is where, inside a member's directory, its NATS server keeps its files.
 func DataDir(dir string) string { return filepath.Join(dir, "data") }
 
+// FoundingFile is where a member notes which founding, or restore, its log follows on from.
+func FoundingFile(dir string) string { return filepath.Join(DataDir(dir), "founding") }
+
 // Open inspects the member's disk and starts to answer its peers.
 func Open(cfg Config) (*Guard, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o750); err != nil {
@@ -219,6 +222,8 @@ func (g *Guard) report() report {
 	defer g.mu.Unlock()
 	l := g.ledger
 	r := report{Name: l.Name, Members: l.Layout.Voters(), Layout: l.Layout, Disk: l.Disk, Holed: g.holed, Running: g.running, Formed: l.Formed, Seen: maps.Clone(l.Seen)}
+	founding, _ := os.ReadFile(FoundingFile(g.cfg.Dir)) // There is none before the first start.
+	r.Founding = string(founding)
 	if isWhole(r) && l.Seen[l.Name] > l.Count {
 		r.Disk = old
 	}

@@ -20,14 +20,15 @@ const (
 
 // report is what members tell each other.
 type report struct {
-	Name    string            `json:"name"`
-	Members []string          `json:"members"` // Those that vote.
-	Layout  layout.Layout     `json:"layout"`
-	Disk    condition         `json:"disk"`
-	Holed   bool              `json:"holed"`   // A stream lacks entries; the Raft logs are whole.
-	Running bool              `json:"running"` // Its NATS server is up.
-	Formed  bool              `json:"formed"`  // The cluster has, at some time, been ready for appends.
-	Seen    map[string]uint64 `json:"seen"`    // The highest count known of each member.
+	Name     string            `json:"name"`
+	Members  []string          `json:"members"` // Those that vote.
+	Layout   layout.Layout     `json:"layout"`
+	Disk     condition         `json:"disk"`
+	Holed    bool              `json:"holed"`    // A stream lacks entries; the Raft logs are whole.
+	Running  bool              `json:"running"`  // Its NATS server is up.
+	Founding string            `json:"founding"` // Names the run of the cluster that its disk began in, if that is known.
+	Formed   bool              `json:"formed"`   // The cluster has, at some time, been ready for appends.
+	Seen     map[string]uint64 `json:"seen"`     // The highest count known of each member.
 }
 
 // view is one member's own report, and those of the peers that answered just now.

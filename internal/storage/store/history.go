@@ -1,0 +1,112 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/storage/rawstore"
+)
+
+// A position means something only within one history of the log, and a store lives in just one. So the
+// history is checked at the store's three doors, and nothing inside needs to carry it: the folder when
+// it is opened, each request of a peer, and the topics of announcements.
+
+const (
+	// historyPrefix begins the name of an empty file in the store's folder. Unlike contents, a name does not rot.
+	historyPrefix = "history-"
+	// otherHistory is the folder for replicas that were set aside.
+	otherHistory = "other-history"
+
+	historyHeader = "Vouch-History"
+	horizonHeader = "Vouch-Horizon"
+)
+
+// adoptFolder sets aside the replicas that the log does not follow on from, and only then marks the
+// folder as this history's. It can be interrupted and repeated.
+func adoptFolder(cfg Config) error {
+	marks, err := fs.Glob(os.DirFS(cfg.Dir), historyPrefix+"*")
+	if err != nil {
+		return err
+	}
+	var was shardlog.History
+	if len(marks) == 1 {
+		was.Cluster, was.ID, _ = strings.Cut(strings.TrimPrefix(marks[0], historyPrefix), "-")
+	}
+	is := cfg.Log.History()
+	if was == is {
+		return nil
+	}
+	for _, stream := range Streams(cfg.Shards) {
+		if err := adoptReplica(cfg, stream, was); err != nil {
+			return err
+		}
+	}
+	old := filepath.Join(cfg.Dir, "history.new")
+	if len(marks) == 1 {
+		old = filepath.Join(cfg.Dir, marks[0])
+	}
+	return errors.Join(os.WriteFile(old, nil, 0o600), fileutil.Rename(old, filepath.Join(cfg.Dir, historyPrefix+is.Cluster+"-"+is.ID)))
+}
+
+func adoptReplica(cfg Config, stream string, was shardlog.History) error {
+	dir, is := filepath.Join(cfg.Dir, stream), cfg.Log.History()
+	if files, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+		return nil
+	}
+	if was.Cluster != is.Cluster { // To carry on without it would show a cluster that has lost its logs as empty.
+		return fmt.Errorf("%s holds samples of the cluster %q, and the log is that of %q; correct --members or --dir, "+
+			"restore a backup if the logs are lost, or empty this server's folder if its samples are not wanted", cfg.Dir, was.Cluster, is.Cluster)
+	}
+	if snapshot, err := rawstore.OpenSnapshot(dir); err == nil {
+		snapshot.Close()
+		if cfg.Log.Inherits(was, stream, snapshot.Position) {
+			return nil
+		}
+	}
+	aside := filepath.Join(cfg.Dir, otherHistory, was.ID+"-"+stream)
+	cfg.Logger.Warn("setting aside a replica from another history; it can be deleted", "was", was, "is", is, "folder", aside)
+	return errors.Join(os.MkdirAll(filepath.Dir(aside), 0o700), os.RemoveAll(aside), fileutil.Rename(dir, aside))
+}
+
+// topic keeps the announcements of different histories apart.
+func (s *Store) topic(name string) string { return s.history + "/" + name }
+
+// ServeHTTP serves the peers that are in this history. Each reply says how far retention may have dropped what it was made from.
+func (s *Store) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	if theirs := req.Header.Get(historyHeader); theirs != s.history {
+		http.Error(w, fmt.Sprintf("this server is in the history %q, and the request is from %q", s.history, theirs), http.StatusConflict)
+		return
+	}
+	w.Header()[horizonHeader] = []string{strconv.FormatInt(s.Horizon(), 10)}
+	s.mux.ServeHTTP(w, req)
+}
+
+// A peerTransport is the other side of Store.ServeHTTP.
+type peerTransport struct {
+	http.RoundTripper
+	store *Store
+}
+
+func (t peerTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	req.Header[historyHeader] = []string{t.store.history} // Each request is the store's own, and is sent once.
+	resp, err := t.RoundTripper.RoundTrip(req)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return resp, err
+	}
+	horizon, err := strconv.ParseInt(resp.Header.Get(horizonHeader), 10, 64)
+	if err != nil {
+		resp.Body.Close()
+		return nil, errors.New("its reply does not say how far back it has samples")
+	}
+	t.store.directory.raiseHorizon(horizon)
+	return resp, nil
+}
