@@ -1,39 +1,51 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/summary"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // Explain says where a query's answers will come from once it is planned, and at what cost on the
-// fleet as it is now.
-func (e *Engine) Explain(ctx context.Context, q plan.Query) apiv1.Explanation {
+// fleet as it is now. It fails only if the context has ended, or its meter refuses the work.
+func (e *Engine) Explain(ctx context.Context, q plan.Query) (apiv1.Explanation, error) {
+	defer meter.Of(ctx).RefundTo(meter.Of(ctx).Held())
+	x, err := e.explain(ctx, q)
+	return x, cmp.Or(err, ctx.Err())
+}
+
+func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, error) {
 	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
 	var p *prepared
 	text, err := e.expand(q.Expr)
 	if err == nil {
-		p, err = e.cache.prepare(text, e.cfg.ProducerLabel)
+		p, err = e.cache.prepare(ctx, text, e.cfg.ProducerLabel)
 	}
-	switch {
+	switch _, refused := errors.AsType[*refusal.Error](err); {
+	case refused:
+		return x, err
 	case err != nil:
 		x.Source, x.Reason = "invalid", err.Error()
-		return x
+		return x, nil
 	case len(p.selectors) == 0:
 		x.Reason = "it reads no series"
-		return x
+		return x, nil
 	case p.split == nil:
 		x.Source, x.Reason = string(certificate.Exact), p.unplannable.Error()
-		return x
+		return x, nil
 	}
 	shards, unavailable := e.cfg.Shards(ctx)
 	f := p.variantSets[0]
@@ -50,10 +62,13 @@ func (e *Engine) Explain(ctx context.Context, q plan.Query) apiv1.Explanation {
 		producers := 0
 		for _, s := range shards {
 			c := estimate(s, entry)
+			if err := cmp.Or(ctx.Err(), meter.Charge(ctx, meter.Cost{Work: seriesCost * int64(1+c.series)})); err != nil {
+				return x, err
+			}
 			producers, x.Series, x.RowsPerStep, x.Bytes = producers+c.producers, x.Series+c.series, x.RowsPerStep+c.rows, x.Bytes+c.bytes
 			if c.overBudget != "" {
 				x.Source, x.Reason = string(certificate.Exact), "it is over the plan's budget: "+c.overBudget
-				return x
+				return x, nil
 			}
 		}
 		x.Producers = max(x.Producers, producers)
@@ -61,7 +76,7 @@ func (e *Engine) Explain(ctx context.Context, q plan.Query) apiv1.Explanation {
 	if unavailable != nil {
 		x.Reason += fmt.Sprintf(" (its cost is not known: %v)", unavailable)
 	}
-	return x
+	return x, nil
 }
 
 type cost struct {

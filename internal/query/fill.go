@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
 	"vouch/internal/summary"
 )
 
@@ -32,6 +33,8 @@ type filling struct {
 	bounds      []stepBound   // likewise, by step, and not yet with relative errors
 }
 
+const pointBytes = 16
+
 // fill merges the shards' rows, step by step.
 func (a *attempt) fill(r *rows) (filling, error) {
 	h, part := a.variant.Placeholders[r.placeholder], &a.evidence.Parts[r.placeholder]
@@ -42,6 +45,7 @@ func (a *attempt) fill(r *rows) (filling, error) {
 		f.bounds = make([]stepBound, n)
 	}
 	var series []int // for each of the merger's groups, once it has a point
+	var grown int64  // bytes, at the last step
 	for step := range n {
 		m.Clear()
 		for x := range r.responses {
@@ -52,7 +56,11 @@ func (a *attempt) fill(r *rows) (filling, error) {
 				}
 			}
 		}
+		if err := a.charge(meter.Cost{Bytes: grown, Work: int64(m.Len())}); err != nil {
+			return f, err
+		}
 		losing := losers(h, m)
+		grown = 0
 		for i := range m.Len() {
 			group, state := m.At(i)
 			if i == len(series) {
@@ -72,7 +80,9 @@ func (a *attempt) fill(r *rows) (filling, error) {
 				}
 				series[i] = len(f.values)
 				f.addSeries(l, n-step)
+				grown += pointBytes * int64(cap(f.values[series[i]].Floats))
 			}
+			grown += pointBytes
 			if !f.addPoint(h, series[i], r.grid.At(step), state) {
 				a.evidence.Inexact = "a group has samples that the engine treats specially, such as histograms among floats"
 				return f, errCheck

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -12,8 +13,12 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
 )
+
+// cellBytes is what reading one step of one shard takes.
+const cellBytes = 48
 
 // nowhere is a grid with no steps.
 var nowhere = engine.Grid{Start: 1, End: 0, Step: 1}
@@ -87,6 +92,10 @@ func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (no
 			responses[i].Reset()
 			if wantRows {
 				ask.Rows = h.Grid(a.fresh)
+				cells := int64(min(ask.Rows.Len(), math.MaxInt32)) * int64(len(a.shards))
+				if err := a.charge(meter.Cost{Bytes: cells * cellBytes, Work: cells}); err != nil {
+					return nil, err
+				}
 			}
 			requests = append(requests, ask)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -17,6 +18,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -42,8 +44,9 @@ type lists struct {
 
 // A list is compiled once for all the panels that send it.
 type list struct {
-	once    sync.Once
-	matcher *labels.Matcher // nil if the list is not valid, or takes series that lack the label
+	once     sync.Once
+	compiled atomic.Bool
+	matcher  *labels.Matcher // nil if the list is not valid or plain, or takes series that lack the label
 }
 
 // listCache finds the lists that some prepared query still holds.
@@ -61,7 +64,7 @@ func digest(text string) string {
 }
 
 // get returns a list, and the memory that it took if it is new.
-func (c *listCache) get(key, quoted string) (l *list, bytes int64) {
+func (c *listCache) get(ctx context.Context, key, quoted string) (l *list, bytes int64, err error) {
 	c.mu.Lock()
 	if l = c.byDigest[key].Value(); l == nil {
 		maps.DeleteFunc(c.byDigest, func(_ string, p weak.Pointer[list]) bool { return p.Value() == nil })
@@ -72,13 +75,19 @@ func (c *listCache) get(key, quoted string) (l *list, bytes int64) {
 		c.byDigest[key] = weak.Make(l)
 	}
 	c.mu.Unlock()
+	if !l.compiled.Load() {
+		if err := meter.Charge(ctx, engine.CompileCost(len(quoted))); err != nil {
+			return nil, 0, err
+		}
+	}
 	l.once.Do(func() { l.matcher, bytes = compileList(quoted), int64(compiledBytes*len(quoted)) })
-	return l, bytes
+	l.compiled.Store(true)
+	return l, bytes, nil
 }
 
 func compileList(quoted string) *labels.Matcher {
 	regex, err := strutil.Unquote(quoted)
-	if err != nil {
+	if err != nil || engine.Inflates(regex) {
 		return nil
 	}
 	// Without its parentheses, a list of plain words becomes a map.
@@ -93,18 +102,31 @@ func compileList(quoted string) *labels.Matcher {
 }
 
 // parse is engine.Parse with the lists taken from the cache. general is "" if there are none.
-func (c *listCache) parse(text string) (expr parser.Expr, general string, l *lists, bytes int64, err error) {
+// bytes is what the regular expressions that it compiled take beyond an ordinary text.
+func (c *listCache) parse(ctx context.Context, text string) (expr parser.Expr, general string, l *lists, bytes int64, err error) {
 	found := map[string]*list{}
 	general = plan.ReplaceLists(text, func(quoted string) string {
+		if err != nil {
+			return ""
+		}
+		var one *list
+		var size int64
 		key := digest(quoted)
-		one, size := c.get(key, quoted)
-		bytes += size
-		if one.matcher == nil {
+		one, size, err = c.get(ctx, key, quoted)
+		if bytes += size; err != nil || one.matcher == nil {
 			return ""
 		}
 		found[key] = one
 		return key
 	})
+	if err != nil {
+		return nil, "", nil, 0, err
+	}
+	cost, err := engine.ChargeParse(ctx, general)
+	if err != nil {
+		return nil, "", nil, 0, err
+	}
+	bytes += cost.Bytes - engine.CompileCost(min(len(general), plan.MaxLiteral)).Bytes
 	if expr, err = engine.Parse(general); err != nil || len(found) == 0 {
 		return expr, "", nil, bytes, err
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -19,15 +19,15 @@ const (
 )
 
 // Lookup returns every acknowledged sample, for listing the series and labels that the selectors
-// match, once the exact budget has room for that. The caller calls release when it has its list.
-func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (_ storage.Queryable, release func(), err error) {
+// match, once the exact budget has room for that. The context is from Metered, and keeps the turn.
+func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (storage.Queryable, error) {
 	shards, err := e.cfg.Shards(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	// Counting the matches can take as long as a small lookup, so it needs a turn of its own.
-	if release, err = e.cfg.Budget.Acquire(ctx, exact.Person, true, smallLookup); err != nil {
-		return nil, nil, err
+	if err := meter.Of(ctx).Admit(ctx, smallLookup); err != nil {
+		return nil, err
 	}
 	var ready []roster.Selector
 	for _, matchers := range selectors {
@@ -39,9 +39,8 @@ func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (_ s
 		scopes[i] = roster.NewScope(ready)
 		cost += seriesCost * int64(scopes[i].Size(s.Roster()).Series)
 	}
-	if cost > smallLookup {
-		release()
-		release, err = e.cfg.Budget.Acquire(ctx, exact.Person, true, cost)
+	if err := meter.Of(ctx).Admit(ctx, cost); err != nil {
+		return nil, err
 	}
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
 		var all union
@@ -55,5 +54,5 @@ func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (_ s
 			all = append(all, member{Queryable: e.derived.Listing()})
 		}
 		return all.Querier(mint, maxt)
-	}), release, err
+	}), nil
 }

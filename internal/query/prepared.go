@@ -2,6 +2,8 @@ package query
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -39,6 +42,8 @@ type prepared struct {
 
 	uses, usedAt atomic.Int64
 	ownBytes     int64
+	cached       bool
+	scopeBytes   atomic.Int64
 	bytes        atomic.Int64 // with its results caches
 
 	mu     sync.Mutex
@@ -46,14 +51,14 @@ type prepared struct {
 	caches map[cacheKey]*resultsCache
 }
 
-func (c *cache) prepare(text, producerLabel string) (*prepared, error) {
-	expr, general, lists, listBytes, err := c.lists.parse(text)
+func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepared, error) {
+	expr, general, lists, compiled, err := c.lists.parse(ctx, text)
 	if err != nil {
 		return nil, err
 	}
-	q := &prepared{expr: expr, lists: lists, ownBytes: int64(4096 + 16*len(text))}
+	q := &prepared{expr: expr, lists: lists, ownBytes: int64(4096+16*len(text)) + compiled}
 	if lists != nil {
-		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + listBytes
+		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
 	}
 	q.bytes.Store(q.ownBytes)
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
@@ -76,6 +81,12 @@ func (c *cache) prepare(text, producerLabel string) (*prepared, error) {
 		return q, nil
 	}
 	q.split = q.variantSets[0].usual.Split
+	for _, set := range q.variantSets {
+		for _, h := range set.usual.Placeholders { // A short text can have thousands.
+			q.ownBytes += int64(1024 + 4*len(h.Part.Text))
+		}
+	}
+	q.bytes.Store(q.ownBytes)
 	resolved, err := engine.Resolve(expr, engine.Grid{})
 	if err != nil {
 		return nil, err
@@ -100,10 +111,11 @@ type cache struct {
 
 	mu      sync.RWMutex
 	queries map[string]*prepared
-	bytes   int64 // at the last sweep, and added since
+	bytes   atomic.Int64 // at the last sweep, and added since
 }
 
-func (c *cache) get(text, producerLabel string, now int64) (*prepared, error) {
+// get fails with Invalid, or with a refusal from the context's meter.
+func (c *cache) get(ctx context.Context, text, producerLabel string, now int64) (*prepared, error) {
 	key := text
 	if len(text) > longText {
 		key = digest(text)
@@ -113,8 +125,11 @@ func (c *cache) get(text, producerLabel string, now int64) (*prepared, error) {
 	c.mu.RUnlock()
 	if q == nil {
 		var err error
-		if q, err = c.prepare(text, producerLabel); err != nil {
-			return nil, err
+		if q, err = c.prepare(ctx, text, producerLabel); err != nil {
+			if _, refused := errors.AsType[*refusal.Error](err); refused {
+				return nil, err
+			}
+			return nil, Invalid{err}
 		}
 		q = c.put(key, q)
 	}
@@ -132,10 +147,28 @@ func (c *cache) put(text string, q *prepared) *prepared {
 	if c.queries == nil {
 		c.queries = map[string]*prepared{}
 	}
-	if c.bytes < cacheBytes {
-		c.queries[text], c.bytes = q, c.bytes+q.bytes.Load()
+	if q.cached = c.bytes.Load() < cacheBytes; q.cached {
+		c.queries[text] = q
+		c.bytes.Add(q.bytes.Load())
 	}
 	return q
+}
+
+// grow counts what a query has come to hold since it was put, and reports whether the cache has room for that.
+func (c *cache) grow(q *prepared, bytes int64) bool {
+	q.bytes.Add(bytes)
+	return q.cached && c.bytes.Add(bytes) < cacheBytes
+}
+
+// countScopes counts a new query's lists of producers, which can be far larger than its text.
+func (a *attempt) countScopes() {
+	const producerBytes = 32
+	if q := a.query; q.scopeBytes.Load() == 0 {
+		bytes := int64(1 + producerBytes*a.answer.Certificate.Producers.Required*len(q.selectors))
+		if q.scopeBytes.CompareAndSwap(0, bytes) {
+			a.cache.grow(q, bytes)
+		}
+	}
 }
 
 // sweep drops idle queries, and then the least used until there is room for new ones.
@@ -169,5 +202,5 @@ func (c *cache) sweep(now int64) {
 	for _, text := range drop {
 		delete(c.queries, text)
 	}
-	c.bytes = bytes
+	c.bytes.Store(bytes)
 }

@@ -14,6 +14,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
+	"vouch/internal/sched/share"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -58,6 +60,7 @@ type Engine struct {
 	fallbacks exact.Tally
 
 	scatterCost int64
+	room        share.Room // for the memory of requests
 }
 
 // New returns an engine. Its cache grows to its limit unless Run is called.
@@ -65,7 +68,7 @@ func New(cfg Config) *Engine {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost}
+	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, room: share.Room{Bytes: roomBytes()}}
 }
 
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
@@ -99,11 +102,12 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 // An attempt is one request on its way to an answer.
 type attempt struct {
 	*Engine
-	req    Request
-	now    int64
-	answer *Answer
-	query  *prepared
-	plan   *plan.Plan
+	req     Request
+	now     int64
+	answer  *Answer
+	metered meter.Context
+	query   *prepared
+	plan    *plan.Plan
 
 	variant        *variant   // the one being tried; nil if the query has none
 	inaccurate     []*variant // those that failed the accuracy check
@@ -123,11 +127,14 @@ func (e *Engine) newAttempt(req Request) *attempt {
 }
 
 func (a *attempt) run(ctx context.Context) (err error) {
+	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
+	ctx = &a.metered
+	defer a.metered.Meter.Close()
 	if a.req.Expr, err = a.expand(a.req.Expr); err != nil {
 		return err
 	}
-	if a.query, err = a.cache.get(a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
-		return Invalid{err}
+	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
+		return err
 	}
 	if t := a.query.expr.Type(); a.req.Grid.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return Invalid{errors.New("a range query must give a scalar or an instant vector, not a " + parser.DocumentedType(t))}
@@ -141,6 +148,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version
 	defer a.release()
+	defer a.countScopes()
 	if a.req.Source != certificate.Exact {
 		failure, err := a.fromSummaries(ctx)
 		a.learn(failure != nil)
@@ -164,6 +172,9 @@ func (a *attempt) constant(ctx context.Context) error {
 	a.evidence = certificate.Evidence{Constant: true, Bound: certificate.NoError}
 	c.Checks, _ = a.evidence.Verify(nil)
 	value, notes, err := engine.Eval(ctx, a.query.expr, a.req.Grid, engine.Input{})
+	if err == nil {
+		err = a.chargeReply(value)
+	}
 	if err == nil {
 		a.annotate(notes)
 		a.deliver(value)

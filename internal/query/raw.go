@@ -52,15 +52,16 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		from, to := engine.Span(expr, a.grid, a.req.Lookback)
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		if a.req.Class != exact.Alert || !a.query.onlyBuiltin() { // A dead host's page waits for nobody's slot.
-			release, err := a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), sources.cost())
-			if err != nil {
+			if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
 				return err
 			}
-			defer release()
 		}
 		var notes annotations.Annotations
 		ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
 		if value, notes, err = a.evaluateOn(ctx, expr, sources); err != nil {
+			return err
+		}
+		if err := a.chargeReply(value); err != nil {
 			return err
 		}
 		a.annotate(notes)
@@ -71,8 +72,6 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 	a.finish(value)
 	return nil
 }
-
-func (a *attempt) firstTime() bool { return a.query.uses.Load() < 2 }
 
 // claim is what one read asks of another server's budget. Reads come many at a time, so even
 // those of a query that would not have waited here must queue there.

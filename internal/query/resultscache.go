@@ -19,6 +19,9 @@ import (
 // maxResultsCaches is the number of grids and variants in which one expression's points are kept.
 const maxResultsCaches = 8
 
+// maxResultsBytes keeps one panel from taking the room of thousands.
+const maxResultsBytes = cacheBytes / 16
+
 // A resultsCache keeps a range query's finished points as JSON, so that a refresh computes one new step
 // and copies the rest. It holds the answer over all saved samples: what is withheld depends on the
 // request, and is left out while copying.
@@ -102,7 +105,7 @@ func (a *attempt) resultsCache() *resultsCache {
 	}
 	if q.caches == nil || len(q.caches) == maxResultsCaches {
 		q.caches = map[cacheKey]*resultsCache{}
-		q.bytes.Store(q.ownBytes)
+		q.bytes.Store(q.ownBytes + q.scopeBytes.Load())
 	}
 	q.caches[key] = new(resultsCache)
 	return q.caches[key]
@@ -139,7 +142,10 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 			m.positions, unkept = nil, r.notes
 		}
 		bytes := m.size()
-		a.query.bytes.Add(bytes - m.bytes)
+		// In a full cache, those that only slide along keep their points, and newcomers wait for the sweep.
+		if fits := a.cache.grow(a.query, bytes-m.bytes); bytes > maxResultsBytes || !fits && bytes > 2*m.bytes {
+			defer a.empty(m)
+		}
 		m.bytes = bytes
 	}
 	a.annotate(unkept.Merge(annotationsOn(m.annotated, g)))
@@ -151,6 +157,11 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 	data, empty := m.appendData(a.req.Encode, first, first+g.Len(), &a.withheld)
 	a.answer.Data, a.evidence.Blank = data, empty && blank
 	return nil
+}
+
+func (a *attempt) empty(m *resultsCache) {
+	a.cache.grow(a.query, -m.bytes)
+	m.positions, m.series, m.bounds, m.annotated, m.bytes = nil, nil, nil, nil, 0
 }
 
 // validSteps counts the results cache's steps up to the first that a revision has touched since.
@@ -220,7 +231,7 @@ func (m *resultsCache) size() (bytes int64) {
 		bytes += int64(512 * len(r.notes))
 	}
 	for _, s := range m.series {
-		bytes += int64(256 + cap(s.floats.text) + cap(s.histograms.text) + 4*cap(s.floats.ends))
+		bytes += int64(256 + 2*len(s.head) + cap(s.floats.text) + cap(s.histograms.text) + 4*cap(s.floats.ends))
 	}
 	return bytes
 }

@@ -99,6 +99,9 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool) (r result, err er
 	if r.value, r.notes, err = engine.Eval(ctx, split.Expr, g, in); err == nil && forCache && len(r.notes) > 0 && len(r.notes) <= maxAnnotations {
 		r.annotated, err = a.annotationsByStep(ctx, in, r.notes)
 	}
+	if err == nil {
+		err = a.chargeReply(r.value)
+	}
 	if err != nil || sketch == nil {
 		return r, err
 	}

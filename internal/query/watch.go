@@ -19,9 +19,9 @@ type Watch struct {
 
 // Watch finds the producers of a query that has no recorded name in it.
 func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
-	q, err := e.cache.get(expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli())
+	q, err := e.cache.get(context.Background(), expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli())
 	if err != nil {
-		return nil, Invalid{err}
+		return nil, err
 	}
 	for i, scope := range q.scopesFor(len(shards)) {
 		scope.Size(shards[i].Roster())

@@ -45,7 +45,7 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 	}
 	defer recycle()
 	if hasHistograms(m) {
-		return copyPoints(slices.Clone(m)), ev.annotations, nil // The engine takes back whatever m then holds.
+		return copyPoints(slices.Clone(m)), ev.annotations, ev.handOver(m) // The engine takes back whatever m then holds.
 	}
 	var condensed promql.Matrix
 	block := make([]summary.State, min(g.Len(), blockSteps))
@@ -57,7 +57,7 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(headcount, "1").Labels(), Floats: e.others})
 		}
 	}
-	return condensed, ev.annotations, nil
+	return condensed, ev.annotations, ev.handOver(condensed)
 }
 
 // Conclude returns the aggregation that finishes agg from what Condense gave.

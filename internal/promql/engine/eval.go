@@ -26,6 +26,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/sched/meter"
 )
 
 // Prometheus's defaults.
@@ -52,7 +54,8 @@ type Input struct {
 }
 
 // Eval evaluates expr on g. It modifies neither expr nor the placeholders, and the caller owns the result,
-// which is a promql.Matrix sorted by labels unless g is an instant.
+// which is a promql.Matrix sorted by labels unless g is an instant. All of it is charged to the
+// context's meter, on which the result stays.
 func Eval(ctx context.Context, expr parser.Expr, g Grid, in Input) (parser.Value, annotations.Annotations, error) {
 	if t := expr.Type(); g.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return nil, nil, fmt.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(t))
@@ -60,6 +63,9 @@ func Eval(ctx context.Context, expr parser.Expr, g Grid, in Input) (parser.Value
 	ev := newEvaluation(ctx, in)
 	defer ev.close()
 	v, err := ev.value(expr, g)
+	if err == nil {
+		err = ev.handOver(v)
+	}
 	return v, ev.annotations, err
 }
 
@@ -68,6 +74,8 @@ type evaluation struct {
 	ctx         context.Context
 	in          Input
 	annotations annotations.Annotations
+	meter       *meter.Meter
+	kept        int64    // bytes on the meter
 	held        int      // samples in merges that wait for the expression around them
 	infoDepth   int      // how many calls of info() enclose the current node
 	borrowed    []func() // give back the memory of the placeholders that it has filled
@@ -77,10 +85,32 @@ type evaluation struct {
 
 func newEvaluation(ctx context.Context, in Input) evaluation {
 	in.MaxSamples = cmp.Or(in.MaxSamples, defaultMaxSamples)
-	return evaluation{ctx: ctx, in: in}
+	return evaluation{ctx: ctx, in: in, meter: meter.Of(ctx)}
+}
+
+// keep charges bytes until the evaluation ends or drops them.
+func (ev *evaluation) keep(bytes int64) error {
+	err := ev.meter.Charge(ev.ctx, meter.Cost{Bytes: bytes})
+	if err == nil {
+		ev.kept += bytes
+	}
+	return err
+}
+
+// dropTo refunds all that was kept since kept was mark.
+func (ev *evaluation) dropTo(mark int64) {
+	ev.meter.Refund(ev.kept - mark)
+	ev.kept = mark
+}
+
+// handOver leaves only the result on the meter.
+func (ev *evaluation) handOver(result parser.Value) error {
+	ev.dropTo(0)
+	return ev.meter.Charge(ev.ctx, meter.Cost{Bytes: Size(result)})
 }
 
 func (ev *evaluation) close() {
+	ev.dropTo(0)
 	for _, recycle := range ev.borrowed {
 		recycle()
 	}
@@ -194,7 +224,9 @@ func (ev *evaluation) substituteWithin(expr parser.Expr, g Grid) (err error) {
 			return nil
 		}
 	case *parser.SubqueryExpr:
-		g = SubqueryGrid(g, n)
+		if g = SubqueryGrid(g, n); g.Len() > maxSteps {
+			return meter.Exceeded("a subquery has %d steps, and the limit is %d; coarsen its step, or shorten its range or the query's", g.Len(), maxSteps)
+		}
 	case *parser.StepInvariantExpr:
 		g.End = min(g.End, g.Start) // The engine evaluates the first step and copies it to the rest.
 	}

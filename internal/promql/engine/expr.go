@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,10 +18,7 @@ var language = parser.NewParser(parser.Options{
 
 // Parse parses and type-checks a PromQL expression.
 func Parse(text string) (parser.Expr, error) {
-	if err := checkSize(text); err != nil {
-		return nil, err
-	}
-	expr, err := language.ParseExpr(text)
+	expr, err := parseWithin(text, language.ParseExpr)
 	if err == nil {
 		parser.Inspect(expr, spellOut)
 	}
@@ -31,39 +27,7 @@ func Parse(text string) (parser.Expr, error) {
 
 // ParseSelector parses the match[] parameter of a lookup.
 func ParseSelector(text string) ([]*labels.Matcher, error) {
-	if err := checkSize(text); err != nil {
-		return nil, err
-	}
-	return language.ParseMetricSelector(text)
-}
-
-// Parsing and planning come before any budget, recurse, and take time by the square of an
-// expression's depth or worse. So its size is checked first, on the tokens alone.
-const (
-	maxOperations = 500
-	maxTokens     = 20_000
-)
-
-func checkSize(text string) error {
-	if len(text) <= maxOperations {
-		return nil
-	}
-	lexer, operations, inBraces := parser.Lex(text), 0, false
-	for range maxTokens {
-		var item parser.Item
-		lexer.NextItem(&item)
-		switch {
-		case item.Typ == parser.EOF || item.Typ == parser.ERROR:
-			return nil // The parser says what is wrong.
-		case item.Typ == parser.LEFT_BRACE || item.Typ == parser.RIGHT_BRACE:
-			inBraces = item.Typ == parser.LEFT_BRACE
-		case !inBraces && (item.Typ.IsOperator() || item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACKET):
-			if operations++; operations > maxOperations {
-				return fmt.Errorf("the expression has more than %d operators, parentheses and ranges; split it, or select with a regular expression", maxOperations)
-			}
-		}
-	}
-	return fmt.Errorf("the expression has more than %d tokens; split it", maxTokens)
+	return parseWithin(text, language.ParseMetricSelector)
 }
 
 // Clone returns a deep copy of expr. Only what nobody changes in place is shared: each matcher,

@@ -45,7 +45,7 @@ func (ev *evaluation) merge(agg *parser.AggregateExpr, g Grid) (promql.Matrix, e
 	if g.Len() == 0 {
 		return promql.Matrix{}, nil
 	}
-	position, held := agg.Expr.PositionRange(), ev.held
+	position, held, kept := agg.Expr.PositionRange(), ev.held, ev.kept
 	ev.aggregating = agg
 	operand, recycle, err := ev.matrix(agg.Expr, g)
 	if err != nil {
@@ -68,16 +68,19 @@ func (ev *evaluation) merge(agg *parser.AggregateExpr, g Grid) (promql.Matrix, e
 	if hasHistograms(operand) {
 		members := slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(headcount) })
 		agg.Expr = standIn(filled(members, g), position)
-		return ev.withHistograms(agg, results, groups, g)
+		if results, err = ev.withHistograms(agg, results, groups, g); err != nil {
+			return nil, err
+		}
 	}
-	return results, nil
+	ev.dropTo(kept)
+	return results, ev.keep(Size(results))
 }
 
 func hasHistograms(m promql.Matrix) bool {
 	return slices.ContainsFunc(m, func(s promql.Series) bool { return len(s.Histograms) > 0 })
 }
 
-// blockSteps is how many steps are added up at a time. A subquery may have billions.
+// blockSteps is how many steps are added up at a time. A subquery may have millions.
 const blockSteps = 1024
 
 // addFloats aggregates the floats of one group, which it uses up.

@@ -49,15 +49,19 @@ func markGaps(s promql.Series, g Grid) []promql.FPoint {
 		return s.Floats
 	}
 	marked := make([]promql.FPoint, 0, len(s.Floats)+1)
-	floats, histograms, present := s.Floats, s.Histograms, false
-	for i := range g.Len() {
-		switch t := g.At(i); {
-		case len(floats) > 0 && floats[0].T == t:
-			marked, floats, present = append(marked, floats[0]), floats[1:], true
-		case len(histograms) > 0 && histograms[0].T == t:
-			histograms, present = histograms[1:], true
-		case present:
-			marked, present = append(marked, promql.FPoint{T: t, F: math.Float64frombits(value.StaleNaN)}), false
+	floats, histograms := s.Floats, s.Histograms
+	at := func(t int64) bool {
+		return len(floats) > 0 && floats[0].T == t || len(histograms) > 0 && histograms[0].T == t
+	}
+	for len(floats)+len(histograms) > 0 {
+		var t int64
+		if len(histograms) == 0 || len(floats) > 0 && floats[0].T < histograms[0].T {
+			t, marked, floats = floats[0].T, append(marked, floats[0]), floats[1:]
+		} else {
+			t, histograms = histograms[0].T, histograms[1:]
+		}
+		if next := t + g.Step; next > t && next <= g.End && !at(next) {
+			marked = append(marked, promql.FPoint{T: next, F: math.Float64frombits(value.StaleNaN)})
 		}
 	}
 	return marked
@@ -71,6 +75,7 @@ type placeholderQuerier struct {
 	raw        storage.Queryable
 	mint, maxt int64
 	opened     storage.Querier
+	cost       *runCost
 }
 
 func (q *placeholderQuerier) Querier(mint, maxt int64) (storage.Querier, error) {
@@ -89,7 +94,7 @@ func (q *placeholderQuerier) Select(ctx context.Context, sorted bool, hints *sto
 		}
 		q.opened = opened
 	}
-	return q.opened.Select(ctx, sorted, hints, matchers...)
+	return q.cost.watch(ctx, q.opened.Select(ctx, sorted, hints, matchers...), matchers)
 }
 
 func (q *placeholderQuerier) Close() error {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,10 +18,12 @@ import (
 )
 
 const (
-	// maxScanSteps is more than the API allows. A subquery may have billions, of which few have a point.
+	// maxScanSteps is more than the API allows. A subquery may have millions, of which few have a point.
 	maxScanSteps = 1 << 14
 	// keptPoints bounds the memory that a scan leaves for the next.
 	keptPoints = 1 << 20
+	// longWindow is the number of samples from which one series may take too long to wait for.
+	longWindow = 256
 )
 
 // A scan evaluates a selector, or a function of a range selector, over floats. These are the leaves
@@ -137,11 +140,16 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 		if err := cmp.Or(it.Err(), ev.ctx.Err()); err != nil || !onlyFloats {
 			return nil, err
 		}
-		s.slide(s.samples)
+		if err := s.slide(ev.ctx, s.samples); err != nil {
+			return nil, err
+		}
 		if total += len(s.points) - before; total > ev.in.MaxSamples {
 			return nil, promql.ErrTooManySamples("query execution")
 		} else if len(s.points) > before {
 			m = append(m, s.name(promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:])}))
+			if err := ev.keep(sizeOf(m[len(m)-1])); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := set.Err(); err != nil {
@@ -164,7 +172,7 @@ func (s *scan) makeRoom() {
 }
 
 // slide appends the results for the samples of one series.
-func (s *scan) slide(samples []promql.FPoint) {
+func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 	if s.call != nil {
 		samples = slices.DeleteFunc(samples, isMarker)
 	}
@@ -183,11 +191,15 @@ func (s *scan) slide(samples []promql.FPoint) {
 		case s.per != 0 && reset <= first && end-first > 1:
 			s.points = append(s.points, promql.FPoint{T: t, F: steadyIncrease(samples[first:end], t-offset-s.span, t-offset, s.per)})
 		case s.call != nil:
+			if end-first > longWindow && ctx.Err() != nil {
+				return ctx.Err()
+			}
 			s.apply(t, samples[first:end])
 		case !isMarker(samples[end-1]):
 			s.points = append(s.points, promql.FPoint{T: t, F: samples[end-1].F})
 		}
 	}
+	return nil
 }
 
 func isMarker(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }

@@ -9,14 +9,21 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// stockEngines holds a *promql.Engine for each limit on samples, which Prometheus sets per engine.
+// stockEngines holds a *promql.Engine for each of the options that Prometheus sets per engine.
 var stockEngines sync.Map
 
-func stockEngine(maxSamples int) *promql.Engine {
-	e, ok := stockEngines.Load(maxSamples)
+type stockOptions struct {
+	maxSamples int
+	// watchful has it look at its context at each step, and not only between series. That is slower.
+	watchful bool
+}
+
+func stockEngine(o stockOptions) *promql.Engine {
+	e, ok := stockEngines.Load(o)
 	if !ok {
-		e, _ = stockEngines.LoadOrStore(maxSamples, promql.NewEngine(promql.EngineOpts{
-			MaxSamples:               maxSamples,
+		e, _ = stockEngines.LoadOrStore(o, promql.NewEngine(promql.EngineOpts{
+			MaxSamples:               o.maxSamples,
+			EnableQueryCost:          o.watchful,
 			Timeout:                  24 * time.Hour, // The caller's context sets the real limit.
 			LookbackDelta:            Lookback,
 			NoStepSubqueryIntervalFn: func(int64) int64 { return SubqueryStep.Milliseconds() },
@@ -36,12 +43,17 @@ func (placeholderParser) ParseExpr(string) (parser.Expr, error) { return &parser
 // run executes a prepared expression, whose placeholders are filled, in Prometheus's engine. Calling
 // recycle gives the result's memory back to the engine.
 func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle func(), err error) {
+	cost := &runCost{meter: ev.meter, expr: expr, grid: g, maxPoints: ev.in.MaxSamples}
+	defer func() { ev.meter.Refund(cost.charged.Bytes) }()
+	if err := cost.raise(ev.ctx); err != nil {
+		return nil, nil, err
+	}
 	salted, err := separateHashes(expr)
 	if err != nil {
 		return nil, nil, err
 	}
-	stock := stockEngine(ev.in.MaxSamples)
-	query, err := stock.NewInstantQuery(ev.ctx, &placeholderQuerier{raw: ev.in.Raw}, nil, "", time.Time{})
+	stock := stockEngine(stockOptions{ev.in.MaxSamples, cost.windows})
+	query, err := stock.NewInstantQuery(ev.ctx, &placeholderQuerier{raw: ev.in.Raw, cost: cost}, nil, "", time.Time{})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -53,8 +65,13 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 
 	result := query.Exec(ev.ctx)
 	ev.annotations.Merge(result.Warnings)
+	if result.Err != nil {
+		return nil, nil, result.Err
+	}
 	if salted {
 		removeSalt(result.Value)
 	}
-	return result.Value, query.Close, result.Err
+	ev.meter.Refund(cost.charged.Bytes)
+	cost.charged.Bytes = 0
+	return result.Value, query.Close, ev.keep(Size(result.Value))
 }

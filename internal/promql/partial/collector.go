@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,11 +26,12 @@ type Evaluator struct {
 	names      []labels.Labels
 	tasks      []Task
 	frame      Frame
+	overrun    map[plan.ID]bool // views that are left to the shard, which drops them if it fares no better
 }
 
 // NewEvaluator returns an evaluator of the views.
 func NewEvaluator(slices []*plan.View) *Evaluator {
-	e := &Evaluator{index: plan.NewIndex()}
+	e := &Evaluator{index: plan.NewIndex(), overrun: map[plan.ID]bool{}}
 	for _, s := range slices {
 		e.index.Add(s)
 	}
@@ -47,10 +49,13 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 		t := &e.tasks[i]
 		def := t.View.Def
 		g := Steps(max(after, since+def.Reach-1, through-maxCatchUp), through, def.Step)
-		if g.End < g.Start {
+		if g.End < g.Start || e.overrun[t.View.ID] {
 			continue
 		}
 		r := e.frame.Evaluate(t, g)
+		if errors.Is(r.Err, ErrOverrun) {
+			e.overrun[t.View.ID] = true
+		}
 		if r.Err != nil || len(r.rows) > maxRowBytes || slices.Contains(r.Notes, Unusual) {
 			continue // The shard meets the same trouble when it repairs, and can record it.
 		}

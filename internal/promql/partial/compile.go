@@ -22,10 +22,18 @@ import (
 type compiler struct {
 	all   []labels.Labels
 	fed   []int32
+	nodes int
 	notes []Annotation
 }
 
+// maxKernels leaves large expressions to the engine, which can be interrupted. Compiling cannot, and
+// takes time by the square of their depth.
+const maxKernels = 32
+
 func (c *compiler) compile(e parser.Expr) (k kernel) {
+	if c.nodes++; c.nodes > maxKernels {
+		return nil
+	}
 	switch n := engine.Unwrap(e).(type) {
 	case *parser.VectorSelector:
 		if series, ok := c.selected(n); ok {

@@ -55,7 +55,7 @@ func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 	for i, s := range k.series {
 		if ends != nil && ends[s] == 0 && len(f.shared)+steps <= maxShared {
 			f.shared = k.over(f.shared, f, s, g)
-			if !f.call.annotated { // The next task has to meet the annotation too.
+			if !f.call.annotated && f.result.Err == nil { // The next task has to meet the annotation too.
 				ends[s] = int32(len(f.shared))
 			}
 		}
@@ -81,7 +81,7 @@ func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []
 			from++
 		}
 		var v cell
-		if from < to {
+		if from < to && f.spend(to-from) {
 			c.window[0].Floats, c.helper.Ts, c.helper.Out = points[from:to], t, c.out[:0]
 			result, notes := function(k.scalars, c.window[:], k.call.Args, &c.helper)
 			c.annotated = c.annotated || len(notes) > 0

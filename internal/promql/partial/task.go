@@ -2,7 +2,6 @@ package partial
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"reflect"
 	"slices"
@@ -16,9 +15,6 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/summary"
 )
-
-// maxSamples bounds the memory that one producer's evaluation of one view may take.
-const maxSamples = 20_000_000
 
 // A Task is a view bound to the series of one producer that feed it.
 type Task struct {
@@ -134,7 +130,7 @@ func (t *Task) name(group int) (isNew bool) {
 type Result struct {
 	Groups []labels.Labels // at least those that the task has not named before
 	Notes  []Annotation
-	Err    error // the expression fails on these samples; only the exact path can say how
+	Err    error // ErrOverrun, or the expression fails on these samples and only the exact path can say how
 	// Fragile means that evaluating again might give other bytes, so these cannot be retracted:
 	// a raw histogram's reset hint depends on where storage began its chunk.
 	Fragile bool
@@ -167,6 +163,7 @@ type Frame struct {
 	states  []summary.State
 	merger  Merger
 	result  Result
+	watch   stopwatch
 }
 
 // Load points the frame at samples, which are in time order and include stale markers.
@@ -198,7 +195,13 @@ func (f *Frame) LoadFrom(names []labels.Labels, series []promql.Series, _ Archiv
 }
 
 // Evaluate computes the task's partials on g, which is a range grid.
-func (f *Frame) Evaluate(t *Task, g engine.Grid) *Result {
+func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
+	// The view would meet the same samples after a restart, so a bug that it provokes must not end the process.
+	defer func() {
+		if bug := recover(); bug != nil {
+			f.result.Err, r = overrun(bug), &f.result
+		}
+	}()
 	f.resetResult()
 	floats := !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
 	if t.kernel == nil || !floats || !f.runKernel(t, g) {
@@ -219,7 +222,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 	if n := len(t.groups) - len(f.states); n > 0 {
 		f.states = append(f.states, make([]summary.State, n)...)
 	}
-	f.grid, f.call.annotated = g, false
+	f.grid, f.call.annotated, f.watch = g, false, stopwatch{task: t}
 	for at := g.Start; at <= g.End; at += g.Step {
 		for i := range t.groups {
 			f.states[i].Reset(merge.Kind)
@@ -231,6 +234,9 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 			} else if c.ok && keeps(t.View.Filter, c.v) {
 				f.states[t.groupOf[i]].Add(c.v)
 			}
+		}
+		if !f.spend(len(f.cells)) {
+			return true
 		}
 		if f.call.annotated {
 			t.Rename()
@@ -262,7 +268,7 @@ func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 		fed[i] = f.series[at]
 		fed[i].Metric = f.names[at]
 	}
-	value, notes, err := engine.Eval(context.Background(), def.Expr, g, engine.Input{Raw: engine.Memory(fed), MaxSamples: maxSamples})
+	value, notes, err := f.evalWithin(t, g, fed)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -55,14 +57,19 @@ func (h *Placeholder) Nested() bool { return len(h.subqueries) > 0 }
 
 // SplitVariant finds the largest parts of expr that producers can evaluate alone. Its error says
 // why the query must always be answered from exact data.
-func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (*Split, error) {
+func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (_ *Split, err error) {
+	// A declared query is split again at every start, so a bug that it provokes must not end the process.
+	defer func() {
+		if bug := recover(); bug != nil {
+			err = fmt.Errorf("the planner failed on it (%v); please report that", bug)
+		}
+	}()
 	if !engine.DependsOnGrid(expr) {
-		var err error
 		if expr, err = engine.Resolve(expr, engine.Grid{}); err != nil {
 			return nil, err
 		}
 	}
-	if err := summarizable(expr); err != nil {
+	if err := cmp.Or(summarizable(expr), affordable(expr, queryLimit)); err != nil {
 		return nil, err
 	}
 	s := splitter{locality: locality(producerLabel), variant: v}
@@ -71,6 +78,9 @@ func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (*Split, er
 		return nil, s.err
 	}
 	for _, h := range s.placeholders {
+		if err := affordable(h.Part.expr, partLimit); err != nil {
+			return nil, err
+		}
 		if err := faultless(h.Part.expr); err != nil {
 			return nil, err
 		}

@@ -78,7 +78,7 @@ func New(cfg Config) *API {
 		"series":              a.anywhere(series),
 		"labels":              a.anywhere(labelNames),
 		"label/{name}/values": a.anywhere(labelValues),
-		"format_query":        handle(formatQuery),
+		"format_query":        a.anywhere(formatQuery),
 		"query_exemplars":     handle(constant([]any{})),
 	} {
 		mux.Handle("GET /api/v1/"+path, h)
@@ -171,6 +171,8 @@ func (a *API) anywhere(serve func(context.Context, *call, *Backend) error) http.
 		if b == nil {
 			return errStarting
 		}
+		ctx, c.closeMeter = b.Engine.Metered(ctx)
+		defer c.workDone()
 		err := serve(ctx, c, b)
 		if err != nil && !early && classify(err).refused == refusal.Unavailable && a.forward(ctx, c) {
 			return nil

@@ -39,7 +39,14 @@ type call struct {
 	r    *http.Request
 	body []byte
 
-	cutDenied bool // a peer has said that it does not keep the cut either
+	cutDenied  bool   // a peer has said that it does not keep the cut either
+	closeMeter func() // nil if it has none
+}
+
+func (c *call) workDone() {
+	if c.closeMeter != nil {
+		c.closeMeter()
+	}
 }
 
 // readBody must come before anything that looks at the body.
@@ -112,20 +119,22 @@ func (c *call) sendData(data any, warnings ...string) error {
 	}{"success", data, warnings})
 }
 
-// send replies in one write, with a length, so that nothing is chunked or copied again.
+// send replies with a length, so that nothing is chunked or copied again.
 func (c *call) send(status int, contentType []string, body []byte) {
-	header := c.w.Header()
+	c.workDone() // A client that reads slowly must not keep its turn.
+	header, held := c.w.Header(), cap(body)
 	if len(body) >= minGzip && acceptsGzip(c.r.Header.Get("Accept-Encoding")) {
 		z := zippers.Get().(*zipper)
 		defer z.release()
 		body = z.compress(body)
+		held += cap(body)
 		header.Set("Content-Encoding", "gzip")
 		header.Set("Vary", "Accept-Encoding")
 	}
 	header["Content-Type"] = contentType
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	c.w.WriteHeader(status)
-	c.w.Write(body) // It fails only if the client has gone.
+	outgoing.write(c.w, body, held)
 }
 
 func acceptsGzip(accepted string) bool {

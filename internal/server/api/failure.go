@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -75,7 +76,7 @@ func isA[E error](err error) bool {
 // because Grafana shows only the start of a reply that it does not parse.
 func (f *failure) send(c *call, cert *certificate.Certificate) {
 	body := promjson.AppendString([]byte(`{"status":"error","errorType":`), f.kind)
-	body = promjson.AppendString(append(body, `,"error":`...), f.message)
+	body = promjson.AppendString(append(body, `,"error":`...), shortened(f.message))
 	if cert != nil {
 		body = appendCertificate(append(body, `,"certificate":`...), cert)
 	}
@@ -86,4 +87,13 @@ func (f *failure) send(c *call, cert *certificate.Certificate) {
 		c.w.Header().Set("Retry-After", "1")
 	}
 	c.send(f.status, jsonType, append(body, '}'))
+}
+
+// shortened leaves out the middle of a message that quotes a huge query or label.
+func shortened(message string) string {
+	const end = 4 << 10
+	if len(message) <= 2*end {
+		return message
+	}
+	return strings.ToValidUTF8(message[:end]+" [...] "+message[len(message)-end:], "")
 }

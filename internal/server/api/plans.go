@@ -10,6 +10,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/control"
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -121,10 +122,12 @@ func explain(ctx context.Context, c *call, b *Backend) error {
 	}
 	all := apiv1.Explanations{Queries: make([]apiv1.Explanation, len(queries))}
 	for i, q := range queries {
-		if err := ctx.Err(); err != nil {
+		if all.Queries[i], err = b.Engine.Explain(ctx, q); err != nil {
 			return err
 		}
-		all.Queries[i] = b.Engine.Explain(ctx, q)
+		if err := meter.Charge(ctx, meter.Cost{Bytes: listedBytes * int64(256+len(q.Expr)+len(all.Queries[i].Reason))}); err != nil {
+			return err
+		}
 	}
 	return c.sendJSON(all)
 }

@@ -14,8 +14,10 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // Limits on one lookup.
@@ -24,13 +26,15 @@ const (
 	maxSelectors = 100
 )
 
+// listedBytes is the memory that a byte of labels takes on its way into JSON.
+const listedBytes = 4
+
 // A lookup is a question about which series there are.
 type lookup struct {
 	storage.Querier
 	selectors  [][]*labels.Matcher
 	start, end int64
 	limit      int
-	release    func() // gives back its turn in the exact budget; may be called again
 }
 
 // openLookup returns a lookup for the caller to close.
@@ -48,6 +52,9 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 		return nil, badRequest("give at most %d match[] parameters; join them with a regular expression", maxSelectors)
 	}
 	for _, text := range p.Values["match[]"] {
+		if err := chargeParse(ctx, "match[]", text); err != nil {
+			return nil, err
+		}
 		matchers, err := engine.ParseSelector(text)
 		if err != nil {
 			p.reject("match[]", "%v", err)
@@ -59,20 +66,20 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
-	raw, release, err := b.Engine.Lookup(ctx, l.selectors)
-	if err != nil {
-		return nil, err
-	}
-	l.release = release
-	if l.Querier, err = raw.Querier(l.start, l.end); err != nil {
-		release()
+	raw, err := b.Engine.Lookup(ctx, l.selectors)
+	if err == nil {
+		l.Querier, err = raw.Querier(l.start, l.end)
 	}
 	return l, err
 }
 
-func (l *lookup) Close() error {
-	l.release()
-	return l.Querier.Close()
+// chargeParse comes before the parsing of a parameter.
+func chargeParse(ctx context.Context, name, text string) error {
+	_, err := engine.ChargeParse(ctx, text)
+	if err != nil && !isA[*refusal.Error](err) {
+		return badRequest("invalid parameter %q: %v", name, err)
+	}
+	return err
 }
 
 func series(ctx context.Context, c *call, b *Backend) error {
@@ -91,6 +98,9 @@ func series(ctx context.Context, c *call, b *Backend) error {
 	found, all := []labels.Labels{}, storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
 	for len(found) <= l.limit && all.Next() {
 		found = append(found, all.At().Labels())
+		if err := meter.Charge(ctx, meter.Cost{Bytes: listedBytes * int64(found[len(found)-1].ByteSize())}); err != nil {
+			return err
+		}
 	}
 	if err := all.Err(); err != nil {
 		return err
@@ -142,7 +152,6 @@ func sendUnion(ctx context.Context, c *call, b *Backend, list func(storage.Queri
 }
 
 func sendListed[T any](c *call, l *lookup, items []T) error {
-	l.release() // A client that reads slowly must not keep the turn.
 	if len(items) > l.limit {
 		return c.sendData(items[:l.limit], "results truncated due to limit")
 	}
@@ -178,9 +187,12 @@ func metadata(ctx context.Context, c *call, b *Backend) error {
 	return c.sendData(found)
 }
 
-func formatQuery(c *call) error {
+func formatQuery(ctx context.Context, c *call, _ *Backend) error {
 	p := c.params()
 	p.require("query")
+	if err := chargeParse(ctx, "query", p.Get("query")); err != nil {
+		return err
+	}
 	expr := param(&p, "query", nil, engine.Parse)
 	if p.err != nil {
 		return p.err

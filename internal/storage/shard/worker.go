@@ -177,7 +177,9 @@ func (s *Shard) run(t *task, g engine.Grid) *partial.Result {
 	r := s.evaluator.frame.Evaluate(&t.Task, g)
 	s.name(t.table, r.Groups)
 	s.note(t.table, r.Notes, g)
-	if r.Err != nil {
+	if errors.Is(r.Err, partial.ErrOverrun) {
+		s.close(t.table, r.Err.Error())
+	} else if r.Err != nil {
 		s.fail(t.table, g.Start, g.End)
 	}
 	return r

@@ -1,0 +1,89 @@
+package partial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
+)
+
+// The limits on one evaluation of one view for one producer. Nobody waits for it who could cancel it.
+const (
+	maxSamples = 10_000_000
+	maxBytes   = 512 << 20
+
+	// An evaluation has baseTime, and at each step many times what a plain function of its input takes.
+	baseTime, seriesTime, sampleTime = 500 * time.Millisecond, 3 * time.Microsecond, 5 * time.Nanosecond
+	longestTime                      = 15 * time.Second
+
+	// A kernel looks at the clock each time that it has handled so many values.
+	checkEvery = 1 << 19
+	// longestCheck is the most that counts between two looks. The rest is taken for a pause of the process.
+	longestCheck = 200 * time.Millisecond
+)
+
+// ErrOverrun is in the error of an evaluation that passed a limit. Whoever gets it must drop the view,
+// since the next step would cost as much.
+var ErrOverrun = errors.New("evaluating it for one producer was given up")
+
+func overrun(why any) error { return fmt.Errorf("%w: %v", ErrOverrun, why) }
+
+func (f *Frame) allowance(t *Task, g engine.Grid) time.Duration {
+	var step time.Duration
+	for _, i := range t.Series {
+		step += seriesTime + sampleTime*time.Duration(len(f.series[i].Floats)+len(f.series[i].Histograms))
+	}
+	return min(baseTime+step*time.Duration(g.Len()), longestTime)
+}
+
+// A stopwatch times a kernel. Nearly all end before its first look at the clock.
+type stopwatch struct {
+	task    *Task
+	values  int
+	checked time.Time
+	elapsed time.Duration
+}
+
+// spend counts values that the running kernel has handled, and reports whether it may go on.
+func (f *Frame) spend(values int) bool {
+	if f.watch.values += values; f.watch.values >= checkEvery {
+		f.checkTime()
+	}
+	return f.result.Err == nil
+}
+
+func (f *Frame) checkTime() {
+	w, now := &f.watch, time.Now()
+	if !w.checked.IsZero() {
+		w.elapsed += min(now.Sub(w.checked), longestCheck)
+	}
+	w.values, w.checked = 0, now
+	if allowed := f.allowance(w.task, f.grid); w.elapsed > allowed {
+		f.result.Err = overrun(fmt.Sprintf("it took more than %s", allowed))
+	}
+}
+
+// evalWithin runs the engine inside the limits. It tries twice, in case the process was paused.
+func (f *Frame) evalWithin(t *Task, g engine.Grid, fed []promql.Series) (v parser.Value, notes annotations.Annotations, err error) {
+	allowed := f.allowance(t, g)
+	for range 2 {
+		limit := meter.Cost{Bytes: maxBytes, Work: 2 * allowed.Nanoseconds() / 30}
+		ctx, cancel := context.WithTimeout(&meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit}}, allowed)
+		v, notes, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: engine.Memory(fed), MaxSamples: maxSamples})
+		late := err != nil && ctx.Err() != nil
+		cancel()
+		if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany || errors.Is(err, meter.ErrLimit) {
+			return nil, nil, overrun(err)
+		} else if !late {
+			return v, notes, err
+		}
+	}
+	return nil, nil, overrun(fmt.Sprintf("it took more than %s", allowed))
+}

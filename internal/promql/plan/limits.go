@@ -1,0 +1,35 @@
+package plan
+
+import (
+	"fmt"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
+)
+
+// A view is evaluated by every collector and replica, at every step, and again after every restart,
+// with no client there to be refused. So what may be planned is far less than what may be asked.
+// These limits follow from the text alone. Those that depend on the data are in package partial.
+var (
+	// partLimit is for one series at one step. The costliest part in a corpus of real dashboards and
+	// rules takes 39,000, and max_over_time(rate(x[5m])[30d:1m]) would take 437,000.
+	partLimit = meter.Cost{Bytes: 8 << 20, Work: 500_000}
+	// queryLimit is likewise for the whole query, whose subqueries set how many steps its views keep.
+	queryLimit = meter.Cost{Bytes: 64 << 20, Work: 20_000_000}
+)
+
+// maxPlannedText bounds the patterns and strings of a query, less its long lists, which are not planned.
+const maxPlannedText = 128 << 10
+
+// affordable says why a resolved expression is too costly to evaluate unasked, if it is.
+func affordable(expr parser.Expr, limit meter.Cost) error {
+	if err := limit.Allows(engine.Estimate(expr, engine.Grid{})); err != nil {
+		return fmt.Errorf("it is too costly to keep evaluating, even for one series at one step (%v)", err)
+	}
+	if bytes := engine.TextBytes(expr); bytes > maxPlannedText {
+		return fmt.Errorf("its matchers and strings have %d KiB, and collectors are sent at most %d", bytes>>10, maxPlannedText>>10)
+	}
+	return nil
+}

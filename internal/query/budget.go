@@ -1,0 +1,61 @@
+package query
+
+import (
+	"context"
+	"runtime"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
+	"vouch/internal/wire/promjson"
+)
+
+// roomBytes is the memory of all requests together. Large ones get half of it, which is the limit
+// of one request for each slot of the exact budget.
+func roomBytes() int64 {
+	return max(3*meter.DefaultLimit.Bytes, int64(runtime.GOMAXPROCS(0))*meter.DefaultLimit.Bytes/2)
+}
+
+// Metered returns a context for a request other than a query, such as a lookup, whose work is then
+// inside the same budget. The caller calls done when the work has ended.
+func (e *Engine) Metered(ctx context.Context) (_ context.Context, done func()) {
+	m := &meter.Context{Context: ctx, Meter: meter.Meter{Room: &e.room, Queue: (*firstTimers)(e.cfg.Budget)}}
+	return m, m.Meter.Close
+}
+
+type firstTimers exact.Budget
+
+func (b *firstTimers) Wait(ctx context.Context, work int64) (release func(), err error) {
+	return (*exact.Budget)(b).Acquire(ctx, exact.Person, true, work)
+}
+
+// Wait makes an attempt the queue of its own meter.
+func (a *attempt) Wait(ctx context.Context, work int64) (release func(), err error) {
+	return a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), work)
+}
+
+func (a *attempt) firstTime() bool { return a.query == nil || a.query.uses.Load() < 2 }
+
+// charge comes before the work that it is for.
+func (a *attempt) charge(c meter.Cost) error {
+	if err := a.metered.Err(); err != nil {
+		return err
+	}
+	return a.metered.Meter.Charge(&a.metered, c)
+}
+
+// chargeReply makes room for a value's JSON.
+func (a *attempt) chargeReply(v parser.Value) error {
+	const worthMeasuring = 4 << 20
+	bytes := 2 * engine.Size(v)
+	if bytes > worthMeasuring { // Escapes can make a label six times as long.
+		var text []byte
+		for _, s := range engine.ToMatrix(v) {
+			text = promjson.AppendLabels(text[:0], s.Metric)
+			bytes += 2 * max(0, int64(len(text))-int64(s.Metric.ByteSize()))
+		}
+	}
+	return a.charge(meter.Cost{Bytes: bytes, Work: bytes / 16})
+}
