@@ -26,7 +26,7 @@ has their summaries ready before anyone looks.`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	r := newRemote(cmd)
-	cmd.AddCommand(applyCommand(r), explainCommand(r), showCommand(r), deleteCommand(r))
+	cmd.AddCommand(applyCommand(r), explainCommand(r), showCommand(r), deleteCommand(r), learnedCommand(r), dropCommand(r))
 	return cmd
 }
 
@@ -171,6 +171,38 @@ func deleteCommand(r *remote) *cobra.Command {
 			}
 			return show(cmd, r, version, func(w io.Writer, v apiv1.Version) {
 				fmt.Fprintf(w, "Plan %d has no set %q.\n", v.Version, args[0])
+			})
+		},
+	}
+}
+
+func learnedCommand(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use: "learned [TEXT]", Args: arguments(0, 1),
+		Short:   "List the queries that were planned because they recur, or those that contain a text",
+		Example: "  vouch plan learned\n  vouch plan learned dispatch_queue_parcels",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			list, err := r.Learned(cmd.Context(), strings.Join(args, ""), 1000)
+			if err != nil {
+				return err
+			}
+			return show(cmd, r, list, render.Learned)
+		},
+	}
+}
+
+func dropCommand(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use: "drop ID", Args: arguments(1, 1),
+		Short:   "Take a learned query out of the plan, and keep it out for a day",
+		Example: "  vouch plan drop 5f1c9a0e7b3d2468",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			version, err := r.DropLearned(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return show(cmd, r, version, func(w io.Writer, v apiv1.Version) {
+				fmt.Fprintf(w, "Plan %d does not have the learned query %s. It is answered from raw samples, unless a set declares it.\n", v.Version, args[0])
 			})
 		},
 	}

@@ -59,7 +59,10 @@ func unproven(what string) *refusal.Error {
 	return refusal.New(refusal.Unavailable, "this server has no evidence that %s; ask another, and report this as a bug", what)
 }
 
-const declare = "declare it with PUT /api/v1/plan/sets/<name>, or keep asking until it is learned"
+// KeepAsking ends the advice for a query that is not planned. Who knows that it will not be learned replaces it.
+const KeepAsking = ", or keep asking until it is learned"
+
+const declare = "declare it with PUT /api/v1/plan/sets/<name>" + KeepAsking
 
 func checkPlan(e *Evidence) *refusal.Error {
 	if e.Unplannable != nil {
@@ -83,7 +86,7 @@ func checkPlan(e *Evidence) *refusal.Error {
 
 func checkLabels(e *Evidence) *refusal.Error {
 	if e.Unlisted {
-		return refusal.New(refusal.Unplanned, "the query's long list of label values leaves some out; refresh the list, or keep asking until it is learned")
+		return refusal.New(refusal.Unplanned, "the query's long list of label values leaves some out; refresh the list"+KeepAsking)
 	}
 	for _, p := range e.Parts {
 		switch {

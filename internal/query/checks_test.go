@@ -205,7 +205,7 @@ func TestWhatIsOverBudgetStaysExactAndExplainSaysWhy(t *testing.T) {
 		t.Run(why, func(t *testing.T) {
 			const large = `count(max by (__name__, instance) ({__name__=~"x|y"}) or on () topk(9, {__name__=~"x|y"}))`
 			r, budget := twoHosts(t), shard.DefaultBudget()
-			if x := r.Engine.Explain(t.Context(), plan.Query{Expr: large}); x.Source != "summary" || x.Producers != 2 || x.Bytes == 0 {
+			if x, _ := r.Engine.Explain(t.Context(), plan.Query{Expr: large}); x.Source != "summary" || x.Producers != 2 || x.Bytes == 0 {
 				t.Errorf("within the default budget: %+v", x)
 			}
 			change(&budget)
@@ -214,7 +214,7 @@ func TestWhatIsOverBudgetStaysExactAndExplainSaysWhy(t *testing.T) {
 			}
 			queries := []plan.Query{{Expr: large, Range: 20 * time.Minute}, {Expr: `count(x)`}}
 			explain := func(when string) {
-				if x := r.Engine.Explain(t.Context(), queries[0]); x.Source != "exact" || !strings.Contains(x.Reason, why) {
+				if x, _ := r.Engine.Explain(t.Context(), queries[0]); x.Source != "exact" || !strings.Contains(x.Reason, why) {
 					t.Errorf("%s it is planned: %+v", when, x)
 				}
 			}

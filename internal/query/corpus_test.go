@@ -61,7 +61,7 @@ func (q corpusQuery) planned() plan.Query {
 func TestCorpusIsExplainedAsSummary(t *testing.T) {
 	rig, counts := querytest.New(t, 1, epoch), tally{}
 	for _, q := range readCorpus(t) {
-		x := rig.Engine.Explain(t.Context(), q.planned())
+		x, _ := rig.Engine.Explain(t.Context(), q.planned())
 		for _, kind := range []string{q.Kind, "all"} {
 			counts[kind]++
 			counts[kind+" "+x.Source]++
@@ -143,7 +143,8 @@ func checkCorpusQuery(t *testing.T, stock enginetest.Func, q corpusQuery) (outco
 	}
 	declared := plan.Query{Expr: q.Expr, Step: millis(every), Range: millis(2 * every)}
 	rig.Declare(declared)
-	source := certificate.Source(rig.Engine.Explain(t.Context(), declared).Source)
+	explained, _ := rig.Engine.Explain(t.Context(), declared)
+	source := certificate.Source(explained.Source)
 	outcome = "from summaries, empty"
 	for _, g := range grids {
 		a, err := rig.Ask(q.Expr, g, querytest.From(source), func(r *query.Request) { r.MaxError = 0.05 })

@@ -70,3 +70,14 @@ func (a *attempt) noteFallback() {
 		a.fallbacks.Note(a.req.Expr, checks[i].Detail, time.UnixMilli(a.now), a.cfg.Now())
 	}
 }
+
+// OverBudget returns a function that says why some shard has given a view up, or "".
+func (e *Engine) OverBudget(ctx context.Context) (func(view plan.ID) string, error) {
+	shards, err := e.cfg.Shards(ctx)
+	return func(view plan.ID) (why string) {
+		for i := 0; i < len(shards) && why == ""; i++ {
+			_, why = shards[i].Weigh(view)
+		}
+		return why
+	}, err
+}

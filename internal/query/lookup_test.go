@@ -29,7 +29,8 @@ func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {
 		Budget: exact.NewBudget(exact.Config{Slots: 1, Samples: 1_100_000, Wait: 10 * time.Millisecond}),
 	})
 	lookup := func(instance string) (func(), *refusal.Error) {
-		_, release, err := e.Lookup(t.Context(), [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "instance", instance)}})
+		ctx, release := e.Metered(t.Context())
+		_, err := e.Lookup(ctx, [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "instance", instance)}})
 		refused, _ := errors.AsType[*refusal.Error](err)
 		return release, refused
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	Plan    func() *plan.Plan
 	// Saw hears of each query that summaries could answer. key names the views that it needs.
 	Saw func(key string, q plan.Query)
+	// WhyDropped, if not nil, says why a key will not be learned now, or is "".
+	WhyDropped func(key string) string
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
 	Budget   *exact.Budget
@@ -151,7 +153,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	defer a.countScopes()
 	if a.req.Source != certificate.Exact {
 		failure, err := a.fromSummaries(ctx)
-		a.learn(failure != nil)
+		failure = a.learn(failure)
 		if err != nil || failure == nil {
 			return err
 		}
@@ -180,32 +182,6 @@ func (a *attempt) constant(ctx context.Context) error {
 		a.deliver(value)
 	}
 	return err
-}
-
-// learn tells the planner what a client like this one will ask next.
-func (a *attempt) learn(failed bool) {
-	const recent, finest = 10 * time.Minute, 5 * time.Second
-	g := a.req.Grid
-	if a.req.Quiet || a.query.split == nil || a.req.Cut != "" || !a.usualLookback() || a.now-g.End > max(recent.Milliseconds(), 2*g.Step) {
-		return
-	}
-	q := plan.Query{Step: plan.BaseStep}
-	if g.Step != 0 {
-		q.Step, q.Range = millis(gcd(g.Step, g.Start)), millis(max(a.now-g.Start-g.Step, g.End-g.Start, 1))
-		if q.Step < finest && q.Step != millis(g.Step) {
-			return // Its next start will be just as arbitrary.
-		}
-	} else if a.offGrid() && g.End%finest.Milliseconds() == 0 {
-		q.Step = finest
-	}
-	variants := []*variant{a.variant}
-	if failed {
-		variants = a.wanted(variants[:0])
-	}
-	for _, w := range variants {
-		q.Expr, q.Variant = w.query.Expr, w.query.Variant
-		a.cfg.Saw(w.key+q.Step.String(), q)
-	}
 }
 
 func (a *attempt) usualLookback() bool {

@@ -197,11 +197,10 @@ func TestExactAnswersStayRightWhileWritesGoOnAndOwnersFail(t *testing.T) {
 
 func listValues(t *testing.T, e *query.Engine, name string, matchers ...*labels.Matcher) []string {
 	t.Helper()
-	raw, release, err := e.Lookup(t.Context(), [][]*labels.Matcher{matchers})
+	raw, err := e.Lookup(t.Context(), [][]*labels.Matcher{matchers})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer release()
 	q, _ := raw.Querier(math.MinInt64, math.MaxInt64)
 	defer q.Close()
 	values, _, err := q.LabelValues(t.Context(), name, nil, matchers...)

@@ -25,6 +25,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/log/shardlog"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/canary"
 	"vouch/internal/query/control"
@@ -169,14 +170,17 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
-	b.Control, err = control.Open(ctx, control.Config{Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Clock: s.clock, Logger: s.log})
+	b.Control, err = control.Open(ctx, control.Config{
+		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Clock: s.clock, Logger: s.log,
+		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
+	})
 	if err != nil {
 		return err
 	}
 	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former, Horizon: b.Store.Horizon, History: b.Log.History().String(),
-		Plan: b.Control.Plan, Saw: b.Control.Saw, Answered: checker.Offer,
+		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		Budget: budget, Now: s.clock.Now,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{

@@ -68,6 +68,17 @@ func (c Client) DeleteSet(ctx context.Context, name string) (apiv1.Version, erro
 	return call[apiv1.Version](ctx, c, http.MethodDelete, setPath(name), nil)
 }
 
+// Learned lists up to limit of the learned queries whose text has search in it.
+func (c Client) Learned(ctx context.Context, search string, limit int) (apiv1.LearnedList, error) {
+	filter := url.Values{"search": {search}, "limit": {strconv.Itoa(limit)}}
+	return call[apiv1.LearnedList](ctx, c, http.MethodGet, "plan/learned?"+filter.Encode(), nil)
+}
+
+// DropLearned takes a learned query out of the plan.
+func (c Client) DropLearned(ctx context.Context, id string) (apiv1.Version, error) {
+	return call[apiv1.Version](ctx, c, http.MethodDelete, "plan/learned/"+url.PathEscape(id), nil)
+}
+
 // Explain says where each query's answers would come from.
 func (c Client) Explain(ctx context.Context, set apiv1.Set) (apiv1.Explanations, error) {
 	return call[apiv1.Explanations](ctx, c, http.MethodPost, "plan/explain", set)

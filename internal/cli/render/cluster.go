@@ -89,6 +89,27 @@ func Sets(w io.Writer, list apiv1.SetList) {
 	}
 }
 
+// Learned writes learned queries.
+func Learned(w io.Writer, list apiv1.LearnedList) {
+	if list.Count == 0 {
+		fmt.Fprintln(w, "No such query has been learned.")
+		return
+	}
+	t := newTable(w)
+	t.row("ID\tSTATE\tUNTIL\tSTEP\tRANGE\tQUERY")
+	for _, q := range list.Queries {
+		expr := fmt.Sprintf("%.200s", oneLine(q.Expr))
+		if q.Reason != "" {
+			expr += "  (" + q.Reason + ")"
+		}
+		t.row("%s\t%s\t%s\t%s\t%s\t%s", q.ID, q.State, q.Until.Local().Format("Jan 2 15:04"), model.Duration(q.Step), model.Duration(q.Range), expr)
+	}
+	t.Flush()
+	if more := list.Count - len(list.Queries); more > 0 {
+		fmt.Fprintf(w, "and %d more; give part of a query to narrow the list.\n", more)
+	}
+}
+
 // Set writes a set's queries.
 func Set(w io.Writer, set apiv1.Set) {
 	t := newTable(w)

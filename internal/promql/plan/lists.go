@@ -11,6 +11,8 @@ const (
 	// MaxLiteral is the longest query that is planned with its lists as they are. Every collector
 	// that they match is sent a copy.
 	MaxLiteral = 16 << 10
+	// MaxLearned is the longest query that is learned, with AnyValue for its lists.
+	MaxLearned = 24 << 10
 	// AnyValue stands in a query's general form where the query has a list.
 	AnyValue = ".+"
 )

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -165,4 +166,27 @@ func (p *Plan) Covers(q Query) bool {
 		}
 	}
 	return true
+}
+
+// Views yields the views that one of the plan's own queries needs.
+func (p *Plan) Views(q Query) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		for _, n := range p.needs[q] {
+			if !yield(n.ID) {
+				return
+			}
+		}
+	}
+}
+
+// Weight is what a query counts for against a limit on text. A short one can have many views, or
+// large regular expressions.
+func (p *Plan) Weight(q Query) (bytes int) {
+	const viewBytes = 256
+	cost, _ := engine.ParseCost(q.Expr)
+	bytes = max(len(q.Expr), int(cost.Bytes/engine.CompileCost(1).Bytes))
+	for _, n := range needsOf(q, p.producerLabel, map[ID]*Definition{}) {
+		bytes += viewBytes + len(n.Text)
+	}
+	return bytes
 }

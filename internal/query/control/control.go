@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
@@ -22,26 +20,30 @@ import (
 // Stream is the name of the log's stream that this package keeps to itself.
 const Stream = "control"
 
-// Config is what a Control needs. All of it is required.
+// Config is what a Control needs. All of it is required, unless it says otherwise.
 type Config struct {
 	Log           statelog.Log
 	ProducerLabel string
 	// OnPlan is called from Run with each plan that Plan returns from then on. Versions rise, and may
 	// skip. The first call, with the plan as found, comes before Ready.
 	OnPlan func(*plan.Plan)
-	Clock  *clock.Clock
-	Logger *slog.Logger
+	// OverBudget, if not nil, returns a function that says why some shard has given a view up, or "".
+	OverBudget func(context.Context) (func(view plan.ID) string, error)
+	Clock      *clock.Clock
+	Logger     *slog.Logger
 }
 
 // Control is one node's view of the plan. It is safe for concurrent use.
 type Control struct {
-	cfg     Config
-	stream  statelog.Stream
-	opened  time.Time
-	barrier uint64 // the node is ready once it has applied this position
-	ready   chan struct{}
-	plan    atomic.Pointer[plan.Plan]
-	watcher watcher
+	cfg       Config
+	stream    statelog.Stream
+	opened    time.Time
+	barrier   uint64 // the node is ready once it has applied this position
+	ready     chan struct{}
+	plan      atomic.Pointer[plan.Plan]
+	watcher   watcher
+	dropped   atomic.Pointer[map[keyID]string] // why
+	published atomic.Uint64                    // the position that plan and dropped reflect
 
 	mu      sync.Mutex // guards the rest; only the follower changes state
 	state   *state
@@ -98,7 +100,7 @@ func (c *Control) Sets() map[string][]plan.Query {
 // Saw notes that q was asked, so that it is planned if it recurs. Queries with the same key need
 // the same views on the same grid. Saw never waits for the log.
 func (c *Control) Saw(key string, q plan.Query) {
-	c.watcher.saw(keyID(xxhash.Sum64String(key)), q, time.Since(c.opened))
+	c.watcher.saw(idOf(key), q, time.Since(c.opened))
 }
 
 func (c *Control) append(ctx context.Context, r record) (uint64, error) {

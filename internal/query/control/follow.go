@@ -48,7 +48,20 @@ func (c *Control) apply(entries []shardlog.Entry) {
 // publish builds the plan of the current state. Versions met while catching up are never built.
 func (c *Control) publish() {
 	s, previous, wasReady := c.state, c.Plan(), c.Ready()
-	if s.Position < c.barrier || wasReady && s.Version == previous.Version {
+	if s.Position < c.barrier {
+		return
+	}
+	defer c.published.Store(s.Position)
+	known, dropped := make(map[keyID]bool, len(s.Learned)), map[keyID]string{}
+	for id, l := range s.Learned {
+		known[id] = true
+		if l.Status == Dropped {
+			dropped[id] = l.Why
+		}
+	}
+	c.watcher.known.Store(&known)
+	c.dropped.Store(&dropped)
+	if wasReady && s.Version == previous.Version {
 		return
 	}
 	p := plan.Build(s.Version, s.queries(), c.cfg.ProducerLabel, previous)
@@ -56,11 +69,6 @@ func (c *Control) publish() {
 	c.cfg.OnPlan(p)
 	c.cfg.Logger.Debug("new plan", "plan", s.Version, "sets", len(s.Sets), "learned", len(s.Learned))
 
-	known := make(map[keyID]bool, len(s.Learned))
-	for id := range s.Learned {
-		known[id] = true
-	}
-	c.watcher.known.Store(&known)
 	if !wasReady {
 		close(c.ready)
 	}

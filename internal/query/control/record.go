@@ -1,6 +1,7 @@
 package control
 
 import (
+	"time"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 )
@@ -26,8 +27,15 @@ type edit struct {
 	Basis uint64
 }
 
-// A learn record adds learned queries or lengthens their range, and keeps others alive.
+// A learn record adds learned queries or lengthens their range, keeps others alive, or drops them.
 type learn struct {
 	Add   map[keyID]plan.Query `json:",omitempty"`
+	Extra map[keyID]int        `json:",omitempty"` // bytes that each of those counts for, beyond its text
 	Renew []keyID              `json:",omitempty"`
+	Drop  map[keyID]drop       `json:",omitempty"`
+}
+
+type drop struct {
+	Why string
+	For time.Duration
 }

@@ -3,21 +3,9 @@ package control
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
-)
-
-const (
-	// A learned query's use is recorded at most every renewAfter, and looked at every sweepEvery, so
-	// it outlives its last use by 8 to 12 minutes.
-	lifetime   = 11 * time.Minute
-	renewAfter = 2 * time.Minute
-	sweepEvery = time.Minute
-
-	maxLearned      = 50_000
-	maxLearnedBytes = 64 << 20 // of expressions
 )
 
 // state is a pure function of the control stream. Its exported fields are a snapshot.
@@ -42,11 +30,6 @@ type set struct {
 	Written uint64       // the position of its last put
 }
 
-type learned struct {
-	Query plan.Query
-	Used  int64 // in log time
-}
-
 func newState() *state {
 	return &state{Sets: map[string]set{}, Learned: map[keyID]learned{}, owners: map[plan.Query]int{}}
 }
@@ -63,8 +46,10 @@ func restore(snapshot []byte) (*state, error) {
 		}
 	}
 	for _, l := range s.Learned {
-		s.owners[l.Query]++
-		s.learnedBytes += len(l.Query.Expr)
+		if l.Status == Planned {
+			s.owners[l.Query]++
+		}
+		s.learnedBytes += l.bytes()
 	}
 	return s, nil
 }
@@ -115,54 +100,6 @@ func (s *state) edit(e *edit) bool {
 	return true
 }
 
-func (s *state) learn(l *learn) {
-	for _, id := range l.Renew {
-		if known, ok := s.Learned[id]; ok {
-			s.Learned[id] = learned{known.Query, s.Now}
-		}
-	}
-	// In order, so that every node takes the same ones if there is no room for all.
-	for _, id := range slices.Sorted(maps.Keys(l.Add)) {
-		q := l.Add[id]
-		if known, ok := s.Learned[id]; ok {
-			// Other expressions may have the same key. Keeping the first keeps the version.
-			longest := max(q.Range, known.Query.Range)
-			q = known.Query
-			q.Range = longest
-			s.forget(id)
-		}
-		if s.hasRoomFor(q) {
-			s.Learned[id] = learned{q, s.Now}
-			s.learnedBytes += len(q.Expr)
-			s.hold(+1, q)
-		}
-	}
-}
-
-func (s *state) hasRoomFor(q plan.Query) bool {
-	return len(s.Learned) < maxLearned && s.learnedBytes+len(q.Expr) <= maxLearnedBytes
-}
-
-func (s *state) forget(id keyID) {
-	q := s.Learned[id].Query
-	delete(s.Learned, id)
-	s.learnedBytes -= len(q.Expr)
-	s.hold(-1, q)
-}
-
-// sweep expires learned queries in batches, which makes fewer versions.
-func (s *state) sweep() {
-	if s.Now-s.Swept < sweepEvery.Milliseconds() {
-		return
-	}
-	s.Swept = s.Now
-	for id, l := range s.Learned {
-		if s.Now-l.Used >= lifetime.Milliseconds() {
-			s.forget(id)
-		}
-	}
-}
-
 func (s *state) hold(delta int, queries ...plan.Query) {
 	for _, q := range queries {
 		n := s.owners[q]
@@ -180,19 +117,4 @@ func (s *state) hold(delta int, queries ...plan.Query) {
 // queries returns the plan's content, in the same order on every node.
 func (s *state) queries() []plan.Query {
 	return slices.SortedFunc(maps.Keys(s.owners), plan.Query.Compare)
-}
-
-// review sorts out the queries that a node has seen recur. It leaves in seen those that are to be
-// added or lengthened unless the plan covers them, and returns those that are due for renewal.
-func (s *state) review(seen map[keyID]plan.Query, now int64) (renew []keyID) {
-	for id, q := range seen {
-		known, ok := s.Learned[id]
-		if ok && now-known.Used >= renewAfter.Milliseconds() {
-			renew = append(renew, id)
-		}
-		if ok && q.Range <= known.Query.Range || !ok && !s.hasRoomFor(q) {
-			delete(seen, id)
-		}
-	}
-	return renew
 }

@@ -85,16 +85,80 @@ func TestLifeOfALearnedQuery(t *testing.T) {
 	s.expect(t, 3)
 }
 
-func TestLearnedQueriesAreBounded(t *testing.T) {
-	s, all := newState(), map[keyID]plan.Query{}
-	for i := range keyID(maxLearned + 10) {
-		all[i] = query(fmt.Sprint(i))
+// Whoever fills the plan, by count or by size, a new query is learned and one in use stays.
+func TestAFullPlanStillLearns(t *testing.T) {
+	for _, extra := range []int{0, 20_000} {
+		s, next := newState(), keyID(100)
+		flood := func(at time.Duration) (ids []keyID) {
+			l := &learn{Add: map[keyID]plan.Query{}, Extra: map[keyID]int{}}
+			for range min(maxLearned, maxLearnedBytes/(extra+1)) + 10 {
+				l.Add[next], l.Extra[next], ids = query(fmt.Sprint(next)), extra, append(ids, next)
+				next++
+			}
+			s.next(at, record{Learn: l})
+			return ids
+		}
+		expect := func(what string, id keyID) {
+			t.Helper()
+			if _, ok := s.Learned[id]; !ok || len(s.Learned) > maxLearned || s.learnedBytes > maxLearnedBytes {
+				t.Fatalf("%s: learned is %t, among %d of %d bytes", what, ok, len(s.Learned), s.learnedBytes)
+			}
+		}
+		s.next(0, add(1, query("old")))
+		s.next(3*time.Minute, record{Learn: &learn{Renew: []keyID{1}}})
+		flood(4 * time.Minute)
+		junk := flood(5 * time.Minute)
+		expect("a query in use, after floods", 1)
+
+		s.next(8*time.Minute, record{Learn: &learn{Renew: junk}})
+		s.next(9*time.Minute, record{Learn: &learn{Renew: []keyID{1}}})
+		for i := range keyID(200) {
+			s.next(9*time.Minute, record{Learn: &learn{Add: map[keyID]plan.Query{next + i: query(fmt.Sprint(next + i))}, Extra: map[keyID]int{next + i: extra}}})
+			expect("a new query, among junk that is kept alive", next+i)
+			if extra == 0 && i == 20 {
+				break
+			}
+		}
+		expect("the first of those", next)
+		expect("a query in use, among junk that is kept alive", 1)
 	}
-	s.next(0, record{Learn: &learn{Add: all}})
-	s.review(all, 0)
-	if _, last := s.Learned[maxLearned-1]; len(s.Learned) != maxLearned || !last || len(all) != 0 {
-		t.Fatalf("learned %d, and would propose %d more", len(s.Learned), len(all))
+}
+
+func TestAQueryIsKeptByHowItRecurs(t *testing.T) {
+	const day = 24 * time.Hour
+	// It reports, for each visit, whether the query was waiting for it.
+	f := func(want string, visits ...time.Duration) {
+		t.Helper()
+		s, got := newState(), ""
+		for _, at := range visits {
+			for now := time.Duration(s.Now) * time.Millisecond; now < at; now += time.Hour {
+				s.next(now, record{})
+			}
+			s.next(at, record{})
+			got += fmt.Sprint(len(s.queries()))
+			seen := map[keyID]plan.Query{1: query("a")}
+			s.next(at, record{Learn: &learn{Renew: s.review(seen, s.Now), Add: seen}})
+		}
+		if got != want {
+			t.Errorf("visits at %v find %s, want %s", visits, got, want)
+		}
 	}
+	f("001111", 0, day, 2*day, 3*day, 6*day, 7*day)
+	f("00111", 0, 7*day, 14*day, 21*day, 35*day)
+	f("0010", 0, day, 2*day, 7*day)
+	f("000", 0, 16*day, 17*day)
+}
+
+func TestADroppedQueryStaysOutForAWhile(t *testing.T) {
+	s, a := newState(), query("a")
+	s.next(0, add(1, a))
+	s.next(0, record{Learn: &learn{Drop: map[keyID]drop{1: {"why", time.Hour}}}})
+	s = must(restore(statelog.Encode(s.clone())))
+	s.next(59*time.Minute, record{Learn: &learn{Add: map[keyID]plan.Query{1: a}, Renew: []keyID{1}}})
+	s.expect(t, 2)
+	s.next(61*time.Minute, record{})
+	s.next(61*time.Minute, add(1, a))
+	s.expect(t, 3, a)
 }
 
 // A twin that keeps being rebuilt from snapshots, and so has no counts to get wrong, must agree.

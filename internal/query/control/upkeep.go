@@ -23,12 +23,16 @@ type trim struct {
 // upkeep writes the records that nobody asked for: proposals, barriers and snapshots.
 func (c *Control) upkeep(ctx context.Context) {
 	var pending trim
+	var audited time.Time
 	for pause.For(ctx, upkeepEvery) {
 		if !c.Ready() {
 			continue
 		}
 		round, cancel := context.WithTimeout(ctx, upkeepTimeout)
 		err := errors.Join(c.propose(round), c.compact(round, &pending))
+		if time.Since(audited) >= auditEvery {
+			audited, err = time.Now(), errors.Join(err, c.audit(round))
+		}
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			c.cfg.Logger.Warn("cannot keep up the control stream; retrying", "err", err)
@@ -38,7 +42,7 @@ func (c *Control) upkeep(ctx context.Context) {
 
 // propose records the queries that have recurred here since the last time.
 func (c *Control) propose(ctx context.Context) error {
-	l, now := learn{Add: c.watcher.drain()}, c.cfg.Clock.Now().UnixMilli()
+	l, now := learn{Add: c.watcher.drain(), Extra: map[keyID]int{}}, c.cfg.Clock.Now().UnixMilli()
 
 	c.mu.Lock()
 	l.Renew = c.state.review(l.Add, now)
@@ -50,10 +54,10 @@ func (c *Control) propose(ctx context.Context) error {
 	for id, q := range l.Add {
 		if p.Covers(q) {
 			delete(l.Add, id)
-		} else {
-			q.Range = roundUp(q.Range)
-			l.Add[id] = q
+			continue
 		}
+		q.Range = roundUp(q.Range)
+		l.Add[id], l.Extra[id] = q, p.Weight(q)-len(q.Expr)
 	}
 	if len(l.Add)+len(l.Renew) == 0 && !quiet {
 		return nil

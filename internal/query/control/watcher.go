@@ -17,6 +17,9 @@ const (
 	minWindow = 3 * time.Minute
 	maxWindow = 10 * time.Minute
 
+	// minDailyGap is the pause after which a single use recurs too: a dashboard that is opened each morning.
+	minDailyGap = 12 * time.Hour
+
 	offerEvery = time.Minute // how often a key that keeps coming is offered again
 
 	stripeCount    = 64
@@ -62,8 +65,9 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 		s, ok = st.old[id]
 	}
 	if !ok || now-s.last > min(max(2*q.Step, minWindow), maxWindow) {
+		daily := ok && now-s.last > minDailyGap
 		s = sighting{due: now + minGap}
-		if known := w.known.Load(); known != nil && (*known)[id] {
+		if known := w.known.Load(); daily || known != nil && (*known)[id] {
 			s.due = now
 		}
 	}
@@ -89,7 +93,7 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 func (st *stripe) offer(id keyID, q plan.Query) bool {
 	const overhead = 64 // bytes of a query besides its expression
 	size := len(q.Expr) + overhead
-	if st.offeredBytes+size > offerBytes {
+	if st.offeredBytes+4*size > offerBytes { // Long ones leave room for the others.
 		return false
 	}
 	if st.offered == nil {

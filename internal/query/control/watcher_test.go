@@ -26,6 +26,7 @@ func TestWhatRecurs(t *testing.T) {
 	f(plan.BaseStep, false, 0, 181, 362)
 	f(5*time.Minute, true, 0, 300)
 	f(24*time.Hour, false, 0, 3600)
+	f(plan.BaseStep, true, 0, 86400)
 }
 
 func TestWhenAKeyIsOfferedAgain(t *testing.T) {

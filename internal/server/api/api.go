@@ -91,6 +91,8 @@ func New(cfg Config) *API {
 	mux.Handle("POST /api/v1/plan/explain", a.anywhere(explain))
 	mux.Handle("GET /api/v1/plan/definitions", a.anywhere(costliest))
 	mux.Handle("GET /api/v1/plan/fallbacks", handle(a.fallbacks))
+	mux.Handle("GET /api/v1/plan/learned", a.anywhere(listLearned))
+	mux.Handle("DELETE /api/v1/plan/learned/{id}", a.once(dropLearned))
 	mux.Handle("GET /api/v1/plan/sets", a.anywhere(listSets))
 	mux.Handle("GET /api/v1/plan/sets/{name}", a.anywhere(getSet))
 	mux.Handle("PUT /api/v1/plan/sets/{name}", a.once(putSet))

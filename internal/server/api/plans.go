@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/internal/certificate"
@@ -105,6 +107,34 @@ func getSet(_ context.Context, c *call, b *Backend) error {
 		set.Queries[i] = declared(q)
 	}
 	return c.sendJSON(set)
+}
+
+// listLearned sends a page of the learned queries whose text has `search`.
+func listLearned(_ context.Context, c *call, b *Backend) error {
+	p := c.params()
+	search, offset, limit := p.Get("search"), param(&p, "offset", 0, parseLimit), pageSize(&p)
+	if p.err != nil {
+		return p.err
+	} else if !b.Control.Ready() {
+		return errStarting
+	}
+	found := slices.DeleteFunc(b.Control.Learned(), func(l control.Learned) bool { return !strings.Contains(l.Query.Expr, search) })
+	list := apiv1.LearnedList{Count: len(found), Queries: []apiv1.Learned{}}
+	for _, l := range page(found, offset, limit) {
+		list.Queries = append(list.Queries, apiv1.Learned{ID: l.ID, Declared: declared(l.Query),
+			State: cmp.Or(string(l.Status), "planned"), Reason: l.Why, Used: l.Used.UTC(), Until: l.Until.UTC()})
+	}
+	return c.sendJSON(list)
+}
+
+func dropLearned(ctx context.Context, c *call, b *Backend) error {
+	version, err := b.Control.Drop(ctx, c.r.PathValue("id"))
+	if errors.Is(err, control.ErrNotLearned) {
+		return notFound("%v; GET /api/v1/plan/learned lists them", err)
+	} else if err != nil {
+		return changeFailed(err)
+	}
+	return c.sendJSON(apiv1.Version{Version: version})
 }
 
 func rollout(ctx context.Context, c *call, b *Backend) error {

@@ -59,6 +59,22 @@ type SetSize struct {
 	Queries int    `json:"queries"`
 }
 
+// LearnedList is a page of the queries that were planned because they recurred.
+type LearnedList struct {
+	Count   int       `json:"count"` // on all pages
+	Queries []Learned `json:"queries"`
+}
+
+// Learned is one of them.
+type Learned struct {
+	ID string `json:"id"`
+	Declared
+	State  string    `json:"state"`            // planned, idle or dropped
+	Reason string    `json:"reason,omitempty"` // why it was dropped
+	Used   time.Time `json:"used"`             // to within three minutes; or when it was dropped
+	Until  time.Time `json:"until"`            // when that state ends, unless it is used
+}
+
 // Explanations has one entry for each query asked about.
 type Explanations struct {
 	Queries []Explanation `json:"queries"`

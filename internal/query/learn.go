@@ -1,0 +1,89 @@
+package query
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/refusal"
+)
+
+const (
+	// recent is the age of a query's end up to which it is taken to follow the present.
+	recent = 10 * time.Minute
+	// finest is the finest grid that is learned from a start that is off the query's own step.
+	finest = 5 * time.Second
+	// maxPastSteps bounds a view for a question about the past, since a view reaches up to the
+	// present. It is over eight days at 15 s.
+	maxPastSteps = 50_000
+)
+
+// learn tells the planner what a client like this one will ask next. It returns the check that
+// failed, which may be nil, without the advice to keep asking if that would not help.
+func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
+	if a.req.Quiet || a.query.split == nil || !a.usualLookback() {
+		return failure
+	}
+	q, why := a.recurrence()
+	if why == "" {
+		variants := []*variant{a.variant}
+		if failure != nil {
+			variants = a.wanted(variants[:0])
+		}
+		for _, w := range variants {
+			q.Expr, q.Variant = w.query.Expr, w.query.Variant
+			why = a.propose(w.key+q.Step.String(), q, failure != nil)
+		}
+	}
+	if failure != nil && why != "" {
+		advice := strings.NewReplacer(certificate.KeepAsking, "; it will not be learned, because "+why)
+		failure.Message = advice.Replace(failure.Message)
+		for i, c := range a.answer.Certificate.Checks {
+			a.answer.Certificate.Checks[i].Detail = advice.Replace(c.Detail)
+		}
+	}
+	return failure
+}
+
+// propose says why a query will not be learned, or is "".
+func (a *attempt) propose(key string, q plan.Query, failed bool) (why string) {
+	if len(q.Expr) > plan.MaxLearned {
+		return fmt.Sprintf("it is longer than %d KiB", plan.MaxLearned>>10)
+	}
+	if failed && a.cfg.WhyDropped != nil {
+		if why = a.cfg.WhyDropped(key); why != "" {
+			return "it was dropped from the plan: " + why
+		}
+	}
+	a.cfg.Saw(key, q)
+	return ""
+}
+
+// recurrence returns the step and range that would serve this request again, or why none will.
+func (a *attempt) recurrence() (q plan.Query, why string) {
+	g := a.req.Grid
+	past := a.now-g.End > max(recent.Milliseconds(), 2*g.Step)
+	q.Step = plan.BaseStep
+	switch {
+	case a.req.Cut != "":
+		return q, "it names a cut"
+	case g.Step != 0:
+		q.Step, q.Range = millis(gcd(g.Step, g.Start)), millis(max(a.now-g.Start-g.Step, g.End-g.Start, 1))
+		if q.Step < finest && q.Step != millis(g.Step) { // Its next start will be just as arbitrary.
+			return q, "its start is not a multiple of its step"
+		}
+	case past:
+		q.Step, q.Range = millis(gcd(q.Step.Milliseconds(), g.End)), millis(a.now-g.End)
+		if q.Step < finest {
+			return q, "its time is in the past, and not a multiple of 5 s"
+		}
+	case a.offGrid() && g.End%finest.Milliseconds() == 0:
+		q.Step = finest
+	}
+	if past && (a.now-g.Start)/q.Step.Milliseconds() > maxPastSteps {
+		return q, "it starts more than 50,000 of its steps ago"
+	}
+	return q, ""
+}
