@@ -113,7 +113,8 @@ func (c *listCache) parse(ctx context.Context, text string) (expr parser.Expr, g
 		var size int64
 		key := digest(quoted)
 		one, size, err = c.get(ctx, key, quoted)
-		if bytes += size; err != nil || one.matcher == nil {
+		bytes += size
+		if err != nil || one.matcher == nil {
 			return ""
 		}
 		found[key] = one
