@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -59,16 +60,20 @@ type learner struct {
 
 func newLearner(t *testing.T) *learner {
 	logger, now := slog.New(slog.DiscardHandler), time.Now().UnixMilli()
-	c, err := control.Open(t.Context(), control.Config{Log: new(memoryLog), ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: logger})
+	var l *learner
+	c, err := control.Open(t.Context(), control.Config{
+		Log: new(memoryLog), ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: logger,
+		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return l.Engine.OverBudget(ctx) },
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(t.Context()) })
 	t.Cleanup(running.Wait)
-	l := &learner{Rig: querytest.New(t, 2, now), control: c, series: requests(t, 0, 40, now-3600_000, 400)}
+	l = &learner{Rig: querytest.New(t, 2, now), control: c, series: requests(t, 0, 40, now-3600_000, 400)}
 	l.Engine = query.New(query.Config{
-		ProducerLabel: querytest.Label, Plan: c.Plan, Saw: c.Saw, Budget: exact.NewBudget(exact.Config{}),
+		ProducerLabel: querytest.Label, Plan: c.Plan, Saw: c.Saw, WhyDropped: c.WhyDropped, Budget: exact.NewBudget(exact.Config{}),
 		Shards: func(context.Context) ([]shard.Reader, error) { return l.Readers(), nil },
 	})
 	l.Push(querytest.Between(l.series, 0, now)...)
@@ -225,6 +230,63 @@ func TestChangingListsDoNotChangeThePlan(t *testing.T) {
 			if len(e.Text) > 100 {
 				t.Errorf("collectors are sent %.200s", e.Text)
 			}
+		}
+	})
+}
+
+func TestAQuestionAboutThePastIsLearnedOrToldThatItWillNotBe(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newLearner(t)
+		then := partial.Floor(l.Now()-40*60_000, 60_000)
+		f := func(expr string, g engine.Grid, want string) {
+			t.Helper()
+			var err error
+			for range 3 {
+				_, err = l.Ask(expr, g, querytest.From(certificate.Summary))
+				l.wait()
+			}
+			if got := fmt.Sprint(err); !strings.Contains(got, want) || strings.Contains(got, "keep asking") {
+				t.Errorf("%s: %v, want %s", expr, err, want)
+			}
+		}
+		f("sum(requests_total)", engine.Grid{Start: then - 600_000, End: then, Step: 15_000}, "<nil>")
+		f("max(requests_total)", querytest.At(then), "<nil>")
+		f("min(requests_total)", querytest.At(then+1), "not a multiple")
+		f("min(requests_total)", querytest.At(then-10*24*3600_000), "steps ago")
+		f("min(requests_total) #"+strings.Repeat("y", plan.MaxLearned), querytest.At(then), "longer than")
+	})
+}
+
+func TestALearnedQueryIsDroppedByItsCostOrByAnOperator(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, budget := newLearner(t), shard.DefaultBudget()
+		budget.ProducerSamples = 1000
+		for _, s := range l.Shards {
+			s.SetBudget(budget)
+		}
+		const cheap, costly = "sum(requests_total)", "sum(rate(requests_total[30d]))"
+		ask := func(expr string) string {
+			var err error
+			for range 4 {
+				_, err = l.Ask(expr, querytest.At(l.Now()), querytest.From(certificate.Summary))
+				l.wait()
+			}
+			return fmt.Sprint(err)
+		}
+		if got := ask(costly) + ask(cheap); !strings.Contains(got, "it was dropped from the plan: producer") || !strings.HasSuffix(got, "<nil>") {
+			t.Fatal(got)
+		}
+		listed := l.control.Learned()
+		if len(listed) != 2 || listed[0].Status != control.Dropped || listed[1].Query.Expr != cheap {
+			t.Fatalf("%+v", listed)
+		}
+		if _, err := l.control.Drop(t.Context(), listed[1].ID); err != nil {
+			t.Fatal(err)
+		}
+		if got := ask(cheap); !strings.Contains(got, "an operator dropped it") || len(l.control.Plan().Entries) != 0 {
+			t.Fatalf("%s, with %d views", got, len(l.control.Plan().Entries))
 		}
 	})
 }

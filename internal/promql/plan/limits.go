@@ -13,8 +13,8 @@ import (
 // with no client there to be refused. So what may be planned is far less than what may be asked.
 // These limits follow from the text alone. Those that depend on the data are in package partial.
 var (
-	// partLimit is for one series at one step. The costliest part in a corpus of real dashboards and
-	// rules takes 39,000, and max_over_time(rate(x[5m])[30d:1m]) would take 437,000.
+	// partLimit is for one series at one step. The costliest part in a corpus of 5,921 real panels and
+	// rules takes 1,200, and max_over_time(rate(x[5m])[30d:1m]) takes 437,000.
 	partLimit = meter.Cost{Bytes: 8 << 20, Work: 500_000}
 	// queryLimit is likewise for the whole query, whose subqueries set how many steps its views keep.
 	queryLimit = meter.Cost{Bytes: 64 << 20, Work: 20_000_000}

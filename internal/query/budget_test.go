@@ -1,0 +1,133 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/metrics"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/sched/meter"
+	"vouch/internal/wire/refusal"
+)
+
+// wideHost has so many series, each with a new value every 15 s.
+func wideHost(t *testing.T, series, samples int) *querytest.Rig {
+	all := make([]promql.Series, series)
+	for i := range all {
+		all[i].Metric = labels.FromStrings("__name__", "x", "i", fmt.Sprint(i), "instance", "a")
+		for j := range samples {
+			all[i].Floats = append(all[i].Floats, promql.FPoint{T: epoch - int64(samples-1-j)*15_000, F: float64(i*samples + j)})
+		}
+	}
+	r := querytest.New(t, 1, epoch)
+	r.Push(all...)
+	return r
+}
+
+func allocated() uint64 {
+	s := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(s)
+	return s[0].Value.Uint64()
+}
+
+func padded(inner string, bytes int) string {
+	return fmt.Sprintf(`label_replace(%s, "a", %q, "", "")`, inner, strings.Repeat("x", bytes))
+}
+
+func joined(inner string, times ...int) string {
+	for _, n := range times {
+		inner = fmt.Sprintf(`label_join(%s, "a", ""%s)`, inner, strings.Repeat(`, "a"`, n))
+	}
+	return inner
+}
+
+// Each would take gigabytes or hours. It must be refused for good before it has, declared or not.
+func TestAHostileQueryIsRefusedBeforeItHasCostMuch(t *testing.T) {
+	r := wideHost(t, 2000, 240)
+	hour := engine.Grid{Start: epoch - 3600_000, End: epoch, Step: 15_000}
+	for name, expr := range map[string]string{
+		"joined constant":    joined(padded("vector(1)", 1000), 100, 100, 2000),
+		"joined series":      "count(" + joined(padded("x", 1000), 100, 100) + ")",
+		"repeated capture":   fmt.Sprintf(`label_replace(%s, "b", %q, "a", "(.*)")`, padded("x", 1000), strings.Repeat("$1", 5000)),
+		"copied by a join":   "x * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
+		"beside raw samples": "x @ end() * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
+		"a series per point": `count_values("v", x)`,
+		"a long label name":  fmt.Sprintf(`count_values(%q, x)`, strings.Repeat("v", 1<<20)),
+		"constant subquery":  "max_over_time(vector(1)[45000s:1ms])",
+		"wide subquery":      "max_over_time(sum(x)[30y:1s])",
+		"nested subqueries":  "sum(quantile_over_time(0.5, max_over_time(x[1h:1ms])[1h:1ms]))",
+		"windows of windows": "max_over_time(max_over_time(vector(1)[30m:10ms])[5h:10ms])",
+		"counted repeats":    `x{a=~"` + strings.Repeat("[ab]{1000}", 1000) + `"}`,
+		"repeats in a list":  `x{a=~"` + strings.Repeat("a[ab]{1000}|b[bc]{1000}|", 500) + `c"}`,
+		"repeats to replace": `label_replace(x, "a", "", "b", "` + strings.Repeat("[ab]{1000}", 1000) + `")`,
+		"Unicode classes":    `x{a=~"` + strings.Repeat(`\\pL`, 100_000) + `"}`,
+		"folded ranges":      `x{a=~"(?i)` + strings.Repeat(`[B-\\x{1E942}]`, 10_000) + `"}`,
+	} {
+		before := allocated()
+		r.Declare(plan.Query{Expr: expr})
+		_, err := r.Ask(expr, hour)
+		_, invalid := errors.AsType[query.Invalid](err)
+		if refused, _ := errors.AsType[*refusal.Error](err); !invalid && !(errors.Is(err, meter.ErrLimit) && refused.Final) {
+			t.Errorf("%s: %.300v", name, err)
+		}
+		if took := allocated() - before; took > 512<<20 {
+			t.Errorf("%s took %d MiB", name, took>>20)
+		}
+	}
+}
+
+func TestLargeQueriesOfRealDashboardsAreAnswered(t *testing.T) {
+	r := wideHost(t, 20, 240)
+	var hosts strings.Builder
+	for i := range 40_000 {
+		fmt.Fprintf(&hosts, `host-%d\\.depot-%d\\.example\\.com:9100|`, i, i%50)
+	}
+	list, renamed := `x{instance=~"(`+hosts.String()+`a)"}`, "x"
+	for i := range 40 {
+		renamed = fmt.Sprintf(`label_replace(%s, "l%d", "$1-$2", "instance", "(.)(.*)")`, renamed, i)
+	}
+	for _, expr := range []string{
+		"sum(" + list + ") / count(" + list + ")", renamed, `x{i=~"[0-9a-f]{1,64}"}`,
+		"sum(max_over_time(rate(x[5m])[30d:5m]))", "avg_over_time(sum(x)[30d:1m])", "sum(increase(x[30d]))",
+	} {
+		r.Declare(plan.Query{Expr: expr})
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(source)); err != nil || len(querytest.Flatten(a.Value)) == 0 {
+				t.Errorf("%.100s from %s: %.300v", expr, source, err)
+			}
+		}
+	}
+}
+
+// One series, so that it is not enough to look at the context between series.
+func TestALongEvaluationEndsWithItsContext(t *testing.T) {
+	r := wideHost(t, 1, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	began := time.Now()
+	_, err := r.Engine.Query(ctx, query.Request{Options: query.Defaults(), Grid: engine.Grid{Start: epoch - 10_000, End: epoch, Step: 1},
+		Expr: "quantile_over_time(0.5, sin(vector(time()))[3m:1ms])"})
+	if took := time.Since(began); err == nil || took > 20*time.Second {
+		t.Fatalf("after %s: %v", took, err)
+	}
+}
+
+// The text alone does not show this one's cost: it depends on how many series a producer has.
+func TestAViewThatOverrunsIsDropped(t *testing.T) {
+	r, expr := wideHost(t, 2000, 2), "count("+joined(padded("x", 1000), 1000)+")"
+	r.Declare(plan.Query{Expr: expr})
+	if _, err := r.Ask(expr, querytest.At(epoch), querytest.From(certificate.Summary)); err == nil || !strings.Contains(err.Error(), "given up") {
+		t.Fatalf("%.300v", err)
+	}
+}

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
+
+func TestWhoDoesNotReadIsCutOffForWhoDoes(t *testing.T) {
+	body := make([]byte, 64<<20)
+	o, ended := outbox{limit: 2 * len(body)}, make(chan string, 3)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		o.write(w, body, len(body))
+		ended <- r.URL.Path
+	}))
+	defer server.Close()
+	open := func(path string) io.Reader {
+		resp, err := http.Get(server.URL + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { resp.Body.Close() })
+		return resp.Body
+	}
+	defer server.CloseClientConnections()
+	open("/idle")
+	open("/idle")
+	if n, err := io.Copy(io.Discard, open("/reading")); err != nil || int(n) != len(body) {
+		t.Fatalf("read %d bytes: %v", n, err)
+	}
+	for range 2 { // The reader, and one of the idle.
+		select {
+		case <-ended:
+		case <-time.After(pieceTimeout / 2):
+			t.Fatal("an idle reader has kept its reply beyond the limit")
+		}
+	}
+}
