@@ -74,6 +74,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [query-testing](query-testing.md): summary answers against raw samples, from a seed
 - [simulation](simulation.md): the core in one goroutine, and what that found
 - [canary](canary.md): checking what a running server really sent
+- [request-budget](request-budget.md): one budget of memory and time for each request, and what may be learned
 - [fault-suite](fault-suite.md): real processes under load, judged from outside
 - [faults-at-scale](faults-at-scale.md): the same on more than three servers, and under overload
 - [real-machines](real-machines.md): power loss and partitions on separate machines

@@ -445,3 +445,7 @@ acknowledged under those positions since, and answered clean. So did running mir
 
 **Found** from outside, just after a freeze. The mirror knew its owners' retention from their announcements, and took having heard none for nothing dropped.
 **Fixed**: each reply of a peer carries its horizon, a reply without one is an error, and a server's horizon only rises. There is no unknown left to get wrong.
+## One query could take a server's memory, and again after each restart
+
+**Found** from outside. Nested `label_join`, a subquery with a step of 1 ms, or a regular expression with counted repeats took gigabytes outside every budget. Asked twice, such a query was learned, and then stopped
+every server and collector at every start. Replies that nobody read were kept for good, and long comments filled the learned plan. **Fixed** by [one budget for each request](request-budget.md).

@@ -1,1 +1,39 @@
 # One budget for each request
+
+A reader could stop every server with one short query, because only the reading of raw samples was rationed. Now whatever is about to take memory or time
+first charges a meter that travels with the request, and what may be planned is bounded far below what may be asked. Sixteen kinds of hostile query, each worth gigabytes or hours,
+are refused in under a second together, while the costliest part of 5,921 real queries uses a four-hundredth of its limit.
+
+## The mechanism
+
+- **The meter** (`sched/meter`) has a limit for the request, a share of the server's room, and a turn in the exact budget, which it takes once the work passes about 150 ms. So a constant
+  expression, a summary answer with a fine subquery, a look-up, `explain` and `format_query` all queue where exact queries do. A cached answer charges nothing and allocates nothing for it.
+- **Prometheus's engine counts only samples.** Labels, a subquery's statistics, and the 5,000 points that it sets aside for each new series are outside its limit. `engine/cost.go` bounds those node by node
+  before each run, from the real series at the leaves. The engine lists a raw selector's series just before it reads them, so the bound is raised at that moment, and no series is listed twice.
+- **It looks at its context only between series**, and one series can take hours. Its `EnableQueryCost` option makes it look at each step; we turn that on where it slides a window.
+- **Parsing compiles regular expressions**, so their size is worked out first, from the tokens. Plain text may be 8 MiB, which is a list of 40,000 hosts four times. Repeats and Unicode classes may add only 50,000 instructions.
+- **A view has nobody to refuse.** The same estimate, for one series at one step, decides whether a query can be planned at all. That is a function of the text, so a control stream that already holds a bad query is harmless too.
+  What depends on the data is caught by a deadline, a memory limit and a `recover` around each evaluation. The shard then closes the view, a collector stops evaluating it, and a learned query is dropped for half an hour.
+- **Unread replies** share 512 MiB. When that is full, the reader who has taken nothing for longest is cut off.
+
+## Options that were turned down
+
+These were judged by reading the code, and not built.
+
+| option | why not |
+| --- | --- |
+| A static bound alone | It does not know the series. A label of 50 kB is nothing on one series, and 100 MB on 2,000. |
+| Running the engine one node at a time, and measuring | Exact, but every summary answer would pay for a run of the engine at each node. |
+| Refusing new replies when unread ones fill the room | The idle reader would win, and the honest one be refused. |
+| A wall-clock deadline alone for views | A paused process would drop all the views that it was evaluating. A kernel counts at most 200 ms between two looks at the clock, and the engine gets a second try. |
+| A share of the learned plan for each client | Behind Grafana or a gateway, all readers are one client. |
+
+## Learned queries
+
+A full plan used to turn new queries away, so filling it was enough to stop learning. Now a new query always gets in, and displaces idle ones first. Newcomers displace each other once they hold a quarter of the room,
+so a flood cannot push out queries that have been in use for two minutes. A reader who keeps 50,000 queries alive and keeps adding more can still make a new dashboard come and go; an operator sees that in `vouch plan learned`.
+
+A query that has expired is remembered for 15 days. One use brings it back, and it is then kept for four times the pause that it came back from: a daily dashboard survives a weekend, and a weekly one a missed week.
+It is waiting from the third visit on, or the fourth if each visit asks only once. At most 5,000 are kept like that, since each costs its work at every step.
+
+A view reaches up to the present, so a question about last Tuesday at 15 s costs 40,000 steps of backfill. It is learned up to 50,000 steps back. Beyond that, the refusal says that it will not be, and why.
