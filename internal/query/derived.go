@@ -1,12 +1,15 @@
 package query
 
 import (
+	"context"
 	"errors"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/wire/refusal"
 )
 
 // The metrics that the cluster makes up itself. They have no producer, so they hold back no
@@ -24,10 +27,39 @@ var errBuiltin = errors.New("it reads the cluster's own state, which no producer
 type Derived interface {
 	// Expand replaces the recorded names in a query.
 	Expand(expr string) (string, error)
+	// Salvage expands a query that has failed without the recording rules that fail, where others record
+	// the same name, and has a warning for each. try evaluates a query at the same times.
+	Salvage(expr string, try func(expr string) error) (expanded string, warnings []string, err error)
 	// Builtin has the samples of the cluster's own metrics.
 	Builtin() storage.Queryable
-	// Listing has the names and labels of both kinds.
-	Listing() storage.Queryable
+	// List returns the series of both kinds that the selectors match from start to end, and all their names.
+	List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error)
+}
+
+// Failed reports whether an error of Query is the expression's own, so that asking again cannot help.
+func Failed(err error) bool {
+	_, refused := errors.AsType[*refusal.Error](err)
+	return err != nil && !refused && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
+}
+
+// salvage answers a request that has failed, if a recording rule is to blame whose namesakes are sound.
+func (e *Engine) salvage(ctx context.Context, req Request, failed *Answer, failure error) (*Answer, error) {
+	expanded, warnings, err := e.derived.Salvage(req.Expr, func(expr string) error {
+		probe := Request{Expr: expr, Grid: req.Grid, Options: req.Options, Quiet: true}
+		probe.MinCoverage = 0
+		_, err := e.answer(ctx, probe)
+		return err
+	})
+	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+		failed.Certificate.Refused = refused.Reason
+		return failed, err
+	} else if err != nil || len(warnings) == 0 {
+		return failed, failure
+	}
+	req.Expr = expanded
+	answer, err := e.answer(ctx, req)
+	answer.Warnings = append(warnings, answer.Warnings...)
+	return answer, err
 }
 
 // Derive lets queries see derived series. It must come before any other call.

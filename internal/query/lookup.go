@@ -19,11 +19,19 @@ const (
 )
 
 // Lookup returns every acknowledged sample, for listing the series and labels that the selectors
-// match, once the exact budget has room for that. The context is from Metered, and keeps the turn.
-func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (storage.Queryable, error) {
+// match from start to end, once the exact budget has room for that. The context is from Metered, and keeps the turn.
+func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
 	shards, err := e.cfg.Shards(ctx)
 	if err != nil {
 		return nil, err
+	}
+	var derived union
+	if e.derived != nil { // Its queries take turns of their own, so it comes before this one's.
+		listed, err := e.derived.List(ctx, selectors, start, end)
+		if err != nil {
+			return nil, err
+		}
+		derived = union{{Queryable: listed}}
 	}
 	// Counting the matches can take as long as a small lookup, so it needs a turn of its own.
 	if err := meter.Of(ctx).Admit(ctx, smallLookup); err != nil {
@@ -50,9 +58,6 @@ func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher) (sto
 				all = append(all, member{s.Latest(), elsewhere(s)})
 			}
 		}
-		if e.derived != nil {
-			all = append(all, member{Queryable: e.derived.Listing()})
-		}
-		return all.Querier(mint, maxt)
+		return append(all, derived...).Querier(mint, maxt)
 	}), nil
 }

@@ -30,7 +30,7 @@ func TestALookupTakesATurnThatFitsItsSize(t *testing.T) {
 	})
 	lookup := func(instance string) (func(), *refusal.Error) {
 		ctx, release := e.Metered(t.Context())
-		_, err := e.Lookup(ctx, [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "instance", instance)}})
+		_, err := e.Lookup(ctx, [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "instance", instance)}}, 0, 1)
 		refused, _ := errors.AsType[*refusal.Error](err)
 		return release, refused
 	}

@@ -76,6 +76,14 @@ func New(cfg Config) *Engine {
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
+	answer, err := e.answer(ctx, req)
+	if err != nil && e.derived != nil && Failed(err) {
+		return e.salvage(ctx, req, answer, err)
+	}
+	return answer, err
+}
+
+func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	a := e.newAttempt(req)
 	err := a.run(ctx)
 	c := &a.answer.Certificate

@@ -197,7 +197,7 @@ func TestExactAnswersStayRightWhileWritesGoOnAndOwnersFail(t *testing.T) {
 
 func listValues(t *testing.T, e *query.Engine, name string, matchers ...*labels.Matcher) []string {
 	t.Helper()
-	raw, err := e.Lookup(t.Context(), [][]*labels.Matcher{matchers})
+	raw, err := e.Lookup(t.Context(), [][]*labels.Matcher{matchers}, 0, math.MaxInt64)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -32,6 +32,9 @@ func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 // Shards returns the shards for watches to look at, as Config.Shards does.
 func (e *Engine) Shards(ctx context.Context) ([]shard.Reader, error) { return e.cfg.Shards(ctx) }
 
+// Now is the engine's time.
+func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
+
 // Complete reports whether the query's watermark has reached a step. It is a hint: a producer that
 // joins can take the watermark back, and only an answer's certificate is proof. One goroutine at a
 // time may call it.
@@ -59,6 +62,15 @@ func (w *Watch) FirstRevised(shards []shard.Reader, revisions [][]roster.Revisio
 		}
 	}
 	return first
+}
+
+// Earliest returns a time before which the query's producers have no sample.
+func (w *Watch) Earliest(shards []shard.Reader) int64 {
+	earliest := batch.Forever
+	for i, scope := range w.query.scopesFor(len(shards)) {
+		earliest = min(earliest, scope.Size(shards[i].Roster()).Earliest)
+	}
+	return earliest
 }
 
 // Builtin reports whether any, and whether all, of what the query reads is the cluster's own state.

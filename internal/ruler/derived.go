@@ -1,22 +1,21 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/sched/exact"
+	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/refusal"
 )
 
@@ -31,6 +30,28 @@ func (r *Ruler) Expand(expr string) (string, error) {
 		return "", errNotReady
 	}
 	return rules.Recordings.Expand(expr)
+}
+
+// Salvage implements query.Derived.
+func (r *Ruler) Salvage(expr string, try func(string) error) (expanded string, warnings []string, _ error) {
+	rules := r.rules.Load()
+	if rules == nil {
+		return "", nil, errNotReady
+	}
+	var undecided error
+	expanded, err := rules.Recordings.ExpandSound(expr, func(each *rule.Rule, alone string) bool {
+		err := try(alone)
+		if !query.Failed(err) {
+			undecided = cmp.Or(undecided, err)
+			return true
+		}
+		warning := fmt.Sprintf("Vouch: the series of one recording rule are left out, since it fails (%s): %v", each.Place(), err)
+		if !slices.Contains(warnings, warning) {
+			warnings = append(warnings, warning)
+		}
+		return false
+	})
+	return expanded, warnings, cmp.Or(err, undecided)
 }
 
 // Builtin implements query.Derived.
@@ -86,56 +107,3 @@ func (s *timelineSet) At() storage.Series {
 
 func (*timelineSet) Err() error                        { return nil }
 func (*timelineSet) Warnings() annotations.Annotations { return nil }
-
-// Listing implements query.Derived. It lists the series that there are now, whatever time is asked for.
-func (r *Ruler) Listing() storage.Queryable {
-	return storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return listing{r}, nil })
-}
-
-type listing struct{ *Ruler }
-
-// series has those of the derived name that a selector asks for. For any other selector it has just the names.
-func (l listing) series(ctx context.Context, matchers []*labels.Matcher) storage.Querier {
-	var found []promql.Series
-	add := func(metric labels.Labels) {
-		found = append(found, promql.Series{Metric: metric, Floats: []promql.FPoint{{}}})
-	}
-	switch rules, name := l.rules.Load(), engine.MetricName(matchers); {
-	case rules == nil:
-	case query.IsBuiltin(name) || rules.Recordings.Has(name):
-		now := l.now()
-		req := query.Request{Expr: fmt.Sprintf("{%q}", name), Grid: engine.Grid{Start: now, End: now}, Options: l.cfg.Options, Quiet: true}
-		// A lookup already holds a slot of the exact path, and must not wait for a second.
-		req.MinCoverage, req.Class = 0, exact.Alert
-		if !query.IsBuiltin(name) {
-			req.Source = certificate.Summary
-		}
-		answer, _ := l.cfg.Engine.Query(ctx, req) // Completion can do without.
-		for _, s := range vectorOf(answer) {
-			add(s.Metric)
-		}
-	case len(rules.Rules) > 0:
-		for _, name := range append(rules.Recordings.Names(), query.Alerts, query.ProducerAbsent, query.ProducerUp, query.ServerUp) {
-			add(labels.FromStrings(model.MetricNameLabel, name))
-		}
-	}
-	q, _ := engine.Memory(found).Querier(0, 0) // It cannot fail.
-	return q
-}
-
-func (l listing) Select(ctx context.Context, sorted bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if engine.MetricName(matchers) == "" {
-		return storage.EmptySeriesSet() // A bare name is not a series.
-	}
-	return l.series(ctx, matchers).Select(ctx, sorted, nil, matchers...)
-}
-
-func (l listing) LabelValues(ctx context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	return l.series(ctx, matchers).LabelValues(ctx, name, nil, matchers...)
-}
-
-func (l listing) LabelNames(ctx context.Context, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	return l.series(ctx, matchers).LabelNames(ctx, nil, matchers...)
-}
-
-func (listing) Close() error { return nil }

@@ -141,7 +141,7 @@ func TestAViewHasHistoryAndTakesLateSamples(t *testing.T) {
 	d.Push(querytest.Series(t, epoch+5*60_000, time.Minute, `x{instance="b"} 10`)...)
 	expect(22)
 
-	all := must(d.Engine.Lookup(t.Context(), nil))
+	all := must(d.Engine.Lookup(t.Context(), nil, 0, d.Now()))
 	q := must(all.Querier(0, d.Now()))
 	defer q.Close()
 	if names, _, err := q.LabelValues(t.Context(), model.MetricNameLabel, nil); err != nil || !strings.Contains(strings.Join(names, " "), "ALERTS total twice") {

@@ -6,6 +6,7 @@
 //	commit     appends the decisions to the stream, with this server's heartbeat
 //	follow     applies everybody's records to the ledger
 //	speak      on one server, tells Alertmanager what the ledger says
+//	health    evaluates each recording rule now and then, to say whether it fails
 //	recheck    compares recent decisions with late samples
 //
 // While there are no rules, all of them sleep.
@@ -77,6 +78,8 @@ type Ruler struct {
 	sightless atomic.Bool              // the shards could not be read at the last try
 	share     atomic.Pointer[[]*slot]  // the rules that it owns
 
+	health sync.Map // of recording rules: a Health by healthKey
+
 	fast, slow, late chan *slot
 	decided          chan *slot
 	freed            chan struct{} // a slot may have another step to take
@@ -133,7 +136,7 @@ func (s Settings) CheckFiles() error {
 func (r *Ruler) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep} {
+	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings} {
 		wg.Go(func() { loop(ctx) })
 	}
 }

@@ -22,6 +22,11 @@ type expansion struct {
 	path       []string // the names being expanded, outermost first
 	count      int
 	err        error
+
+	// sound, if not nil, says which of a name's several rules are used. It gets a query that
+	// evaluates one of them at the times at which it is needed, by way of the enclosing subqueries.
+	sound     func(r *Rule, query string) bool
+	enclosing []*parser.SubqueryExpr
 }
 
 func (x *expansion) expand(place *parser.Expr) {
@@ -32,21 +37,21 @@ func (x *expansion) expand(place *parser.Expr) {
 	switch n := (*place).(type) {
 	case *parser.MatrixSelector:
 		if s != nil {
-			sq := x.subquery(s)
-			sq.Range, sq.RangeExpr = n.Range, n.RangeExpr
-			*place = sq
+			*place = x.subquery(s, n)
 		}
 	case *parser.VectorSelector:
 		if s != nil && s.OriginalOffset == 0 && s.OriginalOffsetExpr == nil && s.Timestamp == nil && s.StartOrEnd == 0 {
 			*place = x.recording(s)
 		} else if s != nil {
-			*place = call("last_over_time", x.subquery(s))
+			*place = call("last_over_time", x.subquery(s, nil))
 		}
 	case *parser.Call:
 		if n.Func.Name == "absent" || n.Func.Name == "absent_over_time" {
 			*place = withAbsentLabels(n, x.recorded(engine.Unwrap(n.Args[0])))
 		}
 		engine.EachChild(n, x.expand)
+	case *parser.SubqueryExpr:
+		x.inside(n, func() { x.expand(&n.Expr) })
 	default:
 		engine.EachChild(n, x.expand)
 	}
@@ -63,13 +68,53 @@ func (x *expansion) recorded(e parser.Expr) *parser.VectorSelector {
 	return nil
 }
 
-// subquery returns what would have been recorded in the one interval up to the selector's time.
-func (x *expansion) subquery(s *parser.VectorSelector) *parser.SubqueryExpr {
-	step := time.Duration(x.recordings.byName[engine.MetricName(s.LabelMatchers)][0].Group.Interval) * time.Millisecond
-	return &parser.SubqueryExpr{
-		Expr: x.recording(s), Range: step, Step: step,
+// subquery returns what would have been recorded in a range up to the selector's time: m's, or else one interval.
+func (x *expansion) subquery(s *parser.VectorSelector, m *parser.MatrixSelector) *parser.SubqueryExpr {
+	step := time.Duration(x.recordings.Interval(engine.MetricName(s.LabelMatchers))) * time.Millisecond
+	sq := &parser.SubqueryExpr{
+		Range: step, Step: step,
 		OriginalOffset: s.OriginalOffset, OriginalOffsetExpr: s.OriginalOffsetExpr, Timestamp: s.Timestamp, StartOrEnd: s.StartOrEnd,
 	}
+	if m != nil {
+		sq.Range, sq.RangeExpr = m.Range, m.RangeExpr
+	}
+	x.inside(sq, func() { sq.Expr = x.recording(s) })
+	return sq
+}
+
+func (x *expansion) inside(sq *parser.SubqueryExpr, expand func()) {
+	x.enclosing = append(x.enclosing, sq)
+	expand()
+	x.enclosing = x.enclosing[:len(x.enclosing)-1]
+}
+
+// alone returns the query that evaluates e at the times at which the place being expanded is.
+func (x *expansion) alone(e parser.Expr) string {
+	for _, outer := range slices.Backward(x.enclosing) {
+		sq := *outer
+		sq.Expr = e
+		e = call("last_over_time", &sq)
+	}
+	return e.String()
+}
+
+// namesakes returns what s selects from each of the rules that record a name. It leaves out
+// those that fail, unless they all do: then the query is to fail too.
+func (x *expansion) namesakes(name string, s *parser.VectorSelector) []parser.Expr {
+	var all, sound []parser.Expr
+	rules := x.recordings.byName[name]
+	for _, r := range rules {
+		if one := x.series(r, s.LabelMatchers); one != nil {
+			all = append(all, one)
+			if x.sound != nil && x.err == nil && len(rules) > 1 && x.sound(r, x.alone(one)) {
+				sound = append(sound, one)
+			}
+		}
+	}
+	if sound == nil {
+		return all
+	}
+	return sound
 }
 
 // recording returns the series that s selects, from all the rules that record its name.
@@ -87,11 +132,11 @@ func (x *expansion) recording(s *parser.VectorSelector) parser.Expr {
 	x.path = append(x.path, name)
 	defer func() { x.path = x.path[:len(x.path)-1] }()
 	var all parser.Expr
-	for _, r := range x.recordings.byName[name] {
-		if one := x.series(r, s.LabelMatchers); one != nil && all != nil {
-			all = &parser.BinaryExpr{Op: parser.LOR, LHS: all, RHS: one, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}
-		} else if one != nil {
+	for _, one := range x.namesakes(name, s) {
+		if all == nil {
 			all = one
+		} else {
+			all = &parser.BinaryExpr{Op: parser.LOR, LHS: all, RHS: one, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}
 		}
 	}
 	if all == nil {
@@ -107,9 +152,7 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 		x.err = err
 		return nil
 	}
-	if expr.Type() == parser.ValueTypeScalar {
-		expr = call("vector", expr)
-	}
+	expr = asVector(expr)
 	for _, m := range matchers {
 		switch {
 		case m.Name == model.MetricNameLabel && !m.Matches(r.Name), r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name)):
@@ -119,6 +162,18 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 		}
 	}
 	x.expand(&expr)
+	return r.relabel(expr)
+}
+
+func asVector(e parser.Expr) parser.Expr {
+	if e.Type() == parser.ValueTypeScalar {
+		return call("vector", e)
+	}
+	return e
+}
+
+// relabel gives results the rule's name and labels.
+func (r *Rule) relabel(expr parser.Expr) parser.Expr {
 	r.Labels.Range(func(l labels.Label) { expr = setLabel(expr, l.Name, l.Value) })
 	return setLabel(expr, model.MetricNameLabel, r.Name)
 }

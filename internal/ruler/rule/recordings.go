@@ -41,6 +41,33 @@ func (v *Recordings) Names() []string { return slices.Sorted(maps.Keys(v.byName)
 // Has reports whether a name is recorded.
 func (v *Recordings) Has(name string) bool { return v.byName[name] != nil }
 
+// Interval is the time between the steps of a recorded name.
+func (v *Recordings) Interval(name string) int64 { return v.byName[name][0].Group.Interval }
+
+// Own returns the query for the series of one recording rule, without those of its namesakes.
+func (r *Rule) Own() string {
+	expr, err := engine.Parse(r.Expr)
+	if err != nil {
+		return r.Expr
+	}
+	return r.relabel(asVector(expr)).String()
+}
+
+// ExpandSound is like Expand, but where several rules record a name, it uses only those that sound accepts.
+// That is given a query for just what text needs of the rule.
+func (v *Recordings) ExpandSound(text string, sound func(r *Rule, query string) bool) (string, error) {
+	expr, err := engine.Parse(text)
+	if err != nil || !v.mentioned(text) {
+		return text, nil
+	}
+	x := expansion{recordings: v, sound: sound}
+	x.expand(&expr)
+	if x.err != nil {
+		return "", x.err
+	}
+	return expr.String(), nil
+}
+
 // Expand returns a query that means the same as text and selects no recorded name. Text that
 // selects none, or is not PromQL, comes back as it is.
 func (v *Recordings) Expand(text string) (string, error) {

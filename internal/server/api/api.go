@@ -98,7 +98,7 @@ func New(cfg Config) *API {
 	mux.Handle("PUT /api/v1/plan/sets/{name}", a.once(putSet))
 	mux.Handle("DELETE /api/v1/plan/sets/{name}", a.once(deleteSet))
 
-	mux.Handle("GET /api/v1/rules", a.anywhere(withLedger(listRules)))
+	mux.Handle("GET /api/v1/rules", a.anywhere(listRules))
 	mux.Handle("GET /api/v1/alerts", a.anywhere(listAlerts))
 	mux.Handle("GET /api/v1/alerts/overview", a.anywhere(alertsOverview))
 	mux.Handle("GET /api/v1/alerts/corrections", a.anywhere(withLedger(listCorrections)))

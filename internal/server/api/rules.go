@@ -24,7 +24,11 @@ func withLedger(serve func(*call, *alert.Ledger) error) func(context.Context, *c
 	}
 }
 
-func listRules(c *call, l *alert.Ledger) error {
+func listRules(ctx context.Context, c *call, b *Backend) error {
+	l, err := b.Ruler.Current(ctx)
+	if err != nil {
+		return err
+	}
 	p := c.params()
 	kind, bare := p.Get("type"), p.Get("exclude_alerts") == "true"
 	if kind != "" && kind != "alert" && kind != "record" {
@@ -40,7 +44,12 @@ func listRules(c *call, l *alert.Ledger) error {
 		if kind != "" && r.Records != (kind == "record") || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", r.File) {
 			continue
 		}
-		described := describeRule(r, l, servers, bare)
+		var described apiv1.Rule
+		if r.Records {
+			described = describeRecording(r, l.Now, b.Ruler.Health(r))
+		} else {
+			described = describeRule(r, l, servers, bare)
+		}
 		if r.Group != last {
 			groups, last = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: r.File, Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit}), r.Group
 		}
@@ -53,14 +62,21 @@ func listRules(c *call, l *alert.Ledger) error {
 	return c.sendData(map[string]any{"groups": groups})
 }
 
-func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) apiv1.Rule {
-	described := apiv1.Rule{Type: "recording", Name: r.Name, Query: r.Expr, Labels: r.Labels, Health: "ok"}
-	if r.Records {
-		described.Last = when(r.Next(l.Now) - r.Group.Interval) // A view is never behind.
-		return described
+func describeRecording(r *rule.Rule, now int64, h ruler.Health) apiv1.Rule {
+	described := apiv1.Rule{Type: "recording", Name: r.Name, Query: r.Expr, Labels: r.Labels, Health: "ok", LastError: h.Error}
+	described.Last = when(r.Next(now) - r.Group.Interval) // A recording is never behind.
+	described.Seconds = h.Took.Seconds()
+	if !h.Known {
+		described.Health = "unknown"
+	} else if h.Error != "" {
+		described.Health = "err"
 	}
+	return described
+}
+
+func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) apiv1.Rule {
 	s := l.States[r.ID]
-	described.Type, described.LastError = "alerting", s.Refused
+	described := apiv1.Rule{Type: "alerting", Name: r.Name, Query: r.Expr, Labels: r.Labels, Health: "ok", LastError: s.Refused}
 	described.Alerting = &apiv1.Alerting{
 		State: "inactive", Duration: certificate.Seconds(r.For), KeepFiringFor: certificate.Seconds(r.KeepFiringFor),
 		Annotations: r.Annotations, Alerts: []apiv1.Alert{}, Server: alert.Owner(r.ID, servers), UnknownSince: when(s.UnknownSince),

@@ -66,7 +66,7 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
-	raw, err := b.Engine.Lookup(ctx, l.selectors)
+	raw, err := b.Engine.Lookup(ctx, l.selectors, l.start, l.end)
 	if err == nil {
 		l.Querier, err = raw.Querier(l.start, l.end)
 	}

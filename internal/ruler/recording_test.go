@@ -1,0 +1,95 @@
+package ruler
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/querytest"
+)
+
+func TestAFailingRecordingRuleSaysSoAndSparesItsNamesakes(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("rules", `groups: [{name: g, rules: [
+		{record: r, labels: {kind: plain}, expr: sum(load)},
+		{record: r, labels: {kind: owned}, expr: 'sum(load * on (instance) group_left (team) owner)'},
+		{record: twice, expr: 2 * r},
+		{record: clash, labels: {team: one}, expr: owner},
+		{alert: Loaded, expr: twice > 0}]}]`)
+	run := func(steps int, text string) {
+		for range steps {
+			d.Advance(15 * time.Second)
+			d.Push(querytest.Series(t, d.Now(), 0, `load{instance="h"} 1`+"\n"+`owner{instance="h",team="a"} 1`+"\n"+text)...)
+			d.catchUp()
+		}
+	}
+	wantHealth := func(want string) {
+		t.Helper()
+		var got []string
+		for _, r := range d.rules.Load().Rules[:4] {
+			d.checkRecording(t.Context(), r)
+			got = append(got, map[bool]string{true: "ok", false: "err"}[d.Health(r).Known && d.Health(r).Error == ""])
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("the health is %q, want %q", got, want)
+		}
+	}
+	want := func(expr string, series, warnings int) {
+		t.Helper()
+		a, err := d.Ask(expr, querytest.At(d.Now()))
+		if (err != nil) != (series == 0) || err == nil && (len(vectorOf(a)) != series || len(a.Warnings) != warnings) {
+			t.Errorf("%s: %v, with %q and %v", expr, a.Value, a.Warnings, err)
+		}
+	}
+	run(2, `owner{instance="h",team="b"} 1`)
+	wantHealth("ok err ok err")
+	want(`twice`, 1, 1)
+	want(`r{kind="plain"}`, 1, 0)
+	want(`r{kind="owned"}`, 0, 0)
+	want(`r * on () owner`, 0, 0) // The query's own mistake is still an error.
+	if _, s := d.named("Loaded"); len(s.Alerts) != 1 || s.Refused != "" {
+		t.Errorf("the alert on the sound rule is %+v", s)
+	}
+
+	run(1, `owner{instance="h",team="b"} stale`)
+	run(1, "")
+	wantHealth("ok ok ok ok")
+	want(`twice`, 2, 0)
+	want(`r offset 30s`, 1, 1)
+	want(`max_over_time(twice[1m:15s])`, 1, 1)
+}
+
+func TestLookUpsOnDerivedNamesHonourTheRange(t *testing.T) {
+	const minute = 60_000
+	d := newDesk(t, epoch+180*minute)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h",dc="old"} 1x10 stale`+"\n"+`x{instance="h",dc="new"} _x60 1x120`)...)
+	d.load("rules", `groups: [{name: g, rules: [{record: r, expr: 'sum by (dc) (x)'},
+		{record: exact, expr: 'sum by (dc) (x) or histogram_quantile(0.5, x)'}, {alert: A, expr: r}]}]`)
+	d.Advance(15 * time.Second)
+	d.catchUp()
+	for _, c := range []struct {
+		selector   string
+		start, end int64
+		want       []string
+	}{
+		{`r`, 0, 2 * epoch, []string{"new", "old"}},
+		{`exact`, epoch, d.Now(), []string{"new", "old"}},
+		{`r`, epoch, epoch + 30*minute, []string{"old"}},
+		{`r`, epoch + 20*minute, epoch + 50*minute, nil},
+		{`exact{dc!="old"}`, epoch, d.Now(), []string{"new"}},
+		{`ALERTS`, epoch, d.Now(), []string{"new"}},
+		{`ALERTS`, epoch, epoch + 170*minute, nil},
+	} {
+		matchers := must(engine.ParseSelector(c.selector))
+		all, err := d.Engine.Lookup(t.Context(), [][]*labels.Matcher{matchers}, c.start, c.end)
+		q := must(must(all, err).Querier(c.start, c.end))
+		if got, _, err := q.LabelValues(t.Context(), "dc", nil, matchers...); err != nil || !slices.Equal(got, c.want) {
+			t.Errorf("%+v: got %q, %v", c, got, err)
+		}
+		q.Close()
+	}
+}
