@@ -22,7 +22,9 @@ const Timeout = 2 * time.Minute
 var binaries string // the folder that Main builds into
 
 // Main is a package's TestMain. If the tests have the race detector, so do the binaries.
-func Main(m *testing.M) {
+func Main(m *testing.M) { runBuilt(m, build) }
+
+func runBuilt(m *testing.M, build func() error) {
 	var err error
 	if binaries, err = os.MkdirTemp("", "vouch-bin"); err == nil {
 		err = build()
@@ -38,10 +40,14 @@ func Main(m *testing.M) {
 }
 
 func build() error {
-	args := []string{"build", "-buildvcs=false", "-o", binaries + "/"}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		args = append(args, "-race")
+		return goBuild("-race")
 	}
+	return goBuild()
+}
+
+func goBuild(flags ...string) error {
+	args := append([]string{"build", "-buildvcs=false", "-o", binaries + "/"}, flags...)
 	cmd := exec.Command("go", append(args, "vouch/cmd/...")...)
 	cmd.Stderr = os.Stderr
 	return cmd.Run()

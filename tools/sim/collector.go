@@ -122,7 +122,13 @@ func (c *collector) advance(scrapes []stream.Scrape) {
 	}
 	if req := c.sequencer.Next(c.time()); req != nil {
 		c.busy = true
-		c.send(req.Encoded, c.link, func(verdicts []batch.Verdict) { c.settle(req, verdicts) })
+		sent := c.now
+		c.send(req.Encoded, c.link, func(verdicts []batch.Verdict) {
+			if verdicts != nil {
+				c.hearTime(sent)
+			}
+			c.settle(req, verdicts)
+		})
 	}
 }
 

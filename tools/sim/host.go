@@ -18,6 +18,7 @@ import (
 // A host is a producer: an application, and either a collector or an agent that pushes.
 type host struct {
 	*world
+	machine
 	id, depot  string
 	interval   int64
 	pushes     bool
@@ -27,7 +28,7 @@ type host struct {
 
 	troubles
 	link  link
-	skew  int64
+	skew  int64 // of its timestamps, which nothing corrects
 	split int64 // a pusher sends each scrape's second half this much later
 
 	requests float64
@@ -44,6 +45,7 @@ type host struct {
 
 func (w *world) addHost(h *host, phase int64) {
 	h.world, w.hosts = w, append(w.hosts, h)
+	h.startClock()
 	if !h.pushes {
 		h.startCollector(h.newSpool())
 		return
@@ -56,7 +58,7 @@ func (w *world) addHost(h *host, phase int64) {
 	})
 }
 
-func (h *host) time() time.Time { return time.UnixMilli(h.now + h.skew) }
+func (h *host) time() time.Time { return h.clock.Now().Add(duration(h.skew)) }
 
 func (h *host) series(name string, more ...string) labels.Labels {
 	return labels.FromStrings(append(more, model.MetricNameLabel, name, producerLabel, h.id, "depot", h.depot)...)

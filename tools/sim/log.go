@@ -23,6 +23,7 @@ type log struct {
 }
 
 type record struct {
+	dated    int64 // by the clock of its writer
 	time     int64
 	writer   *replica
 	refusing bool
@@ -41,6 +42,7 @@ type call struct {
 
 func (l *log) append(r *record) {
 	if !l.down {
+		r.dated = r.writer.server.clock.Now().UnixMilli()
 		r.time, r.refusing, l.records = l.now, l.full, append(l.records, r)
 		l.oracle.Record(l.shard, l.now, r.refusing)
 	}

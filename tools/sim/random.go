@@ -59,6 +59,7 @@ func newScenario(seed uint64, dir string) *scenario {
 func (s *scenario) happen() {
 	s.populate()
 	s.replan()
+	s.stepClocks()
 	s.every(5*second, 4*second+s.between(0, 999), s.visit)
 	s.every(20*second, 41*second, func() bool {
 		pick(s.world, s.servers...).checkpoint()

@@ -25,6 +25,7 @@ const (
 // A server does for its shards what a store does, without goroutines or a real clock.
 type server struct {
 	*world
+	machine
 	index    int
 	name     string
 	disks    []disk
@@ -82,6 +83,7 @@ func newServer(w *world, index int) *server {
 
 // start opens the shards from their checkpoints.
 func (s *server) start() {
+	s.startClock()
 	for i, d := range s.disks {
 		raw, checkpoint, err := d.open()
 		s.must(err)
@@ -107,7 +109,7 @@ func (s *server) start() {
 	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards,
 		Distant: mirrortest.Client(func(i int) *shard.Shard { return s.replicas[i].holder() }).Read, Plan: func() *plan.Plan { return s.plan },
 		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}),
-		Now: func() time.Time { return time.UnixMilli(s.now) }})
+		Now: s.clock.Now})
 }
 
 func (s *server) stop() {
@@ -261,7 +263,7 @@ func (r *replica) follow() {
 
 func (r *replica) apply(position uint64, rec *record) held {
 	s, h := r.server, held{call: rec.call}
-	r.core.Begin(position, rec.time)
+	r.core.Begin(position, rec.dated)
 	if rec.call == nil {
 		r.core.Tick(s.limits, rec.refusing)
 		if rec.writer.server != s {

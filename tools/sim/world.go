@@ -75,6 +75,8 @@ func newWorld(s setup) *world {
 	for i := range s.servers {
 		w.servers = append(w.servers, newServer(w, i))
 	}
+	w.steerClocks()
+	w.every(0, second, w.steerClocks)
 	return w
 }
 
