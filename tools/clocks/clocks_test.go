@@ -220,12 +220,12 @@ func TestAHostsScrapesKeepTheTrueTime(t *testing.T) {
 	harness.SetClock(t, dir, -5*time.Minute)
 	s.startCollector(dir)
 	s.scrapes()
-	for _, ahead := range []time.Duration{150 * time.Second, 0, 30 * time.Second, -30 * time.Second} {
+	for _, ahead := range []time.Duration{150 * time.Second, 0, time.Hour, 0, -30 * time.Second} {
 		harness.SetClock(t, dir, ahead)
 		time.Sleep(3 * time.Second)
 	}
-	previous := math.Inf(1)
-	for _, at := range append(s.scrapes(), float64(time.Now().Unix()-10)) {
+	previous, end := math.Inf(1), float64(time.Now().Unix())
+	for _, at := range append(s.scrapes(), end) {
 		if at-previous > 2.9 {
 			t.Errorf("%.1f s have no scrape", at-previous)
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -19,9 +18,6 @@ import (
 	"vouch/internal/collector/stream"
 	"vouch/internal/wire/batch"
 )
-
-// maxAhead keeps one absurd timestamp, which the cluster would refuse, from making all of a series' later samples look old.
-const maxAhead = time.Minute
 
 var errTooLarge = errors.New("a series' labels or histogram are too large for a batch; set label limits or drop it")
 
@@ -51,7 +47,7 @@ func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
 		producers = []string{s.withExternal(target.Labels(builder), builder).Get(s.label)}
 	}
 	return &appender{
-		sink: s, target: target, hold: s.streams.Hold(producers), began: readClocks(s.streams.Clock()), builder: builder,
+		sink: s, target: target, hold: s.streams.Hold(producers), dating: newDating(s.streams), builder: builder,
 		scrapes: map[string]*stream.Scrape{},
 	}
 }
@@ -74,7 +70,7 @@ type appender struct {
 	*sink
 	target  *scrape.Target
 	hold    *stream.Hold
-	began   moment
+	dating  dating
 	builder *labels.Builder
 	scrapes map[string]*stream.Scrape
 	ended   bool // the target has been removed, and these are its stale markers
@@ -83,9 +79,7 @@ type appender struct {
 func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
-	if t = a.began.date(t, value.IsStaleNaN(v)); t > a.streams.Clock().Now().Add(maxAhead).UnixMilli() {
-		return 0, storage.ErrOutOfBounds
-	}
+	a.dating.stamp = t
 	sample := stream.Sample{Labels: a.withExternal(set, a.builder), T: t, F: v}
 	if fh != nil {
 		fh = fh.Copy() // the parser may reuse it
@@ -124,6 +118,10 @@ func (a *appender) add(sample stream.Sample, options storage.AOptions) {
 }
 
 func (a *appender) Commit() error {
+	now := a.streams.Clock().Now()
+	for _, found := range a.scrapes {
+		found.Samples = a.dating.apply(found.Samples, now)
+	}
 	a.hold.Commit(a.scrapes)
 	a.mu.Lock()
 	defer a.mu.Unlock()
