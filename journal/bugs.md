@@ -449,3 +449,9 @@ acknowledged under those positions since, and answered clean. So did running mir
 
 **Found** from outside. Nested `label_join`, a subquery with a step of 1 ms, or a regular expression with counted repeats took gigabytes outside every budget. Asked twice, such a query was learned, and then stopped
 every server and collector at every start. Replies that nobody read were kept for good, and long comments filled the learned plan. **Fixed** by [one budget for each request](request-budget.md).
+
+## One wrong clock muted pages, refused timely pushes, or lost a host's scrapes
+
+**Found** from outside, three ways. A server that was an hour ahead for 3 s dated one record of the alerts' log, after which every alert looked like history and none was sent. With one server
+down and one slow, the earlier clock won, so pushes got a final 400 and clean answers were 111 s stale. A host that was 150 s ahead for 6 s dropped its next 150 s of scrapes, which then read as a clean 0.
+**Fixed** by [one clock for the cluster](clocks.md). `tools/clocks` steps the clocks of real processes, and every seed of the simulation steps them too.

@@ -1,4 +1,4 @@
-# Vouch's own health. VouchRulesUnknown and VouchSummaryWrong are built in, since they must work when rules do not.
+# Vouch's own health. VouchRulesUnknown, VouchSummaryWrong and the alerts on clocks are built in, since they must work when rules do not.
 groups:
   - name: vouch
     rules:

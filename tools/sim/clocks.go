@@ -23,7 +23,8 @@ func (m *machine) source(w *world) clusterclock.Source {
 func (s *server) startClock() {
 	old := s.clock
 	s.clock = clusterclock.NewServer(s.name, s.source(s.world))
-	if uptime := (clusterclock.Uptime{Boot: "only"}); old != nil {
+	if old != nil {
+		uptime := clusterclock.Uptime{Boot: "only"}
 		s.clock.Resume(old.Save(uptime), uptime)
 	}
 }

@@ -22,7 +22,7 @@ var (
 var rare = []string{
 	"partials accepted", "partials rejected", "repairs", "revisions", "rebuilds", "fenced", "restored", "checkpoints compared",
 	"leases waited out", "summary answers", "exact answers", "stale answers", "incomplete answers", "groups withheld",
-	"named as absent", "named as down", "named as gap", "cuts repeated from summary", "cuts repeated from exact", "cuts expired",
+	"named as absent", "named as down", "named as gap", "cuts repeated from summary", "cuts repeated from exact", "cuts expired", "clock steps",
 	"mirrors fed by a peer",
 }
 

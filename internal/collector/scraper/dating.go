@@ -6,49 +6,75 @@ import (
 
 	"github.com/prometheus/prometheus/scrape"
 
+	"vouch/internal/clock"
 	"vouch/internal/collector/stream"
 )
 
+// In milliseconds.
 const (
 	// maxAhead keeps one absurd timestamp, which the cluster would refuse, from making all of a series' later samples look old.
-	maxAhead = time.Minute
-	// leastSkew, in milliseconds, is the least error of a wall clock that is corrected.
+	maxAhead = 60_000
+	// leastSkew is the least error of a wall clock that is corrected.
 	leastSkew = 10
+	// Evenly spaced timestamps take no room in the store. So a scrape that is within jitter of a whole
+	// number of beats after the last is dated exactly there, much as Prometheus does.
+	beat, jitter = 100, 2
 )
 
 // To align timestamps, a scrape loop remembers the latest time that the wall clock has shown. After that is
-// set back, the loop dates every scrape at the remembered time, until the clock is there again.
+// set back, the loop dates every scrape at the remembered time, until the clock is there again. So we align them.
 func init() { scrape.AlignScrapeTimestamps = false }
 
 // A dating moves one scrape from the wall clock, which is all that a scrape loop can read, to the cluster's time.
-// Its fields are in milliseconds.
 type dating struct {
-	began int64 // by the cluster's time
-	skew  int64 // how far the wall clock was ahead of that
+	clock *clock.Clock
+	began int64 // by that
+	skew  int64 // how far the wall clock was ahead then
 	// stamp is the loop's timestamp. A loop ends every scrape with its own series, such as up, so it is
 	// that of the last sample. Any other is the target's, and stays as it is.
 	stamp int64
+	mixed bool // there are others
 }
 
-func newDating(streams *stream.Set) dating {
-	d := dating{began: streams.Clock().Now().UnixMilli(), skew: streams.Clock().Skew().Milliseconds()}
-	if max(d.skew, -d.skew) < leastSkew {
-		d.skew = 0
+// A rhythm is what a target's earlier scrapes say of how to align the next.
+type rhythm struct {
+	last int64
+	// ownTimestamps ends alignment, since one of them that happened to be the loop's would move with it.
+	ownTimestamps bool
+}
+
+func newDating(c *clock.Clock) dating {
+	d := dating{clock: c, began: c.Now().UnixMilli()}
+	if skew := c.Skew(); skew.Abs() >= leastSkew*time.Millisecond {
+		d.skew = skew.Milliseconds()
 	}
 	return d
 }
 
-// apply corrects the loop's timestamps, and drops the target's that are too far ahead of now.
-func (d dating) apply(samples []stream.Sample, now time.Time) []stream.Sample {
-	corrected := d.stamp - d.skew
-	if corrected > d.began+leastSkew { // The wall clock has been set back since the loop read it.
-		corrected = d.began
+// see is called with each sample's timestamp.
+func (d *dating) see(t int64) { d.stamp, d.mixed = t, d.mixed || d.stamp != 0 && t != d.stamp }
+
+// follow returns the target's rhythm with this scrape, whose date is its last.
+func (d *dating) follow(r rhythm) rhythm {
+	next := rhythm{d.stamp - d.skew, r.ownTimestamps || d.mixed}
+	if next.last > d.began+leastSkew { // The wall clock has been set back since the loop read it.
+		next.last = d.began
 	}
-	for i := range samples {
-		if samples[i].T == d.stamp {
-			samples[i].T = corrected
+	if off := (next.last-r.last+jitter)%beat - jitter; r.last != 0 && !next.ownTimestamps && -jitter <= off && off <= jitter {
+		next.last -= off
+	}
+	return next
+}
+
+// apply puts date in place of the loop's timestamp, and drops the samples that the target has dated too far ahead.
+func (d *dating) apply(scrapes map[string]*stream.Scrape, date int64) {
+	latest := d.clock.Now().UnixMilli() + maxAhead
+	for _, found := range scrapes {
+		for i := range found.Samples {
+			if found.Samples[i].T == d.stamp {
+				found.Samples[i].T = date
+			}
 		}
+		found.Samples = slices.DeleteFunc(found.Samples, func(s stream.Sample) bool { return s.T > latest })
 	}
-	latest := now.Add(maxAhead).UnixMilli()
-	return slices.DeleteFunc(samples, func(s stream.Sample) bool { return s.T > latest })
 }

@@ -28,13 +28,14 @@ type sink struct {
 	label    string
 	external labels.Labels
 
-	mu sync.Mutex // guards fed
+	mu sync.Mutex // guards the rest
 	// fed is the producers of each target's last scrape. With honor_labels or relabeling, there may be any number.
-	fed map[*scrape.Target][]string
+	fed     map[*scrape.Target][]string
+	rhythms map[*scrape.Target]rhythm
 }
 
 func newSink(streams *stream.Set, producerLabel string, external labels.Labels) *sink {
-	return &sink{streams: streams, label: producerLabel, external: external, fed: map[*scrape.Target][]string{}}
+	return &sink{streams: streams, label: producerLabel, external: external, fed: map[*scrape.Target][]string{}, rhythms: map[*scrape.Target]rhythm{}}
 }
 
 func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
@@ -47,7 +48,7 @@ func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
 		producers = []string{s.withExternal(target.Labels(builder), builder).Get(s.label)}
 	}
 	return &appender{
-		sink: s, target: target, hold: s.streams.Hold(producers), dating: newDating(s.streams), builder: builder,
+		sink: s, target: target, hold: s.streams.Hold(producers), dating: newDating(s.streams.Clock()), builder: builder,
 		scrapes: map[string]*stream.Scrape{},
 	}
 }
@@ -79,7 +80,7 @@ type appender struct {
 func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
-	a.dating.stamp = t
+	a.dating.see(t)
 	sample := stream.Sample{Labels: a.withExternal(set, a.builder), T: t, F: v}
 	if fh != nil {
 		fh = fh.Copy() // the parser may reuse it
@@ -117,16 +118,22 @@ func (a *appender) add(sample stream.Sample, options storage.AOptions) {
 	}
 }
 
+// date returns the timestamp of the scrape, once all of it has been appended.
+func (a *appender) date() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.rhythms[a.target] = a.dating.follow(a.rhythms[a.target])
+	return a.rhythms[a.target].last
+}
+
 func (a *appender) Commit() error {
-	now := a.streams.Clock().Now()
-	for _, found := range a.scrapes {
-		found.Samples = a.dating.apply(found.Samples, now)
-	}
+	a.dating.apply(a.scrapes, a.date())
 	a.hold.Commit(a.scrapes)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ended {
 		delete(a.fed, a.target)
+		delete(a.rhythms, a.target)
 	} else {
 		a.fed[a.target] = slices.Collect(maps.Keys(a.scrapes))
 	}
