@@ -133,6 +133,16 @@ func TestOneWrongClockIsReportedAndChangesNothing(t *testing.T) {
 	}
 }
 
+func TestADamagedSavedClockIsIgnored(t *testing.T) {
+	c := newCluster(t, 1)
+	m := c.machines[0]
+	c.stop(m)
+	m.saved.Time += 1000 * time.Hour
+	c.start(m)
+	c.run(time.Second)
+	c.want(nil, 0)
+}
+
 func TestTwoThatRebootAndDisagree(t *testing.T) {
 	c := newCluster(t, 3)
 	c.stop(c.machines[2])

@@ -28,6 +28,8 @@ func ReadUptime() Uptime {
 type Saved struct {
 	Time   time.Duration `json:"time"`   // since 1970
 	Uptime Uptime        `json:"uptime"` // at that time; zero if the clock had no course
+	// Check guards against damage: a wrong digit could have the server wait for years.
+	Check time.Duration `json:"check"`
 }
 
 // Save is given the present uptime.
@@ -38,7 +40,8 @@ func (c *Clock) Save(now Uptime) Saved {
 		now = Uptime{}
 	}
 	_, monotonic := c.source()
-	return Saved{c.at(monotonic), now}
+	at := c.at(monotonic)
+	return Saved{at, now, at - now.Elapsed}
 }
 
 // Resume takes up the saved course, unless the machine has rebooted since. Even then, it knows that
@@ -46,6 +49,9 @@ func (c *Clock) Save(now Uptime) Saved {
 func (c *Clock) Resume(s Saved, now Uptime) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if s.Check != s.Time-s.Uptime.Elapsed {
+		return
+	}
 	c.floor = s.Time
 	if now.Boot != "" && now.Boot == s.Uptime.Boot && now.Elapsed >= s.Uptime.Elapsed {
 		_, monotonic := c.source()
