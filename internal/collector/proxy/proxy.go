@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,13 +28,14 @@ const (
 	maxPooled = 1 << 20
 	// clientTimeout is how long a client may take over sending its body, and over reading its reply.
 	clientTimeout = 30 * time.Second
+	// maxConnections to one server. More requests than that wait here, where they cost less.
+	maxConnections = 1024
 )
 
 // A Proxy is an http.Handler for the requests that Serves accepts. It moves on from a silent server only while Run runs.
 type Proxy struct {
 	list                   func() (urls []string, members int)
-	reads, probes          http.RoundTripper
-	once                   http.RoundTripper // makes a connection for each request
+	reads, changes, probes http.RoundTripper
 	readRoom, changeRoom   share.Room
 	used                   chan struct{}
 	first, hedged, retried prometheus.Counter
@@ -47,12 +49,19 @@ type Proxy struct {
 
 // New returns a proxy for the servers that list names, members first. Of the credentials it uses only the authority's certificate.
 func New(list func() (urls []string, members int), credentials *access.Credentials, registry prometheus.Registerer) *Proxy {
+	transport := func(idle int) http.RoundTripper {
+		return credentials.Anonymous(&http.Transport{
+			DialContext:     (&net.Dialer{Timeout: goneAfter}).DialContext,
+			MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: idle, DisableKeepAlives: idle == 0,
+			IdleConnTimeout: time.Minute, TLSHandshakeTimeout: goneAfter, DisableCompression: true,
+		})
+	}
 	attempts := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "vouch_collector_proxied_total", Help: "API requests passed to a server: first, hedged as another was silent, or retried as another had failed.",
 	}, []string{"attempt"})
 	return &Proxy{
-		list: list, reads: &pool{dial: credentials.Dial, hosts: map[string]*host{}}, probes: &pool{dial: credentials.Dial, hosts: map[string]*host{}},
-		once:     credentials.Anonymous(&http.Transport{DisableKeepAlives: true, DisableCompression: true, MaxConnsPerHost: maxConnections}),
+		// A change gets a new connection: on one that had died while idle, nobody could tell whether it was sent.
+		list: list, reads: transport(maxConnections), changes: transport(0), probes: transport(1),
 		readRoom: share.Room{Bytes: room}, changeRoom: share.Room{Bytes: room},
 		used: make(chan struct{}, 1), changed: make(chan struct{}),
 		first: attempts.WithLabelValues("first"), hedged: attempts.WithLabelValues("hedged"), retried: attempts.WithLabelValues("retried"),
@@ -105,44 +114,11 @@ type passage struct {
 	replies chan *reply
 }
 
-// pass returns the first reply that settles the request. Failing that, it returns a server's refusal, an error, or nil.
-//
-// Nearly every request is settled at once by its first server. So that attempt is made on the caller's
-// goroutine, and another starts to look after the request only if it fails or takes a while.
-func (p *Proxy) pass(ctx context.Context, q *request) *reply {
+// pass returns the first final reply. Failing that, it returns a server's refusal, an error, or nil.
+func (p *Proxy) pass(ctx context.Context, q *request) (last *reply) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &passage{request: q, key: q.key(), replies: make(chan *reply)}
-	first := p.begin(a)
-	if first == nil {
-		return nil
-	}
-	outcome := make(chan *reply, 1)
-	follower := time.AfterFunc(probeAfter, func() {
-		outcome <- p.follow(ctx, a)
-		cancel()
-	})
-	got := p.attempt(ctx, q, first)
-	if follower.Stop() {
-		if got.settles(q) {
-			return got
-		}
-		follower.Reset(0)
-	}
-	a.deliver(ctx, got)
-	return <-outcome
-}
-
-func (a *passage) deliver(ctx context.Context, got *reply) {
-	select {
-	case a.replies <- got:
-	case <-ctx.Done():
-		got.release()
-	}
-}
-
-// follow asks further servers as the need arises, and returns as pass does.
-func (p *Proxy) follow(ctx context.Context, a *passage) (last *reply) {
 	for {
 		changed := p.advance(ctx, a)
 		if changed == nil {
@@ -154,20 +130,26 @@ func (p *Proxy) follow(ctx context.Context, a *passage) (last *reply) {
 			return last
 		case got := <-a.replies:
 			a.pending = slices.DeleteFunc(a.pending, func(s *server) bool { return s == got.from })
-			settled := got.settles(a.request)
-			if settled || last == nil || last.err != nil {
+			done := got.final() || !q.read && !neverSent(got.err)
+			if done || last == nil || last.err != nil {
 				last, got = got, last
 			}
 			got.release()
-			if settled {
+			if done {
 				return last
 			}
 		}
 	}
 }
 
-// begin chooses the first server to ask, or nil if all are gone.
-func (p *Proxy) begin(a *passage) *server {
+func neverSent(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
+// advance asks one more server, if the request waits for none or may do better with another.
+// It returns what to wait for beside the replies, or nil if there is no hope.
+func (p *Proxy) advance(ctx context.Context, a *passage) (changed <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -177,41 +159,41 @@ func (p *Proxy) begin(a *passage) *server {
 	}
 	p.lastRead = now
 	pause.Nudge(p.used)
-	first := p.best(a.key, nil)
-	if first == nil || first.state == gone {
-		return nil
-	}
-	a.ask(first, p.first)
-	return first
-}
 
-// advance asks one more server, if the request waits for none or may do better with another.
-// It returns what to wait for beside the replies, or nil if there is no hope.
-func (p *Proxy) advance(ctx context.Context, a *passage) (changed <-chan struct{}) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	hope := gone
 	for _, s := range a.pending {
 		hope = min(hope, s.state)
 	}
-	count := p.hedged
-	if len(a.pending) == 0 {
-		count = p.retried
+	next := p.best(a.key, a.asked)
+	switch {
+	case next == nil:
+	case len(a.asked) == 0:
+		hope = p.start(ctx, a, next, p.first)
+	case len(a.pending) == 0 && next.state < silent:
+		hope = p.start(ctx, a, next, p.retried)
+	case a.read && next.state < min(hope, silent):
+		hope = p.start(ctx, a, next, p.hedged)
 	}
-	if next := p.best(a.key, a.asked); next != nil && next.state < min(hope, silent) && (a.read || len(a.pending) == 0) {
-		a.ask(next, count)
-		go func() { a.deliver(ctx, p.attempt(ctx, a.request, next)) }() // It ends soon after ctx.
-	} else if hope == gone {
+	if hope == gone {
 		return nil
 	}
 	return p.changed
 }
 
-// ask notes an attempt that is about to be made. The caller holds the proxy's mutex.
-func (a *passage) ask(s *server, count prometheus.Counter) {
+// start returns the server's state. The attempt ends soon after ctx.
+func (p *Proxy) start(ctx context.Context, a *passage, s *server, count prometheus.Counter) state {
 	count.Inc()
 	s.asked(time.Now())
 	a.asked, a.pending = append(a.asked, s), append(a.pending, s)
+	go func() {
+		got := p.attempt(ctx, a.request, s)
+		select {
+		case a.replies <- got:
+		case <-ctx.Done():
+			got.release()
+		}
+	}()
+	return s.state
 }
 
 // Refuse replies as a server would. Its certificate vouches for nothing.

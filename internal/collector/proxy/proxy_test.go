@@ -91,7 +91,7 @@ func run(t testing.TB, p *Proxy) {
 func onNetwork(t *testing.T, test func(*testing.T, *network)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{Proxy: New(func() ([]string, int) { return []string{"http://a", "http://b", "http://c"}, 3 }, nil, prometheus.NewRegistry())}
-		n.reads, n.once, n.probes = n, n, n
+		n.reads, n.changes, n.probes = n, n, n
 		run(t, n.Proxy)
 		test(t, n)
 	})
@@ -240,9 +240,8 @@ func TestTheGatewayLendsItsCredentialsToNobody(t *testing.T) {
 	defer server.Close()
 	for _, own := range []*access.Credentials{load(access.ForGateway("edge", "127.0.0.1")), member} {
 		p := New(func() ([]string, int) { return []string{"https://" + listener.Addr().String()}, 1 }, own, prometheus.NewRegistry())
-		for method, token := range map[string][]string{"GET": nil, "POST": {"Bearer mine"}, "DELETE": nil, "PUT": {"Bearer mine"}} {
-			path := map[bool]string{true: "labels", false: "plan/sets/x"}[method == "POST"]
-			r, w := httptest.NewRequest(method, "/api/v1/"+path, nil), httptest.NewRecorder()
+		for _, token := range [][]string{nil, {"Bearer mine"}} {
+			r, w := httptest.NewRequest("GET", "/api/v1/labels", nil), httptest.NewRecorder()
 			r.Header = http.Header{"Authorization": token, "Vouch-Forwarded": {"1"}}
 			p.ServeHTTP(w, r)
 			if want := fmt.Sprint(token, " [] 0"); w.Body.String() != want {

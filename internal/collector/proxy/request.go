@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,6 +54,9 @@ type request struct {
 func newRequest(r *http.Request) *request {
 	q := &request{method: r.Method, uri: r.URL.RequestURI(), header: make(http.Header, 4), read: IsRead(r)}
 	copyHeaders(q.header, r.Header, requestHeaders)
+	if q.read {
+		q.header["Idempotency-Key"] = nil // Not sent; lets net/http replace a connection that closed while idle.
+	}
 	return q
 }
 
@@ -102,17 +104,9 @@ func (r *reply) release() {
 	}
 }
 
-// settles is false if another server may be asked, and may do better. A refusal for overload settles a
-// request, since asking elsewhere would spread it.
-func (r *reply) settles(q *request) bool {
-	switch {
-	case !q.read:
-		op, ok := errors.AsType[*net.OpError](r.err)
-		return !ok || op.Op != "dial" // Otherwise it was never sent.
-	case r.err != nil:
-		return errors.Is(r.err, errNoRoom)
-	}
-	return r.header.Get(apiv1.RefusedHeader) != string(refusal.Unavailable)
+// final is false if another server may do better. A refusal for overload is final: asking elsewhere would spread it.
+func (r *reply) final() bool {
+	return errors.Is(r.err, errNoRoom) || r.err == nil && r.header.Get(apiv1.RefusedHeader) != string(refusal.Unavailable)
 }
 
 // attempt asks one server, and notes what that shows of its health.
@@ -147,10 +141,8 @@ func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
 		return err
 	}
 	req.Header = q.header
-	// A change gets a new connection: on one that had died while idle, nobody could tell whether it was sent.
-	// So does a large body, which a server may refuse before it has all been written.
-	transport := p.once
-	if q.read && len(q.body) <= maxPooled/8 {
+	transport := p.changes
+	if q.read {
 		transport = p.reads
 	}
 	resp, err := transport.RoundTrip(req)

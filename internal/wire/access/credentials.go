@@ -1,8 +1,6 @@
 package access
 
 import (
-	"cmp"
-	"context"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -159,18 +155,6 @@ func (c *Credentials) Anonymous(base *http.Transport) http.RoundTripper {
 		return base
 	}
 	return (&Credentials{roots: c.roots}).Transport(base)
-}
-
-// Dial connects to the server at a URL as nobody, like Anonymous.
-func (c *Credentials) Dial(ctx context.Context, server *url.URL) (net.Conn, error) {
-	addr := net.JoinHostPort(server.Hostname(), cmp.Or(server.Port(), server.Scheme))
-	switch {
-	case c == nil && server.Scheme == "http":
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
-	case c == nil:
-		return new(tls.Dialer).DialContext(ctx, "tcp", addr)
-	}
-	return (&tls.Dialer{Config: (&Credentials{roots: c.roots}).WithMembers()}).DialContext(ctx, "tcp", addr)
 }
 
 // Client reaches the cluster's servers as the holder.
