@@ -44,8 +44,8 @@ Only the last was built. The others were ruled out by a case that they cannot ge
 
 ## How it is tested
 
-`internal/clock` plays 200 seeds of steps, stops and reboots, in which a server must be right or in doubt. Every seed of the simulation steps one server's clock and the hosts', under an oracle that knows only the true time.
-`tools/clocks` runs real processes, built with an overlay on Go's `time` package, beside a real Alertmanager. A test in `docs` fails on a timestamp that is taken straight from `time.Now`.
+`internal/clock` plays 50 seeds of steps, stops and reboots, in which a server must be right or in doubt. Every seed of the simulation steps one server's clock and the hosts', under an oracle that knows only the true time.
+`tools/clocks` runs real processes, built with an overlay on Go's `time` package, beside a real Alertmanager. All six of its tests fail on the code before this, and the simulation fails if `Now` returns the wall clock. A test in `docs` fails on a timestamp that is taken straight from `time.Now`.
 
 ## What is left
 

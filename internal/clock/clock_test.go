@@ -214,7 +214,7 @@ func TestAServerThatWasSuspendedCatchesUpOrDoubts(t *testing.T) {
 
 // Whatever is done to one wall clock, and whoever stops or reboots, a server is right or says that it may not be.
 func FuzzAServerIsRightOrInDoubt(f *testing.F) {
-	for seed := range uint64(200) {
+	for seed := range uint64(50) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

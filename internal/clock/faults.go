@@ -72,16 +72,34 @@ func (c *Clock) NoteHost(name string, skew time.Duration) {
 	}
 }
 
-// Faults returns the wrong clocks that this server knows of, servers first.
-func (c *Clock) Faults() (all []Fault) {
+// OwnHosts returns the faults that collectors have reported to this server itself.
+func (c *Clock) OwnHosts() []Fault {
 	if c == nil {
 		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return slices.DeleteFunc(c.seen(), func(f Fault) bool { return f.Role != Host })
+}
+
+// Faults returns the wrong clocks that this server or its peers know of, servers first.
+func (c *Clock) Faults() []Fault {
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := c.seen()
+	for _, p := range c.peers {
+		all = append(all, p.hosts...)
+	}
+	slices.SortFunc(all, func(a, b Fault) int { return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(a.Name, b.Name)) })
+	return slices.CompactFunc(all, func(a, b Fault) bool { return a.Culprit == b.Culprit })
+}
+
+func (c *Clock) seen() (all []Fault) {
 	for culprit, s := range c.faults {
 		all = append(all, Fault{culprit, s.skew.Seconds()})
 	}
-	slices.SortFunc(all, func(a, b Fault) int { return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(a.Name, b.Name)) })
 	return all
 }

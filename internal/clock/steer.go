@@ -23,6 +23,8 @@ type Reading struct {
 	Wall  int64 `json:"wall"`
 	Time  int64 `json:"time,omitempty"` // the cluster's, if it has a course
 	Doubt bool  `json:"doubt,omitempty"`
+	// Hosts is its OwnHosts, for another server only. A collector reports to one server, and all should know.
+	Hosts []Fault `json:"hosts,omitempty"`
 }
 
 // A peer is another server's last reading, as origins.
@@ -30,6 +32,7 @@ type peer struct {
 	wall, course time.Duration
 	doubts       bool
 	heard        time.Duration
+	hosts        []Fault
 }
 
 // Read returns what to tell the others.
@@ -57,7 +60,7 @@ func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
 	defer c.mu.Unlock()
 	_, monotonic := c.source()
 	taken := monotonic - roundTrip/2
-	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, heard: monotonic}
+	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, heard: monotonic, hosts: r.Hosts}
 	if r.Time != 0 {
 		p.course = millis(r.Time) - taken
 	}

@@ -58,5 +58,5 @@ func (s *server) saveClock(ctx context.Context) {
 func (r reading) clock(c *clock.Clock) {
 	r.gauge("vouch_clock_skew_seconds", "How far this server's wall clock is ahead of the cluster's time.", c.Skew().Seconds())
 	r.gauge("vouch_clock_in_doubt", "1 while this server does not know the time, and so refuses queries and samples.", bit(c.Doubt() != nil))
-	r.gauge("vouch_clocks_wrong", "Servers and hosts whose clocks this server has found wrong within the last minute.", float64(len(c.Faults())))
+	r.gauge("vouch_clocks_wrong", "Servers and hosts whose clocks have been found wrong within the last minute.", float64(len(c.Faults())))
 }

@@ -101,10 +101,10 @@ func (s *site) expectFreshness(server int, lasting time.Duration) {
 	})
 }
 
-func (s *site) expectStatus(want string) {
+func (s *site) expectStatus(server, want string) {
 	s.t.Helper()
 	harness.Eventually(s.t, func() error {
-		if text, _ := s.Vouch("status"); !strings.Contains(text, want) {
+		if text, _ := harness.Run(s.t, harness.Vouch(), "status", "--server", server); !strings.Contains(text, want) {
 			return fmt.Errorf("vouch status does not say %q:\n%s", want, text)
 		}
 		return nil
@@ -120,7 +120,7 @@ func TestAServersBlipMutesNoPage(t *testing.T) {
 		s.setClock(server, 0)
 		time.Sleep(time.Second)
 	}
-	s.expectStatus("server-2 was 1h0m0s ahead")
+	s.expectStatus(s.Query[0], "server-2 was 1h0m0s ahead")
 	s.awaitAlert("", "alertname", "VouchClockWrong", "server", "server-1")
 	s.expectPage("after")
 }
@@ -159,7 +159,7 @@ func TestServersThatCannotTellTheTimeSaySo(t *testing.T) {
 	s.setClock("server-1", -time.Hour)
 	s.reboot("server-0", "server-1")
 	s.awaitAlert("steady", "alertname", "VouchTimeUnknown", "server", "server-1")
-	s.expectStatus("does not know the time")
+	s.expectStatus(s.Query[0], "does not know the time")
 	if reply, err := s.Ask(1, "sum(steady)"); err == nil {
 		t.Errorf("it answered up to %v", reply.Certificate.Watermark)
 	}
@@ -216,7 +216,7 @@ func (s *site) scrapes() (times []float64) {
 }
 
 func TestAHostsScrapesKeepTheTrueTime(t *testing.T) {
-	s, dir := newSite(t, "--nodes", "1"), filepath.Join(t.TempDir(), "host")
+	s, dir := newSite(t), filepath.Join(t.TempDir(), "host")
 	harness.SetClock(t, dir, -5*time.Minute)
 	s.startCollector(dir)
 	s.scrapes()
@@ -232,7 +232,9 @@ func TestAHostsScrapesKeepTheTrueTime(t *testing.T) {
 		previous = at
 	}
 	s.awaitAlert("", "alertname", "VouchClockWrong", "host", "h")
-	s.expectStatus("host h was 30s behind")
+	for _, server := range s.Query { // The collector has told only one of them.
+		s.expectStatus(server, "host h was 30s behind")
+	}
 }
 
 func TestAHostThatStartsWrongAndAloneSavesNothingMisdated(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"vouch/internal/storage/store"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -52,6 +53,9 @@ func (a *API) describe() apiv1.Directory {
 
 func (a *API) directory(c *call) error {
 	d := a.describe()
+	if access.GrantOf(c.r.Context()).Has(access.Member) {
+		d.Clock.Hosts = a.Clock.OwnHosts()
+	}
 	tellTime(c, d.Clock)
 	return c.sendJSON(d)
 }
