@@ -45,6 +45,7 @@ var ofThree = []scenario{
 	{name: "kill-all", about: "all servers are killed at once, then every process", script: killAll, short: true},
 	{name: "pause", about: "each server in turn is frozen", script: pause, demands: oneServerLost},
 	{name: "flip", about: "bits flip in every file of a server, then of another", script: flip, demands: oneServerLost},
+	{name: "rot", about: "bits flip in the stored samples of all servers, while they run and while they are down", script: rot, demands: healthyFleet},
 	{name: "second-failure", about: "servers die while another catches up", script: secondFailure, demands: healthyFleet},
 	{name: "full-disk", about: "one server's disk fills up, and later all do", script: fullDisk, needsRoot: true, smallDisks: true},
 	{name: "gateways", about: "gateways are killed, one at a time and together", script: gateways, demands: oneServerLost},
@@ -149,6 +150,21 @@ func flip(s *stage) {
 	s.FlipBits(s.Servers[1], 2)
 	s.revive(1)
 	s.lean(2)
+}
+
+// rot damages each server in another place, so that every sample keeps a sound copy.
+func rot(s *stage) {
+	s.trim()
+	for i, server := range s.Servers {
+		s.RotSamples(server, 0.1+0.3*float64(i))
+	}
+	s.wait(30)
+	s.Kill(s.Servers...)
+	for i, server := range s.Servers {
+		s.RotSamples(server, 0.25+0.3*float64(i))
+	}
+	s.StartAll()
+	s.wait(20)
 }
 
 func killAll(s *stage) {

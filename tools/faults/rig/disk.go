@@ -40,6 +40,24 @@ func (r *Rig) FlipBits(p *Process, seed uint64) {
 	})
 }
 
+// RotSamples flips one bit in each file of a server's stored samples, at a share of its length. The server may be running.
+func (r *Rig) RotSamples(p *Process, where float64) {
+	r.record.Note("rot samples", p.Name, "")
+	paths, _ := filepath.Glob(filepath.Join(p.dir, "store/*/segment-*")) // The pattern is sound.
+	if len(paths) == 0 {
+		r.try(errors.New(p.Name + " has no samples to damage"))
+	}
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if at := int(float64(len(content)) * where); err == nil && at > 0 { // Or else it was merged away just now.
+			_, err = f.WriteAt([]byte{content[at] ^ 4}, int64(at))
+			r.try(err)
+		}
+		f.Close()
+	}
+}
+
 // CutShort takes the last third off each of a stopped process's data files.
 func (r *Rig) CutShort(p *Process) {
 	r.damage(p, "cut short", 32, func(content []byte) []byte { return content[:len(content)*2/3] })
