@@ -235,7 +235,7 @@ func (g *Guard) hear(r report) error {
 	if !r.Layout.Knows(g.cfg.Name) && r.Layout.Version >= g.layout().Version {
 		return fmt.Errorf("%q has the members %q, without %q; give all the same list, or let it join", r.Name, r.Layout.Names(), g.cfg.Name)
 	}
-	if g.layout().Knows(r.Name) {
+	if g.layout().Member(r.Name) != nil {
 		g.Adopt(r.Layout)
 	}
 	g.mu.Lock()
