@@ -46,7 +46,7 @@ Ranges of days, over larger groups, may decide otherwise.
 | --- | --- |
 | after a fixed 100 ms, as our test client did | A freeze costs 100 ms, but every slow query is run twice, and every query once the cluster is busy. Replaced. |
 | the same, within a budget of a few percent | Not built. The budget would be spent on the heaviest queries, and be empty when a server froze. |
-| **when the server is silent, probes included** | A freeze costs about 60 ms. In the runs above 0.02 to 0.6% of queries were sent twice, the more the busier the machine. |
+| **when the server is silent, probes included** | A freeze costs about 60 ms. In the runs above 0.02 to 0.3% of queries were sent twice, the more the busier the machine. |
 
 A server that answers probes can still be slow, with a failing disk or a noisy neighbour. It is passed over if most of its requests take over 100 ms while under a tenth of each other server's do. When several are slow
 the load is the cause, and nothing moves. A refusal as `overloaded` is not taken elsewhere either.
