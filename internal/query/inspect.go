@@ -31,6 +31,9 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	if !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
 	}
+	if len(a.silentTargets()) > 0 {
+		e.Unplannable = errors.New("it is a rule on `up`, and some of its targets are silent")
+	}
 	if e.Unplannable != nil {
 		return nil
 	}

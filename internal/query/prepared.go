@@ -32,8 +32,9 @@ const (
 type prepared struct {
 	expr        parser.Expr
 	selectors   []roster.Selector
-	builtins    int         // of the selectors
-	split       *plan.Split // nil if unplannable says why
+	up          [][]*labels.Matcher // those of them that name `up`
+	builtins    int                 // of the selectors
+	split       *plan.Split         // nil if unplannable says why
 	unplannable error
 	variantSets []*variantSet  // in the order to try
 	lists       *lists         // nil if it has no long ones
@@ -56,7 +57,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	if err != nil {
 		return nil, err
 	}
-	q := &prepared{expr: expr, lists: lists, ownBytes: int64(4096+16*len(text)) + compiled}
+	q := &prepared{expr: expr, up: upSelectors(expr), lists: lists, ownBytes: int64(4096+16*len(text)) + compiled}
 	if lists != nil {
 		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
 	}

@@ -59,7 +59,8 @@ type Engine struct {
 	cache   cache
 	derived Derived // nil if there are none
 
-	fallbacks exact.Tally
+	fallbacks    exact.Tally
+	replacements fleetReplacements
 
 	scatterCost int64
 	room        share.Room // for the memory of requests
@@ -98,7 +99,9 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		a.noteFallback()
 	}
 	a.warnOfRetention()
-	a.answer.Withheld = a.withheld
+	if a.alerting == nil {
+		a.answer.Withheld = a.withheld
+	}
 	if warning := c.Warning(); warning != "" {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
@@ -118,6 +121,8 @@ type attempt struct {
 	metered meter.Context
 	query   *prepared
 	plan    *plan.Plan
+	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
+	alerting *Options
 
 	variant        *variant   // the one being tried; nil if the query has none
 	inaccurate     []*variant // those that failed the accuracy check
@@ -132,6 +137,9 @@ type attempt struct {
 
 func (e *Engine) newAttempt(req Request) *attempt {
 	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
+	if req.Alerting {
+		a.alerting, a.req.Alerting, a.req.MinCoverage = new(req.Options), false, 0
+	}
 	a.answer.Certificate = certificate.Certificate{Plan: a.plan.Version, MaxStaleness: req.MaxStaleness.Seconds(), Error: certificate.NoError}
 	return a
 }
@@ -158,6 +166,13 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version
 	defer a.release()
+	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
+		a.assess()
+	}
+	return err
+}
+
+func (a *attempt) fromBestSource(ctx context.Context) error {
 	defer a.countScopes()
 	if a.req.Source != certificate.Exact {
 		failure, err := a.fromSummaries(ctx)

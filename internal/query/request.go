@@ -21,6 +21,9 @@ type Request struct {
 	Encode []byte
 	// Quiet marks a request that is no client's, so that nothing is learned from it.
 	Quiet bool
+	// Alerting asks for what an alerting rule needs. Nothing is left out of the value: Answer.Withheld says what would
+	// be, and Answer.Outlook what can be concluded there. And `up` is 0 for targets that died with their collectors.
+	Alerting bool
 }
 
 // Options are what a client may demand of an answer.
@@ -55,6 +58,7 @@ type Answer struct {
 	Certificate     certificate.Certificate
 	BeyondRetention bool                // summaries may then have what the raw samples have lost
 	Withheld        []coverage.Withheld // all of it, however brief the certificate
+	Outlook         coverage.Outlook
 }
 
 // Invalid is the error for a request that is wrong in itself, such as bad PromQL.

@@ -23,7 +23,9 @@ const scatterCost = 1_000_000
 // evaluateOn runs a resolved expression on the sources, whole or in pieces.
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
 	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples}
-	if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
+	if silent := a.silentTargets(); len(silent) > 0 {
+		in.Raw = overlay(in.Raw, silent)
+	} else if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {

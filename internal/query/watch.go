@@ -73,5 +73,8 @@ func (w *Watch) Earliest(shards []shard.Reader) int64 {
 	return earliest
 }
 
+// ReadsUp reports whether the query selects `up` by its name.
+func (w *Watch) ReadsUp() bool { return len(w.query.up) > 0 }
+
 // Builtin reports whether any, and whether all, of what the query reads is the cluster's own state.
 func (w *Watch) Builtin() (any, all bool) { return w.query.builtins > 0, w.query.onlyBuiltin() }

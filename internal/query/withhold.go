@@ -20,19 +20,26 @@ type withholding []coverage.Withheld
 
 // decideCoverage sets what is withheld, and reports whether that is all of some operand.
 func (a *attempt) decideCoverage() (blank bool) {
-	rule := a.query.rule
 	a.withheld = nil
-	if rule == nil && len(a.reading.Absent) > 0 {
-		expr, err := engine.Resolve(a.query.expr, a.req.Grid)
-		if err != nil {
-			return false // Evaluation fails likewise.
-		}
-		rule = coverage.NewRule(expr, a.cfg.ProducerLabel)
+	if len(a.reading.Absent) == 0 || a.req.MinCoverage == 0 {
+		return false
 	}
-	if rule != nil {
+	if rule := a.coverageRule(); rule != nil {
 		a.withheld, blank = rule.Withhold(a.reading, a.req.MinCoverage, a.grid)
 	}
 	return blank
+}
+
+// coverageRule is nil for a query that cannot be evaluated.
+func (a *attempt) coverageRule() *coverage.Rule {
+	if a.query.rule != nil {
+		return a.query.rule
+	}
+	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+	if err != nil {
+		return nil
+	}
+	return coverage.NewRule(expr, a.cfg.ProducerLabel)
 }
 
 // of appends the spans at which a series is withheld.

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
@@ -31,7 +30,7 @@ const (
 var errTooFar = errors.New("the steps cannot be decided together")
 
 func behind(r *rule.Rule, s *alert.State, now int64) bool {
-	return now-r.Group.Offset-r.Next(s.Last) > behindAfter
+	return now-r.Group.Offset-s.Patience-r.Next(s.Last) > behindAfter
 }
 
 // advance decides a rule's next step or, if it is behind, as many as it can. Its errors are those of decide.
@@ -120,17 +119,17 @@ func (e *evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s 
 // decideRange decides g's steps from one answer, as far as its watermark and as fit in a record.
 func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (found []alert.Decision, _ error) {
 	began := time.Now()
-	answer, err := e.ask(ctx, r.Expr, g, source)
+	answer, seen, err := e.see(ctx, r, g, source)
 	if err != nil {
 		return nil, rangeFailure(err, source)
 	}
 	took := time.Since(began).Microseconds() / int64(g.Len())
 	size := 0
-	for i, at := range sights(answer, g) {
+	for i, at := range seen {
 		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= maxRecord {
 			break
 		}
-		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took}
+		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took, Patience: e.patience(answer)}
 		if err := e.observe(ctx, r, s, at, &d); err != nil {
 			d.Refused, d.True = err.Error(), nil
 		}
@@ -141,7 +140,9 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 			found = append(found, d)
 		}
 	}
-	if found == nil {
+	if found == nil && e.patience(answer) != s.Patience {
+		return nil, errTooFar
+	} else if found == nil {
 		return nil, errNotYet
 	}
 	return found, nil
@@ -159,30 +160,4 @@ func rangeFailure(err error, source certificate.Source) error {
 		return errTooFar
 	}
 	return errNotYet
-}
-
-// sights takes a range's answer apart into its steps.
-func sights(answer *query.Answer, g engine.Grid) []sight {
-	all := make([]sight, g.Len())
-	for i := range all {
-		all[i].certificate = &answer.Certificate
-		for _, w := range answer.Withheld {
-			if w.From <= g.At(i) && g.At(i) <= w.To {
-				all[i].withheld = append(all[i].withheld, w)
-			}
-		}
-	}
-	add := func(s promql.Sample) {
-		at := &all[(s.T-g.Start)/g.Step]
-		at.results = append(at.results, s)
-	}
-	for _, series := range engine.ToMatrix(answer.Value) {
-		for _, p := range series.Floats {
-			add(promql.Sample{Metric: series.Metric, T: p.T, F: p.F})
-		}
-		for _, p := range series.Histograms {
-			add(promql.Sample{Metric: series.Metric, T: p.T, H: p.H})
-		}
-	}
-	return all
 }

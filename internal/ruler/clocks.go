@@ -34,10 +34,10 @@ func (r *Ruler) clockAlerts() (all []alert.Alert) {
 // Its alerts bear no times, which are just what may be wrong. Alertmanager dates them by its own
 // clock, and ends them when they have not been repeated for its resolve_timeout.
 func (r *Ruler) reportClocks(ctx context.Context, s *sender) {
-	sentAt := map[uint64]time.Time{}
+	sentAt := map[string]time.Time{}
 	for pause.For(ctx, time.Second) {
 		previous := sentAt
-		sentAt = map[uint64]time.Time{}
+		sentAt = map[string]time.Time{}
 		for _, a := range r.clockAlerts() {
 			if sentAt[a.Key()] = previous[a.Key()]; time.Since(sentAt[a.Key()]) > resendEvery {
 				s.Send(&notifier.Alert{Labels: a.Labels, Annotations: a.Annotations, GeneratorURL: r.cfg.ExternalURL + "/api/v1/alerts"})

@@ -19,7 +19,6 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
-	"vouch/internal/query/coverage"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/exact"
@@ -48,10 +47,18 @@ func newEvaluator(cfg Config, external labels.Labels) evaluator {
 	return evaluator{cfg.Engine, cfg.Options, external.Map(), parsed}
 }
 
-func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source) (*query.Answer, error) {
-	req := query.Request{Expr: expr, Grid: g, Options: e.options, Quiet: true}
-	req.Source = source
+func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
+	req := query.Request{Expr: expr, Grid: g, Options: e.options, Quiet: true, Alerting: true}
+	req.Source, req.MaxStaleness = source, maxStaleness
 	return e.engine.Query(ctx, req)
+}
+
+// patience returns an answer's bound on staleness if that is beyond the cluster's, and else 0.
+func (e *evaluator) patience(answer *query.Answer) int64 {
+	if bound := int64(answer.Certificate.MaxStaleness * 1000); bound > e.options.MaxStaleness.Milliseconds() {
+		return bound
+	}
+	return 0
 }
 
 // decide evaluates the step that follows a rule's state. Its only errors are errNotYet and, if the
@@ -59,23 +66,20 @@ func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source 
 func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, source certificate.Source) (alert.Decision, error) {
 	began := time.Now()
 	d := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
-	answer, err := e.ask(ctx, r.Expr, engine.Grid{Start: d.Step, End: d.Step}, source)
+	answer, seen, err := e.see(ctx, r, engine.Grid{Start: d.Step, End: d.Step}, source)
 	refused, isRefusal := errors.AsType[*refusal.Error](err)
-	// An instant query that is too early is answered, or withheld, for an earlier time.
-	early := answer.Certificate.Watermark < certificate.Seconds(d.Step)
+	// An instant query that is too early is answered for an earlier time.
+	early := err == nil && answer.Certificate.Watermark < certificate.Seconds(d.Step) || isRefusal && refused.Reason == refusal.Stale
+	d.Patience = e.patience(answer)
 	switch {
-	case errors.Is(err, context.Canceled), err == nil && early:
+	case early && d.Patience != s.Patience: // Every server must know that the wait is no stall.
+		d.Step = d.After
+		return d, nil
+	case early, errors.Is(err, context.Canceled):
 		return d, errNotYet
 	case err == nil:
-		err = e.observe(ctx, r, s, sight{vectorOf(answer), answer.Withheld, &answer.Certificate}, &d)
+		err = e.observe(ctx, r, s, seen[0], &d)
 	case !isRefusal:
-	case refused.Reason == refusal.Incomplete && !refused.Final:
-		d.Withheld = true
-		if early {
-			return d, errNotYet
-		}
-	case refused.Reason == refusal.Stale:
-		return d, errNotYet
 	case source == certificate.Summary:
 		return d, errNeedsExact
 	case !refused.Final: // The step can wait, and is caught up.
@@ -88,38 +92,39 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	return d, nil
 }
 
-// A sight is what an answer says of one step.
-type sight struct {
-	results     promql.Vector
-	withheld    []coverage.Withheld
-	certificate *certificate.Certificate
-}
-
 // observe fills in a decision.
 func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, at sight, d *alert.Decision) error {
-	results := at.results
-	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(results) > limit {
-		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(results), limit)
+	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(at.results) > limit {
+		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.results), limit)
 	}
-	seen := make(map[uint64]bool, len(results))
-	for _, result := range results {
+	seen := make(map[string]bool, len(at.results))
+	for _, result := range at.results {
+		result, partial, taken := at.weigh(result)
+		if !taken {
+			d.HeldBack = true
+			continue
+		}
 		instance := e.instance(ctx, r, result, d.Step)
+		instance.Partial = partial
 		if seen[instance.Key()] {
 			return fmt.Errorf("two results become the same alert, %s; keep a label that tells them apart", instance.Labels)
 		}
 		d.True, seen[instance.Key()] = append(d.True, instance), true
 	}
-	if d.Withheld = len(at.withheld) > 0; d.Withheld {
-		for _, a := range s.Alerts {
-			if slices.ContainsFunc(at.withheld, func(w coverage.Withheld) bool { return w.Covers(a.Series) }) {
+	if d.Withheld = len(at.withheld) > 0 && r.WhenPartial() != rule.Fire; d.Withheld {
+		for i := range s.Alerts {
+			if a := &s.Alerts[i]; !seen[a.Key()] && at.unknown(r, a) {
 				d.Unknown = append(d.Unknown, a.Key())
 			}
 		}
 		slices.Sort(d.Unknown)
+		if missing := alert.Some(at.outlook.Missing); missing != s.Missing {
+			d.Missing = missing
+		}
 	}
 	c := at.certificate
 	if len(d.True)+len(s.Alerts) > 0 {
-		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount}
+		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount, Patience: d.Patience}
 		for _, p := range c.Producers.Absent {
 			d.Evidence.Absent = append(d.Evidence.Absent, p.ID)
 		}
@@ -160,7 +165,7 @@ func (e *evaluator) instance(ctx context.Context, r *rule.Rule, result promql.Sa
 }
 
 func (e *evaluator) templateQuery(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
-	answer, err := e.ask(ctx, expr, engine.Grid{Start: at.UnixMilli(), End: at.UnixMilli()}, certificate.Auto)
+	answer, err := e.engine.Query(ctx, query.Request{Expr: expr, Grid: engine.Grid{Start: at.UnixMilli(), End: at.UnixMilli()}, Options: e.options, Quiet: true})
 	return vectorOf(answer), err
 }
 
@@ -172,7 +177,7 @@ func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, fr
 	}
 	patient := *e
 	patient.options.Class = exact.Person // The present comes first.
-	answer, err := patient.ask(ctx, r.Expr, g, certificate.Auto)
+	answer, err := patient.askPatiently(ctx, r, g, certificate.Auto)
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && refused.Reason != refusal.Incomplete {
 		return nil, err
 	} else if err != nil {

@@ -10,11 +10,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 
 	"vouch/internal/certificate"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
 )
 
@@ -99,7 +101,7 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 		s.sender.Send(s.builtin(mismatch.Alert(s.cfg.ExternalURL), time.UnixMilli(mismatch.Until), "alerts"))
 	}
 	// Alertmanager orders an alert's updates by when they arrive, so a batch must have only the last.
-	newest := map[uint64]*notifier.Alert{}
+	newest := map[string]*notifier.Alert{}
 	for _, e := range episodes {
 		newest[e.Key()] = s.notification(e, now)
 	}
@@ -153,8 +155,18 @@ func (s *notifyLoop) notification(e *alert.Episode, now time.Time) *notifier.Ale
 	}
 	ask := url.Values{"query": {e.Expr}, "time": {strconv.FormatFloat(certificate.Seconds(v.Step), 'f', -1, 64)}}
 	link := s.link("query?" + ask.Encode())
+	answer := link + "&cut=" + v.Cut
+	if v.Patience != 0 {
+		bound := model.Duration(millis(v.Patience)).String()
+		notes.Set(rule.MaxStalenessOption, bound)
+		answer += "&max_staleness=" + bound
+	}
+	if e.Partial != nil {
+		notes.Set("vouch_partial", e.Partial.String())
+		answer += "&min_coverage=0"
+	}
 	notes.Set("vouch_source", string(v.Source)).Set(watermarkNote, timeText(int64(v.Watermark*1000))).
-		Set("vouch_absent", cmp.Or(absent, "none")).Set("vouch_answer", link+"&cut="+v.Cut)
+		Set("vouch_absent", cmp.Or(absent, "none")).Set("vouch_answer", answer)
 	if e.UnknownSince != 0 {
 		notes.Set("vouch_unknown_since", timeText(e.UnknownSince))
 	}

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"vouch/internal/ruler/alert"
@@ -73,6 +74,9 @@ func (c *rechecker) review(ctx context.Context) {
 		}
 		if state := c.state(s.rule.ID); state != nil {
 			if more, err := c.evaluator.review(round, s.rule, state, from); err == nil && round.Err() == nil {
+				if s.watch.Load().ReadsUp() { // That a silent target was running after all is no mistake.
+					more = slices.DeleteFunc(more, func(c alert.Correction) bool { return c.Was == alert.True })
+				}
 				found, reviewed = append(found, more[:min(len(more), roundCorrections)]...), append(reviewed, s)
 			}
 		}

@@ -87,6 +87,7 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 		by = slices.Sorted(slices.Values(hints.Grouping))
 	}
 	var group []byte
+	replaced := r.cfg.Engine.Replacements(shards)
 	liveSince := map[string]int64{} // by group
 	visit := func(c *roster.Catalog, changes []roster.Change) {
 		stands := underMax && len(changes) == 1 && changes[0].State == roster.Live
@@ -95,6 +96,9 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 			if since, ok := liveSince[string(group)]; ok && since <= changes[0].At {
 				return
 			}
+		}
+		if by, ok := replaced[c.ID]; ok {
+			changes = untilReplaced(changes, by.From)
 		}
 		t := presenceTimeline(name, changes)
 		if len(t.spells) == 0 {
@@ -112,6 +116,15 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 		s.Roster().Presence(mint, r.cfg.Overdue.Milliseconds(), name == query.ProducerAbsent, visit)
 	}
 	return all, err
+}
+
+// untilReplaced ends the last absence of a producer that has a successor. Nobody is to be paged for it.
+func untilReplaced(changes []roster.Change, at int64) []roster.Change {
+	last := changes[len(changes)-1]
+	if last.State != roster.Absent {
+		return changes
+	}
+	return append(slices.Clip(changes), roster.Change{At: max(at, last.At), State: roster.Retired})
 }
 
 func presenceTimeline(name string, changes []roster.Change) (t timeline) {

@@ -15,7 +15,7 @@ import (
 
 var long = flag.Bool("long", false, "run the tests that take minutes")
 
-const unknownAfter = 2 * time.Minute
+const unknownAfter, heldBackAfter = 2 * time.Minute, time.Minute
 
 // A ward is a cluster and its pager, without the example's rules, so that nothing is inhibited.
 type ward struct {
@@ -84,7 +84,12 @@ func (w *ward) expectOneUnknownRulesAlert(cause string, began time.Time) {
 		w.t.Errorf("false %q, missed %q", wrong, missed)
 	}
 	// Being unknown is counted from a step, which may be just before the fault.
-	if p := w.await(w.t, "firing VouchRulesUnknown"); p.Labels["cause"] != cause || p.heard.Sub(began) < unknownAfter-2*pushEvery {
+	p := w.await(w.t, "firing VouchRulesUnknown")
+	earliest, latest := unknownAfter-2*pushEvery, time.Hour
+	if cause == "withheld" { // The rules are holding alerts back, so the missing hosts are to be named within 2 minutes.
+		earliest, latest = heldBackAfter-2*pushEvery, unknownAfter
+	}
+	if took := p.heard.Sub(began); p.Labels["cause"] != cause || took < earliest || took > latest {
 		w.t.Errorf("%s after the fault, it paged as %v", p.heard.Sub(began), p.Labels)
 	}
 }

@@ -42,6 +42,22 @@ func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
 	return a
 }
 
+// Excuse returns a reading in which those who have been replaced count against no group, and are called retired.
+func Excuse(r *roster.Reading, replacements map[string]Replacement) *roster.Reading {
+	if len(replacements) == 0 {
+		return r
+	}
+	excused := *r
+	excused.Absent = slices.Clone(r.Absent)
+	for i, a := range r.Absent {
+		if by, ok := replacements[a.ID]; ok && a.Gone != batch.Forever {
+			excused.Absent[i] = by.excuse(a)
+			excused.Absent[i].State = roster.Retired
+		}
+	}
+	return &excused
+}
+
 // Replacements pairs silent producers, by ID, with the newcomers that replaced them. Each newcomer
 // stands for one, and only for one of its own kind and of an older generation. So growth in another
 // service excuses nobody, and neither do the hosts that a dead one started beside.

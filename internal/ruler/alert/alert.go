@@ -12,6 +12,8 @@
 package alert
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,10 +27,14 @@ const (
 	RecheckFor = 15 * 60_000
 	// pagesWithin is how far a rule may be behind, and still page.
 	pagesWithin = 15 * 60_000
+	// estimateAfter is how long producers must have been missing before an estimate from the others pages.
+	// Most that are merely late are back by then.
+	estimateAfter = 45_000
 )
 
 // A Decision is what a server saw when it evaluated a rule. It holds for all the steps after After
 // up to Step, which are several only if they cannot be known any more, or nothing happened at them.
+// One whose Step is its After says only that the rule is waiting, and with what Patience.
 type Decision struct {
 	Rule rule.ID `json:"r"`
 	// After is the step that it follows. It is void unless that is the rule's last.
@@ -38,13 +44,18 @@ type Decision struct {
 
 	// Refused says why there was no answer, which leaves every alert unknown.
 	Refused string `json:",omitempty"`
-	// Withheld is set if the answer left out groups for lack of producers, or was refused for that.
+	// Withheld is set if some groups lack too many producers, and HeldBack if a result in one was not trusted.
 	Withheld bool `json:",omitempty"`
+	HeldBack bool `json:",omitempty"`
+	// Missing names some of those producers, unless they are the same as at the last step.
+	Missing string `json:",omitempty"`
+	// Patience is the bound on staleness, if the rule's producers need more than the cluster's.
+	Patience int64 `json:",omitempty"`
 	// Lost is set if it was refused because the samples are no longer retained.
 	Lost bool `json:",omitempty"`
 
 	True     []Instance `json:",omitempty"`
-	Unknown  []uint64   `json:",omitempty"` // sorted keys of the rule's alerts that are in withheld groups
+	Unknown  []string   `json:",omitempty"` // sorted keys of the rule's alerts that are in withheld groups
 	Evidence *Evidence  `json:",omitempty"` // nil if no alert is concerned
 }
 
@@ -57,10 +68,25 @@ type Instance struct {
 	Labels      labels.Labels
 	Annotations labels.Labels `json:",omitzero"`
 	Value       string
+	Partial     *Partial `json:",omitempty"` // nil unless its group lacks too many producers
+}
+
+// Partial says how an instance is true without some of its producers.
+type Partial struct {
+	Coverage float64
+	// Estimate is set if they could make it false. It then holds for the producers that are there.
+	Estimate bool `json:",omitempty"`
+}
+
+func (p *Partial) String() string {
+	if p.Estimate {
+		return fmt.Sprintf("This is a partial result: it is true of the %.0f%% of its producers that are there.", 100*p.Coverage)
+	}
+	return fmt.Sprintf("This is a partial result, from %.0f%% of its producers.", 100*p.Coverage)
 }
 
 // Key tells a rule's alerts apart.
-func (i *Instance) Key() uint64 { return i.Labels.Hash() }
+func (i *Instance) Key() string { return i.Labels.String() }
 
 // Evidence is the part of an answer's certificate that goes out with a notification.
 type Evidence struct {
@@ -68,6 +94,7 @@ type Evidence struct {
 	Source      certificate.Source
 	Watermark   float64
 	Cut         string
+	Patience    int64    `json:",omitempty"`
 	AbsentCount int      `json:",omitempty"`
 	Absent      []string `json:",omitempty"` // the first few
 }
@@ -81,6 +108,8 @@ type Alert struct {
 	FiredAt  int64 `json:",omitempty"` // 0 while it is pending
 	// Held is set if it fired at a step that was long past, until its rule has caught up. Nobody is paged for history.
 	Held bool `json:",omitempty"`
+	// RaisedPartial is set if it began, fired or was found true again without the producers that are still missing.
+	RaisedPartial bool `json:",omitempty"`
 
 	Paused       int64 `json:",omitempty"` // the time since ActiveAt that does not count towards `for`
 	TrueSince    int64 `json:",omitempty"` // 0 unless its last step was true,
@@ -122,6 +151,9 @@ type State struct {
 	Refused      string  `json:",omitempty"`
 	Withheld     bool    `json:",omitempty"`
 	UnknownSince int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
+	HeldBack     bool    `json:",omitempty"` // at one of those steps
+	Missing      string  `json:",omitempty"`
+	Patience     int64   `json:",omitempty"`
 	Alerts       []Alert `json:",omitempty"`
 	Lost         Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
 
@@ -138,19 +170,23 @@ func (s *State) After(r *rule.Rule, d *Decision) *State {
 
 // next returns the state after a decision that is committed now, and the alerts that it made page and end.
 func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, ended []Alert) {
-	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost}
+	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost, Patience: d.Patience}
+	if d.Withheld {
+		n.HeldBack, n.Missing = s.HeldBack || d.HeldBack, cmp.Or(d.Missing, s.Missing)
+	}
 	if d.Lost {
 		n.Lost = Span{r.Next(s.Last), d.Step}
 	}
 	recent := now-r.Group.Offset-r.Next(d.Step) < pagesWithin
 	n.remember(s, d)
-	holds := make(map[uint64]*Instance, len(d.True))
+	holds := make(map[string]*Instance, len(d.True))
 	for i := range d.True {
 		holds[d.True[i].Key()] = &d.True[i]
 	}
 	keep := func(a Alert) {
-		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For {
-			a.FiredAt, a.Held = d.Step, true
+		tooSoon := a.Partial != nil && a.Partial.Estimate && d.Step-n.UnknownSince < estimateAfter
+		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For && !tooSoon {
+			a.FiredAt, a.Held, a.RaisedPartial = d.Step, true, a.Partial != nil
 		}
 		if a.Held && recent {
 			a.Held = false
@@ -188,6 +224,7 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, end
 }
 
 func (a *Alert) hold(instance *Instance, d *Decision) {
+	a.RaisedPartial = instance.Partial != nil && (a.RaisedPartial || a.TrueSince == 0)
 	a.Instance, a.Evidence, a.FalseSince, a.UnknownSince = *instance, d.Evidence, 0, 0
 	if a.TrueSince == 0 {
 		a.TrueSince = d.Step

@@ -39,7 +39,7 @@ func decision(r *rule.Rule, s *State, outcomes string) Decision {
 		case 'T':
 			d.True = append(d.True, Instance{Series: l, Labels: l})
 		case 'U':
-			d.Withheld, d.Unknown = true, append(d.Unknown, l.Hash())
+			d.Withheld, d.Unknown = true, append(d.Unknown, l.String())
 		}
 	}
 	slices.Sort(d.Unknown)

@@ -41,12 +41,12 @@ func (s *State) Review(r *rule.Rule, g engine.Grid, answer promql.Matrix, withhe
 		series  labels.Labels
 		was, is []Span
 	}
-	tracks := map[uint64]*track{}
+	tracks := map[string]*track{}
 	of := func(l labels.Labels) *track {
-		if tracks[l.Hash()] == nil {
-			tracks[l.Hash()] = &track{series: l}
+		if tracks[l.String()] == nil {
+			tracks[l.String()] = &track{series: l}
 		}
-		return tracks[l.Hash()]
+		return tracks[l.String()]
 	}
 	for _, run := range s.runs() {
 		of(run.Series).was = append(of(run.Series).was, run.Span)
@@ -66,7 +66,7 @@ func (s *State) Review(r *rule.Rule, g engine.Grid, answer promql.Matrix, withhe
 			c := Correction{Rule: r.ID, Name: r.Name, Series: t.series, Span: Span{step, step}, Was: False, Is: True}
 			hides := func(w coverage.Withheld) bool { return w.From <= step && step <= w.To && w.Covers(t.series) }
 			switch was, is := anyHas(t.was, step), anyHas(t.is, step); {
-			case was == is || was && slices.ContainsFunc(withheld, hides):
+			case was == is || slices.ContainsFunc(withheld, hides):
 				continue
 			case was:
 				c.Was, c.Is = True, False

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/ruler/rule"
 )
 
@@ -130,7 +132,13 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 
 func (l *Ledger) decide(d *Decision, e *Effects) {
 	r, s := l.rules.Alerting[d.Rule], l.States[d.Rule]
-	if r == nil || d.After != s.Last || d.Step <= s.Last {
+	if r == nil || d.After != s.Last || d.Step < s.Last {
+		return
+	}
+	if d.Step == s.Last {
+		waiting := *s
+		waiting.Patience = d.Patience
+		l.States[d.Rule] = &waiting
 		return
 	}
 	next, fired, ended := s.next(r, d, l.Now)
@@ -196,5 +204,5 @@ func recordings(s *rule.Set) []*rule.Rule {
 }
 
 func sameMeaning(a, b *rule.Rule) bool {
-	return a.Name == b.Name && a.Expr == b.Expr && a.Group.Interval == b.Group.Interval && a.Labels.Hash() == b.Labels.Hash()
+	return a.Name == b.Name && a.Expr == b.Expr && a.Group.Interval == b.Group.Interval && labels.Equal(a.Labels, b.Labels)
 }

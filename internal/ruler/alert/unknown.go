@@ -13,6 +13,19 @@ import (
 // UnknownAfter is how long a rule may be unknown, or undecided, before that is an alert in itself.
 const UnknownAfter = 2 * 60_000
 
+// heldBackAfter takes its place for a rule that would have had an alert but for its missing producers.
+// Somebody then hears of them within 2 minutes of their last sample.
+const heldBackAfter = 60_000
+
+// Some lists the first few names.
+func Some(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
 // A Cause is why rules are unknown.
 type Cause string
 
@@ -31,6 +44,9 @@ type UnknownRules struct {
 	Since int64
 	Count int
 	Rules []*rule.Rule // the first few with that cause
+	// Missing names producers that the first of them lacks, or the first that is holding an alert back.
+	Missing  string
+	HeldBack bool
 }
 
 // UnknownRules takes the time from its caller, since the log may be what has stopped.
@@ -47,6 +63,9 @@ func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 		if b.Count++; b.Count == 1 || since < b.Since {
 			b.Since = since
 		}
+		if s := l.States[r.ID]; s.Missing != "" && (b.Missing == "" || s.HeldBack && !b.HeldBack) {
+			b.Missing, b.HeldBack = s.Missing, s.HeldBack
+		}
 		if gravity[cause] > gravity[b.Cause] {
 			b.Cause, b.Rules = cause, nil
 		}
@@ -58,9 +77,11 @@ func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 }
 
 func (s *State) longUnknown(r *rule.Rule, now int64) (_ Cause, since int64) {
-	switch due := max(r.Next(s.Last)+r.Group.Offset, s.Hurried); {
+	switch due := max(r.Next(s.Last)+r.Group.Offset+s.Patience, s.Hurried); {
 	case now-due >= UnknownAfter:
 		return Stalled, due
+	case s.HeldBack && s.Last-s.UnknownSince >= heldBackAfter:
+		return Withheld, s.UnknownSince
 	case s.UnknownSince == 0 || s.Last-s.UnknownSince < UnknownAfter:
 		return "", 0
 	case s.Withheld:
@@ -92,11 +113,18 @@ func (b UnknownRules) Alert(externalURL string) Alert {
 	for _, r := range b.Rules {
 		names = append(names, r.Name)
 	}
-	return Alert{ActiveAt: b.Since, FiredAt: b.Since + UnknownAfter, Instance: Instance{
+	after, summary := int64(UnknownAfter), fmt.Sprintf("Rules that cannot be decided: %d.", b.Count)
+	if b.HeldBack {
+		after, summary = heldBackAfter, summary+" Some are holding an alert back."
+	}
+	if b.Missing != "" {
+		summary += " Missing: " + b.Missing + "."
+	}
+	return Alert{ActiveAt: b.Since, FiredAt: b.Since + after, Instance: Instance{
 		Labels: labels.FromStrings(labels.AlertName, "VouchRulesUnknown", "cause", string(b.Cause), "severity", "page"),
 		Annotations: labels.FromStrings(
-			"summary", fmt.Sprintf("Rules that have been unknown for %d minutes or more: %d.", UnknownAfter/60_000, b.Count),
-			"description", fmt.Sprintf("They include %s. Their alerts neither fire nor resolve. %s", strings.Join(names, ", "), advice[b.Cause]),
+			"summary", summary,
+			"description", fmt.Sprintf("They include %s. Their alerts may neither fire nor resolve. %s", strings.Join(names, ", "), advice[b.Cause]),
 			"runbook_url", externalURL+"/runbook/VouchRulesUnknown",
 		),
 		Value: strconv.FormatFloat(float64(b.Count), 'e', -1, 64),

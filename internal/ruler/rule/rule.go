@@ -75,6 +75,9 @@ func Parse(content []byte) (File, error) {
 				For: millis(r.For), KeepFiringFor: millis(r.KeepFiringFor),
 				Labels: labels.FromMap(all), Annotations: labels.FromMap(r.Annotations),
 			})
+			if err := group.Rules[j].checkOptions(); err != nil {
+				return File{}, fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err)
+			}
 		}
 		f.Groups = append(f.Groups, group)
 	}

@@ -1,0 +1,146 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+)
+
+// What is here serves Request.Alerting.
+
+const (
+	// silentAfter is how long after its turn a target must be silent to be taken for down. Prometheus would
+	// say so at once, but here the samples may only be late, or a new pod may be about to start.
+	silentAfter = 30_000
+	silentEvery = 5000
+	// replacementsLife is how long one pass over the whole fleet is used.
+	replacementsLife = 1000
+)
+
+var selectsUp = roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")})
+
+// fleetReplacements remembers who has replaced whom.
+type fleetReplacements struct {
+	mu     sync.Mutex
+	scopes []*roster.Scope // of everybody, by shard
+	at     int64
+	found  map[string]coverage.Replacement
+}
+
+// Replacements pairs absentees with their successors in the whole fleet. A query can pair only those
+// that it selects, and a new pod has no series for an error until it has had one.
+func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replacement {
+	f, now := &e.replacements, e.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if age := now - f.at; 0 <= age && age < replacementsLife || len(shards) == 0 {
+		return f.found
+	}
+	var reading roster.Reading
+	reading.Reset()
+	for i, s := range shards {
+		if i == len(f.scopes) {
+			f.scopes = append(f.scopes, roster.NewScope([]roster.Selector{roster.NewSelector(nil)}))
+		}
+		if _, err := s.Roster().Read(f.scopes[i], s.Position(), batch.Span{From: now, To: now}, &reading); err != nil {
+			return f.found
+		}
+	}
+	f.at, f.found = now, coverage.Replacements(&reading, e.cfg.ProducerLabel)
+	return f.found
+}
+
+// unreplaced is the reading as an alerting rule sees it, in which nobody misses a pod that has a successor.
+func (a *attempt) unreplaced() *roster.Reading {
+	if len(a.reading.Absent) == 0 {
+		return a.reading
+	}
+	return coverage.Excuse(a.reading, a.Replacements(a.shards))
+}
+
+// assess says what would have been withheld from an alerting rule, and what it may conclude all the same.
+func (a *attempt) assess() {
+	if len(a.reading.Absent) == 0 || a.grid.Len() == 0 {
+		return
+	}
+	rule, reading := a.coverageRule(), a.unreplaced()
+	if rule == nil {
+		return
+	}
+	if a.answer.Withheld, _ = rule.Withhold(reading, a.alerting.MinCoverage, a.grid); len(a.answer.Withheld) > 0 {
+		a.answer.Outlook = rule.Assess(reading, a.grid)
+	}
+}
+
+// upSelectors returns the selectors of an expression that name `up`.
+func upSelectors(expr parser.Expr) [][]*labels.Matcher {
+	return slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) != "up" })
+}
+
+// silentTargets returns the `up` that a Prometheus would have recorded for the targets that have
+// died with their collectors. Only an alerting rule ever sees it.
+func (a *attempt) silentTargets() (found []promql.Series) {
+	if a.alerting == nil || len(a.query.up) == 0 {
+		return nil
+	}
+	reads := a.reads(a.grid)
+	for _, p := range a.unreplaced().Absent {
+		since, until, silent := silence(p)
+		if !silent || since > min(reads.To, until) {
+			continue
+		}
+		selectsUp.Active(p.Catalog, func(l labels.Labels) {
+			if slices.ContainsFunc(a.query.up, func(matchers []*labels.Matcher) bool { return engine.Matches(matchers, l) }) {
+				found = append(found, promql.Series{Metric: l, Floats: zeros(since, until, reads)})
+			}
+		})
+	}
+	return found
+}
+
+// silence returns the times at which an absentee's targets are taken to be down.
+func silence(p roster.Absentee) (since, until int64, silent bool) {
+	switch p.State {
+	case roster.Absent, roster.Down:
+		return max(p.Missing[len(p.Missing)-1].From, p.Through) + silentAfter, batch.Forever, true
+	case roster.Retired: // It has been replaced.
+		return max(p.Missing[len(p.Missing)-1].From, p.Through) + silentAfter, p.Gone, true
+	}
+	return 0, 0, false
+}
+
+// zeros returns what is read of a series that is 0 from one time until another, when it ends.
+func zeros(since, until int64, reads batch.Span) (points []promql.FPoint) {
+	for t := max(since, reads.From); t <= min(until, reads.To); t += silentEvery - t%silentEvery {
+		points = append(points, promql.FPoint{T: t})
+	}
+	if until < reads.To {
+		points = append(points, promql.FPoint{T: until + 1, F: math.Float64frombits(value.StaleNaN)})
+	}
+	return points
+}
+
+// overlay adds samples to the series of a store.
+func overlay(raw storage.Queryable, more []promql.Series) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		saved, err := raw.Querier(mint, maxt)
+		if err != nil {
+			return nil, err
+		}
+		added, _ := engine.Memory(more).Querier(mint, maxt) // It cannot fail.
+		return storage.NewMergeQuerier([]storage.Querier{saved, added}, nil, storage.ChainedSeriesMerge), nil
+	})
+}

@@ -1,0 +1,249 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+)
+
+// A lean is the directions in which a value may be off for lack of some producers.
+type lean uint8
+
+const (
+	low lean = 1 << iota
+	high
+	either = low | high
+)
+
+func (l lean) flipped() lean { return l&low<<1 | l&high>>1 }
+
+// blurred is the lean after an operation that does not keep the order of values.
+func (l lean) blurred() lean { return l | l.flipped() }
+
+// A bias is what missing producers can do to the results of an expression. Values are taken not to be negative.
+type bias struct {
+	lean lean
+	// there is the trust in a result's being there, and lacking in a comparison's having dropped one.
+	there, lacking Trust
+	merged         bool // a result is of several producers
+	total          bool // and grows with their number
+	affected       bool // somebody is missing
+	uses           []*use
+}
+
+// estimate marks a value that those present are taken to be typical for.
+func (b *bias) estimate() {
+	if b.affected {
+		b.there, b.lacking = max(b.there, Estimated), max(b.lacking, Estimated)
+	}
+}
+
+// with adds what any operation takes over from a further operand.
+func (b bias) with(o bias) bias {
+	b.there, b.lacking = max(b.there, o.there), max(b.lacking, o.lacking)
+	b.affected, b.merged, b.uses = b.affected || o.affected, b.merged || o.merged, slices.Concat(b.uses, o.uses)
+	return b
+}
+
+var (
+	// counting functions can only give less when the end of a range is missing.
+	counting = []string{"rate", "increase", "changes", "resets", "count_over_time", "sum_over_time", "max_over_time"}
+	// rising functions keep the order of the values of their first argument.
+	rising = []string{
+		"ceil", "floor", "round", "sqrt", "exp", "ln", "log2", "log10", "clamp", "clamp_min", "clamp_max", "scalar", "vector",
+		"sort", "sort_desc", "sort_by_label", "sort_by_label_desc", "label_replace", "label_join", "info", "histogram_count", "histogram_sum",
+		"avg_over_time", "min_over_time", "max_over_time", "sum_over_time", "last_over_time", "first_over_time", "quantile_over_time",
+	}
+	// proportional functions give the same for a histogram that has been scaled.
+	proportional = []string{"histogram_quantile", "histogram_quantiles", "histogram_fraction", "histogram_avg", "histogram_stddev", "histogram_stdvar"}
+)
+
+func (a *assessor) bias(e parser.Expr) bias {
+	switch n := engine.Unwrap(e).(type) {
+	case *parser.VectorSelector:
+		return a.selected(n, either)
+	case *parser.MatrixSelector:
+		return a.bias(n.VectorSelector)
+	case *parser.SubqueryExpr:
+		return a.bias(n.Expr)
+	case *parser.UnaryExpr:
+		b := a.bias(n.Expr)
+		if n.Op == parser.SUB {
+			b.lean = b.lean.flipped()
+		}
+		return b
+	case *parser.AggregateExpr:
+		return a.aggregated(n)
+	case *parser.Call:
+		return a.called(n)
+	case *parser.BinaryExpr:
+		return a.combined(n)
+	}
+	return bias{}
+}
+
+// selected is the bias of a selector, if an absentee's own value leans so for as long as its last samples are read.
+func (a *assessor) selected(s *parser.VectorSelector, stale lean) bias {
+	u := a.uses[s]
+	b := bias{uses: []*use{u}, affected: len(u.lacks) > 0}
+	if engine.MetricName(s.LabelMatchers) == "up" && !a.onlyPresent {
+		b.affected = false // A rule sees it as 0.
+	} else if u.stale && !a.onlyPresent {
+		b.lean = stale
+	}
+	return b
+}
+
+func (a *assessor) called(c *parser.Call) (b bias) {
+	name := c.Func.Name
+	for _, arg := range children(c) {
+		if m, ok := engine.Unwrap(arg).(*parser.MatrixSelector); ok && slices.Contains(counting, name) {
+			return a.selected(m.VectorSelector.(*parser.VectorSelector), low)
+		}
+		of := a.bias(arg)
+		switch main := arg.Type() != parser.ValueTypeScalar || name == "vector"; {
+		case main && slices.Contains(rising, name):
+			b.total = of.total
+		case main && slices.Contains(proportional, name) && of.lean&high == 0:
+			of.lean = 0
+			of.estimate()
+		case of.there == Unsure:
+			of.lean = either
+		default:
+			of.lean = of.lean.blurred()
+		}
+		b = b.with(of)
+		b.lean |= of.lean
+	}
+	return b
+}
+
+func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
+	b := a.bias(n.Expr)
+	if n.Param != nil && a.bias(n.Param).lean != 0 || b.there == Unsure {
+		b.lean = either
+	}
+	if _, own := project(!n.Without, n.Grouping...)(Pattern{{Name: a.producerLabel}}).find(a.producerLabel); own && !b.merged {
+		return b // Each result is one producer's.
+	}
+	b.merged, b.total = b.merged || merges(n), n.Op == parser.SUM || n.Op == parser.COUNT || n.Op == parser.COUNT_VALUES
+	if !b.affected {
+		return b
+	}
+	switch n.Op {
+	case parser.SUM, parser.MAX:
+		b.lean |= low
+	case parser.MIN:
+		b.lean |= high
+	case parser.COUNT, parser.COUNT_VALUES: // An absentee's stale series may be counted when it should not.
+		b.lean = low | b.lean&high
+	case parser.GROUP:
+	case parser.STDDEV, parser.STDVAR:
+		b.lean = b.lean.blurred()
+		b.estimate()
+	default:
+		b.estimate()
+	}
+	return b
+}
+
+func (a *assessor) combined(n *parser.BinaryExpr) bias {
+	l, r := a.bias(n.LHS), a.bias(n.RHS)
+	b := l.with(r)
+	if n.Op.IsSetOperator() {
+		return setOperation(n, l, r)
+	}
+	// Two totals that lack the same producers keep their proportion.
+	cancel := func() bool {
+		return l.total && r.total && b.affected && (l.lean|r.lean)&high == 0 && a.alike(l.uses, r.uses)
+	}
+	switch gap := l.lean | r.lean.flipped(); {
+	case n.Op.IsComparisonOperator():
+		if cancel() {
+			gap = 0
+			b.estimate()
+		}
+		if n.LHS.Type() == parser.ValueTypeScalar {
+			b.lean, b.total = r.lean, r.total
+		}
+		return compared(n, b, gap)
+	case n.Op == parser.DIV && cancel():
+		b.lean, b.total = 0, false
+		b.estimate()
+	case n.Op == parser.SUB && cancel(): // What is left is a total of its own.
+		b.lean = low
+		b.estimate()
+	case n.Op == parser.DIV, n.Op == parser.SUB:
+		b.lean, b.total = gap, l.total && (!r.total || n.Op == parser.SUB)
+	case n.Op == parser.ADD, n.Op == parser.MUL:
+		b.lean, b.total = l.lean|r.lean, l.total || r.total
+	default:
+		b.lean, b.total = gap.blurred(), false
+	}
+	if (n.Op == parser.MUL || n.Op == parser.DIV) && (isNumber(n.LHS, negative) || isNumber(n.RHS, negative)) {
+		b.lean = b.lean.flipped()
+	}
+	return b
+}
+
+// compared is the bias of a comparison whose left side, less its right, leans so.
+func compared(n *parser.BinaryExpr, b bias, gap lean) bias {
+	switch {
+	case n.Op == parser.GTR, n.Op == parser.GTE, n.Op == parser.NEQ && isNumber(n.RHS, zero):
+	case n.Op == parser.LSS, n.Op == parser.LTE, n.Op == parser.EQLC && isNumber(n.RHS, zero):
+		gap = gap.flipped()
+	default:
+		gap = gap.blurred()
+	}
+	if n.ReturnBool { // Now high means that it may be wrongly true.
+		b.lean, b.total = gap, false
+		return b
+	}
+	if gap&high != 0 {
+		b.there = Unsure
+	}
+	if gap&low != 0 {
+		b.lacking = Unsure
+	}
+	return b
+}
+
+func setOperation(n *parser.BinaryExpr, l, r bias) bias {
+	switch {
+	case n.Op == parser.LAND && r.affected && !r.merged:
+		r.lacking = Unsure
+	case n.Op == parser.LUNLESS && r.affected && !r.merged: // The series that would have removed it may be missing.
+		r.there, r.lacking = Unsure, Unsure
+	case n.Op == parser.LUNLESS:
+		r.there, r.lacking = r.lacking, r.there
+		r.estimate()
+	case n.Op == parser.LOR && l.affected && isZeroFill(n.RHS):
+		l.lean |= low
+	case n.Op == parser.LOR && l.affected && len(r.uses) == 0: // A constant stands in for what is missing.
+		l.lean = either
+	case n.Op == parser.LOR:
+		l.lean |= r.lean
+	}
+	return l.with(r)
+}
+
+// isZeroFill reports whether e is vector(0), or something multiplied by 0.
+func isZeroFill(e parser.Expr) bool {
+	switch n := engine.Unwrap(e).(type) {
+	case *parser.Call:
+		return n.Func.Name == "vector" && isNumber(n.Args[0], zero)
+	case *parser.BinaryExpr:
+		return n.Op == parser.MUL && (isNumber(n.LHS, zero) || isNumber(n.RHS, zero))
+	}
+	return false
+}
+
+func isNumber(e parser.Expr, such func(float64) bool) bool {
+	n, ok := engine.Unwrap(e).(*parser.NumberLiteral)
+	return ok && such(n.Val)
+}
+
+func zero(v float64) bool     { return v == 0 }
+func negative(v float64) bool { return v < 0 }

@@ -1,0 +1,184 @@
+package coverage
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// Trust is how far an outcome in a withheld group can be believed.
+type Trust uint8
+
+// The degrees of trust, from the highest.
+const (
+	Sure      Trust = iota // the missing producers cannot explain it
+	Estimated              // it holds for those present, who may not be typical
+	Unsure                 // they can explain it
+)
+
+// An Outlook says what an alerting rule may conclude from the groups that would be withheld.
+type Outlook struct {
+	Missing []string // the producers' IDs, sorted
+	// True is the trust in a result that is there, and False in the lack of one.
+	True, False Trust
+	// Present is the query over only the producers that are there, if its results deserve
+	// more trust, namely PresentTrue. It reads none of the others' last samples, which are stale.
+	Present     string
+	PresentTrue Trust
+}
+
+// Assess works out the outlook for the steps of g.
+func (r *Rule) Assess(reading *roster.Reading, g engine.Grid) Outlook {
+	a := assessor{reading: reading, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
+	expr := engine.Clone(r.expr)
+	a.survey(expr, use{})
+	asItIs := a.bias(expr)
+	o := Outlook{Missing: a.missing(), True: asItIs.there, False: asItIs.lacking}
+	if o.True != Unsure {
+		return o
+	}
+	a.onlyPresent = true
+	if expr = a.decidable(expr); expr != nil {
+		o.PresentTrue, o.Present = a.bias(expr).there, a.without(expr, o.Missing)
+	}
+	return o
+}
+
+// An assessor follows the effect of missing producers up through one expression.
+type assessor struct {
+	reading       *roster.Reading
+	grid          engine.Grid
+	producerLabel string
+	uses          map[*parser.VectorSelector]*use
+	onlyPresent   bool // the absentees' samples are to be left out
+}
+
+// A use is a selector in its place.
+type use struct {
+	source
+	matchers []*labels.Matcher
+	window   int64              // how far it reads back from there
+	lacks    []*roster.Absentee // those who are missing from it
+	stale    bool               // it still reads samples of theirs
+}
+
+func (a *assessor) survey(e parser.Expr, u use) {
+	switch n := e.(type) {
+	case *parser.SubqueryExpr:
+		u.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
+		u.window += n.Range.Milliseconds()
+	case *parser.MatrixSelector:
+		u.window += n.Range.Milliseconds() - engine.Lookback.Milliseconds()
+	case *parser.VectorSelector:
+		u.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
+		u.selector, u.matchers, u.window = roster.NewSelector(n.LabelMatchers), n.LabelMatchers, u.window+engine.Lookback.Milliseconds()
+		a.uses[n] = &u
+		a.findAbsentees(&u)
+	}
+	for _, child := range children(e) {
+		a.survey(child, u)
+	}
+}
+
+func (a *assessor) findAbsentees(u *use) {
+	reads := batch.Span{From: a.grid.Start - u.lag - u.window, To: a.grid.End - u.lag}
+	if u.pinned {
+		reads = batch.Span{From: -u.lag - u.window, To: -u.lag}
+	}
+	overlaps := func(s batch.Span) bool { return s.From < s.To && s.From < reads.To && s.To > reads.From }
+	for i := range a.reading.Absent {
+		if p := &a.reading.Absent[i]; slices.ContainsFunc(p.Missing, overlaps) && u.selects(p.Catalog) {
+			u.lacks, u.stale = append(u.lacks, p), u.stale || p.Through > reads.From
+		}
+	}
+}
+
+func (u *use) selects(c *roster.Catalog) (found bool) {
+	u.selector.Active(c, func(labels.Labels) { found = true })
+	return found
+}
+
+func (a *assessor) missing() (ids []string) {
+	for _, u := range a.uses {
+		for _, p := range u.lacks {
+			ids = append(ids, p.ID)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// decidable drops the alternatives of an outermost `or` that the missing producers could explain,
+// so that `high or low` can still page for being high. It returns nil if none is left.
+func (a *assessor) decidable(e parser.Expr) parser.Expr {
+	b, ok := engine.Unwrap(e).(*parser.BinaryExpr)
+	if !ok || b.Op != parser.LOR {
+		if a.bias(e).there == Unsure {
+			return nil
+		}
+		return e
+	}
+	switch left, right := a.decidable(b.LHS), a.decidable(b.RHS); {
+	case left == nil:
+		return right
+	case right == nil:
+		return left
+	default:
+		return &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: b.Op, LHS: left, RHS: right, VectorMatching: b.VectorMatching}}
+	}
+}
+
+// without returns the text of e with some producers left out. It changes e.
+func (a *assessor) without(e parser.Expr, ids []string) string {
+	var quoted []string
+	for _, id := range ids {
+		quoted = append(quoted, regexp.QuoteMeta(id))
+	}
+	// The matcher is only printed, so its long regular expression need not be compiled.
+	others := &labels.Matcher{Type: labels.MatchNotRegexp, Name: a.producerLabel, Value: strings.Join(quoted, "|")}
+	for selector, u := range a.uses {
+		if len(u.lacks) > 0 {
+			selector.LabelMatchers = append(selector.LabelMatchers, others)
+		}
+	}
+	return e.String()
+}
+
+// alike reports whether two totals lack the same producers for the same time, so that the lack cancels in their ratio.
+// A pod has no series for an error until it has had one. So it is enough that an absentee is of the kind that both select.
+func (a *assessor) alike(left, right []*use) bool {
+	all := slices.Concat(left, right)
+	for _, u := range all {
+		// Windows that differ see an absentee fade at different speeds, and long ones see who was there before it.
+		sameWindow := u.window == all[0].window
+		settled := !slices.ContainsFunc(all, func(u *use) bool {
+			return u.stale && !a.onlyPresent || u.window > engine.Lookback.Milliseconds()
+		})
+		if u.lag != all[0].lag || u.pinned || !sameWindow && !settled {
+			return false
+		}
+	}
+	feeds := func(side []*use, c *roster.Catalog) bool {
+		return slices.ContainsFunc(side, func(u *use) bool { return u.selects(c) })
+	}
+	i := slices.IndexFunc(a.reading.Complete, func(c *roster.Catalog) bool { return feeds(left, c) && feeds(right, c) })
+	if i < 0 {
+		return false
+	}
+	hostLabels := engine.DropName(a.reading.Complete[i].Common)
+	rulesOut := func(p *roster.Absentee) bool {
+		return slices.ContainsFunc(all, func(u *use) bool {
+			return slices.ContainsFunc(u.matchers, func(m *labels.Matcher) bool {
+				return hostLabels.Has(m.Name) && p.Common.Has(m.Name) && !m.Matches(p.Common.Get(m.Name))
+			})
+		})
+	}
+	return !slices.ContainsFunc(all, func(u *use) bool { return slices.ContainsFunc(u.lacks, rulesOut) })
+}

@@ -1,0 +1,150 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/coverage"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/refusal"
+)
+
+// longestDelay is how much later than others a rule's producers may all be, and still be waited for.
+const longestDelay = 5 * time.Minute
+
+// A sight is what a rule sees at one step.
+type sight struct {
+	results     promql.Vector       // over all saved samples, the withheld groups too
+	withheld    []coverage.Withheld // the groups that lack too many producers
+	outlook     coverage.Outlook
+	present     promql.Vector // the results of outlook.Present, if they were needed
+	certificate *certificate.Certificate
+}
+
+// see evaluates a rule on the steps of g. The answer has its certificate even beside an error.
+func (e *evaluator) see(ctx context.Context, r *rule.Rule, g engine.Grid, source certificate.Source) (*query.Answer, []sight, error) {
+	answer, err := e.askPatiently(ctx, r, g, source)
+	if err != nil {
+		return answer, nil, err
+	}
+	all := sights(answer, g)
+	for i := range all {
+		if r.WhenPartial() == rule.Hold {
+			all[i].outlook = coverage.Outlook{Missing: answer.Outlook.Missing, True: coverage.Unsure, False: coverage.Unsure}
+		} else if r.WhenPartial() == rule.Fire {
+			all[i].outlook = coverage.Outlook{Missing: answer.Outlook.Missing}
+		}
+	}
+	// The second query is seldom in the plan, so it is asked only for a result that could page.
+	if !slices.ContainsFunc(all, sight.needsPresent) {
+		return answer, all, nil
+	}
+	second, err := e.ask(ctx, answer.Outlook.Present, g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && (source == certificate.Summary || !refused.Final) {
+		return answer, nil, err
+	} else if err == nil && second.Certificate.Watermark < min(answer.Certificate.Watermark, certificate.Seconds(g.End)) {
+		return answer, nil, refusal.New(refusal.Stale, "the producers that are present are not complete yet")
+	} else if err == nil { // Otherwise those results are held back.
+		for i, at := range sights(second, g) {
+			all[i].present = at.results
+		}
+	}
+	return answer, all, nil
+}
+
+// askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
+func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, g engine.Grid, source certificate.Source) (*query.Answer, error) {
+	if bound := r.MaxStaleness(); bound > 0 {
+		return e.ask(ctx, r.Expr, g, source, bound)
+	}
+	answer, err := e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness)
+	if p := answer.Certificate.Producers; p.Required > 0 || p.AbsentCount == 0 {
+		return answer, err
+	}
+	if patient, err := e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness+longestDelay); patient.Certificate.Producers.Required > 0 {
+		return patient, err
+	}
+	return answer, err
+}
+
+// sights takes an answer apart into its steps.
+func sights(answer *query.Answer, g engine.Grid) []sight {
+	all := make([]sight, g.Len())
+	for i := range all {
+		all[i].certificate, all[i].outlook = &answer.Certificate, answer.Outlook
+		for _, w := range answer.Withheld {
+			if w.From <= g.At(i) && g.At(i) <= w.To {
+				all[i].withheld = append(all[i].withheld, w)
+			}
+		}
+	}
+	if g.Step == 0 {
+		all[0].results = vectorOf(answer)
+		return all
+	}
+	add := func(s promql.Sample) {
+		at := &all[(s.T-g.Start)/g.Step]
+		at.results = append(at.results, s)
+	}
+	for _, series := range engine.ToMatrix(answer.Value) {
+		for _, p := range series.Floats {
+			add(promql.Sample{Metric: series.Metric, T: p.T, F: p.F})
+		}
+		for _, p := range series.Histograms {
+			add(promql.Sample{Metric: series.Metric, T: p.T, H: p.H})
+		}
+	}
+	return all
+}
+
+// coverageOf returns the least coverage among the withheld groups that a series is in.
+func (at sight) coverageOf(series labels.Labels) (share float64, withheld bool) {
+	share = 1
+	for _, w := range at.withheld {
+		if w.Covers(series) {
+			share, withheld = min(share, w.Coverage), true
+		}
+	}
+	return share, withheld
+}
+
+func (at sight) needsPresent() bool {
+	return at.outlook.Present != "" && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
+		share, withheld := at.coverageOf(result.Metric)
+		return withheld && share > 0
+	})
+}
+
+// weigh says whether a result is taken for true, with which value, and how it is partial if it is.
+func (at sight) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Partial, taken bool) {
+	share, withheld := at.coverageOf(result.Metric)
+	if !withheld {
+		return result, nil, true
+	}
+	trust := at.outlook.True
+	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && share > 0 {
+		result, trust = at.present[i], at.outlook.PresentTrue
+	}
+	taken = trust == coverage.Sure || trust == coverage.Estimated && share > 0
+	return result, &alert.Partial{Coverage: share, Estimate: trust == coverage.Estimated}, taken
+}
+
+// unknown reports whether an alert that is not taken for true must keep its state. It must unless the missing
+// producers cannot have made it false, or it was raised without them: then it ends without them too.
+func (at sight) unknown(r *rule.Rule, a *alert.Alert) bool {
+	share, withheld := at.coverageOf(a.Series)
+	if !withheld || r.WhenPartial() == rule.Fire {
+		return false
+	}
+	stillThere := slices.ContainsFunc(at.results, func(s promql.Sample) bool { return labels.Equal(s.Metric, a.Series) })
+	return share == 0 || !a.RaisedPartial && (stillThere || at.outlook.False != coverage.Sure)
+}
