@@ -85,6 +85,7 @@ func queryCommand() *cobra.Command {
   vouch query --json --source exact up`,
 	}
 	r, q := newRemote(cmd), newQuestion(cmd.Flags())
+	q.demand(cmd.Flags(), "unconfirmed", "`allow` takes an uncertified answer from a server that cannot confirm that it is current")
 	q.demand(cmd.Flags(), "source", "use only this `source`, summary or exact, or refuse")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		params, err := q.params(args[0])

@@ -28,6 +28,7 @@ const (
 type Certificate struct {
 	Source        Source         `json:"source,omitempty"`
 	Refused       refusal.Reason `json:"refused,omitempty"`
+	Certified     *bool          `json:"certified,omitempty"` // false on an unconfirmed answer, and else left out
 	Plan          uint64         `json:"plan"`
 	Cut           string         `json:"cut,omitempty"`
 	Watermark     float64        `json:"watermark"`

@@ -46,7 +46,7 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 	f, now := &e.replacements, e.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if age := now - f.at; 0 <= age && age < replacementsLife || len(shards) == 0 {
+	if age := now - f.at; 0 <= age && age < replacementsLife || len(shards) == 0 || slices.Contains(shards, shard.Omitted) {
 		return f.found
 	}
 	var reading roster.Reading

@@ -120,6 +120,9 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 	if a.now-a.cut.taken > roster.CutLife.Milliseconds() {
 		return a.expired(roster.ErrExpired)
 	}
+	if err := a.omitAlike(); err != nil {
+		return err
+	}
 	for i, waited := 0, time.Duration(0); i < len(a.shards); {
 		const pause = 5 * time.Millisecond
 		if a.shards[i].Position() >= a.cut.positions[i] {

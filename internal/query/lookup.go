@@ -21,7 +21,7 @@ const (
 // Lookup returns every acknowledged sample, for listing the series and labels that the selectors
 // match from start to end, once the exact budget has room for that. The context is from Metered, and keeps the turn.
 func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
-	shards, err := e.cfg.Shards(ctx)
+	shards, err := e.shardsFor(ctx, needOf(selectors, e.cfg.ProducerLabel))
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
 
@@ -33,8 +34,9 @@ type prepared struct {
 	expr        parser.Expr
 	selectors   []roster.Selector
 	up          [][]*labels.Matcher // those of them that name `up`
-	builtins    int                 // of the selectors
-	split       *plan.Split         // nil if unplannable says why
+	need        shard.Need
+	builtins    int         // of the selectors
+	split       *plan.Split // nil if unplannable says why
 	unplannable error
 	variantSets []*variantSet  // in the order to try
 	lists       *lists         // nil if it has no long ones
@@ -61,6 +63,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	if lists != nil {
 		q.ownBytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
 	}
+	q.need = needOfExpr(expr, producerLabel)
 	q.bytes.Store(q.ownBytes)
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if s, ok := node.(*parser.VectorSelector); ok {

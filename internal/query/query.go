@@ -32,6 +32,8 @@ type Config struct {
 	ProducerLabel string
 	// Shards returns once this node has every write that was acknowledged before the call.
 	Shards func(context.Context) ([]shard.Reader, error)
+	// ShardsFor, if not nil, is Shards for a read that can do with less. If it gives a needed shard unconfirmed, doubt says why.
+	ShardsFor func(context.Context, shard.Need) (_ []shard.Reader, doubt string, _ error)
 	// Distant adds to each ask's read response the shards that Shards gave mirrors of.
 	Distant func(context.Context, []shard.Place, []shard.ReadRequest, []shard.ReadResponse) error
 	// Former, if not nil, may have a reader for a position from before its shard moved.
@@ -86,10 +88,14 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 
 func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	a := e.newAttempt(req)
+	a.doubt = doubtOf(ctx)
 	err := a.run(ctx)
 	c := &a.answer.Certificate
 	if refused, ok := errors.AsType[*refusal.Error](err); ok {
 		c.Refused = refused.Reason
+	}
+	if a.doubt.reason() != "" {
+		defer a.disclaim()
 	}
 	if err != nil {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
@@ -106,7 +112,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		a.answer.Warnings = append(a.answer.Warnings, warning)
 	}
 	a.answer.Infos = append(a.answer.Infos, c.Info())
-	if e.cfg.Answered != nil {
+	if a.doubt.reason() == "" && e.cfg.Answered != nil {
 		e.cfg.Answered(&a.req, a.answer)
 	}
 	return a.answer, nil
@@ -121,6 +127,7 @@ type attempt struct {
 	metered meter.Context
 	query   *prepared
 	plan    *plan.Plan
+	doubt   *Doubt // nil unless the answer may be unconfirmed
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
 	alerting *Options
 
@@ -160,8 +167,11 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if len(a.query.selectors) == 0 {
 		return a.constant(ctx)
 	}
-	if a.shards, err = a.cfg.Shards(ctx); err != nil {
+	if a.shards, err = a.shardsFor(ctx, a.query.need); err != nil {
 		return err
+	}
+	if a.doubt.reason() != "" {
+		a.forgiveStaleness()
 	}
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version

@@ -91,7 +91,7 @@ func (t *track) keep(first, end int) {
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
 func (a *attempt) resultsCache() *resultsCache {
 	q, g := a.query, a.req.Grid
-	if g.Step == 0 || a.req.Encode == nil || a.req.Cut != "" || a.req.Limit > 0 || q.split == nil {
+	if g.Step == 0 || a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil {
 		return nil
 	}
 	key := cacheKey{a.variant, g.Step, g.Start % g.Step, int64(g.Len())}

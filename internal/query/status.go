@@ -12,7 +12,7 @@ import (
 
 // Metadata returns the distinct descriptions of metric variant sets, sorted.
 func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
-	shards, err := e.cfg.Shards(ctx)
+	shards, err := e.Shards(ctx)
 	var all []batch.Metadata
 	for _, s := range shards {
 		all = append(all, s.Roster().Metadata()...)
@@ -25,7 +25,7 @@ func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
 
 // Fleet returns every producer, sorted by ID.
 func (e *Engine) Fleet(ctx context.Context) ([]roster.Member, error) {
-	shards, err := e.cfg.Shards(ctx)
+	shards, err := e.Shards(ctx)
 	var all []roster.Member
 	for _, s := range shards {
 		all = s.Roster().Members(all)

@@ -30,7 +30,9 @@ func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 }
 
 // Shards returns the shards for watches to look at, as Config.Shards does.
-func (e *Engine) Shards(ctx context.Context) ([]shard.Reader, error) { return e.cfg.Shards(ctx) }
+func (e *Engine) Shards(ctx context.Context) ([]shard.Reader, error) {
+	return e.shardsFor(ctx, shard.Need{All: true})
+}
 
 // Now is the engine's time.
 func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
@@ -39,6 +41,9 @@ func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
 // joins can take the watermark back, and only an answer's certificate is proof. One goroutine at a
 // time may call it.
 func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
+	if w.query.lacks(shards) {
+		return false
+	}
 	if w.step != step {
 		w.step, w.shard, w.place = step, 0, 0
 	}

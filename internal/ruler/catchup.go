@@ -99,7 +99,7 @@ func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, sou
 // lost passes over the steps that would read samples which retention has dropped.
 func (e *evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s *alert.State, now int64) (_ alert.Decision, ok bool) {
 	var horizon int64
-	shards, _ := e.engine.Shards(ctx) // The query meets the same refusal.
+	shards, _ := e.engine.ShardsAtHand(ctx) // The query meets the same refusal.
 	for _, shard := range shards {
 		horizon = max(horizon, shard.Status().Horizon)
 	}

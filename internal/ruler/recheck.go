@@ -29,7 +29,7 @@ type rechecker struct {
 func (r *Ruler) recheck(ctx context.Context) {
 	c := rechecker{Ruler: r}
 	for r.awaitAlerting(ctx) && pause.For(ctx, recheckEvery) {
-		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
+		if shards, err := r.cfg.Engine.ShardsAtHand(ctx); err == nil {
 			// In this order, a decision that was on its way when a revision came has landed by its review.
 			c.review(ctx)
 			c.note(shards)
@@ -43,7 +43,9 @@ func (c *rechecker) note(shards []shard.Reader) {
 	}
 	revisions := make([][]roster.Revision, len(shards))
 	for i, s := range shards {
-		revisions[i], c.positions[i] = s.Roster().Revisions(c.positions[i])
+		if s != shard.Omitted {
+			revisions[i], c.positions[i] = s.Roster().Revisions(c.positions[i])
+		}
 	}
 	suspect := make(map[*slot]int64, len(c.suspect))
 	for _, s := range *c.share.Load() {

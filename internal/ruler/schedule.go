@@ -64,7 +64,7 @@ func (r *Ruler) schedule(ctx context.Context) {
 			continue
 		}
 		wait := idleFor
-		shards, err := r.cfg.Engine.Shards(ctx)
+		shards, err := r.cfg.Engine.ShardsAtHand(ctx)
 		r.sightless.Store(err != nil)
 		if err == nil {
 			wait = r.dispatch(shards)
@@ -199,7 +199,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 
 // prepare is a worker's job, since finding a rule's producers can take milliseconds.
 func (r *Ruler) prepare(ctx context.Context, s *slot) {
-	shards, err := r.cfg.Engine.Shards(ctx)
+	shards, err := r.cfg.Engine.ShardsAtHand(ctx)
 	var watch *query.Watch
 	if err == nil {
 		watch, err = r.cfg.Engine.Watch(shards, s.expr)

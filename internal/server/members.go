@@ -22,6 +22,7 @@ type members struct {
 
 	mu      sync.Mutex // guards the rest, whose views are replaced and never modified
 	list    []layout.Member
+	streams []layout.Stream
 	peers   []*peer
 	removed bool // this server is no longer among them
 }
@@ -51,7 +52,7 @@ func (m *members) follow(in layout.Layout) {
 			peers = append(peers, m.cfg.newPeer(m.cfg.memberOf(member)))
 		}
 	}
-	m.list, m.peers, m.removed = in.Members, peers, in.HasRemoved(m.cfg.Name)
+	m.list, m.streams, m.peers, m.removed = in.Members, in.Streams, peers, in.HasRemoved(m.cfg.Name)
 	m.turnover.Store(int64(in.Turnover()))
 	pause.Nudge(m.changed)
 }
@@ -60,6 +61,12 @@ func (m *members) all() []layout.Member {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.list
+}
+
+func (m *members) logs() []layout.Stream {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.streams
 }
 
 func (m *members) others() []*peer {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -28,6 +29,9 @@ func (s *server) state() apiv1.State {
 	case b == nil:
 		return apiv1.Starting
 	case !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.Ready():
+		if s.outages() != nil {
+			return apiv1.NoMajority
+		}
 		return apiv1.CatchingUp
 	case !s.backfilled.Load():
 		return apiv1.Backfilling
@@ -36,13 +40,23 @@ func (s *server) state() apiv1.State {
 	}
 }
 
-// shardsOf also refuses while the plan is unread, or a declared query would be turned away as unplanned.
+// shardsFor also doubts a server that has not read the plan, or a declared query would be turned away as unplanned.
+func shardsFor(b *api.Backend) func(context.Context, shard.Need) ([]shard.Reader, string, error) {
+	return func(ctx context.Context, need shard.Need) ([]shard.Reader, string, error) {
+		shards, doubt, err := b.Store.ShardsFor(ctx, need)
+		switch {
+		case err != nil || b.Control.Ready() && b.Ruler.Ready():
+			return shards, doubt, err
+		case need.Unconfirmed:
+			return shards, cmp.Or(doubt, "this server has not caught up with the plan and the rules"), nil
+		}
+		return nil, "", refusal.New(refusal.Unavailable, "this server is still reading the plan and the rules; retry, or ask another")
+	}
+}
+
 func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
 	return func(ctx context.Context) ([]shard.Reader, error) {
-		shards, err := b.Store.Shards(ctx)
-		if err == nil && !b.Control.Ready() {
-			return nil, refusal.New(refusal.Unavailable, "this server is still reading the plan; retry, or ask another")
-		}
+		shards, _, err := shardsFor(b)(ctx, shard.Need{All: true})
 		return shards, err
 	}
 }
@@ -70,7 +84,7 @@ func (s *server) peersIn(state apiv1.State) (peers []api.Peer) {
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(layout.Copies, len(members)), Self: s.cfg.Name}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(layout.Copies, len(members)), Self: s.cfg.Name, Outages: s.outages()}
 	for _, m := range members {
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: s.stateOf(m.Name), Joining: m.Joining, Leaving: m.Leaving,

@@ -161,7 +161,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
-		Peers: s.members.urls, Answering: s.members.answering, Client: cfg.Port.Credentials.Client(),
+		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.Limits, Budget: cfg.PlanBudget, Spare: cores,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
 	})
@@ -179,14 +179,15 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), Distant: b.Store.ReadDistant, Former: b.Store.Former, Horizon: b.Store.Horizon, History: b.Log.History().String(),
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
+		Horizon: b.Store.Horizon, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		Budget: budget, Now: s.clock.Now,
 	})
 	b.Ruler, err = ruler.Open(ctx, ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters,
-		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Able: s.Ready, Clock: s.clock, Registry: s.registry, Logger: s.log,
+		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err

@@ -120,7 +120,7 @@ func TestAServerWithoutItsPeersRefuses(t *testing.T) {
 	awaitValue(t, c, 0, 2, "1+1")
 	ready, err := harness.Do(t.Context(), "GET", c.Query[0]+"/-/ready", nil)
 	harness.Must(t, err)
-	harness.Must(t, lacks(ready.Status+ready.Text, "503", "catching up"))
+	harness.Must(t, lacks(ready.Status+ready.Text, "503", "waiting for a majority"))
 
 	harness.Must(t, syscall.Kill(c.Process("server-1").Pid, syscall.SIGCONT))
 	harness.Eventually(t, func() error {

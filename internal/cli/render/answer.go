@@ -121,6 +121,9 @@ func certify(w io.Writer, c certificate.Certificate) {
 	t := newTable(w)
 	defer t.Flush()
 	t.row("Certificate")
+	if c.Certified != nil && !*c.Certified {
+		t.row("  certified\tno: it may lack samples that were saved")
+	}
 	if c.Refused != "" {
 		t.row("  refused\t%s", c.Refused)
 	} else {

@@ -22,6 +22,9 @@ func Replicas(n int) string {
 
 // Status writes the servers, their states and shards, and the moves between them.
 func Status(w io.Writer, s apiv1.Status) {
+	if s.Outages != nil {
+		fmt.Fprintf(w, "%s\nIf they are running, mend the network to %s. If their disks are gone, see /runbook/unavailable.\n\n", s.Outages.Sentence(), s.Self)
+	}
 	servers(w, s)
 	if s.Placement != nil {
 		moves(w, *s.Placement)
@@ -30,7 +33,7 @@ func Status(w io.Writer, s apiv1.Status) {
 	defer t.Flush()
 	if s.Store != nil {
 		for _, shard := range s.Store.Shards {
-			if shard.State != apiv1.ShardServing && shard.State != apiv1.ShardMirrored {
+			if shard.State != apiv1.ShardServing && shard.State != apiv1.ShardMirrored && shard.State != apiv1.ShardNoMajority {
 				t.row("Shard %d of %s is %s. %s", shard.Shard, s.Self, shard.State, shard.Error)
 			}
 		}

@@ -165,21 +165,25 @@ func (a *API) anywhere(serve func(context.Context, *call, *Backend) error) http.
 	return handle(func(c *call) error {
 		ctx, cancel := context.WithTimeout(c.r.Context(), a.Timeout)
 		defer cancel()
+		p := c.params()
+		if c.unconfirmed = p.allowsUnconfirmed(); !c.unconfirmed && p.Has("unconfirmed") && p.err != nil {
+			return p.err
+		}
 		early := !a.Node.Ready()
 		if early && a.forward(ctx, c) {
 			return nil
 		}
 		b := a.Node.Backend()
 		if b == nil {
-			return errStarting
+			return a.explain(errStarting)
 		}
-		ctx, c.closeMeter = b.Engine.Metered(ctx)
+		ctx, c.closeMeter = b.Engine.Metered(a.allowing(ctx, c))
 		defer c.workDone()
 		err := serve(ctx, c, b)
 		if err != nil && !early && classify(err).refused == refusal.Unavailable && a.forward(ctx, c) {
 			return nil
 		}
-		return err
+		return a.explain(err)
 	})
 }
 
@@ -196,9 +200,9 @@ func (a *API) once(serve func(context.Context, *call, *Backend) error) http.Hand
 			return refusal.New(refusal.Unavailable, "%s did not confirm the change; send it again", peers[0].URL)
 		}
 		if b := a.Node.Backend(); b != nil {
-			return serve(ctx, c, b)
+			return a.explain(serve(ctx, c, b))
 		}
-		return errStarting
+		return a.explain(errStarting)
 	})
 }
 

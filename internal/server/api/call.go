@@ -41,6 +41,9 @@ type call struct {
 
 	cutDenied  bool   // a peer has said that it does not keep the cut either
 	closeMeter func() // nil if it has none
+
+	unconfirmed bool          // the client allows an answer that is
+	warning     func() string // on that, or ""; nil unless it does
 }
 
 func (c *call) workDone() {
@@ -112,11 +115,16 @@ func (c *call) sendJSON(v any) error {
 
 // sendData replies with data in Prometheus's envelope.
 func (c *call) sendData(data any, warnings ...string) error {
+	var certified *bool
+	if c.warning != nil && c.warning() != "" {
+		certified, warnings = new(false), append([]string{c.warning()}, warnings...)
+	}
 	return c.sendJSON(struct {
-		Status   string   `json:"status"`
-		Data     any      `json:"data"`
-		Warnings []string `json:"warnings,omitempty"`
-	}{"success", data, warnings})
+		Status    string   `json:"status"`
+		Data      any      `json:"data"`
+		Certified *bool    `json:"certified,omitempty"`
+		Warnings  []string `json:"warnings,omitempty"`
+	}{"success", data, certified, warnings})
 }
 
 // send replies with a length, so that nothing is chunked or copied again.

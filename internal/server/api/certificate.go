@@ -14,6 +14,7 @@ func appendCertificate(dst []byte, c *certificate.Certificate) []byte {
 	dst = append(dst, '{')
 	dst = optionalText(dst, "source", string(c.Source))
 	dst = optionalText(dst, "refused", string(c.Refused))
+	dst = certified(dst, c)
 	dst = strconv.AppendUint(key(dst, "plan"), c.Plan, 10)
 	dst = optionalText(dst, "cut", c.Cut)
 	dst = number(dst, "watermark", c.Watermark)
@@ -33,6 +34,13 @@ func appendCertificate(dst []byte, c *certificate.Certificate) []byte {
 	dst = number(dst, "withheld_count", c.WithheldCount)
 	dst = promjson.AppendArray(key(dst, "withheld"), c.Withheld, appendWithheld)
 	return append(promjson.AppendArray(key(dst, "checks"), c.Checks, appendCheck), '}')
+}
+
+func certified(dst []byte, c *certificate.Certificate) []byte {
+	if c.Certified == nil {
+		return dst
+	}
+	return strconv.AppendBool(key(dst, "certified"), *c.Certified)
 }
 
 func appendAbsent(dst []byte, a certificate.Absent) []byte {

@@ -29,7 +29,7 @@ func (a *API) batches(c *call) error {
 	}
 	verdicts, err := submitPermitted(c.r.Context(), b, encoded)
 	if err != nil {
-		return err
+		return a.explain(err)
 	}
 	if layout := b.Log.Layout(); layout.Version > 0 {
 		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(layout.Turnover())}

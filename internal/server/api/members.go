@@ -26,15 +26,22 @@ type JoinReply struct {
 	Flags  []string      `json:"flags"` // the tuning that the admitting server was given, as name=value
 }
 
-func placementOf(b *Backend, servers []apiv1.ServerStatus) *apiv1.Placement {
+func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
+	servers := status.Servers
 	in, health := b.Log.Layout(), lessUnreachable(b.Log.Health(b.Keepers), servers)
 	p := &apiv1.Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []apiv1.Move{}, MovesDue: in.Due()}
 	if i := slices.IndexFunc(servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }); i >= 0 {
 		p.Unsettled = servers[i].Name + " is " + string(servers[i].State)
 	}
+	if status.Outages != nil { // Those who are left lack nothing of their own.
+		p.Unsettled = "a majority is lost"
+	}
 	p.Settled = p.Unsettled == ""
 	for _, name := range in.Names() {
 		server := apiv1.ServerPlacement{Name: name, Streams: []string{}, Risk: in.Risk(name, health)}
+		if status.Outages != nil {
+			server.Risk = p.Unsettled
+		}
 		server.SafeToStop = server.Risk == ""
 		for _, s := range in.Streams {
 			if slices.Contains(s.Holders, name) {

@@ -39,7 +39,7 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		buf := replies.Get().(*[]byte)
 		defer replies.Put(buf)
 		req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
-		answer, err := a.answer(ctx, req)
+		answer, err := a.answer(ctx, c, req)
 		if err != nil {
 			f := classify(err)
 			passedOn := !early && (f.refused == refusal.Unavailable && a.forward(ctx, c) ||
@@ -48,11 +48,11 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 				f = classify(refusal.New(refusal.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
 			}
 			if !passedOn {
-				a.fail(c, f, answer.Certificate)
+				a.fail(c, classify(a.explain(f)), answer.Certificate)
 			}
 			return
 		}
-		body := optionalTexts(answer.Data, "warnings", answer.Warnings)
+		body := optionalTexts(certified(answer.Data, &answer.Certificate), "warnings", answer.Warnings)
 		body = optionalTexts(body, "infos", answer.Infos)
 		body = append(appendCertificate(key(body, "certificate"), &answer.Certificate), '}')
 		c.send(http.StatusOK, jsonType, body)
@@ -75,6 +75,7 @@ func (a *API) parseQuery(c *call, grid func(*params) engine.Grid) (query.Request
 	p.require("query")
 	p.now = a.Clock.Now().UnixMilli()
 	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: p.options(a.Defaults)}
+	c.unconfirmed = p.allowsUnconfirmed() && req.Cut == "" // An answer at a cut is the same for ever.
 	timeout := param(&p, "timeout", 0, apiv1.ParseDuration)
 	if timeout == 0 || timeout > a.Timeout {
 		timeout = a.Timeout
@@ -82,12 +83,16 @@ func (a *API) parseQuery(c *call, grid func(*params) engine.Grid) (query.Request
 	return req, timeout, p.err
 }
 
-func (a *API) answer(ctx context.Context, req query.Request) (*query.Answer, error) {
+func (a *API) answer(ctx context.Context, c *call, req query.Request) (*query.Answer, error) {
 	b := a.Node.Backend()
 	if b == nil {
 		return &query.Answer{Certificate: blankCertificate(req.Options)}, errStarting
 	}
-	return b.Engine.Query(ctx, req)
+	answer, err := b.Engine.Query(a.allowing(ctx, c), req)
+	if err == nil && answer.Certificate.Certified != nil {
+		answer.Warnings[0] = c.warning()
+	}
+	return answer, err
 }
 
 func (a *API) fail(c *call, f *failure, cert certificate.Certificate) {

@@ -13,7 +13,7 @@ func (a *API) status(c *call) error {
 	status := a.Node.Status()
 	status.Format = apiv1.Format
 	if b := a.Node.Backend(); b != nil {
-		status.Placement, status.History = placementOf(b, status.Servers), b.Log.History().String()
+		status.Placement, status.History = placementOf(b, status), b.Log.History().String()
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
 		status.Exact = new(b.Engine.ExactUsage())
 	}
@@ -68,7 +68,7 @@ func healthy(c *call) error {
 // ready passes a server that is backfilling: its answers are right, only costlier or forwarded.
 func (a *API) ready(c *call) error {
 	if state := a.describe().State; state != apiv1.Ready && state != apiv1.Backfilling {
-		return refusal.New(refusal.Unavailable, "this server is %s", state)
+		return a.explain(refusal.New(refusal.Unavailable, "this server is %s", state))
 	}
 	c.send(http.StatusOK, textType, []byte("ready\n"))
 	return nil

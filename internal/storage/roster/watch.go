@@ -56,6 +56,16 @@ func (r *Roster) noteTurns(b *update) {
 	}
 }
 
+// Time returns the log's time at the newest published position.
+func (r *Roster) Time() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.publications) == 0 {
+		return batch.Never
+	}
+	return r.publications[len(r.publications)-1].clock
+}
+
 // Remembers returns the time from which on the roster knows everybody's state.
 func (r *Roster) Remembers() int64 {
 	r.mu.RLock()

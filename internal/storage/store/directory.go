@@ -29,6 +29,7 @@ type inventory struct {
 }
 
 type replicaInfo struct {
+	Position   uint64       `json:"position"`
 	Checkpoint uint64       `json:"checkpoint"`
 	Serving    bool         `json:"serving"` // it is keeping up with the log
 	Filled     bool         `json:"filled"`  // it has finished its first backfill
@@ -98,6 +99,18 @@ func (d *directory) replicas(index int) map[string]replicaInfo {
 	return found
 }
 
+// furthest returns the highest position that any store has lately said it has of a shard, current or not.
+func (d *directory) furthest(index int) (position uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, l := range d.stores {
+		if l.alive.Err() == nil {
+			position = max(position, l.Replicas[index].Position)
+		}
+	}
+	return position
+}
+
 // whileAlive returns a context that also ends when a store falls silent, unless it is so already.
 func (d *directory) whileAlive(ctx context.Context, name string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -157,7 +170,7 @@ func (s *Store) takeInventory(ctx context.Context) {
 		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}}
 		for i, t := range s.handles {
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
-				own.Replicas[i] = replicaInfo{r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
+				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
 			}
 		}
 		data, _ := json.Marshal(own) // Plain values cannot fail.

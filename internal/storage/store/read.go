@@ -2,10 +2,13 @@ package store
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -17,62 +20,131 @@ const readWait = 3 * time.Second
 // could change an answer. The slice is shared: do not modify it. If this node cannot vouch for
 // that in time, the error is a *refusal.Error.
 func (s *Store) Shards(ctx context.Context) ([]shard.Reader, error) {
-	if err := s.checkClock(); err != nil {
-		return nil, err
+	readers, _, err := s.ShardsFor(ctx, shard.Need{All: true})
+	return readers, err
+}
+
+// ShardsFor is Shards for a read that can do with less. A shard that is neither confirmed nor needed is
+// shard.Omitted. If a needed one is given unconfirmed, doubt says why.
+func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
+	if err := s.checkClock(); err != nil && !need.Unconfirmed {
+		return nil, "", err
+	} else if err != nil {
+		doubt = s.cfg.Name + " does not know the time"
 	}
 	since := now()
 	if !s.cfg.BarrierReads {
 		since -= lease.Term
 	}
-	if readers, behind := s.confirmedSince(since); behind == nil {
-		return readers, nil
+	readers, behind := s.confirmedSince(since)
+	if behind == nil {
+		return readers, doubt, nil
 	}
-	return s.awaitConfirmed(ctx, since)
+	if err := s.awaitConfirmed(ctx, since, need); err != nil {
+		return nil, "", err
+	}
+	readers, behind = s.confirmedSince(since)
+	if behind == nil {
+		return readers, doubt, nil
+	}
+	return s.makeDo(readers, behind, need)
 }
 
-// confirmedSince returns the shards if each has published a record of ours that was sent after
-// since, and otherwise one that has not.
-func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, behind *handle) {
+// confirmedSince returns the shards, and those among them that have published no record of ours that was sent after since.
+func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, behind []*handle) {
 	for {
 		loaded := s.readers.Load()
 		for _, t := range s.handles {
 			if !t.confirmedSince(since) {
-				return nil, t
+				behind = append(behind, t)
 			}
 		}
 		// Had a shard been reopened meanwhile, its lease might not belong to the reader we loaded.
 		if s.readers.Load() == loaded {
-			return *loaded, nil
+			return *loaded, behind
 		}
+		behind = nil
 	}
 }
 
 // awaitConfirmed need not ask for a tick: without a lease, one is overdue and so on its way.
-func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration) ([]shard.Reader, error) {
+func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration, need shard.Need) error {
 	if s.cfg.BarrierReads {
 		for _, t := range s.handles {
 			t.replica.writer.wantBarrier(since)
 			pause.Nudge(t.barrier)
 		}
 	}
-	timeout := time.After(readWait)
-	for {
-		readers, behind := s.confirmedSince(since)
-		if behind == nil {
-			return readers, nil
+	// A shard that has outlasted one whole wait is waited for again only if the read would fail without it, and it may yet come.
+	awaited := func(t *handle) bool {
+		return !t.confirmedSince(since) && (t.confirmedSince(since-readWait-tickEvery) ||
+			need.Includes(t.index, len(s.handles)) && !need.Unconfirmed && !t.lacksMajority())
+	}
+	for timeout := time.After(readWait); ; {
+		i := slices.IndexFunc(s.handles, awaited)
+		if i < 0 {
+			return nil
 		}
-		changed := behind.confirmation.next()
-		if behind.confirmedSince(since) {
+		changed := s.handles[i].confirmation.next()
+		if s.handles[i].confirmedSince(since) {
 			continue
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		case <-timeout:
-			return nil, refusal.New(refusal.Unavailable,
-				"%s cannot confirm that its view of shard %d is current (%s); retry, or ask another server",
-				s.cfg.Name, behind.index, behind.status().State)
+			return nil
 		}
 	}
+}
+
+// makeDo replaces the shards that are behind, as far as the read allows.
+func (s *Store) makeDo(readers []shard.Reader, behind []*handle, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
+	readers = slices.Clone(readers)
+	var doubted, lacking []int
+	for _, t := range behind {
+		switch {
+		case !need.Includes(t.index, len(s.handles)):
+			readers[t.index] = shard.Omitted
+		case !need.Unconfirmed:
+			return nil, "", refusal.New(refusal.Unavailable,
+				"%s cannot confirm that its view of shard %d is current (%s); retry, ask another server, or see what it has with unconfirmed=allow",
+				s.cfg.Name, t.index, t.status().State)
+		default:
+			readers[t.index], doubted = t.asItIs(readers[t.index]), append(doubted, t.index)
+			if readers[t.index] == shard.Omitted {
+				lacking = append(lacking, t.index)
+			}
+		}
+	}
+	if lacking != nil && !slices.ContainsFunc(readers, func(r shard.Reader) bool { return r != shard.Omitted }) {
+		return nil, "", refusal.New(refusal.Unavailable, "%s has nothing of any shard that it can read; ask another server", s.cfg.Name)
+	}
+	if doubted != nil {
+		doubt = fmt.Sprintf("%s cannot tell whether it is current on the shards %v", s.cfg.Name, doubted)
+	}
+	if lacking != nil {
+		doubt += fmt.Sprintf(", and has nothing of %v", lacking)
+	}
+	return readers, doubt, nil
+}
+
+// asItIs returns what can be read of a shard without a lease. A mirror has no samples of its own, so
+// it goes back to where the furthest replica that still answers has got to.
+func (t *handle) asItIs(r shard.Reader) shard.Reader {
+	if _, isReplica := r.(*shard.Shard); isReplica && r.Position() > 0 {
+		return r
+	} else if r == nil {
+		return shard.Omitted
+	}
+	position := min(r.Position(), t.store.directory.furthest(t.index))
+	if position == 0 || !r.Roster().Keeps(position) {
+		return shard.Omitted
+	}
+	return mirror.Frozen(t.mirrorConfig(), r.Roster(), position)
+}
+
+func (t *handle) lacksMajority() bool {
+	return t.store.cfg.LacksMajority != nil && t.store.cfg.LacksMajority(t.stream)
 }

@@ -117,7 +117,7 @@ func (s *Store) serveBatchesWhileRefusing(ctx context.Context, request []byte) (
 func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {
 	after, err := strconv.ParseUint(req.FormValue("after"), 10, 64)
 	core := r.core.Load()
-	if err != nil || core == nil || !r.serving() {
+	if err != nil || core == nil || !r.serving() && !r.handle.lacksMajority() { // Nobody has a better feed then.
 		http.Error(w, fmt.Sprintf("%v, or after=POSITION is missing", errNotHere), http.StatusServiceUnavailable)
 		return
 	}

@@ -35,10 +35,19 @@ func (s *Store) Verdicts() map[string]uint64 {
 	return counts
 }
 
-func (t *handle) status() apiv1.ShardStatus {
+func (t *handle) status() (status apiv1.ShardStatus) {
 	if t.kept.Load() {
-		return t.replica.status()
+		status = t.replica.status()
+	} else {
+		status = t.mirrorStatus()
 	}
+	if status.State == apiv1.ShardCatchingUp && t.lacksMajority() {
+		status.State = apiv1.ShardNoMajority
+	}
+	return status
+}
+
+func (t *handle) mirrorStatus() apiv1.ShardStatus {
 	status := apiv1.ShardStatus{Shard: t.index, State: apiv1.ShardCatchingUp}
 	if r := (*t.store.readers.Load())[t.index]; r != nil {
 		status.Position = r.Position()

@@ -25,6 +25,7 @@ type State string
 const (
 	Unreachable State = "unreachable"
 	Starting    State = "starting"
+	NoMajority  State = "waiting for a majority" // it is well itself, but others are gone
 	CatchingUp  State = "catching up"
 	Backfilling State = "backfilling"
 	Ready       State = "ready"
@@ -38,6 +39,7 @@ type Status struct {
 	Self     string         `json:"self"`
 	Servers  []ServerStatus `json:"servers"`
 	Turnover int            `json:"-"` // no newer than Servers
+	Outages  Outages        `json:"outages,omitempty"`
 
 	Placement *Placement `json:"placement,omitempty"` // once Self has started
 	History   string     `json:"history,omitempty"`   // likewise: that of the log, as cluster/id

@@ -56,7 +56,11 @@ function describeShard(index, servers) {
   return { index, replicas, leader: servers.find(server => streamOf(server)?.leading)?.name };
 }
 
-function summary({ replicas, placement, self }, servers, shards) {
+function summary({ replicas, placement, self, outages }, servers, shards) {
+  if (outages) {
+    const advice = ({ logs, missing, needed }) => `For ${logs.join(', ')}: bring back ${needed} of ${missing.join(', ')}. `;
+    return headline('bad', 'A majority is lost', outages.map(advice), `If they are running, mend the network to ${self}. `, h('a', { href: 'runbook/unavailable' }, 'If their disks are gone'));
+  }
   const unready = servers.filter(server => server.state !== 'ready');
   const unserved = shards.filter(shard => !shard.replicas.some(copy => copy.state === 'serving')).length;
   const who = unready.map(server => `${server.name} is ${server.state}. `);

@@ -20,6 +20,7 @@ const demands = {
   source: ['Source', [['', 'Best'], ['summary', 'Summaries only'], ['exact', 'Raw samples only']]],
   min_coverage: ['Withhold groups', [['', 'As usual'], ['1', 'If anyone is missing'], ['0', 'Never']]],
   max_staleness: ['Accept data as old as', [['', 'Usual'], ['15s', '15 s'], ['5m', '5 min'], ['1d', '1 d']]],
+  unconfirmed: ['Unconfirmed data', [['', 'Refuse'], ['allow', 'Show']]],
 };
 
 const examples = ['count by (job) (up)', 'vouch_producer_absent', 'ALERTS'];
@@ -150,6 +151,7 @@ const overrulings = {
   stale: ['Show the old data', { max_staleness: '1d' }],
   incomplete: ['Show the partial values', { min_coverage: '0' }],
   unplanned: ['Answer from raw samples', { source: '' }],
+  unavailable: ['Show what this server has, uncertified', { unconfirmed: 'allow' }],
   accuracy: ['Answer from raw samples', { source: '' }],
 };
 
@@ -159,7 +161,8 @@ function failure({ message, certificate }, change) {
   const [text, changes] = overrulings[reason] ?? ['Try again', {}];
   return [
     notice('bad', `Refused: ${refusals[reason]?.toLowerCase() ?? reason}`, sentence(message)),
-    h('div.actions', h('button', { onclick: () => change(changes) }, text), h('a', { href: `runbook/${reason}` }, 'What to do about it')),
+    h('div.actions', h('button', { onclick: () => change(changes) }, text),
+      reason === 'unavailable' && h('button', { onclick: () => change({}) }, 'Try again'), h('a', { href: `runbook/${reason}` }, 'What to do about it')),
   ];
 }
 

@@ -20,8 +20,9 @@ export const whyExact = detail => sentence(detail.replace(/; use source=auto.*/,
 
 // verdict sums a certificate up in a tone and a few words. An answer is `qualified` if the server has
 // warned of something that its certificate does not cover, such as the end of the retention.
-export function verdict({ refused, withheld_count: withheld, producers }, qualified) {
+export function verdict({ refused, certified, withheld_count: withheld, producers }, qualified) {
   if (refused) return ['bad', 'Refused'];
+  if (certified === false) return ['bad', 'Not certified'];
   if (withheld) return ['warn', `${count(withheld, 'group')} withheld`];
   if (producers.absent_count) return ['warn', `${count(producers.absent_count, 'producer')} missing`];
   return qualified ? ['warn', 'See the warning'] : ['good', 'Complete'];
@@ -33,6 +34,7 @@ export function certificateFacts(c, asked) {
   return [
     h('dl',
       c.source && fact('Source', source(c)),
+      c.certified === false && c.source && fact('Freshness', `Unconfirmed. It is what this server had up to ${clock(c.watermark)}.`),
       c.cut && fact('Freshness', freshness(c, asked)),
       c.cut && fact('Producers', producers(c.producers)),
       c.withheld_count > 0 && fact('Withheld', withheld(c)),
@@ -44,6 +46,7 @@ export function certificateFacts(c, asked) {
 }
 
 function source(c) {
+  if (c.certified === false) return c.source === 'summary' ? 'Summaries.' : 'Raw samples.';
   if (!c.cut) return 'The query reads no series.';
   if (c.source === 'summary') return 'Summaries. They passed every check.';
   const failed = c.checks.find(check => !check.ok);

@@ -1,0 +1,56 @@
+package server
+
+import (
+	"slices"
+
+	"vouch/internal/wire/apiv1"
+)
+
+// Whether a log has lost its majority is judged from the probes of its servers, which work when the log
+// does not. It only chooses words, spares waits and shares out rules: no answer is certified on it.
+
+func (s *server) outages() (all apiv1.Outages) {
+	for _, log := range s.members.logs() {
+		missing, needed := s.missingOf(log.Holders)
+		if needed <= 0 {
+			continue
+		}
+		i := slices.IndexFunc(all, func(o apiv1.Outage) bool { return o.Needed == needed && slices.Equal(o.Missing, missing) })
+		if i < 0 {
+			i, all = len(all), append(all, apiv1.Outage{Missing: missing, Needed: needed})
+		}
+		all[i].Logs = append(all[i].Logs, log.Name)
+	}
+	return all
+}
+
+func (s *server) lacksMajority(name string) bool {
+	for _, log := range s.members.logs() {
+		if log.Name == name {
+			_, needed := s.missingOf(log.Holders)
+			return needed > 0
+		}
+	}
+	return false
+}
+
+// missingOf returns the holders that cannot vote, and how many of them a majority needs. One that is
+// still starting when this server has started is being held back, as it is with an empty disk.
+func (s *server) missingOf(holders []string) (missing []string, needed int) {
+	for _, name := range holders {
+		if p := s.members.peer(name); p != nil {
+			if state := p.seen.Load().state; state == apiv1.Unreachable || state == apiv1.Starting && s.Backend() != nil {
+				missing = append(missing, name)
+			}
+		}
+	}
+	slices.Sort(missing)
+	return missing, len(holders)/2 + 1 - (len(holders) - len(missing))
+}
+
+// ableForRules also holds while nobody is ready for lack of a majority, so that the rules on the other
+// shards go on. A server that sees no peer in the same plight may be the one that is cut off.
+func (s *server) ableForRules() bool {
+	state := s.state()
+	return state == apiv1.Ready || state == apiv1.NoMajority && len(s.peersIn(apiv1.Ready)) == 0 && len(s.peersIn(apiv1.NoMajority)) > 0
+}
