@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -26,7 +27,7 @@ var errBuiltin = errors.New("it reads the cluster's own state, which no producer
 // Derived is the series that nobody sends: those of recording rules, and the cluster's own.
 type Derived interface {
 	// Expand replaces the recorded names in a query.
-	Expand(expr string) (string, error)
+	Expand(ctx context.Context, expr string) (string, error)
 	// Salvage expands a query that has failed without the recording rules that fail, where others record
 	// the same name, and has a warning for each. try evaluates a query at the same times.
 	Salvage(expr string, try func(expr string) error) (expanded string, warnings []string, err error)
@@ -58,7 +59,11 @@ func (e *Engine) salvage(ctx context.Context, req Request, failed *Answer, failu
 	}
 	req.Expr = expanded
 	answer, err := e.answer(ctx, req)
-	answer.Warnings = append(warnings, answer.Warnings...)
+	first := 0
+	if answer.Certificate.Certified != nil { // The word that it is not certified stays ahead.
+		first = 1
+	}
+	answer.Warnings = slices.Insert(answer.Warnings, first, warnings...)
 	return answer, err
 }
 
@@ -70,11 +75,11 @@ func IsBuiltin(name string) bool {
 	return name == Alerts || name == ProducerAbsent || name == ProducerUp || name == ServerUp
 }
 
-func (e *Engine) expand(expr string) (string, error) {
+func (e *Engine) expand(ctx context.Context, expr string) (string, error) {
 	if e.derived == nil {
 		return expr, nil
 	}
-	return e.derived.Expand(expr)
+	return e.derived.Expand(ctx, expr)
 }
 
 // builtins counts the selectors on the cluster's own metrics.

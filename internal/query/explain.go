@@ -30,7 +30,7 @@ func (e *Engine) Explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, error) {
 	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary)}
 	var p *prepared
-	text, err := e.expand(q.Expr)
+	text, err := e.expand(ctx, q.Expr)
 	if err == nil {
 		p, err = e.cache.prepare(ctx, text, e.cfg.ProducerLabel)
 	}

@@ -61,13 +61,10 @@ type learner struct {
 func newLearner(t *testing.T) *learner {
 	logger, now := slog.New(slog.DiscardHandler), time.Now().UnixMilli()
 	var l *learner
-	c, err := control.Open(t.Context(), control.Config{
+	c := control.New(control.Config{
 		Log: new(memoryLog), ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: logger,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return l.Engine.OverBudget(ctx) },
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(t.Context()) })
 	t.Cleanup(running.Wait)

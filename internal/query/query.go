@@ -155,7 +155,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
 	ctx = &a.metered
 	defer a.metered.Meter.Close()
-	if a.req.Expr, err = a.expand(a.req.Expr); err != nil {
+	if a.req.Expr, err = a.expand(ctx, a.req.Expr); err != nil {
 		return err
 	}
 	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {

@@ -27,6 +27,15 @@ func doubtOf(ctx context.Context) *Doubt {
 	return d
 }
 
+// MayDoubt reports whether a read may go on with something that is unconfirmed, and if so notes why it is.
+func MayDoubt(ctx context.Context, why string) bool {
+	d := doubtOf(ctx)
+	if d != nil {
+		d.why.CompareAndSwap(nil, &why)
+	}
+	return d != nil
+}
+
 func (d *Doubt) reason() string {
 	if d == nil || d.why.Load() == nil {
 		return ""

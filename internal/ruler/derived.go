@@ -23,9 +23,20 @@ import (
 // recorded name from one that has no series.
 var errNotReady = refusal.New(refusal.Unavailable, "this server has not caught up with the rules yet; retry, or ask another")
 
-// Expand implements query.Derived.
-func (r *Ruler) Expand(expr string) (string, error) {
+// rulesFor is nil until the ruler is ready, unless the read may be unconfirmed.
+func (r *Ruler) rulesFor(ctx context.Context) *rule.Set {
 	rules := r.rules.Load()
+	if rules != nil || !query.MayDoubt(ctx, r.cfg.Name+" has not caught up with the rules") {
+		return rules
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.ledger.Rules()
+}
+
+// Expand implements query.Derived.
+func (r *Ruler) Expand(ctx context.Context, expr string) (string, error) {
+	rules := r.rulesFor(ctx)
 	if rules == nil {
 		return "", errNotReady
 	}

@@ -86,7 +86,7 @@ func (d *desk) load(name, content string) {
 
 func (d *desk) slot(r *rule.Rule) *slot {
 	if s := d.slots[r.ID]; s == nil || s.rule != r {
-		s = &slot{rule: r, expr: must(d.Expand(r.Expr))}
+		s = &slot{rule: r, expr: must(d.Expand(context.Background(), r.Expr))}
 		d.prepare(d.t.Context(), s)
 		d.slots[r.ID] = s
 	}

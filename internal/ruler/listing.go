@@ -26,7 +26,7 @@ const (
 
 // List implements query.Derived.
 func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
-	rules := r.rules.Load()
+	rules := r.rulesFor(ctx)
 	if rules == nil {
 		return nil, errNotReady
 	}

@@ -15,6 +15,7 @@ package ruler
 import (
 	"context"
 	"log/slog"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,7 @@ type Ruler struct {
 	evaluator evaluator
 	metrics   metrics
 	opened    time.Time
-	barrier   uint64 // the ruler is ready once it has applied this position
+	barrier   atomic.Uint64 // the ruler is ready once it has applied this position
 
 	rules     atomic.Pointer[rule.Set] // nil until it is ready
 	confirmed atomic.Int64             // since opened: when the last record of its own that it has applied was sent
@@ -92,9 +93,8 @@ type Ruler struct {
 	outbox  []*alert.Episode
 }
 
-// Open appends the barrier that the ruler must catch up with, and shows the engine its series.
-// Nothing else happens until Run.
-func Open(ctx context.Context, cfg Config) (*Ruler, error) {
+// New shows the engine the ruler's series. Nothing else happens until Run.
+func New(cfg Config) (*Ruler, error) {
 	alerting, err := cfg.alertingConfig()
 	if err != nil {
 		return nil, err
@@ -109,14 +109,12 @@ func Open(ctx context.Context, cfg Config) (*Ruler, error) {
 	}
 	r.share.Store(new([]*slot))
 	r.metrics = newMetrics(r)
-	if r.barrier, err = r.append(ctx, &entry{}); err != nil {
-		return nil, err
-	}
+	r.barrier.Store(math.MaxUint64)
 	cfg.Engine.Derive(r)
 	return r, nil
 }
 
-// Check reports what would make Open fail. Rule files would not: a mistake in one leaves the old
+// Check reports what would make New fail. Rule files would not: a mistake in one leaves the old
 // rules running, and must not keep a server from restarting.
 func (s Settings) Check() error {
 	_, err := s.alertingConfig()
@@ -136,12 +134,15 @@ func (s Settings) CheckFiles() error {
 func (r *Ruler) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	wg.Go(func() {
+		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
+	})
 	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings} {
 		wg.Go(func() { loop(ctx) })
 	}
 }
 
-// Ready reports whether the ruler has everything that was done before Open.
+// Ready reports whether the ruler has everything that was done before Run.
 func (r *Ruler) Ready() bool { return r.rules.Load() != nil }
 
 // Current returns a copy of the state of all rules, with everything that was committed before the call.

@@ -36,8 +36,8 @@ func openLog(t *testing.T) *shardlog.Log {
 // start runs a ruler on a real log, over an empty shard that is complete for the next hour.
 func start(t *testing.T, log *shardlog.Log, name string, files ...string) (_ *Ruler, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	c := must(control.Open(ctx, control.Config{Log: log, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: quiet}))
-	r := must(Open(ctx, Config{
+	c := control.New(control.Config{Log: log, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: quiet})
+	r := must(New(Config{
 		Settings: Settings{Files: files}, Name: name, Members: func() []string { return []string{"a", "b"} }, Log: log, Control: c,
 		Engine: querytest.New(t, 1, time.Now().Add(time.Hour).UnixMilli()).Engine, Options: query.Defaults(),
 		Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: quiet,
@@ -132,7 +132,7 @@ func TestWithNoRulesNothingIsWritten(t *testing.T) {
 	log := openLog(t)
 	r, _ := start(t, log, "a")
 	time.Sleep(3 * heartbeatEvery)
-	if l := r.Ledger(); l.Position != r.barrier || r.cfg.Control.Plan().Version != 0 {
+	if l := r.Ledger(); l.Position != r.barrier.Load()+1 || r.cfg.Control.Plan().Version != 0 {
 		t.Errorf("the stream is at %d, and the plan at %d", l.Position, r.cfg.Control.Plan().Version)
 	}
 }

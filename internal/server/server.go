@@ -170,13 +170,10 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
-	b.Control, err = control.Open(ctx, control.Config{
+	b.Control = control.New(control.Config{
 		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Clock: s.clock, Logger: s.log,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
-	if err != nil {
-		return err
-	}
 	checker := canary.New(s.registry, s.log)
 	b.Engine = query.New(query.Config{
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
@@ -184,7 +181,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		Budget: budget, Now: s.clock.Now,
 	})
-	b.Ruler, err = ruler.Open(ctx, ruler.Config{
+	b.Ruler, err = ruler.New(ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters,
 		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,

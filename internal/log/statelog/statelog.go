@@ -66,6 +66,22 @@ func (s Stream) Append(ctx context.Context, record []byte) (position uint64, err
 	return position, nil
 }
 
+// Barrier finds a position that is past all that was committed before the call, however long the log lacks
+// a majority. write appends a record that changes nothing. It is called once more after found, so that the
+// follower looks again if it had got there first.
+func Barrier(ctx context.Context, write func() (uint64, error), found func(position uint64)) {
+	for written := 0; written < 2 && ctx.Err() == nil; {
+		position, err := write()
+		if err != nil {
+			pause.For(ctx, retryAfter)
+			continue
+		}
+		if written++; written == 1 {
+			found(position)
+		}
+	}
+}
+
 // Follow feeds m until ctx ends. It outlasts failures of the log.
 func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
 	for failing := false; ; {

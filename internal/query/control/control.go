@@ -8,6 +8,7 @@ package control
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,7 @@ type Control struct {
 	cfg       Config
 	stream    statelog.Stream
 	opened    time.Time
-	barrier   uint64 // the node is ready once it has applied this position
+	barrier   atomic.Uint64 // the node is ready once it has applied this position
 	ready     chan struct{}
 	plan      atomic.Pointer[plan.Plan]
 	watcher   watcher
@@ -51,29 +52,29 @@ type Control struct {
 	waiters map[uint64]chan<- outcome // by edit ID
 }
 
-// Open appends the barrier that the node must catch up with. Nothing else happens until Run.
-func Open(ctx context.Context, cfg Config) (*Control, error) {
+// New returns a node that knows nothing until Run.
+func New(cfg Config) *Control {
 	c := &Control{
 		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream}, opened: time.Now(), ready: make(chan struct{}),
 		state: newState(), waiters: map[uint64]chan<- outcome{},
 	}
 	c.plan.Store(plan.Build(0, nil, cfg.ProducerLabel, nil))
-	var err error
-	if c.barrier, err = c.append(ctx, record{}); err != nil {
-		return nil, err
-	}
-	return c, nil
+	c.barrier.Store(math.MaxUint64)
+	return c
 }
 
 // Run follows the stream and learns queries until ctx ends. It outlasts failures of the log.
 func (c *Control) Run(ctx context.Context) {
 	var wg sync.WaitGroup
+	wg.Go(func() {
+		statelog.Barrier(ctx, func() (uint64, error) { return c.append(ctx, record{}) }, c.barrier.Store)
+	})
 	wg.Go(func() { c.follow(ctx) })
 	wg.Go(func() { c.upkeep(ctx) })
 	wg.Wait()
 }
 
-// Ready reports whether Plan and Sets reflect everything that was done before Open.
+// Ready reports whether Plan and Sets reflect everything that was done before Run.
 func (c *Control) Ready() bool {
 	select {
 	case <-c.ready:

@@ -43,7 +43,7 @@ func openLog(t *testing.T) *shardlog.Log {
 // startNode returns a ready node, and checks the versions that it announces.
 func startNode(t *testing.T, log statelog.Log) *Control {
 	var last *plan.Plan
-	c := must(Open(t.Context(), Config{
+	c := New(Config{
 		Log: log, ProducerLabel: "instance", Logger: slog.New(slog.DiscardHandler),
 		OnPlan: func(p *plan.Plan) {
 			if last != nil && p.Version <= last.Version {
@@ -51,7 +51,7 @@ func startNode(t *testing.T, log statelog.Log) *Control {
 			}
 			last = p
 		},
-	}))
+	})
 	var wg sync.WaitGroup
 	wg.Go(func() { c.Run(t.Context()) })
 	t.Cleanup(wg.Wait)

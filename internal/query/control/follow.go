@@ -48,7 +48,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 // publish builds the plan of the current state. Versions met while catching up are never built.
 func (c *Control) publish() {
 	s, previous, wasReady := c.state, c.Plan(), c.Ready()
-	if s.Position < c.barrier {
+	if s.Position < c.barrier.Load() {
 		return
 	}
 	defer c.published.Store(s.Position)

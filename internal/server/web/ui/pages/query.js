@@ -113,7 +113,7 @@ async function share(route, button) {
 
 const annotations = answer => [
   answer.truncated && notice('warn', `Only the first ${mostSeries} series are shown. Aggregate, or add a matcher.`),
-  answer.annotations.map(annotation => notice('warn', sentence(annotation.replace(/^Vouch: /, '')))),
+  answer.annotations.map((annotation, i) => notice(i === 0 && answer.certificate.certified === false ? 'bad' : 'warn', sentence(annotation.replace(/^Vouch: /, '')))),
 ];
 
 function values({ series, params, certificate }, chart) {
