@@ -35,6 +35,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [checkpoints](checkpoints.md): trimming the log, and how checkpoints were made with the TSDB
 - [backup](backup.md): backup and restore
 - [histories](histories.md): telling apart two uses of the same log positions
+- [lost-majority](lost-majority.md): what is still answered, and what is said, when most of a shard's servers are gone
 
 ## Arithmetic
 
