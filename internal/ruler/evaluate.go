@@ -101,7 +101,8 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 	for _, result := range at.results {
 		result, partial, taken := at.weigh(result)
 		if !taken {
-			d.HeldBack = true
+			paging := func(a alert.Alert) bool { return a.FiredAt != 0 && labels.Equal(a.Series, result.Metric) }
+			d.HeldBack = d.HeldBack || !slices.ContainsFunc(s.Alerts, paging)
 			continue
 		}
 		instance := e.instance(ctx, r, result, d.Step)

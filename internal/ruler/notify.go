@@ -180,7 +180,7 @@ func (s *notifyLoop) notification(e *alert.Episode, now time.Time) *notifier.Ale
 // reportUnknownRules goes past the log, which may be the trouble. Every server works it out alike, so
 // the next notifying server carries on.
 func (s *notifyLoop) reportUnknownRules(b alert.UnknownRules, send bool, now time.Time) {
-	if s.longUnknown != nil && s.longUnknown.Labels.Get("cause") != string(b.Cause) {
+	if s.longUnknown != nil && !labels.Equal(s.longUnknown.Labels, b.Alert("").Labels) {
 		ended := *s.longUnknown
 		ended.EndsAt = now
 		if send || !s.unknownAt.IsZero() {

@@ -186,3 +186,27 @@ func TestARollingDeployPagesOnlyForWhatTheNewPodsDo(t *testing.T) {
 	_, told = watchPods(t, pods, 360, ratioHigh)
 	wantTold(t, told, "firing Ratio at 330")
 }
+
+func TestMissingProducersPageOnlyWhenAPageIsHeldBack(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		rule     string
+		until    int64
+		severity string
+	}{
+		{trafficLow, 60, ""},
+		{trafficLow, 75, "page"},
+		{trafficLow + ", for: 3m", 150, "ticket"},
+		{trafficLow + ", for: 3m", 225, "page"},
+		{ratioHigh, 150, "ticket"},
+	} {
+		d, _ := watchPods(t, six("p", halfGone), c.until, c.rule)
+		got := ""
+		if b := d.ledger.UnknownRules(d.Now()); b.Cause != "" {
+			got = b.Alert("").Labels.Get("severity")
+		}
+		if got != c.severity {
+			t.Errorf("%+v: the severity is %q", c, got)
+		}
+	}
+}

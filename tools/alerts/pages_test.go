@@ -46,6 +46,18 @@ groups:
       - {alert: HostDead, expr: 'timestamp(up) < time() - 12', for: 5s}
 `
 
+// prometheusArgv runs a Prometheus that takes pushes and notifies a pager, with some more configuration.
+func prometheusArgv(t *testing.T, address string, p *pager, more string) []string {
+	return []string{
+		harness.Installed(t, "prometheus"), "--web.listen-address", address, "--storage.tsdb.path", t.TempDir(),
+		"--web.enable-remote-write-receiver", "--web.enable-lifecycle", "--config.file", harness.File(t, "prometheus.yml", fmt.Sprintf(`
+storage: {tsdb: {out_of_order_time_window: 1h}}
+alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
+%s
+`, p.address, more)),
+	}
+}
+
 // A world is Vouch and Prometheus, each with its own pager, watching one fleet.
 type world struct {
 	*fleet
@@ -63,14 +75,7 @@ func newWorld(t *testing.T) *world {
 	w := &world{t: t, pager: startPager(t), theirs: startPager(t)}
 	w.vouch = harness.Up(t, "--rules", "../../examples/rules/fleet.yml", "--alertmanager", "http://"+w.pager.address)
 	address, rules := testkit.Address(testkit.Ports(t)), harness.File(t, "service.yml", "groups: []")
-	w.prometheusArgv = []string{
-		harness.Installed(t, "prometheus"), "--web.listen-address", address, "--storage.tsdb.path", t.TempDir(),
-		"--web.enable-remote-write-receiver", "--web.enable-lifecycle", "--config.file", harness.File(t, "prometheus.yml", fmt.Sprintf(`
-storage: {tsdb: {out_of_order_time_window: 1h}}
-rule_files: [%q, %q]
-alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
-`, rules, rules+".fleet", w.theirs.address)),
-	}
+	w.prometheusArgv = prometheusArgv(t, address, w.theirs, fmt.Sprintf("rule_files: [%q, %q]", rules, rules+".fleet"))
 	w.prometheus = harness.Start(t, w.prometheusArgv...)
 	awaitReady(t, "http://"+address)
 	w.fleet = startFleet(t, w.vouch.Push[0], "http://"+address)

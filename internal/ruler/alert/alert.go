@@ -147,15 +147,16 @@ type State struct {
 	// Hurried is when an edit last shortened its interval or offset. No step is overdue from before then.
 	Hurried int64 `json:",omitempty"`
 
-	Decided      bool    `json:",omitempty"`
-	Refused      string  `json:",omitempty"`
-	Withheld     bool    `json:",omitempty"`
-	UnknownSince int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
-	HeldBack     bool    `json:",omitempty"` // at one of those steps
-	Missing      string  `json:",omitempty"`
-	Patience     int64   `json:",omitempty"`
-	Alerts       []Alert `json:",omitempty"`
-	Lost         Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
+	Decided       bool    `json:",omitempty"`
+	Refused       string  `json:",omitempty"`
+	Withheld      bool    `json:",omitempty"`
+	UnknownSince  int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
+	HeldBackSince int64   `json:",omitempty"` // likewise, of those at which a result was held back
+	HeldBack      bool    `json:",omitempty"` // that has lasted for long enough to page, since UnknownSince
+	Missing       string  `json:",omitempty"`
+	Patience      int64   `json:",omitempty"`
+	Alerts        []Alert `json:",omitempty"`
+	Lost          Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
 
 	// What was decided in the last RecheckFor, beyond what the alerts say.
 	Runs   []Run  `json:",omitempty"`
@@ -172,7 +173,11 @@ func (s *State) After(r *rule.Rule, d *Decision) *State {
 func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, ended []Alert) {
 	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost, Patience: d.Patience}
 	if d.Withheld {
-		n.HeldBack, n.Missing = s.HeldBack || d.HeldBack, cmp.Or(d.Missing, s.Missing)
+		n.HeldBack, n.Missing = s.HeldBack, cmp.Or(d.Missing, s.Missing)
+	}
+	if d.HeldBack {
+		n.HeldBackSince = cmp.Or(s.HeldBackSince, d.Step)
+		n.HeldBack = n.HeldBack || d.Step-n.HeldBackSince >= r.For
 	}
 	if d.Lost {
 		n.Lost = Span{r.Next(s.Last), d.Step}

@@ -117,11 +117,16 @@ func (b UnknownRules) Alert(externalURL string) Alert {
 	if b.HeldBack {
 		after, summary = heldBackAfter, summary+" Some are holding an alert back."
 	}
+	// After a scale-down, rules lack producers too. That wakes nobody unless it keeps a page from somebody.
+	severity := "page"
+	if b.Cause == Withheld && !b.HeldBack {
+		severity = "ticket"
+	}
 	if b.Missing != "" {
 		summary += " Missing: " + b.Missing + "."
 	}
 	return Alert{ActiveAt: b.Since, FiredAt: b.Since + after, Instance: Instance{
-		Labels: labels.FromStrings(labels.AlertName, "VouchRulesUnknown", "cause", string(b.Cause), "severity", "page"),
+		Labels: labels.FromStrings(labels.AlertName, "VouchRulesUnknown", "cause", string(b.Cause), "severity", severity),
 		Annotations: labels.FromStrings(
 			"summary", summary,
 			"description", fmt.Sprintf("They include %s. Their alerts may neither fire nor resolve. %s", strings.Join(names, ", "), advice[b.Cause]),
