@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,19 +32,23 @@ func rulesCommand() *cobra.Command {
 	}
 	cmd.AddCommand(&cobra.Command{
 		Use: "apply FILE...", Args: arguments(1, -1),
-		Short:   "Load each file under its base name; rules that stay keep their alerts",
+		Short:   "Load each file under its base name, or its path if two share one; rules that stay keep their alerts",
 		Example: "  vouch rules apply examples/rules/*.yml",
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var loaded []string
+			var errs []error
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				if err == nil {
-					err = r.PutRules(cmd.Context(), filepath.Base(path), content)
+					err = r.PutRules(cmd.Context(), ruleFileName(path, paths), content)
 				}
-				if err != nil {
-					return fmt.Errorf("%w (%s loaded before it)", err, render.Count(len(loaded), "file"))
+				errs = append(errs, err)
+				if err == nil {
+					loaded = append(loaded, ruleFileName(path, paths))
 				}
-				loaded = append(loaded, filepath.Base(path))
+			}
+			if err := errors.Join(errs...); err != nil {
+				return fmt.Errorf("%w (%s loaded all the same)", err, render.Count(len(loaded), "file"))
 			}
 			return showFiles(cmd, r, "Loaded", loaded)
 		},
@@ -115,4 +121,12 @@ func (pathFlag) Type() string     { return "path" }
 func (p pathFlag) Set(text string) (err error) {
 	*p.value, err = filepath.Abs(text)
 	return err
+}
+
+// ruleFileName keeps teamA/alerts.yml from being replaced by teamB/alerts.yml.
+func ruleFileName(path string, all []string) string {
+	if slices.ContainsFunc(all, func(other string) bool { return other != path && filepath.Base(other) == filepath.Base(path) }) {
+		return filepath.Clean(path)
+	}
+	return filepath.Base(path)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -116,12 +117,13 @@ func check(s *rule.Set) error {
 	if len(s.Alerting) > maxAlerting {
 		return Invalid{fmt.Errorf("that would make %d alerting rules, and the limit is %d", len(s.Alerting), maxAlerting)}
 	}
+	var errs []error
 	for _, r := range s.Rules {
 		if r.Records && query.IsBuiltin(r.Name) {
-			return Invalid{fmt.Errorf("%s: that is one of Vouch's own metrics; record under another name", r.Place())}
+			errs = append(errs, fmt.Errorf("%s: that is one of Vouch's own metrics; record under another name", r.Place()))
 		}
 	}
-	if err := s.Check(); err != nil {
+	if err := errors.Join(append(errs, s.Check())...); err != nil {
 		return Invalid{err}
 	}
 	return nil
@@ -139,27 +141,46 @@ func find(patterns []string) (paths []string, err error) {
 	return paths, nil
 }
 
-// readFiles names each file by its base name, so that servers may keep them in different folders.
+// root returns the deepest folder that all that the patterns can match is in.
+func root(patterns []string) string {
+	var common []string
+	for i, pattern := range patterns {
+		absolute, _ := filepath.Abs(pattern) // It fails only if there is no working folder, and then so does reading.
+		folders := strings.Split(filepath.Dir(absolute), string(filepath.Separator))
+		n := 0
+		for n < len(folders) && !strings.ContainsAny(folders[n], `*?[\`) && (i == 0 || n < len(common) && common[n] == folders[n]) {
+			n++
+		}
+		common = folders[:n]
+	}
+	return strings.Join(common, string(filepath.Separator)) + string(filepath.Separator)
+}
+
+// readFiles names each file by its path from the patterns' root. So servers may keep the tree in different
+// places, and a file that is added renames no other. Its error has the mistakes of all the files.
 func readFiles(patterns []string) (map[string]rule.File, error) {
 	paths, err := find(patterns)
 	if err != nil {
 		return nil, err
 	}
-	files := map[string]rule.File{}
+	files, top := map[string]rule.File{}, root(patterns)
+	var errs []error
 	for _, path := range paths {
 		var f rule.File
 		content, err := os.ReadFile(path)
 		if err == nil {
 			f, err = rule.Parse(content)
 		}
-		if _, taken := files[filepath.Base(path)]; taken {
-			err = errors.New("another rule file has the same name; rename one")
-		}
 		if err != nil {
-			return nil, Invalid{fmt.Errorf("%s: %w", path, err)}
+			errs = append(errs, errors.New(path+": "+strings.ReplaceAll(err.Error(), "\n", "\n"+path+": ")))
+			continue
 		}
+		absolute, _ := filepath.Abs(path)
 		f.Local = true
-		files[filepath.Base(path)] = f
+		files[strings.TrimPrefix(absolute, top)] = f
+	}
+	if errs != nil {
+		return nil, Invalid{errors.Join(append(errs, check(rule.NewSet(files)))...)}
 	}
 	return files, nil
 }

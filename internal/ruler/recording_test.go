@@ -93,3 +93,24 @@ func TestLookUpsOnDerivedNamesHonourTheRange(t *testing.T) {
 		q.Close()
 	}
 }
+
+func TestARuleMayUseItsOwnName(t *testing.T) {
+	d := newDesk(t, epoch+90*60_000)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="a"} 1x9 7 0x80`)...)
+	d.load("rules", `groups: [{name: g, rules: [{record: kept, expr: x > 0 or kept},
+		{record: r, labels: {level: host}, expr: x}, {record: r, labels: {level: all}, expr: 'sum(r{level="host"})'}]}]`)
+	must(0, d.rules.Load().Check())
+	for _, c := range []struct {
+		expr   string
+		minute int64
+		want   []float64
+	}{{`kept`, 5, []float64{1}}, {`kept`, 60, []float64{7}}, {`kept`, 80, nil}, {`r`, 10, []float64{7, 7}}} {
+		var got []float64
+		for _, s := range vectorOf(must(d.Ask(c.expr, querytest.At(epoch+c.minute*60_000)))) {
+			got = append(got, s.F)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -181,5 +182,48 @@ func TestServersComeAndGoAndEveryStepIsDecidedOnce(t *testing.T) {
 		if len(s.Alerts) != 1 || s.Alerts[0].TrueSince != s.Since+1000 || s.Alerts[0].Paused != 0 {
 			t.Fatalf("an alert was interrupted: %+v", s)
 		}
+	}
+}
+
+func TestATreeOfFilesLoadsOrHasAllItsMistakesReported(t *testing.T) {
+	dir := t.TempDir()
+	write := func(name, content string) {
+		must(0, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
+		must(0, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644))
+	}
+	write("a/alerts.yml", always)
+	write("b/alerts.yml", always)
+	for _, patterns := range [][]string{{dir + "/*/*.yml"}, {dir + "/a/*.yml", dir + "/b/alerts.yml"}} {
+		if names := slices.Sorted(maps.Keys(must(readFiles(patterns)))); !slices.Equal(names, []string{"a/alerts.yml", "b/alerts.yml"}) {
+			t.Errorf("%q: %q", patterns, names)
+		}
+	}
+	write("c/1.yml", "groups: [{name: g, rules: [{alert: A, expr: 'sum('}, {alert: B, expr: 'x >'}]}]")
+	write("c/2.yml", "groups: [{name: g, rules: [{alert: A, expr: x, annotations: {vouch_when_partial: maybe}}]}]")
+	write("c/3.yml", "groups: [{name: g, rules: [{record: r, expr: r + 1}, {record: s, expr: s + 1}]}]")
+	err := Settings{Files: []string{dir + "/*/*.yml"}}.CheckFiles()
+	for file, want := range map[string]int{"1.yml": 2, "2.yml": 1, "3.yml": 2} {
+		if err == nil || strings.Count(err.Error(), file) != want {
+			t.Errorf("%s has %d mistakes: %v", file, want, err)
+		}
+	}
+}
+
+func TestARuleOnAlertsSeesTheSameStep(t *testing.T) {
+	r, _ := start(t, openLog(t), "a")
+	must(0, r.Put(t.Context(), "f", []byte(`groups: [{name: g, interval: 1s, rules: [
+		{alert: First, expr: vector(1)}, {alert: Second, expr: 'ALERTS{alertname="First"}'}, {alert: Third, expr: 'ALERTS{alertname="Second"}'}]}]`)))
+	var fired []int64
+	eventually(t, "all fire", func() bool {
+		fired = nil
+		for _, s := range r.Ledger().States {
+			for _, a := range s.Alerts {
+				fired = append(fired, a.FiredAt)
+			}
+		}
+		return len(fired) == 3
+	})
+	if slices.Min(fired) != slices.Max(fired) {
+		t.Errorf("they fired at %v", fired)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,11 +125,31 @@ func (r *Ruler) ready(s *slot, shards []shard.Reader, now int64) bool {
 	if s.due = step + s.rule.Group.Offset; s.due > now {
 		return false
 	}
-	complete := s.watch.Load().Complete(shards, step)
+	complete := s.watch.Load().Complete(shards, step) && r.inTurn(s, step)
 	if !complete {
 		s.incomplete = now
 	}
 	return complete
+}
+
+// inTurn lets a rule on ALERTS see what the rules before it in its group have made of the same step, as in Prometheus.
+func (r *Ruler) inTurn(s *slot, step int64) bool {
+	if !strings.Contains(s.expr, query.Alerts) {
+		return true
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, other := range r.ledger.Rules().Rules {
+		if other.ID == s.rule.ID {
+			break
+		}
+		// One that waits for late producers, or is stalled, must not keep the others waiting for as long.
+		if state := r.ledger.States[other.ID]; state != nil && other.File == s.rule.File && other.Group.Name == s.rule.Group.Name &&
+			state.Last < step && r.ledger.Now-step-s.rule.Group.Offset < behindAfter {
+			return false
+		}
+	}
+	return true
 }
 
 // hand never waits. A queue has room for every rule, so it is full only of slots that were dropped.

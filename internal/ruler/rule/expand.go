@@ -16,10 +16,13 @@ import (
 // maxExpansions stops a chain of rules that each use the last one twice from growing for ever.
 const maxExpansions = 500
 
+// latchFor is how long a rule that ends in `or` and its own name keeps a value. Nothing is stored, so it cannot be for ever.
+const latchFor = time.Hour
+
 // An expansion is one query having its recorded names replaced.
 type expansion struct {
 	recordings *Recordings
-	path       []string // the names being expanded, outermost first
+	path       []*Rule // the rules being expanded, outermost first
 	count      int
 	err        error
 
@@ -122,21 +125,17 @@ func (x *expansion) recording(s *parser.VectorSelector) parser.Expr {
 	name := engine.MetricName(s.LabelMatchers)
 	x.count++
 	switch {
-	case slices.Contains(x.path, name):
-		x.err = fmt.Errorf("recording rules form a cycle: %s uses %s; write one of them in terms of raw series", strings.Join(x.path, " uses "), name)
 	case x.count > maxExpansions:
 		x.err = fmt.Errorf("it uses recorded names more than %d times, counting those that they use; shorten the chain to %s", maxExpansions, name)
 	case s.Anchored || s.Smoothed:
 		x.err = fmt.Errorf("%s is a recording rule, and cannot be anchored or smoothed; apply that inside the rule", name)
 	}
-	x.path = append(x.path, name)
-	defer func() { x.path = x.path[:len(x.path)-1] }()
 	var all parser.Expr
 	for _, one := range x.namesakes(name, s) {
 		if all == nil {
 			all = one
 		} else {
-			all = &parser.BinaryExpr{Op: parser.LOR, LHS: all, RHS: one, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}
+			all = or(all, one)
 		}
 	}
 	if all == nil {
@@ -152,7 +151,7 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 		x.err = err
 		return nil
 	}
-	expr = asVector(expr)
+	expr, latches := unlatch(asVector(expr), r.Name)
 	for _, m := range matchers {
 		switch {
 		case m.Name == model.MetricNameLabel && !m.Matches(r.Name), r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name)):
@@ -161,8 +160,42 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 			expr = filter(expr, m)
 		}
 	}
+	x.enter(r)
+	defer func() { x.path = x.path[:len(x.path)-1] }()
 	x.expand(&expr)
+	if latches {
+		past := &parser.SubqueryExpr{Expr: &parser.ParenExpr{Expr: engine.Clone(expr)}, Range: latchFor, Step: time.Duration(r.Group.Interval) * time.Millisecond}
+		expr = or(&parser.ParenExpr{Expr: expr}, call("last_over_time", past))
+	}
 	return r.relabel(expr)
+}
+
+func (x *expansion) enter(r *Rule) {
+	cycle := slices.Contains(x.path, r)
+	x.path = append(x.path, r)
+	if cycle && x.err == nil {
+		var names []string
+		for _, each := range x.path {
+			names = append(names, each.Name)
+		}
+		x.err = fmt.Errorf("recording rules form a cycle: %s; write one of them in terms of raw series", strings.Join(names, " uses "))
+	}
+}
+
+// unlatch takes the end off `r = x or r`, by which a rule keeps the last value of a series that has gone.
+func unlatch(e parser.Expr, name string) (_ parser.Expr, latches bool) {
+	b, ok := engine.Unwrap(e).(*parser.BinaryExpr)
+	if !ok || b.Op != parser.LOR || b.VectorMatching.On || len(b.VectorMatching.MatchingLabels) > 0 {
+		return e, false
+	}
+	if s, ok := engine.Unwrap(b.RHS).(*parser.VectorSelector); ok && s.String() == name {
+		return b.LHS, true
+	}
+	return e, false
+}
+
+func or(left, right parser.Expr) parser.Expr {
+	return &parser.BinaryExpr{Op: parser.LOR, LHS: left, RHS: right, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}
 }
 
 func asVector(e parser.Expr) parser.Expr {

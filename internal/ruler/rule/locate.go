@@ -15,6 +15,9 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
+// maxMistakes is as many as are reported for one file, or for the rules together.
+const maxMistakes = 20
+
 // An outline is where things are in a rule file. Prometheus reports many mistakes without a line.
 type outline struct {
 	Groups []placed[groupOutline]
@@ -56,13 +59,12 @@ var positioned = regexp.MustCompile(`^[1-9]\d*:\d+: |^yaml: line \d|^yaml: unmar
 
 // locate makes one error of a file's mistakes, in which each starts with where it is.
 func locate(content []byte, errs []error) error {
-	const most = 20
 	o := outlineOf(content)
 	if own := o.mistakes(); len(own) > 0 {
 		errs = own
 	}
 	// Prometheus reads the file twice, and so meets bad YAML twice.
-	errs = slices.CompactFunc(errs[:min(len(errs), most)], func(a, b error) bool { return a.Error() == b.Error() })
+	errs = slices.CompactFunc(errs[:min(len(errs), maxMistakes)], func(a, b error) bool { return a.Error() == b.Error() })
 	for i, err := range errs {
 		if !positioned.MatchString(err.Error()) {
 			errs[i] = errors.New(o.place(content, err) + strings.ReplaceAll(err.Error(), "0:0: ", ""))

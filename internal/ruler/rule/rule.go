@@ -8,6 +8,7 @@ package rule
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -64,7 +65,7 @@ func Parse(content []byte) (File, error) {
 			group.Offset = millis(*g.QueryOffset)
 		}
 		if group.Interval < plan.MinStep.Milliseconds() {
-			return File{}, fmt.Errorf("%sgroup %q: the interval must be at least %s", at(&places[i].has.Name), g.Name, plan.MinStep)
+			errs = append(errs, fmt.Errorf("%sgroup %q: the interval must be at least %s", at(&places[i].has.Name), g.Name, plan.MinStep))
 		}
 		for j, r := range g.Rules {
 			all := map[string]string{}
@@ -76,12 +77,12 @@ func Parse(content []byte) (File, error) {
 				Labels: labels.FromMap(all), Annotations: labels.FromMap(r.Annotations),
 			})
 			if err := group.Rules[j].checkOptions(); err != nil {
-				return File{}, fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err)
+				errs = append(errs, fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err))
 			}
 		}
 		f.Groups = append(f.Groups, group)
 	}
-	return f, nil
+	return f, errors.Join(errs[:min(len(errs), maxMistakes)]...)
 }
 
 func parse(content []byte) (*rulefmt.RuleGroups, []error) {

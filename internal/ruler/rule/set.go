@@ -1,6 +1,7 @@
 package rule
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -76,10 +77,11 @@ func (s *Set) With(put map[string]File, remove []string) *Set {
 
 // Check finds what no file shows alone: rules whose recorded names cannot be expanded.
 func (s *Set) Check() error {
+	var errs []error
 	for _, r := range s.Rules {
 		if _, err := s.Recordings.Expand(r.Expr); err != nil {
-			return fmt.Errorf("%s: %w", r.Place(), err)
+			errs = append(errs, fmt.Errorf("%s: %w", r.Place(), err))
 		}
 	}
-	return nil
+	return errors.Join(errs[:min(len(errs), maxMistakes)]...)
 }
