@@ -47,6 +47,9 @@ Only the last was built. The others were ruled out by a case that they cannot ge
 `internal/clock` plays 50 seeds of steps, stops and reboots, in which a server must be right or in doubt. Every seed of the simulation steps one server's clock and the hosts', under an oracle that knows only the true time.
 `tools/clocks` runs real processes, built with an overlay on Go's `time` package, beside a real Alertmanager. All six of its tests fail on the code before this, and the simulation fails if `Now` returns the wall clock. A test in `docs` fails on a timestamp that is taken straight from `time.Now`.
 
+Once, by hand, the fault suite's `alerts-kill`, `alerts-kill-all` and `second-failure` ran while the clocks of one server and of every collector were stepped every 4 s, by between -10 minutes and 2 days.
+All three passed, with 8,235 answers checked, none of which named an absent producer.
+
 ## What is left
 
 - TLS checks certificates by the wall clock. A machine whose clock is outside their validity is as good as down until it is corrected.
