@@ -50,5 +50,9 @@ func (c *Certificate) Info() string {
 	if c.Error.Confidence < 1 {
 		within += fmt.Sprintf(" (confidence %.6g)", c.Error.Confidence)
 	}
-	return "Vouch: answered from " + source + within + ", complete up to the watermark " + clock(int64(math.Round(c.Watermark*1000))) + "."
+	standing := "complete"
+	if c.Certified != nil && !*c.Certified {
+		standing = "unconfirmed"
+	}
+	return "Vouch: answered from " + source + within + ", " + standing + " up to the watermark " + clock(int64(math.Round(c.Watermark*1000))) + "."
 }

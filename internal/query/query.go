@@ -95,13 +95,13 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		c.Refused = refused.Reason
 	}
 	if a.doubt.reason() != "" {
-		defer a.disclaim()
+		a.disclaim()
 	}
 	if err != nil {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
-	if c.Source == certificate.Exact {
+	if c.Source == certificate.Exact && c.Certified == nil {
 		a.noteFallback()
 	}
 	a.warnOfRetention()

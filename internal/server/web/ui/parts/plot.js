@@ -67,7 +67,7 @@ export function plot({ series, certificate, step, from, to, format, width, heigh
     certificate.error.kind === 'relative' && lines.map(line => band(frame, line, certificate.error)),
     lines.map(line => stroke(frame, line)),
     gaps.map(gap => gap.caption),
-    certificate.watermark <= to && certificate.watermark >= from && watermark(frame, certificate.watermark));
+    certificate.watermark <= to && certificate.watermark >= from && watermark(frame, certificate));
   return { picture, frame };
 }
 
@@ -99,10 +99,10 @@ function gap(frame, { from, to, groups }, step, watermark) {
   };
 }
 
-function watermark(frame, t) {
+function watermark(frame, { watermark: t, certified }) {
   const x = frame.x(t);
   return svg('g.watermark',
     svg('rect', { x, y: frame.top, width: frame.right - x, height: frame.bottom - frame.top }),
     svg('line', { x1: x, x2: x, y1: 4, y2: frame.bottom }),
-    svg(x > 160 ? 'text.end' : 'text', { x: x > 160 ? x - 6 : x + 6, y: 13 }, `complete to ${second(t)}`));
+    svg(x > 160 ? 'text.end' : 'text', { x: x > 160 ? x - 6 : x + 6, y: 13 }, `${certified === false ? 'unconfirmed, up' : 'complete'} to ${second(t)}`));
 }
