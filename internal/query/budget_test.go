@@ -110,6 +110,20 @@ func TestLargeQueriesOfRealDashboardsAreAnswered(t *testing.T) {
 	}
 }
 
+// The bound must not take each of many series to be a group, nor each point a value.
+func TestAggregatingManyShortLivedSeriesIsWithinTheBudget(t *testing.T) {
+	r := wideHost(t, 15_000, 1)
+	for _, expr := range []string{`count by (instance) (x) > 0`, `topk(1, x) * 2`, `count_values("v", max_over_time(x[1m]) > bool 5)`} {
+		g := engine.Grid{Start: epoch - 5000*60_000, End: epoch, Step: 60_000}
+		if strings.HasPrefix(expr, "count_values") {
+			g.Start = epoch - 200*60_000
+		}
+		if _, err := r.Ask(expr, g); err != nil {
+			t.Errorf("%s: %v", expr, err)
+		}
+	}
+}
+
 // One series, so that it is not enough to look at the context between series.
 func TestALongEvaluationEndsWithItsContext(t *testing.T) {
 	r := wideHost(t, 1, 1)

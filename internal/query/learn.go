@@ -71,7 +71,9 @@ func (a *attempt) recurrence() (q plan.Query, why string) {
 		return q, "it names a cut"
 	case g.Step != 0:
 		q.Step, q.Range = millis(gcd(g.Step, g.Start)), millis(max(a.now-g.Start-g.Step, g.End-g.Start, 1))
-		if q.Step < finest && q.Step != millis(g.Step) { // Its next start will be just as arbitrary.
+		if millis(g.Step) < plan.MinStep {
+			return q, "its step is under a second"
+		} else if q.Step < finest && q.Step != millis(g.Step) { // Its next start will be just as arbitrary.
 			return q, "its start is not a multiple of its step"
 		}
 	case past:

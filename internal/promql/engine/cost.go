@@ -23,11 +23,14 @@ const (
 	maxSteps = 1 << 22
 
 	pointBytes  = 16
+	numberBytes = 32  // as a label
 	seriesBytes = 128 // besides its labels and points
 	// reservedPoints is the room that the stock engine makes in a new series, however few it gets.
 	reservedPoints = 5000
 	// A node spends stepWork on a step, whatever its series, and seriesWork on a series, whatever its steps.
 	stepWork, seriesWork = 4, 10
+	// A sample in a window takes a windowShare-th of the unit of work, and slowSeries of them take a moment.
+	windowShare, slowSeries = 8, 10_000_000
 	// typicalLabels is the size of a series' labels where none has been seen.
 	typicalLabels = 256
 )
@@ -69,10 +72,11 @@ func union(a, b map[string]float64) map[string]float64 {
 // An estimate is the walk that bounds one expression.
 type estimate struct {
 	leaf      func(*parser.VectorSelector) shape
+	groups    map[*parser.AggregateExpr]int // of the aggregations for which they have been counted
 	maxPoints float64
 
 	held, peak, work float64
-	windows          bool // the stock engine slides a window, which it must be able to interrupt
+	slow             bool // one series may take so long that the stock engine has to be able to stop within it
 }
 
 // Estimate bounds the cost of evaluating a resolved expression on g, if each selector finds one series.
@@ -107,13 +111,13 @@ func (e *estimate) node(expr parser.Expr, g Grid) (out shape) {
 	case *parser.StringLiteral:
 		return shape{}
 	case *parser.MatrixSelector:
-		e.windows = true
+		e.slow = e.slow || steps*n.Range.Seconds() > slowSeries
 		return e.node(n.VectorSelector, g)
 	case *parser.SubqueryExpr:
 		inner := SubqueryGrid(g, n)
-		out, e.windows = e.node(n.Expr, inner), true
+		out = e.node(n.Expr, inner)
 		window := min(float64(inner.Len()), float64(n.Range.Milliseconds()/inner.Step))
-		e.work += out.series * steps * window / 8
+		e.work, e.slow = e.work+out.series*steps*window/windowShare, e.slow || steps*window > slowSeries
 		e.hold(2 * pointBytes * max(0, float64(inner.Len()))) // Its statistics, and one window.
 		return out
 	case *parser.VectorSelector:
@@ -191,16 +195,60 @@ func (e *estimate) aggregate(a *parser.AggregateExpr, g Grid) shape {
 		e.node(a.Param, g)
 	}
 	out := e.node(a.Expr, g)
-	chooses := a.Op == parser.TOPK || a.Op == parser.BOTTOMK || a.Op == parser.LIMITK || a.Op == parser.LIMIT_RATIO
-	if a.Op == parser.COUNT_VALUES { // Each point may have a value, and so a series, of its own.
-		const numberBytes = 32
-		out.labels *= out.points / max(1, out.series)
-		out.series = out.points
+	groups, counted := e.groups[a]
+	series, all := out.series, !a.Without && len(a.Grouping) == 0
+	switch k, fixed := number(a.Param); {
+	case a.Op == parser.TOPK || a.Op == parser.BOTTOMK || a.Op == parser.LIMITK:
+		if fixed && all {
+			series = min(series, max(1, k)*float64(max(1, g.Len())))
+		}
+	case a.Op == parser.LIMIT_RATIO:
+	case counted:
+		series = float64(groups)
+	case a.Op == parser.COUNT_VALUES: // Each point may have a value, and so a series, of its own.
+		series = out.points
+	case all:
+		series = 1
+	}
+	if series > out.series {
+		out.labels *= series / max(1, out.series)
+	}
+	out.series = series
+	if a.Op == parser.COUNT_VALUES {
 		out.write(literal(a.Param), numberBytes)
-	} else if !chooses && !a.Without && len(a.Grouping) == 0 {
-		out = shape{series: 1}
 	}
 	return out
+}
+
+// countGroups returns the number of series that an aggregation, which is not one that chooses, gives.
+func countGroups(agg *parser.AggregateExpr, operand promql.Matrix) (n int) {
+	groups := groupsOf(agg, operand)
+	if agg.Op != parser.COUNT_VALUES {
+		return len(groups)
+	}
+	const enough = 1 << 22 // to be over any limit
+	for _, group := range groups {
+		values := map[uint64]bool{}
+		for _, member := range group.members {
+			for i := 0; i < len(member) && len(values) < enough; i++ {
+				values[math.Float64bits(member[i].F)] = true
+			}
+		}
+		for _, member := range group.histograms {
+			n += len(member)
+		}
+		n += len(values)
+	}
+	return n
+}
+
+func number(expr parser.Expr) (_ float64, ok bool) {
+	if invariant, ok := Unwrap(expr).(*parser.StepInvariantExpr); ok {
+		return number(invariant.Expr)
+	} else if n, ok := Unwrap(expr).(*parser.NumberLiteral); ok && !math.IsNaN(n.Val) {
+		return n.Val, true
+	}
+	return 0, false
 }
 
 func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
@@ -227,7 +275,7 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 		out.write(literal(c.Args[1]), bytes)
 	case "histogram_quantiles":
 		out.series, out.labels = out.series*float64(len(c.Args)-2), out.labels*float64(len(c.Args)-2)
-		out.write(literal(c.Args[1]), 32)
+		out.write(literal(c.Args[1]), numberBytes)
 	case "sort_by_label", "sort_by_label_desc":
 		e.work += (out.series + out.labels/64) * float64(len(c.Args)) * math.Log2(out.series+2)
 	case "info":
@@ -268,7 +316,8 @@ type runCost struct {
 	maxPoints int
 	raw       map[**labels.Matcher]shape // by the address of a selector's first matcher
 	charged   meter.Cost
-	windows   bool
+	slow      bool
+	groups    map[*parser.AggregateExpr]int
 }
 
 func (r *runCost) leaf(s *parser.VectorSelector) (found shape) {
@@ -283,14 +332,14 @@ func (r *runCost) leaf(s *parser.VectorSelector) (found shape) {
 
 // raise charges what the bound has grown by.
 func (r *runCost) raise(ctx context.Context) error {
-	e := estimate{leaf: r.leaf, maxPoints: float64(r.maxPoints)}
+	e := estimate{leaf: r.leaf, groups: r.groups, maxPoints: float64(r.maxPoints)}
 	e.node(r.expr, r.grid)
 	c := e.cost()
 	more := meter.Cost{Bytes: max(0, c.Bytes-r.charged.Bytes), Work: max(0, c.Work-r.charged.Work)}
 	if err := r.meter.Charge(ctx, more); err != nil {
 		return err
 	}
-	r.windows, r.charged = e.windows, meter.Cost{Bytes: r.charged.Bytes + more.Bytes, Work: r.charged.Work + more.Work}
+	r.slow, r.charged = e.slow, meter.Cost{Bytes: r.charged.Bytes + more.Bytes, Work: r.charged.Work + more.Work}
 	return nil
 }
 

@@ -75,10 +75,11 @@ type evaluation struct {
 	in          Input
 	annotations annotations.Annotations
 	meter       *meter.Meter
-	kept        int64    // bytes on the meter
-	held        int      // samples in merges that wait for the expression around them
-	infoDepth   int      // how many calls of info() enclose the current node
-	borrowed    []func() // give back the memory of the placeholders that it has filled
+	kept        int64                         // bytes on the meter
+	groups      map[*parser.AggregateExpr]int // for the estimate of their cost
+	held        int                           // samples in merges that wait for the expression around them
+	infoDepth   int                           // how many calls of info() enclose the current node
+	borrowed    []func()                      // give back the memory of the placeholders that it has filled
 
 	aggregating *parser.AggregateExpr // the last whose operand was begun
 }
@@ -213,9 +214,12 @@ func (ev *evaluation) substituteWithin(expr parser.Expr, g Grid) (err error) {
 		return nil
 	case *parser.AggregateExpr:
 		if dependsOnOrder(n.Op) && ev.infoDepth == 0 {
-			return ev.lineUp(n, g)
+			return ev.evaluateOperand(n, g)
 		}
 		ev.aggregating = n
+		if ev.infoDepth == 0 && (n.Op == parser.COUNT_VALUES || g.Len() > manySteps && (n.Op == parser.COUNT || n.Op == parser.GROUP)) {
+			return ev.evaluateOperand(n, g)
+		}
 	case *parser.Call:
 		if isInfo(n) {
 			ev.infoDepth++
@@ -252,18 +256,30 @@ func dependsOnOrder(op parser.ItemType) bool {
 	return op == parser.TOPK || op == parser.BOTTOMK || op == parser.LIMITK || op == parser.QUANTILE
 }
 
-// lineUp orders an aggregation's operand. Prometheus leaves that to its storage, but ours must come
-// out alike on every server. Shorter labels come first, so that host-9 precedes host-10.
-func (ev *evaluation) lineUp(agg *parser.AggregateExpr, g Grid) error {
+// manySteps is where it starts to matter for an aggregation's cost that its groups are fewer than its members.
+const manySteps = 100
+
+// evaluateOperand makes a placeholder of an aggregation's operand, and counts its groups.
+// Where order matters, Prometheus leaves it to its storage, but ours must come out alike on every
+// server. Shorter labels come first, so that host-9 precedes host-10.
+func (ev *evaluation) evaluateOperand(agg *parser.AggregateExpr, g Grid) error {
 	position := agg.Expr.PositionRange()
 	m, recycle, err := ev.matrix(agg.Expr, g)
 	if err != nil {
 		return err
 	}
 	ev.borrowed = append(ev.borrowed, recycle)
-	slices.SortFunc(m, func(a, b promql.Series) int {
-		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
-	})
+	if dependsOnOrder(agg.Op) {
+		slices.SortFunc(m, func(a, b promql.Series) int {
+			return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
+		})
+	}
+	if agg.Op == parser.COUNT_VALUES || g.Len() > manySteps {
+		if ev.groups == nil {
+			ev.groups = map[*parser.AggregateExpr]int{}
+		}
+		ev.groups[agg] = countGroups(agg, m)
+	}
 	agg.Expr = standIn(filled(m, g), position)
 	if agg.Param == nil {
 		return nil

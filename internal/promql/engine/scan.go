@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/sched/meter"
 )
 
 const (
@@ -41,6 +43,7 @@ type scan struct {
 	helper   promql.EvalNodeHelper
 	input    [1]promql.Series
 	notes    annotations.Annotations
+	windowed int64 // samples that functions were given, and that are not charged yet
 
 	samples []promql.FPoint // of one series
 	points  []promql.FPoint // of all results, one after another
@@ -143,6 +146,12 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 		if err := s.slide(ev.ctx, s.samples); err != nil {
 			return nil, err
 		}
+		if s.windowed > slowSeries {
+			if err := ev.meter.Charge(ev.ctx, meter.Cost{Work: s.windowed / windowShare}); err != nil {
+				return nil, err
+			}
+			s.windowed = 0
+		}
 		if total += len(s.points) - before; total > ev.in.MaxSamples {
 			return nil, promql.ErrTooManySamples("query execution")
 		} else if len(s.points) > before {
@@ -195,6 +204,7 @@ func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 				return ctx.Err()
 			}
 			s.apply(t, samples[first:end])
+			s.windowed += int64(end - first)
 		case !isMarker(samples[end-1]):
 			s.points = append(s.points, promql.FPoint{T: t, F: samples[end-1].F})
 		}

@@ -43,7 +43,7 @@ func (placeholderParser) ParseExpr(string) (parser.Expr, error) { return &parser
 // run executes a prepared expression, whose placeholders are filled, in Prometheus's engine. Calling
 // recycle gives the result's memory back to the engine.
 func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle func(), err error) {
-	cost := &runCost{meter: ev.meter, expr: expr, grid: g, maxPoints: ev.in.MaxSamples}
+	cost := &runCost{meter: ev.meter, expr: expr, grid: g, groups: ev.groups, maxPoints: ev.in.MaxSamples}
 	defer func() { ev.meter.Refund(cost.charged.Bytes) }()
 	if err := cost.raise(ev.ctx); err != nil {
 		return nil, nil, err
@@ -52,7 +52,7 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 	if err != nil {
 		return nil, nil, err
 	}
-	stock := stockEngine(stockOptions{ev.in.MaxSamples, cost.windows})
+	stock := stockEngine(stockOptions{ev.in.MaxSamples, cost.slow})
 	query, err := stock.NewInstantQuery(ev.ctx, &placeholderQuerier{raw: ev.in.Raw, cost: cost}, nil, "", time.Time{})
 	if err != nil {
 		return nil, nil, err

@@ -52,7 +52,7 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 		return nil, badRequest("give at most %d match[] parameters; join them with a regular expression", maxSelectors)
 	}
 	for _, text := range p.Values["match[]"] {
-		if err := chargeParse(ctx, "match[]", text); err != nil {
+		if _, err := chargeParse(ctx, "match[]", text); err != nil {
 			return nil, err
 		}
 		matchers, err := engine.ParseSelector(text)
@@ -74,12 +74,12 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 }
 
 // chargeParse comes before the parsing of a parameter.
-func chargeParse(ctx context.Context, name, text string) error {
-	_, err := engine.ChargeParse(ctx, text)
+func chargeParse(ctx context.Context, name, text string) (meter.Cost, error) {
+	cost, err := engine.ChargeParse(ctx, text)
 	if err != nil && !isA[*refusal.Error](err) {
-		return badRequest("invalid parameter %q: %v", name, err)
+		err = badRequest("invalid parameter %q: %v", name, err)
 	}
-	return err
+	return cost, err
 }
 
 func series(ctx context.Context, c *call, b *Backend) error {
@@ -187,15 +187,23 @@ func metadata(ctx context.Context, c *call, b *Backend) error {
 	return c.sendData(found)
 }
 
+// maxIndenting is the work, a few milliseconds, from which a query is printed on one line.
+const maxIndenting = 500_000
+
 func formatQuery(ctx context.Context, c *call, _ *Backend) error {
 	p := c.params()
 	p.require("query")
-	if err := chargeParse(ctx, "query", p.Get("query")); err != nil {
+	cost, err := chargeParse(ctx, "query", p.Get("query"))
+	if err != nil {
 		return err
 	}
 	expr := param(&p, "query", nil, engine.Parse)
 	if p.err != nil {
 		return p.err
+	}
+	// Indenting prints each part once for each level above it, and cannot be interrupted.
+	if cost.Work > maxIndenting {
+		return c.sendData(expr.String())
 	}
 	return c.sendData(expr.Pretty(0))
 }
