@@ -38,6 +38,7 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml")
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away")
 	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait in --dir")
+	f.BoolVar(&cfg.SignOff, "sign-off", false, "on stopping, retire what it scrapes, as on a host that is not coming back")
 	portFlags(f, &cfg.Port)
 	logs = newLogging(cmd)
 	return cmd

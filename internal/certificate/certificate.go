@@ -2,7 +2,11 @@
 // travels with it.
 package certificate
 
-import "vouch/internal/wire/refusal"
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/refusal"
+)
 
 // Source says where an answer came from, or may come from.
 type Source string
@@ -62,8 +66,11 @@ type Producers struct {
 type Absent struct {
 	ID      string  `json:"id"`
 	Through float64 `json:"through"`
-	// State is "absent", "down", or "gap" for one that is back but lost samples in the query's range.
+	// State is "absent" or "down" while its samples are not waited for. It is "failing", "limited" or "gap"
+	// if the query reads a time at which its scrapes failed, a limit refused its samples, or some never came.
 	State string `json:"state"`
+	// Labels, unless empty, say that only its series with these labels are meant.
+	Labels labels.Labels `json:"labels,omitzero"`
 }
 
 // Withheld says that results with these labels are left out from From to To, both included.

@@ -32,6 +32,7 @@ type Config struct {
 	Status     string       // where to serve only the last two
 	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
 	Dir        string       // for the spool; needed for scraping only
+	SignOff    bool         // retire its series when it stops, as on a host that is not coming back
 	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
 	Port       access.Port  // its credentials are also those for the servers
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials

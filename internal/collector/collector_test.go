@@ -87,7 +87,7 @@ const fileJob = `
 global: {scrape_interval: 1s, external_labels: {depot: d7, job: ignored}}
 scrape_configs: [{job_name: j, file_sd_configs: [{files: [targets.yml], refresh_interval: 1s}]}]`
 
-func TestScrapedTargetsAreSavedAndSignOff(t *testing.T) {
+func TestScrapedTargetsAreSavedAndSignOffOnlyWhenRemoved(t *testing.T) {
 	t.Parallel()
 	var kept, removed atomic.Int64
 	dir, cluster := t.TempDir(), shardtest.New(t, "host")
@@ -111,7 +111,7 @@ func TestScrapedTargetsAreSavedAndSignOff(t *testing.T) {
 	stop()
 	for host, scrapes := range map[string]int64{"kept": kept.Load(), "removed": removed.Load()} {
 		expectEveryScrape(t, cluster, fmt.Sprintf(`{__name__="scrapes_total", depot="d7", host=%q, instance="i", job="j"}`, host), scrapes)
-		if state := cluster.Member(host).State; state != roster.Retired {
+		if state := cluster.Member(host).State; (state == roster.Retired) != (host == "removed") {
 			t.Errorf("%s is %v", host, state)
 		}
 	}

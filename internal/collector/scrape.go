@@ -88,6 +88,7 @@ func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labe
 	}
 	status.spool.Store(sp)
 	streams := stream.Start(link, sp, cfg.Logger)
+	streams.SignOff = cfg.SignOff
 	defer streams.Stop(shutdownGrace)
 
 	var wg sync.WaitGroup

@@ -55,7 +55,7 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 		if i == len(f.scopes) {
 			f.scopes = append(f.scopes, roster.NewScope([]roster.Selector{roster.NewSelector(nil)}))
 		}
-		if _, err := s.Roster().Read(f.scopes[i], s.Position(), batch.Span{From: now, To: now}, &reading); err != nil {
+		if _, err := s.Roster().Read(f.scopes[i], s.Position(), roster.Demand{Reads: batch.Span{From: now, To: now}}, &reading); err != nil {
 			return f.found
 		}
 	}
@@ -73,6 +73,7 @@ func (a *attempt) unreplaced() *roster.Reading {
 
 // assess says what would have been withheld from an alerting rule, and what it may conclude all the same.
 func (a *attempt) assess() {
+	a.narrow()
 	if len(a.reading.Absent) == 0 || a.grid.Len() == 0 {
 		return
 	}
@@ -113,6 +114,9 @@ func (a *attempt) silentTargets() (found []promql.Series) {
 
 // silence returns the times at which an absentee's targets are taken to be down.
 func silence(p roster.Absentee) (since, until int64, silent bool) {
+	if len(p.Missing) == 0 || p.Missing[len(p.Missing)-1].Of != nil {
+		return 0, 0, false
+	}
 	switch p.State {
 	case roster.Absent, roster.Down:
 		return max(p.Missing[len(p.Missing)-1].From, p.Through) + silentAfter, batch.Forever, true

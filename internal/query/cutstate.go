@@ -77,8 +77,9 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	a.scratch.matched = a.scratch.matched[:0]
 	reads := a.reads(a.req.Grid)
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
+	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.taken), Staleness: a.req.MaxStaleness.Milliseconds()}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
-		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], reads, a.reading)
+		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, a.reading)
 		if err != nil {
 			return a.expired(err)
 		}
@@ -86,7 +87,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	}
 	a.evidence = certificate.Evidence{
 		Source: source, Rosters: certificate.Tally{Needed: len(a.shards), Consulted: len(a.scratch.matched)}, Missing: len(a.reading.Absent),
-		Asked: min(a.req.Grid.End, a.cut.taken), MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",
+		Asked: demand.Time, MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",
 		Bound:    certificate.NoError,
 		Accepted: a.req.accepted(),
 	}
@@ -173,9 +174,21 @@ func (a *attempt) setWatermark(t int64) {
 	a.grid, a.evidence.Watermark = g, t
 }
 
+// narrow leaves in the reading only what the answer's own steps touch.
+func (a *attempt) narrow() {
+	if a.grid.Len() == 0 || !slices.ContainsFunc(a.reading.Absent, func(p roster.Absentee) bool { return p.Missing[0].Of != nil }) {
+		return
+	}
+	if rule := a.coverageRule(); rule != nil {
+		a.reading.Narrow(rule.Windows(a.grid))
+		a.evidence.Missing = len(a.reading.Absent)
+	}
+}
+
 // certify fills in the certificate from the evidence, and returns the first check that failed.
 func (a *attempt) certify() *refusal.Error {
 	c, r, source := &a.answer.Certificate, a.reading, a.evidence.Source
+	a.narrow()
 	given := a.cut
 	given.ceiling = a.evidence.Watermark
 	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(a.evidence.Watermark), a.evidence.Bound
@@ -185,11 +198,8 @@ func (a *attempt) certify() *refusal.Error {
 	}
 	slices.SortFunc(r.Absent, func(x, y roster.Absentee) int { return strings.Compare(x.ID, y.ID) })
 	for _, p := range r.Absent[:a.listed(len(r.Absent))] {
-		state := p.State.String()
-		if p.State == roster.Live {
-			state = "gap"
-		}
-		c.Producers.Absent = append(c.Producers.Absent, certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state})
+		state, only := p.Describe()
+		c.Producers.Absent = append(c.Producers.Absent, certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only})
 	}
 	c.WithheldCount, c.Withheld = len(a.withheld), a.withheld[:a.listed(len(a.withheld))].forCertificate()
 	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, 7))

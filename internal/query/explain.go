@@ -15,7 +15,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/summary"
 	"vouch/internal/wire/apiv1"
-	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
@@ -94,7 +93,7 @@ func estimate(s shard.Reader, entry plan.Entry) (c cost) {
 	}
 	var reading roster.Reading
 	reading.Reset()
-	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), batch.Span{}, &reading); err != nil {
+	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), roster.Demand{}, &reading); err != nil {
 		return c
 	}
 	catalogs := reading.Complete

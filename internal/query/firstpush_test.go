@@ -14,7 +14,7 @@ import (
 func TestNoSeriesOfAFirstPushHasStoppedForBeingStampedEarlier(t *testing.T) {
 	r := querytest.New(t, 1, epoch)
 	r.Push(slices.Concat(querytest.Series(t, epoch-5, time.Second, `early{instance="a"} 1`), querytest.Series(t, epoch-4, time.Second, `late{instance="a"} 1`))...)
-	r.Advance(30 * time.Second)
+	r.Advance(75 * time.Second) // Until then they may be on an interval of a minute.
 	for _, expr := range []string{"early", "late"} {
 		if a, err := r.Ask(expr, querytest.At(r.Now())); err == nil || a.Certificate.WithheldCount != 1 {
 			t.Errorf("%s is %v, though its only producer is absent (%v)", expr, a.Value, err)
@@ -22,17 +22,18 @@ func TestNoSeriesOfAFirstPushHasStoppedForBeingStampedEarlier(t *testing.T) {
 	}
 }
 
-func TestHistoryIsCompleteOnceItsMissingSamplesAreOverdue(t *testing.T) {
+func TestHistoryIsNeverCompleteWithoutASeriesThatStopsShort(t *testing.T) {
 	r := querytest.New(t, 1, epoch)
 	r.Push(querytest.Series(t, epoch-2*minute, 15*time.Second, `
 		x{instance="a",s="short"} 1x3
 		x{instance="a",s="long"} 2x4`)...)
 	r.Declare(plan.Query{Expr: `sum(x)`, Range: time.Hour})
 	last := question{r, `sum(x)`, epoch - minute, nil}
-	r.Advance(r.Limits.Overdue)
-	last.failsOnly(t, "complete", refusal.Incomplete, "") // The rest of that scrape may yet come.
-	r.Advance(time.Second)
-	last.passes(t, "{} 3")
+	r.Advance(time.Minute)
+	last.failsOnly(t, "complete", refusal.Incomplete, "")
+	question{r, `sum(x)`, epoch - minute - 15_000, nil}.passes(t, "{} 3")
+	r.Push(querytest.Series(t, epoch-minute, time.Second, `x{instance="a",s="short"} 5`)...)
+	last.passes(t, "{} 7")
 }
 
 func TestAPusherThatDiesInMidScrapeIsMissingFromAllItsGroups(t *testing.T) {

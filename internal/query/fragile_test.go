@@ -42,6 +42,7 @@ func TestARevisionDoesNotTakeBackAHistogramThatWasNeverAdded(t *testing.T) {
 	}
 
 	push(`instance="a",s="2"`, 1)
+	r.Advance(15 * time.Second) // Its next sample is waited for.
 	if got, want := sum(certificate.Summary), sum(certificate.Exact); got.Count != 59 || got.CounterResetHint != want.CounterResetHint {
 		t.Errorf("summaries have %v with the hint %d, and raw samples %v with %d", got, got.CounterResetHint, want, want.CounterResetHint)
 	}

@@ -34,6 +34,9 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	if len(a.silentTargets()) > 0 {
 		e.Unplannable = errors.New("it is a rule on `up`, and some of its targets are silent")
 	}
+	if a.reading.Unsummarized {
+		e.Unplannable = errors.New("they wait for a producer whose usual delay is beyond its max_staleness")
+	}
 	if e.Unplannable != nil {
 		return nil
 	}

@@ -60,7 +60,7 @@ func (s *suiteRig) answer(ctx context.Context, raw storage.Queryable, expr strin
 		}
 	}
 	s.rig.Declare(plan.Query{Expr: expr, Step: millis(step).Abs(), Range: millis(s.rig.Now() - g.Start + 1)})
-	a, err := s.rig.Ask(expr, g, exactValues)
+	a, err := s.rig.Ask(expr, g, exactValues, querytest.MinCoverage(0)) // Its series have holes.
 	switch {
 	case strings.Contains(expr, "@"): // The suite adds ten variants with @ to each case.
 		s.pinned++
@@ -75,7 +75,7 @@ func (s *suiteRig) answer(ctx context.Context, raw storage.Queryable, expr strin
 	}
 	if slices.Contains(a.Infos, annotations.HistogramQuantileForcedMonotonicityInfo.Error()) {
 		// Summaries give this remark without the figures that Prometheus appends to it.
-		exact, _ := s.rig.Ask(expr, g, querytest.From(certificate.Exact))
+		exact, _ := s.rig.Ask(expr, g, querytest.From(certificate.Exact), querytest.MinCoverage(0))
 		a.Infos = exact.Infos
 	}
 	var notes annotations.Annotations

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"time"
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -10,6 +11,9 @@ import (
 
 // A Watch follows the producers of one query, far more cheaply than asking it would.
 type Watch struct {
+	// MaxStaleness is that of the requests to come, which says whom they wait for.
+	MaxStaleness time.Duration
+
 	query *prepared
 
 	// Everyone before this place in this shard's scope was complete up to step.
@@ -26,7 +30,7 @@ func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 	for i, scope := range q.scopesFor(len(shards)) {
 		scope.Size(shards[i].Roster())
 	}
-	return &Watch{query: q}, nil
+	return &Watch{MaxStaleness: Defaults().MaxStaleness, query: q}, nil
 }
 
 // Shards returns the shards for watches to look at, as Config.Shards does.
@@ -49,7 +53,7 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 	}
 	for scopes := w.query.scopesFor(len(shards)); w.shard < len(shards); w.shard, w.place = w.shard+1, 0 {
 		var complete bool
-		if w.place, complete = shards[w.shard].Roster().Await(scopes[w.shard], step, w.place); !complete {
+		if w.place, complete = shards[w.shard].Roster().Await(scopes[w.shard], step, w.MaxStaleness.Milliseconds(), w.place); !complete {
 			return false
 		}
 	}

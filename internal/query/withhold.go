@@ -20,6 +20,7 @@ type withholding []coverage.Withheld
 
 // decideCoverage sets what is withheld, and reports whether that is all of some operand.
 func (a *attempt) decideCoverage() (blank bool) {
+	a.narrow()
 	a.withheld = nil
 	if len(a.reading.Absent) == 0 || a.req.MinCoverage == 0 {
 		return false

@@ -73,9 +73,17 @@ func Defaults() Tuning {
 	}
 }
 
+// limits adds to Limits what follows from other flags. A quarter of the usual staleness is left for a
+// slow sender's jitter, and for an instant moving back to a step.
+func (t Tuning) limits() roster.Limits {
+	l := t.Limits
+	l.Wait, l.Keep = t.Defaults.MaxStaleness*3/4, t.Retention
+	return l
+}
+
 // Check names the first flag whose value makes no sense.
 func (t Tuning) Check() error {
-	b := t.PlanBudget
+	b, byLabel := t.PlanBudget, t.Limits.CheckByLabel()
 	share := func(v float64) bool { return v >= 0 && v <= 1 }
 	for _, rule := range []struct {
 		ok   bool
@@ -88,6 +96,8 @@ func (t Tuning) Check() error {
 		{t.Limits.Down >= t.Limits.Overdue, "--down-after must be at least --overdue"},
 		{t.Limits.Retire >= t.Limits.Down, "--retire-after must be at least --down-after"},
 		{t.Limits.Late > 0, "--max-late must be more than 0"},
+		{t.Limits.MaxLabelBytes > 0, "--max-label-bytes must be more than 0"},
+		{byLabel == nil, fmt.Sprint("--absence-for ", byLabel)},
 		{t.Limits.MaxSeries > 0, "--max-series must be more than 0"},
 		{t.Retention == 0 || t.Retention >= t.Limits.Late, "--retention must be at least --max-late, or 0 to keep everything"},
 		{t.ScrubRate > 0, "--scrub-rate must be above 0"},

@@ -162,7 +162,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Client: cfg.Port.Credentials.Client(),
-		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.Limits, Budget: cfg.PlanBudget, Spare: cores,
+		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Budget: cfg.PlanBudget, Spare: cores,
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
 	})
 	if err != nil {

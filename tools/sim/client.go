@@ -123,12 +123,13 @@ func (s *server) ask(p panel, req query.Request) exchange {
 }
 
 // tooDemanding reports whether all that kept an answer from summaries was the width of a sketch's
-// interval, or an instant that had to be fresher than their newest step.
+// interval, a sender that it would not wait for, or an instant that had to be fresher than their newest step.
 func tooDemanding(x exchange, step int64) bool {
 	watermark := int64(math.Round(x.Watermark * 1000))
 	tooOld := x.Grid.Step == 0 && min(x.Grid.End, x.at)-(watermark-watermark%step) > x.Request.MaxStaleness.Milliseconds()
 	return !slices.ContainsFunc(x.Checks, func(c certificate.Check) bool {
-		return !c.OK && (c.Name != "accuracy" || !strings.HasPrefix(x.Expr, "quantile")) && (c.Name != "fresh" || !tooOld)
+		return !c.OK && (c.Name != "accuracy" || !strings.HasPrefix(x.Expr, "quantile")) && (c.Name != "fresh" || !tooOld) &&
+			(!strings.Contains(c.Detail, "usual delay") || x.Producers.AbsentCount == 0)
 	})
 }
 

@@ -42,7 +42,10 @@ type troubles struct {
 
 func (h *host) newSpool() string {
 	h.spools++
-	return filepath.Join(h.dir, fmt.Sprint(h.id, "-", h.spools))
+	dir := filepath.Join(h.dir, fmt.Sprint(h.id, "-", h.spools))
+	h.must(os.MkdirAll(dir, 0o700))
+	h.must(os.WriteFile(filepath.Join(dir, "stream"), fmt.Append(nil, h.spools), 0o600)) // Else it is drawn at random.
+	return dir
 }
 
 func (h *host) startCollector(dir string) *collector {
@@ -165,6 +168,7 @@ func (c *collector) fetchPlan(tag uint64) {
 // copySpool returns a backup of the spool as it is now.
 func (c *collector) copySpool() string {
 	dir := c.newSpool()
+	c.must(os.RemoveAll(dir))
 	c.must(os.CopyFS(dir, os.DirFS(c.dir)))
 	return dir
 }

@@ -143,7 +143,7 @@ func signOff(s *scenario) {
 	}
 	c := h.collectors[0]
 	s.tell("%s signs off", h.id)
-	c.stopping = true
+	c.stopping, c.sequencer.SignOff = true, true
 	c.advance(nil)
 	s.after(5*second, func() {
 		if !c.killed {
@@ -158,7 +158,11 @@ func doubleCollector(s *scenario) {
 	if len(h.collectors) != 1 {
 		return
 	}
-	h.restart(h.newSpool())
+	dir := h.newSpool()
+	if s.seed%4 < 2 { // It has a copy of the first one's folder, so they fence each other.
+		dir = h.collectors[0].copySpool()
+	}
+	h.restart(dir)
 	s.after(s.between(5*second, 2*minute), func() {
 		if len(h.collectors) > 1 {
 			s.tell("one of the collectors of %s ends", h.id)

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"vouch/internal/wire/batch"
@@ -87,12 +89,27 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	// The translator carries on past any error, unless it is cancelled.
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
-	_, err = translator.NewPrometheusConverter(otlpAppender{p, stop}).FromMetrics(ctx, metrics, translation)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	for _, resource := range metrics.ResourceMetrics().All() {
+		one := pmetric.NewMetrics()
+		p.stream = streamOf(resource.Resource())
+		resource.MoveTo(one.ResourceMetrics().AppendEmpty())
+		_, err = translator.NewPrometheusConverter(otlpAppender{p, stop}).FromMetrics(ctx, one, translation)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		p.refuseEach(err)
 	}
-	p.refuseEach(err)
 	return nil
+}
+
+// streamOf identifies a resource, in whatever order its attributes come. Each of its exports has all of
+// its series, so the shard can tell those that have ended by their being left out.
+func streamOf(resource pcommon.Resource) batch.Stream {
+	var sum uint64
+	for name, value := range resource.Attributes().All() {
+		sum += xxhash.Sum64String(name + "\xff" + value.AsString())
+	}
+	return batch.Stream(sum) | 1
 }
 
 // refuseEach takes the translator's errors apart. It joins each onto all before it, so printing

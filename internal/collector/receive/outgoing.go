@@ -82,6 +82,7 @@ func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
 		o.refusals.add("a sample of producer %.200q: it is larger than %d bytes", b.Producer, batch.MaxBytes)
 		return
 	}
+	b.Stream = 0 // Neither half is a whole export.
 	first, second := *b, *b
 	first.Samples, second.Samples = b.Samples.Halves()
 	second.Metadata = nil
@@ -110,7 +111,7 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 
 func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
-	b.Producer, b.Kind, b.HAReplica, b.Metadata = g.producer, batch.Push, g.replica, g.metadata
+	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata = g.producer, batch.Push, g.replica, g.stream, g.metadata
 	b.Samples.Reset()
 	return b
 }

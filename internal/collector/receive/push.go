@@ -39,6 +39,7 @@ type push struct {
 	series     int
 	groups     []group
 	byProducer map[groupKey]int // index in groups
+	stream     batch.Stream     // of the series that are being added
 	current    *group           // of the latest series; the next is usually the same producer's
 
 	scratch batch.Batch // for encoding
@@ -48,9 +49,10 @@ type push struct {
 type groupKey struct {
 	producer string
 	replica  batch.HAReplica
+	stream   batch.Stream
 }
 
-// A group is one producer's part of a push, from one replica.
+// A group is one producer's part of a push, from one replica and stream.
 type group struct {
 	groupKey
 	series      []series
@@ -74,7 +76,7 @@ func newPush(replicaLabel string) *push {
 }
 
 func (p *push) reset(label string) {
-	p.label, p.arena, p.refusals = label, p.arena[:0], refusals{}
+	p.label, p.arena, p.refusals, p.stream = label, p.arena[:0], refusals{}, 0
 	p.samples.Reset()
 	p.histograms, p.buckets, p.series, p.groups, p.current = 0, 0, 0, p.groups[:0], nil
 	clear(p.byProducer)
@@ -130,14 +132,14 @@ func (p *push) addSeries(producer, replica, labels []byte, from int) error {
 }
 
 func (p *push) groupOf(producer []byte, replica batch.HAReplica) *group {
-	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica {
+	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica && p.current.stream == p.stream {
 		return p.current
 	}
-	i, ok := p.byProducer[groupKey{string(producer), replica}]
+	i, ok := p.byProducer[groupKey{string(producer), replica, p.stream}]
 	if !ok {
 		i = len(p.groups)
 		p.groups = slices.Grow(p.groups, 1)[:i+1]
-		p.groups[i] = group{groupKey: groupKey{string(producer), replica}, series: p.groups[i].series[:0]}
+		p.groups[i] = group{groupKey: groupKey{string(producer), replica, p.stream}, series: p.groups[i].series[:0]}
 		p.byProducer[p.groups[i].groupKey] = i
 	}
 	p.current = &p.groups[i]

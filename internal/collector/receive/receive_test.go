@@ -99,8 +99,8 @@ func TestALayoutIsSentOnceAndAgainWhenAskedFor(t *testing.T) {
 func TestAPushTooLargeForOneBatchIsSplit(t *testing.T) {
 	g, rng := newGateway(t), rand.NewChaCha8([32]byte{})
 	var series []prompb.TimeSeries
-	for range 10 {
-		noise := make([]byte, batch.MaxBytes/9)
+	for range 1000 {
+		noise := make([]byte, batch.MaxBytes/900)
 		_, _ = rng.Read(noise)
 		series = append(series, sample(g.now, 1, "__name__", "x", "noise", fmt.Sprintf("%x", noise)))
 	}

@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -28,28 +29,33 @@ type sink struct {
 	label    string
 	external labels.Labels
 
-	mu sync.Mutex // guards the rest
-	// fed is the producers of each target's last scrape. With honor_labels or relabeling, there may be any number.
-	fed     map[*scrape.Target][]string
+	mu      sync.Mutex // guards the rest
+	fed     map[*scrape.Target]feeding
 	rhythms map[*scrape.Target]rhythm
 }
 
+// A feeding is what a target's scrapes have gone to. With honor_labels or relabeling, there may be any number of producers.
+type feeding struct {
+	producers []string // of its last scrape that succeeded
+	failedAt  int64    // when it began to fail, or 0
+}
+
 func newSink(streams *stream.Set, producerLabel string, external labels.Labels) *sink {
-	return &sink{streams: streams, label: producerLabel, external: external, fed: map[*scrape.Target][]string{}, rhythms: map[*scrape.Target]rhythm{}}
+	return &sink{streams: streams, label: producerLabel, external: external, fed: map[*scrape.Target]feeding{}, rhythms: map[*scrape.Target]rhythm{}}
 }
 
 func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	target, _ := scrape.TargetFromContext(ctx)
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	s.mu.Lock()
-	producers, ok := s.fed[target]
+	fed, ok := s.fed[target]
 	s.mu.Unlock()
 	if !ok {
-		producers = []string{s.withExternal(target.Labels(builder), builder).Get(s.label)}
+		fed.producers = []string{s.withExternal(target.Labels(builder), builder).Get(s.label)}
 	}
 	return &appender{
-		sink: s, target: target, hold: s.streams.Hold(producers), dating: newDating(s.streams.Clock()), builder: builder,
-		scrapes: map[string]*stream.Scrape{},
+		sink: s, target: target, hold: s.streams.Hold(fed.producers), dating: newDating(s.streams.Clock()), builder: builder,
+		before: fed, scrapes: map[string]*stream.Scrape{},
 	}
 }
 
@@ -74,7 +80,8 @@ type appender struct {
 	dating  dating
 	builder *labels.Builder
 	scrapes map[string]*stream.Scrape
-	ended   bool // the target has been removed, and these are its stale markers
+	before  feeding
+	up      *stream.Sample // the last, which is the scrape loop's own
 }
 
 func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, v float64,
@@ -94,20 +101,24 @@ func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, 
 		return 0, errTooLarge
 	}
 	a.add(sample, options)
-	a.ended = a.ended || value.IsStaleNaN(v) && set.Get(model.MetricNameLabel) == "up"
+	if set.Get(model.MetricNameLabel) == "up" {
+		a.up = new(sample)
+	}
 	if ref == 0 {
 		ref = storage.SeriesRef(set.Hash() | 1) // the loop marks a series stale only if it has a reference
 	}
 	return ref, nil
 }
 
-func (a *appender) add(sample stream.Sample, options storage.AOptions) {
-	producer := sample.Labels.Get(a.label)
-	found := a.scrapes[producer]
-	if found == nil {
-		found = &stream.Scrape{}
-		a.scrapes[producer] = found
+func (a *appender) scrapeOf(producer string) *stream.Scrape {
+	if a.scrapes[producer] == nil {
+		a.scrapes[producer] = &stream.Scrape{}
 	}
+	return a.scrapes[producer]
+}
+
+func (a *appender) add(sample stream.Sample, options storage.AOptions) {
+	found := a.scrapeOf(sample.Labels.Get(a.label))
 	found.Samples = append(found.Samples, sample)
 
 	// The name is borrowed from the parser. For the loop's own series, such as up, it ends in a marker byte.
@@ -127,15 +138,28 @@ func (a *appender) date() int64 {
 }
 
 func (a *appender) Commit() error {
-	a.dating.apply(a.scrapes, a.date())
+	date := a.date()
+	a.dating.apply(a.scrapes, date)
+	fed := feeding{producers: slices.Collect(maps.Keys(a.scrapes))}
+	if a.up != nil && a.up.F == 0 {
+		fed = feeding{a.before.producers, cmp.Or(a.before.failedAt, date)}
+	}
+	if fed.failedAt != a.before.failedAt && a.up != nil {
+		for _, producer := range a.before.producers {
+			if producer != a.up.Labels.Get(a.label) {
+				found := a.scrapeOf(producer)
+				found.FailedAt, found.Recovered = cmp.Or(fed.failedAt, a.before.failedAt), fed.failedAt == 0
+			}
+		}
+	}
 	a.hold.Commit(a.scrapes)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.ended {
+	if a.up != nil && value.IsStaleNaN(a.up.F) { // The target has been removed.
 		delete(a.fed, a.target)
 		delete(a.rhythms, a.target)
-	} else {
-		a.fed[a.target] = slices.Collect(maps.Keys(a.scrapes))
+	} else if a.up != nil {
+		a.fed[a.target] = fed
 	}
 	return nil
 }

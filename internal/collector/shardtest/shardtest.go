@@ -246,7 +246,7 @@ func (c *Cluster) Repaired() bool {
 	defer c.mu.Unlock()
 	var reading roster.Reading
 	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{everything})})
-	_, err := c.shard.Roster().Read(scope, c.shard.Position(), batch.Span{}, &reading)
+	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{}, &reading)
 	c.check(err)
 	return reading.Repaired > 0
 }

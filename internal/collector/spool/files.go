@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	streamName    = "stream"
 	lostName      = "lost"
 	segmentFormat = "%016x_%d"
 	headerBytes   = 24

@@ -1,7 +1,7 @@
 // Package spool keeps batches on disk while the cluster is away, within a limit, and remembers
 // which times it had to give up.
 //
-// Each producer has a folder of segments, and a file "lost" if it has lost anything:
+// The file "stream" identifies the collector. Each producer has a folder of segments, and a file "lost" if it has lost anything:
 //
 //	segment <id>_<from>: record...
 //	record:              length (4) | CRC-32C of the rest (4) | from (8) | to (8) | batch
@@ -17,10 +17,14 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
+
+	"vouch/internal/wire/batch"
 )
 
 // maxSegmentBytes is about what is resent in one request, and what is dropped at once.
@@ -29,6 +33,7 @@ const maxSegmentBytes = 512 << 10
 // A Spool holds a queue for each producer. It and its queues are safe for concurrent use.
 type Spool struct {
 	dir          string
+	stream       batch.Stream
 	limit        int64
 	segmentBytes int64
 	logger       *slog.Logger
@@ -64,8 +69,25 @@ func Open(dir string, limit int64, now int64, logger *slog.Logger) (*Spool, erro
 		}
 	}
 	s.shrink()
+	s.identify()
 	return s, nil
 }
+
+// identify gives the collector the stream that it had before, or else a new one. With a new one at every
+// start it would still be right, but the cluster would go on waiting for the old one for a while.
+func (s *Spool) identify() {
+	path := filepath.Join(s.dir, streamName)
+	text, _ := os.ReadFile(path)
+	if id, err := strconv.ParseUint(string(text), 10, 32); err == nil {
+		s.stream = batch.Stream(id)
+		return
+	}
+	s.stream = batch.Stream(rand.Uint32() | 1)
+	s.warn(os.WriteFile(path, strconv.AppendUint(nil, uint64(s.stream), 10), 0o600))
+}
+
+// Stream tells this spool's collector from others that feed the same producers.
+func (q *Queue) Stream() batch.Stream { return q.spool.stream }
 
 // Producers lists those that have batches in the spool.
 func (s *Spool) Producers() (producers []string) {

@@ -95,7 +95,7 @@ func TestBatchesOutliveARestart(t *testing.T) {
 		}
 		q.Clear()
 	}
-	if left, _ := os.ReadDir(dir); len(left) > 0 || s.bytes != 0 {
+	if left, _ := os.ReadDir(dir); len(left) != 1 || left[0].Name() != streamName || s.bytes != 0 {
 		t.Errorf("%v and %d bytes are left", left, s.bytes)
 	}
 }
@@ -163,7 +163,7 @@ func TestASpoolOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 		}
 	}
 	_, err := Open(dir, 8, now, slog.New(slog.DiscardHandler))
-	if err == nil || !strings.Contains(err.Error(), "has format 2 and this program reads 1") || !strings.Contains(err.Error(), "delete "+dir) {
+	if err == nil || !strings.Contains(err.Error(), "has format 3 and this program reads 2") || !strings.Contains(err.Error(), "delete "+dir) {
 		t.Errorf("Open returned %v", err)
 	}
 	for path, content := range want {

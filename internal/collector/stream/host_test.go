@@ -53,6 +53,7 @@ func (h *host) start() {
 		h.Fatal(err)
 	}
 	h.set = Start(h.cluster, sp, logger)
+	h.set.SignOff = true
 }
 
 func (h *host) stop() {

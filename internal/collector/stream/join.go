@@ -38,19 +38,20 @@ func joinSequenced(first, second batch.Batch) batch.Batch {
 	first.Samples = batch.Join(&first.Samples, &second.Samples)
 	first.Metadata = within(maxMetadataBytes, slices.Concat(first.Metadata, second.Metadata), metadataBytes)
 	first.Partials = slices.Concat(first.Partials, second.Partials)
+	first.Failing = slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.Failing, second.Failing))))
 	first.Seal, first.Plan = second.Seal, second.Plan
 	return first
 }
 
 // joinSpooled joins encoded Resend batches. One that cannot be read is left for the shard to refuse.
-func joinSpooled(producer string, encoded [][]byte) (joined [][]byte) {
+func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined [][]byte) {
 	var (
 		parts []*batch.Samples
 		bytes int
 	)
 	flush := func() {
 		if len(parts) > 0 {
-			b := batch.Batch{Producer: producer, Kind: batch.Resend, Samples: batch.Join(parts...)}
+			b := batch.Batch{Producer: producer, Kind: batch.Resend, Stream: stream, Samples: batch.Join(parts...)}
 			joined, parts, bytes = append(joined, b.AppendTo(nil)), nil, 0
 		}
 	}

@@ -35,7 +35,7 @@ const (
 //  2. Whenever the sequence cannot go on, the epoch is abandoned: the queue moves to the spool and
 //     becomes the backlog, which is sent as plain samples. No sequence number is ever used twice.
 //  3. No seal is sent while there is a backlog, and the first one after it reports what was lost.
-//  4. The producer signs off only when nothing is waiting and nothing lost is unreported.
+//  4. The producer signs off only when its targets are gone, nothing is waiting and nothing lost is unreported.
 //  5. A backlog or a long queue is sent only if the last request got through. Until then, it probes.
 type outbox struct {
 	producer string
@@ -45,6 +45,8 @@ type outbox struct {
 
 	// scraping is set by the stream while more batches are to come.
 	scraping bool
+	// stopped means that no more are to come only because the collector is stopping. Its targets are still there.
+	stopped bool
 	// era changes whenever an epoch is abandoned, even one that was never granted.
 	era uint64
 
@@ -118,7 +120,7 @@ func (o *outbox) persist() {
 	for i := range o.queue {
 		q := &o.queue[i]
 		if times := q.batch.Samples.Times; !q.spooled && len(times) > 0 {
-			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Samples: q.batch.Samples}
+			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Stream: o.spool.Stream(), Samples: q.batch.Samples}
 			o.spool.Append(plain.AppendTo(nil), batch.Span{From: slices.Min(times) - 1, To: slices.Max(times)})
 		}
 		q.spooled = true
@@ -158,7 +160,7 @@ func (o *outbox) choose(now time.Time) *Request {
 	}
 	if o.backlog {
 		if id, encoded, ok := o.spool.Oldest(); ok {
-			return &Request{kind: batch.Resend, Encoded: joinSpooled(o.producer, encoded), segment: id}
+			return &Request{kind: batch.Resend, Encoded: joinSpooled(o.producer, o.spool.Stream(), encoded), segment: id}
 		}
 		o.backlog = false
 	}
@@ -167,14 +169,14 @@ func (o *outbox) choose(now time.Time) *Request {
 		return nil
 	case len(o.queue) > 0:
 		return o.sequenced()
-	case !o.scraping && o.spool.Lost() == nil:
+	case !o.scraping && !o.stopped && o.spool.Lost() == nil:
 		return o.single(batch.Batch{Kind: batch.Retire, Epoch: o.epoch})
 	}
 	return nil
 }
 
 func (o *outbox) single(b batch.Batch) *Request {
-	b.Producer = o.producer
+	b.Producer, b.Stream = o.producer, o.spool.Stream()
 	return &Request{kind: b.Kind, Encoded: [][]byte{b.AppendTo(nil)}, era: o.era}
 }
 
@@ -183,7 +185,7 @@ func (o *outbox) sequenced() *Request {
 	known := slices.Clone(o.seriesLists)
 	for i, size := 0, 0; i < len(o.queue) && size < maxRequestBytes; i++ {
 		b := o.queue[i].batch
-		b.Epoch, b.Seq = o.epoch, o.seq+1+uint64(i)
+		b.Stream, b.Epoch, b.Seq = o.spool.Stream(), o.epoch, o.seq+1+uint64(i)
 		if slices.Contains(known, b.Samples.Digest) {
 			b.Samples.SeriesList = nil
 		}

@@ -2,8 +2,10 @@ package stream
 
 import (
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"vouch/internal/collector/spool"
@@ -23,6 +25,9 @@ const (
 // A Sequencer makes all the decisions of one producer's stream. It has no clock, network or
 // goroutine, and takes its randomness from the caller, so a simulation can replay it from a seed.
 type Sequencer struct {
+	// SignOff has the producer sign off after the last batch, though its targets have not been removed.
+	SignOff bool
+
 	producer string
 	delay    time.Duration // from each boundary to its cut
 	random   *rand.Rand
@@ -31,6 +36,8 @@ type Sequencer struct {
 	window  *window
 	outbox  *outbox
 	planner planner
+
+	failing map[int64]bool // by when each failure began: whether it goes on
 
 	era      uint64 // the outbox's, when the window last cut a batch
 	seal     int64
@@ -43,14 +50,14 @@ func NewSequencer(producer string, q *spool.Queue, delay time.Duration, now time
 	boundary := now.Add(-delay).Truncate(period)
 	return &Sequencer{
 		producer: producer, delay: delay, random: random, logger: logger,
-		window: newWindow(), outbox: newOutbox(producer, q, random, logger),
+		failing: map[int64]bool{}, window: newWindow(), outbox: newOutbox(producer, q, random, logger),
 		seal: boundary.UnixMilli(), boundary: boundary,
 	}
 }
 
 // Advance takes in what has been scraped, cuts a batch if one is due, and says when to look again.
 // Every sample still to come is after limit, which is less than math.MaxInt64 only while a scrape
-// is in flight. With last, it cuts the last batch, after which the producer signs off.
+// is in flight. With last, it cuts the last batch.
 func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last bool) time.Duration {
 	if s.finished {
 		return period
@@ -58,6 +65,9 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 	s.finished = last
 	for _, scrape := range scrapes {
 		s.window.add(scrape, now)
+		if scrape.FailedAt != 0 {
+			s.failing[scrape.FailedAt] = !scrape.Recovered
+		}
 	}
 	inFlight := limit < math.MaxInt64
 	s.outbox.scraping = s.outbox.scraping || inFlight || len(scrapes) > 0
@@ -69,18 +79,20 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 	switch {
 	case !s.outbox.scraping:
 	case s.finished:
-		s.cut(now, now.UnixMilli())
-		s.outbox.scraping = false
+		s.cut(now, min(now.UnixMilli(), limit))
+		s.outbox.scraping, s.outbox.stopped = false, !s.SignOff && s.live(now)
 	case boundary.After(s.boundary) && limit < target && late < scrapeWait:
 		return scrapeWait - late
 	case boundary.After(s.boundary), s.seal < target && limit > s.seal:
 		// The second case is a slow scrape ending: the seal that it held back moves at once.
 		s.cut(now, min(target, limit))
-		s.outbox.scraping = inFlight || s.window.live(now)
+		s.outbox.scraping = inFlight || s.live(now)
 	}
 	s.boundary = boundary
 	return period - late
 }
+
+func (s *Sequencer) live(now time.Time) bool { return len(s.failing) > 0 || s.window.live(now) }
 
 func (s *Sequencer) cut(now time.Time, seal int64) {
 	if s.era != s.outbox.era {
@@ -91,6 +103,10 @@ func (s *Sequencer) cut(now time.Time, seal int64) {
 	s.seal = max(s.seal, seal) // the clock may have been set back
 	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Plan: s.planner.version, Since: s.window.since}
 	b.Samples, b.Metadata = s.window.cut(now)
+	if len(s.failing) > 0 {
+		b.Failing = slices.Sorted(maps.Keys(s.failing))
+		maps.DeleteFunc(s.failing, func(_ int64, goesOn bool) bool { return !goesOn })
+	}
 	if !s.outbox.diverting(now) {
 		b.Partials = s.planner.partials(s.window, previous, s.seal)
 	}

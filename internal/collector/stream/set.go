@@ -42,11 +42,18 @@ type Sample struct {
 type Scrape struct {
 	Samples  []Sample
 	Metadata []batch.Metadata
+	// FailedAt, unless 0, is when the target began to fail, and Recovered says that it has stopped. They are
+	// for a producer that does not have the target's up, and so could not tell that from its series ending.
+	FailedAt  int64
+	Recovered bool
 }
 
 // A Set runs a stream for each producer that is being scraped or has batches in the spool.
 // It is safe for concurrent use.
 type Set struct {
+	// SignOff, if set before Stop, has it sign the producers off.
+	SignOff bool
+
 	cluster Cluster
 	spool   *spool.Spool
 	logger  *slog.Logger
@@ -85,8 +92,8 @@ func Start(cluster Cluster, sp *spool.Spool, logger *slog.Logger) *Set {
 	return s
 }
 
-// Stop sends what has been committed and signs off. What is not acknowledged within grace goes to
-// the spool, and then its producer does not sign off. Scrapes still in flight are discarded.
+// Stop sends what has been committed. What is not acknowledged within grace goes to the spool, and then
+// its producer does not sign off in any case. Scrapes still in flight are discarded.
 func (s *Set) Stop(grace time.Duration) {
 	s.mu.Lock()
 	close(s.stopping)
@@ -165,12 +172,12 @@ func (s *Set) inbox(producer string) *inbox {
 func (s *Set) collect(in *inbox) (scrapes []Scrape, limit int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.stopped() {
-		clear(in.holds)
-	}
 	limit = math.MaxInt64
 	for h := range in.holds {
 		limit = min(limit, h.seal)
+	}
+	if s.stopped() {
+		clear(in.holds)
 	}
 	scrapes, in.scrapes = in.scrapes, nil
 	return scrapes, limit

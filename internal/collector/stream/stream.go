@@ -59,6 +59,7 @@ func (s *stream) run() {
 	defer timer.Stop()
 	for {
 		now, last := s.set.Clock().Now(), s.set.stopped()
+		s.SignOff = last && s.set.SignOff
 		s.delay = cutDelay(s.set.place, s.set.cluster.Crowd())
 		scrapes, limit := s.set.collect(s.inbox)
 		lower := stalled.limit(now, limit)

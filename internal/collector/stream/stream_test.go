@@ -213,9 +213,36 @@ func TestWhatAFullSpoolDropsIsReportedWithTheNextSeal(t *testing.T) {
 	})
 }
 
-func TestTwoCollectorsForOneHostBothSaveAndSeldomReopen(t *testing.T) {
+func TestTwoCollectorsForOneHostDoNotFenceEachOther(t *testing.T) {
 	withHost(t, func(h *host) {
 		twin := newHost(h.T, h.cluster, h.name)
+		for range 40 {
+			h.scrape(0)
+			time.Sleep(time.Second)
+			twin.scrape(0)
+			time.Sleep(2 * time.Second)
+		}
+		twin.stop()
+		h.run(20 * time.Second)
+		h.expectState(roster.Live)
+		h.stop()
+		if opened := len(h.taken(batch.Open)); opened != 2 {
+			h.Errorf("two collectors opened %d epochs", opened)
+		}
+		h.expectAllSaved()
+		twin.expectAllSaved()
+	})
+}
+
+func TestTwoCollectorsWithCopiesOfOneFolderBothSaveAndSeldomReopen(t *testing.T) {
+	withHost(t, func(h *host) {
+		twin := newHost(h.T, h.cluster, h.name)
+		twin.stop()
+		twin.dir = h.TempDir()
+		if err := os.CopyFS(twin.dir, os.DirFS(h.dir)); err != nil {
+			h.Fatal(err)
+		}
+		twin.start()
 		for range 1200 {
 			h.scrape(0)
 			time.Sleep(time.Second)

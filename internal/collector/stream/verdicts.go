@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Two collectors for one producer fence each other in turn, and each new epoch costs the shard
+	// Two collectors with copies of one folder fence each other in turn, and each new epoch costs the shard
 	// repairs. So the wait before reopening doubles, and starts afresh only after a quiet hour.
 	minFenceWait, maxFenceWait = 30 * time.Second, 10 * time.Minute
 	fenceMemory                = time.Hour
@@ -104,8 +104,8 @@ func (o *outbox) yield(now time.Time) {
 	}
 	o.fenceWait = min(max(2*o.fenceWait, minFenceWait), maxFenceWait)
 	o.reopenAt = now.Add(jitter(o.random, o.fenceWait))
-	o.logger.Error("another collector has taken over this producer; samples are still saved, "+
-		"but give each collector its own value of the producer label", "reopen_at", o.reopenAt)
+	o.logger.Error("a collector with a copy of this one's folder has taken over this producer; samples are still saved, "+
+		"but give each collector a folder of its own", "reopen_at", o.reopenAt)
 	o.abandon()
 }
 

@@ -241,6 +241,7 @@ func TestASilentHostIsAbsentThenDownThenRetired(t *testing.T) {
 func TestWaysOffTheRoster(t *testing.T) {
 	f := newFleet(t)
 	f.Retire("thin0")
+	f.run(step) // The steps that it missed go on naming it.
 	f.wantAbsent(`sum(x{depot="thin"})`, 2, since("absent", "thin1")...)
 
 	markers := f.series("thin1", f.Now())

@@ -16,22 +16,20 @@ type doubt struct {
 	settled   bool // they are
 }
 
-// An absence is an absentee's spans, as positions in the grid.
+// An absence is an absentee's part in one group, as positions in the grid.
 type absence struct {
 	of      *roster.Absentee
 	missing [][2]int
-	gone    int
+	gone    int // from here on it is not complete, even where it is not missing
 }
 
-func (o *operand) absence(a *roster.Absentee, g engine.Grid) absence {
-	found := absence{of: a}
-	found.gone, _ = o.steps(g, batch.Span{From: a.Gone, To: batch.Forever})
-	for _, span := range a.Missing {
-		if first, last := o.steps(g, span); first <= last {
-			found.missing = append(found.missing, [2]int{first, last})
-		}
+// after returns the first position in g at which the operand reads past a time.
+func (o *operand) after(g engine.Grid, t int64) int {
+	first := g.Len()
+	for _, run := range o.runs(g, batch.Span{From: t, To: batch.Forever}) {
+		first = min(first, run[0])
 	}
-	return found
+	return first
 }
 
 // excuse stops holding against a group the absentees whose successors can feed it.
@@ -39,28 +37,30 @@ func (o *operand) excuse(d *doubt, replacements func() map[string]Replacement, g
 	if _, own := d.pattern.find(o.producerLabel); own {
 		return
 	}
-	for i, a := range d.absentees {
+	for _, a := range d.absentees {
 		if r, ok := replacements()[a.of.ID]; ok && !d.pattern.contradicts(r.By.Common) {
-			d.absentees[i] = new(o.absence(new(r.excuse(*a.of)), g))
+			gone := o.after(g, r.excuse(*a.of).Gone)
+			a.gone, a.missing = min(a.gone, gone), slices.DeleteFunc(a.missing, func(m [2]int) bool { return m[0] >= gone })
+			for i := range a.missing {
+				a.missing[i][1] = min(a.missing[i][1], gone-1)
+			}
 		}
 	}
 }
 
 func (o *operand) withhold(r *roster.Reading, replacements func() map[string]Replacement, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
-	absences, overlap := make([]absence, len(r.Absent)), false
-	for i := range r.Absent {
-		absences[i] = o.absence(&r.Absent[i], g)
-		overlap = overlap || absences[i].missing != nil
-	}
-	if !overlap {
-		return nil, false
-	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.groups == nil || len(o.groups) > 2*(len(r.Complete)+len(r.Absent))+16 { // Old catalogs pile up.
-		o.groups, o.patterns = map[*roster.Catalog][]uint64{}, map[*roster.Catalog][]Pattern{}
+	if o.groups == nil || len(o.groups)+len(o.lacks) > 2*len(r.Complete)+8*len(r.Absent)+256 { // Old catalogs pile up.
+		o.groups, o.lacks = map[*roster.Catalog][]uint64{}, map[part]feeding{}
 	}
-	doubts := o.doubts(r, absences)
+	doubts := o.doubts(r, g)
+	if len(doubts) == 0 {
+		return nil, false
+	}
+	for i := range r.Absent {
+		o.enter(doubts, &r.Absent[i], g)
+	}
 	o.count(doubts, r.Complete, least)
 	dark := map[uint64]bool{}
 	for group, d := range doubts {
@@ -77,34 +77,61 @@ func (o *operand) withhold(r *roster.Reading, replacements func() map[string]Rep
 		return slices.ContainsFunc(o.groupsOf(c), func(group uint64) bool { return !dark[group] })
 	}
 	blank = len(dark) > 0 && !slices.ContainsFunc(r.Complete, lit)
-	for i, a := range r.Absent {
-		blank = blank && (absences[i].gone == 0 || !lit(a.Catalog))
+	for _, a := range r.Absent {
+		blank = blank && (o.after(g, a.Gone) == 0 || !lit(a.Catalog))
 	}
 	return withheld, blank
 }
 
-func (o *operand) doubts(r *roster.Reading, absences []absence) map[uint64]*doubt {
+// doubts finds the groups that lack something at a step of g.
+func (o *operand) doubts(r *roster.Reading, g engine.Grid) map[uint64]*doubt {
 	doubts := map[uint64]*doubt{}
-	for i, a := range r.Absent {
-		if absences[i].missing != nil {
-			for j, p := range o.patternsOf(a.Catalog) {
-				if group := o.groups[a.Catalog][j]; doubts[group] == nil {
-					doubts[group] = &doubt{pattern: p}
+	for _, a := range r.Absent {
+		for _, m := range a.Missing {
+			if o.runs(g, m.Span) == nil {
+				continue
+			}
+			lacking := o.lacking(a.Catalog, m.Of)
+			for i, group := range lacking.groups {
+				if doubts[group] == nil {
+					doubts[group] = &doubt{pattern: lacking.patterns[i]}
 				}
 			}
 		}
 	}
-	for i, a := range r.Absent {
-		if absences[i].missing == nil && absences[i].gone == 0 {
-			continue
-		}
+	return doubts
+}
+
+// enter adds an absentee to the doubts that it bears on. It is missing only from the groups of the series
+// concerned, and complete in its others.
+func (o *operand) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid) {
+	if gone := o.after(g, a.Gone); gone > 0 && a.State != roster.Retired {
 		for _, group := range o.groupsOf(a.Catalog) {
 			if d := doubts[group]; d != nil {
-				d.absentees = append(d.absentees, &absences[i])
+				d.absentees = append(d.absentees, &absence{of: a, gone: gone})
 			}
 		}
 	}
-	return doubts
+	for _, m := range a.Missing {
+		runs, open := o.runs(g, m.Span), m.Of != nil && m.Of.Open()
+		if runs == nil && !open {
+			continue
+		}
+		for _, group := range o.lacking(a.Catalog, m.Of).groups {
+			d := doubts[group]
+			if d == nil {
+				continue
+			}
+			if n := len(d.absentees); n == 0 || d.absentees[n-1].of != a { // Its series there have ended since.
+				d.absentees = append(d.absentees, &absence{of: a})
+			}
+			own := d.absentees[len(d.absentees)-1]
+			own.missing = append(own.missing, runs...)
+			if open {
+				own.gone = min(own.gone, o.after(g, m.To))
+			}
+		}
+	}
 }
 
 // count stops as soon as every group has enough complete producers, which is mostly at the first.

@@ -17,12 +17,25 @@ import (
 type operand struct {
 	producerLabel string
 	sources       []source
+	merges        bool // it is an aggregation
 
 	// Catalogs never change, so what each feeds is worked out once. Only absentees' groups are
 	// ever shown, so the others need no labels.
-	mu       sync.Mutex
-	groups   map[*roster.Catalog][]uint64
-	patterns map[*roster.Catalog][]Pattern
+	mu     sync.Mutex
+	groups map[*roster.Catalog][]uint64
+	lacks  map[part]feeding
+}
+
+// A part is the series of a catalog that an absence is about, or with none, all that have not ended.
+type part struct {
+	catalog *roster.Catalog
+	absence *roster.Absence
+}
+
+// A feeding is the groups that a part feeds.
+type feeding struct {
+	groups   []uint64
+	patterns []Pattern
 }
 
 // A source is one selector of an operand.
@@ -41,6 +54,7 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 	o := &operand{producerLabel: producerLabel}
 	var by []string
 	a, grouped := e.(*parser.AggregateExpr)
+	o.merges = grouped
 	if grouped = grouped && !a.Without; grouped {
 		by = slices.DeleteFunc(slices.Clone(a.Grouping), schema.IsMetadataLabel)
 	}
@@ -122,9 +136,8 @@ func (s *source) groupOf(l labels.Labels, scratch Pattern) Pattern {
 	return scratch
 }
 
-// steps returns the positions in g at which the operand reads up to a time in the span.
-func (o *operand) steps(g engine.Grid, span batch.Span) (first, last int) {
-	first, last = g.Len(), -1
+// runs returns the first and last positions of the stretches of g in which the operand reads up to a time in the span.
+func (o *operand) runs(g engine.Grid, span batch.Span) (runs [][2]int) {
 	for _, s := range o.sources {
 		from, to := stepsIn(g, span.From+s.lag, span.To+s.lag)
 		if s.pinned {
@@ -133,23 +146,44 @@ func (o *operand) steps(g engine.Grid, span batch.Span) (first, last int) {
 				continue
 			}
 		}
-		if from <= to {
-			first, last = min(first, from), max(last, to)
+		if run := [2]int{from, to}; from <= to && !slices.Contains(runs, run) {
+			runs = append(runs, run)
 		}
 	}
-	return first, last
+	return runs
 }
 
-// feeds returns the groups that a producer feeds.
-func (o *operand) feeds(c *roster.Catalog) (groups []uint64, patterns []Pattern) {
-	bySource, seen, scratch := make([][]Pattern, len(o.sources)), map[uint64]bool{}, make(Pattern, 0, 8)
+// each visits the series of a part that a source selects.
+func (o *operand) each(s *source, p part, visit func(labels.Labels)) {
 	// A series that has ended is final, unless it is still in a range and joined to one that has not.
-	each := roster.Selector.Active
-	if slices.ContainsFunc(o.sources, func(s source) bool { return s.vague }) {
-		each = roster.Selector.All
+	if p.absence == nil && slices.ContainsFunc(o.sources, func(s source) bool { return s.vague }) {
+		s.selector.All(p.catalog, visit)
+		return
 	}
+	s.selector.Missing(p.catalog, p.absence, visit)
+	// Series that a limit refused are known only by what they have in common. If that does not settle
+	// their group, they are taken to feed the same ones as the producer's series that are like them.
+	common, refused := s.selector.Refused(p.absence)
+	if !refused || !o.merges {
+		return
+	}
+	if s.by != nil && !slices.ContainsFunc(s.by, func(by labels.Label) bool { return by.Value != "" && !common.Has(by.Name) }) {
+		visit(common)
+		return
+	}
+	like := patternOf(common)
+	s.selector.Active(p.catalog, func(l labels.Labels) {
+		if !like.contradicts(l) {
+			visit(l)
+		}
+	})
+}
+
+// feeds returns the groups that a part of a producer feeds.
+func (o *operand) feeds(of part) (groups []uint64, patterns []Pattern) {
+	bySource, seen, scratch := make([][]Pattern, len(o.sources)), map[uint64]bool{}, make(Pattern, 0, 8)
 	for i, s := range o.sources {
-		each(s.selector, c, func(l labels.Labels) {
+		o.each(&s, of, func(l labels.Labels) {
 			if p := s.groupOf(l, scratch); !seen[p.hash()] {
 				seen[p.hash()], bySource[i] = true, append(bySource[i], slices.Clone(p))
 			}
@@ -173,17 +207,17 @@ func (o *operand) feeds(c *roster.Catalog) (groups []uint64, patterns []Pattern)
 func (o *operand) groupsOf(c *roster.Catalog) []uint64 {
 	groups, ok := o.groups[c]
 	if !ok {
-		groups, _ = o.feeds(c)
+		groups, _ = o.feeds(part{catalog: c})
 		o.groups[c] = groups
 	}
 	return groups
 }
 
-func (o *operand) patternsOf(c *roster.Catalog) []Pattern {
-	patterns, ok := o.patterns[c]
+func (o *operand) lacking(c *roster.Catalog, a *roster.Absence) feeding {
+	f, ok := o.lacks[part{c, a}]
 	if !ok {
-		o.groups[c], patterns = o.feeds(c)
-		o.patterns[c] = patterns
+		f.groups, f.patterns = o.feeds(part{c, a})
+		o.lacks[part{c, a}] = f
 	}
-	return patterns
+	return f
 }

@@ -92,7 +92,7 @@ func (a *assessor) findAbsentees(u *use) {
 	if u.pinned {
 		reads = batch.Span{From: -u.lag - u.window, To: -u.lag}
 	}
-	overlaps := func(s batch.Span) bool { return s.From < s.To && s.From < reads.To && s.To > reads.From }
+	overlaps := func(s roster.Missing) bool { return s.From < s.To && s.From < reads.To && s.To > reads.From }
 	for i := range a.reading.Absent {
 		if p := &a.reading.Absent[i]; slices.ContainsFunc(p.Missing, overlaps) && u.selects(p.Catalog) {
 			u.lacks, u.stale = append(u.lacks, p), u.stale || p.Through > reads.From

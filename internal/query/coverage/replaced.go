@@ -33,12 +33,13 @@ type Replacement struct {
 
 // excuse returns the absentee as one that is gone from the time that it was replaced.
 func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
-	last := len(a.Missing) - 1
-	if a.Gone == batch.Forever || last < 0 {
+	if a.Gone == batch.Forever {
 		return a
 	}
-	a.Gone, a.Missing = min(a.Gone, max(a.Missing[last].From, r.From)), slices.Clone(a.Missing)
-	a.Missing[last].To = a.Gone
+	a.Gone, a.Missing = min(a.Gone, max(a.Through, r.From)), slices.Clone(a.Missing)
+	for i := range a.Missing {
+		a.Missing[i].To = min(a.Missing[i].To, a.Gone)
+	}
 	return a
 }
 

@@ -30,8 +30,8 @@ func TestWhatStrictCoverageShowsIsFinal(t *testing.T) {
 		rng, r := rand.New(rand.NewPCG(seed, 0)), querytest.New(t, 2, epoch)
 		backlog := silenceOne(r, rng)
 		g := engine.Grid{Start: epoch - step.Milliseconds(), End: r.Now(), Step: step.Milliseconds()}
-		ask := func(expr string) querytest.Numbers {
-			a, _ := r.Ask(expr, g, querytest.MinCoverage(1), querytest.From(certificate.Exact))
+		ask := func(expr string, coverage float64) querytest.Numbers {
+			a, _ := r.Ask(expr, g, querytest.MinCoverage(coverage), querytest.From(certificate.Exact))
 			if a.Value == nil {
 				return nil
 			}
@@ -40,13 +40,13 @@ func TestWhatStrictCoverageShowsIsFinal(t *testing.T) {
 		early := map[string]querytest.Numbers{}
 		for len(early) < 200 {
 			if expr := querytest.RandomExpr(rng, 1+rng.IntN(3)); !exempt.MatchString(expr) {
-				early[expr] = ask(expr)
+				early[expr] = ask(expr, 1)
 			}
 		}
 		r.Collect(backlog...)
 		for expr, got := range early {
 			shown += len(got)
-			final := ask(expr)
+			final := ask(expr, 0)
 			wrong := slices.DeleteFunc(got.Differences(final, 0), func(at querytest.Place) bool { _, ok := got[at]; return !ok })
 			if len(wrong) > 0 && final != nil {
 				t.Errorf("seed %d: %s: %s", seed, expr, got.Describe(final, wrong[0]))

@@ -26,25 +26,53 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		p = r.add(b.Producer)
 		p.heard, p.arrived = r.clock, r.clock
 	}
-	outcome := batch.Saved
+	v.Outcome = batch.Saved
+	number, c := p.findStream(b.Stream)
+	if c == nil && b.Kind == batch.Open {
+		number, c = p.addStream(b.Stream, r.clock)
+	} else if c == nil {
+		c = new(stream)
+	}
 	switch {
 	case b.Kind == batch.Open:
-		if p.nonce != b.Seq || p.epoch == 0 {
-			p.epoch, p.seq, p.nonce, p.foreign = p.epoch+1, 0, b.Seq, p.through
+		if c.nonce != b.Seq || c.epoch == 0 {
+			c.epoch, c.seq, c.nonce, p.foreign = c.epoch+1, 0, b.Seq, p.through
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
 		take = p
-	case b.Kind == batch.Retire && (b.Epoch == 0 || b.Epoch == p.epoch):
-		r.setState(p, Retired)
+	case b.Kind == batch.Retire && b.Epoch == 0:
+		if p.state != Retired {
+			r.retire(p, r.clock)
+		}
 		r.revise(p, unrevised)
-	case b.Epoch < p.epoch:
-		outcome = batch.Fenced
-	case b.Epoch > p.epoch || b.Epoch == 0 || b.Seq > p.seq+1:
-		outcome = batch.Gap // Applying it would hide the missing batch for good.
-	case b.Seq == p.seq+1:
+	case b.Kind == batch.Retire && b.Epoch == c.epoch:
+		r.signOff(p, number)
+	case b.Epoch < c.epoch:
+		v.Outcome = batch.Fenced
+	case b.Epoch > c.epoch || b.Epoch == 0 || b.Seq > c.seq+1:
+		v.Outcome = batch.Gap // Applying it would hide the missing batch for good.
+	case b.Seq == c.seq+1:
 		take = p
 	}
-	return take, batch.Verdict{Outcome: outcome, Epoch: p.epoch, Seq: p.seq}, p.revisedAt
+	v.Epoch, v.Seq = c.epoch, c.seq
+	return take, v, p.revisedAt
+}
+
+// signOff ends one collector's series, where its last seal left them.
+func (r *Roster) signOff(p *Producer, stream uint8) {
+	at := min(p.streams[stream-1].sealed, r.clock)
+	p.eachOf(stream, func(i int32, s *series) {
+		if s.status != expected { // The seal speaks for the others.
+			r.end(p, i, at)
+		}
+		p.setStatus(s, ended)
+	})
+	if p.active > 0 {
+		r.review(p, false)
+	} else if p.state != Retired {
+		r.retire(p, at)
+	}
+	r.revise(p, unrevised)
 }
 
 // resolve returns the producer's series for each of a batch's, or -1 where it has none yet. The
@@ -105,23 +133,25 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 	p.remember(b.Samples.Digest, in.series)
 	r.describe(b.Metadata)
 	if b.Kind == batch.Sequenced {
-		p.seq = b.Seq
-		if b.Seal <= r.clock+r.limits.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
-			p.sealed = max(p.sealed, b.Seal)
-		}
-		if in.expired != (batch.Span{}) {
-			p.addGap(in.expired)
-			in.revision = true
-		}
-		for _, lost := range b.Lost {
-			p.addGap(lost)
-			in.revision = true
-		}
+		r.advance(in)
+	} else if in.stream != nil && b.Kind == batch.Push {
+		in.stream.heard = r.clock
+		p.leaveOut(in)
 	}
+	// Some requests do not wait for a slow sender, so every query node must have its samples before the ack.
+	urgent := p.slow() || len(r.noted) > 0 || in.filled
+	r.record(p)
 	// A replay, or a sample that fills a hole, does not show that the producer is there now.
 	if in.news || b.Kind == batch.Sequenced {
 		in.revision = in.revision || p.state != Live
-		r.welcome(p)
+		if p.arrived == p.heard {
+			p.arrived = r.clock
+		}
+		p.heard = r.clock
+		r.review(p, true)
+	}
+	if urgent {
+		p.revisedAt = r.position
 	}
 	if in.revision {
 		from := unrevised
@@ -133,33 +163,50 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		}
 		r.revise(p, from)
 	}
-	return batch.Verdict{Outcome: batch.Saved, Epoch: p.epoch, Seq: p.seq, Refused: in.refused, Detail: in.detail()}, p.revisedAt
+	v = batch.Verdict{Outcome: batch.Saved, Refused: in.refused, Detail: in.detail()}
+	if in.stream != nil {
+		v.Epoch, v.Seq = in.stream.epoch, in.stream.seq
+	}
+	return v, p.revisedAt
 }
+
+// advance moves a collector's stream past a batch, and notes what the collector says that it has lost.
+func (r *Roster) advance(in *Intake) {
+	p, b, c := in.Producer, in.batch, in.stream
+	c.seq, c.heard = b.Seq, r.clock
+	if b.Seal <= r.clock+r.limits.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
+		c.sealed = max(c.sealed, b.Seal)
+	}
+	for _, lost := range b.Lost {
+		if lost.From < batch.Never || lost.To >= batch.Forever {
+			continue
+		}
+		p.foreign = max(p.foreign, lost.To)
+		p.eachOf(in.number, func(i int32, s *series) {
+			if s.status != ended || s.last > lost.From {
+				r.noted.add(extent{Cause: Gap, Span: lost}, i)
+			}
+		})
+	}
+}
+
+// slow reports whether the producer's usual delay is long enough for a request to leave it behind.
+func (p *Producer) slow() bool { return p.state == Live && p.delay.millis() > leastDelay }
 
 // LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
-// it will not send again, so none is complete from where it had got to until the restore.
+// it will not send again, so no series is complete from where it had got to until the restore.
 func (r *Roster) LoseUntil(restored int64) {
 	for _, p := range r.producers {
-		from := r.clock
-		if r.clock <= p.through+r.limits.Down.Milliseconds() {
-			from = min(from, p.seal)
+		for i := range p.series {
+			if s := &p.series[i]; s.status != ended {
+				e := s.missing(Gap, restored)
+				if r.clock > s.last+p.times.Down.Milliseconds() {
+					e.From = max(e.From, r.clock)
+				}
+				r.noted.add(e, int32(i))
+			}
 		}
-		if p.state != Retired {
-			p.addGap(batch.Span{From: from, To: restored})
-			r.touch(p)
-		}
+		p.foreign = max(p.foreign, restored)
+		r.record(p)
 	}
-}
-
-func (p *Producer) addGap(lost batch.Span) {
-	if lost.From >= lost.To || lost.From < batch.Never || lost.To > batch.Forever {
-		return
-	}
-	gaps := slices.Clone(p.gaps) // Readers hold the old list.
-	if n := len(gaps); n == maxGaps || n > 0 && gaps[n-1].To >= lost.From {
-		gaps[n-1] = batch.Span{From: min(gaps[n-1].From, lost.From), To: max(gaps[n-1].To, lost.To)}
-	} else {
-		gaps = append(gaps, lost)
-	}
-	p.gaps, p.foreign, p.recatalog = gaps, max(p.foreign, lost.To), true
 }

@@ -6,8 +6,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-
-	"vouch/internal/wire/batch"
 )
 
 // A Catalog lists a producer's series. It never changes, so its address can key a cache.
@@ -20,7 +18,8 @@ type Catalog struct {
 
 	names      []labels.Labels
 	entries    []catalogEntry
-	gaps       []batch.Span
+	absences   []*Absence
+	times      times
 	renumbered uint64
 	// abridged means that names leave out the Common labels, so that a mirror's hosts can share them.
 	abridged bool
@@ -43,24 +42,70 @@ func (c *Catalog) name(i int, b *labels.ScratchBuilder) labels.Labels {
 		return c.names[i]
 	}
 	b.Reset()
-	add := func(l labels.Label) { b.Add(l.Name, l.Value) }
-	c.Common.Range(add)
-	c.names[i].Range(add)
+	c.Common.Range(func(l labels.Label) { b.Add(l.Name, l.Value) })
+	c.names[i].Range(func(l labels.Label) {
+		if !c.Common.Has(l.Name) { // At an old cut, more may have been common than the names were abridged by.
+			b.Add(l.Name, l.Value)
+		}
+	})
 	b.Sort()
 	return b.Labels()
 }
 
-func (p *Producer) catalog() *Catalog {
-	c := &Catalog{ID: p.ID, Born: p.earliest, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)), gaps: p.gaps, renumbered: p.renumbered}
-	var common []labels.Label
-	for i, l := range p.names {
-		s := &p.series[i]
-		c.entries[i] = catalogEntry{s.added, metricHash(l.Get(model.MetricNameLabel)), s.flags&(stale|gone) == 0}
-		if i == 0 {
-			l.Range(func(l labels.Label) { common = append(common, l) })
-		}
-		common = slices.DeleteFunc(common, func(c labels.Label) bool { return l.Get(c.Name) != c.Value })
+// catalog reuses what it can of the last one, which may be nil.
+func (p *Producer) catalog(old *Catalog) *Catalog {
+	c := &Catalog{ID: p.ID, Born: p.earliest, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)),
+		absences: slices.Concat(p.absences, p.openAbsences()), times: p.times, renumbered: p.renumbered}
+	kept := 0
+	if old != nil && old.renumbered == c.renumbered {
+		kept, c.Common = copy(c.entries, old.entries), old.Common
 	}
-	c.Common = labels.New(common...)
+	for i, l := range p.names {
+		if i >= kept {
+			c.entries[i] = catalogEntry{added: p.series[i].added, metric: metricHash(l.Get(model.MetricNameLabel))}
+			if i == 0 {
+				c.Common = l
+			}
+			c.Common = intersect(c.Common, l)
+		}
+		c.entries[i].active = p.series[i].status != ended
+	}
 	return c
+}
+
+// shared returns the value of a label that all of the producer's series have, listed or not, or "".
+func (c *Catalog) shared(name string) string {
+	value, known := c.Common.Get(name), len(c.names) > 0
+	for _, a := range c.absences {
+		if a.unlisted == nil {
+			continue
+		}
+		if other := a.unlisted.common.Get(name); !known {
+			value, known = other, true
+		} else if other != value {
+			return ""
+		}
+	}
+	return value
+}
+
+// labelsOf returns the labels that all of an absence's series have.
+func (c *Catalog) labelsOf(a *Absence) labels.Labels {
+	if known := a.common.Load(); known != nil {
+		return *known
+	}
+	var b labels.ScratchBuilder
+	common, first := labels.EmptyLabels(), a.unlisted == nil
+	if !first {
+		common = a.unlisted.common
+	}
+	for i := range a.series.all {
+		if l := c.name(int(i), &b); first {
+			common, first = l, false
+		} else {
+			common = intersect(common, l)
+		}
+	}
+	a.common.Store(&common)
+	return common
 }

@@ -7,21 +7,23 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
-const checkpointFormat = 2
+const checkpointFormat = 3
 
-// times lists the fields that a checkpoint keeps as plain numbers.
-func (p *Producer) times() []*int64 {
-	return []*int64{&p.seal, &p.due, &p.sealed, &p.through, &p.earliest, &p.heard, &p.arrived, &p.interval, &p.foreign, &p.forgotten}
+// numbers lists the fields that a checkpoint keeps as plain numbers.
+func (p *Producer) numbers() []*int64 {
+	return []*int64{&p.seal, &p.complete, &p.due, &p.lateSeal, &p.through, &p.earliest, &p.heard, &p.arrived, &p.returned,
+		&p.interval, &p.foreign, &p.forgotten}
 }
 
-func (r *Limits) durations() []*time.Duration {
-	return []*time.Duration{&r.Overdue, &r.Down, &r.Retire, &r.Late, &r.Ahead}
+func (l *Limits) durations() []*time.Duration {
+	return []*time.Duration{&l.Overdue, &l.Down, &l.Retire, &l.Late, &l.Ahead}
 }
 
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
@@ -36,6 +38,10 @@ func (r *Roster) Checkpoint() []byte {
 		e.PutVarint64(int64(*d))
 	}
 	e.PutUvarint(r.limits.MaxSeries)
+	e.PutUvarint(r.limits.MaxLabelBytes)
+	e.PutVarint64(int64(r.limits.Wait))
+	e.PutVarint64(int64(r.limits.Keep))
+	e.PutUvarintStr(r.limits.ByLabel)
 	e.PutUvarint(len(r.metadata))
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
 		putMetadata(&e, r.metadata[name])
@@ -57,7 +63,7 @@ func (r *Roster) Checkpoint() []byte {
 
 // checkpointSize is a little more than most need. Growing to it would leave four times as much garbage.
 func (r *Roster) checkpointSize() (size int) {
-	const perSeries, perProducer = 24, 256
+	const perSeries, perProducer = 32, 256
 	for _, p := range r.producers {
 		size += perProducer
 		for _, l := range p.names {
@@ -68,21 +74,37 @@ func (r *Roster) checkpointSize() (size int) {
 }
 
 func (p *Producer) encode(e *encoding.Encbuf) {
-	for _, n := range []uint64{p.epoch, p.seq, p.nonce, p.revisedAt} {
+	for _, n := range []uint64{p.revisedAt, uint64(p.speaker), uint64(p.delay), uint64(p.lateDelay)} {
 		e.PutUvarint64(n)
 	}
-	e.PutByte(byte(p.state))
-	for _, t := range p.times() {
+	e.PutByte(byte(p.state)<<2 | bit(p.untimed)<<1 | bit(p.partly))
+	for _, t := range p.numbers() {
 		e.PutVarint64(*t)
+	}
+	e.PutUvarint(len(p.streams))
+	for _, c := range p.streams {
+		for _, n := range []uint64{uint64(c.id), c.epoch, c.seq, c.nonce, uint64(bit(c.splits)), uint64(len(c.failing))} {
+			e.PutUvarint64(n)
+		}
+		for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed) {
+			e.PutVarint64(t)
+		}
 	}
 	for _, s := range p.series {
 		e.PutVarint64(p.through - s.last)
-		e.PutUvarint64(s.added)
-		e.PutVarint64(int64(s.gaps[0]))
-		e.PutVarint64(int64(s.gaps[1]))
-		e.PutByte(byte(s.flags))
+		e.PutVarint64(p.heard/1000 - int64(s.heard))
+		for _, n := range [...]uint64{s.added, uint64(s.gaps[0]), uint64(s.gaps[1]), uint64(s.delay), uint64(s.lastDelay)} {
+			e.PutUvarint64(n)
+		}
+		e.B = append(e.B, byte(s.flags), byte(s.status), s.stream)
 	}
-	putSpans(e, p.gaps)
+	e.PutUvarint(len(p.failures))
+	for _, f := range p.failures {
+		putLabels(e, f.up)
+		e.PutVarint64(f.from)
+		e.PutVarint64(f.to)
+	}
+	putAbsences(e, p.absences, nil)
 	e.PutUvarint(len(p.lists))
 	for _, l := range p.lists {
 		e.PutUvarintBytes(l.digest[:])
@@ -98,7 +120,8 @@ var errDamaged = errors.New("the checkpoint is damaged")
 // Restore returns the roster that wrote a checkpoint, not yet published.
 func Restore(label string, checkpoint []byte) (*Roster, error) {
 	d := codec.NewDecoder(checkpoint)
-	if format := d.Byte(); format != checkpointFormat {
+	format := d.Byte()
+	if format != checkpointFormat && format != oldCheckpointFormat {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
 	if had := d.Text(); had != label {
@@ -106,19 +129,27 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	r := New(label)
 	r.position, r.clock, r.listening = d.Uvarint64(), d.Varint64(), d.Varint64()
-	for _, field := range r.limits.durations() {
+	limits, decode := DefaultLimits(), r.decodeOldProducer
+	for _, field := range limits.durations() {
 		*field = time.Duration(d.Varint64())
 	}
-	r.limits.MaxSeries = d.Uvarint()
+	if limits.MaxSeries = d.Uvarint(); format == checkpointFormat {
+		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
+		decode = r.decodeProducer
+	}
+	r.setLimits(limits)
 	for range d.Count() {
 		m := readMetadata(&d)
 		r.metadata[m.Metric] = m
 	}
 	for range d.Count() {
 		p := r.add(d.Text())
-		if err := r.decodeProducer(p, &d); err != nil {
-			return nil, err
+		names, err := batch.SeriesList(d.Bytes()).Decode()
+		if decode(p, names, &d); err != nil || d.Err() != nil {
+			return nil, errDamaged
 		}
+		p.decodeLists(&d)
+		r.classify(p, names...)
 	}
 	if r.decodeHA(&d) != nil || d.End() != nil {
 		return nil, errDamaged
@@ -126,33 +157,78 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	return r, nil
 }
 
-func (r *Roster) decodeProducer(p *Producer, d *codec.Decoder) error {
-	names, err := batch.SeriesList(d.Bytes()).Decode()
-	p.epoch, p.seq, p.nonce, p.revisedAt = d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), d.Uvarint64()
-	state := State(d.Byte())
-	if err != nil || d.Err() != nil || state > Retired {
-		return errDamaged
-	}
-	r.setState(p, state)
-	for _, t := range p.times() {
+func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {
+	p.revisedAt, p.speaker, p.delay, p.lateDelay = d.Uvarint64(), batch.Stream(d.Uvarint32()), centis(d.Uvarint()), centis(d.Uvarint())
+	head := d.Byte()
+	p.untimed, p.partly = head&2 != 0, head&1 != 0
+	d.Require(State(head>>2) <= Retired)
+	r.setState(p, State(head>>2))
+	for _, t := range p.numbers() {
 		*t = d.Varint64()
 	}
-	for _, l := range names {
-		p.addSeries(l, series{last: p.through - d.Varint64(), added: d.Uvarint64(),
-			gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: seriesFlags(d.Byte())})
+	for range d.UpTo(maxStreams) {
+		c := stream{id: batch.Stream(d.Uvarint32()), epoch: d.Uvarint64(), seq: d.Uvarint64(), nonce: d.Uvarint64(), splits: d.Uvarint() != 0}
+		for range d.Count() {
+			c.failing = append(c.failing, d.Varint64())
+		}
+		c.heard, c.sealed = d.Varint64(), d.Varint64()
+		p.streams = append(p.streams, c)
 	}
-	p.gaps = readSpans(d)
+	for _, l := range names {
+		s := series{last: p.through - d.Varint64(), heard: uint32(p.heard/1000 - d.Varint64()), added: d.Uvarint64(),
+			gaps: [2]int32{int32(d.UpTo(maxGap)), int32(d.UpTo(maxGap))}, delay: centis(d.Uvarint()), lastDelay: centis(d.Uvarint()),
+			flags: seriesFlags(d.Byte()), status: status(d.Byte()), stream: d.Byte()}
+		d.Require(s.status <= ended && int(s.stream) <= len(p.streams) && (s.has(unsealed) || p.collectorOf(&s) != nil))
+		p.addSeries(l, s)
+	}
+	for range d.Count() {
+		p.failures = append(p.failures, failure{readLabels(d), d.Varint64(), d.Varint64()})
+	}
+	r.setAbsences(p, readAbsences(d, nil, len(names)))
+}
+
+func (p *Producer) decodeLists(d *codec.Decoder) {
 	for range d.Count() {
 		var l seriesList
 		copy(l.digest[:], d.Bytes())
 		for range d.Count() {
 			i := d.Uvarint64()
-			if i >= uint64(len(names)) {
-				return errDamaged
-			}
+			d.Require(i < uint64(len(p.names)))
 			l.series = append(l.series, int32(i))
 		}
 		p.lists = append(p.lists, l)
 	}
-	return d.Err()
+}
+
+// oldCheckpointFormat is that of backups from before there were streams and absences.
+const oldCheckpointFormat = 2
+
+// decodeOldProducer leaves every series to be judged by its interval, until its collector has opened a stream.
+func (r *Roster) decodeOldProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {
+	const wasStale, wasGone, wasInherited = 2, 8, 16
+	_, _, _, p.revisedAt = d.Uvarint64(), d.Uvarint64(), d.Uvarint64(), d.Uvarint64()
+	state := State(d.Byte())
+	d.Require(state <= Retired)
+	r.setState(p, state)
+	for _, t := range []*int64{&p.seal, &p.due, new(int64), &p.through, &p.earliest, &p.heard, &p.arrived, &p.interval, &p.foreign, &p.forgotten} {
+		*t = d.Varint64()
+	}
+	p.complete = p.seal
+	for _, l := range names {
+		s := series{last: p.through - d.Varint64(), added: d.Uvarint64(), gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: flagsOf(l)}
+		old := d.Byte()
+		if d.Require(min(s.gaps[0], s.gaps[1]) >= 0); old&(wasStale|wasGone) != 0 || state == Retired {
+			s.status = ended
+		}
+		s.flags |= seriesFlags(old & (wasStale | wasInherited)) // These two have kept their bits.
+		s.hear(p.heard)
+		p.addSeries(l, s)
+	}
+	for range d.Count() {
+		gap := extent{Cause: Gap, Span: batch.Span{From: d.Varint64(), To: d.Varint64()}}
+		for i := range names {
+			r.noted.add(gap, int32(i))
+		}
+		r.record(p)
+	}
 }

@@ -1,6 +1,10 @@
 package roster
 
 import (
+	"math/bits"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/wire/batch"
@@ -17,17 +21,75 @@ func readMetadata(d *codec.Decoder) batch.Metadata {
 	return batch.Metadata{Metric: d.Text(), Type: d.Text(), Unit: d.Text(), Help: d.Text()}
 }
 
-func putSpans(e *encoding.Encbuf, spans []batch.Span) {
-	e.PutUvarint(len(spans))
-	for _, s := range spans {
-		e.PutVarint64(s.From)
-		e.PutVarint64(s.To)
+func putLabels(e *encoding.Encbuf, l labels.Labels) {
+	if l.IsEmpty() {
+		e.PutUvarint(0)
+	} else {
+		e.PutUvarintBytes(batch.SeriesList(nil).Append(l))
 	}
 }
 
-func readSpans(d *codec.Decoder) (spans []batch.Span) {
-	for range d.Count() {
-		spans = append(spans, batch.Span{From: d.Varint64(), To: d.Varint64()})
+func readLabels(d *codec.Decoder) labels.Labels {
+	sets, err := batch.SeriesList(d.Bytes()).Decode()
+	if !d.Require(err == nil && len(sets) <= 1) || len(sets) == 0 {
+		return labels.EmptyLabels()
 	}
-	return spans
+	return sets[0]
+}
+
+// putAbsences gives each absence as its place, from 1, among those that the reader has, or in full after a 0.
+func putAbsences(e *encoding.Encbuf, all, known []*Absence) {
+	e.PutUvarint(len(all))
+	for _, a := range all {
+		place := slices.IndexFunc(known, a.equal) + 1
+		if e.PutUvarint(place); place > 0 {
+			continue
+		}
+		e.PutByte(byte(a.Cause)<<2 | bit(a.untimed)<<1 | bit(a.unlisted != nil))
+		for _, t := range []int64{a.From, a.To, a.interval} {
+			e.PutVarint64(t)
+		}
+		e.PutUvarint(len(a.series))
+		for _, word := range a.series {
+			e.PutUvarint64(word)
+		}
+		if a.unlisted != nil {
+			putLabels(e, a.unlisted.common)
+			e.PutUvarint(len(a.unlisted.metrics))
+			for _, metric := range a.unlisted.metrics {
+				e.PutUvarint32(metric)
+			}
+		}
+	}
+}
+
+// readAbsences is for a producer with so many series.
+func readAbsences(d *codec.Decoder, known []*Absence, series int) (all []*Absence) {
+	for range d.Count() {
+		var a *Absence
+		if place := d.UpTo(uint64(len(known))); place > 0 {
+			a = known[place-1]
+		} else {
+			a = readAbsence(d)
+		}
+		n := len(a.series)
+		d.Require(a.Cause <= Gap && (n == 0 || a.series[n-1] != 0 && 64*(n-1)+bits.Len64(a.series[n-1]) <= series))
+		all = append(all, a)
+	}
+	return all
+}
+
+func readAbsence(d *codec.Decoder) *Absence {
+	head := d.Byte()
+	a := &Absence{extent: extent{Cause(head >> 2), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0}}
+	for range d.Count() {
+		a.series = append(a.series, d.Uvarint64())
+	}
+	if head&1 != 0 {
+		a.unlisted = &outline{common: readLabels(d)}
+		for range d.Count() {
+			a.unlisted.metrics = append(a.unlisted.metrics, d.Uvarint32())
+		}
+	}
+	return a
 }

@@ -14,13 +14,13 @@ import (
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
 // publish alike, so a mirror may take each delta from a different one.
 //
-//	format  after  position clock down  metadata...  producers...  revisions...
+//	format  after  position clock  metadata...  producers...  revisions...
 //
 // A snapshot is the delta from nothing, and has 0 for after.
 type Delta []byte
 
 const (
-	deltaFormat = 1
+	deltaFormat = 2
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
 	maxDeltaBytes = 16 << 20
@@ -82,7 +82,6 @@ func (b *update) encode(after uint64, has []published) Delta {
 	e.PutUvarint64(after)
 	e.PutUvarint64(b.position)
 	e.PutVarint64(b.clock)
-	e.PutVarint64(b.down)
 	e.PutUvarint(len(b.metadata))
 	for _, m := range b.metadata {
 		putMetadata(&e.Encbuf, m)
@@ -101,7 +100,11 @@ func (b *update) encode(after uint64, has []published) Delta {
 			e.PutVarint64(b.clock - t)
 		}
 		e.PutVarint64(int64(item.interval))
-		e.PutByte(byte(item.State)<<1 | bit(item.repaired))
+		e.PutByte(byte(item.State)<<3 | bit(item.waited)<<2 | bit(item.untimed)<<1 | bit(item.repaired))
+		e.PutUvarint(int(item.delay))
+		if e.PutUvarint(int(item.lateDelay)); item.lateDelay > 0 {
+			e.PutUvarint(int(item.lateLag))
+		}
 		e.putCatalog(old, item.catalog)
 	}
 	e.PutUvarint(len(b.revisions))
@@ -162,7 +165,13 @@ func (e *deltaEncoder) putCatalog(old, c *Catalog) {
 		active[i/8] |= bit(entry.active) << (i % 8)
 	}
 	e.PutUvarintBytes(active)
-	putSpans(&e.Encbuf, c.gaps)
+	for _, d := range c.times.fields() {
+		e.PutVarint64(d.Milliseconds())
+	}
+	if old == nil || old.renumbered != c.renumbered {
+		old = new(Catalog)
+	}
+	putAbsences(&e.Encbuf, c.absences, old.absences)
 }
 
 // putLabels spells a set out the first time, after a 0, and gives its number from then on.

@@ -35,8 +35,8 @@ type heldSample struct {
 }
 
 // late reports whether a sample that was expected at a time has had long enough.
-func (r *Roster) late(due int64) bool {
-	return r.clock > max(due, r.listening)+r.limits.Overdue.Milliseconds()*3/4
+func (r *Roster) late(p *Producer, due int64) bool {
+	return r.clock > max(due, r.listening)+p.times.Overdue.Milliseconds()*3/4
 }
 
 // Handovers returns an empty batch for each replica whose held samples may be needed by now. Admitting
@@ -72,7 +72,7 @@ func (r *Roster) elect(in *Intake) {
 	e := election{Producer: p, rhythms: p.heldRhythms()}
 	if p.leader == 0 || slices.ContainsFunc(p.held, func(h heldSample) bool {
 		due, needed := e.weigh(h)
-		return h.replica == replica && (needed == neededNow || needed == neededWhenLate && (crowded || r.late(due)))
+		return h.replica == replica && (needed == neededNow || needed == neededWhenLate && (crowded || r.late(p, due)))
 	}) {
 		p.leader = replica
 	}
@@ -81,7 +81,7 @@ func (r *Roster) elect(in *Intake) {
 		switch due, needed := e.weigh(h); {
 		case needed == notNeeded && p.fill(h.Sample):
 			in.Samples, p.handover = append(in.Samples, h.Sample), max(p.handover, h.T)
-		case needed == notNeeded, needed == undecided && (crowded || r.late(due)):
+		case needed == notNeeded, needed == undecided && (crowded || r.late(p, due)):
 		case needed != undecided && h.replica == replica && replica == p.leader:
 			in.Samples = append(in.Samples, h.Sample)
 		default:
@@ -123,7 +123,7 @@ func (e election) weigh(h heldSample) (due int64, _ need) {
 	case sameTurn:
 		return 0, notNeeded
 	}
-	return s.last + interval, neededWhenLate
+	return s.last + interval + s.delay.millis(), neededWhenLate
 }
 
 // ownInterval is 0 unless the series' replica has shown it. One that was wrong would hand the series

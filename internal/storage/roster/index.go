@@ -67,11 +67,11 @@ func (r *Roster) postings(name string) *postings {
 	}
 	for _, i := range r.changes.producers[p.seen-r.changes.dropped:] {
 		if int(i) < len(p.values) {
-			p.move(i, r.published[i].catalog.Common.Get(name))
+			p.move(i, r.published[i].catalog.shared(name))
 		}
 	}
 	for i := len(p.values); i < len(r.published); i++ {
-		value := r.published[i].catalog.Common.Get(name)
+		value := r.published[i].catalog.shared(name)
 		p.values, p.byValue[value] = append(p.values, value), append(p.byValue[value], int32(i))
 	}
 	p.seen = r.changes.end()

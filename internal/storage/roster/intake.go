@@ -35,8 +35,11 @@ type Intake struct {
 	series   []int32
 	refused  int
 	reasons  []string
-	expired  batch.Span // around the samples that grew too old on their way to this batch's seal
-	news     bool       // a sample is the newest of its series
+	stream   *stream // nil for remote write
+	number   uint8   // of the stream
+	ending   int     // series that the batch ends, or -1 until a limit makes it matter
+	filled   bool    // a sample has shrunk an absence
+	news     bool    // a sample is the newest of its series
 	revision bool
 }
 
@@ -72,10 +75,13 @@ func (s Sample) sameValue(o Sample) bool {
 func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	series, names, v := r.resolve(p, &b.Samples)
 	if v.Outcome != 0 {
-		v.Epoch, v.Seq = p.epoch, p.seq
+		if _, c := p.findStream(b.Stream); c != nil {
+			v.Epoch, v.Seq = c.epoch, c.seq
+		}
 		return v
 	}
-	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0]}
+	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0], ending: -1}
+	r.join(in)
 	oldest, newest := r.clock-r.limits.Late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
 	next := 0
 	for i, end := range b.Samples.Ends {
@@ -84,25 +90,30 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			if b.Samples.Histograms != nil {
 				s.H = b.Samples.Histograms[next]
 			}
-			why := ""
+			why, limited := "", false
 			switch {
 			case s.T < oldest:
-				why = fmt.Sprintf("more than %s old", r.limits.Late)
-				in.expire(s.T)
+				why, limited = fmt.Sprintf("more than %s old", r.limits.Late), true
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
-			case series[i] < 0 && !r.enroll(in, &series[i], names[i]):
-				why = fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", len(p.names))
+			case series[i] < 0:
+				series[i], why = r.enroll(in, names[i])
+				limited = true
 			}
-			s.Series = series[i]
-			if why == "" {
+			if s.Series = series[i]; why == "" {
 				in.Samples = append(in.Samples, s)
-			} else if s.Series < 0 {
-				in.refuse(names[i], s.T, why)
+				continue
+			}
+			var l labels.Labels
+			if s.Series < 0 {
+				l = names[i]
 			} else {
-				in.refuse(p.names[s.Series], s.T, why)
+				l = p.names[s.Series]
+			}
+			if in.refuse(l, s.T, why); limited {
+				r.noteLimited(p, s, l)
 			}
 		}
 	}
@@ -113,16 +124,55 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	return batch.Verdict{}
 }
 
-// enroll adds a series, unless the same batch already has. It reports false at the limit.
-func (r *Roster) enroll(in *Intake, at *int32, l labels.Labels) bool {
+// enroll adds a series, unless the same batch already has. At a limit it returns -1, and says which.
+func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
 	p := in.Producer
 	if i, ok := p.Find(l); ok {
-		*at = i
-	} else if len(p.names) < r.limits.MaxSeries {
-		*at, in.revision = p.addSeries(l, series{last: batch.Never, added: r.position}), true
-		r.touch(p)
+		return i, ""
 	}
-	return *at >= 0
+	if p.active >= r.limits.MaxSeries && in.ending < 0 {
+		in.ending = in.countEnding()
+	}
+	if why := r.overLimit(p, l, max(0, in.ending)); why != "" {
+		return -1, why
+	}
+	in.revision = true
+	r.classify(p, l)
+	r.touch(p)
+	return p.addSeries(l, series{last: batch.Never, added: r.position, flags: flagsOf(l), status: overdue}), "" // It is waited for once it is on time.
+}
+
+// countEnding counts the series to which the batch gives a stale marker. New ones may take their places at once.
+func (in *Intake) countEnding() (n int) {
+	samples := &in.batch.Samples
+	for i, place := range in.series {
+		from, to := samples.Bounds(i)
+		if place >= 0 && from < to && in.Producer.series[place].status < failing && value.IsStaleNaN(samples.Floats[to-1]) {
+			n++
+		}
+	}
+	return n
+}
+
+// noteLimited notes a sample that a limit has refused, unless it may be a replay of one that is saved.
+func (r *Roster) noteLimited(p *Producer, s Sample, l labels.Labels) {
+	if s.T <= batch.Never || s.isMarker() || s.Series >= 0 && s.T <= p.series[s.Series].last {
+		return
+	}
+	// It lasts until after the next is due, so that no step passes for complete between two refusals.
+	e := extent{Cause: Limited, Span: batch.Span{From: s.T - 1, To: s.T + cmp.Or(p.interval, firstInterval)*3/2}}
+	var a *Absence
+	if n := len(r.noted); n > 0 && r.noted[n-1].overlaps(e.Span) {
+		a = r.noted[n-1]
+		a.extent = a.hull(e)
+	} else {
+		a = r.noted.find(e)
+	}
+	if s.Series >= 0 {
+		a.series.add(s.Series)
+	} else {
+		a.unlisted = a.unlisted.include(l)
+	}
 }
 
 // order sorts the samples, and marks the doubtful ones.
@@ -134,6 +184,7 @@ func (in *Intake) order() {
 	}
 	for i := range in.Samples {
 		s := &in.Samples[i]
+		p.recatalog = p.recatalog || s.T < p.earliest
 		s.Doubtful, p.earliest = s.T <= max(p.series[s.Series].last, p.forgotten), min(p.earliest, s.T)
 		if in.batch.Kind != batch.Sequenced || s.Doubtful {
 			p.foreign = max(p.foreign, s.T)
@@ -166,22 +217,11 @@ func (in *Intake) compare(first, second Sample) {
 func (in *Intake) refuse(l labels.Labels, t int64, why string) {
 	in.refused++
 	if len(in.reasons) < maxReasons {
-		in.reasons = append(in.reasons, fmt.Sprintf("%s at %s: %s", l, time.UnixMilli(t).UTC().Format(time.RFC3339Nano), why))
+		in.reasons = append(in.reasons, fmt.Sprintf("%.500s at %s: %s", l.String(), time.UnixMilli(t).UTC().Format(time.RFC3339Nano), why))
 	}
 	if in.batch.Kind == batch.Sequenced { // The collector's partials include it.
 		in.Producer.foreign = max(in.Producer.foreign, min(t, batch.Forever))
 	}
-}
-
-// expire notes a sample that is too old. Unless it is under the last seal, the next one would claim it.
-func (in *Intake) expire(t int64) {
-	if in.batch.Kind != batch.Sequenced || t <= in.Producer.sealed {
-		return
-	}
-	if in.expired == (batch.Span{}) {
-		in.expired = batch.Span{From: t - 1, To: t}
-	}
-	in.expired = batch.Span{From: min(in.expired.From, t-1), To: max(in.expired.To, t)}
 }
 
 func (in *Intake) detail() string {
@@ -228,6 +268,7 @@ func (in *Intake) Settle(saved []promql.Series) {
 func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)) {
 	p := in.Producer
 	r.noteLate(in)
+	saved := in.Samples[:0]
 	for i := range in.Samples {
 		s := &in.Samples[i]
 		state := &p.series[s.Series]
@@ -236,28 +277,79 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 			in.refuse(p.names[s.Series], s.T, err.Error())
 			continue
 		}
-		state.ref = ref
+		state.ref, saved = ref, append(saved, *s)
 		in.revision = in.revision || s.T <= p.seal || p.state != Live
-		if s.T <= state.last {
-			continue
+		if state.has(isUp) && s.T > state.last { // First, since they say what the others' stale markers mean.
+			p.noteUp(s)
 		}
-		if in.batch.HAReplica != 0 {
-			p.noteMissed(s)
+	}
+	in.Samples = saved
+	in.filled = r.fill(p, saved)
+	last := int32(-1)
+	for i := range saved {
+		if s, state := &saved[i], &p.series[saved[i].Series]; s.T > state.last {
+			r.extend(in, s, s.Series != last)
+			last = s.Series
+		} else if state.status == ended { // It must not be forgotten while cached points can depend on this revision.
+			state.hear(r.clock)
 		}
-		var flags seriesFlags
-		if state.last != batch.Never && state.replica != in.batch.HAReplica {
-			flags, p.handover = inherited, max(p.handover, s.T)
-		} else if state.last != batch.Never {
-			state.gaps = [2]int32{int32(min(s.T-state.last, maxGap)), state.gaps[0]}
+	}
+}
+
+// extend makes a sample the newest of its series. first says that it is the batch's first to do so.
+func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
+	p, b, s := in.Producer, in.batch, &in.Producer.series[sample.Series]
+	if b.HAReplica != 0 {
+		p.noteMissed(sample)
+	}
+	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
+	if s.last != batch.Never {
+		if s.status > overdue || s.has(stale|leftOut) || gap > int64(min(s.gaps[0], s.gaps[1]))*3/2 {
+			r.resume(in, sample)
 		}
-		state.replica = in.batch.HAReplica
-		if in.batch.Kind == batch.Push {
-			flags |= pushed
+		switch {
+		case s.replica != b.HAReplica:
+			flags, p.handover = flags|inherited, max(p.handover, sample.T)
+		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
+		case s.status != ended || !s.has(leftOut):
+			s.gaps = [2]int32{int32(min(gap, maxGap)), s.gaps[0]}
 		}
-		if s.isMarker() {
-			flags |= stale
+	}
+	// A sample under its collector's seal has the target's own timestamp, and the next may well too.
+	if b.Kind != batch.Sequenced || sample.T <= in.stream.sealed {
+		flags |= unsealed
+	}
+	if flags&unsealed == 0 {
+		s.delay, s.lastDelay = 0, 0
+	} else if first && b.Kind != batch.Resend && r.clock > r.listening+p.times.Overdue.Milliseconds() {
+		s.learnDelay(r.clock - sample.T) // Just after an outage, the delay is ours.
+	}
+	if sample.isMarker() {
+		flags |= stale
+	}
+	if s.status > overdue {
+		p.setStatus(s, overdue) // It is waited for again once it is on time.
+	}
+	p.recatalog = p.recatalog || s.status == overdue
+	s.last, s.flags, s.replica, s.stream = sample.T, flags, b.HAReplica, in.number
+	s.hear(r.clock)
+	p.through, in.news = max(p.through, sample.T), true
+}
+
+// resume notes what a series has missed before a sample that does not simply follow its last.
+func (r *Roster) resume(in *Intake, sample *Sample) {
+	p, i := in.Producer, sample.Series
+	s, gap := &p.series[i], sample.T-p.series[i].last
+	if s.has(leftOut) && s.stream == in.number && gap <= s.usual(p.interval)*3/2 {
+		in.stream.splits = true // It came on time after all.
+	}
+	switch {
+	case s.status == ended:
+	case s.has(stale):
+		if _, failed := p.failedUntil(i); failed && !s.has(isUp) {
+			r.noted.add(s.missing(Failing, sample.T-1), i)
 		}
-		p.recatalog = p.recatalog || (state.flags^flags)&(stale|gone) != 0
-		state.last, state.flags, p.through, in.news = s.T, flags, max(p.through, s.T), true
+	case s.skips(gap, p.times.Overdue.Milliseconds()), s.gaps[0] == 0 && p.interval != 0 && gap > max(p.times.firstWait(), p.interval*3/2):
+		r.noted.add(s.missing(Gap, sample.T-1), i)
 	}
 }

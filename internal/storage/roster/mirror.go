@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -71,7 +71,7 @@ type deltaDecoder struct {
 }
 
 func (d *deltaDecoder) update(has []published) (b update) {
-	b.publication = publication{d.Uvarint64(), d.Varint64(), d.Varint64()}
+	b.publication = publication{d.Uvarint64(), d.Varint64()}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
 	}
@@ -92,7 +92,10 @@ func (d *deltaDecoder) update(has []published) (b update) {
 		}
 		item.interval = int32(d.Varint64())
 		flags := d.Byte()
-		item.State, item.repaired = State(flags>>1), flags&1 != 0
+		item.State, item.waited, item.untimed, item.repaired = State(flags>>3), flags&4 != 0, flags&2 != 0, flags&1 != 0
+		if item.delay, item.lateDelay, item.lateLag = centis(d.Uvarint()), centis(d.Uvarint()), 0; item.lateDelay > 0 {
+			item.lateLag = int32(d.Uvarint())
+		}
 		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
 			return b
 		}
@@ -135,7 +138,10 @@ func (d *deltaDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
 	for i := range c.entries {
 		c.entries[i].active = active[i/8]>>(i%8)&1 != 0
 	}
-	c.gaps = slices.Clip(readSpans(&d.Decoder))
+	for _, field := range c.times.fields() {
+		*field = time.Duration(d.Varint64()) * time.Millisecond
+	}
+	c.absences = readAbsences(&d.Decoder, old.absences, len(c.names))
 	return c
 }
 

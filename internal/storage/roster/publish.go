@@ -13,17 +13,35 @@ type Progress struct {
 	Seal, Through int64
 	forgotten     int64
 	interval      int32
-	State         State
+	lateLag       int32  // how far its delayed series are behind Seal
+	delay         centis // the longest usual delay of the others
+	lateDelay     centis // of those, or 0 if it has none
+	State         State  // for people: absent also if only some of its targets are
+	waited        bool   // summaries hold it only up to Seal
+	untimed       bool   // it is absent, and may only be taking its time over its second samples
 	repaired      bool
+}
+
+func (p *Producer) progress(position uint64) Progress {
+	g := Progress{position: position, Seal: p.complete, Through: p.through, forgotten: p.forgotten, interval: int32(p.interval),
+		delay: p.delay, lateDelay: p.lateDelay, State: p.state, waited: p.state == Live, untimed: p.untimed, repaired: p.repaired}
+	if p.lateDelay > 0 {
+		g.lateLag = int32(min(max(0, p.complete-p.lateSeal), maxGap))
+	}
+	if p.partly && g.waited {
+		g.State = Absent
+	}
+	return g
 }
 
 // published is what readers see of a producer now. A query scans these, so they lie side by side.
 type published struct {
 	Progress
-	earliest int64
-	arrived  int64
-	catalog  *Catalog
-	producer *Producer
+	earliest     int64
+	arrived      int64
+	missingUntil int64 // the end of the last of its absences
+	catalog      *Catalog
+	producer     *Producer
 }
 
 // A changeLog lists the producers whose catalogs were replaced, so that a scope can catch up
@@ -45,13 +63,14 @@ type update struct {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{r.position, r.clock, r.limits.Down.Milliseconds()}, r.items[:0], r.revised, r.described}
+	b := update{publication{r.position, r.clock}, r.items[:0], r.revised, r.described}
 	for _, p := range r.touched {
-		item := published{Progress{r.position, p.seal, p.through, p.forgotten, int32(p.interval), p.state, p.repaired}, p.earliest, p.arrived, nil, p}
-		if p.recatalog || r.published[p.Index].catalog.Born != p.earliest {
-			item.catalog = p.catalog()
-		} else {
+		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
+		if p.Index < len(r.published) {
 			item.catalog = r.published[p.Index].catalog
+		}
+		if p.recatalog {
+			item.catalog = p.catalog(item.catalog)
 		}
 		b.items, p.touched, p.recatalog = append(b.items, item), false, false
 	}
@@ -98,6 +117,9 @@ func (r *Roster) show(b *update) {
 				}
 			}
 			r.changes.producers = append(r.changes.producers, int32(p.Index))
+			item.missingUntil = lastMissing(item.catalog.absences)
+		} else {
+			item.missingUntil = r.published[p.Index].missingUntil
 		}
 		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.forgotten)
 		p.expire(r.oldest)

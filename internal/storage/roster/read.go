@@ -18,6 +18,8 @@ type Reading struct {
 	Required  int
 	Repaired  int
 	Absent    []Absentee
+	// Unsummarized says that a producer is not waited for whose samples summaries hold only up to its seal.
+	Unsummarized bool
 
 	// Complete lists the catalogs of the required producers that are not in Absent.
 	Complete []*Catalog
@@ -25,16 +27,27 @@ type Reading struct {
 	Retired []Absentee
 }
 
-// An Absentee is a producer that could match a query but is not complete for it.
-type Absentee struct {
-	*Catalog
-	State   State // Live if it is back, but lost samples that the query would have read
-	Through int64
-	// Missing are the times at which it counts against coverage.
-	Missing []batch.Span
-	// Gone is the time after which it counts neither for nor against.
-	Gone int64
+// A Demand is what a query asks of its producers.
+type Demand struct {
+	Reads     batch.Span // at least the times of the samples that it covers
+	Time      int64      // that it is for, or the cut's if that is earlier
+	Staleness int64      // how far behind that the watermark may be
 }
+
+// leastDelay is the usual delay up to which a sender is waited for by every request.
+const leastDelay = 5000
+
+// leaves reports whether the query does not wait for series that have a usual delay and are complete up to a time.
+func (d Demand) leaves(delay centis, seal int64) bool {
+	return seal < d.Time && delay.millis() > max(d.Staleness, leastDelay)
+}
+
+// leavesDelayed is for series that summaries do not wait for either, and so need never make a query stale.
+func (d Demand) leavesDelayed(g *Progress) bool {
+	return d.leaves(g.lateDelay, g.lateSeal()) || g.lateSeal() < d.Time-d.Staleness
+}
+
+func (g *Progress) lateSeal() int64 { return g.Seal - int64(g.lateLag) }
 
 // Reset empties the reading and keeps its memory.
 func (g *Reading) Reset() {
@@ -42,9 +55,9 @@ func (g *Reading) Reset() {
 	*g = Reading{Watermark: batch.Forever, Absent: g.Absent[:0], Complete: g.Complete[:0], Retired: g.Retired[:0]}
 }
 
-// Read adds the scope's producers, as they were at a position, to a reading. reads is the span of
-// samples that the query covers. matched is false if no saved sample there can be selected.
-func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (matched bool, err error) {
+// Read adds the scope's producers, as they were at a position, to a reading. matched is false if no
+// saved sample that the query reads can be selected.
+func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Reading) (matched bool, err error) {
 	members := s.membersAt(r, position)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
@@ -52,43 +65,109 @@ func (r *Roster) Read(s *Scope, position uint64, reads batch.Span, g *Reading) (
 	if !ok {
 		return false, ErrExpired
 	}
-	g.Watermark = min(g.Watermark, now.clock, r.forgottenSeal(position, reads.From))
+	g.Watermark = min(g.Watermark, now.clock, r.forgottenSeal(position, d.Reads.From))
 	for _, m := range members {
-		p := &r.published[m.producer]
-		progress, ok := p.at(position)
-		if !ok || m.since > position {
-			continue
-		}
-		a := Absentee{Catalog: p.catalogAt(position), State: progress.State, Through: progress.Through, Gone: batch.Forever}
-		if progress.State == Retired {
-			g.Retired = append(g.Retired, a)
-			continue
-		}
-		for _, gap := range a.gaps {
-			if gap.From < reads.To && gap.To > reads.From {
-				a.Missing = append(a.Missing, gap)
-			}
-		}
-		if progress.State == Live {
-			g.Watermark = min(g.Watermark, progress.Seal)
-			g.Required++
-			if progress.repaired {
-				g.Repaired++
-			}
-			if a.Missing == nil {
-				g.Complete = append(g.Complete, a.Catalog)
+		p, matches := &r.published[m.producer], m.since <= position
+		matched = matched || m.series > 0
+		if p.position <= position && p.missingUntil <= d.Reads.From { // Nearly always.
+			if !matches {
+				continue
+			} else if p.waited && p.delay.millis() <= leastDelay {
+				g.require(&p.Progress)
+				g.Complete = append(g.Complete, p.catalog)
 				continue
 			}
-		} else {
-			a.Gone = progress.Through + now.down
-			a.Missing = append(a.Missing, batch.Span{From: progress.Seal, To: a.Gone})
-			if now.clock > a.Gone {
-				a.State = Down
-			}
 		}
-		g.Absent = append(g.Absent, a)
+		if progress, ok := p.at(position); ok {
+			g.add(s, p.catalogAt(position), &progress, matches, d, now.clock)
+		}
 	}
-	return len(members) > 0 || r.forgotten > reads.From, nil
+	return matched || r.forgotten > d.Reads.From, nil
+}
+
+func (g *Reading) require(p *Progress) {
+	g.Watermark = min(g.Watermark, p.Seal)
+	g.Required++
+	if p.repaired {
+		g.Repaired++
+	}
+}
+
+// add takes a producer that may lack something. matches is false if the scope has none of its catalog's series.
+func (g *Reading) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand, clock int64) {
+	a := Absentee{Catalog: c, State: Live, Through: p.Through, Gone: batch.Forever, clock: clock, retired: batch.Forever}
+	down := c.times.Down.Milliseconds()
+	for _, one := range c.absences {
+		if !one.Open() && !one.overlaps(d.Reads) || !s.touches(c, one) {
+			continue
+		}
+		counted := batch.Span{From: one.From, To: min(one.To, one.From+down)}
+		if one.untimed {
+			counted.From = counted.To
+		}
+		if one.Cause == Delayed && !d.leavesDelayed(p) {
+			g.Watermark = min(g.Watermark, p.lateSeal())
+			continue
+		} else if one.Cause == Delayed {
+			counted = batch.Span{From: p.lateSeal(), To: batch.Forever}
+		}
+		a.Missing = append(a.Missing, Missing{counted, one})
+	}
+	switch {
+	case p.State == Retired:
+		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
+	case !matches:
+	case !p.waited:
+		a.State, a.Gone = Absent, p.Through+down
+		from := p.Seal
+		if p.untimed {
+			from = p.Through + c.times.firstWait()
+		}
+		if a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}}); clock > a.Gone {
+			a.State = Down
+		}
+	case d.leaves(p.delay, p.Seal):
+		a.Missing, g.Unsummarized = append(a.Missing, Missing{Span: batch.Span{From: p.Seal, To: batch.Forever}}), true
+	case slices.ContainsFunc(a.Missing, Missing.absent):
+		g.Watermark = min(g.Watermark, p.Seal)
+	default:
+		g.require(p)
+	}
+	if a.matches = matches; a.Missing != nil {
+		g.Absent = append(g.Absent, a)
+	} else {
+		g.acquit(a)
+	}
+}
+
+// acquit takes a producer that lacks nothing.
+func (g *Reading) acquit(a Absentee) {
+	if a.matches && a.State == Retired {
+		g.Retired = append(g.Retired, a)
+	} else if a.matches {
+		g.Complete = append(g.Complete, a.Catalog)
+	}
+}
+
+// Narrow drops what does not concern the query after all, now that its steps are known. windows is the span
+// that its selectors' ranges cover, with no lookback, and first is the earliest time at which it evaluates one.
+func (g *Reading) Narrow(windows batch.Span, first int64) {
+	kept := g.Absent[:0]
+	for _, a := range g.Absent {
+		a.Missing = slices.DeleteFunc(a.Missing, func(m Missing) bool {
+			if m.absent() {
+				return false
+			}
+			// Ending a series, or retiring a producer, frees the later steps whatever their windows.
+			return !m.Of.overlaps(windows) || first > a.retired || m.Of.Cause == Overdue && first > m.Of.To
+		})
+		if len(a.Missing) > 0 {
+			kept = append(kept, a)
+		} else {
+			g.acquit(a)
+		}
+	}
+	g.Absent = kept
 }
 
 // Overlaps reports whether, at a position, a producer in the scope had samples in a span, retired
@@ -117,7 +196,7 @@ func (r *Roster) Lacks(s *Scope, position uint64, span batch.Span) bool {
 func (r *Roster) forgottenSeal(position uint64, after int64) int64 {
 	seal := batch.Forever
 	for i := 0; r.forgotten > after && i < len(r.published); i++ {
-		if s, ok := r.published[i].at(position); ok && s.State == Live && s.forgotten > after {
+		if s, ok := r.published[i].at(position); ok && s.waited && s.forgotten > after {
 			seal = min(seal, s.Seal)
 		}
 	}
@@ -139,7 +218,7 @@ func (r *Roster) IsLive(id string) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	p := r.byID[id]
-	return p != nil && p.Index < len(r.published) && r.published[p.Index].State == Live
+	return p != nil && p.Index < len(r.published) && r.published[p.Index].waited
 }
 
 // A Member is one line of the roster, for people.
@@ -157,7 +236,7 @@ func (r *Roster) Members(dst []Member) []Member {
 	defer r.mu.RUnlock()
 	for _, p := range r.published {
 		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, len(p.catalog.names)}
-		if now := r.publications[len(r.publications)-1]; m.State == Absent && now.clock > m.Through+now.down {
+		if now := r.publications[len(r.publications)-1]; m.State == Absent && now.clock > m.Through+p.catalog.times.Down.Milliseconds() {
 			m.State = Down
 		}
 		if m.Series > 0 {
@@ -165,4 +244,19 @@ func (r *Roster) Members(dst []Member) []Member {
 		}
 	}
 	return dst
+}
+
+// Limited visits the times after since at which a limit refused a producer's samples. visit must not call the roster.
+func (r *Roster) Limited(since int64, visit func(*Catalog, batch.Span)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i := range r.published {
+		if p := &r.published[i]; p.missingUntil > since {
+			for _, a := range p.catalog.absences {
+				if a.Cause == Limited && a.To > since {
+					visit(p.catalog, a.Span)
+				}
+			}
+		}
+	}
 }

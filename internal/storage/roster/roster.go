@@ -1,10 +1,3 @@
-// Package roster knows, for one shard, who the producers are, which series each has, and how far
-// each is complete. It is a pure function of the shard's log.
-//
-// One goroutine changes a roster and publishes it at log positions. Any goroutine may read it as
-// it was at a published position of the last CutLife.
-//
-// All times are Unix milliseconds. The only clock is the log's.
 package roster
 
 import (
@@ -28,22 +21,6 @@ const (
 	maxMetadata = 100_000
 )
 
-// Limits are the limits that a shard applies. They reach it through the log, so replicas agree.
-type Limits struct {
-	Overdue   time.Duration // after this, a producer is absent
-	Down      time.Duration // this long after its last sample, it no longer counts against coverage
-	Retire    time.Duration // silent for this long, it is no longer named
-	Late      time.Duration // the oldest sample that is taken
-	Ahead     time.Duration // the newest
-	MaxSeries int           // of one producer
-}
-
-// DefaultLimits are those of the public interface.
-func DefaultLimits() Limits {
-	return Limits{Overdue: 10 * time.Second, Down: 15 * time.Minute, Retire: 24 * time.Hour,
-		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000}
-}
-
 // State is a producer's state in the roster.
 type State uint8
 
@@ -61,6 +38,8 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 type Roster struct {
 	label     string
 	limits    Limits
+	overrides []override // of the limits
+	noted     notes      // absences of the producer in hand
 	position  uint64
 	clock     int64
 	listening int64 // timers count from here at the earliest
@@ -95,13 +74,14 @@ type Roster struct {
 type publication struct {
 	position uint64
 	clock    int64
-	down     int64 // Rules.Down
 }
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
-	return &Roster{label: label, limits: DefaultLimits(), forgotten: batch.Never, away: map[*Producer]struct{}{},
+	r := &Roster{label: label, forgotten: batch.Never, away: map[*Producer]struct{}{},
 		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}, unsteady: map[*Producer]struct{}{}}
+	r.setLimits(DefaultLimits())
+	return r
 }
 
 // Begin moves to the next log record, and declares absent whoever is overdue by its time.
@@ -113,13 +93,12 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	}
 	if r.clock/sweepEvery != before/sweepEvery {
 		for _, p := range r.producers {
-			r.judge(p, before)
+			r.judge(p)
 		}
 	}
 	if r.clock/tidyEvery != before/tidyEvery {
 		for _, p := range r.producers {
-			r.forget(p)
-			p.expireMissed(r.clock)
+			r.tidy(p)
 		}
 	}
 	if r.clock/tidyEvery != before/tidyEvery || r.lateBytes > maxLateBytes {
@@ -127,9 +106,9 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	}
 }
 
-// Tick adopts a server's rules. A refusing server has turned producers away, which is not their silence.
+// Tick adopts a server's limits. A refusing server has turned producers away, which is not their silence.
 func (r *Roster) Tick(limits Limits, refusing bool) {
-	r.limits = limits
+	r.setLimits(limits)
 	if refusing {
 		r.listening = r.clock
 	}
@@ -158,6 +137,8 @@ func (r *Roster) Unsettled(visit func(*Producer)) {
 func (r *Roster) add(id string) *Producer {
 	p := newProducer(id, len(r.producers))
 	r.producers, r.away[p] = append(r.producers, p), struct{}{}
+	p.override = len(r.overrides) - 1
+	r.classify(p)
 	r.touch(p)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -24,8 +24,8 @@ func NewSelector(matchers []*labels.Matcher) Selector {
 	return Selector{matchers, metricHash(name), name != ""}
 }
 
-// each visits the series that the selector selects. Most producers fail on their common labels.
-func (s Selector) each(c *Catalog, visit func(i int)) {
+// each visits the series that the selector selects, until told to stop. Most producers fail on their common labels.
+func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)) {
 	rest := make([]*labels.Matcher, 0, 8)
 	for _, m := range s.matchers {
 		if v := c.Common.Get(m.Name); v == "" {
@@ -35,27 +35,62 @@ func (s Selector) each(c *Catalog, visit func(i int)) {
 		}
 	}
 	for i, e := range c.entries {
-		if (!s.named || e.metric == s.metric) && engine.Matches(rest, c.names[i]) {
-			visit(i)
+		if (!s.named || e.metric == s.metric) && (among == nil || among.series.has(int32(i))) && engine.Matches(rest, c.names[i]) && !visit(i) {
+			return
 		}
 	}
+}
+
+// mayMatch reports whether the selector may select one of the series of an outline, which may be nil.
+func (s Selector) mayMatch(o *outline) bool {
+	if o == nil {
+		return false
+	}
+	if _, has := slices.BinarySearch(o.metrics, s.metric); s.named && o.metrics != nil && !has {
+		return false
+	}
+	return !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool { return o.common.Has(m.Name) && !m.Matches(o.common.Get(m.Name)) })
+}
+
+// touches reports whether any of the selectors may select one of an absence's series.
+func (s *Scope) touches(c *Catalog, a *Absence) (found bool) {
+	for _, sel := range s.selectors {
+		sel.each(c, a, func(int) bool { found = true; return false })
+		if found || sel.mayMatch(a.unlisted) {
+			return true
+		}
+	}
+	return false
+}
+
+// Missing visits the selected series that an absence is about. If it is nil, that is all the active ones.
+func (s Selector) Missing(c *Catalog, a *Absence, visit func(labels.Labels)) {
+	var b labels.ScratchBuilder
+	s.each(c, a, func(i int) bool {
+		if a != nil || c.entries[i].active {
+			visit(c.name(i, &b))
+		}
+		return true
+	})
+}
+
+// Refused returns the labels that are known of the series which a limit kept out of the catalog, if the
+// selector may select any. The absence may be nil.
+func (s Selector) Refused(a *Absence) (common labels.Labels, ok bool) {
+	if a == nil || a.Cause != Limited || !s.mayMatch(a.unlisted) {
+		return labels.EmptyLabels(), false
+	}
+	return a.unlisted.common, true
 }
 
 // All visits the selected series, ended or not.
 func (s Selector) All(c *Catalog, visit func(labels.Labels)) {
 	var b labels.ScratchBuilder
-	s.each(c, func(i int) { visit(c.name(i, &b)) })
+	s.each(c, nil, func(i int) bool { visit(c.name(i, &b)); return true })
 }
 
 // Active visits the selected series that the producer was still sending when last heard from.
-func (s Selector) Active(c *Catalog, visit func(labels.Labels)) {
-	var b labels.ScratchBuilder
-	s.each(c, func(i int) {
-		if c.entries[i].active {
-			visit(c.name(i, &b))
-		}
-	})
-}
+func (s Selector) Active(c *Catalog, visit func(labels.Labels)) { s.Missing(c, nil, visit) }
 
 // A Scope is the producers of one shard that can match some selectors. It keeps itself up to
 // date, at a cost that follows the roster's changes rather than its size.
@@ -69,7 +104,7 @@ type Scope struct {
 }
 
 type member struct {
-	producer, series int32
+	producer, series int32  // no series if only the outline of an absence can match
 	since            uint64 // the position at which it first could match
 }
 
@@ -101,16 +136,16 @@ func (s *Scope) refresh(r *Roster) []member {
 
 	shared := true
 	for _, c := range changes {
-		now := s.match(c.producer, c.catalog)
+		now, in := s.match(c.producer, c.catalog)
 		i, was := slices.BinarySearchFunc(s.members, c.producer, func(m member, p int32) int { return int(m.producer - p) })
-		if was && s.members[i] == now || !was && now.series == 0 {
+		if was == in && (!in || s.members[i] == now) {
 			continue
 		}
 		if shared {
 			s.members, shared = slices.Clone(s.members), false
 		}
 		switch {
-		case now.series == 0:
+		case !in:
 			s.members = slices.Delete(s.members, i, i+1)
 		case was:
 			s.members[i] = now
@@ -121,12 +156,16 @@ func (s *Scope) refresh(r *Roster) []member {
 	return s.members
 }
 
-func (s *Scope) match(producer int32, c *Catalog) member {
-	m := member{producer: producer, since: ^uint64(0)}
+func (s *Scope) match(producer int32, c *Catalog) (m member, ok bool) {
+	m = member{producer: producer, since: ^uint64(0)}
 	for _, sel := range s.selectors {
-		sel.each(c, func(i int) { m.series, m.since = m.series+1, min(m.since, c.entries[i].added) })
+		sel.each(c, nil, func(i int) bool {
+			m.series, m.since = m.series+1, min(m.since, c.entries[i].added)
+			return true
+		})
+		ok = ok || m.series > 0 || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.unlisted) })
 	}
-	return m
+	return m, ok
 }
 
 // A Size is how much a scope's selectors can match.
@@ -144,6 +183,9 @@ func (s *Scope) Size(r *Roster) Size {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, m := range members {
+		if m.series == 0 {
+			continue
+		}
 		p := &r.published[m.producer]
 		size.Series, size.Earliest = size.Series+int(m.series), min(size.Earliest, p.earliest)
 		size.Latest = max(size.Latest, p.Through)

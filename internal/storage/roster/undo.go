@@ -3,7 +3,7 @@ package roster
 import (
 	"slices"
 
-	"vouch/internal/wire/batch"
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // A catalogUndo says how to get back from a producer's catalog to the one that it replaced. An answer
@@ -12,9 +12,11 @@ import (
 type catalogUndo struct {
 	replaced uint64 // the position
 	series   int
+	common   labels.Labels
 	born     int64
 	flipped  []int32 // the series that have become active, or ceased to be
-	gaps     []batch.Span
+	absences []*Absence
+	times    times
 	whole    *Catalog // instead of the rest, if series were forgotten
 }
 
@@ -22,7 +24,7 @@ func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 	if old.renumbered != now.renumbered {
 		return catalogUndo{replaced: position, whole: old}
 	}
-	e := catalogUndo{replaced: position, series: len(old.names), born: old.Born, gaps: old.gaps}
+	e := catalogUndo{replaced: position, series: len(old.names), common: old.Common, born: old.Born, absences: old.absences, times: old.times}
 	for i, entry := range old.entries {
 		if entry.active != now.entries[i].active {
 			e.flipped = append(e.flipped, int32(i))
@@ -45,9 +47,9 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			continue
 		}
 		if !copied {
-			c, copied = &Catalog{ID: c.ID, Common: c.Common, names: c.names, entries: slices.Clone(c.entries), abridged: c.abridged}, true
+			c, copied = &Catalog{ID: c.ID, names: c.names, entries: slices.Clone(c.entries), abridged: c.abridged}, true
 		}
-		c.names, c.entries, c.gaps, c.Born = c.names[:e.series], c.entries[:e.series], e.gaps, e.born
+		c.names, c.entries, c.absences, c.times, c.Common, c.Born = c.names[:e.series], c.entries[:e.series], e.absences, e.times, e.common, e.born
 		for _, i := range e.flipped {
 			c.entries[i].active = !c.entries[i].active
 		}
@@ -75,7 +77,7 @@ func (s *Scope) membersAt(r *Roster, position uint64) []member {
 		members = slices.DeleteFunc(slices.Clone(members), func(m member) bool { return earlier[m.producer] != nil })
 	}
 	for producer, c := range earlier {
-		if m := s.match(producer, c); m.series > 0 {
+		if m, ok := s.match(producer, c); ok {
 			members = append(members, m)
 		}
 	}

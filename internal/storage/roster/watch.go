@@ -12,8 +12,8 @@ import (
 // published position, from any goroutine.
 
 // Await returns the place in the scope of the first producer from a place on that is not complete
-// up to t. A caller that passes it back in scans the scope once, however often it has to ask.
-func (r *Roster) Await(s *Scope, t int64, from int) (place int, complete bool) {
+// up to t, among those that a request with this max_staleness waits for. A caller that passes it back in scans the scope once, however often it has to ask.
+func (r *Roster) Await(s *Scope, t, staleness int64, from int) (place int, complete bool) {
 	members := s.refresh(r)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
@@ -21,11 +21,19 @@ func (r *Roster) Await(s *Scope, t int64, from int) (place int, complete bool) {
 		return from, false
 	}
 	for ; from < len(members); from++ {
-		if p := &r.published[members[from].producer]; p.State == Live && p.Seal < t {
+		if m := members[from]; m.series > 0 && r.published[m.producer].holdsUp(s, Demand{Time: t, Staleness: staleness}) {
 			return from, false
 		}
 	}
 	return from, true
+}
+
+func (p *published) holdsUp(s *Scope, d Demand) bool {
+	if p.waited && p.Seal < d.Time && !d.leaves(p.delay, p.Seal) {
+		return true
+	}
+	return p.lateDelay > 0 && p.lateSeal() < d.Time && !d.leaves(p.lateDelay, p.lateSeal()) &&
+		slices.ContainsFunc(p.catalog.absences, func(a *Absence) bool { return a.Cause == Delayed && s.touches(p.catalog, a) })
 }
 
 // A Change is a producer entering a state, at a time of the log.

@@ -29,14 +29,14 @@ const (
 	// Push carries samples that a third party sent. They may come through any gateway, any
 	// number of times, and the shard infers the seal from their rhythm.
 	Push Kind = iota
-	// Open asks for a new epoch, which fences every earlier one.
+	// Open asks for a new epoch, which fences every earlier one of its stream.
 	Open
 	// Sequenced carries a collector's own samples, partials and seal under (Epoch, Seq).
 	Sequenced
 	// Resend carries a collector's samples from an earlier or fenced epoch. They are saved
 	// like a Push, but say nothing about how far the producer is complete.
 	Resend
-	// Retire takes a producer off the roster: a sign-off if Epoch is set, else an operator's order.
+	// Retire ends series: if Epoch is set, those of a collector that signs off, and else all, by an operator's order.
 	Retire
 )
 
@@ -47,6 +47,7 @@ type Batch struct {
 	Epoch    uint64 // Sequenced and sign-off: as granted by Open
 	Seq      uint64 // Sequenced: counts from 1 in each epoch. Open: a random nonce, so that a retry gets the same epoch
 
+	Stream    Stream    // the collector or, for a Push that is a whole OTLP export, the resource
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
 
 	Samples  Samples
@@ -55,10 +56,14 @@ type Batch struct {
 	// The rest belongs to Sequenced batches.
 	Seal     int64     // this epoch will send no further sample at or before this time
 	Lost     []Span    // times whose samples the collector dropped unsent
+	Failing  []int64   // the times of the stale markers that scrapes left which are still failing
 	Plan     uint64    // the plan version that the collector runs
 	Since    int64     // the partials saw every sample of this epoch after this time
 	Partials []Partial // for steps after the previous batch's seal, up to this one's
 }
+
+// A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
+type Stream uint32
 
 // A HAReplica stands for a value of the replica label. It is zero for a sender that has none.
 type HAReplica uint32

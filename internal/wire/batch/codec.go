@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"vouch/internal/wire/codec"
 
@@ -14,16 +15,19 @@ const MaxBytes = 4 << 20
 
 // version leads every batch and every list of verdicts. Batches outlive the program
 // that wrote them, in logs and spools, so any change of format needs a new one.
-const version = 1
+const version = 2
+
+// firstVersion had no streams. It is still read, so that an upgraded collector can send its spool.
+const firstVersion = 1
 
 // replicaPush is the kind, on the wire, of a Push that has a Replica.
 const replicaPush = Retire + 1
 
 // AppendTo appends the batch's encoding to dst, with the series list's digest if Digest is zero:
 //
-//	version | producer | kind | replica, if the kind says so | epoch | seq
+//	version | producer | kind | replica, if the kind says so | epoch | seq | stream
 //	digest | block(series list) | runs of times | numbers | histograms
-//	block(metadata) | seal | lost | plan | since | block(partials)
+//	block(metadata) | seal | lost | failing | plan | since | block(partials)
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
@@ -34,11 +38,16 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 		dst = binary.AppendUvarint(append(dst, byte(replicaPush)), uint64(b.HAReplica))
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
+	dst = binary.AppendUvarint(dst, uint64(b.Stream))
 	dst = b.Samples.appendTo(dst)
 	dst = appendBlock(dst, encodeMetadata(b.Metadata))
 	dst = appendCount(binary.AppendVarint(dst, b.Seal), len(b.Lost))
 	for _, span := range b.Lost {
 		dst = binary.AppendVarint(binary.AppendVarint(dst, span.From), span.To)
+	}
+	dst = appendCount(dst, len(b.Failing))
+	for _, t := range b.Failing {
+		dst = binary.AppendVarint(dst, t)
 	}
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
 	return appendBlock(dst, encodePartials(b.Partials))
@@ -54,11 +63,21 @@ func (b *Batch) DecodeIn(room *[]byte, src []byte) error {
 	r := codec.NewDecoder(src)
 	h := readHeader(&r)
 	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
+	b.Stream, b.Failing = 0, b.Failing[:0]
+	hasStreams := r.Err() == nil && src[0] != firstVersion
+	if hasStreams {
+		b.Stream = Stream(r.UpTo(math.MaxUint32))
+	}
 	b.Samples.decode(&r)
 	b.Metadata = readMetadata(&r, b.Metadata[:0])
 	b.Seal, b.Lost = r.Varint64(), b.Lost[:0]
 	for range r.CountOf(2) {
 		b.Lost = append(b.Lost, Span{From: r.Varint64(), To: r.Varint64()})
+	}
+	if hasStreams {
+		for range r.Count() {
+			b.Failing = append(b.Failing, r.Varint64())
+		}
 	}
 	b.Plan, b.Since = r.Uvarint64(), r.Varint64()
 	b.Partials = readPartials(&r, b.Partials[:0], room)
@@ -108,7 +127,7 @@ func readHeader(r *codec.Decoder) Header {
 }
 
 func readVersion(r *codec.Decoder) {
-	if v := r.Byte(); v != version {
+	if v := r.Byte(); v != version && v != firstVersion {
 		r.Fail(fmt.Errorf("it has format %d and this program reads %d; upgrade the older side", v, version))
 	}
 }

@@ -3,6 +3,7 @@ package batch
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -114,7 +115,12 @@ func TestEveryBatchSurvivesBitForBit(t *testing.T) {
 func TestTheFormatIsStable(t *testing.T) {
 	b := Batch{Producer: "h", Kind: Sequenced, Epoch: 2, Seq: 3, Seal: 5000, Plan: 7, Lost: []Span{{1, 2}}}
 	b.Samples.Add(labels.FromStrings("a", "b"), []promql.FPoint{{T: 1000, F: 1.5}, {T: 2000, F: math.Inf(1)}}, nil)
-	const want = "01016802020385998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020407000000"
+	const first = "01016802020385998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020407000000"
+	const want = "0201680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e0102040007000000"
+	var old Batch
+	if encoded, _ := hex.DecodeString(first); old.Decode(encoded) != nil || fmt.Sprintf("%x", old.AppendTo(nil)) != want {
+		t.Errorf("the first version is read as %+v", old)
+	}
 	if got := fmt.Sprintf("%x", b.AppendTo(nil)); got != want {
 		t.Fatalf("encoded as %s, want %s", got, want)
 	}

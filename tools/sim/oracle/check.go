@@ -51,6 +51,7 @@ type check struct {
 	selectors [][]*labels.Matcher
 	views     []*view
 	watermark int64
+	windows   batch.Span
 	named     map[string]certificate.Absent
 }
 
@@ -61,6 +62,10 @@ func (o *Oracle) Check(q Query, a Answer) error {
 		return err
 	}
 	c := &check{Query: q, Answer: a, selectors: parser.ExtractSelectors(expr), watermark: millis(a.Watermark), named: map[string]certificate.Absent{}}
+	c.windows = batch.Span{From: min(q.Start, c.watermark) - reach(expr), To: q.End}
+	if a.Refused == refusal.Stale || c.watermark < q.Start && q.Step != 0 { // It has no steps of its own.
+		c.windows.From = batch.Never
+	}
 	c.views = o.views(a.Positions, c.selectors)
 	for _, p := range a.Producers.Absent {
 		c.named[p.ID] = p
@@ -76,6 +81,8 @@ func (o *Oracle) Check(q Query, a Answer) error {
 	}
 	return errors.Join(c.checkAcknowledged(), c.checkWatermark(), c.checkValues())
 }
+
+func isAway(a certificate.Absent) bool { return a.State == "absent" || a.State == "down" }
 
 func millis(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }
 
@@ -95,7 +102,11 @@ func (c *check) checkFresh(o *Oracle) error {
 			least = batch.Never
 		}
 	}
-	if c.Step == 0 {
+	var delay int64
+	for _, v := range c.views {
+		delay = max(delay, v.delay())
+	}
+	if least -= delay; c.Step == 0 {
 		least -= c.Grain
 	}
 	if c.watermark < least {
@@ -108,8 +119,10 @@ func (c *check) checkProducers() error {
 	least, most := 0, 0
 	for _, v := range c.views {
 		a, named := c.named[v.id]
-		away := named && a.State != "gap"
+		away := named && isAway(a)
 		switch {
+		case named && !away && v.mayLack(v.matching, c.windows) && (len(v.matching) == 0 || v.mustBeRetired()):
+			continue // What it missed before it was retired stays named, and so does a series that was never taken.
 		case len(v.matching) == 0 || v.mustBeRetired():
 			if named {
 				return fmt.Errorf("%s is named, but is retired or cannot match", v.id)
@@ -119,12 +132,12 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.through)
 		case away && v.punctual():
 			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
-		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down):
+		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down) && (a.State != "down" || !v.partly()):
 			return fmt.Errorf("%s is called %s, %d ms after its last sample", v.id, a.State, v.now().clock-v.through)
 		case !away && v.known() && v.overdue():
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
-		case named && !away && !slices.ContainsFunc(v.heard, func(a arrival) bool { return len(a.lost) > 0 }):
-			return fmt.Errorf("%s is said to have a gap, but has reported none", v.id)
+		case named && !away && !v.mayLack(v.matching, c.windows):
+			return fmt.Errorf("%s is said to have a gap, but lacks nothing that the query reads", v.id)
 		}
 		if !away {
 			most++
@@ -156,10 +169,10 @@ func (c *check) checkAcknowledged() error {
 func (c *check) checkWatermark() error {
 	for _, v := range c.views {
 		a, named := c.named[v.id]
-		if named && a.State != "gap" || !v.known() {
+		if named && isAway(a) || !v.known() {
 			continue
 		}
-		if c.watermark > max(v.sealed, v.through+v.rhythm) {
+		if c.watermark > max(v.sealed, v.through+v.rhythm+v.delay()) {
 			return fmt.Errorf("%s is required, but has sealed only %d, with samples up to %d", v.id, v.sealed, v.through)
 		}
 		if named || !c.readsPresent() {
@@ -218,11 +231,11 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 			continue
 		}
 		a, named := c.named[v.id]
-		isComplete, isMissing := v.standing(t, named && a.State != "gap")
+		isComplete, isMissing := v.standing(t, v.within(group), named && isAway(a))
 		sure = sure && v.known()
 		count(&complete, isComplete, sure && !isMissing && (!named || t <= v.through+v.limits.Down))
-		count(&missing, isMissing, sure && !isComplete)
-		if isMissing && sure && !isComplete && a.State != "gap" {
+		count(&missing, isMissing, sure && !isComplete && t <= v.through+v.limits.Down)
+		if isMissing && sure && !isComplete && t <= v.through+v.limits.Down {
 			lacking = append(lacking, v)
 		}
 	}
@@ -247,34 +260,36 @@ func count(bounds *[2]int, possible, sure bool) {
 
 // feeds reports whether the producer has had series in a group, and whether it surely still has.
 func (v *view) feeds(group labels.Labels) (ever, still bool) {
-	for _, s := range v.matching {
-		inGroup := true
-		group.Range(func(l labels.Label) {
-			inGroup = inGroup && (l.Name == model.MetricNameLabel || s.labels.Get(l.Name) == l.Value)
-		})
-		ever = ever || inGroup
-		still = still || inGroup && !s.last().marker() && s.last().t == v.through && v.remembers(s)
+	for _, s := range v.within(group) {
+		ever, still = true, still || !s.last().marker() && s.last().t == v.through && v.remembers(s)
 	}
 	return ever, still
 }
 
+// within returns the matching series that have a group's labels.
+func (v *view) within(group labels.Labels) []series {
+	return slices.DeleteFunc(slices.Clone(v.matching), func(s series) (differs bool) {
+		group.Range(func(l labels.Label) {
+			differs = differs || l.Name != model.MetricNameLabel && s.labels.Get(l.Name) != l.Value
+		})
+		return differs
+	})
+}
+
 // standing reports whether the producer may be complete at t, and whether it may count as missing.
-func (v *view) standing(t int64, away bool) (complete, missing bool) {
-	var lost *batch.Span
-	for _, a := range v.heard {
-		for _, span := range a.lost {
-			lost = cmp.Or(lost, &span)
-			lost.From, lost.To = min(lost.From, span.From), max(lost.To, span.To)
-		}
-	}
-	missing = lost != nil && lost.From < t && t <= lost.To
+func (v *view) standing(t int64, group []series, away bool) (complete, missing bool) {
+	missing = v.mayLack(group, batch.Span{From: t - 1, To: t})
 	if !away {
 		return true, missing
 	}
 	if t > v.through+v.limits.Down {
 		return false, missing
 	}
-	return t <= max(v.sealed, v.through+v.rhythm), missing || t > v.surelyComplete()
+	rhythm := v.rhythm
+	if slices.ContainsFunc(group, series.untimed) {
+		rhythm = max(rhythm, firstRhythm+v.limits.Overdue)
+	}
+	return t <= max(v.sealed, v.through+rhythm), missing || t > v.surelyComplete()
 }
 
 // surelyComplete is a time up to which the producer has sealed or pushed every series.

@@ -48,7 +48,7 @@ type producer struct {
 	shard    int
 	series   []*series
 	arrivals []arrival
-	admitted map[[2]uint64]string // the samples of each epoch and sequence number
+	admitted map[[3]uint64]string // the samples of each stream, epoch and sequence number
 	owed     []debt
 	promised int64 // the highest seal that it has sent
 }
@@ -64,6 +64,7 @@ type sample struct {
 	h        *histogram.FloatHistogram
 	position uint64
 	pushed   bool
+	stream   batch.Stream
 	acked    bool
 }
 
@@ -73,6 +74,7 @@ func (s sample) marker() bool { return s.h == nil && value.IsStaleNaN(s.f) }
 type arrival struct {
 	position uint64
 	kind     batch.Kind
+	stream   batch.Stream
 	replay   bool
 	news     bool // it had a seal, or a series' newest sample
 	seal     int64
@@ -98,7 +100,7 @@ func New(shards int, limits Limits) *Oracle {
 
 func (o *Oracle) producer(id string) *producer {
 	if o.producers[id] == nil {
-		o.producers[id] = &producer{id: id, shard: batch.ShardOf(id, len(o.logs)), admitted: map[[2]uint64]string{}, promised: batch.Never}
+		o.producers[id] = &producer{id: id, shard: batch.ShardOf(id, len(o.logs)), admitted: map[[3]uint64]string{}, promised: batch.Never}
 	}
 	return o.producers[id]
 }
@@ -130,7 +132,7 @@ func (o *Oracle) Sent(b *batch.Batch) (err error) {
 func (o *Oracle) each(b *batch.Batch, visit func(labels.Labels, sample)) {
 	for i, l := range o.seriesLists[b.Samples.Digest] {
 		for j, end := b.Samples.Bounds(i); j < end; j++ {
-			s := sample{t: b.Samples.Times[j], f: b.Samples.Floats[j], pushed: b.Kind == batch.Push}
+			s := sample{t: b.Samples.Times[j], f: b.Samples.Floats[j], pushed: b.Kind == batch.Push, stream: b.Stream}
 			if b.Samples.Histograms != nil {
 				s.h = b.Samples.Histograms[j]
 			}
@@ -147,15 +149,15 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		return nil
 	}
 	p := o.producer(b.Producer)
-	a := arrival{position: position, kind: b.Kind, seal: b.Seal, lost: b.Lost}
+	a := arrival{position: position, kind: b.Kind, stream: b.Stream, seal: b.Seal, lost: b.Lost}
 	if b.Kind == batch.Sequenced {
-		key, content := [2]uint64{b.Epoch, b.Seq}, fmt.Sprint(b.Samples.Digest, b.Samples.Times)
+		key, content := [3]uint64{uint64(b.Stream), b.Epoch, b.Seq}, fmt.Sprint(b.Samples.Digest, b.Samples.Times)
 		if first, ok := p.admitted[key]; ok && first != content {
 			return fmt.Errorf("%s had two different batches acknowledged as %v", p.id, key)
 		}
 		_, a.replay = p.admitted[key]
 		p.admitted[key], a.news = content, !a.replay
-		if _, later := p.admitted[[2]uint64{b.Epoch, v.Seq + 1}]; later || v.Seq < b.Seq {
+		if _, later := p.admitted[[3]uint64{uint64(b.Stream), b.Epoch, v.Seq + 1}]; later || v.Seq < b.Seq {
 			return fmt.Errorf("the sequence of %s has gone back to %d", p.id, v.Seq)
 		}
 	}
@@ -166,8 +168,11 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		case a.replay:
 		case s.t < clock-o.limits.Late || s.t > clock+o.limits.Ahead:
 			refused++
+			if s.t < clock {
+				a.lost = append(slices.Clip(a.lost), batch.Span{From: s.t - 1, To: s.t + max(firstRhythm, p.longestGap())*3/2})
+			}
 			if b.Kind == batch.Sequenced && s.t < clock && s.t > o.sealed(p) {
-				a.lost, a.expired = append(slices.Clip(a.lost), batch.Span{From: s.t - 1, To: s.t}), append(a.expired, debt{labels: l, t: s.t})
+				a.expired = append(a.expired, debt{labels: l, t: s.t})
 			}
 			p.owed = slices.DeleteFunc(p.owed, func(d debt) bool { return d.t == s.t })
 		case !p.save(l, s, &a):

@@ -108,7 +108,7 @@ func (v *view) mayBeRetired() bool {
 
 // remembers reports whether a series is recent enough that its producer must still be linked with it.
 func (v *view) remembers(s series) bool {
-	return s.last().t >= v.horizon()
+	return s.last().t >= v.horizon() && !v.mayHaveEnded(s)
 }
 
 // horizon is the time before which the cluster need know nothing of a producer but its samples.
@@ -123,11 +123,12 @@ func (v *view) silence() int64 {
 	return v.now().clock - max(last.clock, v.now().since)
 }
 
-func (v *view) overdue() bool { return v.silence() > v.limits.Overdue+v.rhythm+1000 }
+func (v *view) overdue() bool { return v.silence() > v.limits.Overdue+v.rhythm+v.delay()+1000 }
 
 func (v *view) mustBeRetired() bool {
 	last := v.heard[len(v.heard)-1]
-	return last.kind == batch.Retire || v.overdue() && v.silence() > v.limits.Retire+1000
+	others := func(s series) bool { return !s.last().marker() && s.last().stream != last.stream }
+	return last.kind == batch.Retire && !slices.ContainsFunc(v.saved, others) || v.overdue() && v.silence() > v.limits.Retire+1000
 }
 
 // punctual reports whether the producer's last news was on time and, but for outages, is recent.
@@ -139,7 +140,7 @@ func (v *view) punctual() bool {
 	then, grace := v.log[news.position], v.limits.Overdue*4/10
 	fresh := func(t int64) bool { return t >= then.clock-grace && t <= then.clock+v.limits.Ahead }
 	for _, s := range v.saved {
-		if last := s.last(); !last.marker() && (last.pushed && !fresh(last.t) || !last.pushed && (news.kind != batch.Sequenced || !fresh(news.seal))) {
+		if last := s.last(); !last.marker() && (last.pushed && !fresh(last.t) || !last.pushed && (news.kind != batch.Sequenced || !fresh(news.seal) || last.t+s.closest() < then.clock-grace)) {
 			return false
 		}
 	}

@@ -1,0 +1,332 @@
+package roster
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// maxAbsences bounds a producer's closed absences, and maxNoted those that are open, or that one
+	// batch adds. Beyond them the most alike are merged, which names more and never less.
+	maxAbsences, maxNoted = 128, 32
+	maxOutlinedMetrics    = 1024
+)
+
+// A Cause says why samples are missing. Of several, a certificate gives the first in this order.
+type Cause uint8
+
+// The causes.
+const (
+	Overdue Cause = iota // they did not come when they were due. Once closed, the series has ended
+	Delayed              // they usually come so late that a request may choose not to wait
+	Failing              // their scrapes failed
+	Limited              // a limit refused them
+	Gap                  // their series went on without them
+)
+
+// An Absence says that some of a producer's series lack samples for a time. It never changes once published.
+type Absence struct {
+	extent
+	series   seriesSet
+	unlisted *outline // of further series, which the catalog has forgotten or never took
+
+	common atomic.Pointer[labels.Labels] // worked out when first asked for
+}
+
+// An extent is all of an absence but its series.
+type extent struct {
+	Cause      Cause
+	batch.Span       // the steps at which a sample is missing. To is batch.Forever while it is open
+	interval   int64 // how far one sample that turns up makes it good; 0 if none can
+	untimed    bool  // its series had one sample each, so nobody knows that more were due. It does not count against coverage
+}
+
+// Open reports whether the series are still missing.
+func (e extent) Open() bool { return e.To == batch.Forever }
+
+func (e extent) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
+
+func (e extent) hull(o extent) extent {
+	return extent{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed}
+}
+
+// distance is how much precision merging two extents would lose. The older they are, the less it matters.
+func (e extent) distance(o extent, clock int64) float64 {
+	if e.Cause != o.Cause {
+		return math.MaxFloat64
+	}
+	apart := math.Abs(float64(e.From-o.From)) + math.Abs(float64(e.To-o.To))
+	return apart / float64(60_000+max(0, clock-max(e.To, o.To)))
+}
+
+func (a *Absence) merge(o *Absence) *Absence {
+	return &Absence{extent: a.hull(o.extent), series: a.series.union(o.series), unlisted: a.unlisted.union(o.unlisted)}
+}
+
+func (a *Absence) equal(o *Absence) bool {
+	return a == o || a.extent == o.extent && slices.Equal(a.series, o.series) && a.unlisted.equal(o.unlisted)
+}
+
+// notes gathers series into absences that nobody else has seen yet.
+type notes []*Absence
+
+func (n *notes) add(e extent, series int32) {
+	if e.From < e.To {
+		n.find(e).series.add(series)
+	}
+}
+
+func (n *notes) find(e extent) *Absence {
+	var nearest *Absence
+	for _, a := range slices.Backward(*n) {
+		if a.extent == e {
+			return a
+		} else if a.Cause == e.Cause && (nearest == nil || a.distance(e, 0) < nearest.distance(e, 0)) {
+			nearest = a
+		}
+	}
+	if nearest == nil || len(*n) < maxNoted {
+		*n = append(*n, &Absence{extent: e})
+		return (*n)[len(*n)-1]
+	}
+	nearest.extent = nearest.hull(e)
+	return nearest
+}
+
+// missing is the extent that starts where a series' samples stop.
+func (s *series) missing(cause Cause, to int64) extent {
+	e := extent{Cause: cause, Span: batch.Span{From: shortOf(s.last, s.interval()), To: to}, interval: s.interval()}
+	if s.has(stale) {
+		e.From = s.last - 1
+	} else {
+		e.untimed = e.interval == 0
+	}
+	if cause == Failing {
+		e.interval = 0
+	}
+	return e
+}
+
+// firstWait is how long a series whose interval is not known may be silent and yet healthy.
+func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds() }
+
+// openAbsences are not kept, since they follow from the series.
+func (p *Producer) openAbsences() (open notes) {
+	for i := range p.series {
+		switch s := &p.series[i]; s.status {
+		case delayed: // Progress says how far they have come, so that this need not change with each sample.
+			open.add(extent{Cause: Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, int32(i))
+		case overdue:
+			open.add(s.missing(Overdue, batch.Forever), int32(i))
+		case failing:
+			open.add(s.missing(Failing, batch.Forever), int32(i))
+		}
+	}
+	return open
+}
+
+// record adds to a producer's closed absences those that have been noted.
+func (r *Roster) record(p *Producer) {
+	if len(r.noted) == 0 {
+		return
+	}
+	all := slices.Clone(p.absences) // Readers hold the old list.
+	for _, a := range r.noted {
+		i := slices.IndexFunc(all, func(o *Absence) bool {
+			return o.extent == a.extent || o.Cause == Limited && a.Cause == Limited && o.overlaps(a.Span)
+		})
+		if i >= 0 {
+			all[i] = all[i].merge(a)
+		} else {
+			all = append(all, a)
+		}
+	}
+	for len(all) > maxAbsences {
+		i, j := mostAlike(all, r.clock)
+		all[i] = all[i].merge(all[j])
+		all = slices.Delete(all, j, j+1)
+	}
+	r.noted = nil
+	r.setAbsences(p, all)
+}
+
+func mostAlike(all []*Absence, clock int64) (first, second int) {
+	least := math.Inf(1)
+	for i, a := range all {
+		for j := i + 1; j < len(all); j++ {
+			if d := a.distance(all[j].extent, clock); d < least {
+				least, first, second = d, i, j
+			}
+		}
+	}
+	return first, second
+}
+
+func (r *Roster) setAbsences(p *Producer, all []*Absence) {
+	p.absences, p.missingUntil, p.recatalog = all, lastMissing(all), true
+	r.touch(p)
+}
+
+func lastMissing(all []*Absence) int64 {
+	last := batch.Never
+	for _, a := range all {
+		last = max(last, a.To)
+	}
+	return last
+}
+
+// fill takes out of a producer's absences the times that samples have arrived for. They are in order.
+func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
+	if p.absences == nil || !slices.ContainsFunc(samples, func(s Sample) bool { return s.T <= p.missingUntil }) {
+		return false
+	}
+	var kept []*Absence
+	for _, a := range p.absences {
+		rest := a
+		for first, end := 0, 0; a.interval > 0 && first < len(samples); first = end {
+			i := samples[first].Series
+			for end < len(samples) && samples[end].Series == i {
+				end++
+			}
+			if !a.series.has(i) || !r.noted.addRest(a.extent, samples[first:end]) {
+				continue
+			}
+			if rest == a {
+				rest, changed = &Absence{extent: a.extent, series: slices.Clone(a.series), unlisted: a.unlisted}, true
+			}
+			rest.series.remove(i)
+		}
+		if len(rest.series) > 0 || rest.unlisted != nil {
+			kept = append(kept, rest)
+		}
+	}
+	if changed {
+		r.setAbsences(p, kept)
+	}
+	return changed
+}
+
+// addRest notes what one series' samples leave of an extent, if any of them is in it.
+func (n *notes) addRest(e extent, samples []Sample) (touched bool) {
+	keep := func(to int64) {
+		if piece := e; to-e.From > e.interval/2 {
+			piece.To = to
+			n.add(piece, samples[0].Series)
+		}
+	}
+	for _, s := range samples {
+		if s.T <= e.From-e.interval/2 || s.T > e.To {
+			continue
+		}
+		keep(s.T - 1)
+		if e.From, touched = max(e.From, shortOf(s.T, e.interval)), true; s.isMarker() && e.Cause == Overdue {
+			e.From = e.To
+		}
+	}
+	if touched {
+		keep(e.To)
+	}
+	return touched
+}
+
+// A seriesSet is a bitmap of places in a producer's names. Its last word is never zero.
+type seriesSet []uint64
+
+func (s seriesSet) has(i int32) bool { return int(i/64) < len(s) && s[i/64]>>(i%64)&1 != 0 }
+
+func (s *seriesSet) add(i int32) {
+	*s = append(*s, make(seriesSet, max(0, int(i/64)+1-len(*s)))...)
+	(*s)[i/64] |= 1 << (i % 64)
+}
+
+func (s *seriesSet) remove(i int32) {
+	(*s)[i/64] &^= 1 << (i % 64)
+	for len(*s) > 0 && (*s)[len(*s)-1] == 0 {
+		*s = (*s)[:len(*s)-1]
+	}
+}
+
+func (s seriesSet) union(o seriesSet) seriesSet {
+	if len(o) > len(s) {
+		s, o = o, s
+	}
+	s = slices.Clone(s)
+	for i, word := range o {
+		s[i] |= word
+	}
+	return s
+}
+
+func (s seriesSet) all(yield func(int32) bool) {
+	for i, word := range s {
+		for ; word != 0; word &= word - 1 {
+			if !yield(int32(64*i + bits.TrailingZeros64(word))) {
+				return
+			}
+		}
+	}
+}
+
+// An outline stands for series that are not listed one by one. Any selector that it does not rule out may match them.
+type outline struct {
+	common  labels.Labels
+	metrics []uint32 // hashes of their names, in order; nil if there are too many
+}
+
+// include widens an outline that nobody else has seen yet. It may be nil.
+func (o *outline) include(l labels.Labels) *outline {
+	metric := metricHash(l.Get(model.MetricNameLabel))
+	if o == nil { // A series may have been refused for the very size of a label.
+		b := labels.NewBuilder(l)
+		l.Range(func(one labels.Label) {
+			if len(one.Name)+len(one.Value) > 256 {
+				b.Del(one.Name)
+			}
+		})
+		return &outline{b.Labels(), []uint32{metric}}
+	}
+	o.common = intersect(o.common, l)
+	if i, known := slices.BinarySearch(o.metrics, metric); len(o.metrics) == maxOutlinedMetrics && !known {
+		o.metrics = nil
+	} else if o.metrics != nil && !known {
+		o.metrics = slices.Insert(o.metrics, i, metric)
+	}
+	return o
+}
+
+func (o *outline) union(other *outline) *outline {
+	if o == nil || other == nil {
+		return cmp.Or(o, other)
+	}
+	metrics := slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.metrics, other.metrics))))
+	if o.metrics == nil || other.metrics == nil || len(metrics) > maxOutlinedMetrics {
+		metrics = nil
+	}
+	return &outline{intersect(o.common, other.common), metrics}
+}
+
+func (o *outline) equal(other *outline) bool {
+	return o == other || o != nil && other != nil && labels.Equal(o.common, other.common) && slices.Equal(o.metrics, other.metrics)
+}
+
+// intersect returns the labels that two sets agree on.
+func intersect(a, b labels.Labels) labels.Labels {
+	var differ []string
+	a.Range(func(l labels.Label) {
+		if b.Get(l.Name) != l.Value {
+			differ = append(differ, l.Name)
+		}
+	})
+	if differ == nil {
+		return a
+	}
+	return labels.NewBuilder(a).Del(differ...).Labels()
+}

@@ -1,0 +1,95 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// When a scrape fails, its target's series get stale markers, just as if they had ended. Only up == 0 at
+// the same time tells the two apart, and it may arrive before the markers or after them.
+
+// maxFailures bounds the failures that a producer remembers, and the targets that a marker waits for.
+const maxFailures = 64
+
+// A failure is a time during which a target's scrapes failed.
+type failure struct {
+	up       labels.Labels
+	from, to int64 // the first scrape that failed, and the first that did not, or batch.Forever
+}
+
+// scrapes reports whether a series may come from the target of an up.
+func scrapes(up, series labels.Labels) bool {
+	same := up.Get(model.JobLabel) == series.Get(model.JobLabel)
+	up.Range(func(l labels.Label) {
+		same = same && (l.Name == model.MetricNameLabel || !series.Has(l.Name) || series.Get(l.Name) == l.Value)
+	})
+	return same
+}
+
+// noteUp takes a sample that is about to become the newest of an up.
+func (p *Producer) noteUp(s *Sample) {
+	up, failed := p.names[s.Series], s.H == nil && s.F == 0
+	open := slices.IndexFunc(p.failures, func(f failure) bool { return f.to == batch.Forever && labels.Equal(f.up, up) })
+	switch {
+	case open >= 0 && !failed:
+		p.failures[open].to = s.T
+	case open < 0 && failed:
+		if len(p.failures) >= maxFailures {
+			if over := slices.IndexFunc(p.failures, func(f failure) bool { return f.to != batch.Forever }); over >= 0 {
+				p.failures = slices.Delete(p.failures, over, over+1)
+			}
+		}
+		p.failures = append(p.failures, failure{up, s.T, batch.Forever})
+	}
+}
+
+// failedUntil reports whether a series' newest sample, a stale marker, is from a scrape that failed, and
+// returns the time of the first that then succeeded, or batch.Forever.
+func (p *Producer) failedUntil(i int32) (recovered int64, failed bool) {
+	s := &p.series[i]
+	for _, f := range p.failures {
+		if f.from <= s.last && s.last < f.to && scrapes(f.up, p.names[i]) {
+			return f.to, true
+		}
+	}
+	if c := p.collectorOf(s); c != nil && slices.Contains(c.failing, s.last) {
+		return batch.Forever, true
+	} else if c != nil && s.status == failing {
+		return max(c.sealed, s.last+1), true
+	}
+	return s.last, s.status == failing
+}
+
+// targets lists the ups that have not ended.
+func (p *Producer) targets() []int32 {
+	ups := []int32{}
+	for i := range p.series {
+		if s := &p.series[i]; s.has(isUp) && !s.has(stale) && s.status != ended && len(ups) < maxFailures {
+			ups = append(ups, int32(i))
+		}
+	}
+	return ups
+}
+
+// awaitsUp reports whether the up of the scrape that gave a series its stale marker is still to come.
+func (p *Producer) awaitsUp(i int32, ups []int32) bool {
+	return slices.ContainsFunc(ups, func(j int32) bool {
+		up := &p.series[j]
+		return up.gaps[0] != 0 && shortOf(up.last, up.interval()) <= p.series[i].last && scrapes(p.names[j], p.names[i])
+	})
+}
+
+// expireFailures drops those that no stale marker is likely to be on its way for.
+func (p *Producer) expireFailures(clock int64) {
+	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool {
+		if f.to != batch.Forever {
+			return f.to+CutLife.Milliseconds() < clock
+		}
+		_, known := p.Find(f.up)
+		return !known
+	})
+}

@@ -1,0 +1,141 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+)
+
+const (
+	// maxSeriesBytes bounds the labels of one series.
+	maxSeriesBytes = 16 << 10
+	// seriesOverhead is what a series is charged besides its labels.
+	seriesOverhead = 64
+)
+
+// Limits are the limits that a shard applies. They reach it through the log, so replicas agree.
+type Limits struct {
+	Overdue time.Duration // this long after a sample was due, it is no longer waited for
+	Down    time.Duration // for this long, what is missing counts against coverage
+	Retire  time.Duration // silent for this long, a producer is no longer named
+	ByLabel string        `json:",omitempty"` // other values of those three, between semicolons; see CheckByLabel
+
+	Wait  time.Duration // summaries wait for a sender whose usual delay is up to this
+	Late  time.Duration // the oldest sample that is taken
+	Ahead time.Duration // the newest
+	Keep  time.Duration // how long samples are kept, and so absences; 0 for ever
+
+	MaxSeries     int // of one producer, that have not ended
+	MaxLabelBytes int // of one producer, in all the series that the roster has
+}
+
+// DefaultLimits are those of the public interface.
+func DefaultLimits() Limits {
+	return Limits{Overdue: 10 * time.Second, Down: 15 * time.Minute, Retire: 24 * time.Hour, Wait: 45 * time.Second,
+		Late: 24 * time.Hour, Ahead: time.Minute, MaxSeries: 200_000, MaxLabelBytes: 64 << 20}
+}
+
+// times are the limits that may differ by label.
+type times struct{ Overdue, Down, Retire time.Duration }
+
+func (t *times) fields() []*time.Duration { return []*time.Duration{&t.Overdue, &t.Down, &t.Retire} }
+
+// An override gives other times to the producers that have a series which its selector matches.
+type override struct {
+	matchers []*labels.Matcher
+	times
+}
+
+// CheckByLabel says what is wrong with ByLabel, whose settings are like
+//
+//	{job="batch"} overdue=2m down-after=1h retire-after=2h
+func (l Limits) CheckByLabel() error {
+	_, err := l.overrides()
+	return err
+}
+
+// overrides ends with one that matches everything.
+func (l Limits) overrides() (all []override, err error) {
+	usual := times{l.Overdue, l.Down, l.Retire}
+	for line := range strings.FieldsFuncSeq(l.ByLabel, func(r rune) bool { return r == ';' }) {
+		o, bad := parseOverride(strings.TrimSpace(line), usual)
+		if bad != nil {
+			err = fmt.Errorf(`%q: %w; write it like '{job="batch"} overdue=2m down-after=1h retire-after=2h'`, strings.TrimSpace(line), bad)
+			continue
+		}
+		all = append(all, o)
+	}
+	return append(all, override{times: usual}), err
+}
+
+func parseOverride(line string, usual times) (o override, err error) {
+	end := strings.LastIndex(line, "}") + 1
+	if o.matchers, err = parser.NewParser(parser.Options{}).ParseMetricSelector(line[:end]); err != nil {
+		return o, err
+	}
+	o.times = usual
+	fields := map[string]*time.Duration{"overdue": &o.Overdue, "down-after": &o.Down, "retire-after": &o.Retire}
+	for setting := range strings.FieldsSeq(line[end:]) {
+		name, text, _ := strings.Cut(setting, "=")
+		d, err := model.ParseDuration(text)
+		if fields[name] == nil || err != nil {
+			return o, fmt.Errorf("%q is not one of the three times", setting)
+		}
+		*fields[name] = time.Duration(d)
+	}
+	if o.Overdue <= 0 || o.Down < o.Overdue || o.Retire < o.Down {
+		return o, errors.New("overdue must be more than 0, down-after at least that, and retire-after at least that")
+	}
+	return o, nil
+}
+
+// setLimits gives every producer its times anew if those may have changed.
+func (r *Roster) setLimits(l Limits) {
+	old := r.limits
+	r.limits = l
+	if r.overrides != nil && l.ByLabel == old.ByLabel && (times{l.Overdue, l.Down, l.Retire} == times{old.Overdue, old.Down, old.Retire}) {
+		return
+	}
+	r.overrides, _ = l.overrides() // A server does not start with a bad one.
+	for _, p := range r.producers {
+		p.override = len(r.overrides) - 1
+		r.classify(p, p.names...)
+	}
+}
+
+// classify gives a producer the times of the first override that matches any of its series, given the new ones.
+func (r *Roster) classify(p *Producer, names ...labels.Labels) {
+	for i, o := range r.overrides[:p.override] {
+		if slices.ContainsFunc(names, func(l labels.Labels) bool { return engine.Matches(o.matchers, l) }) {
+			p.override = i
+			break
+		}
+	}
+	if t := r.overrides[p.override].times; t != p.times {
+		p.times, p.recatalog = t, true
+		r.touch(p)
+	}
+}
+
+func labelBytes(l labels.Labels) int { return int(l.ByteSize()) + seriesOverhead }
+
+// overLimit says why a producer cannot have another series, or returns "". ending is how many it is about to end.
+func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
+	switch {
+	case l.ByteSize() > maxSeriesBytes:
+		return fmt.Sprintf("its labels take more than %d KiB", maxSeriesBytes>>10)
+	case p.active-ending >= r.limits.MaxSeries:
+		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)
+	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
+		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
+	}
+	return ""
+}

@@ -1,0 +1,254 @@
+package roster
+
+import (
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// endAfter is how long a series is overdue, while its producer carries on, before it has ended.
+	endAfter = 5 * 60_000
+	// exportWait is how long after it was due a series that an OTLP export left out may yet come in another request.
+	exportWait = 2000
+)
+
+// A review goes once through a producer's series, to find which have ended, which are waited for, and so
+// how far the producer is complete.
+type review struct {
+	*Roster
+	*Producer
+	now, overdue int64
+	ups          []int32 // nil until needed
+
+	timely, late bool  // some series is well in time; one that was waited for has become overdue
+	waiting      int   // series that were waited for
+	complete     int64 // just short of the first sample that is still to come
+	next         int64 // when the first is due
+}
+
+// expect returns up to when a series is complete, and when its next sample should arrive.
+func (p *Producer) expect(s *series) (mark, due int64) {
+	mark, due = batch.Forever, batch.Forever
+	if c := p.collectorOf(s); c != nil { // A sender whose clock runs fast has sealed the future, so its silence counts too.
+		if mark, due = c.sealed, min(c.sealed, c.heard); !s.has(unsealed) {
+			return mark, due
+		}
+	}
+	usual := s.usual(p.interval)
+	complete := shortOf(s.last, usual)
+	if s.has(stale) { // It waits for the up that says what its marker means.
+		usual, complete = 0, s.last-1
+	}
+	return min(mark, complete), min(due, min(s.last, s.heardAt())+usual+s.delay.millis())
+}
+
+// review follows a producer's news, or one of its timers. Only news can make it live.
+func (r *Roster) review(p *Producer, news bool) {
+	v := review{Roster: r, Producer: p, now: r.clock, overdue: p.times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
+	shortest := batch.Forever
+	for i := range p.series {
+		s := &p.series[i]
+		if s.status == ended || (s.status > delayed || s.has(stale|leftOut) || s.last+endAfter < p.through) && !v.awaits(int32(i)) {
+			continue
+		}
+		v.weigh(s)
+		if s.gaps[0] != 0 && s.status != overdue {
+			shortest = min(shortest, s.usual(0))
+		}
+	}
+	if shortest != batch.Forever {
+		p.interval = shortest
+	}
+	switch {
+	case p.active == 0 && len(p.series) > 0:
+		r.retire(p, p.through)
+		return
+	case p.state == Retired:
+		r.setState(p, Absent)
+		fallthrough
+	case p.state == Absent:
+		if v.timely && news {
+			r.setState(p, Live)
+			p.arrived, p.returned = min(p.arrived, r.clock-1), r.clock
+		}
+	case !v.timely && (v.late || v.waiting == 0):
+		r.setState(p, Absent)
+	}
+	v.seal()
+	r.record(p)
+}
+
+// awaits ends a series if it is time to, and reports whether its next sample is still to be judged by its interval.
+func (v *review) awaits(i int32) bool {
+	s := &v.series[i]
+	switch {
+	case s.has(stale):
+		return v.readMarker(i)
+	case s.has(leftOut):
+		mark, due := v.expect(s)
+		if v.now < due+exportWait {
+			v.complete, v.next = min(v.complete, mark), min(v.next, due+exportWait-v.overdue)
+			return false
+		}
+		if until := v.through - s.usual(v.interval); until > mark { // It missed the exports before that one, too.
+			v.noted.add(s.missing(Overdue, v.through-1), i)
+		}
+	case s.status == overdue && v.abandoned(s):
+		// History was never waited for, so it ends by its own time.
+		until := v.now
+		if s.heardAt() > s.last+maxDelay {
+			until = s.last + s.usual(0) + endAfter
+		}
+		v.noted.add(s.missing(Overdue, until), i)
+	case !s.has(unsealed|isUp) && v.collectorOf(s).sealed > s.last+max(CutLife.Milliseconds(), 2*s.interval()):
+		// A target that stamps its own samples gets no stale markers.
+	default:
+		return true
+	}
+	v.setStatus(s, ended)
+	return false
+}
+
+// abandoned reports whether an overdue series' producer has carried on without it for long enough. The
+// series of a collector that has died wait for it, unless another has taken over its targets.
+func (v *review) abandoned(s *series) bool {
+	if c := v.collectorOf(s); c != nil && v.now > c.heard+v.overdue && v.now <= c.heard+v.times.Retire.Milliseconds() {
+		for _, up := range v.targets() {
+			if v.series[up].stream == s.stream {
+				return false
+			}
+		}
+	}
+	usual := s.usual(v.interval)
+	return v.through > s.last+usual+endAfter && v.now > max(s.heardAt()+usual, v.returned, v.listening)+endAfter
+}
+
+func (v *review) targets() []int32 {
+	if v.ups == nil {
+		v.ups = v.Producer.targets()
+	}
+	return v.ups
+}
+
+// readMarker decides what a stale marker means. It reports true while that cannot be known.
+func (v *review) readMarker(i int32) bool {
+	s := &v.series[i]
+	recovered, failed := v.failedUntil(i)
+	switch {
+	case s.has(isUp):
+	case !failed && v.collectorOf(s) != nil && v.collectorOf(s).sealed < s.last && v.awaitsUp(i, v.targets()),
+		!failed && v.collectorOf(s) == nil && v.awaitsUp(i, v.targets()) && !v.abandoned(s):
+		return true
+	case !failed:
+	case recovered == batch.Forever:
+		v.setStatus(s, failing)
+		return false
+	case v.collectorOf(s) == nil && len(v.targets()) > 0 && v.now <= recovered+s.delay.millis()+v.overdue:
+		// Its target is back, and its sample may be in another of the sender's queues.
+		v.complete, v.next = min(v.complete, recovered-1), min(v.next, recovered+s.delay.millis())
+		v.setStatus(s, failing)
+		return false
+	default:
+		v.noted.add(s.missing(Failing, recovered-1), i)
+	}
+	v.setStatus(s, ended)
+	return false
+}
+
+// standing says whether a series that is due at a time is well in time, and whether it is overdue. One
+// that is waited for is not blamed for the time in which we were not listening. Any other must catch up.
+func (v *review) standing(s *series, due int64, live bool) (timely, late bool) {
+	if !live || s.status == overdue {
+		timely = v.now < due+v.overdue*3/4
+		return timely, !timely
+	}
+	if v.through < due+v.overdue+v.limits.Wait.Milliseconds() { // Else the rest of its producer has long got through.
+		due = max(due, v.listening)
+	}
+	return v.now < due+v.overdue*3/4, v.now > due+v.overdue
+}
+
+func (v *review) weigh(s *series) {
+	_, due := v.expect(s)
+	timely, late := v.standing(s, due, v.state == Live)
+	v.timely = v.timely || timely
+	if s.status != overdue {
+		v.late, v.waiting = v.late || late, v.waiting+1
+	}
+}
+
+// seal gives each series its status, and the producer its seal. A producer that is absent as a whole has
+// no absence of its own for the series that stopped with it, so that its catalog stays as it is.
+func (v *review) seal() {
+	p, live := v.Producer, v.state == Live
+	wasLive, patience := live && v.returned != v.now, v.limits.Wait.Milliseconds()
+	p.pace = pace{lateSeal: batch.Forever, untimed: !live}
+	for i := range p.series {
+		s := &p.series[i]
+		if s.status > overdue || s.has(leftOut) {
+			continue
+		}
+		mark, due := p.expect(s)
+		_, late := v.standing(s, due, wasLive)
+		if !live {
+			late = p.through > s.last+s.usual(p.interval)+s.delay.millis()+v.overdue
+		}
+		switch {
+		case late:
+			p.setStatus(s, overdue)
+			p.partly = p.partly || s.has(isUp)
+			continue
+		case live && s.delay.millis() > patience: // Summaries go on without it, and take its samples as revisions.
+			p.setStatus(s, delayed)
+			p.lateSeal, p.lateDelay = min(p.lateSeal, mark), max(p.lateDelay, s.delay)
+			mark += s.delay.millis()
+		default:
+			p.setStatus(s, expected)
+			p.delay = max(p.delay, s.delay)
+		}
+		v.complete, v.next = min(v.complete, mark), min(v.next, due)
+		p.untimed = p.untimed && s.gaps[0] == 0 && p.collectorOf(s) == nil
+	}
+	if p.due = v.next; v.complete != batch.Forever {
+		p.complete = v.complete
+	}
+	// No answer has covered the future, so that part of a seal can be taken back when a pusher
+	// turns out to be quicker than its first gap suggested.
+	p.seal = max(min(p.seal, v.now), p.complete)
+	v.touch(p)
+}
+
+// end ends a series. What it has missed so far stays missing.
+func (r *Roster) end(p *Producer, i int32, at int64) {
+	switch s := &p.series[i]; {
+	case s.status == ended:
+		return
+	case s.status == failing:
+		r.noted.add(s.missing(Failing, at), i)
+	case s.status == overdue || p.state != Live:
+		r.noted.add(s.missing(Overdue, at), i)
+	}
+	p.setStatus(&p.series[i], ended)
+}
+
+// retire ends all of a producer's series at a time.
+func (r *Roster) retire(p *Producer, at int64) {
+	for i := range p.series {
+		r.end(p, int32(i), at)
+	}
+	p.seal, p.complete, p.pace = max(p.seal, p.through), at, pace{lateSeal: batch.Forever}
+	r.setState(p, Retired)
+	r.record(p)
+}
+
+// judge runs a producer's timers.
+func (r *Roster) judge(p *Producer) {
+	if len(p.held) > 0 && r.late(p, p.heldDue) {
+		r.handovers = append(r.handovers, p)
+	}
+	switch {
+	case p.state == Live && r.clock > max(p.due, r.listening)+p.times.Overdue.Milliseconds():
+		r.review(p, false)
+	case p.state == Absent && r.clock > p.heard+p.times.Retire.Milliseconds():
+		r.retire(p, r.clock)
+	}
+}

@@ -1,0 +1,127 @@
+package roster
+
+import (
+	"math"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// maxInterval caps how long a pusher's next sample is waited for: a longer gap may be a pause.
+	maxInterval = 5 * 60_000
+	// maxGap is the longest interval that is remembered.
+	maxGap = 24 * 3600_000
+	// maxDelay is the longest usual delay: five minutes, and room for jitter.
+	maxDelay = 330_000
+	// firstInterval is how long a series with one sample may take for its second before it counts against
+	// coverage. It is Prometheus's default scrape interval.
+	firstInterval = 60_000
+	// oneRound is how far apart a pusher may stamp the samples that it takes together.
+	oneRound = 1000
+)
+
+// A series is all that the roster knows of one, in 48 bytes.
+type series struct {
+	ref     storage.SeriesRef
+	last    int64           // its newest sample
+	added   uint64          // the position at which it first came
+	gaps    [2]int32        // between its newest three samples; 0 if unknown
+	replica batch.HAReplica // that its newest sample came from
+	heard   uint32          // when that arrived, in seconds
+
+	delay, lastDelay centis // from a sample's time to its arrival: the usual one, and the latest
+
+	flags  seriesFlags
+	status status
+	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
+}
+
+// centis is a short time in hundredths of a second.
+type centis uint16
+
+func centisOf(ms int64) centis { return centis(min(max(ms, 0)/10, math.MaxUint16)) }
+func (c centis) millis() int64 { return int64(c) * 10 }
+
+// A status says whether a series' next sample is waited for, and why not.
+type status uint8
+
+const (
+	expected status = iota // it holds its producer's seal
+	delayed                // it is on time, but so late as a rule that only some requests wait for it
+	overdue
+	failing // its last sample is a stale marker from a scrape that failed
+	ended
+)
+
+type seriesFlags uint8
+
+const (
+	unsealed  seriesFlags = 1 << iota // no collector's seal speaks for its next sample, so its interval must
+	stale                             // its newest sample is a stale marker
+	isUp                              // it is a target's up
+	leftOut                           // the newest OTLP export of its stream did not have it
+	inherited                         // its newest sample is the first from its replica
+)
+
+// flagsOf returns those that a series starts with.
+func flagsOf(l labels.Labels) seriesFlags {
+	if l.Get(model.MetricNameLabel) == "up" {
+		return unsealed | isUp
+	}
+	return unsealed
+}
+
+func (s *series) has(flags seriesFlags) bool { return s.flags&flags != 0 }
+
+func (s *series) heardAt() int64 { return int64(s.heard) * 1000 }
+
+func (s *series) hear(clock int64) { s.heard = uint32((clock + 500) / 1000) }
+
+// interval is the shorter of two gaps, so that one missed scrape does not seal the time of the next. It is 0 if unknown.
+func (s *series) interval() int64 {
+	if s.gaps[1] == 0 {
+		return int64(s.gaps[0])
+	}
+	return int64(min(s.gaps[0], s.gaps[1]))
+}
+
+// usual is the time that a series is expected to take for its next sample.
+func (s *series) usual(otherwise int64) int64 {
+	if s.gaps[0] == 0 {
+		return otherwise
+	}
+	return min(s.interval(), maxInterval)
+}
+
+// shortOf returns a time just before the sample that follows another, however the sender's timer jitters.
+func shortOf(t, interval int64) int64 { return t + interval - min(interval/10, 1000) }
+
+// skips reports whether a gap before the series' next sample means that some are missing. A long one does. A
+// short one does only if it keeps to a schedule, since a sender that merely drifts has left nothing out.
+func (s *series) skips(gap, long int64) bool {
+	least, most := s.interval(), int64(max(s.gaps[0], s.gaps[1]))
+	if least == 0 || gap <= least*3/2 {
+		return false
+	}
+	onSchedule := func(gap int64) bool { return (gap+least/20)%least <= least/10 }
+	return gap > max(most*3/2, most+long) || s.gaps[1] != 0 && onSchedule(most) && onSchedule(gap)
+}
+
+// learnDelay takes the delay of a batch's first new sample. The usual delay moves only when two in a row
+// agree that it should. It rises only if they also came at their own pace: the delays in a backlog fall by
+// a whole interval from one sample to the next.
+func (s *series) learnDelay(seen int64) {
+	now, before := centisOf(seen), s.lastDelay
+	s.lastDelay = now
+	switch low, high := min(now, before), max(now, before); {
+	case s.gaps[0] == 0:
+	case high < s.delay:
+		s.delay = high
+	case low > s.delay && high.millis() <= maxDelay && (high-low).millis() <= s.usual(0)/2:
+		s.delay = low
+	}
+}

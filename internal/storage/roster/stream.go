@@ -1,0 +1,101 @@
+package roster
+
+import (
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// maxStreams bounds a producer's streams. Beyond it, the one that has been silent longest makes room.
+const maxStreams = 64
+
+// A stream is a sender that says who it is: a collector, or a resource that exports by OTLP. The queues of
+// remote write do not, which is why each series is also judged on its own.
+type stream struct {
+	id    batch.Stream
+	heard int64 // the log time of its last news
+
+	epoch, seq, nonce uint64  // of a collector; epoch is 0 for any other
+	sealed            int64   // what the collector has promised
+	failing           []int64 // see batch.Batch.Failing
+
+	splits bool // its OTLP requests have proved not to be whole exports
+}
+
+// findStream returns the number by which series refer to a stream, or 0 and nil.
+func (p *Producer) findStream(id batch.Stream) (uint8, *stream) {
+	for i := range p.streams {
+		if p.streams[i].id == id {
+			return uint8(i + 1), &p.streams[i]
+		}
+	}
+	return 0, nil
+}
+
+func (p *Producer) addStream(id batch.Stream, clock int64) (uint8, *stream) {
+	i := len(p.streams)
+	if i < maxStreams {
+		p.streams = append(p.streams, stream{})
+	} else {
+		quietest := slices.MinFunc(p.streams, func(a, b stream) int { return int(a.heard - b.heard) })
+		number, _ := p.findStream(quietest.id)
+		p.eachOf(number, func(_ int32, s *series) { s.stream, s.flags = 0, s.flags|unsealed })
+		i = int(number - 1)
+	}
+	p.streams[i] = stream{id: id, heard: clock, sealed: batch.Never}
+	return uint8(i + 1), &p.streams[i]
+}
+
+// eachOf visits the series whose newest sample came by a stream.
+func (p *Producer) eachOf(stream uint8, visit func(int32, *series)) {
+	for i := range p.series {
+		if p.series[i].stream == stream {
+			visit(int32(i), &p.series[i])
+		}
+	}
+}
+
+// collectorOf returns nil for a series that was pushed.
+func (p *Producer) collectorOf(s *series) *stream {
+	if s.stream == 0 || p.streams[s.stream-1].epoch == 0 {
+		return nil
+	}
+	return &p.streams[s.stream-1]
+}
+
+// join finds the stream of an intake's batch. A collector's seal says only that it has nothing more to
+// send, which after a restart or a freeze is not to say that it missed no scrape. So its series are then
+// held to their intervals until each has had another sample.
+func (r *Roster) join(in *Intake) {
+	p, b := in.Producer, in.batch
+	if b.Kind == batch.Push && b.Stream == 0 {
+		return
+	}
+	if in.number, in.stream = p.findStream(b.Stream); in.stream == nil && b.Kind == batch.Push {
+		in.number, in.stream = p.addStream(b.Stream, r.clock)
+	}
+	if b.Kind != batch.Sequenced {
+		return
+	}
+	in.stream.failing = append(in.stream.failing[:0], b.Failing[:min(len(b.Failing), maxFailures)]...)
+	if b.Seq == 1 || b.Seal > in.stream.sealed+p.times.Overdue.Milliseconds() {
+		p.eachOf(in.number, func(_ int32, s *series) { s.flags |= unsealed })
+	}
+	if p.speaker != b.Stream { // This collector's partials lack what another has sent.
+		p.speaker, p.foreign = b.Stream, max(p.foreign, p.through)
+	}
+}
+
+// leaveOut marks the series that an OTLP export does not have. They end a moment after they were due,
+// in case this request was only a part of the export.
+func (p *Producer) leaveOut(in *Intake) {
+	if !in.news || in.stream.splits || in.refused > 0 || p.interval == 0 {
+		return
+	}
+	oldest := in.Span(func(*Sample) bool { return true }).From
+	p.eachOf(in.number, func(_ int32, s *series) {
+		if s.last <= oldest && s.status != ended {
+			s.flags |= leftOut
+		}
+	})
+}

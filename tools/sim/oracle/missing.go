@@ -1,0 +1,122 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// firstRhythm is the interval that a series may turn out to have, while it has only one sample.
+	firstRhythm = 60_000
+	// endAfter is how long a producer must carry on without a series to end it.
+	endAfter = 300_000
+	// longestDelay is the most that a sender's usual delay can be.
+	longestDelay = 330_000
+)
+
+// closest is the shortest time between two of a series' samples.
+func (s series) closest() int64 {
+	closest := int64(firstRhythm)
+	for i := 1; i < len(s.samples); i++ {
+		closest = min(closest, s.samples[i].t-s.samples[i-1].t)
+	}
+	return closest
+}
+
+// holes returns the times at which a series may lack a sample: between two that are further apart than its
+// closest two suggest, and after its last unless that is a stale marker.
+func (s series) holes() (all []batch.Span) {
+	closest := min(s.closest(), firstRhythm*2/3)
+	for i, x := range s.samples[:len(s.samples)-1] {
+		if next := s.samples[i+1].t; !x.marker() && next-x.t > closest*3/2 {
+			all = append(all, batch.Span{From: x.t, To: next - 1})
+		}
+	}
+	if !s.last().marker() {
+		all = append(all, batch.Span{From: s.last().t, To: batch.Forever})
+	}
+	return all
+}
+
+// mayLack reports whether some of the series may lack a sample in a span. One that is merely between two
+// scrapes does not, while its producer is on time.
+func (v *view) mayLack(among []series, span batch.Span) bool {
+	overlaps := func(s batch.Span) bool { return s.From < span.To && s.To > span.From }
+	lost := batch.Span{From: batch.Forever, To: batch.Never}
+	for _, a := range v.heard {
+		for _, s := range a.lost {
+			lost = batch.Span{From: min(lost.From, s.From), To: max(lost.To, s.To)}
+		}
+	}
+	return overlaps(lost) || slices.ContainsFunc(among, func(s series) bool {
+		return slices.ContainsFunc(s.holes(), func(hole batch.Span) bool {
+			return overlaps(hole) && (hole.To != batch.Forever || hole.From < v.through || v.mayBeRetired() || !v.punctual())
+		})
+	})
+}
+
+// partly reports whether some of the producer's series may be overdue while others are not.
+func (v *view) partly() bool {
+	return slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && s.last().t < v.through })
+}
+
+// delay is the most that can be taken for a sender's usual delay: that of two samples in a row.
+func (v *view) delay() (most int64) {
+	for _, s := range v.saved {
+		before := int64(0)
+		for _, x := range s.samples {
+			late := v.log[x.position].clock - x.t
+			most, before = max(most, min(late, before, longestDelay)), late
+		}
+	}
+	return most
+}
+
+// reach is no less than how far before its steps an expression's windows begin.
+func reach(expr parser.Expr) (ms int64) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.MatrixSelector:
+			ms += n.Range.Milliseconds()
+		case *parser.SubqueryExpr:
+			ms += n.Range.Milliseconds()
+		case *parser.VectorSelector:
+			ms += n.OriginalOffset.Milliseconds()
+		}
+		return nil
+	})
+	return ms + 1
+}
+
+// untimed reports whether no sample has come after one that was older, so that no interval can be known.
+func (s series) untimed() bool {
+	return !slices.ContainsFunc(s.samples, func(x sample) bool { return x.position <= s.last().position && x.t < s.last().t })
+}
+
+// mayHaveEnded reports whether, since a series' last sample, its producer has been retired or has carried on for 5 minutes.
+func (v *view) mayHaveEnded(s series) bool {
+	since := v.log[s.last().position].clock
+	for _, a := range v.heard {
+		if clock := v.log[a.position].clock; a.position > s.last().position {
+			if a.kind == batch.Retire || clock > since+v.limits.Retire {
+				return true
+			} else if a.news {
+				since = clock
+			}
+		}
+	}
+	return v.through > s.last().t+endAfter
+}
+
+// longestGap bounds what can be taken for the producer's interval.
+func (p *producer) longestGap() (gap int64) {
+	for _, s := range p.series {
+		for i := 1; i < len(s.samples); i++ {
+			gap = max(gap, s.samples[i].t-s.samples[i-1].t)
+		}
+	}
+	return min(gap, longestRhythm)
+}
