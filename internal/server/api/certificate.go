@@ -46,7 +46,8 @@ func certified(dst []byte, c *certificate.Certificate) []byte {
 func appendAbsent(dst []byte, a certificate.Absent) []byte {
 	dst = text(append(dst, '{'), "id", a.ID)
 	dst = number(dst, "through", a.Through)
-	if dst = text(dst, "state", a.State); !a.Labels.IsEmpty() {
+	dst = text(dst, "state", a.State)
+	if !a.Labels.IsEmpty() {
 		dst = promjson.AppendLabels(key(dst, "labels"), a.Labels)
 	}
 	return append(dst, '}')

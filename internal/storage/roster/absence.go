@@ -52,6 +52,19 @@ type extent struct {
 // Open reports whether the series are still missing.
 func (e extent) Open() bool { return e.To == batch.Forever }
 
+// counted returns the times at which it counts against coverage.
+func (e extent) counted(down int64) batch.Span {
+	since := e.From
+	if e.Cause == Overdue { // Being down is counted from the last sample.
+		since -= shortOf(0, e.interval)
+	}
+	to := min(e.To, since+down)
+	if e.untimed {
+		return batch.Span{From: to, To: to}
+	}
+	return batch.Span{From: e.From, To: to}
+}
+
 func (e extent) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
 func (e extent) hull(o extent) extent {
@@ -217,7 +230,8 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 // addRest notes what one series' samples leave of an extent, if any of them is in it.
 func (n *notes) addRest(e extent, samples []Sample) (touched bool) {
 	keep := func(to int64) {
-		if piece := e; to-e.From > e.interval/2 {
+		piece := e
+		if to-e.From > e.interval/2 {
 			piece.To = to
 			n.add(piece, samples[0].Series)
 		}
@@ -227,7 +241,8 @@ func (n *notes) addRest(e extent, samples []Sample) (touched bool) {
 			continue
 		}
 		keep(s.T - 1)
-		if e.From, touched = max(e.From, shortOf(s.T, e.interval)), true; s.isMarker() && e.Cause == Overdue {
+		e.From, touched = max(e.From, shortOf(s.T, e.interval)), true
+		if s.isMarker() && e.Cause == Overdue {
 			e.From = e.To
 		}
 	}

@@ -36,7 +36,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 	switch {
 	case b.Kind == batch.Open:
 		if c.nonce != b.Seq || c.epoch == 0 {
-			c.epoch, c.seq, c.nonce, p.foreign = c.epoch+1, 0, b.Seq, p.through
+			c.epoch, c.seq, c.nonce, c.exports, p.foreign = c.epoch+1, 0, b.Seq, false, p.through
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
 		take = p

@@ -80,7 +80,8 @@ func (c *Catalog) shared(name string) string {
 		if a.unlisted == nil {
 			continue
 		}
-		if other := a.unlisted.common.Get(name); !known {
+		other := a.unlisted.common.Get(name)
+		if !known {
 			value, known = other, true
 		} else if other != value {
 			return ""
@@ -100,7 +101,8 @@ func (c *Catalog) labelsOf(a *Absence) labels.Labels {
 		common = a.unlisted.common
 	}
 	for i := range a.series.all {
-		if l := c.name(int(i), &b); first {
+		l := c.name(int(i), &b)
+		if first {
 			common, first = l, false
 		} else {
 			common = intersect(common, l)

@@ -83,7 +83,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	}
 	e.PutUvarint(len(p.streams))
 	for _, c := range p.streams {
-		for _, n := range []uint64{uint64(c.id), c.epoch, c.seq, c.nonce, uint64(bit(c.splits)), uint64(len(c.failing))} {
+		for _, n := range []uint64{uint64(c.id), c.epoch, c.seq, c.nonce, uint64(bit(c.exports)), uint64(bit(c.splits)), uint64(len(c.failing))} {
 			e.PutUvarint64(n)
 		}
 		for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed) {
@@ -96,7 +96,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		for _, n := range [...]uint64{s.added, uint64(s.gaps[0]), uint64(s.gaps[1]), uint64(s.delay), uint64(s.lastDelay)} {
 			e.PutUvarint64(n)
 		}
-		e.B = append(e.B, byte(s.flags), byte(s.status), s.stream)
+		e.B = append(e.B, byte(s.flags), byte(s.status), s.pushes, s.stream)
 	}
 	e.PutUvarint(len(p.failures))
 	for _, f := range p.failures {
@@ -133,7 +133,8 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	for _, field := range limits.durations() {
 		*field = time.Duration(d.Varint64())
 	}
-	if limits.MaxSeries = d.Uvarint(); format == checkpointFormat {
+	limits.MaxSeries = d.Uvarint()
+	if format == checkpointFormat {
 		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
 		decode = r.decodeProducer
 	}
@@ -145,7 +146,8 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	for range d.Count() {
 		p := r.add(d.Text())
 		names, err := batch.SeriesList(d.Bytes()).Decode()
-		if decode(p, names, &d); err != nil || d.Err() != nil {
+		decode(p, names, &d)
+		if err != nil || d.Err() != nil {
 			return nil, errDamaged
 		}
 		p.decodeLists(&d)
@@ -167,7 +169,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		*t = d.Varint64()
 	}
 	for range d.UpTo(maxStreams) {
-		c := stream{id: batch.Stream(d.Uvarint32()), epoch: d.Uvarint64(), seq: d.Uvarint64(), nonce: d.Uvarint64(), splits: d.Uvarint() != 0}
+		c := stream{id: batch.Stream(d.Uvarint32()), epoch: d.Uvarint64(), seq: d.Uvarint64(), nonce: d.Uvarint64(),
+			exports: d.Uvarint() != 0, splits: d.Uvarint() != 0}
 		for range d.Count() {
 			c.failing = append(c.failing, d.Varint64())
 		}
@@ -177,7 +180,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	for _, l := range names {
 		s := series{last: p.through - d.Varint64(), heard: uint32(p.heard/1000 - d.Varint64()), added: d.Uvarint64(),
 			gaps: [2]int32{int32(d.UpTo(maxGap)), int32(d.UpTo(maxGap))}, delay: centis(d.Uvarint()), lastDelay: centis(d.Uvarint()),
-			flags: seriesFlags(d.Byte()), status: status(d.Byte()), stream: d.Byte()}
+			flags: seriesFlags(d.Byte()), status: status(d.Byte()), pushes: d.Byte(), stream: d.Byte()}
 		d.Require(s.status <= ended && int(s.stream) <= len(p.streams) && (s.has(unsealed) || p.collectorOf(&s) != nil))
 		p.addSeries(l, s)
 	}
@@ -217,7 +220,8 @@ func (r *Roster) decodeOldProducer(p *Producer, names []labels.Labels, d *codec.
 	for _, l := range names {
 		s := series{last: p.through - d.Varint64(), added: d.Uvarint64(), gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: flagsOf(l)}
 		old := d.Byte()
-		if d.Require(min(s.gaps[0], s.gaps[1]) >= 0); old&(wasStale|wasGone) != 0 || state == Retired {
+		d.Require(min(s.gaps[0], s.gaps[1]) >= 0)
+		if old&(wasStale|wasGone) != 0 || state == Retired {
 			s.status = ended
 		}
 		s.flags |= seriesFlags(old & (wasStale | wasInherited)) // These two have kept their bits.

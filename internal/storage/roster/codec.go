@@ -42,7 +42,8 @@ func putAbsences(e *encoding.Encbuf, all, known []*Absence) {
 	e.PutUvarint(len(all))
 	for _, a := range all {
 		place := slices.IndexFunc(known, a.equal) + 1
-		if e.PutUvarint(place); place > 0 {
+		e.PutUvarint(place)
+		if place > 0 {
 			continue
 		}
 		e.PutByte(byte(a.Cause)<<2 | bit(a.untimed)<<1 | bit(a.unlisted != nil))

@@ -102,7 +102,8 @@ func (b *update) encode(after uint64, has []published) Delta {
 		e.PutVarint64(int64(item.interval))
 		e.PutByte(byte(item.State)<<3 | bit(item.waited)<<2 | bit(item.untimed)<<1 | bit(item.repaired))
 		e.PutUvarint(int(item.delay))
-		if e.PutUvarint(int(item.lateDelay)); item.lateDelay > 0 {
+		e.PutUvarint(int(item.lateDelay))
+		if item.lateDelay > 0 {
 			e.PutUvarint(int(item.lateLag))
 		}
 		e.putCatalog(old, item.catalog)

@@ -17,7 +17,12 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-const maxReasons = 5
+const (
+	maxReasons = 5
+	// strayPushes is how many samples in a row others may add to a scraped series while its collector is still
+	// waited for. One more shows the interval of a sender that has taken it over.
+	strayPushes = 2
+)
 
 // An Intake carries one batch's samples through admission:
 //
@@ -102,7 +107,8 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 				series[i], why = r.enroll(in, names[i])
 				limited = true
 			}
-			if s.Series = series[i]; why == "" {
+			s.Series = series[i]
+			if why == "" {
 				in.Samples = append(in.Samples, s)
 				continue
 			}
@@ -112,7 +118,8 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			} else {
 				l = p.names[s.Series]
 			}
-			if in.refuse(l, s.T, why); limited {
+			in.refuse(l, s.T, why)
+			if limited {
 				r.noteLimited(p, s, l)
 			}
 		}
@@ -331,7 +338,12 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		p.setStatus(s, overdue) // It is waited for again once it is on time.
 	}
 	p.recatalog = p.recatalog || s.status == overdue
-	s.last, s.flags, s.replica, s.stream = sample.T, flags, b.HAReplica, in.number
+	if b.Kind == batch.Push && s.pushes < strayPushes && p.collectorOf(s) != nil {
+		s.pushes++
+	} else {
+		s.stream, s.pushes = in.number, 0
+	}
+	s.last, s.flags, s.replica = sample.T, flags, b.HAReplica
 	s.hear(r.clock)
 	p.through, in.news = max(p.through, sample.T), true
 }

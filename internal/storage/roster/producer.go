@@ -111,7 +111,8 @@ func (p *Producer) addSeries(l labels.Labels, s series) int32 {
 	_, key, _ := p.probe(l)
 	p.byHash[key] = int32(len(p.names))
 	p.names, p.series = append(p.names, l), append(p.series, s)
-	if p.bytes += labelBytes(l); s.status != ended {
+	p.bytes += labelBytes(l)
+	if s.status != ended {
 		p.active++
 	}
 	p.generation++
@@ -182,7 +183,8 @@ func (r *Roster) forget(p *Producer) {
 	names, all, places := p.names, p.series, make([]int32, len(p.series))
 	p.names, p.series, p.lists, p.byHash, p.active, p.bytes = nil, nil, nil, map[uint64]int32{}, 0, 0
 	for i, s := range all {
-		if places[i] = -1; old(s) {
+		places[i] = -1
+		if old(s) {
 			p.forgotten = max(p.forgotten, s.last)
 		} else {
 			places[i] = p.addSeries(names[i], s)

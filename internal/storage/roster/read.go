@@ -101,10 +101,7 @@ func (g *Reading) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand,
 		if !one.Open() && !one.overlaps(d.Reads) || !s.touches(c, one) {
 			continue
 		}
-		counted := batch.Span{From: one.From, To: min(one.To, one.From+down)}
-		if one.untimed {
-			counted.From = counted.To
-		}
+		counted := one.counted(down)
 		if one.Cause == Delayed && !d.leavesDelayed(p) {
 			g.Watermark = min(g.Watermark, p.lateSeal())
 			continue
@@ -123,7 +120,8 @@ func (g *Reading) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand,
 		if p.untimed {
 			from = p.Through + c.times.firstWait()
 		}
-		if a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}}); clock > a.Gone {
+		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
+		if clock > a.Gone {
 			a.State = Down
 		}
 	case d.leaves(p.delay, p.Seal):
@@ -133,7 +131,8 @@ func (g *Reading) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand,
 	default:
 		g.require(p)
 	}
-	if a.matches = matches; a.Missing != nil {
+	a.matches = matches
+	if a.Missing != nil {
 		g.Absent = append(g.Absent, a)
 	} else {
 		g.acquit(a)

@@ -29,7 +29,8 @@ type review struct {
 func (p *Producer) expect(s *series) (mark, due int64) {
 	mark, due = batch.Forever, batch.Forever
 	if c := p.collectorOf(s); c != nil { // A sender whose clock runs fast has sealed the future, so its silence counts too.
-		if mark, due = c.sealed, min(c.sealed, c.heard); !s.has(unsealed) {
+		mark, due = c.sealed, min(c.sealed, c.heard)
+		if !s.has(unsealed) {
 			return mark, due
 		}
 	}
@@ -208,7 +209,8 @@ func (v *review) seal() {
 		v.complete, v.next = min(v.complete, mark), min(v.next, due)
 		p.untimed = p.untimed && s.gaps[0] == 0 && p.collectorOf(s) == nil
 	}
-	if p.due = v.next; v.complete != batch.Forever {
+	p.due = v.next
+	if v.complete != batch.Forever {
 		p.complete = v.complete
 	}
 	// No answer has covered the future, so that part of a seal can be taken back when a pusher

@@ -37,6 +37,7 @@ type series struct {
 
 	flags  seriesFlags
 	status status
+	pushes uint8 // of its samples in a row that others have sent in place of its collector
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
 }
 

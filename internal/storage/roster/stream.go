@@ -15,11 +15,12 @@ type stream struct {
 	id    batch.Stream
 	heard int64 // the log time of its last news
 
-	epoch, seq, nonce uint64  // of a collector; epoch is 0 for any other
+	epoch, seq, nonce uint64  // of a collector
 	sealed            int64   // what the collector has promised
 	failing           []int64 // see batch.Batch.Failing
 
-	splits bool // its OTLP requests have proved not to be whole exports
+	exports bool // it is an OTLP resource, and no collector
+	splits  bool // its requests have proved not to be whole exports
 }
 
 // findStream returns the number by which series refer to a stream, or 0 and nil.
@@ -57,7 +58,7 @@ func (p *Producer) eachOf(stream uint8, visit func(int32, *series)) {
 
 // collectorOf returns nil for a series that was pushed.
 func (p *Producer) collectorOf(s *series) *stream {
-	if s.stream == 0 || p.streams[s.stream-1].epoch == 0 {
+	if s.stream == 0 || p.streams[s.stream-1].exports {
 		return nil
 	}
 	return &p.streams[s.stream-1]
@@ -71,8 +72,9 @@ func (r *Roster) join(in *Intake) {
 	if b.Kind == batch.Push && b.Stream == 0 {
 		return
 	}
-	if in.number, in.stream = p.findStream(b.Stream); in.stream == nil && b.Kind == batch.Push {
+	if in.number, in.stream = p.findStream(b.Stream); in.stream == nil && len(b.Samples.Times) > 0 {
 		in.number, in.stream = p.addStream(b.Stream, r.clock)
+		in.stream.exports = b.Kind == batch.Push
 	}
 	if b.Kind != batch.Sequenced {
 		return
@@ -89,7 +91,7 @@ func (r *Roster) join(in *Intake) {
 // leaveOut marks the series that an OTLP export does not have. They end a moment after they were due,
 // in case this request was only a part of the export.
 func (p *Producer) leaveOut(in *Intake) {
-	if !in.news || in.stream.splits || in.refused > 0 || p.interval == 0 {
+	if !in.news || !in.stream.exports || in.stream.splits || in.refused > 0 || p.interval == 0 {
 		return
 	}
 	oldest := in.Span(func(*Sample) bool { return true }).From

@@ -106,7 +106,8 @@ func (c *check) checkFresh(o *Oracle) error {
 	for _, v := range c.views {
 		delay = max(delay, v.delay())
 	}
-	if least -= delay; c.Step == 0 {
+	least -= delay
+	if c.Step == 0 {
 		least -= c.Grain
 	}
 	if c.watermark < least {
@@ -132,7 +133,8 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.through)
 		case away && v.punctual():
 			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
-		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down) && (a.State != "down" || !v.partly()):
+		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down) &&
+			(a.State == "down" && !v.partly() || a.State == "absent" && v.delay() <= v.limits.Overdue/2):
 			return fmt.Errorf("%s is called %s, %d ms after its last sample", v.id, a.State, v.now().clock-v.through)
 		case !away && v.known() && v.overdue():
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
@@ -294,18 +296,13 @@ func (v *view) standing(t int64, group []series, away bool) (complete, missing b
 
 // surelyComplete is a time up to which the producer has sealed or pushed every series.
 func (v *view) surelyComplete() int64 {
-	sealed := batch.Never
-	for _, a := range v.heard {
-		if a.kind == batch.Sequenced && a.seal <= v.log[a.position].clock+v.limits.Ahead {
-			sealed = max(sealed, a.seal)
-		}
-	}
 	t := v.through
 	for _, s := range v.saved {
 		if last := s.last(); last.pushed && !last.marker() {
 			t = min(t, last.t)
-		} else if !last.pushed {
-			t = min(t, sealed)
+		}
+		if stream, ok := s.scraper(); ok {
+			t = min(t, v.sealedBy(stream))
 		}
 	}
 	return t

@@ -100,7 +100,8 @@ func (s series) untimed() bool {
 func (v *view) mayHaveEnded(s series) bool {
 	since := v.log[s.last().position].clock
 	for _, a := range v.heard {
-		if clock := v.log[a.position].clock; a.position > s.last().position {
+		clock := v.log[a.position].clock
+		if a.position > s.last().position {
 			if a.kind == batch.Retire || clock > since+v.limits.Retire {
 				return true
 			} else if a.news {
@@ -119,4 +120,29 @@ func (p *producer) longestGap() (gap int64) {
 		}
 	}
 	return min(gap, longestRhythm)
+}
+
+// scraper returns the collector that is waited for on a series' account, until three samples in a row have been pushed.
+func (s series) scraper() (_ batch.Stream, ok bool) {
+	pushes, arrived := 0, s.last().position
+	for _, x := range slices.Backward(s.samples) {
+		if x.position > arrived { // It came late, so was never the newest.
+			continue
+		} else if !x.pushed {
+			return x.stream, pushes < 3
+		}
+		pushes, arrived = pushes+1, x.position
+	}
+	return 0, false
+}
+
+// sealedBy is the highest seal that has been taken from a collector.
+func (v *view) sealedBy(stream batch.Stream) int64 {
+	sealed := batch.Never
+	for _, a := range v.heard {
+		if a.kind == batch.Sequenced && a.stream == stream && a.seal <= v.log[a.position].clock+v.limits.Ahead {
+			sealed = max(sealed, a.seal)
+		}
+	}
+	return sealed
 }

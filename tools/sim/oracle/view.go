@@ -140,6 +140,9 @@ func (v *view) punctual() bool {
 	then, grace := v.log[news.position], v.limits.Overdue*4/10
 	fresh := func(t int64) bool { return t >= then.clock-grace && t <= then.clock+v.limits.Ahead }
 	for _, s := range v.saved {
+		if stream, scraped := s.scraper(); scraped && !s.last().marker() && !fresh(v.sealedBy(stream)) {
+			return false
+		}
 		if last := s.last(); !last.marker() && (last.pushed && !fresh(last.t) || !last.pushed && (news.kind != batch.Sequenced || !fresh(news.seal) || last.t+s.closest() < then.clock-grace)) {
 			return false
 		}
