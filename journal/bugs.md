@@ -455,3 +455,13 @@ every server and collector at every start. Replies that nobody read were kept fo
 **Found** from outside, three ways. A server that was an hour ahead for 3 s dated one record of the alerts' log, after which every alert looked like history and none was sent. With one server
 down and one slow, the earlier clock won, so pushes got a final 400 and clean answers were 111 s stale. A host that was 150 s ahead for 6 s dropped its next 150 s of scrapes, which then read as a clean 0.
 **Fixed** by [one clock for the cluster](clocks.md). `tools/clocks` steps the clocks of real processes, and every seed of the simulation steps them too.
+
+## True pages were lost after a deploy, a scale-down, or the death of a collector
+
+**Found** from outside. Pods that were replaced without stale markers counted against coverage for 15 minutes, so a true page came 14 minutes after Prometheus's. Any group under `min_coverage` could not page
+at all, and `up == 0` never matched a host that died with its collector. **Fixed** as [partial-pages.md](partial-pages.md) describes.
+
+## A failing recording rule said `ok`, and broke its namesakes
+
+**Found** from outside. Nothing ever evaluated a recording rule on its own, and the rules of one name are joined by `or`, so one error failed them all. Look-ups asked summaries for the present only, and dropped any error.
+**Fixed**: see [recording-rules.md](recording-rules.md#when-one-fails).

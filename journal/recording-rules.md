@@ -33,3 +33,13 @@ expand a name to `(old and on () vector(time()) < T) or (new and on () vector(ti
 - A range across the edit would mix two meanings. After a change of unit, `r > 2 * (r offset 5m)` would page on a number that was never true.
 
 What must not change is what was decided, and that does not (`TestAnEditedViewHasOneMeaningAndContradictsNoDecision`).
+
+## When one fails
+
+The rules of one name are joined by `or`, so one that failed took its namesakes and their alerts with it. A query that fails is now expanded again, and each
+rule that shares its name is tried alone, at the times at which the query needs it. Those that fail are left out, with a warning. A healthy query pays nothing.
+
+Turned down on paper: keeping each rule's health in the log and leaving out the unhealthy ones. Health is about the present, and a graph of last night needs to know about last night.
+The price of our way is that a rule which fails at one step of a range is left out of the whole range, and that the salvaged query is not in the plan.
+
+`r = x or r` is expanded to `x or last_over_time(x[1h:])`. Prometheus keeps such a value for ever, which a view cannot do at a bounded cost.

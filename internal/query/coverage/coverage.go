@@ -1,6 +1,3 @@
-// Package coverage decides which results of a query are withheld because too many of their
-// producers are absent. It looks only at labels and at the roster, never at values, so that
-// summary and exact answers are held to one rule by one piece of code.
 package coverage
 
 import (
