@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/exact"
 	"vouch/internal/sched/spare"
 )
 
@@ -49,6 +50,7 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 		workers.Go(func() {
 			for q := range work {
 				req := Request{Expr: q.Expr, Options: Defaults(), Encode: []byte{}, Quiet: true}
+				req.Class = exact.Spare // A costly one is not worth a turn that somebody waits for.
 				b := q.Variant.Accepted()
 				req.Source, req.ErrorKind, req.MaxError, req.MinConfidence = certificate.Summary, b.Kind, b.Bound, b.Confidence
 				step := max(q.Step, plan.MinStep).Milliseconds()
