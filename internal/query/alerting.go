@@ -98,32 +98,65 @@ func (a *attempt) silentTargets() (found []promql.Series) {
 		return nil
 	}
 	reads := a.reads(a.grid)
-	for _, p := range a.unreplaced().Absent {
-		since, until, silent := silence(p)
-		if !silent || since > min(reads.To, until) {
-			continue
-		}
-		selectsUp.Active(p.Catalog, func(l labels.Labels) {
-			if slices.ContainsFunc(a.query.up, func(matchers []*labels.Matcher) bool { return engine.Matches(matchers, l) }) {
-				found = append(found, promql.Series{Metric: l, Floats: zeros(since, until, reads)})
+	for _, p := range a.reading.Absent {
+		for _, m := range p.Missing {
+			silent := a.silentUps(p, m)
+			if len(silent) == 0 {
+				continue
 			}
-		})
+			since, until := a.silence(p, m)
+			for _, l := range silent {
+				if points := zeros(since, until, reads); len(points) > 0 {
+					found = append(found, promql.Series{Metric: l, Floats: points})
+				}
+			}
+		}
 	}
 	return found
 }
 
-// silence returns the times at which an absentee's targets are taken to be down.
-func silence(p roster.Absentee) (since, until int64, silent bool) {
-	if len(p.Missing) == 0 || p.Missing[len(p.Missing)-1].Of != nil {
-		return 0, 0, false
+// silentUps returns the selected `up` series of the targets of which nothing comes any more.
+func (a *attempt) silentUps(p roster.Absentee, m roster.Missing) (silent []labels.Labels) {
+	whole := p.State == roster.Absent || p.State == roster.Down
+	if m.Of == nil && !whole || m.Of != nil && (!m.Of.Open() || m.Of.Cause != roster.Overdue) {
+		return nil
 	}
-	switch p.State {
-	case roster.Absent, roster.Down:
-		return max(p.Missing[len(p.Missing)-1].From, p.Through) + silentAfter, batch.Forever, true
-	case roster.Retired: // It has been replaced.
-		return max(p.Missing[len(p.Missing)-1].From, p.Through) + silentAfter, p.Gone, true
+	selectsUp.Missing(p.Catalog, m.Of, func(up labels.Labels) {
+		selected := slices.ContainsFunc(a.query.up, func(matchers []*labels.Matcher) bool { return engine.Matches(matchers, up) })
+		if selected && (whole || !carriesOn(p, up)) {
+			silent = append(silent, up)
+		}
+	})
+	return silent
+}
+
+// carriesOn reports whether any series of a target still comes. If so, its `up` is only in a queue that is stuck.
+func carriesOn(p roster.Absentee, up labels.Labels) bool {
+	var matchers []*labels.Matcher
+	engine.DropName(up).Range(func(l labels.Label) {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	target, coming := roster.NewSelector(matchers), 0
+	target.Active(p.Catalog, func(labels.Labels) { coming++ })
+	for _, absence := range p.Absences() {
+		if absence.Open() && absence.Cause != roster.Delayed {
+			target.Missing(p.Catalog, absence, func(labels.Labels) { coming-- })
+		}
 	}
-	return 0, 0, false
+	return coming > 0
+}
+
+// silence returns the times at which a silent target is taken to be down. One that is still
+// sending its first backlog is not, and neither is one that has been replaced.
+func (a *attempt) silence(p roster.Absentee, m roster.Missing) (since, until int64) {
+	since, until = max(m.From, a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Arrived(p.ID)), batch.Forever
+	if m.Of == nil {
+		since = max(since, p.Through)
+	}
+	if by, replaced := a.Replacements(a.shards)[p.ID]; replaced {
+		until = by.From
+	}
+	return since + silentAfter, until
 }
 
 // zeros returns what is read of a series that is 0 from one time until another, when it ends.
@@ -131,7 +164,7 @@ func zeros(since, until int64, reads batch.Span) (points []promql.FPoint) {
 	for t := max(since, reads.From); t <= min(until, reads.To); t += silentEvery - t%silentEvery {
 		points = append(points, promql.FPoint{T: t})
 	}
-	if until < reads.To {
+	if since <= until && until < reads.To {
 		points = append(points, promql.FPoint{T: until + 1, F: math.Float64frombits(value.StaleNaN)})
 	}
 	return points

@@ -16,10 +16,11 @@ import (
 // The metrics that the cluster makes up itself. They have no producer, so they hold back no
 // watermark, and only a selector with exactly their name sees them.
 const (
-	Alerts         = "ALERTS"
-	ProducerAbsent = "vouch_producer_absent"
-	ProducerUp     = "vouch_producer_up"
-	ServerUp       = "vouch_server_up"
+	Alerts             = "ALERTS"
+	ProducerAbsent     = "vouch_producer_absent"
+	ProducerIncomplete = "vouch_producer_incomplete"
+	ProducerUp         = "vouch_producer_up"
+	ServerUp           = "vouch_server_up"
 )
 
 var errBuiltin = errors.New("it reads the cluster's own state, which no producer has")
@@ -72,7 +73,7 @@ func (e *Engine) Derive(d Derived) { e.derived = d }
 
 // IsBuiltin reports whether a name is of one of the cluster's own metrics.
 func IsBuiltin(name string) bool {
-	return name == Alerts || name == ProducerAbsent || name == ProducerUp || name == ServerUp
+	return name == Alerts || name == ProducerAbsent || name == ProducerIncomplete || name == ProducerUp || name == ServerUp
 }
 
 func (e *Engine) expand(ctx context.Context, expr string) (string, error) {

@@ -119,7 +119,7 @@ func (e *evaluator) lost(ctx context.Context, r *rule.Rule, expr parser.Expr, s 
 // decideRange decides g's steps from one answer, as far as its watermark and as fit in a record.
 func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (found []alert.Decision, _ error) {
 	began := time.Now()
-	answer, seen, err := e.see(ctx, r, g, source)
+	answer, seen, err := e.see(ctx, r, s, g, source)
 	if err != nil {
 		return nil, rangeFailure(err, source)
 	}

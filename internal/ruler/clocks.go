@@ -30,15 +30,15 @@ func (r *Ruler) clockAlerts() (all []alert.Alert) {
 	return all
 }
 
-// reportClocks runs on every server, and goes past the log, since each may see something else.
-// Its alerts bear no times, which are just what may be wrong. Alertmanager dates them by its own
+// reportOwn runs on every server, and goes past the log, since each may see something else.
+// Its alerts bear no times, which may be just what is wrong. Alertmanager dates them by its own
 // clock, and ends them when they have not been repeated for its resolve_timeout.
-func (r *Ruler) reportClocks(ctx context.Context, s *sender) {
+func (r *Ruler) reportOwn(ctx context.Context, s *sender) {
 	sentAt := map[string]time.Time{}
 	for pause.For(ctx, time.Second) {
 		previous := sentAt
 		sentAt = map[string]time.Time{}
-		for _, a := range r.clockAlerts() {
+		for _, a := range r.ownAlerts() {
 			if sentAt[a.Key()] = previous[a.Key()]; time.Since(sentAt[a.Key()]) > resendEvery {
 				s.Send(&notifier.Alert{Labels: a.Labels, Annotations: a.Annotations, GeneratorURL: r.cfg.ExternalURL + "/api/v1/alerts"})
 				sentAt[a.Key()] = time.Now()

@@ -100,7 +100,7 @@ func (d *desk) watch(r *rule.Rule) *query.Watch { return d.slot(r).watch.Load() 
 // catchUp decides every step that is complete, and returns how many records that took.
 func (d *desk) catchUp() (records int) {
 	for _, r := range d.rules.Load().Rules {
-		for ; !r.Records && d.watch(r).Complete(d.readers(), r.Next(d.state(r.ID).Last)); records++ {
+		for ; !r.Records && d.complete(d.slot(r), d.state(r.ID), d.readers()); records++ {
 			decisions, err := d.evaluator.advance(d.t.Context(), d.slot(r), d.state(r.ID), certificate.Summary, d.Now())
 			if errors.Is(err, errNeedsExact) {
 				d.exact++

@@ -66,7 +66,7 @@ func (e *evaluator) patience(answer *query.Answer) int64 {
 func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, source certificate.Source) (alert.Decision, error) {
 	began := time.Now()
 	d := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
-	answer, seen, err := e.see(ctx, r, engine.Grid{Start: d.Step, End: d.Step}, source)
+	answer, seen, err := e.see(ctx, r, s, engine.Grid{Start: d.Step, End: d.Step}, source)
 	refused, isRefusal := errors.AsType[*refusal.Error](err)
 	// An instant query that is too early is answered for an earlier time.
 	early := err == nil && answer.Certificate.Watermark < certificate.Seconds(d.Step) || isRefusal && refused.Reason == refusal.Stale
@@ -178,7 +178,7 @@ func (e *evaluator) review(ctx context.Context, r *rule.Rule, s *alert.State, fr
 	}
 	patient := *e
 	patient.options.Class = exact.Person // The present comes first.
-	answer, err := patient.askPatiently(ctx, r, g, certificate.Auto)
+	answer, err := patient.askPatiently(ctx, r, s, g, certificate.Auto)
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && refused.Reason != refusal.Incomplete {
 		return nil, err
 	} else if err != nil {

@@ -52,7 +52,7 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 		series = append(series, listed(l))
 	}
 	if len(rules.Rules) > 0 {
-		for _, name := range append(rules.Recordings.Names(), query.Alerts, query.ProducerAbsent, query.ProducerUp, query.ServerUp) {
+		for _, name := range append(rules.Recordings.Names(), query.Alerts, query.ProducerAbsent, query.ProducerIncomplete, query.ProducerUp, query.ServerUp) {
 			names = append(names, listed(labels.FromStrings(model.MetricNameLabel, name)))
 		}
 	}

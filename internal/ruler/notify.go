@@ -61,7 +61,7 @@ func (r *Ruler) notify(ctx context.Context) {
 	defer sender.close()
 	var clocks sync.WaitGroup
 	defer clocks.Wait()
-	clocks.Go(func() { r.reportClocks(ctx, sender) })
+	clocks.Go(func() { r.reportOwn(ctx, sender) })
 	s := notifyLoop{Ruler: r, sender: sender}
 	busy := func(l *alert.Ledger) bool {
 		return len(l.States)+len(r.outbox) > 0 || s.longUnknown != nil || l.Mismatch.Fires(r.now())

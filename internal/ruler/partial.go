@@ -31,8 +31,8 @@ type sight struct {
 }
 
 // see evaluates a rule on the steps of g. The answer has its certificate even beside an error.
-func (e *evaluator) see(ctx context.Context, r *rule.Rule, g engine.Grid, source certificate.Source) (*query.Answer, []sight, error) {
-	answer, err := e.askPatiently(ctx, r, g, source)
+func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, []sight, error) {
+	answer, err := e.askPatiently(ctx, r, s, g, source)
 	if err != nil {
 		return answer, nil, err
 	}
@@ -62,18 +62,32 @@ func (e *evaluator) see(ctx context.Context, r *rule.Rule, g engine.Grid, source
 }
 
 // askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
-func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, g engine.Grid, source certificate.Source) (*query.Answer, error) {
+func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
 	if bound := r.MaxStaleness(); bound > 0 {
 		return e.ask(ctx, r.Expr, g, source, bound)
 	}
-	answer, err := e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness)
-	if p := answer.Certificate.Producers; p.Required > 0 || p.AbsentCount == 0 {
-		return answer, err
+	var usual *query.Answer
+	var err error
+	if s.Patience == 0 {
+		usual, err = e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness)
+		if !waitsForNobody(usual) {
+			return usual, err
+		}
+	} else { // Late producers have completed a step that is old enough, so only the present shows whether they are still late.
+		now := e.engine.Now()
+		if present, _ := e.ask(ctx, r.Expr, engine.Grid{Start: now, End: now}, certificate.Summary, e.options.MaxStaleness); present.Certificate.Producers.Required > 0 {
+			return e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness)
+		}
 	}
-	if patient, err := e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness+longestDelay); patient.Certificate.Producers.Required > 0 {
-		return patient, err
+	patient, patientErr := e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness+longestDelay)
+	if usual != nil && patient.Certificate.Producers.Required == 0 {
+		return usual, err
 	}
-	return answer, err
+	return patient, patientErr
+}
+
+func waitsForNobody(a *query.Answer) bool {
+	return a.Certificate.Producers.Required == 0 && a.Certificate.Producers.AbsentCount > 0
 }
 
 // sights takes an answer apart into its steps.

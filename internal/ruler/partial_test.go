@@ -7,16 +7,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/wire/batch"
 )
 
 // A pod pushes every 15 s while it runs. Its seconds count from when things go wrong.
 type pod struct {
 	name          string
-	runs, dark    span // when dark, its samples are lost
-	failing, busy span // half of its requests fail; its load is 100 and not 10
+	runs, dark    span  // when dark, its samples are lost
+	failing, busy span  // half of its requests fail; its load is 100 and not 10
+	delay         int64 // of its samples, in seconds
 }
 
 var forever = span{-1000, 1000}
@@ -54,7 +59,7 @@ func watchPods(t *testing.T, pods []pod, until int64, rules ...string) (d *desk,
 				text += "requests_total{%[1]s,code=\"500\"} %[4]d"
 			}
 			if !p.dark.has(second) {
-				d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf(text, fmt.Sprintf(`job="shop",instance=%q`, p.name), load, good[p.name], bad[p.name]))...)
+				d.Push(querytest.Series(t, d.Now()-1000*p.delay, 0, fmt.Sprintf(text, fmt.Sprintf(`job="shop",instance=%q`, p.name), load, good[p.name], bad[p.name]))...)
 			}
 		}
 		if second == -120 {
@@ -209,4 +214,89 @@ func TestMissingProducersPageOnlyWhenAPageIsHeldBack(t *testing.T) {
 			t.Errorf("%+v: the severity is %q", c, got)
 		}
 	}
+}
+
+func TestARuleWaitsForProducersThatAreAllLate(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []int64{30, 90, 285} {
+		pods := six("p", func(i int, p *pod) { p.delay, p.busy = delay, span{200, 1000} })
+		pods = append(pods, pod{name: "prompt", runs: forever, busy: span{60, 1000}})
+		d, told := watchPods(t, pods, 240, append(downRules[:1:1], downRules[4],
+			`alert: Late, expr: 'max(load{instance!="prompt"}) > 50'`,
+			`alert: Prompt, expr: 'load{instance="prompt"} > 50'`,
+			`alert: All, expr: 'min(load) < 50', annotations: {vouch_max_staleness: 6m}`)...)
+		// The samples that come at second 210 were taken long before.
+		if !slices.Contains(told, "firing Late at 210") || !slices.Contains(told, "firing Prompt prompt at 75") ||
+			slices.ContainsFunc(told, func(s string) bool { return strings.Contains(s, "Down") || strings.Contains(s, "Absent") }) {
+			t.Errorf("%d s late: told %q", delay, told)
+		}
+		r, s := d.named("Late")
+		notes := (&notifyLoop{Ruler: d.Ruler}).notification(alert.EpisodeOf(r, s.Alerts[0]), time.Now()).Annotations
+		if declared := notes.Get("vouch_max_staleness") == "6m"; declared != (delay > 60) || notes.Get("vouch_absent") != "none" {
+			t.Errorf("%d s late: the page says %s", delay, notes)
+		}
+		if b := d.ledger.UnknownRules(d.Now()); b.Cause != "" {
+			t.Errorf("%d s late: %+v", delay, b)
+		}
+	}
+}
+
+func TestARuleStopsWaitingOnceItHasAPromptProducer(t *testing.T) {
+	t.Parallel()
+	pods := append(six("p", func(_ int, p *pod) { p.delay = 180 }), pod{name: "prompt", runs: span{120, 1000}, busy: span{180, 1000}})
+	_, told := watchPods(t, pods, 240, `alert: Busy, expr: load > 50`)
+	wantTold(t, told, "firing Busy prompt at 195")
+}
+
+func TestUpIsZeroOnlyForATargetOfWhichNothingComes(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch+3600_000)
+	d.load("rules", `groups: [{name: g, rules: [{alert: Down, expr: up == 0}]}]`)
+	for i := range int64(16) {
+		d.Advance(15 * time.Second)
+		text := `up{instance="probed",job="probe"} 1` + "\n" + `x{instance="stuck",job="node"} 1` + "\n"
+		if i < 4 {
+			text += `up{instance="probed",job="node"} 1` + "\n" + `x{instance="probed",job="node"} 1` + "\n" + `up{instance="stuck",job="node"} 1`
+		}
+		d.Push(querytest.Series(t, d.Now(), 0, text)...)
+		d.Push(querytest.Series(t, epoch+i*60_000, 15*time.Second, `up{instance="history",job="node"} 1x3`)...)
+		d.catchUp()
+	}
+	wantTold(t, d.told, "firing Down probed")
+	if got := vectorOf(must(d.Ask(`vouch_producer_incomplete{state="absent"}`, querytest.At(d.Now())))); len(got) != 2 {
+		t.Errorf("the incomplete producers are %v", got)
+	}
+}
+
+func TestRefusedSamplesRaiseAnAlert(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.Limits.MaxSeries = 1
+	send := func(id string, at int64, names ...string) {
+		b := &batch.Batch{Producer: id, Kind: batch.Push}
+		for _, name := range names {
+			b.Samples.Add(labels.FromStrings("__name__", name, "instance", id), []promql.FPoint{{T: at}}, nil)
+		}
+		d.Send(b)
+	}
+	want := func(summary string) {
+		t.Helper()
+		d.Advance(time.Second)
+		d.noteRefusals(d.readers(), d.Now())
+		if got := d.ownAlerts(); len(got) != min(len(summary), 1) || summary != "" && !strings.HasSuffix(got[0].Annotations.Get("summary"), summary) {
+			t.Errorf("got %v, want %q", got, summary)
+		}
+	}
+	want("")
+	for _, id := range []string{"a", "b", "c"} { // Their shard is seen through a mirror.
+		send(id, d.Now(), "x", "y")
+	}
+	want(": a, b, c.")
+	d.Advance(5 * time.Minute)
+	want("")
+	owned := "d"
+	for d.ShardOf(owned) != d.Shards[0] {
+		owned += "d"
+	}
+	send(owned, d.Now()+3600_000, "x")
+	want(": " + owned + ".")
 }

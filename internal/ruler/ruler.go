@@ -79,7 +79,8 @@ type Ruler struct {
 	sightless atomic.Bool              // the shards could not be read at the last try
 	share     atomic.Pointer[[]*slot]  // the rules that it owns
 
-	health sync.Map // of recording rules: a Health by healthKey
+	refused atomic.Pointer[alert.Alert] // nil unless samples were refused lately
+	health  sync.Map                    // of recording rules: a Health by healthKey
 
 	fast, slow, late chan *slot
 	decided          chan *slot
@@ -137,7 +138,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings} {
+	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.watchRefusals} {
 		wg.Go(func() { loop(ctx) })
 	}
 }
@@ -172,7 +173,7 @@ func (r *Ruler) BuiltinAlerts(l *alert.Ledger) (all []alert.Alert) {
 	if l.Mismatch.Fires(now) {
 		all = append(all, l.Mismatch.Alert(r.cfg.ExternalURL))
 	}
-	return append(all, r.clockAlerts()...)
+	return append(all, r.ownAlerts()...)
 }
 
 // ReportMismatch raises VouchSummaryWrong.

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -125,11 +126,18 @@ func (r *Ruler) ready(s *slot, shards []shard.Reader, now int64) bool {
 	if s.due = step + s.rule.Group.Offset; s.due > now {
 		return false
 	}
-	complete := s.watch.Load().Complete(shards, step) && r.inTurn(s, step)
+	complete := r.complete(s, state, shards) && r.inTurn(s, step)
 	if !complete {
 		s.incomplete = now
 	}
 	return complete
+}
+
+// complete reports whether all whom a rule waits for have reached its next step.
+func (r *Ruler) complete(s *slot, state *alert.State, shards []shard.Reader) bool {
+	watch := s.watch.Load()
+	watch.MaxStaleness = cmp.Or(millis(state.Patience), r.cfg.Options.MaxStaleness) // A step that needs more patience finds that out.
+	return watch.Complete(shards, s.rule.Next(state.Last))
 }
 
 // inTurn lets a rule on ALERTS see what the rules before it in its group have made of the same step, as in Prometheus.

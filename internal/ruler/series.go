@@ -16,6 +16,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 )
 
 const (
@@ -66,6 +67,12 @@ func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint 
 	switch engine.MetricName(matchers) {
 	case query.Alerts:
 		all = alertTimelines(r.Ledger(), mint)
+	case query.ProducerIncomplete:
+		shards, err := r.cfg.Engine.Shards(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = incompleteTimelines(shards, mint)
 	case query.ServerUp:
 		members := r.cfg.Members()
 		r.mu.RLock()
@@ -170,10 +177,6 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 }
 
 func alertTimelines(l *alert.Ledger, mint int64) []timeline {
-	type phase struct {
-		labels labels.Labels
-		spell
-	}
 	var phases []phase
 	add := func(e *alert.Episode, name string, from, until int64) {
 		b := labels.NewBuilder(e.Labels).Set(model.MetricNameLabel, query.Alerts).Set("alertstate", name)
@@ -198,6 +201,33 @@ func alertTimelines(l *alert.Ledger, mint int64) []timeline {
 			episode(alert.EpisodeOf(l.Rules().Alerting[id], a), ongoing)
 		}
 	}
+	return timelinesOf(phases)
+}
+
+// states has the certificate's word for each cause.
+var states = map[roster.Cause]string{
+	roster.Overdue: "absent", roster.Delayed: "late", roster.Failing: "failing", roster.Limited: "limited", roster.Gap: "gap",
+}
+
+// incompleteTimelines has the times at which a producer lacks some of its series, by their state.
+func incompleteTimelines(shards []shard.Reader, mint int64) []timeline {
+	var phases []phase
+	for _, s := range shards {
+		s.Roster().Absences(mint, func(c *roster.Catalog, a *roster.Absence) {
+			b := labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, query.ProducerIncomplete).Set("state", states[a.Cause])
+			phases = append(phases, phase{b.Labels(), spell{max(a.From+1, 0), a.To + 1, presenceEvery, 1}})
+		})
+	}
+	return timelinesOf(phases)
+}
+
+// A phase is a spell of some series.
+type phase struct {
+	labels labels.Labels
+	spell
+}
+
+func timelinesOf(phases []phase) []timeline {
 	slices.SortFunc(phases, func(a, b phase) int {
 		return cmp.Or(labels.Compare(a.labels, b.labels), cmp.Compare(a.from, b.from))
 	})

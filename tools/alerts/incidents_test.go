@@ -31,7 +31,7 @@ groups:
 
 const (
 	incidentWarmUp = 45 * time.Second
-	incidentLasts  = 4 * time.Minute
+	incidentLasts  = 270 * time.Second
 )
 
 // An incident happens to the ten pods p0 to p9, and goes on until the test ends.
@@ -63,7 +63,7 @@ func lateAndBusy(delay time.Duration) func(int, *pod) {
 	return func(i int, p *pod) {
 		p.delay = delay
 		if i == 9 {
-			p.busy = span{-delay.Seconds(), after.to}
+			p.busy = after
 		}
 	}
 }
@@ -208,7 +208,7 @@ func (in incident) check(t *testing.T, vouch, prometheus outcome) {
 	}
 }
 
-// TestIncidents prints the table of docs/alerts.md, in five minutes:
+// TestIncidents prints the table of docs/alerts.md, in six minutes:
 //
 //	go test ./tools/alerts -long -run Incidents -parallel 14 -v
 func TestIncidents(t *testing.T) {

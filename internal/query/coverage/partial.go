@@ -92,16 +92,21 @@ func (a *assessor) findAbsentees(u *use) {
 	if u.pinned {
 		reads = batch.Span{From: -u.lag - u.window, To: -u.lag}
 	}
-	overlaps := func(s roster.Missing) bool { return s.From < s.To && s.From < reads.To && s.To > reads.From }
 	for i := range a.reading.Absent {
-		if p := &a.reading.Absent[i]; slices.ContainsFunc(p.Missing, overlaps) && u.selects(p.Catalog) {
+		p := &a.reading.Absent[i]
+		bears := func(m roster.Missing) bool {
+			return m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
+		}
+		if slices.ContainsFunc(p.Missing, bears) {
 			u.lacks, u.stale = append(u.lacks, p), u.stale || p.Through > reads.From
 		}
 	}
 }
 
-func (u *use) selects(c *roster.Catalog) (found bool) {
-	u.selector.Active(c, func(labels.Labels) { found = true })
+// selects reports whether it selects any of the series that an absence is about, or any at all if that is nil.
+func (u *use) selects(c *roster.Catalog, of *roster.Absence) bool {
+	_, found := u.selector.Refused(of)
+	u.selector.Missing(c, of, func(labels.Labels) { found = true })
 	return found
 }
 
@@ -166,7 +171,7 @@ func (a *assessor) alike(left, right []*use) bool {
 		}
 	}
 	feeds := func(side []*use, c *roster.Catalog) bool {
-		return slices.ContainsFunc(side, func(u *use) bool { return u.selects(c) })
+		return slices.ContainsFunc(side, func(u *use) bool { return u.selects(c, nil) })
 	}
 	i := slices.IndexFunc(a.reading.Complete, func(c *roster.Catalog) bool { return feeds(left, c) && feeds(right, c) })
 	if i < 0 {

@@ -43,7 +43,7 @@ func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
 	return a
 }
 
-// Excuse returns a reading in which those who have been replaced count against no group, and are called retired.
+// Excuse returns a reading in which those who have been replaced count against no group.
 func Excuse(r *roster.Reading, replacements map[string]Replacement) *roster.Reading {
 	if len(replacements) == 0 {
 		return r
@@ -51,9 +51,8 @@ func Excuse(r *roster.Reading, replacements map[string]Replacement) *roster.Read
 	excused := *r
 	excused.Absent = slices.Clone(r.Absent)
 	for i, a := range r.Absent {
-		if by, ok := replacements[a.ID]; ok && a.Gone != batch.Forever {
+		if by, ok := replacements[a.ID]; ok {
 			excused.Absent[i] = by.excuse(a)
-			excused.Absent[i].State = roster.Retired
 		}
 	}
 	return &excused

@@ -144,7 +144,7 @@ type State struct {
 	Last  int64 // until Decided, the step before its first
 	Since int64 // its expression is the same for all steps after this
 	Took  int64 `json:",omitempty"`
-	// Hurried is when an edit last shortened its interval or offset. No step is overdue from before then.
+	// Hurried is when an edit last shortened its interval or offset, or its Patience fell. No step is overdue from before then.
 	Hurried int64 `json:",omitempty"`
 
 	Decided       bool    `json:",omitempty"`

@@ -135,6 +135,10 @@ func (l *Ledger) decide(d *Decision, e *Effects) {
 	if r == nil || d.After != s.Last || d.Step < s.Last {
 		return
 	}
+	if d.Patience < s.Patience { // Its next steps are old through no fault of anybody's.
+		s = new(*s)
+		s.Hurried = l.Now
+	}
 	if d.Step == s.Last {
 		waiting := *s
 		waiting.Patience = d.Patience

@@ -36,6 +36,9 @@ func metricHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 // Names returns the labels of all the series. It is not for a mirror's catalogs.
 func (c *Catalog) Names() []labels.Labels { return c.names }
 
+// Absences returns what the producer lacks, in part or for a time. The list is shared.
+func (c *Catalog) Absences() []*Absence { return c.absences }
+
 // name returns all the labels of a series.
 func (c *Catalog) name(i int, b *labels.ScratchBuilder) labels.Labels {
 	if !c.abridged {

@@ -118,6 +118,9 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			} else {
 				l = p.names[s.Series]
 			}
+			if in.refused == 0 {
+				r.refusal.Store(&Refusal{r.clock, p.ID, why})
+			}
 			in.refuse(l, s.T, why)
 			if limited {
 				r.noteLimited(p, s, l)

@@ -244,18 +244,3 @@ func (r *Roster) Members(dst []Member) []Member {
 	}
 	return dst
 }
-
-// Limited visits the times after since at which a limit refused a producer's samples. visit must not call the roster.
-func (r *Roster) Limited(since int64, visit func(*Catalog, batch.Span)) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for i := range r.published {
-		if p := &r.published[i]; p.missingUntil > since {
-			for _, a := range p.catalog.absences {
-				if a.Cause == Limited && a.To > since {
-					visit(p.catalog, a.Span)
-				}
-			}
-		}
-	}
-}

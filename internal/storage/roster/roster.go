@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/wire/batch"
@@ -46,6 +47,8 @@ type Roster struct {
 	producers []*Producer
 	away      map[*Producer]struct{} // not live
 	handovers []*Producer            // whose held samples are due
+
+	refusal atomic.Pointer[Refusal]
 
 	// Since the last Publish.
 	touched   []*Producer

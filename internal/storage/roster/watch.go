@@ -152,3 +152,37 @@ func (r *Roster) changeTo(p *published, first, last Progress, wasLive bool, over
 func (r *Roster) clockAt(position uint64) int64 {
 	return r.publications[sort.Search(len(r.publications)-1, func(i int) bool { return r.publications[i].position >= position })].clock
 }
+
+// Absences visits what producers lack at times after since. visit must not call the roster.
+func (r *Roster) Absences(since int64, visit func(*Catalog, *Absence)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i := range r.published {
+		if p := &r.published[i]; p.missingUntil > since {
+			for _, a := range p.catalog.absences {
+				if a.To > since {
+					visit(p.catalog, a)
+				}
+			}
+		}
+	}
+}
+
+// Arrived returns when a producer first caught up or, if it has yet to, when it was last heard from.
+func (r *Roster) Arrived(id string) int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if p := r.byID[id]; p != nil && p.Index < len(r.published) {
+		return r.published[p.Index].arrived
+	}
+	return batch.Never
+}
+
+// A Refusal is a sample that was not taken, at a time of the log.
+type Refusal struct {
+	At            int64
+	Producer, Why string
+}
+
+// LastRefusal may be nil, and always is on a mirror. It is only for telling people, and so is in no checkpoint.
+func (r *Roster) LastRefusal() *Refusal { return r.refusal.Load() }

@@ -1,0 +1,65 @@
+package ruler
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+)
+
+const (
+	refusalsEvery = 5 * time.Second
+	// refusedFor is how long the alert outlasts a refusal. It is longer than a usual scrape interval.
+	refusedFor = 2 * 60_000
+)
+
+// ownAlerts returns the built-in alerts that this server raises by itself.
+func (r *Ruler) ownAlerts() []alert.Alert {
+	if refused := r.refused.Load(); refused != nil {
+		return append(r.clockAlerts(), *refused)
+	}
+	return r.clockAlerts()
+}
+
+func (r *Ruler) watchRefusals(ctx context.Context) {
+	for pause.For(ctx, refusalsEvery) {
+		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
+			r.noteRefusals(shards, r.now())
+		}
+	}
+}
+
+// noteRefusals looks in two places. Every server knows who lacks series because of a limit. But only a
+// shard's owners know why, or that a sample was refused whose time lies far from the present.
+func (r *Ruler) noteRefusals(shards []shard.Reader, now int64) {
+	var producers []string
+	var last roster.Refusal
+	for _, s := range shards {
+		s.Roster().Absences(now-refusedFor, func(c *roster.Catalog, a *roster.Absence) {
+			if a.Cause == roster.Limited {
+				producers = append(producers, c.ID)
+			}
+		})
+		if one := s.Roster().LastRefusal(); one != nil && one.At > now-refusedFor {
+			producers = append(producers, one.Producer)
+			if one.At > last.At {
+				last = *one
+			}
+		}
+	}
+	if producers == nil {
+		r.refused.Store(nil)
+		return
+	}
+	slices.Sort(producers)
+	a := alert.SamplesRefused(slices.Compact(producers), last, r.cfg.ExternalURL)
+	a.ActiveAt, a.FiredAt = now, now
+	if before := r.refused.Load(); before != nil {
+		a.ActiveAt, a.FiredAt = before.ActiveAt, before.FiredAt
+	}
+	r.refused.Store(&a)
+}
