@@ -33,7 +33,8 @@ type panel struct {
 type exchange struct {
 	query.Request
 	oracle.Answer
-	at int64
+	at      int64
+	history int
 }
 
 func (x exchange) String() string {
@@ -79,7 +80,7 @@ func (s *server) query(req query.Request) exchange {
 	if _, refused := errors.AsType[*refusal.Error](err); err != nil && !refused {
 		s.fail("%s on %s: %v", req.Expr, s.name, err)
 	}
-	x := exchange{req, oracle.Answer{Positions: s.positions(), Certificate: answer.Certificate, Values: oracle.ValuesOf(answer.Value)}, s.now}
+	x := exchange{req, oracle.Answer{Positions: s.positions(), Certificate: answer.Certificate, Values: oracle.ValuesOf(answer.Value)}, s.now, s.history}
 	if err == nil && req.Encode != nil {
 		x.Values, err = decode(answer.Data)
 		s.must(err)
@@ -136,7 +137,7 @@ func tooDemanding(x exchange, step int64) bool {
 // reaches reports whether a server can be asked for a cut without waiting.
 func (s *server) reaches(x exchange) bool {
 	for i, r := range s.replicas {
-		if !s.leased() || r.core.Position() < x.Positions[i] {
+		if !s.leased() || x.history == s.history && r.core.Position() < x.Positions[i] {
 			return false
 		}
 	}
@@ -148,6 +149,13 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 	req := x.Request
 	req.Cut, req.Source = x.Answer.Cut, source
 	y := s.query(req)
+	if x.history != s.history {
+		if y.Refused != refusal.CutExpired {
+			s.fail("%s took a cut from before a restore: %s", s.name, y)
+		}
+		s.reached["cuts of another history"]++
+		return y
+	}
 	expired := s.now-x.at > roster.CutLife.Milliseconds()
 	for i, r := range s.replicas {
 		expired = expired || r.opened > x.Positions[i]

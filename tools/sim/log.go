@@ -17,6 +17,7 @@ type log struct {
 	*world
 	shard   int
 	records []*record
+	base    uint64 // the position that it was last restored to
 	down    bool
 	full    bool              // servers turn batches away, and say so in their ticks
 	digests map[uint64]uint64 // of the checkpoint that the first replica had at a position

@@ -49,11 +49,15 @@ type scenario struct {
 }
 
 func newScenario(seed uint64, dir string) *scenario {
+	return &scenario{world: newWorld(setupOf(seed, dir))}
+}
+
+func setupOf(seed uint64, dir string) setup {
 	s := setup{seed: seed, shards: 1 + int(seed%2), servers: 2 + int(seed%5/4), limits: roster.DefaultLimits(), realStore: seed/2%realShare == 0, dir: dir}
 	if seed%3 == 0 {
 		s.limits.Down, s.limits.Retire, s.limits.Late = time.Minute, 2*time.Minute, 3*time.Minute
 	}
-	return &scenario{world: newWorld(s)}
+	return s
 }
 
 func (s *scenario) happen() {

@@ -106,7 +106,7 @@ func (s *server) start() {
 		}
 	}
 	s.complete = nil
-	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards,
+	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards, History: fmt.Sprint(s.history),
 		Distant: mirrortest.Client(func(i int) *shard.Shard { return s.replicas[i].holder() }).Read, Plan: func() *plan.Plan { return s.plan },
 		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}),
 		Now: s.clock.Now})
@@ -263,6 +263,9 @@ func (r *replica) follow() {
 
 func (r *replica) apply(position uint64, rec *record) held {
 	s, h := r.server, held{call: rec.call}
+	if r.log.base > 0 && position == r.log.base+1 {
+		r.core.Restored(rec.dated)
+	}
 	r.core.Begin(position, rec.dated)
 	if rec.call == nil {
 		r.core.Tick(s.limits, rec.refusing)

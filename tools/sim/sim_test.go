@@ -73,6 +73,30 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// The same worlds, but for their raw stores, go back to a backup every minute or two.
+func TestRestores(t *testing.T) {
+	var givenUp, cuts atomic.Int64
+	t.Run("seed", func(t *testing.T) {
+		for seed := *first; seed < *first+max(1, *seeds/4); seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				setup := setupOf(seed, t.TempDir())
+				setup.realStore = false
+				s := &scenario{world: newWorld(setup)}
+				s.keepRestoring()
+				if err := s.play(s.happen); err != nil {
+					t.Errorf("%v\n%s", err, strings.Join(s.story, "\n"))
+				}
+				givenUp.Add(int64(s.reached["samples given up"]))
+				cuts.Add(int64(s.reached["cuts of another history"]))
+			})
+		}
+	})
+	if *seeds >= defaultSeeds && (givenUp.Load() == 0 || cuts.Load() == 0) {
+		t.Errorf("the restores gave up %d samples, and outdated %d cuts", givenUp.Load(), cuts.Load())
+	}
+}
+
 // These seeds once failed. They mean other runs whenever the scenario changes, and then only add to the rest.
 func TestSeedsThatFoundBugs(t *testing.T) {
 	for _, seed := range []uint64{1520, 3046, 3288, 4256, 4950, 5484, 6267, 7420} {

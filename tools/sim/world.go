@@ -50,6 +50,7 @@ type world struct {
 	events events
 	oracle *oracle.Oracle
 
+	history int // counts restores
 	logs    []*log
 	servers []*server
 	hosts   []*host

@@ -200,8 +200,9 @@ func (r *Roster) LoseUntil(restored int64) {
 		for i := range p.series {
 			if s := &p.series[i]; s.status != ended {
 				e := s.missing(Gap, restored)
-				if r.clock > s.last+p.times.Down.Milliseconds() {
-					e.From = max(e.From, r.clock)
+				if steady := s.gaps[1] != 0 && int64(max(s.gaps[0], s.gaps[1])) < e.interval*3/2; !steady {
+					// Its interval may be a pause, and says neither when a sample was due nor which makes that good.
+					e.From, e.interval = min(e.From, max(s.last, min(p.seal, r.clock))), 0
 				}
 				r.noted.add(e, int32(i))
 			}

@@ -131,7 +131,7 @@ func (c *check) checkProducers() error {
 			continue
 		case named && millis(a.Through) != v.through:
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.through)
-		case away && v.punctual():
+		case away && v.punctual() && !v.justRestored():
 			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
 		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down) &&
 			(a.State == "down" && !v.partly() || a.State == "absent" && v.delay() <= v.limits.Overdue/2):
@@ -182,7 +182,7 @@ func (c *check) checkWatermark() error {
 		}
 		err := c.checkDebts(v, v.owed, v.horizon())
 		for _, heard := range v.heard {
-			err = cmp.Or(err, c.checkDebts(v, heard.expired, v.horizon()-cutLife))
+			err = cmp.Or(err, c.checkDebts(v, heard.expired, v.horizon()-cutLife), c.checkDebts(v, c.unpaid(v, heard), v.horizon()))
 		}
 		if err != nil {
 			return err

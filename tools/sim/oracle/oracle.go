@@ -48,9 +48,16 @@ type producer struct {
 	shard    int
 	series   []*series
 	arrivals []arrival
-	admitted map[[3]uint64]string // the samples of each stream, epoch and sequence number
+	admitted map[[3]uint64]admission // the samples of each stream, epoch and sequence number
 	owed     []debt
 	promised int64 // the highest seal that it has sent
+	rewound  bool  // and its shard has had no record since
+	resumed  int64 // the time of the first record after that
+}
+
+type admission struct {
+	position uint64
+	content  string
 }
 
 type series struct {
@@ -80,6 +87,7 @@ type arrival struct {
 	seal     int64
 	lost     []batch.Span
 	expired  []debt // scrapes that its seal was the first to claim, but that had grown too old
+	givenUp  []debt // samples that came after it, and that a restore has lost
 }
 
 // A debt is a sample that has been taken, so that its producer is not complete without it.
@@ -100,7 +108,7 @@ func New(shards int, limits Limits) *Oracle {
 
 func (o *Oracle) producer(id string) *producer {
 	if o.producers[id] == nil {
-		o.producers[id] = &producer{id: id, shard: batch.ShardOf(id, len(o.logs)), admitted: map[[3]uint64]string{}, promised: batch.Never}
+		o.producers[id] = &producer{id: id, shard: batch.ShardOf(id, len(o.logs)), admitted: map[[3]uint64]admission{}, promised: batch.Never}
 	}
 	return o.producers[id]
 }
@@ -112,6 +120,11 @@ func (o *Oracle) Record(shard int, clock int64, refusing bool) {
 		m.since = clock
 	} else {
 		m.listened += clock - m.clock
+	}
+	for _, p := range o.producers {
+		if p.shard == shard {
+			p.resume(clock)
+		}
 	}
 	m.clock = clock
 	o.logs[shard] = append(o.logs[shard], m)
@@ -152,11 +165,14 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 	a := arrival{position: position, kind: b.Kind, stream: b.Stream, seal: b.Seal, lost: b.Lost}
 	if b.Kind == batch.Sequenced {
 		key, content := [3]uint64{uint64(b.Stream), b.Epoch, b.Seq}, fmt.Sprint(b.Samples.Digest, b.Samples.Times)
-		if first, ok := p.admitted[key]; ok && first != content {
+		if first, ok := p.admitted[key]; ok && first.content != content {
 			return fmt.Errorf("%s had two different batches acknowledged as %v", p.id, key)
 		}
 		_, a.replay = p.admitted[key]
-		p.admitted[key], a.news = content, !a.replay
+		a.news = !a.replay
+		if !a.replay {
+			p.admitted[key] = admission{position, content}
+		}
 		if _, later := p.admitted[[3]uint64{uint64(b.Stream), b.Epoch, v.Seq + 1}]; later || v.Seq < b.Seq {
 			return fmt.Errorf("the sequence of %s has gone back to %d", p.id, v.Seq)
 		}
