@@ -465,3 +465,13 @@ at all, and `up == 0` never matched a host that died with its collector. **Fixed
 
 **Found** from outside. Nothing ever evaluated a recording rule on its own, and the rules of one name are joined by `or`, so one error failed them all. Look-ups asked summaries for the present only, and dropped any error.
 **Fixed**: see [recording-rules.md](recording-rules.md#when-one-fails).
+
+## After a restore, an epoch could be given out twice
+
+**Found** by the simulation's first restores, in 2 seeds of 1,500. The restored roster counted epochs on from the backup's, so a delayed batch from the lost history fitted a new epoch, and the rightful batch with
+its number was acknowledged as a replay and not saved. **Fixed**: after a restore, epochs start above the time of the restore.
+
+## A restore's gap trusted an interval that was a pause
+
+**Found** in the same runs. A series that had just resumed was thought to be due only after another such pause, so samples lost with the restore were not named, or any one sample made them good.
+**Fixed**: unless its last two gaps agree, its gap starts at its producer's seal, and stays.

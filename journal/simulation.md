@@ -86,3 +86,9 @@ fault did just that.
 
 A gap withholds only the steps that fall inside it. A later step whose window overlaps the gap is shown even at
 `min_coverage=1`, with the producer named: see 2:45 in `full_spool.txt`.
+
+## Restores
+
+`TestRestores` runs the same worlds, and takes them back to a backup every minute or two, while producers, delayed requests and clients with cuts carry on. The oracle is rewound with them. It demands that
+a producer be named wherever a lost sample of a series that the backup knew would have counted, and that old cuts be refused. That found two [bugs](bugs.md) in its first 1,500 seeds.
+It forgives a collector's being called absent in the minute after a restore, which happens when what it sends again is all that the shard has of it.

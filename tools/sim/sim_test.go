@@ -75,9 +75,13 @@ func TestSeeds(t *testing.T) {
 
 // The same worlds, but for their raw stores, go back to a backup every minute or two.
 func TestRestores(t *testing.T) {
+	run := []uint64{13, 566, 996, 1138} // These once failed.
+	for i := range max(1, *seeds/4) {
+		run = append(run, *first+i)
+	}
 	var givenUp, cuts atomic.Int64
 	t.Run("seed", func(t *testing.T) {
-		for seed := *first; seed < *first+max(1, *seeds/4); seed++ {
+		for _, seed := range run {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				setup := setupOf(seed, t.TempDir())

@@ -36,7 +36,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 	switch {
 	case b.Kind == batch.Open:
 		if c.nonce != b.Seq || c.epoch == 0 {
-			c.epoch, c.seq, c.nonce, c.exports, p.foreign = c.epoch+1, 0, b.Seq, false, p.through
+			c.epoch, c.seq, c.nonce, c.exports, p.foreign = max(c.epoch, r.epochFloor)+1, 0, b.Seq, false, p.through
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
 		take = p
@@ -196,11 +196,14 @@ func (p *Producer) slow() bool { return p.state == Live && p.delay.millis() > le
 // LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
 // it will not send again, so no series is complete from where it had got to until the restore.
 func (r *Roster) LoseUntil(restored int64) {
+	// No epoch may be given out twice. A batch of the first use would take a place in the sequence,
+	// and the rightful one then be acknowledged as a replay. None has counted as fast as the clock.
+	r.epochFloor = max(r.epochFloor, uint64(max(restored, 0)))
 	for _, p := range r.producers {
 		for i := range p.series {
 			if s := &p.series[i]; s.status != ended {
 				e := s.missing(Gap, restored)
-				if steady := s.gaps[1] != 0 && int64(max(s.gaps[0], s.gaps[1])) < e.interval*3/2; !steady {
+				if steady := s.gaps[1] != 0 && int64(max(s.gaps[0], s.gaps[1])) < min(e.interval, maxInterval)*3/2; !steady {
 					// Its interval may be a pause, and says neither when a sample was due nor which makes that good.
 					e.From, e.interval = min(e.From, max(s.last, min(p.seal, r.clock))), 0
 				}

@@ -42,6 +42,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(int64(r.limits.Wait))
 	e.PutVarint64(int64(r.limits.Keep))
 	e.PutUvarintStr(r.limits.ByLabel)
+	e.PutUvarint64(r.epochFloor)
 	e.PutUvarint(len(r.metadata))
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
 		putMetadata(&e, r.metadata[name])
@@ -136,7 +137,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	limits.MaxSeries = d.Uvarint()
 	if format == checkpointFormat {
 		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
-		decode = r.decodeProducer
+		r.epochFloor, decode = d.Uvarint64(), r.decodeProducer
 	}
 	r.setLimits(limits)
 	for range d.Count() {

@@ -37,16 +37,17 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 
 // A Roster is the producers of one shard.
 type Roster struct {
-	label     string
-	limits    Limits
-	overrides []override // of the limits
-	noted     notes      // absences of the producer in hand
-	position  uint64
-	clock     int64
-	listening int64 // timers count from here at the earliest
-	producers []*Producer
-	away      map[*Producer]struct{} // not live
-	handovers []*Producer            // whose held samples are due
+	label      string
+	limits     Limits
+	overrides  []override // of the limits
+	noted      notes      // absences of the producer in hand
+	position   uint64
+	clock      int64
+	listening  int64  // timers count from here at the earliest
+	epochFloor uint64 // every new epoch is above it
+	producers  []*Producer
+	away       map[*Producer]struct{} // not live
+	handovers  []*Producer            // whose held samples are due
 
 	refusal atomic.Pointer[Refusal]
 
