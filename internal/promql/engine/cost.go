@@ -21,6 +21,8 @@ import (
 const (
 	// maxSteps is the most that a subquery may have. It is more than 30 days of seconds.
 	maxSteps = 1 << 22
+	// maxUnbroken is the work that may go on after a request has been cancelled.
+	maxUnbroken = 300_000_000
 
 	pointBytes  = 16
 	numberBytes = 32  // as a label
@@ -76,7 +78,8 @@ type estimate struct {
 	maxPoints float64
 
 	held, peak, work float64
-	slow             bool // one series may take so long that the stock engine has to be able to stop within it
+	unbroken         float64 // the most work that the stock engine does without a look at its context
+	slow             bool    // one series may take so long that the stock engine has to be able to stop within it
 }
 
 // Estimate bounds the cost of evaluating a resolved expression on g, if each selector finds one series.
@@ -263,8 +266,10 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 	case "absent", "absent_over_time":
 		out = shape{series: 1, labels: float64(TextBytes(c)), widest: float64(TextBytes(c))}
 	case "label_replace":
-		replacement, source, size := literal(c.Args[2]), out.value(literal(c.Args[3])), float64(patternSize(literal(c.Args[4])))
-		e.work += size * (compileWork + out.series*source/64)
+		replacement, source, pattern := literal(c.Args[2]), out.value(literal(c.Args[3])), literal(c.Args[4])
+		size, captures := float64(patternSize(pattern)), float64(strings.Count(pattern, "("))
+		matching := size * out.series * source / 16 * (1 + captures/16) // Each state of a match copies all its captures.
+		e.work, e.unbroken = e.work+size*compileWork+matching, max(e.unbroken, matching)
 		out.write(literal(c.Args[1]), float64(len(replacement))+float64(strings.Count(replacement, "$"))*source)
 	case "label_join":
 		var bytes float64
@@ -334,6 +339,9 @@ func (r *runCost) leaf(s *parser.VectorSelector) (found shape) {
 func (r *runCost) raise(ctx context.Context) error {
 	e := estimate{leaf: r.leaf, groups: r.groups, maxPoints: float64(r.maxPoints)}
 	e.node(r.expr, r.grid)
+	if e.unbroken > maxUnbroken {
+		return meter.Exceeded("a label_replace could take too long to match; simplify its regular expression, or give it fewer series or shorter labels")
+	}
 	c := e.cost()
 	more := meter.Cost{Bytes: max(0, c.Bytes-r.charged.Bytes), Work: max(0, c.Work-r.charged.Work)}
 	if err := r.meter.Charge(ctx, more); err != nil {

@@ -2,11 +2,14 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/sched/meter"
 )
 
 // stockEngines holds a *promql.Engine for each of the options that Prometheus sets per engine.
@@ -63,7 +66,7 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 	statement.Start, statement.End, statement.Interval = g.times()
 	statement.LookbackDelta = cmp.Or(ev.in.Lookback, Lookback)
 
-	result := query.Exec(ev.ctx)
+	result := exec(ev.ctx, query)
 	ev.annotations.Merge(result.Warnings)
 	if result.Err != nil {
 		return nil, nil, result.Err
@@ -74,4 +77,15 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 	ev.meter.Refund(cost.charged.Bytes)
 	cost.charged.Bytes = 0
 	return result.Value, query.Close, ev.keep(Size(result.Value))
+}
+
+// exec turns a panic into an error. The engine recovers from those of an evaluation, but not from
+// those of its statistics, whose count of samples overflows under some sixty nested subqueries.
+func exec(ctx context.Context, query promql.Query) (result *promql.Result) {
+	defer func() {
+		if bug := recover(); bug != nil {
+			result = &promql.Result{Err: meter.Exceeded("the query is more than the PromQL engine can take (%v); nest fewer subqueries", bug)}
+		}
+	}()
+	return query.Exec(ctx)
 }
