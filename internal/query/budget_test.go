@@ -57,24 +57,24 @@ func TestAHostileQueryIsRefusedBeforeItHasCostMuch(t *testing.T) {
 	r := wideHost(t, 2000, 240)
 	hour := engine.Grid{Start: epoch - 3600_000, End: epoch, Step: 15_000}
 	for name, expr := range map[string]string{
-		"joined constant":        joined(padded("vector(1)", 1000), 100, 100, 2000),
-		"joined series":          "count(" + joined(padded("x", 1000), 100, 100) + ")",
-		"repeated capture":       fmt.Sprintf(`label_replace(%s, "b", %q, "a", "(.*)")`, padded("x", 1000), strings.Repeat("$1", 5000)),
-		"copied by a join":       "x * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
-		"beside raw samples":     "x @ end() * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
-		"a series per point":     `count_values("v", x)`,
-		"a long label name":      fmt.Sprintf(`count_values(%q, x)`, strings.Repeat("v", 1<<20)),
-		"constant subquery":      "max_over_time(vector(1)[45000s:1ms])",
-		"wide subquery":          "max_over_time(sum(x)[30y:1s])",
-		"nested subqueries":      "sum(quantile_over_time(0.5, max_over_time(x[1h:1ms])[1h:1ms]))",
-		"windows of windows":     "max_over_time(max_over_time(vector(1)[30m:10ms])[5h:10ms])",
-		"thousands of captures":  `label_replace(x, "a", "$1", "instance", "` + strings.Repeat("(.*)", 2000) + `")`,
-		"overflowing statistics": strings.Repeat("max_over_time(", 70) + `x{i="1"}` + strings.Repeat("[2m:])", 70),
-		"counted repeats":        `x{a=~"` + strings.Repeat("[ab]{1000}", 1000) + `"}`,
-		"repeats in a list":      `x{a=~"` + strings.Repeat("a[ab]{1000}|b[bc]{1000}|", 500) + `c"}`,
-		"repeats to replace":     `label_replace(x, "a", "", "b", "` + strings.Repeat("[ab]{1000}", 1000) + `")`,
-		"Unicode classes":        `x{a=~"` + strings.Repeat(`\\pL`, 100_000) + `"}`,
-		"folded ranges":          `x{a=~"(?i)` + strings.Repeat(`[B-\\x{1E942}]`, 10_000) + `"}`,
+		"joined constant":       joined(padded("vector(1)", 1000), 100, 100, 2000),
+		"joined series":         "count(" + joined(padded("x", 1000), 100, 100) + ")",
+		"repeated capture":      fmt.Sprintf(`label_replace(%s, "b", %q, "a", "(.*)")`, padded("x", 1000), strings.Repeat("$1", 5000)),
+		"copied by a join":      "x * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
+		"beside raw samples":    "x @ end() * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
+		"a series per point":    `count_values("v", x)`,
+		"a long label name":     fmt.Sprintf(`count_values(%q, x)`, strings.Repeat("v", 1<<20)),
+		"constant subquery":     "max_over_time(vector(1)[45000s:1ms])",
+		"wide subquery":         "max_over_time(sum(x)[30y:1s])",
+		"nested subqueries":     "sum(quantile_over_time(0.5, max_over_time(x[1h:1ms])[1h:1ms]))",
+		"windows of windows":    "max_over_time(max_over_time(vector(1)[30m:10ms])[5h:10ms])",
+		"thousands of captures": `label_replace(x, "a", "$1", "instance", "` + strings.Repeat("(.*)", 2000) + `")`,
+		"sorting long labels":   `sort_by_label(` + padded("x", 20_000) + `, "a")`,
+		"counted repeats":       `x{a=~"` + strings.Repeat("[ab]{1000}", 1000) + `"}`,
+		"repeats in a list":     `x{a=~"` + strings.Repeat("a[ab]{1000}|b[bc]{1000}|", 500) + `c"}`,
+		"repeats to replace":    `label_replace(x, "a", "", "b", "` + strings.Repeat("[ab]{1000}", 1000) + `")`,
+		"Unicode classes":       `x{a=~"` + strings.Repeat(`\\pL`, 100_000) + `"}`,
+		"folded ranges":         `x{a=~"(?i)` + strings.Repeat(`[B-\\x{1E942}]`, 10_000) + `"}`,
 	} {
 		before := allocated()
 		r.Declare(plan.Query{Expr: expr})
@@ -123,6 +123,20 @@ func TestAggregatingManyShortLivedSeriesIsWithinTheBudget(t *testing.T) {
 		if _, err := r.Ask(expr, g); err != nil {
 			t.Errorf("%s: %v", expr, err)
 		}
+	}
+}
+
+// The engine's count of samples overflows, and it panics whenever that comes out negative.
+func TestDeeplyNestedSubqueriesDoNotPanic(t *testing.T) {
+	r, refused := wideHost(t, 1, 1000), 0
+	for depth := 60; depth < 80; depth++ {
+		_, err := r.Ask(strings.Repeat("max_over_time(", depth)+"x"+strings.Repeat("[2m:])", depth), querytest.At(epoch))
+		if errors.Is(err, meter.ErrLimit) {
+			refused++
+		}
+	}
+	if refused == 0 {
+		t.Error("none of these provokes the engine any more")
 	}
 }
 

@@ -282,7 +282,12 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 		out.series, out.labels = out.series*float64(len(c.Args)-2), out.labels*float64(len(c.Args)-2)
 		out.write(literal(c.Args[1]), numberBytes)
 	case "sort_by_label", "sort_by_label_desc":
-		e.work += (out.series + out.labels/64) * float64(len(c.Args)) * math.Log2(out.series+2)
+		var bytes float64 // Each comparison splits both values into digits and letters.
+		for _, name := range c.Args[1:] {
+			bytes += out.value(literal(name))
+		}
+		sorting := out.series * math.Log2(out.series+2) * bytes
+		e.work, e.unbroken = e.work+sorting*float64(max(1, g.Len())), max(e.unbroken, sorting)
 	case "info":
 		out.labels += out.series * 4 * typicalLabels
 	}
@@ -340,7 +345,7 @@ func (r *runCost) raise(ctx context.Context) error {
 	e := estimate{leaf: r.leaf, groups: r.groups, maxPoints: float64(r.maxPoints)}
 	e.node(r.expr, r.grid)
 	if e.unbroken > maxUnbroken {
-		return meter.Exceeded("a label_replace could take too long to match; simplify its regular expression, or give it fewer series or shorter labels")
+		return meter.Exceeded("a label_replace or sort_by_label could take too long; simplify any regular expression, or give it fewer series or shorter labels")
 	}
 	c := e.cost()
 	more := meter.Cost{Bytes: max(0, c.Bytes-r.charged.Bytes), Work: max(0, c.Work-r.charged.Work)}
