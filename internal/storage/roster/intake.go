@@ -320,6 +320,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		switch {
 		case s.replica != b.HAReplica:
 			flags, p.handover = flags|inherited, max(p.handover, sample.T)
+		case b.Kind != batch.Push && s.stream != in.number && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
 		case s.status != ended || !s.has(leftOut):
 			s.gaps = [2]int32{int32(min(gap, maxGap)), s.gaps[0]}
@@ -358,13 +359,17 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 	if s.has(leftOut) && s.stream == in.number && gap <= s.usual(p.interval)*3/2 {
 		in.stream.splits = true // It came on time after all.
 	}
+	long := p.times.Overdue.Milliseconds()
+	if in.batch.Kind != batch.Push && s.delay == 0 { // A collector does not drift.
+		long = 0
+	}
 	switch {
 	case s.status == ended:
 	case s.has(stale):
 		if _, failed := p.failedUntil(i); failed && !s.has(isUp) {
 			r.noted.add(s.missing(Failing, sample.T-1), i)
 		}
-	case s.skips(gap, p.times.Overdue.Milliseconds()), s.gaps[0] == 0 && p.interval != 0 && gap > max(p.times.firstWait(), p.interval*3/2):
+	case s.skips(gap, long), s.gaps[0] == 0 && p.interval != 0 && gap > max(p.times.firstWait(), p.interval*3/2):
 		r.noted.add(s.missing(Gap, sample.T-1), i)
 	}
 }

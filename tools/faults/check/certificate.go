@@ -80,11 +80,7 @@ func (c *checker) mayForget(life span) bool {
 
 // named requires that nobody is counted complete who had not sent, and that what is said of the absent is true.
 func (c *checker) named(a *answer) {
-	for _, p := range a.Producers.Absent {
-		if p.State == record.Gap && !c.happened(record.AtRisk, p.ID, c.begin, a.returned) {
-			c.broke(Named, a.Sent, "%s: %s has a gap, though its spool was never harmed", a, p.ID)
-		}
-	}
+	c.gaps(a)
 	for _, p := range a.feeders {
 		through, absent := a.through[p.ID]
 		acked, sent := c.newest(p, a.asked, a.returned)

@@ -38,6 +38,7 @@ func (w *write) note(e record.Exchange) {
 type history struct {
 	workload.Producer
 	writes []*write
+	gaps   []hole
 	named  map[int64]time.Time // of a host: each through that it was named absent with, and when last
 }
 
@@ -147,6 +148,7 @@ func (c *checker) scrapes(p *history, dump []record.Series) {
 		}
 	}
 	slices.SortFunc(p.writes, func(a, b *write) int { return cmp.Compare(a.t, b.t) })
+	p.gaps = p.holes()
 }
 
 func whole(halves [2][]workload.Reading) []workload.Reading {

@@ -69,7 +69,7 @@ func (c *checker) mayLack(a *answer, p *history, t int64) bool {
 	}
 	_, soonAtRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(inHand))
 	_, atRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(-interval))
-	return complete < t+workload.Interval || soonAtRisk || atRisk
+	return complete < t+workload.Interval || soonAtRisk || atRisk || p.lacks(t, t)
 }
 
 // underCovered applies the rule of min_coverage to a group, given which of the absent are incomplete.
@@ -95,5 +95,5 @@ func (a *answer) underCovered(group labels.Labels, lacks func(*history) bool) bo
 }
 
 func (a *answer) hasGap(id string) bool {
-	return slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.ID == id && p.State == record.Gap })
+	return slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.ID == id && (p.State == record.Gap || p.State == record.Failing) })
 }

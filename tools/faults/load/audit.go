@@ -66,7 +66,7 @@ func (l *Load) settled(ctx context.Context, since time.Time) error {
 				return fmt.Errorf("%s knows only %d producers", address, c.Producers.Required+c.Producers.AbsentCount)
 			}
 			for _, absent := range c.Producers.Absent {
-				if absent.State != record.Gap && slices.ContainsFunc(l.fleet, func(p workload.Producer) bool { return p.ID == absent.ID && p.Skew == 0 }) {
+				if absent.State != record.Gap && absent.State != record.Failing && slices.ContainsFunc(l.fleet, func(p workload.Producer) bool { return p.ID == absent.ID && p.Skew == 0 }) {
 					return fmt.Errorf("%s: %s stays absent", address, absent.ID)
 				}
 			}

@@ -56,6 +56,9 @@ type Absent struct {
 // Gap is the state of a producer that is back, but lost samples that the query would have read.
 const Gap = "gap"
 
+// Failing is the state of one whose scrapes failed at a time that the query reads.
+const Failing = "failing"
+
 // Reply decodes the body. One that is not JSON gives an empty reply.
 func (e Exchange) Reply() Reply {
 	var r Reply
