@@ -204,7 +204,7 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 	var kept []*Absence
 	for _, a := range p.absences {
 		rest := a
-		for first, end := 0, 0; a.interval > 0 && first < len(samples); first = end {
+		for first, end := 0, 0; (a.interval > 0 || a.untimed) && first < len(samples); first = end {
 			i := samples[first].Series
 			for end < len(samples) && samples[end].Series == i {
 				end++
@@ -229,6 +229,14 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 
 // addRest notes what one series' samples leave of an extent, if any of them is in it.
 func (n *notes) addRest(e extent, samples []Sample) (touched bool) {
+	if e.untimed { // The sample may simply be the second.
+		i := slices.IndexFunc(samples, func(s Sample) bool { return s.T > e.From && s.T <= e.To })
+		if i >= 0 && samples[i].T-e.From > firstInterval*3/2 {
+			e.To = samples[i].T - 1
+			n.add(e, samples[0].Series)
+		}
+		return i >= 0
+	}
 	keep := func(to int64) {
 		piece := e
 		if to-e.From > e.interval/2 {

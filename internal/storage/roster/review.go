@@ -28,13 +28,14 @@ type review struct {
 // expect returns up to when a series is complete, and when its next sample should arrive.
 func (p *Producer) expect(s *series) (mark, due int64) {
 	mark, due = batch.Forever, batch.Forever
+	usual := s.usual(p.interval)
 	if c := p.collectorOf(s); c != nil { // A sender whose clock runs fast has sealed the future, so its silence counts too.
 		mark, due = c.sealed, min(c.sealed, c.heard)
 		if !s.has(unsealed) {
 			return mark, due
 		}
+		usual = s.usual(firstInterval)
 	}
-	usual := s.usual(p.interval)
 	complete := shortOf(s.last, usual)
 	if s.has(stale) { // It waits for the up that says what its marker means.
 		usual, complete = 0, s.last-1
@@ -191,7 +192,7 @@ func (v *review) seal() {
 		mark, due := p.expect(s)
 		_, late := v.standing(s, due, wasLive)
 		if !live {
-			late = p.through > s.last+s.usual(p.interval)+s.delay.millis()+v.overdue
+			late = p.through > s.last+s.usual(p.interval)+v.overdue
 		}
 		switch {
 		case late:

@@ -33,6 +33,9 @@ func (o *Oracle) views(cut []uint64, selectors [][]*labels.Matcher) (all []*view
 		for _, s := range p.series {
 			v.add(s, selectors)
 		}
+		if slices.ContainsFunc(v.saved, func(s series) bool { return s.last().pushed && s.untimed() }) {
+			v.rhythm = max(v.rhythm, min(p.longestGap(), firstRhythm)) // A new series is taken to be like the others.
+		}
 		for _, a := range p.arrivals {
 			if a.position <= v.position() {
 				v.heard = append(v.heard, a)
@@ -188,7 +191,9 @@ func (v *view) lacks(d debt) bool {
 	}
 	s := v.saved[i]
 	at, paid := s.search(d.t)
-	if paid || d.every == 0 {
+	if _, scraped := s.scraper(); d.every == 0 && !scraped {
+		return false // A pusher has taken it over.
+	} else if paid || d.every == 0 {
 		return !paid
 	}
 	// A pusher promises nothing: only its rhythm tells of a sample, and only until that is overdue.
