@@ -331,6 +331,9 @@ func TestASteadyDelayIsWaitedForByTheRequestsThatAllowIt(t *testing.T) {
 			if delay == 30 && s.revisions() != before {
 				t.Error("steady traffic made revisions")
 			}
+			s.senders["late"].series += "\nx{instance='a',pod='new'} 0"
+			s.until(452)
+			s.want(all, 452, "2", staleness(time.Duration(delay+10)*time.Second))
 		})
 	}
 }

@@ -6,7 +6,7 @@
 //	segment <id>_<from>: record...
 //	record:              length (4) | CRC-32C of the rest (4) | from (8) | to (8) | batch
 //
-// Nothing here has been acknowledged, so nothing is synced, and no damage is an error:
+// Nothing here has been acknowledged, so no batch is synced, and no damage is an error:
 // what cannot be written or read back is reported as lost. Sound batches of another format are
 // not damage, since another version can still send them: Open refuses them and changes nothing.
 package spool
@@ -14,6 +14,7 @@ package spool
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -83,7 +84,12 @@ func (s *Spool) identify() {
 		return
 	}
 	s.stream = batch.Stream(rand.Uint32() | 1)
-	s.warn(os.WriteFile(path, strconv.AppendUint(nil, uint64(s.stream), 10), 0o600))
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err == nil {
+		_, err = fmt.Fprint(f, s.stream)
+		err = errors.Join(err, f.Close())
+	}
+	s.warn(err)
 }
 
 // Stream tells this spool's collector from others that feed the same producers.

@@ -97,7 +97,7 @@ func Replacements(r *roster.Reading, producerLabel string) map[string]Replacemen
 
 // firstSuccessor is the earliest time at which a producer can have started in order to replace a.
 func firstSuccessor(a *roster.Absentee) int64 {
-	return max(a.Through-handover, a.Born/2+a.Through/2, a.Born+generation)
+	return max(a.Through-handover, a.Born/2+a.Through/2, a.Born+generation) + a.Delay // A late sender only seems to have begun earlier.
 }
 
 // A pool is the newcomers that have not replaced anybody yet.

@@ -11,6 +11,7 @@ type Absentee struct {
 	*Catalog
 	State   State // Live if only some of its series, or only some times, are missing, or if it is merely slow
 	Through int64
+	Delay   int64 // how long after their times its samples usually arrive
 	Missing []Missing
 	// Gone is the time after which it counts neither for nor against. It is batch.Forever unless the whole producer is silent.
 	Gone int64

@@ -330,6 +330,9 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	if b.Kind != batch.Sequenced || sample.T <= in.stream.sealed {
 		flags |= unsealed
 	}
+	if s.last == batch.Never { // A late sender's new series are as late as its others.
+		s.delay = min(centisOf(r.clock-sample.T), max(p.delay, p.lateDelay))
+	}
 	if flags&unsealed == 0 {
 		s.delay, s.lastDelay = 0, 0
 	} else if first && b.Kind != batch.Resend && r.clock > r.listening+p.times.Overdue.Milliseconds() {

@@ -95,7 +95,7 @@ func (g *Reading) require(p *Progress) {
 
 // add takes a producer that may lack something. matches is false if the scope has none of its catalog's series.
 func (g *Reading) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand, clock int64) {
-	a := Absentee{Catalog: c, State: Live, Through: p.Through, Gone: batch.Forever, clock: clock, retired: batch.Forever}
+	a := Absentee{Catalog: c, State: Live, Through: p.Through, Delay: max(p.delay, p.lateDelay).millis(), Gone: batch.Forever, clock: clock, retired: batch.Forever}
 	down := c.times.Down.Milliseconds()
 	for _, one := range c.absences {
 		if !one.Open() && !one.overlaps(d.Reads) || !s.touches(c, one) {

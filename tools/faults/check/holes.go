@@ -54,6 +54,9 @@ func (c *checker) gaps(a *answer) {
 	})
 	for _, p := range a.feeders {
 		excused := c.happened(record.AtRisk, p.ID, c.begin, a.returned) // It may have reported more than it lost.
+		excused = excused || c.happened(record.Contested, p.ID, c.begin, a.returned) && slices.ContainsFunc(p.writes, func(w *write) bool {
+			return a.asked.After(w.sent.Add(inHand)) && c.stillInHand(w, a.asked) // A frozen twin has what is missing.
+		})
 		if a.hasGap(p.ID) && a.grid.start <= a.grid.end && !excused && !p.lacks(a.grid.start-window.Milliseconds()-1, a.grid.end) {
 			c.broke(Named, a.Sent, "%s: %s has a gap, though no scrape that the answer reads is missing", a, p.ID)
 		}

@@ -131,7 +131,7 @@ func (c *check) checkProducers() error {
 			continue
 		case named && millis(a.Through) != v.through:
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.through)
-		case away && v.punctual() && !v.justRestored():
+		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
 			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
 		case away && (a.State == "down") != (v.now().clock > v.through+v.limits.Down) &&
 			(a.State == "down" && !v.partly() || a.State == "absent" && v.delay() <= v.limits.Overdue/2):

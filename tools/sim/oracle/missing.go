@@ -146,3 +146,11 @@ func (v *view) sealedBy(stream batch.Stream) int64 {
 	}
 	return sealed
 }
+
+// between is how long a series may go without a sample while its producer sends news. A push has them all.
+func (s series) between() int64 {
+	if s.last().pushed {
+		return 0
+	}
+	return s.closest()
+}

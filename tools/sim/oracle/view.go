@@ -143,6 +143,9 @@ func (v *view) punctual() bool {
 	then, grace := v.log[news.position], v.limits.Overdue*4/10
 	fresh := func(t int64) bool { return t >= then.clock-grace && t <= then.clock+v.limits.Ahead }
 	for _, s := range v.saved {
+		if last := s.last(); !last.marker() && v.log[last.position].clock+s.between() < then.clock-grace {
+			return false // Its sender's clock is fast, so it is fresher than it seems.
+		}
 		if stream, scraped := s.scraper(); scraped && !s.last().marker() && !fresh(v.sealedBy(stream)) {
 			return false
 		}
@@ -163,7 +166,7 @@ func (v *view) steadyRhythm() (every int64) {
 			continue
 		}
 		gap := s.steadyUpTo(len(s.samples) - 1)
-		if gap == 0 || every != 0 && gap != every {
+		if _, scraped := s.scraper(); scraped || gap == 0 || every != 0 && gap != every {
 			return 0
 		}
 		every = gap
