@@ -32,6 +32,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [membership](membership.md): three copies on any number of servers, and moving them
 - [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different
+- [long-windows](long-windows.md): weeks of samples from stored aggregates, with the same bits
 - [checkpoints](checkpoints.md): trimming the log, and how checkpoints were made with the TSDB
 - [backup](backup.md): backup and restore
 - [histories](histories.md): telling apart two uses of the same log positions

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -51,6 +52,7 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		}
 		from, to := engine.Span(expr, a.grid, a.req.Lookback)
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
+		a.refine(sources, expr)
 		if a.req.Class != exact.Alert || !a.query.onlyBuiltin() { // A dead host's page waits for nobody's slot.
 			if err := a.metered.Meter.Admit(ctx, sources.cost()); err != nil {
 				return err
@@ -90,6 +92,7 @@ type source struct {
 	elsewhere bool
 	// Estimates of what the query decodes and computes there.
 	samples, points int64
+	interval        int64 // between a series' samples
 }
 
 type sources []source
@@ -110,9 +113,33 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 		}
 		size := scope.Size(s.Roster())
 		minutes := float64(max(0, min(reads.To, size.Latest)-max(reads.From, size.Earliest))) / 60_000
-		all = append(all, source{s, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len())})
+		all = append(all, source{s, position, elsewhere(s), int64(float64(size.PerMinute) * minutes), int64(size.Series) * int64(a.grid.Len()),
+			cmp.Or(int64(size.Series)*60_000/max(1, size.PerMinute), 15_000)})
 	}
 	return all
+}
+
+// refine corrects a large estimate. A roster knows only which series there have lately been, and a replica
+// knows when each was alive. Shards are alike, so those that are elsewhere are corrected in proportion.
+func (a *attempt) refine(all sources, expr parser.Expr) {
+	if all.cost() < scatterCost || engine.CallsInfo(expr) {
+		return
+	}
+	var before, after float64
+	for i := range all {
+		s := &all[i]
+		if here, ok := s.Reader.(*shard.Shard); ok && here.Census() != nil {
+			before += float64(s.samples + s.points)
+			in := engine.Input{Lookback: a.req.Lookback, EverySample: a.req.EverySample}
+			s.samples, s.points = engine.Work(expr, a.grid, in, here.Census(), s.interval)
+			after += float64(s.samples + s.points)
+		}
+	}
+	for i := range all {
+		if s := &all[i]; s.elsewhere && before > 0 {
+			s.samples, s.points = int64(float64(s.samples)*after/before), int64(float64(s.points)*after/before)
+		}
+	}
 }
 
 func (all sources) cost() (samples int64) {

@@ -37,9 +37,10 @@ type Options struct {
 	Full          bool   // list every absent producer and withheld group
 	Cut           string // from an earlier certificate
 
-	Lookback time.Duration // 0 for the cluster's; any other value means exact
-	Limit    int           // the most series to return; 0 for all
-	Class    exact.Class
+	Lookback    time.Duration // 0 for the cluster's; any other value means exact
+	EverySample bool          // an exact answer reads the samples themselves, and none of their stored aggregates
+	Limit       int           // the most series to return; 0 for all
+	Class       exact.Class
 }
 
 // Defaults are the options of a client that knows nothing of Vouch.

@@ -22,7 +22,7 @@ const scatterCost = 1_000_000
 
 // evaluateOn runs a resolved expression on the sources, whole or in pieces.
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
-	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples}
+	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
 	if silent := a.silentTargets(); len(silent) > 0 {
 		in.Raw = overlay(in.Raw, silent)
 	} else if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
@@ -70,7 +70,7 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
 		results[i].matrix, results[i].notes, err = s.Evaluate(ctx, shard.Evaluation{
 			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
-			Grid: a.grid, Lookback: in.Lookback, MaxSamples: most,
+			Grid: a.grid, Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
 		})
 		if held.Add(int64(results[i].matrix.TotalSamples())) > 2*int64(in.MaxSamples) {
 			return promql.ErrTooManySamples("query execution")

@@ -113,3 +113,20 @@ func (s *State) retract(in *State) {
 		s.bulk.layouts.retract(in.bulk.layouts)
 	}
 }
+
+// Include adds the samples of another state of the same kind.
+func (s *State) Include(in *State) { s.merge(in) }
+
+// Exclude takes out of a Sum or Moments a state that it includes.
+func (s *State) Exclude(in *State) { s.retract(in) }
+
+// MergeMoments is Merge of an encoded Moments, into a Moments or a Sum.
+func (s *State) MergeMoments(encoded []byte) error {
+	in := State{kind: Moments}
+	defer in.returnBulk()
+	err := in.decode(encoded)
+	if err == nil {
+		s.merge(&in)
+	}
+	return err
+}

@@ -25,6 +25,7 @@ func (c Client) Verify(ctx context.Context, params url.Values) (*verify.Verifica
 	}
 	cert := summary.Certificate
 	params.Set("cut", cert.Cut)
+	params.Set("read", "samples")
 	// Raw samples may be complete for longer than summaries, which stop at a step.
 	watermark := model.Time(math.Round(cert.Watermark * 1000))
 	for _, name := range []string{"time", "end"} {

@@ -51,6 +51,8 @@ type Input struct {
 
 	Lookback   time.Duration // for raw samples
 	MaxSamples int           // in memory at once
+	// EverySample has each window computed from all its samples, and not from aggregates, to check those.
+	EverySample bool
 }
 
 // Eval evaluates expr on g. It modifies neither expr nor the placeholders, and the caller owns the result,

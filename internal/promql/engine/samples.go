@@ -3,6 +3,8 @@ package engine
 import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/promql/window"
 )
 
 // A FloatAppender is an iterator that can do AppendFloats without a call for each sample.
@@ -36,4 +38,10 @@ func AppendSamples(s promql.Series, it chunkenc.Iterator) promql.Series {
 		}
 	}
 	return s
+}
+
+// An Aggregator is a series that can fill a window.Series without reading every sample. If ok is false,
+// it has to be read after all.
+type Aggregator interface {
+	Aggregate(into *window.Series) (ok bool, _ error)
 }

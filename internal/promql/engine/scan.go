@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/window"
 	"vouch/internal/sched/meter"
 )
 
@@ -24,13 +25,13 @@ const (
 	maxScanSteps = 1 << 14
 	// keptPoints bounds the memory that a scan leaves for the next.
 	keptPoints = 1 << 20
-	// longWindow is the number of samples from which one series may take too long to wait for.
-	longWindow = 256
+	// manySamples is the number of samples from which one series may take too long to wait for.
+	manySamples = 256
 )
 
 // A scan evaluates a selector, or a function of a range selector, over floats. These are the leaves
-// of a query and most of its work. But for steadyIncrease the functions are Prometheus's own: a scan
-// only slides their window along one view, where the stock engine copies each sample twice.
+// of a query and most of its work. Long windows, and steps that are far apart, are slid along aggregates.
+// Otherwise a scan slides Prometheus's own function along the samples, where the stock engine copies each twice.
 type scan struct {
 	selector *parser.VectorSelector
 	span     int64 // of a window
@@ -45,11 +46,14 @@ type scan struct {
 	notes    annotations.Annotations
 	windowed int64 // samples that functions were given, and that are not charged yet
 
+	windows    *window.Call
+	aggregated bool // windows has been started
+
 	samples []promql.FPoint // of one series
 	points  []promql.FPoint // of all results, one after another
 }
 
-var scans = sync.Pool{New: func() any { return new(scan) }}
+var scans = sync.Pool{New: func() any { return &scan{windows: new(window.Call)} }}
 
 // newScan returns nil for a prepared expression that is not such a leaf.
 func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
@@ -67,9 +71,20 @@ func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
 	}
 	v.Offset = v.OriginalOffset // The functions read it.
 	s := scans.Get().(*scan)
-	leaf.points, leaf.samples = s.points[:0], s.samples
+	leaf.points, leaf.samples, leaf.windows = s.points[:0], s.samples, s.windows
 	*s = leaf
+	if !ev.in.EverySample {
+		s.startWindows()
+	}
 	return s
+}
+
+func (s *scan) startWindows() {
+	if f := aggregatedBy(s.call, s.span, s.grid.Step); f != nil {
+		offset := s.selector.Offset.Milliseconds()
+		s.windows.Start(f, s.grid.Start-offset, s.grid.End-offset, s.grid.Step, s.span)
+		s.aggregated = true
+	}
 }
 
 // bind sets the selector if the call is one that a scan can make.
@@ -90,7 +105,7 @@ func (s *scan) bind(call *parser.Call) {
 		}
 	}
 	s.selector, s.span = over.VectorSelector.(*parser.VectorSelector), over.Range.Milliseconds()
-	s.call, s.function, s.helper.Out = call, promql.FunctionCalls[name], make(promql.Vector, 0, 1)
+	s.call, s.function, s.helper.Out = call, Function(name), make(promql.Vector, 0, 1)
 	switch name {
 	case "rate":
 		s.per = over.Range.Seconds()
@@ -102,7 +117,7 @@ func (s *scan) bind(call *parser.Call) {
 var windowFunctions = []string{"rate", "irate", "increase", "delta", "idelta", "deriv", "predict_linear", "changes", "resets"}
 
 func (s *scan) recycle() {
-	*s = (scan{points: s.points, samples: s.samples})
+	*s = (scan{points: s.points, samples: s.samples, windows: s.windows})
 	if cap(s.points)+cap(s.samples) <= keptPoints {
 		scans.Put(s)
 	}
@@ -137,13 +152,9 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	m, total, set := promql.Matrix{}, 0, q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
 	for it := chunkenc.Iterator(nil); set.Next(); {
 		s.makeRoom()
-		series, before, onlyFloats := set.At(), len(s.points), false
-		it, s.input[0].Metric = series.Iterator(it), series.Labels()
-		s.samples, onlyFloats = AppendFloats(s.samples[:0], it)
-		if err := cmp.Or(it.Err(), ev.ctx.Err()); err != nil || !onlyFloats {
-			return nil, err
-		}
-		if err := s.slide(ev.ctx, s.samples); err != nil {
+		series, before := set.At(), len(s.points)
+		onlyFloats, err := s.add(ev.ctx, series, &it)
+		if err = cmp.Or(err, ev.ctx.Err()); err != nil || !onlyFloats {
 			return nil, err
 		}
 		if s.windowed > slowSeries {
@@ -169,6 +180,27 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	}
 	s.notes.Merge(set.Warnings())
 	return m, nil
+}
+
+// add appends the results for one series, unless it has histograms.
+func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iterator) (onlyFloats bool, err error) {
+	offset := s.selector.Offset.Milliseconds()
+	if stored, can := series.(Aggregator); can && s.aggregated {
+		if ok, err := stored.Aggregate(&s.windows.Series); ok || err != nil {
+			s.points = s.windows.Slide(s.points, offset)
+			return true, err
+		}
+	}
+	*it, s.input[0].Metric = series.Iterator(*it), series.Labels()
+	s.samples, onlyFloats = AppendFloats(s.samples[:0], *it)
+	if onlyFloats && s.aggregated {
+		s.windows.Rewind()
+		s.windows.AddPoints(s.samples)
+		s.points = s.windows.Slide(s.points, offset)
+	} else if onlyFloats {
+		err = s.slide(ctx, s.samples)
+	}
+	return onlyFloats, cmp.Or(err, (*it).Err())
 }
 
 // makeRoom starts a new slab if the next series' points might not fit. Growing one would copy it, which
@@ -198,9 +230,12 @@ func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 		switch {
 		case first == end:
 		case s.per != 0 && reset <= first && end-first > 1:
-			s.points = append(s.points, promql.FPoint{T: t, F: steadyIncrease(samples[first:end], t-offset-s.span, t-offset, s.per)})
+			// Prometheus searches each window for resets. Without any, only the two ends matter.
+			rise := samples[end-1].F - samples[first].F
+			factor := window.Extrapolation(samples[first], samples[end-1].T, end-first, rise, t-offset-s.span, t-offset, s.per)
+			s.points = append(s.points, promql.FPoint{T: t, F: rise * factor})
 		case s.call != nil:
-			if end-first > longWindow && ctx.Err() != nil {
+			if end-first > manySamples && ctx.Err() != nil {
 				return ctx.Err()
 			}
 			s.apply(t, samples[first:end])

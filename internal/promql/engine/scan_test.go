@@ -43,7 +43,7 @@ func randomGrid(rng *rand.Rand) engine.Grid {
 func TestAScanGivesWhatTheStockEngineWould(t *testing.T) {
 	leaves := []string{"$x", "$x", "$x", "quantile_over_time(0.7, $r)", "quantile_over_time(2, $r)", "predict_linear($r, 60)", "rate($r anchored)"}
 	for name, f := range parser.Functions {
-		if len(f.ArgTypes) == 1 && f.ArgTypes[0] == parser.ValueTypeMatrix {
+		if len(f.ArgTypes) == 1 && f.ArgTypes[0] == parser.ValueTypeMatrix && !strings.HasPrefix(name, "std") { // Those are held to big numbers in package shard.
 			leaves = append(leaves, name+"($r)")
 		}
 	}

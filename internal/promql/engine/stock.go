@@ -62,6 +62,7 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 	}
 	// The engine only takes text, but it hands out the statement that it is going to execute.
 	statement := query.Statement().(*parser.EvalStmt)
+	useRounded(&expr)
 	statement.Expr = expr
 	statement.Start, statement.End, statement.Interval = g.times()
 	statement.LookbackDelta = cmp.Or(ev.in.Lookback, Lookback)

@@ -33,6 +33,7 @@ func (s sample) verify(ctx context.Context, e *query.Engine) (*verify.Verificati
 		keep(summary, g)
 	}
 	req.Source, req.Cut, req.Class, req.Quiet = certificate.Exact, s.certificate.Cut, exact.Spare, true
+	req.EverySample = true
 	return verify.Answer(req.Expr, s.certificate, summary, func(expr string) (model.Matrix, error) {
 		req.Expr = expr
 		a, err := e.Query(ctx, req)

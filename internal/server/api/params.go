@@ -71,6 +71,7 @@ func (p *params) options(o query.Options) query.Options {
 	o.MinCoverage = param(p, "min_coverage", o.MinCoverage, parseShare)
 	o.Source = choice(p, "source", o.Source, certificate.Auto, certificate.Summary, certificate.Exact)
 	o.Full = choice(p, "certificate", "brief", "brief", "full") == "full"
+	o.EverySample = choice(p, "read", "aggregates", "aggregates", "samples") == "samples"
 	o.Cut = p.Get("cut")
 	o.Lookback = param(p, "lookback_delta", 0, apiv1.ParseDuration)
 	o.Limit = param(p, "limit", 0, parseLimit)

@@ -141,7 +141,7 @@ func (db *DB) Lend(request []byte, mask Mask) (reply []byte, _ error) {
 
 func (db *DB) lend(into *loan, r *bundle.Reading, w want, mask Mask) error {
 	l, ref := labels.FromMap(w.Labels), make([]storage.SeriesRef, 1)
-	db.catalog.Load().Resolve(ref, []labels.Labels{l}, func(int) bool { return true })
+	db.catalog.Load().Resolve(ref, []labels.Labels{l}, slices.Values([]int{0}))
 	id, slot := bundle.Of(ref[0])
 	r.Start(id)
 	r.Want(slot, w.Span)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 	"vouch/internal/wire/refusal"
@@ -39,10 +40,11 @@ type querier struct {
 	db   *DB
 	span bundle.Span
 
-	mu      sync.Mutex      // guards the rest
-	reading *bundle.Reading // nil once closed
-	ahead   *seriesSet      // for which the reading was made
-	unused  bundle.Slots    // of the reading
+	mu         sync.Mutex      // guards the rest
+	reading    *bundle.Reading // nil once closed
+	ahead      *seriesSet      // for which the reading was made
+	unused     bundle.Slots    // of the reading
+	aggregator *aggregator     // nil until it is needed
 }
 
 func (q *querier) Close() error {
@@ -51,6 +53,10 @@ func (q *querier) Close() error {
 	if q.reading != nil {
 		readings.Put(q.reading)
 		q.reading = nil
+		if q.aggregator != nil {
+			q.aggregator.close()
+			aggregators.Put(q.aggregator)
+		}
 		q.db.users.Done()
 	}
 	return nil
@@ -162,4 +168,26 @@ func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	}
 	it.start(s.set.querier.take(s.set, s.i, &it.points))
 	return it
+}
+
+// Aggregate implements engine.Aggregator.
+func (s *series) Aggregate(into *window.Series) (ok bool, _ error) {
+	return s.AggregateBehind(nil, into)
+}
+
+func (s *series) AggregateBehind(hider Hider, into *window.Series) (ok bool, _ error) {
+	q, rest := s.set.querier, s.set.found[s.i:]
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.reading == nil {
+		return false, ErrClosed
+	} else if q.aggregator == nil {
+		q.aggregator = aggregators.Get().(*aggregator)
+	}
+	return q.aggregator.aggregate(q.db, func(i int) storage.SeriesRef {
+		if i >= len(rest) {
+			return 0
+		}
+		return rest[i].Ref
+	}, into, hider)
 }

@@ -25,7 +25,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/clock"
+	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 	"vouch/internal/storage/rawstore/head"
 	"vouch/internal/storage/rawstore/segment"
@@ -145,6 +148,11 @@ func (db *DB) enter() bool {
 
 // Series counts the series that have samples within retention.
 func (db *DB) Series() uint64 { return uint64(db.catalog.Load().Len()) }
+
+// Census is an engine.Census.
+func (db *DB) Census(selector []*labels.Matcher, from, to int64) (series, alive int64) {
+	return db.catalog.Load().Census(bundle.Span{First: from, Last: to}, selector)
+}
 
 // Close turns new queries away, waits for those under way, and discards whatever is not in a
 // checkpoint. A Mark must have been saved first.

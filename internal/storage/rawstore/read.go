@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/head"
 )
 
 // Read sets into[i] to the committed samples of series i after a time and through another, in
@@ -21,7 +22,10 @@ func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.S
 		return ErrClosed
 	}
 	defer db.users.Done()
-	db.catalog.Load().Resolve(refs, names, func(i int) bool { return after[i] < through })
+	db.catalog.Load().Resolve(refs, names, func(yield func(int) bool) {
+		for i := 0; i < len(after) && (after[i] >= through || yield(i)); i++ {
+		}
+	})
 	r := readings.Get().(*bundle.Reading)
 	defer readings.Put(r)
 	var owners [bundle.Size]*promql.Series
@@ -75,16 +79,7 @@ func (db *DB) readLocal(r *bundle.Reading, check func() error) (through uint64, 
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])
 	}
-	segments := make([]*stored, 0, 32)
-	db.mu.RLock()
-	for _, s := range db.segments {
-		if s.Span.Overlaps(span) {
-			s.refs.Add(1)
-			segments = append(segments, s)
-		}
-	}
-	heads := db.heads
-	db.mu.RUnlock()
+	segments, heads := db.sources(make([]*stored, 0, 32), span)
 	defer release(segments)
 
 	for _, s := range segments {
@@ -103,4 +98,17 @@ func (db *DB) readLocal(r *bundle.Reading, check func() error) (through uint64, 
 		}
 	}
 	return through, nil
+}
+
+// sources appends the segments that may have samples in a span, which the caller must release, and returns the heads.
+func (db *DB) sources(segments []*stored, span bundle.Span) ([]*stored, []*head.Head) {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	for _, s := range db.segments {
+		if s.Span.Overlaps(span) {
+			s.refs.Add(1)
+			segments = append(segments, s)
+		}
+	}
+	return segments, db.heads
 }

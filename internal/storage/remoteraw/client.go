@@ -42,7 +42,7 @@ func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (p
 	text, room := " "+e.Expr.String(), &room{all: &c.held}
 	defer room.vacate()
 	r, err := c.ask(ctx, opEvaluate, request{
-		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense,
+		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense, EverySample: e.EverySample,
 		Grid: e.Grid, Lookback: e.Lookback, MaxSamples: e.MaxSamples,
 	}, room)
 	if err != nil {

@@ -75,7 +75,7 @@ func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWrite
 		return err
 	}
 	m, notes, err := s.Evaluate(ctx, shard.Evaluation{
-		Position: req.Position, Through: req.Through, Expr: expr, Condense: req.Condense,
+		Position: req.Position, Through: req.Through, Expr: expr, Condense: req.Condense, EverySample: req.EverySample,
 		Grid: req.Grid, Lookback: req.Lookback, MaxSamples: req.MaxSamples,
 	})
 	for i := 0; i < len(m) && err == nil; i++ {

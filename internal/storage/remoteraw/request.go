@@ -40,11 +40,12 @@ type request struct {
 	Limit    int       `json:",omitzero"`
 	Name     []byte    `json:",omitzero"`
 
-	Expr       []byte        `json:",omitzero"`
-	Grid       engine.Grid   `json:",omitzero"`
-	Lookback   time.Duration `json:",omitzero"`
-	MaxSamples int           `json:",omitzero"`
-	Condense   bool          `json:",omitzero"`
+	Expr        []byte        `json:",omitzero"`
+	Grid        engine.Grid   `json:",omitzero"`
+	Lookback    time.Duration `json:",omitzero"`
+	MaxSamples  int           `json:",omitzero"`
+	EverySample bool          `json:",omitzero"`
+	Condense    bool          `json:",omitzero"`
 }
 
 type matcher struct {

@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/window"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 )
 
@@ -88,6 +90,29 @@ func (s *maskedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	}
 	*it = maskedIterator{Iterator: s.Series.Iterator(it.Iterator), series: s, labels: s.Labels()}
 	return it
+}
+
+// Aggregate implements engine.Aggregator.
+func (s *maskedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
+	if stored, can := s.Series.(rawstore.Series); can {
+		return stored.AggregateBehind(s, into)
+	}
+	return false, nil
+}
+
+// Hide implements rawstore.Hider.
+func (s *maskedSeries) Hide(from *window.Series) error {
+	return hide(from, s.mask, s.Labels(), s.through)
+}
+
+func hide(from *window.Series, mask *roster.Mask, series labels.Labels, through int64) error {
+	hidden, err := mask.Hidden(series)
+	var panes []window.Pane
+	for _, span := range hidden {
+		panes = append(panes, window.Pane{First: span.From + 1, Last: span.To})
+	}
+	from.Hide(through, panes)
+	return err
 }
 
 type maskedIterator struct {

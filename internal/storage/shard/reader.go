@@ -36,19 +36,20 @@ type Place struct {
 
 // An Evaluation is an expression to run on one shard's raw samples, as At gives them.
 type Evaluation struct {
-	Position   uint64
-	Through    int64
-	Expr       parser.Expr
-	Grid       engine.Grid
-	Lookback   time.Duration
-	MaxSamples int
+	Position    uint64
+	Through     int64
+	Expr        parser.Expr
+	Grid        engine.Grid
+	Lookback    time.Duration
+	MaxSamples  int
+	EverySample bool // as in engine.Input
 	// Condense asks for engine.Condense of Expr, which is then an aggregation.
 	Condense bool
 }
 
 // Evaluate runs an evaluation.
 func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, annotations.Annotations, error) {
-	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples}
+	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples, EverySample: e.EverySample}
 	if agg, ok := e.Expr.(*parser.AggregateExpr); ok && e.Condense {
 		return engine.Condense(ctx, agg, e.Grid, in)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 )
@@ -71,4 +72,12 @@ func hideHistograms(points []promql.HPoint, hidden roster.Hidden) []promql.HPoin
 		}
 	}
 	return slices.DeleteFunc(points, func(p promql.HPoint) bool { return hidden.Has(p.T) })
+}
+
+// Census returns that of the raw store, or nil if it keeps none.
+func (s *Shard) Census() engine.Census {
+	if db, ok := s.raw.store.(*rawstore.DB); ok {
+		return db.Census
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -115,18 +116,14 @@ func (c *Catalog) members(id bundle.ID) *members {
 // Find returns the reference of a series, or zero.
 func (c *Catalog) Find(l labels.Labels) storage.SeriesRef { return c.find(&c.builder, l) }
 
-// Resolve replaces each reference that is not that of a series by that of its name, or by zero.
-// It passes over those that are not wanted.
-func (c *Catalog) Resolve(refs []storage.SeriesRef, names []labels.Labels, wanted func(i int) bool) {
+// Resolve replaces each of the wanted references that is not that of a series by that of its name, or by zero.
+func (c *Catalog) Resolve(refs []storage.SeriesRef, names []labels.Labels, wanted iter.Seq[int]) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	var builder labels.ScratchBuilder
 	var m *members
-	for i, ref := range refs {
-		if !wanted(i) {
-			continue
-		}
-		id, slot := bundle.Of(ref)
+	for i := range wanted {
+		id, slot := bundle.Of(refs[i])
 		if m == nil || m.ID != id {
 			m = c.bundles[id]
 		}

@@ -32,6 +32,16 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 	return all, err
 }
 
+// Census counts the series that Select would return, and adds up the lengths of their spans.
+func (c *Catalog) Census(span bundle.Span, matchers []*labels.Matcher) (series, alive int64) {
+	_ = c.match(context.Background(), span, matchers, func(s *selection) { // Only its context can fail it.
+		for _, h := range s.hits {
+			series, alive = series+1, alive+h.span.Last-h.span.First
+		}
+	})
+	return series, alive
+}
+
 // Names returns the label names of the series that Select would, in order.
 func (c *Catalog) Names(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) ([]string, error) {
 	names := map[string]bool{}

@@ -5,12 +5,17 @@
 // Most values are whole numbers or short decimals, at a steady interval. The body of floats is a
 // column of times, left out if they are evenly spaced, and a column of the values' decimal digits,
 // or of their bits if they have none. The body of histograms is Prometheus's own chunk.
+//
+// The chunks of a long series are in blocks, each inside an aggregate that a Cursor can take in their place.
 package chunk
 
 import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/wire/codec"
 )
@@ -22,6 +27,7 @@ const maxSamples = 128
 const (
 	floatBits  = byte(len(scales))
 	histograms = floatBits + 1
+	aggregate  = histograms + 1
 	uneven     = 0x80
 )
 
@@ -38,17 +44,17 @@ type Encoder struct {
 	out, body []byte
 	previous  int64
 	column    [maxSamples]int64
+
+	nested, description []byte
+	collected           window.Series
+	block, whole        totals
 }
 
 // Append appends the encoding of points that are in order. Decode needs the same base, and it
 // saves space if that is near their times. Histograms may gain empty buckets.
 func (e *Encoder) Append(dst []byte, base int64, p *bundle.Points) ([]byte, error) {
 	e.out, e.previous = dst, base
-	for rest := p.Floats; len(rest) > 0; {
-		n := min(len(rest), maxSamples)
-		e.floats(rest[:n])
-		rest = rest[n:]
-	}
+	e.blocks(p.Floats)
 	for rest := p.Histograms; len(rest) > 0; {
 		n, err := e.histograms(rest[:min(len(rest), maxSamples)])
 		if err != nil {
@@ -66,23 +72,37 @@ func (e *Encoder) emit(h header, body []byte) {
 	e.previous = h.span.Last
 }
 
+func readHeader(r *codec.Decoder, base int64) (h header, body []byte) {
+	h.kind, h.count = r.Byte(), int(r.Byte())
+	h.span.First = base + r.Varint64()
+	h.span.Last = h.span.First + r.Varint64()
+	body = r.Take(uint64(r.Varint64()))
+	r.Require(0 < h.count && h.count <= maxSamples)
+	return h, body
+}
+
 // A Decoder holds memory for reuse. The zero value is ready.
 type Decoder struct {
-	times, values [maxSamples]int64
+	header                          // of the floats that were last loaded
+	step          int64             // between their times, unless those are uneven
+	rising        bool              // no integer is less than the one before
+	times, values [maxSamples]int64 // as integers
+	points        [maxSamples]promql.FPoint
 	padded        padded
 }
 
 // Decode adds the samples within a span to p.
 func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundle.Span) error {
 	for r := codec.NewDecoder(data); r.Len() > 0; {
-		h := header{kind: r.Byte(), count: int(r.Byte())}
-		h.span.First = base + r.Varint64()
-		h.span.Last = h.span.First + r.Varint64()
-		body := r.Take(uint64(r.Varint64()))
-		ok := r.Err() == nil && 0 < h.count && h.count <= maxSamples
+		h, body := readHeader(&r, base)
+		ok := r.Err() == nil
 		base = h.span.Last
 		switch {
 		case !ok || !h.span.Overlaps(within):
+		case h.kind == aggregate:
+			inner := codec.NewDecoder(body)
+			inner.Bytes()
+			r, base = codec.NewDecoder(data[len(data)-r.Len()-inner.Len():]), h.span.First
 		case h.kind == histograms:
 			ok = decodeHistograms(p, body, within)
 		default:

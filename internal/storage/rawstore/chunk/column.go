@@ -74,15 +74,16 @@ func appendGroup(dst []byte, group []int64, least, base int64) []byte {
 	return dst
 }
 
-// column fills values.
-func (d *Decoder) column(r *codec.Decoder, values []int64) {
-	v, least := r.Varint64(), int64(0)
+// column fills values, and reports whether no difference is negative.
+func (d *Decoder) column(r *codec.Decoder, values []int64) (rising bool) {
+	v, least, rising := r.Varint64(), int64(0), true
 	values[0] = v
 	for rest := values[1:]; len(rest) > 0; {
 		group, flags, shift := rest[:min(len(rest), groupSize)], r.Byte(), byte(0)
 		rest = rest[len(group):]
 		if flags&rebased != 0 {
 			least += r.Varint64()
+			rising = rising && least >= 0
 		}
 		if flags&shifted != 0 {
 			shift = r.Byte()
@@ -93,12 +94,13 @@ func (d *Decoder) column(r *codec.Decoder, values []int64) {
 		}
 		packed := r.Take(uint64(uint(len(group))*width+7) / 8)
 		if r.Err() != nil {
-			return
+			return false
 		} else if cap(packed) < len(padded{}) {
 			packed = d.padded[:copy(d.padded[:], packed)]
 		}
 		v = unpack(group, (*padded)(packed[:cap(packed)]), v, least, width, shift)
 	}
+	return rising
 }
 
 // padded is a group's bits and whatever follows them, so long that no load needs its bounds checked.

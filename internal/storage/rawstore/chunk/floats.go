@@ -43,7 +43,7 @@ func toIntegers(column []int64, points []promql.FPoint) byte {
 func (h header) interval() int64 { return (h.span.Last - h.span.First) / int64(max(1, h.count-1)) }
 
 func (e *Encoder) floats(points []promql.FPoint) {
-	h := header{count: len(points), span: bundle.Span{First: points[0].T, Last: points[len(points)-1].T}}
+	h := header{count: len(points), span: spanOf(points)}
 	column, interval := e.column[:len(points)], h.interval()
 	for i, p := range points {
 		if column[i] = p.T - h.span.First; column[i] != int64(i)*interval || interval < 0 {
@@ -60,39 +60,59 @@ func (e *Encoder) floats(points []promql.FPoint) {
 }
 
 func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.Span) bool {
-	r, kind, times := codec.NewDecoder(body), h.kind&^uneven, d.times[:h.count]
-	if h.kind&uneven != 0 {
-		d.column(&r, times)
-	}
-	d.column(&r, d.values[:h.count])
-	if r.Err() != nil || kind > floatBits {
+	if !d.load(h, body) {
 		return false
 	}
-	first, interval := h.span.First, h.interval()
-	at := func(i int) int64 {
-		if h.kind&uneven != 0 {
-			return first + times[i]
-		}
-		return first + int64(i)*interval
+	from, to := 0, d.upTo(within.Last)
+	if h.span.First < within.First {
+		from = d.upTo(within.First - 1)
 	}
-	from, to := 0, h.count
-	if h.span.Last > within.Last {
-		to = sort.Search(to, func(i int) bool { return at(i) > within.Last })
-	}
-	if first < within.First {
-		from = sort.Search(to, func(i int) bool { return at(i) >= within.First })
-	}
-	if from == to {
-		return true
-	}
-	points := p.AddFloats(at(from), to-from)
-	fill(points, at(from), interval, d.values[from:], kind)
-	if h.kind&uneven != 0 {
-		for i := range points {
-			points[i].T = at(from + i)
-		}
+	if from < to {
+		d.fill(p.AddFloats(d.at(from), to-from), from)
 	}
 	return true
+}
+
+// load decodes a chunk of floats as far as integers.
+func (d *Decoder) load(h header, body []byte) bool {
+	r := codec.NewDecoder(body)
+	d.header, d.step = h, h.interval()
+	if h.kind&uneven != 0 {
+		d.column(&r, d.times[:h.count])
+	}
+	d.rising = d.column(&r, d.values[:h.count])
+	return r.Err() == nil && h.kind&^uneven <= floatBits
+}
+
+// at is the time of a loaded sample.
+func (d *Decoder) at(i int) int64 {
+	if d.kind&uneven != 0 {
+		return d.span.First + d.times[i]
+	}
+	return d.span.First + int64(i)*d.step
+}
+
+// upTo counts the loaded samples at or before a time.
+func (d *Decoder) upTo(t int64) int {
+	switch {
+	case t >= d.span.Last:
+		return d.count
+	case t < d.span.First:
+		return 0
+	case d.kind&uneven == 0 && d.step > 0:
+		return min(d.count, int((t-d.span.First)/d.step)+1)
+	}
+	return sort.Search(d.count, func(i int) bool { return d.at(i) > t })
+}
+
+// fill gives the points the loaded samples from one on.
+func (d *Decoder) fill(points []promql.FPoint, from int) {
+	fill(points, d.at(from), d.step, d.values[from:], d.kind&^uneven)
+	if d.kind&uneven != 0 {
+		for i := range points {
+			points[i].T = d.at(from + i)
+		}
+	}
 }
 
 // fill gives the points values, and even times from t on.

@@ -1,7 +1,8 @@
 // Package segment writes and reads the immutable files that hold raw samples.
 //
 //	file       | part | part | ... | index | trailer | index | trailer |
-//	part       | directory | series | series | ... |     one bundle's samples, as package chunk has them
+//	part       | outlines | directory | series | series | ... |     one bundle, as package chunk has it
+//	outlines   their checksum, and for each series one aggregate of all its samples; left out if none is long
 //	directory  for each series: where it ends in the part, and its checksum
 //	index      for each part: its bundle, slots, times, size, and its directory's checksum
 //	trailer    some totals, the base of times, and the checksum of these and the index
@@ -19,6 +20,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sort"
 	"syscall"
 
 	"vouch/internal/storage/rawstore/bundle"
@@ -32,6 +34,8 @@ const (
 	entryBytes = 8
 	// cheapBytes take about as long to copy as another pread to start.
 	cheapBytes = 6 << 10
+	// mostBytes are read at once, unless one series is longer. A cursor holds them for each segment.
+	mostBytes = 64 << 10
 )
 
 var (
@@ -44,7 +48,7 @@ type part struct {
 	DirectoryCRC uint32
 	Slots        bundle.Slots
 	Span         bundle.Span
-	Start, End   int64
+	Start, End   int64 // less the outlines, which begin where the part before ends
 }
 
 type trailer struct {
@@ -86,11 +90,12 @@ func Open(file io.ReaderAt, size int64) (*Segment, error) {
 	if _, err := binary.Decode(index, order, s.parts); err != nil {
 		return nil, err
 	}
+	var previous int64
 	for _, p := range s.parts {
-		if p.Start < 0 || p.End < p.Start || p.End > size || p.End-p.Start < int64(p.Slots.Len()*entryBytes) {
+		if p.Start < previous || p.End < p.Start || p.End > size || p.End-p.Start < int64(p.Slots.Len()*entryBytes) {
 			return nil, fmt.Errorf("%w: a part lies outside its segment", ErrDamaged)
 		}
-		s.Span = s.Span.Union(p.Span)
+		s.Span, previous = s.Span.Union(p.Span), p.End
 	}
 	return s, nil
 }
@@ -111,9 +116,13 @@ func (s *Segment) Bundles() []bundle.ID {
 	return ids
 }
 
+func (s *Segment) find(id bundle.ID) (part int, found bool) {
+	return sort.Find(len(s.parts), func(i int) int { return cmp.Compare(id, s.parts[i].ID) })
+}
+
 // Read adds the wanted samples to a reading, and a hole for each series that is damaged.
 func (s *Segment) Read(r *bundle.Reading) error {
-	i, found := slices.BinarySearchFunc(s.parts, r.ID, func(p part, id bundle.ID) int { return cmp.Compare(p.ID, id) })
+	i, found := s.find(r.ID)
 	if !found {
 		return nil
 	}
@@ -122,7 +131,7 @@ func (s *Segment) Read(r *bundle.Reading) error {
 	if wanted == 0 {
 		return nil
 	}
-	w := window{file: s.file, part: p, data: r.Buffer}
+	w := extent{file: s.file, part: p, data: r.Buffer}
 	defer func() { r.Buffer = w.data }()
 	var places [bundle.Size]place
 	rest, err := w.locate(places[:0], wanted)
@@ -159,15 +168,15 @@ type place struct {
 	crc        uint32
 }
 
-// A window is the piece of a part that was read last.
-type window struct {
+// An extent is the piece of a part that was read last.
+type extent struct {
 	file  io.ReaderAt
 	part  *part
 	start int64
 	data  []byte
 }
 
-func (w *window) move(start, end int64) error {
+func (w *extent) move(start, end int64) error {
 	w.start, w.data = start, slices.Grow(w.data[:0], int(end-start))[:end-start]
 	n, err := w.file.ReadAt(w.data, w.part.Start+start)
 	w.data = w.data[:n]
@@ -175,7 +184,7 @@ func (w *window) move(start, end int64) error {
 }
 
 // locate appends the places of the wanted series, in order.
-func (w *window) locate(places []place, wanted bundle.Slots) ([]place, error) {
+func (w *extent) locate(places []place, wanted bundle.Slots) ([]place, error) {
 	size, directory := w.part.End-w.part.Start, int64(w.part.Slots.Len()*entryBytes)
 	end := directory
 	if size <= cheapBytes {
@@ -204,11 +213,11 @@ func (w *window) locate(places []place, wanted bundle.Slots) ([]place, error) {
 }
 
 // series returns the first of some series. If it must read, it takes in those that lie close behind.
-func (w *window) series(places []place) ([]byte, error) {
+func (w *extent) series(places []place) ([]byte, error) {
 	p := places[0]
-	if p.end > w.start+int64(len(w.data)) {
+	if p.start < w.start || p.end > w.start+int64(len(w.data)) {
 		n := 1
-		for n < len(places) && places[n].start-places[n-1].end <= cheapBytes {
+		for n < len(places) && places[n].start-places[n-1].end <= cheapBytes && places[n].end-p.start <= mostBytes {
 			n++
 		}
 		err := w.move(p.start, places[n-1].end)

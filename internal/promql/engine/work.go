@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/window"
+)
+
+const (
+	// LongWindow is where aggregates become cheaper than samples, in milliseconds.
+	LongWindow = 20 * 60_000
+	// An edge of a window has up to edgeSamples decoded, and each of those takes a share of the time
+	// of a sample that Prometheus's engine reads.
+	edgeSamples, decodedShare = 1024, 16
+)
+
+// aggregatedBy returns the function by which aggregates should answer a call, or nil. The call is nil for a bare selector.
+func aggregatedBy(call *parser.Call, width, step int64) *window.Function {
+	switch {
+	case call != nil && (width >= LongWindow || step >= LongWindow/4):
+		return window.Functions[call.Func.Name]
+	case step >= LongWindow/4:
+		return window.Functions[""]
+	}
+	return nil
+}
+
+// A Census counts the series that match a selector, and adds up for how many of the milliseconds
+// from one time to another each was alive.
+type Census func(selector []*labels.Matcher, from, to int64) (series, alive int64)
+
+// Work estimates how many samples a resolved expression reads, if they are an interval apart, and how
+// many points its selectors give.
+func Work(expr parser.Expr, g Grid, in Input, census Census, interval int64) (samples, points int64) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		v, ok := node.(*parser.VectorSelector)
+		if !ok || isPlaceholder(v.LabelMatchers) {
+			return nil
+		}
+		at, width, call := g, cmp.Or(in.Lookback, Lookback).Milliseconds(), (*parser.Call)(nil)
+		for i, outer := range path {
+			if sq, ok := outer.(*parser.SubqueryExpr); ok {
+				at = SubqueryGrid(at, sq)
+			} else if m, ok := outer.(*parser.MatrixSelector); ok {
+				width = m.Range.Milliseconds()
+				call, _ = path[max(0, i-1)].(*parser.Call)
+			}
+		}
+		if v.Timestamp != nil {
+			at = Grid{Start: *v.Timestamp, End: *v.Timestamp}
+		}
+		from, to := at.Start-v.OriginalOffset.Milliseconds()-width, at.End-v.OriginalOffset.Milliseconds()
+		series, alive := census(v.LabelMatchers, from+1, to)
+		read, steps := series+alive/interval, min(series*int64(at.Len()), series+(alive+series*width)/max(1, at.Step))
+		bare := !slices.ContainsFunc(path, func(n parser.Node) bool { _, ok := n.(*parser.MatrixSelector); return ok })
+		if !in.EverySample && v.Timestamp == nil && at.Len() <= maxScanSteps && (bare || call != nil) && aggregatedBy(call, width, at.Step) != nil {
+			read = series + min(read, 2*steps*edgeSamples+read/edgeSamples)/decodedShare
+		}
+		samples, points = samples+read, points+steps
+		return nil
+	})
+	return samples, points
+}

@@ -1,0 +1,208 @@
+package window
+
+import (
+	"math"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/summary"
+)
+
+// A Function is one that aggregates are enough for.
+type Function struct {
+	Needs Needs
+	value func(*Call) (_ float64, ok bool)
+}
+
+// Functions has them by name. The one with no name is an instant selector, whose window is the lookback.
+var Functions = map[string]*Function{
+	"": {Markers, func(c *Call) (float64, bool) { return c.newest().F, !value.IsStaleNaN(c.newest().F) }},
+
+	"rate":     {Rising, func(c *Call) (float64, bool) { return c.increase(true, seconds(c.width)) }},
+	"increase": {Rising, func(c *Call) (float64, bool) { return c.increase(true, 1) }},
+	"delta":    {0, func(c *Call) (float64, bool) { return c.increase(false, 1) }},
+	"resets":   {Steps, func(c *Call) (float64, bool) { return float64(c.inside.Resets), true }},
+	"changes":  {Steps, func(c *Call) (float64, bool) { return float64(c.inside.Changes), true }},
+
+	"count_over_time":   {0, func(c *Call) (float64, bool) { return float64(c.inside.Count), true }},
+	"present_over_time": {0, func(*Call) (float64, bool) { return 1, true }},
+	"first_over_time":   {0, func(c *Call) (float64, bool) { return c.oldest().F, true }},
+	"last_over_time":    {0, func(c *Call) (float64, bool) { return c.newest().F, true }},
+	"min_over_time":     {Extremes, func(c *Call) (float64, bool) { return -c.greatest(true), true }},
+	"max_over_time":     {Extremes, func(c *Call) (float64, bool) { return c.greatest(false), true }},
+	"sum_over_time":     {Sum, func(c *Call) (float64, bool) { return c.sum.Sum(), true }},
+	"avg_over_time":     {Sum, func(c *Call) (float64, bool) { return c.sum.Avg(), true }},
+	"stdvar_over_time":  {Sum | Squares, func(c *Call) (float64, bool) { return c.sum.Variance() }},
+	"stddev_over_time": {Sum | Squares, func(c *Call) (float64, bool) {
+		variance, ok := c.sum.Variance()
+		return math.Sqrt(variance), ok
+	}},
+}
+
+// OfSamples returns the value of a function that needs a Sum, over floats that are not stale markers.
+func (f *Function) OfSamples(points []promql.FPoint) float64 {
+	c := calls.Get().(*Call)
+	defer calls.Put(c)
+	c.sum.Reset(f.Needs.kind())
+	for _, p := range points {
+		c.sum.Add(p.F)
+	}
+	v, _ := f.value(c)
+	return v
+}
+
+var calls = sync.Pool{New: func() any { return new(Call) }}
+
+// A Call is a function over the windows (end-width, end] for evenly spaced ends. Its Series is filled
+// and then slid over, for one series after another. It keeps its memory from one use to the next.
+type Call struct {
+	Series
+
+	function                 *Function
+	first, last, step, width int64 // the first two are ends
+
+	end      int64 // of the present window
+	from, to int   // the aggregates in it
+	inside   Aggregate
+	sum      summary.State
+	marked   []int // the aggregates after a reset, or that may yet be the extreme
+	unmarked int   // how many of those have left the window
+	seen     int   // how many aggregates have been considered for that
+}
+
+// Start begins a call. step is 0 if there is one window.
+func (c *Call) Start(f *Function, first, last, step, width int64) {
+	step = max(step, 1)
+	last -= (last - first) % step
+	c.function, c.first, c.last, c.step, c.width = f, first, last, step, width
+	panes := c.all[:0]
+	for opens, closes, edge := first-width, first, first-width; closes <= last; {
+		next := closes
+		if opens <= last-width {
+			next = min(opens, closes)
+		}
+		if next > edge && opens != closes-width { // Some window has opened and not yet closed.
+			panes = append(panes, Pane{edge + 1, next})
+		}
+		edge = next
+		if opens == next && opens <= last-width {
+			opens += step
+		}
+		if closes == next {
+			closes += step
+		}
+	}
+	c.Series.Start(f.Needs, panes)
+}
+
+// Slide appends a point for each window that has a value, dated by its end plus an offset.
+func (c *Call) Slide(dst []promql.FPoint, offset int64) []promql.FPoint {
+	all := c.Aggregates
+	c.from, c.to, c.inside, c.marked, c.unmarked, c.seen = 0, 0, Aggregate{}, c.marked[:0], 0, 0
+	c.sum.Reset(c.Needs.kind())
+	for c.end = c.first; c.end <= c.last && c.from < len(all); c.end += c.step {
+		if c.from == c.to && all[c.to].Last.T > c.end {
+			c.end += (all[c.to].Last.T - c.end - 1) / c.step * c.step
+			continue
+		}
+		for ; c.to < len(all) && all[c.to].Last.T <= c.end; c.to++ {
+			c.count(c.to, c.to, 1)
+		}
+		for ; c.from < c.to && all[c.from].First.T <= c.end-c.width; c.from++ {
+			c.count(c.from, c.from+1, -1)
+		}
+		if c.from == c.to {
+			continue
+		}
+		if v, ok := c.function.value(c); ok {
+			dst = append(dst, promql.FPoint{T: c.end + offset, F: v})
+		}
+	}
+	return dst
+}
+
+// count adds an aggregate to the window's totals or takes it out, and likewise the step that leads to another.
+func (c *Call) count(i, joint int, sign int32) {
+	a := &c.Aggregates[i]
+	c.inside.Count += sign * a.Count
+	if c.Needs&Steps != 0 {
+		steps := Aggregate{Resets: a.Resets, Changes: a.Changes}
+		if joint > c.from && (sign > 0 || joint < c.to) {
+			steps.step(c.Aggregates[joint-1].Last.F, c.Aggregates[joint].First.F)
+		}
+		c.inside.Resets, c.inside.Changes = c.inside.Resets+sign*steps.Resets, c.inside.Changes+sign*steps.Changes
+	} else if c.Needs&Sum != 0 && sign > 0 {
+		c.sum.Include(&c.Sums[i])
+	} else if c.Needs&Sum != 0 {
+		c.sum.Exclude(&c.Sums[i])
+	}
+}
+
+func (c *Call) oldest() promql.FPoint { return c.Aggregates[c.from].First }
+func (c *Call) newest() promql.FPoint { return c.Aggregates[c.to-1].Last }
+
+// greatest returns the window's maximum, or its minimum negated. The candidates are a queue, in which
+// each is no greater than those before it.
+func (c *Call) greatest(negated bool) float64 {
+	of := func(i int) float64 {
+		if negated {
+			return -c.Aggregates[i].Min
+		}
+		return c.Aggregates[i].Max
+	}
+	for ; c.seen < c.to; c.seen++ {
+		for n := len(c.marked); n > c.unmarked && (of(c.seen) > of(c.marked[n-1]) || math.IsNaN(of(c.marked[n-1]))); n-- {
+			c.marked = c.marked[:n-1]
+		}
+		c.marked = append(c.marked, c.seen)
+	}
+	for c.marked[c.unmarked] < c.from {
+		c.unmarked++
+	}
+	return of(c.marked[c.unmarked])
+}
+
+func (c *Call) increase(counter bool, per float64) (_ float64, ok bool) {
+	oldest, newest := c.oldest(), c.newest()
+	rise := newest.F - oldest.F
+	if counter {
+		for c.seen = max(c.seen, c.from+1); c.seen < c.to; c.seen++ {
+			if c.Aggregates[c.seen].First.F < c.Aggregates[c.seen-1].Last.F {
+				c.marked = append(c.marked, c.seen)
+			}
+		}
+		for c.unmarked < len(c.marked) && c.marked[c.unmarked] <= c.from {
+			c.unmarked++
+		}
+		for _, i := range c.marked[c.unmarked:] {
+			rise += c.Aggregates[i-1].Last.F
+		}
+	} else {
+		oldest.F = -1 // Nothing says where it would have been zero.
+	}
+	return rise * Extrapolation(oldest, newest.T, int(c.inside.Count), rise, c.end-c.width, c.end, per), c.inside.Count > 1
+}
+
+// Extrapolation is what Prometheus multiplies a counter's rise by, bit for bit, to give its increase
+// divided by per. There are two or more samples in (from, to], from the oldest to the newest.
+func Extrapolation(oldest promql.FPoint, newest int64, samples int, rise float64, from, to int64, per float64) float64 {
+	seen := seconds(newest - oldest.T)
+	usual := seen / float64(samples-1)
+	unseen := func(ms int64) float64 {
+		if gap := seconds(ms); gap < usual*1.1 {
+			return gap
+		}
+		return usual / 2 // The series begins or ends within the window.
+	}
+	before, after := unseen(oldest.T-from), unseen(to-newest)
+	if rise > 0 && oldest.F >= 0 {
+		if sinceZero := seen * (oldest.F / rise); sinceZero < before {
+			before = sinceZero
+		}
+	}
+	return (seen + before + after) / seen / per
+}
+
+func seconds(ms int64) float64 { return float64(ms) / 1000 }

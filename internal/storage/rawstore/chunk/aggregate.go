@@ -1,0 +1,163 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/window"
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/summary"
+	"vouch/internal/wire/codec"
+)
+
+// blockSamples are the most that one aggregate stands for among a series' chunks. An edge of a window
+// costs decoding half of them, and an aggregate takes the room of 20 to 100 samples.
+const blockSamples = 8 * maxSamples
+
+// The body of an aggregate is a description of some samples, after its length, and then their chunks:
+//
+//	| count | resets | changes | kind of values | first | last - first | first - min | max - last | sums |
+//
+// The sums are left out of a series with less than a block, as it is soon merged with others.
+
+// A totals is all that a description has.
+type totals struct {
+	window.Aggregate
+	sums summary.State
+}
+
+var everything = []window.Pane{{First: math.MinInt64 + 1, Last: math.MaxInt64}}
+
+// describe returns nothing if a stale marker is at either end, where the header gives the ends' times.
+func (e *Encoder) describe(dst []byte, points []promql.FPoint, t *totals, sums bool) []byte {
+	if t.Count == 0 || t.First.T != points[0].T || t.Last.T != points[len(points)-1].T {
+		return dst
+	}
+	for _, n := range []int32{t.Count, t.Resets, t.Changes} {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	var v [4]int64
+	dst = append(dst, toIntegers(v[:], []promql.FPoint{t.First, t.Last, {F: t.Min}, {F: t.Max}}))
+	for _, n := range []int64{v[0], v[1] - v[0], v[0] - v[2], v[3] - v[1]} {
+		dst = binary.AppendVarint(dst, n)
+	}
+	if sums {
+		dst = t.sums.AppendTo(dst)
+	}
+	return dst
+}
+
+// add makes the totals cover what a series has collected.
+func (t *totals) add(s *window.Series) {
+	if len(s.Aggregates) == 0 {
+		return
+	} else if t.Count == 0 {
+		t.Aggregate = s.Aggregates[0]
+	} else {
+		t.Append(&s.Aggregates[0])
+	}
+	if len(s.Sums) > 0 {
+		t.sums.Include(s.Total())
+	}
+}
+
+func (t *totals) reset() {
+	t.Aggregate = window.Aggregate{}
+	t.sums.Reset(summary.Moments)
+}
+
+// blocks emits floats, and leaves their totals in e.whole unless they fit in one chunk.
+func (e *Encoder) blocks(points []promql.FPoint) {
+	e.whole.reset()
+	needs, long := window.Steps|window.Extremes, len(points) > blockSamples
+	if long {
+		needs |= window.Sum | window.Squares
+	}
+	for block := range slices.Chunk(points, blockSamples) {
+		var description []byte
+		if len(points) > maxSamples {
+			e.collected.Start(needs, everything)
+			e.collected.AddPoints(block)
+			e.whole.add(&e.collected)
+		}
+		if long && len(block) > maxSamples {
+			e.block.reset()
+			e.block.add(&e.collected)
+			description = e.describe(e.description[:0], block, &e.block, true)
+			e.description = description
+		}
+		if len(description) == 0 {
+			e.chunks(block)
+			continue
+		}
+		out, previous := e.out, e.previous
+		e.out, e.previous = appendField(e.nested[:0], description), block[0].T
+		e.chunks(block)
+		e.nested, e.out, e.previous = e.out, out, previous
+		e.emit(header{aggregate, 1, spanOf(block)}, e.nested)
+	}
+}
+
+func (e *Encoder) chunks(points []promql.FPoint) {
+	for points := range slices.Chunk(points, maxSamples) {
+		e.floats(points)
+	}
+}
+
+func spanOf(points []promql.FPoint) bundle.Span {
+	return bundle.Span{First: points[0].T, Last: points[len(points)-1].T}
+}
+
+func appendField(dst, field []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+// AppendOutline appends, after its length, an aggregate without chunks for all that Append was last given.
+// It is empty where it would save nothing.
+func (e *Encoder) AppendOutline(dst []byte, base int64, p *bundle.Points) []byte {
+	if len(p.Floats) <= maxSamples || len(p.Histograms) > 0 {
+		return appendField(dst, nil)
+	}
+	e.description = e.describe(e.description[:0], p.Floats, &e.whole, len(p.Floats) > blockSamples)
+	if len(e.description) == 0 {
+		return appendField(dst, nil)
+	}
+	e.out, e.previous, e.body = e.nested[:0], base, appendField(e.body[:0], e.description)
+	e.emit(header{aggregate, 1, spanOf(p.Floats)}, e.body)
+	e.nested = e.out
+	return appendField(dst, e.nested)
+}
+
+// addDescribed gives a series an aggregate, and reports whether that has what it needs.
+func addDescribed(into *window.Series, span bundle.Span, description []byte) (added bool, _ error) {
+	r := codec.NewDecoder(description)
+	a := window.Aggregate{Count: int32(r.Uvarint32()), Resets: int32(r.Uvarint32()), Changes: int32(r.Uvarint32())}
+	kind, first := r.Byte(), r.Varint64()
+	last := first + r.Varint64()
+	least, greatest := first-r.Varint64(), last+r.Varint64()
+	if r.Err() != nil || kind > floatBits {
+		return false, errMalformed
+	} else if needs := into.Needs; needs&window.Markers != 0 || needs&window.Rising != 0 && a.Resets > 0 || needs&window.Sum != 0 && r.Len() == 0 {
+		return false, nil
+	}
+	a.First, a.Last = promql.FPoint{T: span.First, F: toFloat(first, kind)}, promql.FPoint{T: span.Last, F: toFloat(last, kind)}
+	a.Min, a.Max = toFloat(least, kind), toFloat(greatest, kind)
+	into.Add(&a)
+	if into.Needs&window.Sum != 0 {
+		return true, into.Total().MergeMoments(r.Rest())
+	}
+	return true, nil
+}
+
+func toFloat(v int64, kind byte) float64 {
+	switch kind {
+	case 0:
+		return float64(v)
+	case floatBits:
+		return math.Float64frombits(uint64(v))
+	}
+	return float64(v) / scales[kind]
+}

@@ -1,0 +1,148 @@
+package chunk
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/window"
+	"vouch/internal/wire/codec"
+)
+
+var (
+	// ErrOutline means that an outline is not enough. Open the cursor on the series itself, and go on.
+	ErrOutline = errors.New("the samples are needed")
+	// ErrHistograms means that a series must be read sample by sample.
+	ErrHistograms = errors.New("the series has histograms")
+)
+
+// Done is a cursor's Next when it has no more samples.
+const Done = math.MaxInt64
+
+// A Cursor goes through an encoded series in order of time, and decodes only the chunks that no aggregate
+// can stand for. It holds memory for reuse.
+type Cursor struct {
+	Next int64 // the time of the next sample
+
+	data []byte
+	end  int // of the present chunk in data
+	base int64
+	header
+	body    []byte
+	decoded bool
+	taken   int // samples of the present chunk
+	decoder Decoder
+}
+
+// Open starts on what Append wrote, or on an outline. If there was one, the series has no histograms.
+func (c *Cursor) Open(data []byte, base int64, outlined bool) error {
+	c.data, c.end, c.base = data, 0, base
+	for r := codec.NewDecoder(data); !outlined && r.Len() > 0; { // They come last.
+		if h, _ := readHeader(&r, 0); h.kind == histograms {
+			return ErrHistograms
+		}
+	}
+	return c.skip()
+}
+
+// skip moves on to the next chunk or aggregate.
+func (c *Cursor) skip() error {
+	if c.end == len(c.data) {
+		c.Next = Done
+		return nil
+	}
+	r := codec.NewDecoder(c.data[c.end:])
+	c.header, c.body = readHeader(&r, c.base)
+	c.Next, c.end, c.base, c.decoded, c.taken = c.span.First, len(c.data)-r.Len(), c.span.Last, false, 0
+	return r.Err()
+}
+
+// Advance gives a series the wanted samples up to a time, which is not before Next.
+func (c *Cursor) Advance(into *window.Series, through int64) (err error) {
+	for err == nil && c.Next <= through {
+		pane, wanted := into.Pane(c.Next)
+		pane.Last = min(pane.Last, through)
+		switch {
+		case !wanted:
+			c.Next = Done
+		case c.span.Last < pane.First:
+			err = c.skip()
+		case c.kind == aggregate:
+			err = c.takeOrEnter(into, pane)
+		default:
+			err = c.take(into, pane)
+		}
+	}
+	return err
+}
+
+func (c *Cursor) takeOrEnter(into *window.Series, pane window.Pane) error {
+	r := codec.NewDecoder(c.body)
+	description := r.Bytes()
+	if pane.First <= c.span.First && c.span.Last <= pane.Last {
+		if added, err := addDescribed(into, c.span, description); err != nil {
+			return err
+		} else if added {
+			return c.skip()
+		}
+	}
+	if r.Len() == 0 {
+		return ErrOutline
+	}
+	c.end, c.base = c.end-r.Len(), c.span.First
+	return c.skip()
+}
+
+// take adds the samples of the present chunk that are in a pane.
+func (c *Cursor) take(into *window.Series, pane window.Pane) error {
+	d := &c.decoder
+	if !c.decoded && !d.load(c.header, c.body) {
+		return errMalformed
+	}
+	from, to := c.taken, d.upTo(pane.Last)
+	if c.Next < pane.First {
+		from = d.upTo(pane.First - 1)
+	}
+	if from < to {
+		d.add(into, from, to)
+	}
+	c.decoded, c.taken = true, max(from, to)
+	if c.taken == c.count {
+		return c.skip()
+	} else if d.at(c.taken) <= c.Next {
+		return errMalformed
+	}
+	c.Next = d.at(c.taken)
+	return nil
+}
+
+// add gives a series some of the loaded samples. Digits are ordered as their floats are, so unless
+// there is something to add up, only two of them become floats.
+func (d *Decoder) add(into *window.Series, from, to int) {
+	values, kind, needs := d.values[from:to], d.kind&^uneven, into.Needs
+	if kind == floatBits || needs&window.Sum != 0 || needs&window.Rising != 0 && !d.rising && !slices.IsSorted(values) {
+		d.fill(d.points[:to-from], from)
+		into.AddPoints(d.points[:to-from])
+		return
+	}
+	a := window.Aggregate{Count: int32(len(values)),
+		First: promql.FPoint{T: d.at(from), F: toFloat(values[0], kind)}, Last: promql.FPoint{T: d.at(to - 1), F: toFloat(values[len(values)-1], kind)}}
+	if needs&window.Extremes != 0 {
+		least, greatest := values[0], values[0]
+		for _, v := range values {
+			least, greatest = min(least, v), max(greatest, v)
+		}
+		a.Min, a.Max = toFloat(least, kind), toFloat(greatest, kind)
+	}
+	for i := 1; needs&window.Steps != 0 && i < len(values); i++ {
+		if values[i] < values[i-1] {
+			a.Resets++
+		}
+		if values[i] != values[i-1] {
+			a.Changes++
+		}
+	}
+	into.Add(&a)
+}

@@ -1,0 +1,89 @@
+package segment
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"vouch/internal/promql/window"
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/chunk"
+	"vouch/internal/wire/codec"
+)
+
+// A Cursor goes through one series after another of a bundle in a segment, and reads from the file only
+// what their outlines do not tell. It holds memory for reuse. Damage is an error, for Read to look into.
+type Cursor struct {
+	chunk.Cursor
+
+	base     int64
+	wanted   bundle.Slots
+	slot     int
+	outlines []byte
+	outline  [bundle.Size]struct{ start, end uint32 }
+	extent   extent
+	places   []place // of the wanted series, once one has been needed
+}
+
+// Start points a cursor at some of a bundle's series, and reports whether any has samples here in a span.
+func (s *Segment) Start(c *Cursor, id bundle.ID, wanted bundle.Slots, span bundle.Span) (found bool, _ error) {
+	i, found := s.find(id)
+	if !found || s.parts[i].Slots&wanted == 0 || !s.parts[i].Span.Overlaps(span) {
+		return false, nil
+	}
+	p, start := &s.parts[i], int64(0)
+	if i > 0 {
+		start = s.parts[i-1].End
+	}
+	c.base, c.wanted, c.places, c.outlines = s.base, p.Slots&wanted, c.places[:0], c.outlines[:0]
+	c.extent = extent{file: s.file, part: p, data: c.extent.data[:0]}
+	if p.Start-start < crc32.Size {
+		return true, nil
+	}
+	c.outlines = slices.Grow(c.outlines, int(p.Start-start))[:p.Start-start]
+	if _, err := s.file.ReadAt(c.outlines, start); err != nil {
+		return false, err
+	}
+	r := codec.NewDecoder(c.outlines)
+	sum := r.Take(crc32.Size)
+	for slot := range p.Slots.All() {
+		size, end := len(r.Bytes()), len(c.outlines)-r.Len()
+		c.outline[slot].start, c.outline[slot].end = uint32(end-size), uint32(end)
+	}
+	return true, check(c.outlines[crc32.Size:], order.Uint32(sum))
+}
+
+// Select starts on one of the wanted series.
+func (c *Cursor) Select(slot int) error {
+	c.slot = slot
+	if !c.wanted.Has(slot) {
+		c.Next = chunk.Done
+		return nil
+	} else if o := c.outline[slot]; len(c.outlines) > 0 && o.end > o.start {
+		return c.Open(c.outlines[o.start:o.end], c.base, true)
+	}
+	return c.load(false)
+}
+
+func (c *Cursor) load(outlined bool) (err error) {
+	if len(c.places) == 0 {
+		if c.places, err = c.extent.locate(c.places, c.wanted); err != nil {
+			return err
+		}
+	}
+	data, err := c.extent.series(c.places[c.wanted.Rank(c.slot):])
+	if err != nil {
+		return err
+	}
+	return c.Open(data, c.base, outlined)
+}
+
+// Advance gives a series the wanted samples up to a time, which is not before Next.
+func (c *Cursor) Advance(into *window.Series, through int64) error {
+	err := c.Cursor.Advance(into, through)
+	if err == chunk.ErrOutline {
+		if err = c.load(true); err == nil {
+			err = c.Cursor.Advance(into, through)
+		}
+	}
+	return err
+}

@@ -1,0 +1,327 @@
+package shard_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/engine/enginetest"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+)
+
+const minute, day = 60_000, 24 * 3600_000
+
+var (
+	stale         = math.Float64frombits(value.StaleNaN)
+	hostileFloats = []float64{math.NaN(), math.Inf(1), math.Inf(-1), math.MaxFloat64, -math.MaxFloat64, 5e-324, math.Copysign(0, -1), 0, 1e17, -1e17, 1 << 62}
+)
+
+// A scrape is one sample, and the record of the log that brings it.
+type scrape struct {
+	series int
+	record uint64
+	t      int64
+	f      float64
+	h      *histogram.FloatHistogram
+}
+
+// A past is days of one producer's series, which came in order but for some at every depth.
+type past struct {
+	names   []labels.Labels
+	scrapes []scrape // by series and time
+}
+
+const pastRecords, pastDays = 48, 4
+
+func newPast(rng *rand.Rand) *past {
+	p := new(past)
+	for series := range 7 {
+		name := "m_total"
+		if series >= 5 {
+			name = "h_total"
+		}
+		p.names = append(p.names, labels.FromStrings("__name__", name, label, "a", "n", fmt.Sprint(series)))
+		// Each of these is either never, rare or common.
+		chance := func() func() bool {
+			odds := []int{math.MaxInt, math.MaxInt, 3000, 40}[rng.IntN(4)]
+			return func() bool { return rng.IntN(odds) == 0 }
+		}
+		late, gap, marker, hostile, reset, odd := chance(), chance(), chance(), chance(), chance(), chance()
+		interval, jitter := int64([]int{20_000, 60_000, 300_000}[rng.IntN(3)]), int64(1+rng.IntN(2)*300)
+		if series >= 5 {
+			interval = 300_000
+		}
+		kind, scale, level := rng.IntN(4), []float64{1, 10, 1000, math.Pi}[rng.IntN(4)], 0.0
+		for t := int64(start - pastDays*day + 1 + rng.IntN(2)*rng.IntN(day)); t < start-300; t += interval {
+			if reset() {
+				level = 0
+			}
+			level += float64([]int{rng.IntN(50), rng.IntN(51) - 25, 0, rng.IntN(300) / 299}[kind])
+			s := scrape{series: series, t: t + rng.Int64N(jitter), f: level / scale}
+			s.record = uint64(1 + (t-start+pastDays*day)*(pastRecords-4)/(pastDays*day))
+			if late() {
+				s.record += rng.Uint64N(pastRecords - s.record + 1)
+			}
+			switch {
+			case gap():
+				t += rng.Int64N(20)*interval + rng.Int64N(2)*rng.Int64N(day/100)
+			case marker():
+				s.f = stale
+			case series >= 5:
+				s.h = histogramOf(math.Abs(level), scale, kind == 1, odd())
+			case hostile():
+				s.f = hostileFloats[rng.IntN(len(hostileFloats))]
+			}
+			if series < 5 || s.h != nil || value.IsStaleNaN(s.f) || series == 6 {
+				p.scrapes = append(p.scrapes, s)
+			}
+		}
+	}
+	return p
+}
+
+func histogramOf(level, scale float64, gauge, coarse bool) *histogram.FloatHistogram {
+	h := &histogram.FloatHistogram{Schema: 2, Count: 3*level + 3, Sum: level / scale, ZeroThreshold: 0.001, ZeroCount: level + 1,
+		PositiveSpans: []histogram.Span{{Offset: 1, Length: 2}}, PositiveBuckets: []float64{level + 1, level + 1}}
+	if gauge {
+		h.CounterResetHint = histogram.GaugeType
+	}
+	if coarse {
+		h.Schema = 1
+	}
+	return h
+}
+
+// within returns the samples that came in some records.
+func (p *past) within(first, last uint64) []promql.Series {
+	series := make([]promql.Series, len(p.names))
+	for i := range series {
+		series[i].Metric = p.names[i]
+	}
+	for _, s := range p.scrapes {
+		to := &series[s.series]
+		if s.record < first || s.record > last {
+			continue
+		} else if s.h != nil {
+			to.Histograms = append(to.Histograms, promql.HPoint{T: s.t, H: s.h.Copy()})
+		} else {
+			to.Floats = append(to.Floats, promql.FPoint{T: s.t, F: s.f})
+		}
+	}
+	return series
+}
+
+// replay applies the past among checkpoints, merges and restarts.
+func (p *past) replay(t *testing.T, rng *rand.Rand, r *replica) {
+	limits := roster.DefaultLimits()
+	limits.Late = 2 * pastDays * 24 * time.Hour
+	for record := uint64(1); record <= pastRecords; record++ {
+		b := batch.Batch{Producer: "a", Kind: batch.Push}
+		for _, s := range p.within(record, record) {
+			if len(s.Floats)+len(s.Histograms) > 0 {
+				b.Samples.Add(s.Metric, s.Floats, s.Histograms)
+			}
+		}
+		r.Begin(record, start)
+		r.Tick(limits, false)
+		v, _, err := r.Admit(&b)
+		if err = errors.Join(err, r.Publish()); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
+			t.Fatalf("record %d: %+v, %v", record, v, err)
+		}
+		if record < pastRecords/2 && rng.IntN(12) == 0 {
+			r.restart(t)
+		} else if rng.IntN(3) > 0 {
+			state := rawstore.State{Position: record, Data: r.Checkpoint()}
+			if err := errors.Join(must(r.db.Mark()).Save(state), r.db.Compact(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// exactly are the functions that Prometheus rounds more than once, by rational arithmetic.
+var exactly = map[string]func(n, sum, squares *big.Rat) float64{
+	"sum_over_time":    func(_, sum, _ *big.Rat) float64 { return nearest(sum) },
+	"avg_over_time":    func(n, sum, _ *big.Rat) float64 { return nearest(sum.Quo(sum, n)) },
+	"stdvar_over_time": variance,
+	"stddev_over_time": func(n, sum, squares *big.Rat) float64 { return math.Sqrt(variance(n, sum, squares)) },
+}
+
+func variance(n, sum, squares *big.Rat) float64 {
+	mean := sum.Quo(sum, n)
+	return nearest(squares.Sub(squares.Quo(squares, n), mean.Mul(mean, mean)))
+}
+
+func nearest(r *big.Rat) float64 {
+	f, _ := r.Float64()
+	return f
+}
+
+func reference(function string, points []promql.FPoint, from, to int64) float64 {
+	const precision = 4400 // The squares of all floats lie within so many bits.
+	sum, squares, n, special := new(big.Float).SetPrec(precision), new(big.Float).SetPrec(precision), int64(0), 0.0
+	for _, p := range points {
+		if p.T <= from || p.T > to || value.IsStaleNaN(p.F) {
+			continue
+		} else if math.IsNaN(p.F) || math.IsInf(p.F, 0) {
+			special += p.F
+			continue
+		}
+		f := big.NewFloat(p.F).SetPrec(2 * 53)
+		sum.Add(sum, f)
+		squares.Add(squares, f.Mul(f, f))
+		n++
+	}
+	if special != 0 && strings.HasPrefix(function, "std") {
+		return math.NaN()
+	} else if special != 0 {
+		return special
+	}
+	exactSum, _ := sum.Rat(nil)
+	exactSquares, _ := squares.Rat(nil)
+	return exactly[function](big.NewRat(n, 1), exactSum, exactSquares)
+}
+
+// describe gives every bit of an answer's floats but a NaN's.
+func describe(m promql.Matrix) (lines []string) {
+	for _, s := range m {
+		for _, p := range s.Floats {
+			lines = append(lines, fmt.Sprint(s.Metric, " ", p.T-start, " ", p.F))
+		}
+		for _, p := range s.Histograms {
+			lines = append(lines, fmt.Sprint(s.Metric, " ", p.T-start, " ", p.H.Schema, p.H.Copy().Compact(0)))
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func wantSame(t *testing.T, what string, got, want []string) {
+	t.Helper()
+	for i := range max(len(got), len(want)) {
+		if i >= min(len(got), len(want)) || got[i] != want[i] {
+			t.Fatalf("%s:\n got %q\nwant %q", what, got[i:min(i+2, len(got))], want[i:min(i+2, len(want))])
+		}
+	}
+}
+
+var windowFunctions = append(slices.Sorted(maps.Keys(exactly)), "rate", "rate", "increase", "delta", "resets", "changes", "count_over_time",
+	"min_over_time", "max_over_time", "first_over_time", "last_over_time", "present_over_time", "irate", "")
+
+// A question is one call on one grid at one cut.
+type question struct {
+	function, text string
+	window, offset int64
+	grid           engine.Grid
+	position       uint64
+}
+
+func newQuestion(rng *rand.Rand) question {
+	pick := func(from ...int64) int64 { return from[rng.IntN(len(from))] }
+	q := question{function: windowFunctions[rng.IntN(len(windowFunctions))], position: pastRecords - rng.Uint64N(2)*rng.Uint64N(pastRecords/2)}
+	q.window, q.offset = pick(minute, 20*minute+15_000, 3*60*minute, day, 3*day, 30*day), pick(0, 0, 7*minute, day)
+	step := pick(15_000, 30*minute, 7*60*minute)
+	end := partial.Floor(start-rng.Int64N(2)*rng.Int64N(pastDays*day), step)
+	q.grid = engine.Grid{Start: end - step*rng.Int64N(12), End: end, Step: step}
+	metric := []string{"m_total", "m_total", "h_total"}[rng.IntN(3)]
+	q.text = fmt.Sprintf("%s(%s[%dms] offset %dms)", q.function, metric, q.window, q.offset)
+	if q.function == "" {
+		q.text = fmt.Sprintf("%s offset %dms", metric, q.offset)
+	}
+	q.text = strings.Replace(q.text, " offset 0ms", "", 1)
+	return q
+}
+
+func FuzzLongWindowsAreAsFromSamples(f *testing.F) {
+	for seed := range uint64(6) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		p, r := newPast(rng), openReplica(t)
+		p.replay(t, rng, r)
+		for range 40 {
+			q := newQuestion(rng)
+			series := p.within(1, q.position)
+			checkExactPath(t, r, q, series)
+			checkSummaries(t, r, q, p.names, series)
+		}
+	})
+}
+
+func checkExactPath(t *testing.T, r *replica, q question, series []promql.Series) {
+	v, wantNotes, err := enginetest.Stock(t)(t.Context(), engine.Memory(series), q.text, q.grid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := v.(promql.Matrix)
+	for _, s := range want {
+		i := slices.IndexFunc(series, func(o promql.Series) bool { return o.Metric.Get("n") == s.Metric.Get("n") })
+		for j := 0; j < len(s.Floats) && exactly[q.function] != nil; j++ {
+			end := s.Floats[j].T - q.offset
+			s.Floats[j].F = reference(q.function, series[i].Floats, end-q.window, end)
+		}
+	}
+	got, notes, err := r.Evaluate(t.Context(), shard.Evaluation{Position: q.position, Through: start, Expr: must(engine.Parse(q.text)), Grid: q.grid})
+	if err != nil {
+		t.Fatalf("%+v: %v", q, err)
+	}
+	wantSame(t, fmt.Sprintf("%+v", q), describe(got), describe(want))
+	warnings, _ := notes.CountWarningsAndInfo()
+	if wanted, _ := wantNotes.CountWarningsAndInfo(); (warnings > 0) != (wanted > 0) && exactly[q.function] == nil {
+		t.Fatalf("%+v: the annotations are %v, want %v", q, notes, wantNotes)
+	}
+}
+
+// checkSummaries compares a frame that asks the store with one that has every sample, as a collector's does.
+func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels, series []promql.Series) {
+	p := plan.Build(1, []plan.Query{{Expr: "sum by (n) (" + q.text + ")", Step: time.Duration(q.grid.Step) * time.Millisecond, Range: time.Hour}}, label, nil)
+	for _, m := range p.Index().Match(names) {
+		var whole, lean partial.Frame
+		task, archive := partial.Bind(m, names, nil), must(r.Samples(q.position, "a", names, nil))
+		after, loaded := slices.Repeat([]int64{batch.Forever}, len(names)), make([]promql.Series, len(names))
+		if err := archive.Read(loaded, after, task.Want(after, q.grid)); err != nil {
+			t.Fatal(err)
+		}
+		lean.LoadFrom(names, loaded, archive)
+		all := make([]promql.Series, len(names))
+		if err := archive.Read(all, slices.Repeat([]int64{batch.Never}, len(names)), start); err != nil {
+			t.Fatal(err)
+		}
+		wantSame(t, "the samples", describe(nearEdges(all, q)), describe(nearEdges(series, q)))
+		whole.Load(names, all)
+		got, want := lean.Evaluate(&task, q.grid), whole.Evaluate(&task, q.grid)
+		for i := range q.grid.Len() {
+			if got.Err != nil || !want.Fragile && string(got.Rows(i)) != string(want.Rows(i)) {
+				t.Fatalf("%+v: step %d is %x, want %x: %v", q, i, got.Rows(i), want.Rows(i), got.Err)
+			}
+		}
+	}
+}
+
+// nearEdges keeps the floats of the hour before a question's last step.
+func nearEdges(series []promql.Series, q question) (near promql.Matrix) {
+	for i, s := range series {
+		far := func(p promql.FPoint) bool { return p.T > q.grid.End || p.T < q.grid.End-60*minute }
+		near = append(near, promql.Series{Metric: labels.FromStrings("n", fmt.Sprint(i)), Floats: slices.DeleteFunc(slices.Clone(s.Floats), far)})
+	}
+	return near
+}
