@@ -475,3 +475,8 @@ its number was acknowledged as a replay and not saved. **Fixed**: after a restor
 
 **Found** in the same runs. A series that had just resumed was thought to be due only after another such pause, so samples lost with the restore were not named, or any one sample made them good.
 **Fixed**: unless its last two gaps agree, its gap starts at its producer's seal, and stays.
+
+## Sixty nested subqueries ended the process
+
+**Found** by the fuzzer of hostile queries, after eight minutes. Prometheus's engine counts the samples of nested subqueries by multiplying, the count overflows, and its own metric then panics, outside the part that
+it recovers from. On a goroutine that evaluated one shard's piece, nothing recovered. **Fixed** by recovering around the engine, and in every such goroutine.

@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -32,6 +34,12 @@ func spread(ctx context.Context, n int, elsewhere func(int) bool, lender *exact.
 	close(here)
 	close(there)
 	take := func(jobs chan int) bool {
+		// net/http recovers only on the request's own goroutine, and no query may end the process.
+		defer func() {
+			if bug := recover(); bug != nil {
+				fail(fmt.Errorf("the query met a bug; please report it: %v\n%s", bug, debug.Stack()))
+			}
+		}()
 		i, ok := <-jobs
 		if ok && ctx.Err() == nil {
 			if err := job(ctx, i); err != nil {
