@@ -204,7 +204,7 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 	var kept []*Absence
 	for _, a := range p.absences {
 		rest := a
-		for first, end := 0, 0; (a.interval > 0 || a.untimed) && first < len(samples); first = end {
+		for first, end := 0, 0; (a.interval > 0 || a.untimed && a.Cause == Overdue) && first < len(samples); first = end {
 			i := samples[first].Series
 			for end < len(samples) && samples[end].Series == i {
 				end++
