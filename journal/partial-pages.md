@@ -33,6 +33,9 @@ The first version of the analysis took a sum to be too low and nothing else. But
 Such a result is now confirmed by a second query that leaves the absentees out. It is asked only if the first is true, so an incident sends few rules to the exact path.
 The price is that a mean which is diluted by dead hosts' last values pages no sooner than in Prometheus.
 
+`TestWhatIsSureIsFinal` makes up expressions, and checks each outcome that was called sure once the missing samples have come. All 14,951 held on 100 seeds.
+It caught three of four mistakes that were seeded by hand; the fourth, about minima, is caught by the table beside it. It leaves out `rate`, whose extrapolation can overshoot.
+
 An estimate waits until the producers have been missing for 45 s. With one scrape interval before they are missed, one step, and 30 s of `group_wait`, that is the most that fits into 2 minutes.
 
 **Resolving is not the mirror of firing.** An alert that was firing when its hosts went dark must not resolve, since they may be the failing ones. But one that was raised on
@@ -44,9 +47,13 @@ those present has to end on them too. Otherwise its false steps would only pause
 
 Rules get zeros laid over the saved samples of `up`. Rewriting `up` to `up or ...` would not have reached `avg_over_time(up[5m])`, and saving the zeros would put invented samples
 in queries and refuse the real ones when a spool arrives. The zeros start 30 s late, so that a short delay or a deploy pages nobody.
-Such a rule reads raw samples for as long as one of its targets is silent, which in a large fleet is always. That cost has not been measured.
+Such a rule reads raw samples for as long as one of its targets is silent, which in a large fleet is always. One step of `up == 0` with ten hosts dead then takes 5 ms for 1,000 hosts and
+320 ms for 40,000, against 2 ms for a sum from summaries (`BenchmarkRoster`, one run on a busy machine). That is 2% of a core. Reading only the silent hosts would end it, for rules that merge nothing.
 
 ## Late producers
 
 A rule that would wait for nobody is asked again with 5 minutes more staleness, and keeps that answer if it then waits for somebody. So rule files need no change.
 The bound goes into the log, since every server must know that such a rule is not stalled.
+
+The first version asked with the usual bound at every step. But late producers have completed a step that is old enough, so the rule dropped its bound each time, and its pages did not declare it.
+It now asks about the present to see whether they are still late.

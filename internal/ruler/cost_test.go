@@ -18,13 +18,14 @@ func BenchmarkRoster(b *testing.B) {
 	for _, hosts := range []int{1000, 40_000} {
 		d := newDesk(b, epoch)
 		d.load("f", `groups: [{name: g, rules: [
-			{alert: Service, expr: 'sum(x{service="s7"}) < 1'}, {alert: Fleet, expr: 'sum(x) < 1'},
+			{alert: Service, expr: 'sum(x{service="s7"}) < 1'}, {alert: Fleet, expr: 'sum(x) < 1'}, {alert: Down, expr: up == 0},
 			{alert: HostDead, expr: vouch_producer_absent}, {alert: DepotDark, expr: 'max by (depot) (vouch_producer_up) == 0'}]}]`)
 		for round := range 24 { // Long enough for the roster to forget that all were newcomers.
 			d.Advance(time.Minute)
 			for i := min(round, 1) * 10; i < hosts; i++ {
 				l := labels.FromStrings("__name__", "x", "instance", fmt.Sprint("h", i), "service", fmt.Sprint("s", i/5), "depot", fmt.Sprint("d", i%40))
-				d.Push(promql.Series{Metric: l, Floats: []promql.FPoint{{T: d.Now(), F: 1}}})
+				one := []promql.FPoint{{T: d.Now(), F: 1}}
+				d.Push(promql.Series{Metric: l, Floats: one}, promql.Series{Metric: labels.NewBuilder(l).Set("__name__", "up").Labels(), Floats: one})
 			}
 		}
 		for _, r := range d.rules.Load().Rules {

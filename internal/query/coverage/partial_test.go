@@ -2,10 +2,16 @@ package coverage_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/query"
+	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
 )
 
@@ -54,6 +60,7 @@ func TestWhatMissingProducersCanExplain(t *testing.T) {
 		// The last value of a gauge is stale.
 		`sum(load) > 5`:                              "sure of those present, unsure",
 		`max(load) > 5`:                              "sure of those present, unsure",
+		`min(load) > 5`:                              "unsure, unsure",
 		`max(load) < 5`:                              "unsure, unsure",
 		`min(rate(all[1m])) < 5`:                     "sure of those present, unsure",
 		`count(load > 5) > 1`:                        "sure of those present, unsure",
@@ -95,5 +102,86 @@ func TestWhatMissingProducersCanExplain(t *testing.T) {
 		if err != nil || got != want || strings.Join(o.Missing, " ") != "a0 a1" {
 			t.Errorf("%s: %s, want %s; missing %q, %v", expr, got, want, o.Missing, err)
 		}
+	}
+}
+
+// randomValue is an expression of amounts that are never negative. It avoids rate, whose extrapolation is no bound.
+func randomValue(rng *rand.Rand, depth int) string {
+	pick := func(all ...string) string { return all[rng.IntN(len(all))] }
+	if depth == 0 {
+		return fmt.Sprintf(pick("%s", "sum_over_time(%s[1m])", "max_over_time(%s[1m])", "min_over_time(%s[1m])", "count_over_time(%s[1m])"), pick("x", "y", `x{depot="1"}`))
+	}
+	a := randomValue(rng, depth-1)
+	switch rng.IntN(7) {
+	case 0:
+		return fmt.Sprintf("(%s %s %s)", a, pick("+", "*", "and", "unless", "or", ">", "<"), randomValue(rng, depth-1))
+	case 1:
+		return fmt.Sprintf(pick("(%s > 5)", "(%s < 5)", "(%s > bool 5)", "(%s < bool 5)", "(50 / %s)", "sqrt(%s)", "abs(%s - 5)", "clamp_min(20 - %s, 0)"), a)
+	}
+	return fmt.Sprintf("%s %s (%s)", pick("sum", "max", "min", "count", "avg", "group"), pick("", "by (depot)", "by (instance)"), a)
+}
+
+// An outcome that is called sure must be the same once the missing samples have come.
+func TestWhatIsSureIsFinal(t *testing.T) {
+	type claim struct {
+		expr   string
+		series labels.Labels
+		holds  bool
+	}
+	checked := 0
+	for seed := range *seeds {
+		rng, r := rand.New(rand.NewPCG(seed, 0)), querytest.New(t, 2, epoch)
+		var backlog []promql.Series
+		for at := range 8 {
+			r.Advance(step)
+			for host := range 6 {
+				series := querytest.Series(t, r.Now(), step, fmt.Sprintf("x{instance=\"%d\",depot=\"%d\"} %d\ny{instance=\"%[1]d\",depot=\"%[2]d\"} %[4]d", host, host%2, rng.IntN(10), rng.IntN(10)))
+				if host < 3 && at >= 5 {
+					backlog = append(backlog, series...)
+				} else {
+					r.Push(series...)
+				}
+			}
+		}
+		ask := func(expr string) (*query.Answer, promql.Vector) {
+			a, _ := r.Ask(expr, querytest.At(r.Now()), func(r *query.Request) { r.Alerting, r.MinCoverage = true, 1 })
+			v, _ := a.Value.(promql.Vector)
+			return a, v
+		}
+		has := func(v promql.Vector, l labels.Labels) bool {
+			return slices.ContainsFunc(v, func(s promql.Sample) bool { return labels.Equal(s.Metric, l) })
+		}
+		var claims []claim
+		for range 150 {
+			value := randomValue(rng, 1+rng.IntN(3))
+			expr := fmt.Sprintf("%s %c %d", value, "<>"[rng.IntN(2)], rng.IntN(30))
+			a, results := ask(expr)
+			_, candidates := ask(value)
+			var present promql.Vector
+			if a.Outlook.Present != "" && a.Outlook.PresentTrue == coverage.Sure {
+				_, present = ask(a.Outlook.Present)
+			}
+			for _, s := range candidates {
+				dark := slices.ContainsFunc(a.Withheld, func(w coverage.Withheld) bool { return w.Coverage == 0 && w.Covers(s.Metric) })
+				if holds := has(results, s.Metric); holds && (a.Outlook.True == coverage.Sure || !dark && has(present, s.Metric)) ||
+					!holds && !dark && a.Outlook.False == coverage.Sure {
+					claims = append(claims, claim{expr, s.Metric, holds})
+				}
+			}
+		}
+		for _, s := range backlog {
+			r.Push(s)
+		}
+		for _, c := range claims {
+			if a, final := ask(c.expr); has(final, c.series) != c.holds && a.Value != nil {
+				t.Errorf("seed %d: %s was sure to be %t for %s", seed, c.expr, c.holds, c.series)
+			}
+		}
+		checked += len(claims)
+		r.Close()
+	}
+	t.Logf("%d outcomes were sure", checked)
+	if checked == 0 {
+		t.Error("nothing was compared")
 	}
 }
