@@ -127,10 +127,7 @@ func TestAnAlertDoesNotResolveBecauseItsCauseWentDark(t *testing.T) {
 
 func TestAnAlertResolvesIfTheMissingCannotHaveEndedIt(t *testing.T) {
 	t.Parallel()
-	pods := six("p", halfGone)
-	for _, p := range six("q", func(_ int, p *pod) { p.runs.from = 30 }) {
-		pods = append(pods, p)
-	}
+	pods := append(six("p", halfGone), six("q", func(_ int, p *pod) { p.runs.from = 30 })...)
 	_, told := watchPods(t, pods, 120, `alert: Dropped, expr: 'sum(rate(requests_total[1m])) < 70'`)
 	wantTold(t, told, "firing Dropped at -105", "resolved Dropped at 90")
 }

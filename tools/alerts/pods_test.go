@@ -98,7 +98,7 @@ func (p pod) push(ctx context.Context, url string, start time.Time) {
 
 // scrapeConfig has a Prometheus scrape the pods, which answer for as long as they run.
 func scrapeConfig(t *testing.T, pods []pod, start time.Time) string {
-	config := "scrape_configs:\n- job_name: shop\n  scrape_interval: 15s\n  static_configs:\n"
+	config := []byte("scrape_configs:\n- job_name: shop\n  scrape_interval: 15s\n  static_configs:\n")
 	for _, p := range pods {
 		target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			if !p.runs.has(time.Since(start).Seconds()) {
@@ -106,7 +106,7 @@ func scrapeConfig(t *testing.T, pods []pod, start time.Time) string {
 			}
 		}))
 		t.Cleanup(target.Close)
-		config += fmt.Sprintf("  - {targets: [%q], labels: {instance: %s}}\n", target.Listener.Addr(), p.name)
+		config = fmt.Appendf(config, "  - {targets: [%q], labels: {instance: %s}}\n", target.Listener.Addr(), p.name)
 	}
-	return config
+	return string(config)
 }

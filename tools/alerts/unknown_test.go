@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/sched/pause"
 	"vouch/tools/harness"
 )
@@ -119,4 +121,19 @@ func TestUnknownForLackOfAMajorityIsOneAlert(t *testing.T) {
 	w.await(t, "firing VouchRulesUnknown")
 	w.revive(0, 1)
 	w.expectOneUnknownRulesAlert("stalled", began)
+}
+
+func TestRefusedSamplesAreHeardOfWithNoRules(t *testing.T) {
+	t.Parallel()
+	p := startPager(t)
+	c := harness.Up(t, "--nodes", "1", "--max-series", "1", "--alertmanager", "http://"+p.address)
+	sample := func(name string) harness.Sample {
+		return harness.Sample{Labels: labels.FromStrings("__name__", name, "instance", "greedy"), T: time.Now().UnixMilli()}
+	}
+	if harness.Write(t.Context(), c.Push[0], sample("x"), sample("y")) == nil {
+		t.Error("both series were taken")
+	}
+	if notes := p.await(t, "firing VouchSamplesRefused").Annotations; !strings.Contains(notes["summary"], "greedy") || !strings.Contains(notes["description"], "series") {
+		t.Errorf("the alert says %v", notes)
+	}
 }
