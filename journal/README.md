@@ -28,7 +28,8 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 
 ## Keeping them
 
-- [log](log.md): JetStream, and the guard that makes it safe
+- [raft](raft.md): the log on etcd's Raft: a new identity for a doubtful disk, recovery, and both logs measured
+- [log](log.md): the first log, on JetStream, and its guard
 - [membership](membership.md): three copies on any number of servers, and moving them
 - [raw-store](raw-store.md): the store that replaced Prometheus's TSDB
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different

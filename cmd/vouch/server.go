@@ -66,7 +66,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 	portFlags(f, &cfg.Port)
 	f.IntVar(&cores, "cores", 0, "the most cores to use at once, on a machine that is shared (default: all)")
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
-	f.BoolVar(&cfg.ForceJoin, "force-join", false, "after losing most disks: start anyway, without what only they held")
+	f.BoolVar(&cfg.ForceJoin, "force-join", false, "give up what this server has lost, as vouch recover would, once the other owners of its logs are all running and those that lost theirs have this flag too")
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")
 	logs = newLogging(cmd)
@@ -87,7 +87,7 @@ func joinCluster(cmd *cobra.Command, cfg *server.Config, tuning *pflag.FlagSet, 
 	if err != nil {
 		return err
 	}
-	cfg.Joined = &reply.Layout
+	cfg.Joined = &reply.Placement
 	for _, flag := range reply.Flags {
 		// The rules reach it through the log. Their files are on another machine.
 		if name, value, _ := strings.Cut(flag, "="); name != "rules" && !tuning.Changed(name) {

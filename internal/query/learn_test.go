@@ -36,7 +36,7 @@ type memoryLog struct {
 func (l *memoryLog) Append(_ context.Context, _ string, data []byte) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.entries = append(l.entries, shardlog.Entry{Position: uint64(len(l.entries) + 1), Time: time.Now().UnixMilli(), Data: data})
+	l.entries = append(l.entries, shardlog.Entry{Position: uint64(len(l.entries) + 1), Data: data})
 	return uint64(len(l.entries)), nil
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/placement"
 	"vouch/internal/query"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
@@ -24,8 +24,7 @@ import (
 )
 
 const (
-	// logPorts is how far above a server's port its log listens. The log takes the port 50 above
-	// that as well.
+	// logPorts is how far above a server's port its log listens.
 	logPorts  = 200
 	maxShards = 256
 )
@@ -37,12 +36,12 @@ type Config struct {
 	Listen  string   // host:port; by default this member's address
 	Members []Member // all servers, this one included; none if it is alone
 	// Joined comes from the ticket of a server that did not found its cluster. Members is then only itself.
-	Joined *layout.Layout
+	Joined *placement.Map
 	Flags  []string // the Tuning as it was given, for servers that join through this one
 	Port   access.Port
 	// Restore is the folder of the backup that a new cluster begins with.
 	Restore string
-	// ForceJoin starts the log even though too few peers can vouch for this server's disk.
+	// ForceJoin is this server's consent to a recovery, in place of an operator's command.
 	ForceJoin bool
 	// UnsafeNoSync is the control of power-loss tests. It loses data.
 	UnsafeNoSync bool
@@ -135,7 +134,7 @@ func ParseMember(text string) (Member, error) {
 func (c Config) urlOf(m Member) string { return c.Port.Credentials.Scheme() + m.Addr }
 
 // memberOf finds a member's HTTP address. One given in --members comes before the cluster's own word.
-func (c Config) memberOf(m layout.Member) Member {
+func (c Config) memberOf(m placement.Member) Member {
 	if i := slices.IndexFunc(c.Members, func(given Member) bool { return given.Name == m.Name }); i >= 0 {
 		return c.Members[i]
 	}
@@ -149,8 +148,8 @@ func (c Config) alone() bool { return len(c.Members) == 1 && c.Joined == nil }
 func logAddr(addr string) (string, error) {
 	host, text, err := net.SplitHostPort(addr)
 	port, _ := strconv.Atoi(text)
-	if err != nil || port < 1 || port+logPorts+50 > 65535 {
-		return "", fmt.Errorf("%q is not a host and a port up to %d, such as 127.0.0.1:9090", addr, 65535-logPorts-50)
+	if err != nil || port < 1 || port+logPorts > 65535 {
+		return "", fmt.Errorf("%q is not a host and a port up to %d, such as 127.0.0.1:9090", addr, 65535-logPorts)
 	}
 	return net.JoinHostPort(host, strconv.Itoa(port+logPorts)), nil
 }
@@ -171,8 +170,8 @@ func (c Config) complete() (Config, error) {
 			return c, fmt.Errorf("--members repeats the name or the address of %s=%s", m.Name, m.Addr)
 		}
 	}
-	if len(c.Members) > layout.MaxMembers {
-		return c, fmt.Errorf("--members lists %d servers, and a cluster has at most %d", len(c.Members), layout.MaxMembers)
+	if len(c.Members) > placement.MaxMembers {
+		return c, fmt.Errorf("--members lists %d servers, and a cluster has at most %d", len(c.Members), placement.MaxMembers)
 	}
 	self := slices.IndexFunc(c.Members, func(m Member) bool { return m.Name == c.Name })
 	if self < 0 {
@@ -188,6 +187,6 @@ func (c Config) complete() (Config, error) {
 	if c.alone() {
 		host = "" // No other server has to reach it, and it may listen on every address.
 	}
-	// The log's ports are on the same host, so this check is theirs too.
+	// The log's port is on the same host, so this check covers it too.
 	return c, cmp.Or(c.Check(), c.Alerting.Check(), c.Port.Credentials.CheckMember(host), c.Port.Check(c.Listen))
 }

@@ -45,7 +45,7 @@ func Join(ctx context.Context, cfg Config, addresses []string, log *slog.Logger)
 		if err = cmp.Or(err, json.Unmarshal(text, &reply)); err != nil {
 			return reply, fmt.Errorf("cannot read %s (%w); empty the folder, and the server will be refilled", path, err)
 		}
-		if m := reply.Layout.Member(joiner.Name); m == nil || m.Addr != joiner.LogAddr {
+		if m := reply.Placement.Member(joiner.Name); m == nil || m.Addr != joiner.LogAddr {
 			return reply, fmt.Errorf("%s joined under another name or address; restore those, or choose an empty --dir and a new --name", cfg.Dir)
 		}
 		return reply, nil

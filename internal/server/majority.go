@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"vouch/internal/log/placement"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -11,13 +12,13 @@ import (
 
 func (s *server) outages() (all apiv1.Outages) {
 	for _, log := range s.members.logs() {
-		missing, needed := s.missingOf(log.Holders)
+		missing, emptied, needed := s.missingOf(log)
 		if needed <= 0 {
 			continue
 		}
 		i := slices.IndexFunc(all, func(o apiv1.Outage) bool { return o.Needed == needed && slices.Equal(o.Missing, missing) })
 		if i < 0 {
-			i, all = len(all), append(all, apiv1.Outage{Missing: missing, Needed: needed})
+			i, all = len(all), append(all, apiv1.Outage{Missing: missing, Emptied: emptied, Needed: needed})
 		}
 		all[i].Logs = append(all[i].Logs, log.Name)
 	}
@@ -27,25 +28,33 @@ func (s *server) outages() (all apiv1.Outages) {
 func (s *server) lacksMajority(name string) bool {
 	for _, log := range s.members.logs() {
 		if log.Name == name {
-			_, needed := s.missingOf(log.Holders)
+			_, _, needed := s.missingOf(log)
 			return needed > 0
 		}
 	}
 	return false
 }
 
-// missingOf returns the holders that cannot vote, and how many of them a majority needs. One that is
-// still starting when this server has started is being held back, as it is with an empty disk.
-func (s *server) missingOf(holders []string) (missing []string, needed int) {
-	for _, name := range holders {
+// missingOf returns the owners that cannot vote, those of them that are running without the disk that they
+// voted with, and how many of them a majority needs. One that is still starting when this server has started is being held back.
+func (s *server) missingOf(log placement.Stream) (missing, emptied []string, needed int) {
+	b := s.Backend()
+	if b != nil {
+		if stream := b.Log.Stream(log.Name); !stream.Majority {
+			emptied = slices.Sorted(slices.Values(stream.Emptied))
+		}
+	}
+	for _, name := range log.Owners {
+		state := apiv1.Ready
 		if p := s.members.peer(name); p != nil {
-			if state := p.seen.Load().state; state == apiv1.Unreachable || state == apiv1.Starting && s.Backend() != nil {
-				missing = append(missing, name)
-			}
+			state = p.seen.Load().state
+		}
+		if state == apiv1.Unreachable || state == apiv1.Starting && b != nil || slices.Contains(emptied, name) {
+			missing = append(missing, name)
 		}
 	}
 	slices.Sort(missing)
-	return missing, len(holders)/2 + 1 - (len(holders) - len(missing))
+	return missing, emptied, len(log.Owners)/2 + 1 - (len(log.Owners) - len(missing))
 }
 
 // ableForRules also holds while nobody is ready for lack of a majority, so that the rules on the other

@@ -8,30 +8,30 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/log/placement"
 	"vouch/internal/log/shardlog"
-	"vouch/internal/log/shardlog/layout"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/store"
 )
 
-// members is the cluster's servers: at first those of --members, and then those of the log's layout.
+// members is the cluster's servers: at first those of --members, and then those of the log's placement.
 type members struct {
 	cfg      Config
 	changed  chan struct{} // has room for one
 	turnover atomic.Int64  // of list
 
 	mu      sync.Mutex // guards the rest, whose views are replaced and never modified
-	list    []layout.Member
-	streams []layout.Stream
+	list    []placement.Member
+	streams []placement.Stream
 	peers   []*peer
 	removed bool // this server is no longer among them
 }
 
 func newMembers(cfg Config) *members {
 	m := &members{cfg: cfg, changed: make(chan struct{}, 1)}
-	var given layout.Layout
+	var given placement.Map
 	for _, member := range cfg.Members {
-		given.Members = append(given.Members, layout.Member{Name: member.Name})
+		given.Members = append(given.Members, placement.Member{Name: member.Name})
 	}
 	if cfg.Joined != nil {
 		given = *cfg.Joined
@@ -40,8 +40,8 @@ func newMembers(cfg Config) *members {
 	return m
 }
 
-// follow takes the members of a layout.
-func (m *members) follow(in layout.Layout) {
+// follow takes the members of a placement.
+func (m *members) follow(in placement.Map) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var peers []*peer
@@ -57,13 +57,13 @@ func (m *members) follow(in layout.Layout) {
 	pause.Nudge(m.changed)
 }
 
-func (m *members) all() []layout.Member {
+func (m *members) all() []placement.Member {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.list
 }
 
-func (m *members) logs() []layout.Stream {
+func (m *members) logs() []placement.Stream {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.streams
@@ -109,7 +109,7 @@ func (m *members) urls() map[string]string {
 }
 
 // voters names the members that have finished joining.
-func (m *members) voters() []string { return layout.Layout{Members: m.all()}.Voters() }
+func (m *members) voters() []string { return placement.Map{Members: m.all()}.Voters() }
 
 // watchMembers keeps one goroutine probing each peer. It ends with ctx, or with this server's membership.
 func (s *server) watchMembers(ctx context.Context) error {

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/placement"
 	"vouch/internal/sched/pause"
 	"vouch/internal/server/api"
 	"vouch/internal/storage/shard"
@@ -28,7 +28,7 @@ func (s *server) state() apiv1.State {
 	switch b := s.Backend(); {
 	case b == nil:
 		return apiv1.Starting
-	case !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.Ready():
+	case !b.Log.Votes() || !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.Ready():
 		if s.outages() != nil {
 			return apiv1.NoMajority
 		}
@@ -84,7 +84,7 @@ func (s *server) peersIn(state apiv1.State) (peers []api.Peer) {
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(layout.Copies, len(members)), Self: s.cfg.Name, Outages: s.outages()}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
 	for _, m := range members {
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: s.stateOf(m.Name), Joining: m.Joining, Leaving: m.Leaving,

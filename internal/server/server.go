@@ -149,7 +149,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
 	defer func() { err = errors.Join(err, b.Log.Close()) }()
-	if err := restoreStates(ctx, s.restore, b.Log); err != nil {
+	if err := restoreStates(ctx, s.restore, b.Log); errors.Is(err, shardlog.ErrClosed) {
+		return errSuperseded
+	} else if err != nil {
 		return err
 	}
 
@@ -216,8 +218,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
 		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases,
-		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnLayout: s.members.follow,
-		TLS: s.cfg.Port.Credentials.WithMembers(), ForceJoin: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Logger: s.log,
+		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnPlacement: s.members.follow,
+		TLS: s.cfg.Port.Credentials.WithMembers(), ConsentToRecovery: s.cfg.ForceJoin, UnsafeNoSync: s.cfg.UnsafeNoSync, Clock: s.clock, Logger: s.log,
 	}
 	if s.restore != nil {
 		cfg.Cluster, _, _ = strings.Cut(s.restore.History, "/")

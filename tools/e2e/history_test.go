@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,11 +76,15 @@ func restartWith(c *harness.Cluster, name string, flags ...string) {
 // recoverFrom carries on from a dead survivor's disk, in place of dead servers whose folders are empty.
 func recoverFrom(t *testing.T, c *harness.Cluster, survivor string, lost ...string) {
 	t.Helper()
-	c.Restart(survivor)
-	time.Sleep(5 * time.Second) // The survivor must be running first.
-	for _, name := range lost {
-		restartWith(c, name, "--force-join")
+	names := append(lost, survivor)
+	for _, i := range rand.Perm(len(names)) {
+		c.Restart(names[i])
 	}
+	harness.Eventually(t, func() error {
+		output, _ := c.Vouch("recover")
+		return lacks(output, "shard-0", survivor, "all that was acknowledged after", "run this again with --yes")
+	})
+	succeeds(t, c, []string{"recover", "--yes"}, survivor)
 }
 
 func cutOf(t *testing.T, c *harness.Cluster, expr string) string {

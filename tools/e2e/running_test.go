@@ -116,7 +116,7 @@ func TestAWellClusterIsQuietAndShowsItsState(t *testing.T) {
 	p := c.Process("server-0")
 	identity, err := os.ReadFile(filepath.Join(p.Dir, "server.json"))
 	harness.Must(t, err)
-	harness.Must(t, os.WriteFile(filepath.Join(p.Dir, "server.json"), []byte(strings.Replace(string(identity), `"format":2`, `"format":99`, 1)), 0o644))
+	harness.Must(t, os.WriteFile(filepath.Join(p.Dir, "server.json"), []byte(strings.Replace(string(identity), fmt.Sprint(`"format":`, apiv1.Format), `"format":99`, 1)), 0o644))
 	output, _ := harness.Run(t, p.Argv...)
-	harness.Must(t, lacks(output, "has format 99, and this version of Vouch has 2"))
+	harness.Must(t, lacks(output, fmt.Sprint("has format 99, and this version of Vouch has ", apiv1.Format)))
 }

@@ -21,7 +21,7 @@ var ofRecoveries = []scenario{
 	{name: "silent-third", about: "one server stays silent while the other two restart, three times", script: silentThird, demands: healthyFleet},
 	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true},
 	{name: "backlogs", about: "collectors, and then servers, are killed as joined backlogs are delivered", script: backlogs, needsRoot: true},
-	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed between two writes", script: replaceTorn, shards: 12, demands: healthyFleet},
+	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed in mid-write", script: replaceTorn, shards: 12, demands: healthyFleet},
 }
 
 // blackout ends with the spools, the rules' missed steps, the backfill and the dashboards all due at once.
@@ -161,7 +161,7 @@ func replaceTorn(s *stage) {
 	s.operate("remove", lost.Name)
 	s.midMove()
 	s.Kill(torn)
-	s.TearSettings(torn)
+	s.TearWrite(torn)
 	s.wait(5)
 	s.Start(torn)
 	s.load.AwaitRecovery(s.ctx)

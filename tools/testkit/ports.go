@@ -9,23 +9,23 @@ import (
 )
 
 // A server's ports are counted up from one, so the kernel cannot pick them. These lie below the
-// kernel's own range, so that no connection takes one while its server is down. Pairs lie apart
+// kernel's own range, so that no connection takes one while its server is down. Single ones lie apart
 // from blocks, of which a few dozen scattered ports would spoil most.
 const (
-	firstPair, pairs, pairGap     = 10000, 1950, 50 // The log's second port is 50 above its first.
+	firstSingle, singles          = 10000, 2000
 	firstBlock, blocks, blockSize = 12000, 64, 300
 )
 
 // Address is a port on loopback.
 func Address(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// LogAddress reserves both ports of a member of the log until the test ends.
+// LogAddress reserves the port of a member of the log until the test ends.
 func LogAddress(t testing.TB) string {
 	t.Helper()
 	var port int
-	awaitPorts(t, "two ports are free", func() bool {
-		port = firstPair + rand.N(pairs)
-		return claim(t, port) && claim(t, port+pairGap) && free(port, 1) && free(port+pairGap, 1)
+	awaitPorts(t, "a port is free", func() bool {
+		port = firstSingle + rand.N(singles)
+		return claim(t, port) && free(port, 1)
 	})
 	return Address(port)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+
+	"vouch/internal/wire/apiv1"
 )
 
 // Drain starts to move a server's replicas to the others. It is removed once it has none.
@@ -16,4 +18,9 @@ func (c Client) Drain(ctx context.Context, name string) error {
 func (c Client) Remove(ctx context.Context, name string) error {
 	_, err := call[any](ctx, c, http.MethodDelete, "servers/"+url.PathEscape(name), nil)
 	return err
+}
+
+// Recover says what the logs that have lost most of their replicas would go on without, and has them do so if that is confirmed.
+func (c Client) Recover(ctx context.Context, r apiv1.Recovery) ([]apiv1.Loss, error) {
+	return call[[]apiv1.Loss](ctx, c, http.MethodPost, "recover", r)
 }

@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"strings"
 
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/placement"
 )
 
 // Roles of processes.
@@ -29,7 +29,7 @@ const (
 
 const (
 	pushPorts   = 100 // Gateway i listens this far above server i.
-	maxNodes    = layout.MaxMembers
+	maxNodes    = placement.MaxMembers
 	maxGateways = 100 // It keeps the ranges of ports apart.
 )
 
@@ -89,7 +89,7 @@ func (c Config) Ports() []int {
 	for i := range c.Nodes {
 		ports = append(ports, c.Port+i)
 		if c.Nodes > 1 {
-			ports = append(ports, c.Port+200+i, c.Port+250+i) // the log's
+			ports = append(ports, c.Port+200+i) // the log's
 		}
 	}
 	for i := range c.Gateways {

@@ -2,6 +2,7 @@ package render
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -75,4 +76,20 @@ func moves(w io.Writer, p apiv1.Placement) {
 	case !slices.ContainsFunc(p.Servers, func(s apiv1.ServerPlacement) bool { return !s.SafeToStop }):
 		t.row("\nSettled: every replica is whole, and it is safe to stop any one server.")
 	}
+}
+
+// Losses shows what a recovery gives up.
+func Losses(w io.Writer, losses []apiv1.Loss) {
+	t := newTable(w)
+	t.row("LOG\tLOST ON\tGOES ON FROM\tWHAT IS LOST")
+	for _, l := range losses {
+		what := fmt.Sprintf("all that was acknowledged after position %d", l.Kept)
+		if l.Survivor == "" {
+			what = "everything; only a backup has it"
+		} else if l.Through > 0 {
+			what += ", of " + moment(l.Through)
+		}
+		t.row("%s\t%s\t%s\t%s", l.Stream, strings.Join(l.Lost, ", "), cmp.Or(l.Survivor, "nobody"), what)
+	}
+	t.Flush()
 }

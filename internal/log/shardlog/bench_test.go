@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"vouch/internal/log/consensus"
 )
 
 // Traffic is what one member does in a benchmark: it reads every stream that it
@@ -41,12 +43,12 @@ func (r *Remote) Run(traffic Traffic, cost *Cost) error {
 	}
 	before := cpuTime()
 	var wg sync.WaitGroup
-	for name, s := range r.log.streams {
-		if name == layoutStream {
+	for name := range r.log.streams {
+		if name == consensus.PlacementStream {
 			continue
 		}
-		committed, _ := s.watch()
-		held := slices.Contains(r.log.Holders(name), r.log.cfg.Name)
+		committed := r.log.Stream(name).Replicas[r.log.cfg.Name].Position
+		held := slices.Contains(r.log.Owners(name), r.log.cfg.Name)
 		wg.Go(func() {
 			for from := committed + 1; held && ctx.Err() == nil; {
 				entries, _ := r.log.Read(ctx, name, from)
@@ -58,7 +60,7 @@ func (r *Remote) Run(traffic Traffic, cost *Cost) error {
 		})
 		wg.Go(func() {
 			data := make([]byte, traffic.Largest)
-			_, _ = rand.NewChaCha8([32]byte{}).Read(data) // NATS would compress anything less random.
+			_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 			for next := time.Now(); traffic.PerSecond > 0; {
 				next = next.Add(time.Duration(rand.Float64() * 2 * float64(time.Second) / traffic.PerSecond))
 				if r.log.pause(ctx, time.Until(next)) != nil || ctx.Err() != nil {

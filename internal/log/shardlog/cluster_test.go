@@ -20,8 +20,7 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/log/shardlog/layout"
-	"vouch/internal/wire/apiv1"
+	"vouch/internal/log/placement"
 	"vouch/tools/testkit"
 )
 
@@ -30,7 +29,6 @@ type process struct {
 	t      testing.TB
 	cfg    Config
 	socket string
-	stall  string // See stallEnv.
 	cmd    *exec.Cmd
 	output *lockedBuffer // The whole cluster's.
 }
@@ -54,16 +52,16 @@ func (b *lockedBuffer) String() string {
 
 func (p *process) start() {
 	settings, err := json.Marshal(struct {
-		Name, Dir string
-		Members   []Member
-		Joined    *layout.Layout
-		Streams   []string
-		ForceJoin bool
-	}{p.cfg.Name, p.cfg.Dir, p.cfg.Members, p.cfg.Joined, p.cfg.Streams, p.cfg.ForceJoin})
+		Name, Dir                       string
+		Members                         []Member
+		Joined                          *placement.Map
+		Streams                         []string
+		ConsentToRecovery, UnsafeNoSync bool
+	}{p.cfg.Name, p.cfg.Dir, p.cfg.Members, p.cfg.Joined, p.cfg.Streams, p.cfg.ConsentToRecovery, p.cfg.UnsafeNoSync})
 	must(p.t, err)
 	must(p.t, os.RemoveAll(p.socket))
 	p.cmd = exec.Command(os.Args[0])
-	p.cmd.Env = append(os.Environ(), memberEnv+"="+string(settings), stallEnv+"="+p.stall)
+	p.cmd.Env = append(os.Environ(), memberEnv+"="+string(settings))
 	p.cmd.Stderr = p.output
 	_, err = p.cmd.StdinPipe()
 	must(p.t, err)
@@ -109,14 +107,14 @@ func (p *process) invoke(method string, req, reply any) error {
 	return client.Call("Remote."+method, req, reply)
 }
 
-func (p *process) isOpen() bool { return p.call("Status", Request{}, new(apiv1.LogStatus)) == nil }
+func (p *process) votes() (votes bool) { return p.call("Votes", Request{}, &votes) == nil && votes }
 
-func (p *process) awaitOpen() {
+func (p *process) awaitVote() {
 	p.t.Helper()
-	await(p.t, p.cfg.Name+" opens", p.isOpen)
+	eventually(p.t, p.cfg.Name+" votes", p.votes)
 }
 
-var await = testkit.Within(patience)
+var eventually = testkit.Within(patience)
 
 // cluster is a set of members, and the record of all that they acknowledged.
 type cluster struct {
@@ -179,7 +177,7 @@ func (c *cluster) startLoad() {
 
 func (c *cluster) append(p *process, stream string, size int, timeout time.Duration) error {
 	data := make([]byte, size)
-	rand.Read(data) // Or NATS would compress it, and its Raft logs never fill.
+	rand.Read(data)
 	copy(data, fmt.Sprintf("%16d", c.nextEntry.Add(1)))
 	var position uint64
 	if err := p.call("Append", Request{Stream: stream, Data: data, Timeout: timeout}, &position); err != nil {
@@ -204,7 +202,7 @@ func (c *cluster) progress(n int, members ...*process) {
 	for _, p := range members {
 		for stream := range c.acks {
 			key := [2]string{p.cfg.Name, stream}
-			await(c.t, fmt.Sprint(key, " makes progress"), func() bool {
+			eventually(c.t, fmt.Sprint(key, " makes progress"), func() bool {
 				c.mu.Lock()
 				defer c.mu.Unlock()
 				return c.ackedBy[key] >= before[key]+n
@@ -252,7 +250,7 @@ func (c *cluster) checkStream(method, stream string, members ...*process) {
 			sum, acked := acks[e.Position]
 			id, want := string(e.Data[:16]), reference[i]
 			if e.Position != req.From+uint64(i) || acked && sum != crc32.ChecksumIEEE(e.Data) || seen[id] ||
-				e.Time != want.Time || !bytes.Equal(e.Data, want.Data) {
+				!bytes.Equal(e.Data, want.Data) {
 				c.t.Fatalf("%s@%d on %s is wrong: position %d, entry %s, acknowledged %t, seen before %t",
 					stream, req.From+uint64(i), p.cfg.Name, e.Position, id, acked, seen[id])
 			}

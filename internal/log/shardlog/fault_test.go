@@ -1,10 +1,10 @@
 package shardlog
 
 import (
-	"bytes"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -46,7 +46,7 @@ func TestAnOldDiskForksTheLogWithoutTheGuard(t *testing.T) {
 	t.Parallel()
 	cl := loadedCluster(t)
 	a, b, c := cl.members[0], cl.members[1], cl.members[2]
-	b.cfg.ForceJoin, c.cfg.ForceJoin = true, true
+	b.cfg.UnsafeNoSync, c.cfg.UnsafeNoSync = true, true // They then trust their disks.
 	loseTheOnlyWitness(cl, a, b, c, func() func() { return b.backUp(false) })
 	cl.progress(10, b, c)
 	if len(cl.forked()) == 0 {
@@ -68,15 +68,12 @@ func loseTheOnlyWitness(cl *cluster, a, b, c *process, prepare func() (spoil fun
 	start(b, c)
 }
 
-// holdsBack checks that b stays out for longer than every wait of the guard and an election.
+// holdsBack checks that b gets no vote for longer than every wait of the guard and an election.
 func holdsBack(cl *cluster, b *process) {
 	cl.t.Helper()
-	await(cl.t, "the guard objects", func() bool {
-		return b.isOpen() || strings.Contains(cl.output.String(), `msg="held back from the log" member=`+b.cfg.Name)
-	})
-	time.Sleep(4 * time.Second)
-	if b.isOpen() {
-		cl.t.Fatal("a member with a bad disk joined, with nobody to vouch for it")
+	time.Sleep(6 * time.Second)
+	if b.votes() {
+		cl.t.Fatal("a member with a bad disk votes, with nobody to vouch for it")
 	}
 }
 
@@ -88,41 +85,21 @@ func secondFailure(prepare func(b *process) (spoil func())) func(cl *cluster, a,
 	}
 }
 
-func damageTwoAheadOfTheThird(cl *cluster, a, b, c *process) {
-	a.snapshot()
-	b.snapshot()
-	cl.progress(2, c)
-	kill(c)
-	cl.progress(2, a, b)
-	kill(a, b)
-	for _, p := range []*process{a, b} {
-		p.damage(streamBlock, func(f *os.File, _ int64) error { return flipBit(f, 6000) })
+// fill writes enough that damage to the middle of a file is far from its end.
+func (c *cluster) fill(through *process) {
+	for range 10 {
+		must(c.t, c.append(through, "x", 100_000, patience))
 	}
-	start(a, b, c)
 }
 
-func losePowerAfterATrim(cl *cluster, a, b, c *process) {
-	for _, p := range cl.members {
-		p.snapshot()
-	}
-	cl.progress(10, a, b, c)
-	cl.mu.Lock()
-	cl.trimmed["x"] = uint64(len(cl.acks["x"]))
-	cl.mu.Unlock()
-	must(cl.t, a.call("Trim", Request{Stream: "x", From: cl.trimmed["x"]}, new(bool)))
-	cl.progress(3, a, b, c)
-	kill(a, b, c)
-	for _, p := range cl.members { // What was synced has been trimmed, and the rest is only in the Raft log.
-		must(cl.t, os.RemoveAll(filepath.Join(p.cfg.Dir, filepath.Dir(streamBlock))))
-	}
+// flipAt flips a bit a share of the way through a file.
+func flipAt(share float64) func(*os.File, int64) error {
+	return func(f *os.File, size int64) error { return flipBit(f, int64(2*share*float64(size))) }
 }
 
 const (
-	streamBlock    = "data/jetstream/$G/streams/x/msgs/1.blk"
-	streamSettings = "data/jetstream/$G/streams/x/meta.inf"
-	raftBlocks     = "data/jetstream/$SYS/_js_/S-*/msgs/*.blk"
-	snapshots      = "data/jetstream/$SYS/_js_/S-*/snapshots/snap.*"
-	guardsLedger   = "guard.json"
+	segments = "*.wal"
+	stamp    = "stamp"
 )
 
 var scenarios = map[string]func(cl *cluster, a, b, c *process){
@@ -132,13 +109,13 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 			cl.progress(3, p[1:]...)
 			cl.check("Read", p[1:]...)
 			p[0].start()
-			p[0].awaitOpen()
+			p[0].awaitVote()
 		}
 	},
 	"each is paused in turn": func(cl *cluster, a, b, c *process) {
 		for _, p := range [][]*process{{a, b, c}, {b, c, a}, {c, a, b}} {
 			p[0].pause()
-			time.Sleep(3 * time.Second) // Its routes are dropped by then.
+			time.Sleep(3 * time.Second) // Its connections are dropped by then.
 			cl.progress(3, p[1:]...)
 			cl.check("Read", p[1:]...)
 			p[0].resume()
@@ -153,17 +130,15 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		}
 		cl.expectNoDamage()
 	},
-	"all are killed as they save a stream's settings": func(cl *cluster, a, b, c *process) {
-		for _, p := range cl.members {
-			p.snapshot() // Or the Raft log would make up for a replica that NATS dropped.
-		}
+	"all are killed in mid-write": func(cl *cluster, a, b, c *process) {
 		kill(a, b, c)
 		for _, p := range cl.members {
-			p.tearSettings()
+			p.tearWrite()
 		}
-		start(a, b, c)
-		cl.progress(1, a, b, c)
+		start(a, b)
+		cl.progress(1, a, b)
 		cl.expectNoDamage()
+		c.start()
 	},
 	"all are killed and one stays dead": func(cl *cluster, a, b, c *process) {
 		kill(a, b, c)
@@ -191,55 +166,37 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		cl.trimmed["x"] = 30
 		must(cl.t, a.call("Trim", Request{Stream: "x", From: 30}, new(bool)))
 		cl.progress(1, a, b, c)
-		a.snapshot()
-		c.snapshot()
 		kill(b)
 		b.wipe()
 		b.start()
-		b.awaitOpen()
+		b.awaitVote()
 		err := b.call("Read", Request{Stream: "x", From: 29, Through: 29}, new([]Entry))
 		if err == nil || !strings.Contains(err.Error(), ErrTrimmed.Error()) {
 			cl.t.Errorf("reading a trimmed entry: %v", err)
 		}
 	},
-	"all lose power after a trim past their snapshots": func(cl *cluster, a, b, c *process) {
-		losePowerAfterATrim(cl, a, b, c)
-		start(a, b, c)
-	},
-	"all lose power after such a trim, and one stays dead": func(cl *cluster, a, b, c *process) {
-		losePowerAfterATrim(cl, a, b, c)
-		a.stall = "a power cut emptied"
+	"all are killed after a trim, and one stays dead": func(cl *cluster, a, b, c *process) {
+		cl.progress(10, a, b, c)
+		cl.mu.Lock()
+		cl.trimmed["x"] = uint64(len(cl.acks["x"]))
+		cl.mu.Unlock()
+		must(cl.t, a.call("Trim", Request{Stream: "x", From: cl.trimmed["x"]}, new(bool)))
+		kill(a, b, c)
 		start(a, b)
 		cl.progress(5, a, b)
 		cl.check("ReadOwn", a, b)
 		c.start()
 	},
-	"all lose power with several blocks unsynced": func(cl *cluster, a, b, c *process) {
-		for _, p := range cl.members {
-			p.snapshot()
-		}
-		for range 2 { // Into a second block, and short of the next snapshot.
-			must(cl.t, cl.append(a, "x", 2<<20+1<<19, patience))
-		}
-		cl.check("ReadOwn", a, b, c)
-		kill(a, b, c)
-		for _, p := range cl.members {
-			p.damage(streamBlock, func(f *os.File, _ int64) error { return f.Truncate(1 << 20) })
-		}
-		start(a, b, c)
-		cl.progress(1, a, b, c)
-		cl.expectNoDamage()
-	},
 	"one is wiped and another dies as it catches up": func(cl *cluster, a, b, c *process) {
 		kill(b)
 		b.wipe()
 		b.start()
-		await(cl.t, "b is let in", func() bool { return strings.Contains(cl.output.String(), "rebuilding the log") })
+		eventually(cl.t, "b is let in", func() bool { return strings.Count(cl.output.String(), "msg=open member=b") > 1 })
 		kill(a)
 		time.Sleep(3 * time.Second)
 		a.start()
 	},
-	"two are wiped and joined by force": func(cl *cluster, a, b, c *process) {
+	"two are wiped, and recovered": func(cl *cluster, a, b, c *process) {
 		cl.stopLoad()
 		cl.check("ReadOwn", a)
 		kill(b, c)
@@ -247,78 +204,79 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		c.wipe()
 		start(b, c)
 		holdsBack(cl, b)
-		kill(b, c)
-		b.cfg.ForceJoin, c.cfg.ForceJoin = true, true
-		start(b, c)
+		must(cl.t, b.call("Recover", Request{}, new(bool)))
 		cl.startLoad()
 	},
 
 	"second failure: an empty disk": secondFailure(func(b *process) func() { return b.wipe }),
 	"second failure: an old copy":   secondFailure(func(b *process) func() { return b.backUp(false) }),
-	"second failure: a bit flipped in the Raft log": secondFailure(func(b *process) func() {
-		return func() { b.damage(raftBlocks, flipBit) }
+	"second failure: a bit flipped in its last write": secondFailure(func(b *process) func() {
+		return func() { b.damage(segments, func(f *os.File, size int64) error { return flipBit(f, 2*size-2) }) }
 	}),
-	"second failure: the Raft log cut short": secondFailure(func(b *process) func() {
-		return func() { b.damage(raftBlocks, cutToATenth) }
+	"second failure: its log cut short": secondFailure(func(b *process) func() {
+		return func() { b.damage(segments, cutToATenth) }
 	}),
 	"second failure: an old snapshot of the volume": func(cl *cluster, a, b, c *process) {
 		restore := b.backUp(true)
-		time.Sleep(4 * tickInterval) // c must have recorded a later count of b.
+		time.Sleep(4 * time.Second) // c must have recorded a later count of b.
 		secondFailure(func(*process) func() { return restore })(cl, a, b, c)
 	},
 
-	"bits flip in a snapshot, then in the ledger": func(cl *cluster, a, b, c *process) {
-		b.snapshot()
-		for _, files := range []string{snapshots, guardsLedger} {
+	"bits flip in every file, then in the stamp": func(cl *cluster, a, b, c *process) {
+		for _, files := range []string{segments, stamp} {
 			kill(b)
 			b.damage(files, flipBit)
 			b.start()
-			b.awaitOpen()
+			b.awaitVote()
 		}
 	},
-	"bits flip in the entries of two while all are down": func(cl *cluster, a, b, c *process) {
-		for _, p := range cl.members {
-			p.snapshot() // Or the Raft log would make up for it.
-		}
+	"bits flip in the entries of all three while all are down": func(cl *cluster, a, b, c *process) {
+		cl.fill(a)
+		cl.progress(5, a, b, c)
 		kill(a, b, c)
-		a.damage(streamBlock, flipBit)
-		b.damage(streamBlock, flipBit)
+		for i, p := range cl.members {
+			p.damage(segments, flipAt(0.2*float64(i+1)))
+		}
 		start(a, b, c)
 	},
-	"bits flip in the entries of two and the third lags": damageTwoAheadOfTheThird,
-	"two stall between mending their entries and restarting": func(cl *cluster, a, b, c *process) {
-		a.stall, b.stall = "mended a replica", "mended a replica"
-		damageTwoAheadOfTheThird(cl, a, b, c)
-	},
-	"a bit flips in the entries of one that runs": func(cl *cluster, a, b, c *process) {
-		for range 3 { // Fill the first block, and push it out of the cache.
-			must(cl.t, cl.append(a, "x", 3<<20, patience))
-		}
-		cl.check("ReadOwn", b)
-		b.damage(streamBlock, flipBit)
-		await(cl.t, "b finds the hole", func() bool {
-			cl.check("Read", b)
-			time.Sleep(time.Second)
-			return strings.Contains(cl.output.String(), "rebuilding the log")
-		})
-	},
-	"a peer stalls as one with a hole leaves to rebuild": func(cl *cluster, a, b, c *process) {
-		c.snapshot()
+	"bits flip in the entries of two and the third lags": func(cl *cluster, a, b, c *process) {
+		cl.progress(2, c)
 		kill(c)
-		a.pause() // So that c passes no barrier, and starts with its hole.
-		c.damage(streamBlock, flipBit)
-		c.start()
-		time.Sleep(5 * time.Second)
-		a.resume()
-		await(cl.t, "c leaves", func() bool { return strings.Contains(cl.output.String(), "rebuild") })
+		cl.progress(2, a, b)
+		kill(a, b)
+		for _, p := range []*process{a, b} {
+			p.damage(segments, func(f *os.File, _ int64) error { return flipBit(f, 6000) })
+		}
+		start(a, b, c)
+	},
+	"bits flip in what only two have": func(cl *cluster, a, b, c *process) {
+		kill(c)
+		cl.fill(a)
+		cl.progress(5, a, b)
+		kill(a, b)
+		a.damage(segments, flipAt(0.3))
+		b.damage(segments, flipAt(0.6))
+		start(a, b, c)
+	},
+	"a bit flips in entries that nobody reads": func(cl *cluster, a, b, c *process) {
+		cl.fill(a)
+		b.damage(segments, flipBit)
+		eventually(cl.t, "b finds and repairs them", func() bool { return strings.Contains(cl.output.String(), "repaired entries") })
+	},
+	"a peer stalls as one with a hole starts": func(cl *cluster, a, b, c *process) {
+		cl.fill(a)
+		cl.progress(5, a, b, c)
+		kill(c)
 		a.pause()
-		time.Sleep(7 * time.Second)
+		c.damage(segments, flipBit)
+		c.start()
+		cl.progress(3, b, c)
+		cl.check("ReadOwn", c)
 		a.resume()
-		await(cl.t, "c is rebuilt after all", func() bool { return strings.Contains(cl.output.String(), "rebuilding the log") })
 	},
 	"a disk takes no writes for a while": func(cl *cluster, a, b, c *process) {
 		must(cl.t, b.call("LimitFiles", Request{Through: 1}, new(bool)))
-		await(cl.t, "b notices", func() bool { return strings.Contains(cl.output.String(), "takes no writes") })
+		eventually(cl.t, "b notices", func() bool { return strings.Contains(cl.output.String(), "takes no writes") })
 		cl.progress(5, a, c)
 		must(cl.t, b.call("LimitFiles", Request{Through: math.MaxUint64}, new(bool)))
 	},
@@ -326,28 +284,23 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 
 func (c *cluster) expectNoDamage() {
 	c.t.Helper()
-	if strings.Contains(c.output.String(), "damaged") {
+	if strings.Contains(c.output.String(), "damaged") || strings.Contains(c.output.String(), "before it votes") {
 		c.t.Error("a crash was taken for damage")
 	}
 }
 
-// tearSettings leaves what a kill does between the two writes of an update: new settings, and the checksum of the old.
-func (p *process) tearSettings() {
-	path := filepath.Join(p.cfg.Dir, streamSettings)
-	settings, err := os.ReadFile(path)
+// tearWrite leaves what a kill does in the middle of a write: the start of a record that is longer than the file.
+func (p *process) tearWrite() {
+	paths, _ := filepath.Glob(filepath.Join(p.cfg.Dir, segments))
+	content, err := os.ReadFile(slices.Max(paths))
 	must(p.t, err)
-	must(p.t, os.WriteFile(path, bytes.Replace(settings, []byte("{"), []byte(`{"description":"new",`), 1), 0o600))
+	must(p.t, os.WriteFile(slices.Max(paths), append(content, content[:20]...), 0o600))
 }
 
 func (p *process) wipe() { must(p.t, os.RemoveAll(p.cfg.Dir)) }
 
-// snapshot asks until one is taken: NATS refuses while it takes its own, or sends one.
-func (p *process) snapshot() {
-	await(p.t, p.cfg.Name+" takes a snapshot", func() bool { return p.call("Snapshot", Request{Stream: "x"}, new(bool)) == nil })
-}
-
 // backUp copies the member's directory, and returns what puts the copy in its
-// place. A copy asVolume keeps the ledger's inode, like a snapshot of a device.
+// place. A copy asVolume keeps the stamp's inode, like a snapshot of a device.
 func (p *process) backUp(asVolume bool) (restore func()) {
 	if p.cmd != nil {
 		p.pause()
@@ -357,8 +310,8 @@ func (p *process) backUp(asVolume bool) (restore func()) {
 	backup := p.cfg.Dir + ".backup"
 	must(p.t, os.CopyFS(backup, os.DirFS(p.cfg.Dir)))
 	if asVolume {
-		must(p.t, os.Remove(filepath.Join(backup, guardsLedger)))
-		must(p.t, os.Link(filepath.Join(p.cfg.Dir, guardsLedger), filepath.Join(backup, guardsLedger)))
+		must(p.t, os.Remove(filepath.Join(backup, stamp)))
+		must(p.t, os.Link(filepath.Join(p.cfg.Dir, stamp), filepath.Join(backup, stamp)))
 	}
 	return func() {
 		p.wipe()

@@ -1,36 +1,86 @@
 package shardlog
 
 import (
-	"encoding/hex"
-	"fmt"
+	"slices"
+	"sync"
 
-	"github.com/nats-io/nats.go"
+	"vouch/internal/wire/codec"
 )
 
-// What a slow listener may have waiting before it starts to miss messages.
-const (
-	maxPendingGossip      = 16384
-	maxPendingGossipBytes = 2 * maxPayload
-)
+// maxPendingGossip is what a slow listener may have waiting before it starts to miss messages.
+const maxPendingGossip = 1024
 
-// gossipSubject encodes the topic, so that none of its characters is a wildcard.
-func gossipSubject(topic string) string { return "gossip._" + hex.EncodeToString([]byte(topic)) }
-
-// Announce sends data to the topic's listeners on every member, this one
-// included. It is not stored, and may be lost.
-func (l *Log) Announce(topic string, data []byte) {
-	_ = l.conn.Publish(gossipSubject(topic), data) // Best effort.
+// gossip is this member's listeners.
+type gossip struct {
+	mu     sync.RWMutex
+	topics map[string][]chan []byte
+	closed bool
 }
 
-// Listen calls f with each announcement on the topic, one at a time, until stop
-// or Close. A call that has begun may outlast them. f may keep data.
+// Announce sends data to the topic's listeners on every member of this history, this one
+// included. It is not stored, and may be lost. The caller must not change data afterwards.
+func (l *Log) Announce(topic string, data []byte) {
+	l.gossip.deliver(topic, data)
+	if l.mesh != nil {
+		l.mesh.Send("", false, func(dst []byte) []byte {
+			return append(append(appendNumbers(l.wrap(dst, gossipFrame), uint64(len(topic))), topic...), data...)
+		})
+	}
+}
+
+// Listen calls f with each announcement on the topic, one at a time, until stop or Close.
+// Calls for what has come by then may outlast them. f may keep data, and must not change it.
 func (l *Log) Listen(topic string, f func(data []byte)) (stop func(), err error) {
-	sub, err := l.conn.Subscribe(gossipSubject(topic), func(m *nats.Msg) { f(m.Data) })
-	if err == nil {
-		err = sub.SetPendingLimits(maxPendingGossip, maxPendingGossipBytes)
+	g, pending := &l.gossip, make(chan []byte, maxPendingGossip)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		return nil, ErrClosed
 	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot listen to %s: %w", topic, err)
+	if g.topics == nil {
+		g.topics = map[string][]chan []byte{}
 	}
-	return func() { _ = sub.Unsubscribe() }, nil // It fails only if already stopped.
+	g.topics[topic] = append(g.topics[topic], pending)
+	go func() {
+		for data := range pending {
+			f(data)
+		}
+	}()
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if i := slices.Index(g.topics[topic], pending); i >= 0 {
+			g.topics[topic] = slices.Delete(g.topics[topic], i, i+1)
+			close(pending)
+		}
+	}, nil
+}
+
+func (g *gossip) hear(frame []byte) {
+	d := codec.NewDecoder(frame)
+	if topic := d.Text(); d.Err() == nil {
+		g.deliver(topic, d.Rest())
+	}
+}
+
+func (g *gossip) deliver(topic string, data []byte) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for _, pending := range g.topics[topic] {
+		select {
+		case pending <- data:
+		default:
+		}
+	}
+}
+
+func (g *gossip) close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, listeners := range g.topics {
+		for _, pending := range listeners {
+			close(pending)
+		}
+	}
+	g.topics, g.closed = nil, true
 }

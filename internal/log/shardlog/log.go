@@ -1,193 +1,266 @@
-// Package shardlog is the replicated log: named streams of entries, each synced
-// on a quorum before it is acknowledged. It embeds NATS JetStream and keeps to
-// itself the rules that make that safe, which journal/log.md explains.
+// Package shardlog is the replicated log: named streams of entries, each synced on a majority of its owners
+// before it is acknowledged. Package consensus decides everything. This one gives it a clock, the files
+// of package wal and the connections of package mesh, and lets callers wait for it.
 //
-// Each stream is held by three of the members, which the layout names. Any
-// member can append to any stream, and read it.
+// Each stream is owned by three of the members, which the placement names. Any member can append to any stream, and read it.
 //
-// Reads are not linearizable. To learn how far a stream is committed, append to
-// it and read up to the position that comes back.
+// Reads are not linearizable. To learn how far a stream is committed, append to it and read up to the position that comes back.
 package shardlog
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/nats-io/nats.go"
-	"github.com/nats-io/nats.go/jetstream"
-
-	"vouch/internal/log/shardlog/guard"
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/consensus"
+	"vouch/internal/log/mesh"
+	"vouch/internal/log/placement"
+	"vouch/internal/log/wal"
+	"vouch/internal/sched/pause"
 )
 
 // MaxEntry is the size of the largest entry, in bytes.
 const MaxEntry = 16 << 20
 
 var (
-	// ErrTrimmed says that an entry is gone from every replica that can be reached.
+	// ErrTrimmed says that an entry is gone from the log.
 	ErrTrimmed = errors.New("the entry was trimmed from the log; start from a newer checkpoint")
-	// ErrClosed is returned by calls that were made or still waiting after Close.
+	// ErrClosed is returned by calls that were made or still waiting after Close, or once the log is Superseded.
 	ErrClosed = errors.New("the log is closed")
 	// ErrRemoved is returned by Open once the cluster has removed this member.
-	ErrRemoved = guard.ErrRemoved
+	ErrRemoved = consensus.ErrRemoved
 )
 
-// Entry is a committed record. All its fields are the same on every member.
+// Entry is a committed record. It is the same on every member.
 type Entry struct {
 	Position uint64 // The first is 1.
-	Time     int64  // Unix ms, by the leader's clock: it can step back after an election.
-	Data     []byte // The caller's to keep.
+	Data     []byte // The caller may keep it, and must not change it.
 }
 
 // Log is one member's handle on the log. It is safe for concurrent use.
 type Log struct {
-	cfg     Config
-	streams map[string]*stream
-	guard   *guard.Guard
-	broker  *broker
-	conn    *nats.Conn
-	js      jetstream.JetStream
-	layout  atomic.Pointer[layout.Layout]
-	census  census
+	cfg       Config
+	streams   map[string]int
+	wal       *wal.Log
+	mesh      *mesh.Mesh // nil if it is alone.
+	placement atomic.Pointer[placement.Map]
+	history   atomic.Pointer[History] // Set once, before Open returns.
+	gossip    gossip
 
-	compacted atomic.Bool // The metadata has had a snapshot since Open.
+	mu        sync.Mutex // Guards the node and the rest of this group. Release it with unlock.
+	node      *consensus.Node
+	adoptions int // The node's, when Open returned.
+	results   map[uint64]chan consensus.Result
+	fetches   map[uint64]chan page
+	advanced  []chan struct{}   // By stream. Each is closed when its readers should look again, and nil while none waits.
+	callers   map[string]string // The addresses of those who may be members that this one has not heard of.
+	message   *consensus.Message
+	encode    func([]byte) []byte // Encodes that.
 
-	history    History
-	superseded chan struct{}
+	writable   chan struct{}
+	joined     chan struct{} // Closed once the member has a history, or the node has failed.
+	superseded context.Context
+	supersede  context.CancelFunc
 
+	open    context.Context // Ends at Close, or with the history. Callers get nothing after that.
+	shut    context.CancelFunc
 	life    context.Context // Ends at Close.
 	end     context.CancelFunc
 	workers sync.WaitGroup
+	closing func() error
 }
 
-// Open joins the cluster and returns once every stream exists and has a leader.
-// That can take as long as other members are missing; ctx bounds only this wait.
+// Open returns once the member knows its history: at once if it is on its disk and the peers have
+// had their say, and otherwise when a peer gives it, or all founders are there. ctx bounds only this
+// wait. The streams need not have leaders yet, and calls wait for that.
 func Open(ctx context.Context, cfg Config) (*Log, error) {
 	cfg, err := cfg.complete()
 	if err != nil {
 		return nil, err
 	}
-	if err := tuneRaft(); err != nil {
+	l := &Log{
+		cfg: cfg, streams: map[string]int{}, results: map[uint64]chan consensus.Result{}, fetches: map[uint64]chan page{}, callers: map[string]string{},
+		writable: make(chan struct{}, 1), joined: make(chan struct{}),
+	}
+	l.life, l.end = context.WithCancel(context.Background())
+	l.open, l.shut = context.WithCancel(l.life)
+	l.superseded, l.supersede = context.WithCancel(context.Background())
+	l.closing = sync.OnceValue(l.close)
+	l.encode = func(dst []byte) []byte { return l.message.AppendTo(append(dst, consensusFrame)) }
+	if err := l.start(); err != nil {
 		return nil, err
 	}
-	l := &Log{cfg: cfg, streams: map[string]*stream{}, broker: newBroker(cfg), superseded: make(chan struct{})}
-	l.life, l.end = context.WithCancel(context.Background())
-	for _, name := range cfg.Streams {
-		l.streams[name] = newStream(name)
+	select {
+	case <-l.joined:
+		l.mu.Lock()
+		err = l.node.Err()
+		l.mu.Unlock()
+	case <-ctx.Done():
+		err = fmt.Errorf("%s has an empty folder, and has found neither a cluster nor all its founders: %w", cfg.Name, ctx.Err())
 	}
-	if err := l.join(ctx); err != nil {
+	if err != nil {
 		l.Close()
 		return nil, err
 	}
 	return l, nil
 }
 
-func (l *Log) join(ctx context.Context) (err error) {
-	if err := l.openGuard(); err != nil {
+func (l *Log) start() error {
+	cfg, first := l.cfg, l.cfg.firstPlacement()
+	for i, s := range first.Streams {
+		l.streams[s.Name] = i
+	}
+	l.advanced = make([]chan struct{}, len(first.Streams))
+	files, saved, err := wal.Open(cfg.Dir, cfg.UnsafeNoSync)
+	if err != nil {
 		return err
 	}
-	if err := l.guard.Admit(ctx); err != nil {
-		return err
+	l.wal = files
+	l.node, err = consensus.New(consensus.Config{
+		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
+		Started: l.cfg.Clock.Now().UnixMilli(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
+	}, saved)
+	if err == nil && !cfg.alone() {
+		l.mesh, err = mesh.Listen(mesh.Config{
+			Name: cfg.Name, Addr: cfg.self().Addr, Listen: cfg.Listen, TLS: cfg.TLS, Logger: cfg.Logger,
+			Receive: l.receive, Lost: l.lost, Listening: l.greet,
+		})
 	}
-	founding := l.guard.FirstBoot() && !l.cfg.alone()
-	if err := l.broker.start(l.Members()); err != nil {
-		return err
+	if err != nil {
+		return errors.Join(err, files.Close())
 	}
-	if l.conn, err = l.broker.connect(); err != nil {
-		return fmt.Errorf("cannot connect to the log's server: %w", err)
+	l.do(func() {})
+	if l.mesh != nil {
+		l.mesh.Start()
 	}
-	if l.js, err = jetstream.New(l.conn); err != nil {
-		return err
-	}
-	if err := errors.Join(l.serveFetches(), l.followCommits(), l.followCensus()); err != nil {
-		return err
-	}
-	l.guard.Started()
-	l.workers.Go(l.repeatCommits)
-	l.workers.Go(l.watch)
-	l.workers.Go(l.takeCensus)
-	if !l.cfg.alone() {
-		l.workers.Go(l.followLayout)
-	}
-	if err := l.createStreams(ctx); err != nil {
-		return err
-	}
-	if err := l.checkBases(); err != nil {
-		return err
-	}
-	// Nothing may be acknowledged while a member with an empty disk could still take the streams for new.
-	for began := time.Now(); founding && time.Since(began) < foundingWait && !l.compacted.Load() && !snapshotMetadata(l.broker.running.Load(), len(l.streams)); {
-		if err := l.pause(ctx, retryPause); err != nil {
-			return fmt.Errorf("cannot compact the log's metadata: %w", err)
-		}
-	}
-	if err := l.enterHistory(ctx); err != nil {
-		return err
-	}
-	return l.guard.Formed(ctx, l.marks(raftGroups(l.broker.running.Load())))
-}
-
-// Close leaves the cluster. It may be called more than once.
-func (l *Log) Close() error {
-	l.end()
-	l.workers.Wait()
-	if l.conn != nil {
-		l.conn.Close()
-	}
-	l.broker.stop()
-	if l.guard != nil {
-		l.guard.Close()
-	}
+	l.workers.Go(l.tick)
+	l.workers.Go(l.write)
+	l.workers.Go(l.tend)
 	return nil
 }
 
-// Copies is the number of members that hold each entry when all are well.
-func (l *Log) Copies() int { return min(layout.Copies, len(l.Members())) }
+// Close leaves the cluster. It may be called more than once.
+func (l *Log) Close() error { return l.closing() }
 
-func (l *Log) stream(name string) (*stream, error) {
-	s, ok := l.streams[name]
-	if !ok {
-		return nil, fmt.Errorf("the log has no stream %q; add it to Config.Streams", name)
+func (l *Log) close() error {
+	l.end()
+	if l.mesh != nil {
+		l.mesh.Close()
 	}
-	return s, nil
+	l.gossip.close()
+	l.workers.Wait()
+	return errors.Join(l.wal.Stamp(), l.wal.Close())
 }
 
+// do gives the node an input.
+func (l *Log) do(input func()) {
+	l.mu.Lock()
+	defer l.unlock()
+	input()
+}
+
+// unlock first carries out what the node wants done. None of that waits.
+func (l *Log) unlock() {
+	defer l.mu.Unlock()
+	n, out := l.node, &l.node.Out
+	l.followHistory()
+	if was := l.placement.Load(); was == nil || was.Version != n.Placement().Version {
+		l.setPlacement(n.Placement())
+	}
+	for i := 0; i < len(out.Messages) && l.mesh != nil; i++ {
+		l.message = &out.Messages[i]
+		l.mesh.Send(l.message.To, l.message.Bulky(), l.encode)
+	}
+	for _, result := range out.Results {
+		if waiter := l.results[result.ID]; waiter != nil {
+			waiter <- result
+			delete(l.results, result.ID)
+		}
+	}
+	for _, stream := range out.Advanced {
+		if l.advanced[stream] != nil {
+			close(l.advanced[stream])
+			l.advanced[stream] = nil
+		}
+	}
+	out.Reset()
+	if n.WantsWrite() {
+		pause.Nudge(l.writable)
+	}
+}
+
+func (l *Log) tick() {
+	ticker := time.NewTicker(consensus.TickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			l.do(func() {
+				l.node.Tick(l.cfg.Clock.Now().UnixMilli())
+				l.callBack()
+			})
+		case <-l.life.Done():
+			return
+		}
+	}
+}
+
+// The first byte of a frame says what it is.
 const (
-	// attemptTimeout is how long a request may go unanswered before we suspect
-	// that it went to a leader that is no more.
-	attemptTimeout = 500 * time.Millisecond
-	// foundingWait bounds the wait for a snapshot of the metadata: a member that was sent one has nothing to compact.
-	foundingWait = 3 * time.Second
-	retryPause   = 25 * time.Millisecond
+	consensusFrame = iota
+	gossipFrame
+	fetchFrame
+	pageFrame
 )
 
-// retry calls try, with a timeout each time, until it succeeds or ctx or the log ends.
-func (l *Log) retry(ctx context.Context, timeout time.Duration, try func(context.Context) error) error {
-	for {
-		attempt, cancel := context.WithTimeout(ctx, timeout)
-		err := try(attempt)
-		cancel()
-		if err == nil {
-			return nil
+func (l *Log) receive(from string, frame []byte) {
+	if len(frame) > 0 && frame[0] == consensusFrame {
+		var m consensus.Message
+		if m.Decode(frame[1:]) == nil {
+			l.do(func() { l.node.Receive(from, &m) })
 		}
-		if stop := l.pause(ctx, retryPause); stop != nil {
-			return fmt.Errorf("%w (last attempt: %v)", stop, err)
-		}
+		return
+	}
+	body, ours := l.unwrap(frame)
+	switch {
+	case !ours:
+	case frame[0] == gossipFrame:
+		l.gossip.hear(body)
+	case frame[0] == fetchFrame:
+		l.workers.Go(func() { l.serveFetch(from, body) })
+	case frame[0] == pageFrame:
+		l.takePage(body)
+	}
+}
+
+func (l *Log) lost(peer string) { l.do(func() { l.node.Unreachable(peer) }) }
+
+func (l *Log) stream(name string) (int, error) {
+	stream, ok := l.streams[name]
+	if !ok {
+		return 0, fmt.Errorf("the log has no stream %q; add it to Config.Streams", name)
+	}
+	return stream, nil
+}
+
+// await fails if ctx or the log ends before something comes.
+func await[T any](ctx context.Context, l *Log, from <-chan T) (v T, err error) {
+	select {
+	case v = <-from:
+		return v, nil
+	case <-ctx.Done():
+		return v, ctx.Err()
+	case <-l.open.Done():
+		return v, ErrClosed
 	}
 }
 
 // pause waits for d, and fails if ctx or the log ends first.
 func (l *Log) pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-l.life.Done():
-		return ErrClosed
-	}
+	_, err := await(ctx, l, time.After(d))
+	return err
 }

@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/nats-io/nats.go"
 
 	"vouch/tools/testkit"
 )
@@ -90,20 +89,16 @@ func TestEveryMemberReadsWhatAnyAppended(t *testing.T) {
 			for _, l := range logs {
 				l.Close()
 			}
-			var reference []Entry
 			for _, l := range openAll(t, configs) {
 				got, err := readThrough(ctx, l, "s", 1, uint64(len(want)))
 				must(t, err)
-				if reference == nil {
-					reference = got
-				}
 				for i, e := range got {
-					if e.Position != uint64(i+1) || !bytes.Equal(e.Data, want[i]) || e.Time != reference[i].Time || time.Since(time.UnixMilli(e.Time)).Abs() > time.Hour {
-						t.Errorf("%s: entry %d has position %d, time %d and %d bytes", l.cfg.Name, i+1, e.Position, e.Time, len(e.Data))
+					if e.Position != uint64(i+1) || !bytes.Equal(e.Data, want[i]) {
+						t.Errorf("%s: entry %d has position %d and %d bytes", l.cfg.Name, i+1, e.Position, len(e.Data))
 					}
 				}
-				if l.Copies() != min(3, n) {
-					t.Errorf("%d copies", l.Copies())
+				if l.Status().Replicas != min(3, n) {
+					t.Errorf("%d replicas", l.Status().Replicas)
 				}
 			}
 		})
@@ -145,18 +140,18 @@ func TestTheLargestEntryIsReplicatedAndFetched(t *testing.T) {
 	t.Parallel()
 	ctx, logs := testContext(t), openAll(t, testConfigs(t, 3, "s"))
 	data := make([]byte, MaxEntry+1)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // Or NATS would compress it, and meet no limit.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	if _, err := logs[0].Append(ctx, "s", data); err == nil {
 		t.Error("an entry over the limit was taken")
 	}
 	_, err := logs[0].Append(ctx, "s", data[1:])
 	must(t, err)
-	for _, l := range logs {
+	for i, l := range logs {
 		entries, err := l.Read(ctx, "s", 1)
 		must(t, err)
 		var fetched page
-		await(t, "a peer serves it", func() bool {
-			fetched = l.fetch(ctx, l.streams["s"], 1)
+		eventually(t, "a peer serves it", func() bool {
+			fetched, _ = l.fetch(ctx, logs[(i+1)%3].cfg.Name, l.streams["s"], 1, maxFetchGrace)
 			return len(fetched.entries) > 0
 		})
 		if !bytes.Equal(entries[0].Data, data[1:]) || !bytes.Equal(fetched.entries[0].Data, data[1:]) {
@@ -199,7 +194,7 @@ func TestCloseEndsAWaitingRead(t *testing.T) {
 func TestALoneMemberRefusesADiskItCannotTrust(t *testing.T) {
 	ctx, configs := testContext(t), testConfigs(t, 1, "x")
 	l := openAll(t, configs)[0]
-	_, err := l.Append(ctx, "x", make([]byte, 1000))
+	_, err := l.Append(ctx, "x", make([]byte, 100_000))
 	must(t, err)
 	l.Close()
 	refuses := func(cfg Config, want string) {
@@ -211,25 +206,53 @@ func TestALoneMemberRefusesADiskItCannotTrust(t *testing.T) {
 	grown := testConfigs(t, 3, "x")[0]
 	grown.Dir = configs[0].Dir
 	refuses(grown, "belongs to")
-	(&process{t: t, cfg: configs[0]}).damage(streamBlock, flipBit)
-	refuses(configs[0], "no other copy")
-}
-
-// Open asks for one while the watch may be restarting the server.
-func TestAStoppedServerTakesNoSnapshot(t *testing.T) {
-	if snapshotMetadata(nil, 1) {
-		t.Error("it says that it did")
+	(&process{t: t, cfg: configs[0]}).damage(segments, flipBit)
+	refuses(configs[0], "no other replica")
+	was := l.History()
+	configs[0].ConsentToRecovery = true
+	l = openAll(t, configs)[0]
+	if _, err := l.Append(ctx, "x", nil); err != nil || l.History() == was {
+		t.Errorf("with consent, it is in the history %s, as before, or cannot append: %v", l.History(), err)
 	}
 }
 
-func TestAFetchOutwaitsASlowPeer(t *testing.T) {
+// The peer is slow because its lock is held, as it would be by a slow disk.
+func TestAMemberWithNoReplicaOutwaitsSlowPeers(t *testing.T) {
 	t.Parallel()
-	ctx, configs := testContext(t), testConfigs(t, 2, "s")
-	logs := openAll(t, configs)
-	logs[1].Close()
-	_, err := logs[0].conn.Subscribe(fetchSubject("b"), func(m *nats.Msg) { // In its place.
-		time.AfterFunc(fetchTimeout*3/2, func() { _ = m.Respond(page{entries: []Entry{{}}}.encode()) })
-	})
+	ctx, logs := testContext(t), openAll(t, testConfigs(t, 4, "s"))
+	_, err := logs[3].Append(ctx, "s", []byte("entry"))
 	must(t, err)
-	await(t, "the answer is taken", func() bool { return len(logs[0].fetch(ctx, logs[0].streams["s"], 1).entries) > 0 })
+	for _, l := range logs[:3] {
+		l.mu.Lock()
+		time.AfterFunc(3*(fetchWait+fetchGrace)/2, l.mu.Unlock)
+	}
+	if entries, err := logs[3].Read(ctx, "s", 1); err != nil || string(entries[0].Data) != "entry" {
+		t.Errorf("it read %v, %v", entries, err)
+	}
+}
+
+// One stream is never trimmed, and has an entry in every file.
+func TestTheFilesShrinkAsTheStreamsAreTrimmed(t *testing.T) {
+	t.Parallel()
+	ctx, configs := testContext(t), testConfigs(t, 1, "busy", "idle")
+	l := openAll(t, configs)[0]
+	for i := range 20 {
+		_, err := l.Append(ctx, "idle", []byte{byte(i)})
+		must(t, err)
+		position, err := l.Append(ctx, "busy", make([]byte, 4<<20))
+		must(t, errors.Join(err, l.Trim(ctx, "busy", position)))
+	}
+	eventually(t, "the old files are gone", func() bool {
+		_, err := l.Append(ctx, "busy", nil)
+		files, _ := filepath.Glob(filepath.Join(configs[0].Dir, segments))
+		return err == nil && len(files) <= 2
+	})
+	l.Close()
+	entries, err := readThrough(ctx, openAll(t, configs)[0], "idle", 1, 20)
+	must(t, err)
+	for i, e := range entries {
+		if !bytes.Equal(e.Data, []byte{byte(i)}) {
+			t.Errorf("entry %d is %v", e.Position, e.Data)
+		}
+	}
 }

@@ -11,28 +11,17 @@ import (
 	"net/rpc"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"vouch/internal/log/shardlog/layout"
-	"vouch/internal/wire/apiv1"
+	"vouch/internal/log/consensus"
+	"vouch/internal/log/placement"
 )
 
 // The fault tests run each member in a process of its own: this test binary,
 // started again with a Config in memberEnv, and driven over a socket.
 const memberEnv = "SHARDLOG_TEST_MEMBER"
-
-// stallEnv names a part of a message. The goroutine that logs it stalls for longer than NATS waits for a leader.
-const stallEnv = "SHARDLOG_TEST_STALL"
-
-func stall(_ []string, a slog.Attr) slog.Attr {
-	if part := os.Getenv(stallEnv); part != "" && a.Key == slog.MessageKey && strings.Contains(a.Value.String(), part) {
-		time.Sleep(6 * time.Second)
-	}
-	return a
-}
 
 func TestMain(m *testing.M) {
 	if settings := os.Getenv(memberEnv); settings != "" {
@@ -52,21 +41,33 @@ func runMember(settings string) error {
 	if err := json.Unmarshal([]byte(settings), &cfg); err != nil {
 		return err
 	}
-	cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: stall})).With("member", cfg.Name)
+	cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", cfg.Name)
+	for ; ; cfg.ConsentToRecovery = false {
+		if err := serveOneHistory(cfg); err != nil {
+			return err
+		}
+	}
+}
+
+func serveOneHistory(cfg Config) error {
 	l, err := Open(context.Background(), cfg)
 	if err != nil {
 		return fmt.Errorf("%s cannot open: %w", cfg.Name, err)
 	}
+	defer l.Close()
 	cfg.Logger.Info("open")
 	go l.Balance(context.Background(), noKeepers{})
 	ln, err := net.Listen("unix", socketPath(cfg))
 	if err != nil {
 		return err
 	}
-	if err := rpc.Register(&Remote{l}); err != nil {
+	defer ln.Close()
+	server := rpc.NewServer()
+	if err := server.Register(&Remote{l}); err != nil {
 		return err
 	}
-	rpc.Accept(ln)
+	go server.Accept(ln)
+	<-l.Superseded()
 	return nil
 }
 
@@ -110,7 +111,10 @@ func (r *Remote) ReadOwn(req Request, entries *[]Entry) error {
 	ctx, cancel := req.context()
 	defer cancel()
 	for at := req.From; at <= req.Through; at = req.From + uint64(len(*entries)) {
-		p := r.log.readReplica(r.log.streams[req.Stream], at)
+		p, _, err := r.log.readOwn(ctx, r.log.streams[req.Stream], at)
+		if err != nil {
+			return err
+		}
 		*entries = append(*entries, p.entries...)
 		if len(p.entries) == 0 {
 			if err := r.log.pause(ctx, 50*time.Millisecond); err != nil {
@@ -127,17 +131,17 @@ func (r *Remote) Trim(req Request, _ *bool) error {
 	return r.log.Trim(ctx, req.Stream, req.From)
 }
 
-// Snapshot compacts the stream's Raft log, as NATS does by itself every 8 MB.
-func (r *Remote) Snapshot(req Request, _ *bool) error {
-	return r.log.broker.running.Load().JetStreamSnapshotStream("$G", req.Stream)
-}
-
-func (r *Remote) Status(_ Request, status *apiv1.LogStatus) error {
-	*status = r.log.Status()
+func (r *Remote) Votes(_ Request, votes *bool) error {
+	*votes = r.log.Votes()
 	return nil
 }
 
-func (r *Remote) Join(req Request, joined *layout.Layout) (err error) {
+func (r *Remote) Recover(_ Request, _ *bool) error {
+	_, err := r.log.Recover(nil)
+	return err
+}
+
+func (r *Remote) Join(req Request, joined *placement.Map) (err error) {
 	ctx, cancel := req.context()
 	defer cancel()
 	*joined, err = r.log.Join(ctx, req.Member)
@@ -150,20 +154,16 @@ func (r *Remote) Leave(req Request, _ *bool) error {
 	return r.log.Leave(ctx, req.Member.Name)
 }
 
-// Survey is a member's view of where the copies should be, and where they are.
+// Survey is a member's view of where the replicas should be, and where they are.
 type Survey struct {
-	Layout   layout.Layout
-	Replicas map[string][]Replica
-	Voters   int // Of the metadata's Raft group.
+	Placement placement.Map
+	Replicas  map[string]map[string]consensus.Replica // By stream and member.
 }
 
 func (r *Remote) Survey(_ Request, s *Survey) error {
-	*s = Survey{Layout: r.log.Layout(), Replicas: map[string][]Replica{}}
+	*s = Survey{r.log.Placement(), map[string]map[string]consensus.Replica{}}
 	for name := range r.log.streams {
-		s.Replicas[name] = r.log.Replicas(name)
-	}
-	if meta := metaNode(r.log.broker.running.Load()); meta != nil {
-		s.Voters = meta.ClusterSize()
+		s.Replicas[name] = r.log.Stream(name).Replicas
 	}
 	return nil
 }

@@ -3,109 +3,155 @@ package shardlog
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
+	"time"
 
-	"github.com/nats-io/nats.go/jetstream"
-
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/consensus"
+	"vouch/internal/log/placement"
 )
 
-// layoutStream is the log's own. Each entry is a whole layout, and its position is the version.
-const layoutStream = "layout"
+const (
+	balanceEvery   = 250 * time.Millisecond
+	balanceTimeout = 2 * time.Second
+)
 
-// Layout returns the newest layout that this member has heard of, without
-// asking any other. The caller must not change it.
-func (l *Log) Layout() layout.Layout { return *l.layout.Load() }
+// Placement returns the newest that this member has heard of, without asking any other. The caller must not change it.
+func (l *Log) Placement() placement.Map { return *l.placement.Load() }
 
 // Members returns the cluster's members, by name. The caller must not change them.
-func (l *Log) Members() []Member { return l.Layout().Members }
+func (l *Log) Members() []Member { return l.Placement().Members }
 
-// Holders returns the names of the members that should hold a stream, or nil if
-// there is no such stream. During a move, they are its destination. The order is
-// the same on all members, and each member comes first about equally often.
-// It asks no other member, and the caller must not change the result.
-func (l *Log) Holders(stream string) []string {
-	if s := l.Layout().Stream(stream); s != nil {
-		return s.Holders
+// Owners returns the names of the members that should have a replica of a stream, or nil if there is no such stream.
+// During a move, they are its destination. The order is the same on all members, and each member comes first about
+// equally often. It asks no other member, and the caller must not change the result.
+func (l *Log) Owners(stream string) []string {
+	if s := l.Placement().Stream(stream); s != nil {
+		return s.Owners
 	}
 	return nil
 }
 
-func (l *Log) setLayout(next layout.Layout) {
-	l.layout.Store(&next)
-	if l.cfg.OnLayout != nil {
-		l.cfg.OnLayout(next)
+func (l *Log) setPlacement(next placement.Map) {
+	l.placement.Store(&next)
+	clear(l.callers)
+	l.dial()
+	if l.cfg.OnPlacement != nil {
+		l.cfg.OnPlacement(next)
 	}
 }
 
-// Join adds a member, which must then be opened with the result as its Config.Joined.
-// It may be called again for the same one.
-func (l *Log) Join(ctx context.Context, m Member) (layout.Layout, error) {
-	if _, err := guardAddr(m.Addr); err != nil {
-		return layout.Layout{}, fmt.Errorf("%w: %w", layout.ErrRefused, err)
+func (l *Log) dial() {
+	if l.mesh == nil {
+		return
 	}
-	err := l.change(ctx, func(next *layout.Layout) error { return next.Join(m.Name, m.Addr) })
-	return l.Layout(), err
+	addrs := maps.Clone(l.callers)
+	for _, m := range l.Members() {
+		addrs[m.Name] = l.cfg.addrOf(m)
+	}
+	delete(addrs, l.cfg.Name)
+	l.mesh.SetPeers(addrs)
 }
 
-// Leave has Balance move a member's copies to others, and then remove it. The
-// member need not be running.
-func (l *Log) Leave(ctx context.Context, name string) error {
-	return l.change(ctx, func(next *layout.Layout) error { return next.Leave(name) })
-}
-
-// change commits an edit of the newest layout. The edit may run many times, even on its own result.
-func (l *Log) change(ctx context.Context, edit func(*layout.Layout) error) error {
-	if l.cfg.alone() {
-		return fmt.Errorf("%w: this server runs alone; start a cluster of %d to have one that can change", layout.ErrRefused, layout.Copies)
-	}
-	var refusal error
-	err := l.retry(ctx, adminTimeout, func(ctx context.Context) error {
-		base := l.Layout()
-		next := base.Clone()
-		if refusal = edit(&next); refusal != nil {
-			return nil
+func (l *Log) greet(name, addr string) {
+	l.do(func() {
+		l.node.Greet()
+		if !l.Placement().Knows(name) && len(l.callers) < placement.MaxMembers {
+			l.callers[name] = addr
 		}
-		return l.commitLayout(ctx, base, next)
 	})
-	if err != nil {
-		return fmt.Errorf("cannot change the layout; are most servers running? %w", err)
-	}
-	return refusal
 }
 
-// commitLayout fails unless base is still the newest.
-func (l *Log) commitLayout(ctx context.Context, base, next layout.Layout) error {
-	if reflect.DeepEqual(base, next) {
-		return nil
+// callBack listens to strangers who have called, but only if this member has lost its cluster: all the peers that it knows of may have left.
+func (l *Log) callBack() {
+	if len(l.callers) > 0 && l.node.Adrift() {
+		l.dial()
 	}
-	next.Version = base.Version + 1
-	data, err := json.Marshal(next)
-	if err != nil {
-		return err
-	}
-	s := l.streams[layoutStream]
-	if _, err := l.js.Publish(ctx, s.subject, data, jetstream.WithExpectLastSequence(base.Version), jetstream.WithRetryAttempts(0)); err != nil {
-		return err
-	}
-	l.guard.Adopt(next)
-	l.announceCommit(s, next.Version)
-	return nil
 }
 
-// followLayout adopts each layout as it is committed, until Close.
-func (l *Log) followLayout() {
+// Join adds a member, which must then be opened with the result as its Config.Joined. It may be called again for the same one.
+func (l *Log) Join(ctx context.Context, m Member) (placement.Map, error) {
+	if err := checkMember(m, l.Members()); err != nil {
+		return placement.Map{}, fmt.Errorf("%w: %w", placement.ErrRefused, err)
+	}
+	return l.change(ctx, func(next *placement.Map) error { return next.Join(m.Name, m.Addr) })
+}
+
+// Leave has Balance move a member's replicas to others, and then remove it. The member need not be running.
+func (l *Log) Leave(ctx context.Context, name string) error {
+	_, err := l.change(ctx, func(next *placement.Map) error { return next.Leave(name) })
+	return err
+}
+
+// change commits an edit of the newest placement. The edit may run many times, even on its own result.
+func (l *Log) change(ctx context.Context, edit func(*placement.Map) error) (placement.Map, error) {
+	if l.cfg.alone() {
+		return placement.Map{}, fmt.Errorf("%w: this server runs alone; start a cluster of %d to have one that can change", placement.ErrRefused, placement.Replicas)
+	}
 	for {
-		var next layout.Layout
-		entries, err := l.Read(l.life, layoutStream, l.Layout().Version+1)
-		if err == nil {
-			err = json.Unmarshal(entries[len(entries)-1].Data, &next)
+		base := l.Placement()
+		next := base.Clone()
+		if err := edit(&next); err != nil || reflect.DeepEqual(base, next) {
+			return base, err
 		}
-		if err == nil {
-			l.guard.Adopt(next)
-		} else if l.pause(l.life, tickInterval) != nil {
-			return
+		next.Version++
+		data, _ := json.Marshal(next) // Plain values cannot fail.
+		_, err := l.propose(ctx, consensus.PlacementStream, consensus.Proposal{Kind: consensus.AppendAt, Position: next.Version, Data: data})
+		for (err == nil || errors.Is(err, errConflict)) && l.Placement().Version == base.Version {
+			if stop := l.pause(ctx, time.Millisecond); stop != nil {
+				err = stop
+			}
+		}
+		if !errors.Is(err, errConflict) {
+			if err != nil {
+				err = fmt.Errorf("cannot change the placement; are most servers running? %w", err)
+			}
+			return next, err
 		}
 	}
+}
+
+// Keepers are those who keep state that is built from the streams, on their owners.
+type Keepers interface {
+	// Ready says whether a member's state for a stream lacks nothing.
+	Ready(stream, member string) bool
+	// Busy says whether a member is running and still keeps any.
+	Busy(member string) bool
+}
+
+// Balance moves replicas to new members and off leaving ones, and removes those that are empty, until ctx ends.
+// Every member runs it, and the leader of the placement's stream acts. It only changes the placement, which each stream's leader follows.
+func (l *Log) Balance(ctx context.Context, keepers Keepers) {
+	for !l.cfg.alone() && l.pause(ctx, balanceEvery) == nil {
+		if l.Stream(consensus.PlacementStream).Leader != l.cfg.Name {
+			continue
+		}
+		base := l.Placement()
+		limited, cancel := context.WithTimeout(ctx, balanceTimeout)
+		next, err := l.change(limited, func(next *placement.Map) error {
+			next.Advance(l.Health(keepers), func(member string) (spare bool) {
+				l.do(func() { spare = !l.node.Counts(member) })
+				return spare && !keepers.Busy(member)
+			})
+			return nil
+		})
+		cancel()
+		for i, s := range next.Streams {
+			if err == nil && s.Moving() && s.To != base.Streams[i].To {
+				l.cfg.Logger.Info("moving a replica", "stream", s.Name, "from", s.From, "to", s.To)
+			}
+		}
+	}
+}
+
+// Health says who is in touch with this member, and whose replicas are whole both in the log and with the keepers.
+func (l *Log) Health(keepers Keepers) (h placement.Health) {
+	l.do(func() { h = l.node.Health() })
+	for stream, members := range h.Whole {
+		h.Whole[stream] = slices.DeleteFunc(members, func(member string) bool { return !keepers.Ready(stream, member) })
+	}
+	return h
 }

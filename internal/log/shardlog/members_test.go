@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/placement"
 	"vouch/tools/testkit"
 )
 
 // TestMembership runs each scenario on processes under load. Afterwards each stream
-// must be on its three holders alone, and each must have every acknowledged entry.
+// must be on its three owners alone, and each must have every acknowledged entry.
 func TestMembership(t *testing.T) {
 	slots := make(chan struct{}, 5) // As in TestFaults.
 	var wg sync.WaitGroup
@@ -33,7 +33,7 @@ func TestMembership(t *testing.T) {
 				cl.stopLoad()
 				cl.check("Read", left...)
 				for stream := range cl.acks {
-					cl.checkStream("ReadOwn", stream, cl.named(settled.Stream(stream).Holders...)...)
+					cl.checkStream("ReadOwn", stream, cl.named(settled.Stream(stream).Owners...)...)
 				}
 			})
 		})
@@ -42,7 +42,7 @@ func TestMembership(t *testing.T) {
 }
 
 // Each scenario returns the members that should be left. Of six founders, the
-// first three hold w, y and the layout, and the others x and z.
+// first three hold w, y and the placement, and the others x and z.
 var changes = map[string]struct {
 	founders int
 	run      func(cl *cluster, m []*process) []*process
@@ -57,7 +57,7 @@ var changes = map[string]struct {
 		kill(m[0])
 		m[0].wipe() // With no memory, and a list of members of which one is left.
 		m[0].start()
-		await(cl.t, "a is turned away", func() bool { return strings.Contains(cl.output.String(), "a cannot open: "+ErrRemoved.Error()) })
+		eventually(cl.t, "a is turned away", func() bool { return strings.Contains(cl.output.String(), "a cannot open: "+ErrRemoved.Error()) })
 		return []*process{m[2], d, e}
 	}},
 	"one of three is replaced": {3, func(cl *cluster, m []*process) []*process {
@@ -71,18 +71,18 @@ var changes = map[string]struct {
 		expectNoCalls(cl.t, m[1].cfg.self().Addr)
 		return []*process{m[0], m[2], d}
 	}},
-	"one of three is replaced after another was killed as it saved a stream's settings": {3, func(cl *cluster, m []*process) []*process {
-		m[2].snapshot()
+	"one of three is replaced after another was killed in mid-write": {3, func(cl *cluster, m []*process) []*process {
 		kill(m[1], m[2])
-		m[2].tearSettings()
+		m[2].tearWrite()
 		left := cl.replace(m[1], m[0], m[2])
 		cl.expectNoDamage()
 		return left
 	}},
 	"one of three is replaced while another has a damaged entry": {3, func(cl *cluster, m []*process) []*process {
-		m[2].snapshot()
+		cl.fill(m[0])
+		cl.progress(5, m...)
 		kill(m[1], m[2])
-		m[2].damage(streamBlock, flipBit)
+		m[2].damage(segments, flipBit)
 		return cl.replace(m[1], m[0], m[2])
 	}},
 	"the destination of a move is lost for good": {3, func(cl *cluster, m []*process) []*process {
@@ -108,34 +108,42 @@ var changes = map[string]struct {
 		m[2].resume()
 		return m[:3]
 	}},
-	"a holder that was to stay is lost for good as a move begins": {3, func(cl *cluster, m []*process) []*process {
+	"a owner that was to stay is lost for good as a move begins": {3, func(cl *cluster, m []*process) []*process {
 		d := cl.enrol(m[0], "d")
 		d.start()
 		var s Survey
-		await(cl.t, "a move is decided", func() bool {
+		eventually(cl.t, "a move is decided", func() bool {
 			s = Survey{}
-			return m[0].call("Survey", Request{}, &s) == nil && s.Layout.Uses("d")
+			return m[0].call("Survey", Request{}, &s) == nil && s.Placement.Uses("d")
 		})
-		kill(cl.members...) // NATS places nothing on a member that it has not heard from since it started.
-		moving := s.Layout.Streams[slices.IndexFunc(s.Layout.Streams, layout.Stream.Moving)]
-		lost := cl.named(moving.Holders...)[0]
+		kill(cl.members...)
+		moving := s.Placement.Streams[slices.IndexFunc(s.Placement.Streams, placement.Stream.Moving)]
+		lost := cl.named(moving.Owners...)[0]
 		left := slices.DeleteFunc(slices.Clone(cl.members), func(p *process) bool { return p == lost })
 		start(left...)
-		d.awaitOpen()
+		d.awaitVote()
 		cl.leave(d, lost)
 		return left
 	}},
-	"a removed member gets back into the metadata's group": {4, func(cl *cluster, m []*process) []*process {
+	"a removed member comes back on a disk from before": {4, func(cl *cluster, m []*process) []*process {
+		restore := m[3].backUp(true)
 		cl.leave(m[0], m[3])
 		cl.awaitSettled(m[:3]...)
-		kill(m...) // NATS forgets whom it removed.
-		start(m[:3]...)
-		cl.awaitSettled(m[:3]...)
-		m[3].wipe()
-		m[3].cfg.ForceJoin = true // As if the guard had let it in a moment before its removal.
-		m[3].start()
-		time.Sleep(3 * tickInterval)
+		kill(m...)
+		restore()
+		start(m...)
+		time.Sleep(3 * time.Second)
 		return m[:3]
+	}},
+	"a founder is wiped after the others have left": {3, func(cl *cluster, m []*process) []*process {
+		d, e := cl.join(m[0], "d"), cl.join(m[0], "e")
+		cl.leave(d, m[1])
+		cl.leave(d, m[2])
+		cl.awaitSettled(m[0], d, e)
+		kill(m[:3]...)
+		m[0].wipe()
+		m[0].start()
+		return []*process{m[0], d, e}
 	}},
 	"the destination of a move is wiped": {3, func(cl *cluster, m []*process) []*process {
 		d := cl.enrol(m[0], "d")
@@ -182,18 +190,17 @@ var changes = map[string]struct {
 		m[3].resume()
 		return m
 	}},
-	"two that took over the copies are wiped and joined by force": {3, func(cl *cluster, m []*process) []*process {
+	"two that took over the replicas are wiped and joined by force": {3, func(cl *cluster, m []*process) []*process {
 		d, e := cl.join(m[0], "d"), cl.join(m[0], "e")
 		cl.leave(d, m[1])
 		cl.leave(d, m[2])
 		cl.awaitSettled(m[0], d, e)
 		cl.stopLoad()
 		cl.check("ReadOwn", m[0])
-		time.Sleep(2 * tickInterval) // The survivor must have compacted the moves out of its metadata log.
 		kill(d, e)
 		for _, p := range []*process{d, e} {
 			p.wipe()
-			p.cfg.ForceJoin = true
+			p.cfg.ConsentToRecovery = true
 		}
 		start(d, e)
 		cl.startLoad()
@@ -206,7 +213,7 @@ var changes = map[string]struct {
 		kill(m[3], m[4])
 		for _, p := range m[3:5] {
 			p.wipe()
-			p.cfg.ForceJoin = true
+			p.cfg.ConsentToRecovery = true
 		}
 		start(m[3], m[4])
 		cl.startLoad()
@@ -223,10 +230,10 @@ var changes = map[string]struct {
 
 // expectNoCalls fails if the cluster still dials a removed member, whose address another cluster may come to use.
 func expectNoCalls(t testing.TB, addr string) {
-	time.Sleep(3 * tickInterval)
+	time.Sleep(3 * time.Second)
 	ln, err := net.Listen("tcp", addr)
 	must(t, err)
-	time.AfterFunc(3*time.Second, func() { ln.Close() }) // NATS dials once a second.
+	time.AfterFunc(3*time.Second, func() { ln.Close() })
 	if conn, err := ln.Accept(); err == nil {
 		conn.Close()
 		t.Error("a removed member's address is still being dialled")
@@ -235,8 +242,8 @@ func expectNoCalls(t testing.TB, addr string) {
 
 // enrol makes a new member known to the cluster. It takes load once it is started.
 func (c *cluster) enrol(through *process, name string) *process {
-	self, joined := Member{Name: name, Addr: testkit.LogAddress(c.t)}, new(layout.Layout)
-	through.awaitOpen()
+	self, joined := Member{Name: name, Addr: testkit.LogAddress(c.t)}, new(placement.Map)
+	through.awaitVote()
 	must(c.t, through.call("Join", Request{Member: self}, joined))
 	cfg := Config{Name: name, Dir: filepath.Join(filepath.Dir(through.cfg.Dir), name), Members: []Member{self}, Joined: joined, Streams: through.cfg.Streams}
 	p := &process{t: c.t, cfg: cfg, socket: socketPath(cfg), output: c.output}
@@ -249,7 +256,7 @@ func (c *cluster) enrol(through *process, name string) *process {
 func (c *cluster) join(through *process, name string) *process {
 	p := c.enrol(through, name)
 	p.start()
-	p.awaitOpen()
+	p.awaitVote()
 	return p
 }
 
@@ -260,8 +267,8 @@ func (c *cluster) leave(through, leaver *process) {
 // replace starts the killed member again, and has a new one take over from the lost one. It returns those that are left.
 func (c *cluster) replace(lost, running, killed *process) []*process {
 	killed.start()
-	killed.awaitOpen()
-	time.Sleep(2 * tickInterval) // It must have told the others what it makes of its disk.
+	killed.awaitVote()
+	time.Sleep(2 * time.Second) // It must have told the others what it makes of its disk.
 	d := c.join(running, "d")
 	c.leave(running, lost)
 	return []*process{running, killed, d}
@@ -274,17 +281,17 @@ func (c *cluster) named(names ...string) []*process {
 // awaitMove returns once some stream has a replica at the destination of its move, and still one at the source.
 func (c *cluster) awaitMove(observer *process) {
 	c.t.Helper()
-	await(c.t, "a copy is on its way", func() bool {
+	eventually(c.t, "a replica is on its way", func() bool {
 		var s Survey
-		return observer.call("Survey", Request{}, &s) == nil && slices.ContainsFunc(s.Layout.Streams, func(stream layout.Stream) bool {
-			return stream.Moving() && slices.ContainsFunc(s.Replicas[stream.Name], func(r Replica) bool { return r.Member == stream.To })
+		return observer.call("Survey", Request{}, &s) == nil && slices.ContainsFunc(s.Placement.Streams, func(stream placement.Stream) bool {
+			return stream.Moving() && s.Replicas[stream.Name][stream.To].ID != 0
 		})
 	})
 }
 
 // awaitSettled returns once these are all the members, by each one's own word, and
-// each stream has whole replicas on its holders alone, of which the first leads.
-func (c *cluster) awaitSettled(members ...*process) layout.Layout {
+// each stream has whole replicas on its owners alone, of which the first leads.
+func (c *cluster) awaitSettled(members ...*process) placement.Map {
 	c.t.Helper()
 	var s Survey
 	defer func() {
@@ -293,18 +300,19 @@ func (c *cluster) awaitSettled(members ...*process) layout.Layout {
 		}
 	}()
 	for _, p := range members {
-		await(c.t, p.cfg.Name+" sees the cluster settled", func() bool {
+		eventually(c.t, p.cfg.Name+" sees the cluster settled", func() bool {
 			s = Survey{}
-			if p.call("Survey", Request{}, &s) != nil || s.Layout.Due() > 0 || s.Voters != len(members) || !slices.Equal(c.named(s.Layout.Voters()...), members) {
+			if p.call("Survey", Request{}, &s) != nil || s.Placement.Due() > 0 || !slices.Equal(c.named(s.Placement.Voters()...), members) {
 				return false
 			}
-			return !slices.ContainsFunc(s.Layout.Streams, func(stream layout.Stream) bool {
+			return !slices.ContainsFunc(s.Placement.Streams, func(stream placement.Stream) bool {
 				replicas := s.Replicas[stream.Name]
-				return len(replicas) != layout.Copies || slices.ContainsFunc(replicas, func(r Replica) bool {
-					return !r.Whole || !slices.Contains(stream.Holders, r.Member) || r.Leading != (r.Member == stream.Holders[0])
+				return len(replicas) != placement.Replicas || slices.ContainsFunc(stream.Owners, func(name string) bool {
+					r := replicas[name]
+					return !r.Whole || len(r.Conf.Voters) != placement.Replicas || r.Leading != (name == stream.Owners[0])
 				})
 			})
 		})
 	}
-	return s.Layout
+	return s.Placement
 }

@@ -2,115 +2,165 @@ package shardlog
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
-	"github.com/nats-io/nats-server/v2/server"
+	"vouch/internal/log/consensus"
+	"vouch/internal/wire/codec"
 )
 
 const (
-	// A read ends with the entry that takes it to one of these limits.
-	maxReadBytes   = 2 << 20
-	maxReadEntries = 1024
-
-	// An announcement can outrun the local replica by a moment. A reader looks
-	// again after firstGlance, doubles that up to lastGlance, then asks a peer.
-	firstGlance = 250 * time.Microsecond
-	lastGlance  = 32 * time.Millisecond
+	// fetchWait is how long a peer holds a fetch for which it has nothing yet.
+	fetchWait = 500 * time.Millisecond
+	// fetchGrace is how much longer the reader waits for it. That doubles while no peer answers, or a slow one could never deliver a large entry.
+	fetchGrace, maxFetchGrace = 500 * time.Millisecond, 16 * time.Second
+	lookAgain                 = 25 * time.Millisecond
 )
 
-// page is one replica's answer to a read.
+// A page is a replica's answer to a read.
 type page struct {
 	entries []Entry
-	trimmed bool // The replica begins after the position asked for.
-	short   bool // The replica ends before the position.
-	distant bool // Waiting for this replica is useless: it is missing, far behind or has a hole.
-	late    bool // The peer did not answer in time.
+	trimmed bool
 }
 
-// Read returns committed entries with consecutive positions, starting at from
-// (0 is taken as 1). It waits until there is at least one, and returns a few
-// megabytes at most unless one entry is larger.
-func (l *Log) Read(ctx context.Context, stream string, from uint64) ([]Entry, error) {
-	s, err := l.stream(stream)
+// Read returns committed entries with consecutive positions, starting at from (0 is taken as 1). It
+// waits until there is at least one, and returns a few megabytes at most unless one entry is larger.
+func (l *Log) Read(ctx context.Context, name string, from uint64) ([]Entry, error) {
+	stream, err := l.stream(name)
 	if err != nil {
 		return nil, err
 	}
-	base := s.base.Load()
-	if from = max(from, 1); from <= base {
-		return nil, fmt.Errorf("cannot read %s at %d: %w", stream, from, ErrTrimmed)
-	}
-	entries, err := l.read(ctx, s, from-base)
-	for i := range entries {
-		entries[i].Position += base
-	}
-	return entries, err
-}
-
-func (l *Log) read(ctx context.Context, s *stream, from uint64) ([]Entry, error) {
-	l.beginRead(s)
-	defer s.endRead()
-	for glance := firstGlance; ; glance = min(2*glance, lastGlance) {
-		if err := l.awaitCommit(ctx, s, from); err != nil {
+	from = max(from, 1)
+	for turn, grace := 0, fetchGrace; ; turn++ {
+		p, sources, err := l.readOwn(ctx, stream, from)
+		if err == nil && len(sources) > 0 {
+			var answered bool
+			if p, answered = l.fetch(ctx, sources[turn%len(sources)], stream, from, grace); !answered && turn%len(sources) == len(sources)-1 {
+				grace = min(2*grace, maxFetchGrace)
+			}
+		}
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		p := l.readReplica(s, from)
-		if len(p.entries) == 0 && (p.trimmed || p.distant || glance == lastGlance) {
-			remote := l.fetch(ctx, s, from)
-			p.entries, p.trimmed = remote.entries, p.trimmed || remote.trimmed
-		}
-		if len(p.entries) > 0 {
+		case p.trimmed:
+			return nil, fmt.Errorf("cannot read %s at %d: %w", name, from, ErrTrimmed)
+		case len(p.entries) > 0:
 			return p.entries, nil
 		}
-		if p.trimmed && ctx.Err() == nil {
-			return nil, fmt.Errorf("cannot read %s at %d: %w", s.name, s.base.Load()+from, ErrTrimmed)
-		}
-		if err := l.pause(ctx, glance); err != nil {
+		if err := l.pause(ctx, lookAgain); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// awaitCommit returns once the position is known to be committed.
-func (l *Log) awaitCommit(ctx context.Context, s *stream, position uint64) error {
+// readOwn waits for this member's replica, unless that is of no use. It then names the peers to ask, if it knows any.
+func (l *Log) readOwn(ctx context.Context, stream int, from uint64) (p page, sources []string, err error) {
 	for {
-		committed, advanced := s.watch()
-		if committed >= position {
-			return nil
+		l.mu.Lock()
+		own, closed := l.node.Read(stream, from), l.open.Err() != nil
+		if len(own.Refs) == 0 && l.advanced[stream] == nil {
+			l.advanced[stream] = make(chan struct{})
 		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-l.life.Done():
-			return ErrClosed
+		advanced := l.advanced[stream]
+		l.mu.Unlock()
+		if closed {
+			return p, nil, ErrClosed
+		}
+		if len(own.Refs) > 0 || own.Trimmed || own.Distant {
+			return page{l.load(stream, own.Refs), own.Trimmed}, own.Sources, nil
+		}
+		if _, err := await(ctx, l, advanced); err != nil {
+			return p, nil, err
 		}
 	}
 }
 
-// readReplica reads this member's own copy. It asks for each position by
-// number, so it stops at a hole, which a NATS consumer would step over.
-func (l *Log) readReplica(s *stream, from uint64) page {
-	store := replica(l.broker.running.Load(), s.name)
-	if store == nil {
-		return page{distant: true}
-	}
-	var state server.StreamState
-	store.FastState(&state)
-	if from > state.LastSeq {
-		return page{short: true, distant: from > state.LastSeq+1}
-	}
-	if from < state.FirstSeq {
-		return page{trimmed: true}
-	}
-	var entries []Entry
-	for at, size := from, 0; at <= state.LastSeq && size < maxReadBytes && len(entries) < maxReadEntries; at++ {
-		e, err := loadEntry(store, at)
-		if err != nil {
-			s.unreadable.Store(at)
-			return page{entries: entries, distant: true}
+// load reads what is not in memory, and stops short at damage.
+func (l *Log) load(stream int, refs []consensus.Ref) []Entry {
+	entries := make([]Entry, 0, len(refs))
+	for _, ref := range refs {
+		if ref.At != (consensus.Location{}) {
+			record, _ := l.wal.Read(ref.At) // The node logs why, as it tries for itself.
+			var err error
+			if ref.Data, err = ref.Payload(record); err != nil {
+				l.do(func() { l.node.Damaged(stream, ref) })
+				break
+			}
 		}
-		entries, size = append(entries, e), size+len(e.Data)
+		entries = append(entries, Entry{ref.Position, ref.Data})
 	}
-	return page{entries: entries}
+	return entries
+}
+
+// fetch reads a peer's replica. All numbers are uvarints.
+//
+//	fetch:  id  stream  from
+//	page:   id  from  1 if trimmed  [length data]...
+func (l *Log) fetch(ctx context.Context, peer string, stream int, from uint64, grace time.Duration) (_ page, answered bool) {
+	id, reply := rand.Uint64(), make(chan page, 1)
+	l.do(func() { l.fetches[id] = reply })
+	defer l.do(func() { delete(l.fetches, id) })
+	l.mesh.Send(peer, false, func(dst []byte) []byte { return appendNumbers(l.wrap(dst, fetchFrame), id, uint64(stream), from) })
+	ctx, cancel := context.WithTimeout(ctx, fetchWait+grace)
+	defer cancel()
+	p, err := await(ctx, l, reply)
+	return p, err == nil
+}
+
+func (l *Log) serveFetch(peer string, request []byte) {
+	d := codec.NewDecoder(request)
+	id, stream, from := d.Uvarint64(), int(d.UpTo(uint64(len(l.streams)-1))), d.Uvarint64()
+	if d.End() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(l.life, fetchWait)
+	defer cancel()
+	p, _, _ := l.readOwn(ctx, stream, from) // An empty page says it all.
+	l.mesh.Send(peer, true, func(dst []byte) []byte {
+		dst = append(appendNumbers(l.wrap(dst, pageFrame), id, from), 0)
+		if p.trimmed {
+			dst[len(dst)-1] = 1
+		}
+		for _, e := range p.entries {
+			dst = append(appendNumbers(dst, uint64(len(e.Data))), e.Data...)
+		}
+		return dst
+	})
+}
+
+func (l *Log) takePage(reply []byte) {
+	d := codec.NewDecoder(reply)
+	id, position := d.Uvarint64(), d.Uvarint64()
+	p := page{trimmed: d.Byte() == 1}
+	for ; d.Len() > 0 && d.Err() == nil; position++ {
+		p.entries = append(p.entries, Entry{position, d.Bytes()})
+	}
+	l.do(func() {
+		if waiter := l.fetches[id]; waiter != nil && d.Err() == nil {
+			waiter <- p
+			delete(l.fetches, id)
+		}
+	})
+}
+
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+// First returns the oldest position that has not been trimmed, by the word of the replicas in touch.
+// If the stream is empty, that is the position that its next entry will get.
+func (l *Log) First(ctx context.Context, name string) (first uint64, err error) {
+	stream, err := l.stream(name)
+	for ; err == nil; err = l.pause(ctx, lookAgain) {
+		l.do(func() { first = l.node.First(stream) })
+		if first > 0 && l.open.Err() == nil {
+			return first, nil
+		}
+	}
+	return 0, fmt.Errorf("cannot find the start of %s: %w", name, err)
 }

@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +46,7 @@ func TestMembersGossipOverTLSAndStrangersStayOut(t *testing.T) {
 			}
 		})
 		must(t, err)
-		await(t, l.cfg.Name+" hears the news", func() bool {
+		eventually(t, l.cfg.Name+" hears the news", func() bool {
 			logs[0].Announce("a topic.other", []byte("noise"))
 			logs[0].Announce("a topic.*", []byte("news"))
 			return len(heard) > 0
@@ -55,36 +57,58 @@ func TestMembersGossipOverTLSAndStrangersStayOut(t *testing.T) {
 		stop()
 	}
 
-	route := configs[0].Members[0].Addr
-	guard, err := guardAddr(route)
-	must(t, err)
-	stranger := selfSigned(t)
+	addr, stranger := configs[0].Members[0].Addr, selfSigned(t)
 	stranger.RootCAs = member.RootCAs
-	for _, addr := range []string{route, guard} {
-		must(t, greet(addr, member))
-		if err := greet(addr, stranger); err == nil {
-			t.Errorf("%s answers a stranger", addr)
-		}
+	must(t, greet(addr, member))
+	if err := greet(addr, stranger); err == nil {
+		t.Errorf("%s answers a stranger", addr)
 	}
 }
 
-// greet fails unless the port says something after the handshake. The guard
-// answers nonsense with an HTTP error, and a route answers it with -ERR or INFO.
+// greet fails unless the port says something to one who would listen.
 func greet(addr string, settings *tls.Config) error {
-	settings = settings.Clone()
-	settings.ServerName = "127.0.0.1"
 	conn, err := tls.Dial("tcp", addr, settings)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(patience))
-	if _, err := fmt.Fprint(conn, "hello\r\n\r\n"); err != nil {
+	if _, err := fmt.Fprint(conn, "\x00vouch log 1\n", `{"From":"z","To":"a"}`, "\n"); err != nil {
 		return err
 	}
-	line, err := bufio.NewReader(conn).ReadString('\n')
-	if strings.TrimSpace(line) != "" {
-		return nil
-	}
+	_, err = bufio.NewReader(conn).ReadString('\n')
 	return err
+}
+
+// The stranger knows the protocol and the history, and calls in a member's name and in its own.
+func TestAStrangerCannotPutAWordInOnAnOpenCluster(t *testing.T) {
+	t.Parallel()
+	ctx, configs := testContext(t), testConfigs(t, 3, "s")
+	logs := openAll(t, configs)
+	for _, m := range configs[0].Members {
+		if reply, err := http.Post("http://"+m.Addr+"/remember", "text/plain", strings.NewReader("{}")); err == nil {
+			t.Errorf("%s answers HTTP with %s", m.Name, reply.Status)
+		}
+	}
+	heard := make(chan string, 1000)
+	_, err := logs[0].Listen("t", func(data []byte) { heard <- string(data) })
+	must(t, err)
+	for _, name := range []string{"c", "z"} {
+		conn, err := net.Dial("tcp", configs[0].Members[0].Addr)
+		must(t, err)
+		frame := append(logs[0].wrap(nil, gossipFrame), "\x01tforged"...)
+		fmt.Fprintf(conn, "\x00vouch log 1\n{\"From\":%q,\"To\":\"a\"}\n%s%s", name, binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame)
+		defer conn.Close()
+	}
+	_, err = logs[2].Append(ctx, "s", nil)
+	must(t, err)
+	eventually(t, "a hears b", func() bool {
+		logs[1].Announce("t", []byte("true"))
+		return len(heard) > 3
+	})
+	for range len(heard) {
+		if got := <-heard; got != "true" {
+			t.Errorf("a took %q from a stranger", got)
+		}
+	}
 }

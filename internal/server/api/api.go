@@ -119,6 +119,7 @@ func New(cfg Config) *API {
 
 	mux.Handle("POST /api/v1/servers/{name}/drain", a.once(a.drain))
 	mux.Handle("DELETE /api/v1/servers/{name}", a.once(a.remove))
+	mux.Handle("POST /api/v1/recover", handle(a.recover))
 	mux.Handle(backupRoute, handle(a.backup))
 	mux.Handle("POST "+JoinPath, a.once(a.join))
 

@@ -31,8 +31,8 @@ func (a *API) batches(c *call) error {
 	if err != nil {
 		return a.explain(err)
 	}
-	if layout := b.Log.Layout(); layout.Version > 0 {
-		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(layout.Turnover())}
+	if in := b.Log.Placement(); in.Version > 0 {
+		c.w.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(in.Turnover())}
 	}
 	a.noteSkew(c, encoded, verdicts)
 	tellTime(c, a.Clock.Read())

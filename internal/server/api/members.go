@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/placement"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -22,13 +22,13 @@ type Joiner struct {
 
 // A JoinReply is all that a new server needs to know of its cluster.
 type JoinReply struct {
-	Layout layout.Layout `json:"layout"`
-	Flags  []string      `json:"flags"` // the tuning that the admitting server was given, as name=value
+	Placement placement.Map `json:"placement"`
+	Flags     []string      `json:"flags"` // the tuning that the admitting server was given, as name=value
 }
 
 func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
 	servers := status.Servers
-	in, health := b.Log.Layout(), lessUnreachable(b.Log.Health(b.Keepers), servers)
+	in, health := b.Log.Placement(), lessUnreachable(b.Log.Health(b.Keepers), servers)
 	p := &apiv1.Placement{Version: in.Version, Unsettled: in.Unsettled(health), Moves: []apiv1.Move{}, MovesDue: in.Due()}
 	if i := slices.IndexFunc(servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }); i >= 0 {
 		p.Unsettled = servers[i].Name + " is " + string(servers[i].State)
@@ -44,7 +44,7 @@ func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
 		}
 		server.SafeToStop = server.Risk == ""
 		for _, s := range in.Streams {
-			if slices.Contains(s.Holders, name) {
+			if slices.Contains(s.Owners, name) {
 				server.Streams = append(server.Streams, s.Name)
 			}
 		}
@@ -60,7 +60,7 @@ func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
 
 // lessUnreachable leaves out the servers that have just stopped. The log takes seconds to miss one, in
 // which it would seem safe to stop another.
-func lessUnreachable(h layout.Health, servers []apiv1.ServerStatus) layout.Health {
+func lessUnreachable(h placement.Health, servers []apiv1.ServerStatus) placement.Health {
 	gone := func(name string) bool {
 		return slices.ContainsFunc(servers, func(s apiv1.ServerStatus) bool { return s.Name == name && s.State == apiv1.Unreachable })
 	}
@@ -79,7 +79,7 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	if j.Format != apiv1.Format {
 		return badRequest("the cluster has format %d, and %s has %d; run the cluster's version of Vouch there", apiv1.Format, j.Name, j.Format)
 	}
-	joined, err := b.Log.Join(ctx, layout.Member{Name: j.Name, Addr: j.LogAddr})
+	joined, err := b.Log.Join(ctx, placement.Member{Name: j.Name, Addr: j.LogAddr})
 	if err != nil {
 		return membersFailure(err)
 	}
@@ -105,8 +105,33 @@ func (a *API) remove(ctx context.Context, c *call, b *Backend) error {
 }
 
 func membersFailure(err error) error {
-	if errors.Is(err, layout.ErrRefused) {
+	if errors.Is(err, placement.ErrRefused) {
 		return badRequest("%v", err)
 	}
 	return refusal.New(refusal.Unavailable, "%v; send it again", err)
+}
+
+// recover is answered by this server and by no other, as none is ready when it is needed.
+func (a *API) recover(c *call) error {
+	var r apiv1.Recovery
+	if err := c.decode(&r); err != nil {
+		return err
+	}
+	b := a.Node.Backend()
+	if b == nil {
+		return errStarting
+	}
+	act := b.Log.PlanRecovery
+	if r.Confirm {
+		act = b.Log.Recover
+	}
+	losses, err := act(r.Without)
+	if err != nil {
+		return badRequest("%v", err)
+	}
+	var reply []apiv1.Loss
+	for _, l := range losses {
+		reply = append(reply, apiv1.Loss{Stream: l.Stream, Lost: l.Lost, Survivor: l.Survivor, Kept: l.Kept, Through: float64(l.Through) / 1000})
+	}
+	return c.sendJSON(reply)
 }

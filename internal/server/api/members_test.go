@@ -4,19 +4,19 @@ import (
 	"fmt"
 	"testing"
 
-	"vouch/internal/log/shardlog/layout"
+	"vouch/internal/log/placement"
 	"vouch/internal/wire/apiv1"
 )
 
 func TestAServerThatHasJustStoppedMakesItUnsafeToStopAnother(t *testing.T) {
 	for _, size := range []int{3, 5} { // Of five, the majority is safe, and only the shard is not.
-		in, servers := layout.Layout{}, []apiv1.ServerStatus{}
+		in, servers := placement.Map{}, []apiv1.ServerStatus{}
 		for i := range size {
-			in.Members, servers = append(in.Members, layout.Member{Name: fmt.Sprint(i)}), append(servers, apiv1.ServerStatus{Name: fmt.Sprint(i), State: apiv1.Ready})
+			in.Members, servers = append(in.Members, placement.Member{Name: fmt.Sprint(i)}), append(servers, apiv1.ServerStatus{Name: fmt.Sprint(i), State: apiv1.Ready})
 		}
-		in.Streams = []layout.Stream{{Name: "shard-0", Holders: []string{"0", "1", "2"}}}
+		in.Streams = []placement.Stream{{Name: "shard-0", Owners: []string{"0", "1", "2"}}}
 		risk := func(name string) string {
-			asTheLogHasIt := layout.Health{Up: in.Names(), Whole: map[string][]string{"shard-0": {"0", "1", "2"}}}
+			asTheLogHasIt := placement.Health{Up: in.Names(), Whole: map[string][]string{"shard-0": {"0", "1", "2"}}}
 			return in.Risk(name, lessUnreachable(asTheLogHasIt, servers))
 		}
 		before := risk("1")

@@ -40,7 +40,7 @@ func (a *API) describe() apiv1.Directory {
 		d.Owned = b.Store.Owned()
 		d.Owners = make([][]int, d.Shards)
 		for shard, stream := range store.Streams(d.Shards) {
-			for _, name := range b.Log.Holders(stream) {
+			for _, name := range b.Log.Owners(stream) {
 				if place, ok := places[name]; ok {
 					d.Owners[shard] = append(d.Owners[shard], place)
 				}

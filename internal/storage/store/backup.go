@@ -28,7 +28,7 @@ func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter
 	if index < 0 {
 		return errors.New("there is no such shard")
 	}
-	owners, errs := s.cfg.Log.Holders(stream), []error{}
+	owners, errs := s.cfg.Log.Owners(stream), []error{}
 	for _, i := range rand.Perm(len(owners)) {
 		err := s.backupFrom(ctx, owners[i], index, w)
 		if err == nil {

@@ -192,7 +192,7 @@ func (s *Store) chooseRoutes() routes {
 	self := max(0, slices.Index(slices.Sorted(maps.Keys(r.urls)), s.cfg.Name))
 	chosen := map[string]bool{}
 	for i, t := range s.handles {
-		replicas, names := s.directory.replicas(i), slices.Clone(s.cfg.Log.Holders(t.stream))
+		replicas, names := s.directory.replicas(i), slices.Clone(s.cfg.Log.Owners(t.stream))
 		for _, name := range slices.Sorted(maps.Keys(replicas)) {
 			if !slices.Contains(names, name) {
 				names = append(names, name)

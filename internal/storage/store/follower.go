@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,7 @@ type follower struct {
 	*replica
 	core         *shard.Shard
 	checkpointer checkpointer
-	base         uint64 // of the stream
+	breaks       []uint64 // the positions after which a restore or a recovery may have lost records
 
 	caughtUp    bool // it has published a tick that was sent since the opening
 	plan        *plan.Plan
@@ -46,7 +47,7 @@ type applied struct {
 }
 
 func newFollower(r *replica, db *rawstore.DB, core *shard.Shard) *follower {
-	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core), base: r.store.cfg.Log.Base(r.stream)}
+	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core), breaks: r.store.cfg.Log.Breaks(r.stream)}
 }
 
 // run returns nil when ctx ends. After an error, the core is of no further use.
@@ -151,7 +152,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
-	if f.base > 0 && e.Position == f.base+1 {
+	if slices.Contains(f.breaks, e.Position-1) {
 		f.core.Restored(r.time)
 	}
 	listened := r.time

@@ -34,7 +34,7 @@ func (t *handle) place(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, placeEvery) {
 		t.forgetFormer()
 		switch {
-		case slices.Contains(t.store.cfg.Log.Holders(t.stream), t.store.cfg.Name):
+		case slices.Contains(t.store.cfg.Log.Owners(t.stream), t.store.cfg.Name):
 			p.hold(ctx)
 		case p.replicating == nil || p.watcher != nil || t.replica.core.Load() == nil || t.replaced(ctx):
 			p.mirror(ctx)
@@ -95,7 +95,7 @@ func (p *placer) mirror(ctx context.Context) {
 
 // replaced reports whether everyone who should hold the shard has all of it, on disk or in the log.
 func (t *handle) replaced(ctx context.Context) bool {
-	owners := t.store.cfg.Log.Holders(t.stream)
+	owners := t.store.cfg.Log.Owners(t.stream)
 	oldest := ^uint64(0) - 1
 	for _, name := range owners {
 		c, ok := t.store.directory.replicaOf(name, t.index)

@@ -79,11 +79,11 @@ func (l lenders) Position() uint64 {
 
 func (l lenders) Ask(ctx context.Context, position uint64, request []byte, take func([]byte) (bool, error)) error {
 	s, deadline := l.store, now()+borrowWait
-	if len(s.cfg.Log.Holders(l.stream)) == 0 {
+	if len(s.cfg.Log.Owners(l.stream)) == 0 {
 		return errors.New("it is not known yet who has one")
 	}
 	path, names := fmt.Sprintf("shards/%d/lend?position=%d", l.handle.index, position), slices.Clone(s.route(l.handle.index))
-	for _, name := range s.cfg.Log.Holders(l.stream) {
+	for _, name := range s.cfg.Log.Owners(l.stream) {
 		if name != s.cfg.Name && !slices.Contains(names, name) {
 			names = append(names, name)
 		}

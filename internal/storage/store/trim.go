@@ -40,7 +40,7 @@ func trimPosition(claims []claim, grace uint64) uint64 {
 
 func (r *replica) trim(ctx context.Context) {
 	// A replica that is moving away does not count, as it is about to be deleted.
-	owners := r.store.cfg.Log.Holders(r.stream)
+	owners := r.store.cfg.Log.Owners(r.stream)
 	if !slices.Contains(owners, r.store.cfg.Name) {
 		return
 	}

@@ -7,9 +7,10 @@ import (
 
 // An Outage is some logs that have lost their majority to the same missing servers.
 type Outage struct {
-	Logs    []string `json:"logs"`    // such as shard-3, or alerts
-	Missing []string `json:"missing"` // those of their servers that do not answer, or cannot vote
-	Needed  int      `json:"needed"`  // how many of those must come back
+	Logs    []string `json:"logs"`              // such as shard-3, or alerts
+	Missing []string `json:"missing"`           // those of their servers that do not answer, or cannot vote
+	Emptied []string `json:"emptied,omitempty"` // those of them that run, on a disk that is empty, old or damaged
+	Needed  int      `json:"needed"`            // how many of those must come back
 }
 
 func (o Outage) String() string {
@@ -18,6 +19,9 @@ func (o Outage) String() string {
 		bring = list(o.Missing, "or")
 	} else if o.Needed < len(o.Missing) {
 		bring = fmt.Sprintf("%d of %s", o.Needed, bring)
+	}
+	if len(o.Emptied) > 0 {
+		bring += fmt.Sprintf(" (if the former disk of %s is gone for good, and no other server can come back, see `vouch recover`)", list(o.Emptied, "or"))
 	}
 	return fmt.Sprintf("the majority is lost for %s: bring back %s", list(o.Logs, "and"), bring)
 }

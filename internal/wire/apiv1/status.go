@@ -14,9 +14,9 @@ type Settings struct {
 const RefusedHeader = "Vouch-Refused"
 
 // Format covers all that servers exchange, or keep in their folders, without a version of its own: the
-// log's records, the plan's and the rules' streams, the layout, and the requests between servers.
+// log's records, the plan's and the rules' streams, the placement, and the requests between servers.
 // Raise it when one of those changes in a way that the last version would misread.
-const Format = 2
+const Format = 3
 
 // State is how far a server is from answering well.
 type State string

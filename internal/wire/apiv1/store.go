@@ -43,8 +43,8 @@ type ShardStatus struct {
 // LogStatus is this member's view of the log.
 type LogStatus struct {
 	Members   int            `json:"members"`
-	Connected int            `json:"connected"` // Members with a route to this one, itself included.
-	Copies    int            `json:"copies"`
+	Connected int            `json:"connected"` // Members in touch with this one, itself included.
+	Replicas  int            `json:"replicas"`
 	Streams   []StreamStatus `json:"streams"`
 }
 
@@ -53,6 +53,12 @@ type StreamStatus struct {
 	Name      string `json:"name"`
 	Leading   bool   `json:"leading"`
 	Committed uint64 `json:"committed"` // The newest position heard of.
+	Leader    string `json:"leader,omitempty"`
+	// Majority says that enough of its voters are in touch to elect a leader. Without one, the stream waits for
+	// those that are Missing. Those that are Emptied have a lost or doubtful disk, and get their votes back from a majority.
+	Majority bool     `json:"majority"`
+	Missing  []string `json:"missing,omitempty"`
+	Emptied  []string `json:"emptied,omitempty"`
 	// The local replica, all zero if there is none.
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
@@ -66,4 +72,20 @@ type ExactUsage struct {
 	Waiting     int   `json:"waiting"`
 	Samples     int64 `json:"samples"` // estimated for the costly queries in flight
 	SampleLimit int64 `json:"sample_limit"`
+}
+
+// A Recovery asks that the logs which have lost most of their replicas go on without them.
+type Recovery struct {
+	Without []string `json:"without,omitempty"` // Servers that are gone for good, and are not waited for.
+	Confirm bool     `json:"confirm,omitempty"` // Otherwise the reply only says what would be lost.
+}
+
+// A Loss is what a recovery makes of one log.
+type Loss struct {
+	Stream   string   `json:"stream"`
+	Lost     []string `json:"lost"`               // The servers whose replicas are given up, with all that only they had.
+	Survivor string   `json:"survivor,omitempty"` // The one whose replica is kept. Without one, all is lost.
+	Kept     uint64   `json:"kept"`               // The last position that stays.
+	// Through is when the survivor last wrote to that log, in Unix seconds by its own clock.
+	Through float64 `json:"through,omitempty"`
 }

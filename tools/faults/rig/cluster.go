@@ -64,7 +64,7 @@ func (r *Rig) addServer(flags ...string) *Process {
 	name, port := fmt.Sprint("server-", len(r.Servers)), r.port+len(r.Servers)
 	p := r.add(name, append([]string{"server", "--name", name}, flags...)...)
 	p.URL = "http://" + loopback(port)
-	p.ports[HTTP], p.ports[Log] = []int{port}, []int{port + 200, port + 250}
+	p.ports[HTTP], p.ports[Log] = []int{port}, []int{port + 200}
 	p.ports[Everything] = append(p.ports[HTTP], p.ports[Log]...)
 	r.Servers = append(r.Servers, p)
 	return p

@@ -1,12 +1,12 @@
 package rig
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"vouch/tools/faults/record"
@@ -63,18 +63,17 @@ func (r *Rig) CutShort(p *Process) {
 	r.damage(p, "cut short", 32, func(content []byte) []byte { return content[:len(content)*2/3] })
 }
 
-// TearSettings leaves a stopped server as a kill does between the two writes of each stream's settings and their checksum.
-func (r *Rig) TearSettings(p *Process) {
-	r.record.Note("tear settings", p.Name, "")
-	paths, _ := filepath.Glob(filepath.Join(p.dir, "*/data/jetstream/$G/streams/*/meta.inf")) // The pattern is sound.
+// TearWrite leaves a stopped server as a kill does in the middle of a write to its log: with the start of a record that is longer than the file.
+func (r *Rig) TearWrite(p *Process) {
+	r.record.Note("tear write", p.Name, "")
+	paths, _ := filepath.Glob(filepath.Join(p.dir, "log/*.wal")) // The pattern is sound.
 	if len(paths) == 0 {
-		r.try(errors.New(p.Name + " has no settings to tear"))
+		r.try(errors.New(p.Name + " has no log to tear"))
+		return
 	}
-	for _, path := range paths {
-		settings, err := os.ReadFile(path)
-		r.try(err)
-		r.try(os.WriteFile(path, bytes.Replace(settings, []byte("{"), []byte(`{"description":"new",`), 1), 0o600))
-	}
+	content, err := os.ReadFile(slices.Max(paths))
+	r.try(err)
+	r.try(os.WriteFile(slices.Max(paths), append(content, content[:min(20, len(content))]...), 0o600))
 }
 
 // damage rewrites each file of over so many bytes, which spares those that only say whose folder it is.

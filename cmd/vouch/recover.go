@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/render"
+	"vouch/internal/wire/apiv1"
+)
+
+func recoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Carry on after most of a log's disks are lost, without what only they held",
+		Long: `First start every server that you can, in any order, with an empty folder where the disk is lost.
+Without --yes, this only shows what would be lost. With it, each log that can have no majority again goes on from
+its best replica, and the cluster begins a new history. A disk from the old one is never counted again, so
+do not recover if a lost disk may come back. One lost disk of three needs none of this.`,
+		Example: "  vouch recover\n  vouch recover --yes --without server-2",
+		Args:    arguments(0, 0),
+	}
+	r := newRemote(cmd)
+	var recovery apiv1.Recovery
+	var wait time.Duration
+	cmd.Flags().StringSliceVar(&recovery.Without, "without", nil, "`names` of servers that are gone for good, and are not to be waited for")
+	cmd.Flags().BoolVar(&recovery.Confirm, "yes", false, "give up what is shown, and recover")
+	durationVar(cmd.Flags(), &wait, "wait", "wait up to this long until the cluster has settled, and fail if it has not")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		losses, err := r.Recover(cmd.Context(), recovery)
+		if err == nil {
+			err = show(cmd, r, losses, render.Losses)
+		}
+		switch {
+		case err != nil:
+			return err
+		case !recovery.Confirm:
+			return errors.New("nothing has been changed; to give that up and carry on, run this again with --yes")
+		case wait > 0:
+			return await(cmd, r, wait, settledFor, func(s apiv1.Status) string { return s.Placement.Unsettled })
+		}
+		return nil
+	}
+	return cmd
+}

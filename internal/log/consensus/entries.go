@@ -1,0 +1,249 @@
+package consensus
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A Record is one Raft entry, as it is kept on disk.
+type Record struct {
+	Stream int
+	Point
+	Type pb.EntryType
+	Data []byte
+}
+
+func recordOf(stream int, e *pb.Entry, position uint64) Record {
+	return Record{stream, Point{e.GetIndex(), e.GetTerm(), position}, e.GetType(), e.Data}
+}
+
+func (r Record) entry() *pb.Entry {
+	whole := &struct {
+		index, term uint64
+		kind        pb.EntryType
+		entry       pb.Entry
+	}{index: r.Index, term: r.Term, kind: r.Type}
+	e := &whole.entry
+	e.Index, e.Term, e.Type, e.Data = &whole.index, &whole.term, &whole.kind, r.Data
+	return e
+}
+
+// A header begins the data of each entry that comes from a proposal. The leader fills it in.
+type header struct {
+	kind     Kind
+	id       uint64 // The proposal's, by which a leader knows one that is sent again.
+	position uint64 // The entry's own; for a Trim, the first to keep.
+}
+
+const headerSize = 17
+
+func (h header) appendTo(dst []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(dst, byte(h.kind)), h.id), h.position)
+}
+
+// headerOf is zero for an entry of Raft's own.
+func headerOf(e *pb.Entry) header {
+	if e.GetType() != pb.EntryNormal || len(e.Data) < headerSize {
+		return header{}
+	}
+	return header{Kind(e.Data[0]), binary.BigEndian.Uint64(e.Data[1:]), binary.BigEndian.Uint64(e.Data[9:])}
+}
+
+// A Location says where on disk a record is. Zero is nowhere.
+type Location struct{ Segment, Offset, Size uint32 }
+
+// A slot stands for one entry of a replica. It is a hole if it has neither entry nor location.
+type slot struct {
+	term     uint64 // Zero if damage has taken even this.
+	position uint64 // That of the last user's entry up to here; at least that, where the term is unknown.
+	id       uint64 // Zero unless it is a user's entry.
+	at       Location
+	entry    *pb.Entry // While it is recent, or on its way to the disk.
+}
+
+func slotOf(e *pb.Entry, previous uint64) slot {
+	s := slot{term: e.GetTerm(), position: previous, entry: e}
+	if h := headerOf(e); h.kind.takesPosition() {
+		s.position, s.id = h.position, h.id
+	}
+	return s
+}
+
+func (s *slot) isHole() bool { return s.entry == nil && s.at == Location{} }
+
+// maxCached bounds the applied entries that a replica keeps in memory for its readers and slower peers.
+const maxCached = 2 << 20
+
+// entries is a replica's Raft log, and its raft.Storage. It runs ahead of the disk: Raft hears separately what is synced.
+type entries struct {
+	State
+	slots []slot // Those after Base.
+	holes int    // They lie at or before Applied, so any replica that has applied them can fill them.
+	read  func(Location) (Record, error)
+
+	evicted uint64 // Entries up to this index have left memory, or will as soon as they are written.
+	cached  int    // The bytes of those after it that are applied.
+}
+
+func (l *entries) slot(index uint64) *slot {
+	if index <= l.Base.Index || index > l.Last.Index {
+		return nil
+	}
+	return &l.slots[index-l.Base.Index-1]
+}
+
+func (l *entries) point(index uint64) Point {
+	if s := l.slot(index); s != nil {
+		return Point{index, s.term, s.position}
+	}
+	return l.Base
+}
+
+// indexOf returns the first index at or past a position.
+func (l *entries) indexOf(position uint64) uint64 {
+	i, _ := slices.BinarySearchFunc(l.slots, position, func(s slot, p uint64) int { return cmp.Compare(s.position, p) })
+	return l.Base.Index + 1 + uint64(i)
+}
+
+// put makes e the last entry.
+func (l *entries) put(e *pb.Entry) {
+	index := e.GetIndex()
+	l.slots = append(l.slots[:index-l.Base.Index-1], slotOf(e, l.point(index-1).Position))
+	l.Last.Index = index
+	l.Last = l.point(index)
+}
+
+// reset leaves nothing but the point to carry on from.
+func (l *entries) reset(base Point) {
+	l.slots, l.holes, l.evicted, l.cached = nil, 0, base.Index, 0
+	l.Base, l.Last, l.Commit, l.Applied = base, base, base.Index, base.Index
+}
+
+// trim drops the entries through base, which has been applied.
+func (l *entries) trim(base Point) {
+	if base.Index <= l.Base.Index {
+		return
+	}
+	l.evict(base.Index)
+	l.slots, l.Base = slices.Clone(l.slots[base.Index-l.Base.Index:]), base
+	l.survey()
+}
+
+// survey counts the holes, and has positions rise through them.
+func (l *entries) survey() {
+	l.holes = 0
+	position := l.Base.Position
+	for i := range l.slots {
+		s := &l.slots[i]
+		position = max(position, s.position)
+		s.position = position
+		if s.isHole() {
+			l.holes++
+		}
+	}
+}
+
+// firstHole returns the indexes of the first run of holes, or zeros.
+func (l *entries) firstHole() (from, through uint64) {
+	if l.holes == 0 {
+		return 0, 0
+	}
+	from = l.Base.Index + 1 + uint64(slices.IndexFunc(l.slots, func(s slot) bool { return s.isHole() }))
+	for through = from; through < l.Last.Index && l.slot(through+1).isHole(); {
+		through++
+	}
+	return from, through
+}
+
+func (l *entries) evict(through uint64) {
+	for ; l.evicted < through; l.evicted++ {
+		if s := l.slot(l.evicted + 1); s.entry != nil {
+			l.cached -= len(s.entry.Data)
+			if s.at != (Location{}) {
+				s.entry = nil
+			}
+		}
+	}
+}
+
+// load returns nil for a hole, which a failed read makes of the slot.
+func (l *entries) load(index uint64) *pb.Entry {
+	s := l.slot(index)
+	if s.entry != nil || s.isHole() {
+		return s.entry
+	}
+	record, err := l.read(s.at)
+	if err != nil || record.Index != index || record.Term != s.term {
+		s.at = Location{}
+		l.holes++
+		return nil
+	}
+	return record.entry()
+}
+
+// InitialState implements raft.Storage, as do the methods that follow.
+func (l *entries) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return &pb.HardState{Term: new(l.State.Term), Vote: new(l.Vote), Commit: new(l.Commit)}, l.Conf.raft(), nil
+}
+
+// Entries stops short at a hole. Raft then asks for a snapshot, and is told to come back later.
+func (l *entries) Entries(lo, hi, maxSize uint64) (found []*pb.Entry, err error) {
+	for size := uint64(0); lo < hi && lo > l.Base.Index; lo++ {
+		e := l.load(lo)
+		if e == nil {
+			break
+		}
+		size += uint64(len(e.Data)) + entryOverhead
+		if size > maxSize && len(found) > 0 {
+			break
+		}
+		found = append(found, e)
+	}
+	if len(found) == 0 {
+		return nil, raft.ErrCompacted
+	}
+	return found, nil
+}
+
+// entryOverhead is what an entry counts for beside its data. It is far more than its bytes, as each may take a read.
+const entryOverhead = 2 << 10
+
+func (l *entries) Term(index uint64) (uint64, error) {
+	switch s := l.slot(index); {
+	case index < l.Base.Index:
+		return 0, raft.ErrCompacted
+	case index == l.Base.Index:
+		return l.Base.Term, nil
+	case s == nil || s.term == 0:
+		return 0, raft.ErrUnavailable
+	default:
+		return s.term, nil
+	}
+}
+
+func (l *entries) LastIndex() (uint64, error)  { return l.Last.Index, nil }
+func (l *entries) FirstIndex() (uint64, error) { return l.Base.Index + 1, nil }
+
+// Snapshot holds no data: it only says where the log now starts. It bears the group's present members and not
+// those of that time, who would not include a new learner. That is safe, since a majority of them has the
+// entry that made them members, and will elect nobody who lacks it.
+func (l *entries) Snapshot() (*pb.Snapshot, error) {
+	if l.holes > 0 {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	var c coder
+	c.numbers(&l.Base.Position, &l.Conf.Index)
+	return &pb.Snapshot{Data: c.buf, Metadata: &pb.SnapshotMetadata{Index: new(l.Base.Index), Term: new(l.Base.Term), ConfState: l.Conf.raft()}}, nil
+}
+
+func (l *entries) install(snapshot *pb.Snapshot) {
+	meta, c := snapshot.GetMetadata(), coder{buf: snapshot.Data, decoding: true}
+	base := Point{Index: meta.GetIndex(), Term: meta.GetTerm()}
+	l.Conf = confOf(0, meta.GetConfState())
+	c.numbers(&base.Position, &l.Conf.Index)
+	l.reset(base)
+}

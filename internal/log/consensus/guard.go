@@ -1,0 +1,134 @@
+package consensus
+
+import "slices"
+
+// This file is the guard against disks that have forgotten. Such a disk takes new IDs, so that whatever it once
+// promised was promised by a replica that is now dead. All that is left to do here is to notice.
+
+// compareRuns finds a disk that was rolled back in place or has lost its end: it has started with fewer writes
+// than its last process had reported. The peer may show that of this member, or this member of the peer.
+func (n *Node) compareRuns(p *peer) {
+	if n.cfg.Trusting {
+		return
+	}
+	rolledBack := func(seen, now run, bootCount uint64) bool {
+		return seen.Disk == now.Disk && seen.Boot != now.Boot && seen.Count > bootCount
+	}
+	if slices.ContainsFunc(p.Seen, func(seen run) bool { return rolledBack(seen, n.run, n.bootCount) }) {
+		n.distrustDisk(p.name + " has seen later writes than it has")
+	}
+	i := slices.IndexFunc(n.seen, func(seen run) bool { return seen.Member == p.Member })
+	if i < 0 {
+		i, n.seen = len(n.seen), append(n.seen, p.run)
+	}
+	p.old = rolledBack(n.seen[i], p.run, p.BootCount)
+	if !p.old {
+		n.seen[i] = p.run
+	}
+}
+
+// distrustDisk is for a disk that has surely lost something.
+func (n *Node) distrustDisk(why string) {
+	n.cfg.Logger.Warn("this server's disk has lost part of the log; it will catch up before it votes", "why", why)
+	n.run.Disk = n.cfg.Rand()
+	for _, r := range n.replicas {
+		if r != nil {
+			r.rename(n.newID(), 0)
+		}
+	}
+	n.restateAndHush()
+}
+
+// doubtDisk is for files that are a copy. They may be all that they were, or may be old.
+func (n *Node) doubtDisk() {
+	n.cfg.Logger.Warn("the log's files are a copy, and may be old; this server will catch up before it votes")
+	for _, r := range n.replicas {
+		if r != nil && r.votes() && r.Floor == (Point{}) {
+			r.rename(n.newID(), r.ID)
+		} else if r != nil {
+			r.rename(n.newID(), r.Former)
+		}
+	}
+	n.restateAndHush()
+}
+
+// rename makes a new replica of this one. It keeps its entries, which were some leader's and so can mislead none.
+func (r *replica) rename(id, former ID) {
+	r.ID, r.Former, r.Floor = id, former, Point{}
+	r.promise()
+	if r.raft != nil {
+		r.start()
+	}
+}
+
+// resume lets a replica take a dead voter's ID, where the group would otherwise need a recovery that has nothing to
+// lose. All the voters' members must be in touch, and either
+//
+//   - none is known to have lost anything, and too many are copies, as when a cluster is moved to new disks; or
+//   - every majority includes a voter that is still what it was, as in a cluster of two.
+//
+// The best of their logs then has all that was committed, and the replica votes for no worse one.
+func (r *replica) resume() {
+	n, group := r.node, r.node.group(r.stream)
+	newestFirst := slices.Concat(group.conf.Voters, group.conf.Outgoing)
+	i := slices.IndexFunc(newestFirst, func(id ID) bool { return belongsTo(id, n.cfg.Name) })
+	if i < 0 || group.conf.votes(r.ID) || group.led || len(group.silent) > 0 {
+		return
+	}
+	stands := func(id ID) bool { return group.of(id).ID == id && group.of(id).Floor == Point{} }
+	lost := func(id ID) bool { return group.of(id).ID != id && group.of(id).Former != id }
+	fallen := func(id ID) bool { return !stands(id) }
+	if group.conf.hasQuorum(stands) || slices.ContainsFunc(newestFirst, lost) && group.conf.hasQuorum(fallen) {
+		return
+	}
+	n.cfg.Logger.Info("voting again, as all replicas are here and the best of them will lead", "stream", n.streams[r.stream])
+	var floor Point
+	for _, theirs := range group.replicas {
+		r.State.Term = max(r.State.Term, theirs.Term)
+		if theirs.Last.compare(floor) > 0 {
+			floor = theirs.Last
+		}
+	}
+	r.State.Term, r.Vote = r.State.Term+1, 0 // Past any in which it may have voted.
+	r.rename(newestFirst[i], r.Former)
+	if floor.compare(r.Last) > 0 {
+		r.Floor = floor
+	}
+	n.reportDue = true
+}
+
+// A group is what the members in touch say of one stream.
+type group struct {
+	node     *Node
+	replicas map[string]Replica
+	conf     Conf     // The newest that any of them knows.
+	led      bool     // One of them leads.
+	silent   []string // The members out of touch that have a vote, or may have one.
+}
+
+func (n *Node) group(stream int) group {
+	g := group{node: n, replicas: map[string]Replica{}}
+	for _, m := range n.Placement().Members {
+		if r, ok := n.replicaOn(m.Name, stream); ok {
+			g.replicas[m.Name], g.led = r, g.led || r.Leading
+			if r.Conf.Index > g.conf.Index {
+				g.conf = r.Conf
+			}
+		}
+	}
+	for _, m := range n.Placement().Members {
+		concerned := slices.Contains(n.Placement().Streams[stream].Group(), m.Name) ||
+			slices.ContainsFunc(g.conf.allVoters(), func(id ID) bool { return belongsTo(id, m.Name) })
+		if concerned && m.Name != n.cfg.Name && !n.inTouch(n.peer(m.Name)) {
+			g.silent = append(g.silent, m.Name)
+		}
+	}
+	return g
+}
+
+func (g group) hasMajority() bool {
+	return g.conf.hasQuorum(func(id ID) bool { return g.of(id).ID == id })
+}
+
+// of returns the replica that a voter's member has now.
+func (g group) of(id ID) Replica { return g.replicas[g.node.memberOf(id)] }

@@ -1,0 +1,307 @@
+package consensus
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"vouch/internal/log/placement"
+)
+
+// A History is one unbroken line of the logs' contents. Positions of two histories cannot be compared.
+type History struct {
+	Cluster string `json:"cluster"` // Random, and kept through restores.
+	ID      string `json:"id"`      // Random, and new at the founding, at a restore and at each recovery.
+}
+
+func (h History) String() string { return h.Cluster + "/" + h.ID }
+
+// A charter says which cluster a member belongs to, and in which history. Members pass theirs on.
+type charter struct {
+	Member    string
+	Cluster   string            `json:",omitempty"`
+	Born      int64             `json:",omitempty"` // Unix ms.
+	Bases     map[string]uint64 `json:",omitempty"`
+	Steps     []step            // The founding, and then each recovery. None until the member has a history.
+	Placement placement.Map
+}
+
+// A step begins a history. The streams that it does not fork carry on as they were.
+type step struct {
+	ID    uint64
+	Forks map[string]fork `json:",omitempty"`
+}
+
+// A fork starts a stream's group anew, from one replica.
+type fork struct {
+	Member string
+	Boot   uint64 // Only this process may do it, so that a copy of its disk cannot do it again.
+	Sure   uint64 // Up to this position, the new history is the old.
+	Last   uint64 // Up to this one, it is so as far as Member ever knew.
+}
+
+func (c *charter) id() uint64 {
+	if len(c.Steps) == 0 {
+		return 0
+	}
+	return c.Steps[len(c.Steps)-1].ID
+}
+
+func (c *charter) history(step int) History {
+	return History{c.Cluster, fmt.Sprintf("%016x", c.Steps[step].ID)}
+}
+
+// generation numbers the last step that began a stream's group, from 1.
+func (c *charter) generation(stream string) uint64 {
+	for i := len(c.Steps); i > 1; i-- {
+		if _, forked := c.Steps[i-1].Forks[stream]; forked {
+			return uint64(i)
+		}
+	}
+	return 1
+}
+
+func (c *charter) descendsFrom(id uint64) bool {
+	return id != c.id() && slices.ContainsFunc(c.Steps, func(s step) bool { return s.ID == id })
+}
+
+// History is zero until the member has one.
+func (n *Node) History() History {
+	if n.charter.id() == 0 {
+		return History{}
+	}
+	return n.charter.history(len(n.charter.Steps) - 1)
+}
+
+// Adoptions counts the times that the member has gone over to another history.
+func (n *Node) Adoptions() int { return n.adoptions }
+
+// Inherits reports whether what this member built from a stream of history h, up to a position, holds in the present one.
+func (n *Node) Inherits(h History, stream string, position uint64) bool {
+	for i, s := range slices.Backward(n.charter.Steps) {
+		if n.charter.history(i) == h {
+			return true
+		}
+		if f, forked := s.Forks[stream]; forked && position > f.Sure && (f.Member != n.cfg.Name || position > f.Last) {
+			return false
+		}
+	}
+	return false
+}
+
+// Breaks returns the positions of a stream after which a restore or a recovery may have lost entries, oldest first.
+func (n *Node) Breaks(stream string) (positions []uint64) {
+	if base := n.charter.Bases[stream]; base > 0 {
+		positions = append(positions, base)
+	}
+	for _, s := range n.charter.Steps {
+		if f, forked := s.Forks[stream]; forked {
+			positions = append(slices.DeleteFunc(positions, func(p uint64) bool { return p >= f.Last }), f.Last)
+		}
+	}
+	return positions
+}
+
+const (
+	// joinTicks is how long a starting member waits for peers that neither answer nor refuse.
+	joinTicks = 20
+	// foundTicks leaves members that the founders do not know of the time to call, should there be a cluster already.
+	foundTicks = 6
+	// complainTicks spaces the log lines of a member that is held back.
+	complainTicks = 200
+)
+
+// settleHistory has the member follow a better history if a peer shows one, and join once it has heard enough.
+func (n *Node) settleHistory() {
+	unheard := slices.ContainsFunc(n.Placement().Members, func(m placement.Member) bool {
+		return m.Name != n.cfg.Name && !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.name == m.Name })
+	})
+	if n.err != nil || unheard && n.ticks < joinTicks {
+		return
+	}
+	if better := n.betterCharter(); better != nil {
+		n.adopt(*better)
+	} else if n.mayFound() {
+		n.found()
+	}
+	if n.charter.id() == 0 {
+		if n.ticks%complainTicks == 2*joinTicks {
+			n.cfg.Logger.Warn("held back from the log: its folder is empty, and a new cluster needs all its founders; start the others, with the same members")
+		}
+		return
+	}
+	if n.Placement().HasRemoved(n.cfg.Name) {
+		n.err = ErrRemoved
+	} else if !n.joined {
+		n.err, n.joined = n.checkBases(&n.charter), true
+		n.place()
+	}
+}
+
+func (n *Node) checkBases(c *charter) error {
+	for _, stream := range slices.Sorted(maps.Keys(n.cfg.Bases)) {
+		if want := n.cfg.Bases[stream]; c.Bases[stream] != want {
+			return fmt.Errorf("this cluster did not begin with that backup (%s follows on from %d, not %d); "+
+				"to restore it, stop all servers, empty their folders and give each of them --restore", stream, c.Bases[stream], want)
+		}
+	}
+	return nil
+}
+
+// betterCharter returns the best that should replace this member's, or nil.
+func (n *Node) betterCharter() (best *charter) {
+	for _, p := range n.peers {
+		theirs := p.charter
+		if !p.fresh() || theirs == nil || theirs.id() == 0 || theirs.id() == n.charter.id() || !theirs.Placement.Knows(n.cfg.Name) {
+			continue
+		}
+		if n.charter.id() != 0 && !theirs.descendsFrom(n.charter.id()) && !n.isOutvoted(theirs) {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(theirs.Born, best.Born), len(theirs.Steps)-len(best.Steps)) > 0 {
+			best = theirs
+		}
+	}
+	return best
+}
+
+// isOutvoted reports whether most of this member's peers have gone over to a later history that is not descended from
+// its own, as after a restore. Neither sign would do alone: clocks can be wrong, and so can two disks.
+func (n *Node) isOutvoted(theirs *charter) bool {
+	if n.charter.descendsFrom(theirs.id()) {
+		return false
+	}
+	others, gone := len(n.Placement().Members)-1, 0
+	for _, p := range n.peers {
+		if p.fresh() && p.history == theirs.id() && n.Placement().Member(p.name) != nil {
+			gone++
+		}
+	}
+	later := cmp.Or(cmp.Compare(theirs.Born, n.charter.Born), len(theirs.Steps)-len(n.charter.Steps), cmp.Compare(theirs.id(), n.charter.id())) > 0
+	if !later && n.ticks%complainTicks == 2*joinTicks {
+		n.cfg.Logger.Error("a peer belongs to another history, and is ignored; empty the folders of those on the wrong one", "peer", theirs.Member)
+	}
+	return later && 2*gone > others
+}
+
+// mayFound reports whether this member is the first of the founders, and all are here with nothing.
+func (n *Node) mayFound() bool {
+	own := n.Placement()
+	if n.charter.id() != 0 || own.Version != 0 || own.Members[0].Name != n.cfg.Name || n.ticks < foundTicks && !n.alone() {
+		return false
+	}
+	for _, m := range own.Members[1:] {
+		p := n.peer(m.Name)
+		if p == nil || !p.fresh() || p.charter == nil || !slices.Equal(p.charter.Placement.Names(), own.Names()) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.fresh() && p.history != 0 })
+}
+
+// found makes this member the only voter of every stream, in one write. The owners are then added as any replica is.
+func (n *Node) found() {
+	c := n.charter
+	c.Born, c.Steps = n.now, []step{{ID: n.cfg.Rand() | 1}}
+	for _, p := range n.peers {
+		if len(c.Bases) == 0 && p.charter != nil {
+			c.Cluster, c.Bases = p.charter.Cluster, p.charter.Bases
+		}
+	}
+	c.Cluster = cmp.Or(c.Cluster, fmt.Sprintf("%016x", n.cfg.Rand()))
+	n.setCharter(c)
+	for stream, name := range n.streams {
+		n.newReplica(stream, State{ID: n.newID()}).seed(c.Bases[name])
+	}
+	n.restateAndHush()
+}
+
+// adopt takes another history, with the replicas that still hold in it.
+func (n *Node) adopt(next charter) {
+	was := n.charter
+	if was.id() == 0 {
+		n.err = n.checkBases(&next)
+	} else if was.Cluster != next.Cluster {
+		n.err = fmt.Errorf("the log's folder is of the cluster %s, and the other servers are %s; correct --members or --dir, or empty the folder", was.Cluster, next.Cluster)
+	}
+	if n.err != nil {
+		return
+	}
+	related := next.descendsFrom(was.id())
+	if related && next.generation(PlacementStream) == was.generation(PlacementStream) && was.Placement.Version > next.Placement.Version {
+		next.Placement = was.Placement
+	}
+	n.setCharter(next)
+	n.adoptions++
+	if was.id() != 0 {
+		n.cfg.Logger.Warn("the cluster has a new history", "was", was.history(len(was.Steps)-1), "is", n.History())
+	}
+	n.pending, n.cfg.Consent = nil, n.cfg.Consent && !related
+	for stream, name := range n.streams {
+		generation, r := next.generation(name), n.replicas[stream]
+		if !related {
+			n.replicas[stream] = nil
+		} else if generation != was.generation(name) {
+			n.fork(stream, r, next.Steps[generation-1].Forks[name])
+		}
+	}
+	n.restateAndHush()
+	if n.joined {
+		n.place()
+	}
+}
+
+// fork leaves a replica that is not the chosen one lying until the new group has a leader, in case another recovery needs it.
+func (n *Node) fork(stream int, r *replica, f fork) {
+	if r != nil {
+		r.raft, r.held, r.whole = nil, nil, false
+	}
+	if f.Member != n.cfg.Name || f.Boot != n.run.Boot {
+		return
+	}
+	if r == nil || n.streams[stream] == PlacementStream {
+		r = n.newReplica(stream, State{})
+	}
+	r.ID = n.newID()
+	r.seed(f.Last)
+}
+
+// seed makes the replica the only voter of a new group, with all its entries committed. If it has none, they follow on from base.
+func (r *replica) seed(base uint64) {
+	if r.Last.Index == 0 {
+		r.reset(Point{Index: 1, Term: 1, Position: base})
+	}
+	r.blankHoles()
+	r.Generation, r.Former, r.Floor = r.node.charter.generation(r.node.streams[r.stream]), 0, Point{}
+	r.State.Term, r.Vote, r.Commit = max(r.State.Term, r.Last.Term)+1, 0, r.Last.Index
+	r.Conf = Conf{Index: r.Last.Index, Voters: []ID{r.ID}}
+	r.promise()
+}
+
+func (n *Node) setCharter(c charter) {
+	c.Member = n.cfg.Name
+	n.charter, n.members = c, map[uint64]string{}
+	n.encoded, _ = json.Marshal(c) // Plain values cannot fail.
+	for _, m := range c.Placement.Members {
+		n.members[tagOf(m.Name)] = m.Name
+	}
+}
+
+func (n *Node) adoptEncodedPlacement(data []byte) {
+	var next placement.Map
+	if json.Unmarshal(data, &next) == nil && len(next.Streams) == len(n.streams) {
+		n.adoptPlacement(next)
+	}
+}
+
+// adoptPlacement takes a committed placement, if it is newer.
+func (n *Node) adoptPlacement(next placement.Map) {
+	if c := n.charter; next.Version > c.Placement.Version {
+		c.Placement = next
+		n.setCharter(c)
+		n.restate()
+		n.reportDue, n.charterDue = true, true
+	}
+}

@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	repairBytes = 1 << 20   // In one reply.
+	scrubBytes  = 128 << 10 // In one call of Scrub.
+)
+
+// seekRepair asks all peers for the entries of the first hole. They are committed, so any replica's will do.
+func (r *replica) seekRepair() {
+	from, through := r.firstHole()
+	if from == 0 {
+		return
+	}
+	for name, theirs := range r.node.others(r.stream) {
+		if theirs.Base.Index < from {
+			r.node.send(name, Message{kind: wantMessage, stream: r.stream, from: from, through: through})
+		} else if theirs.Base.Index <= r.Applied {
+			r.trim(theirs.Base)
+			r.changed = true
+		}
+	}
+}
+
+func (r *replica) supply(member string, from, through uint64) {
+	var records []Record
+	for size := 0; from <= min(through, r.Applied) && from > r.Base.Index && size < repairBytes; from++ {
+		if e := r.load(from); e != nil {
+			records = append(records, recordOf(r.stream, e, r.slot(from).position))
+			size += len(e.Data) + entryOverhead
+		}
+	}
+	if len(records) > 0 {
+		r.node.send(member, Message{kind: repairMessage, stream: r.stream, records: records})
+	}
+}
+
+func (r *replica) repair(records []Record) {
+	before := r.holes
+	for _, record := range records {
+		r.fill(record)
+	}
+	r.survey()
+	if r.holes < before {
+		r.node.cfg.Logger.Info("repaired entries of the log from a peer", "stream", r.node.streams[r.stream], "entries", before-r.holes, "left", r.holes)
+		r.node.advance(r.stream)
+		r.seekRepair()
+	}
+}
+
+func (r *replica) fill(record Record) {
+	if s := r.slot(record.Index); s != nil && s.isHole() {
+		*s = slotOf(record.entry(), record.Position)
+		r.write(s.entry)
+	}
+}
+
+// blankHoles gives up what no peer can repair. Empty entries keep the positions.
+func (r *replica) blankHoles() {
+	for r.holes > 0 {
+		from, through := r.firstHole()
+		at, last := r.point(from-1), r.Last.Position
+		if next := r.slot(through + 1); next != nil {
+			last = next.position - min(next.id, 1)
+		}
+		for at.Index++; at.Index <= through; at.Index++ {
+			record := Record{Point: at, Type: pb.EntryNormal}
+			if at.Position < last {
+				at.Position++
+				record.Data = header{Append, 1, at.Position}.appendTo(nil)
+			}
+			r.fill(record)
+		}
+		r.survey()
+		r.Last = r.point(r.Last.Index)
+	}
+}
+
+// A Ref is an applied entry for a reader: its data, or else where to read that.
+type Ref struct {
+	Position uint64
+	Data     []byte
+	At       Location // Zero if Data is there.
+	index    uint64
+}
+
+// Payload returns the data of a user's entry, given the record that a Ref pointed to.
+func (ref Ref) Payload(record []byte) ([]byte, error) {
+	r, err := decodeRecord(record)
+	if err != nil || r.Index != ref.index {
+		return nil, errMalformed
+	}
+	return r.Data[min(headerSize, len(r.Data)):], nil
+}
+
+// Damaged says that a Ref's record could not be read. It is false alarm if the record has moved meanwhile.
+func (n *Node) Damaged(stream int, ref Ref) {
+	if r := n.replicas[stream]; r != nil && r.slot(ref.index) != nil && r.slot(ref.index).at == ref.At {
+		r.load(ref.index)
+	}
+}
+
+// Scrub returns the next few records to check, of one stream. They come round again for as long as they are kept.
+func (n *Node) Scrub() (stream int, refs []Ref) {
+	n.scrubbing = (n.scrubbing + 1) % len(n.replicas)
+	r := n.replicas[n.scrubbing]
+	if r == nil {
+		return 0, nil
+	}
+	if r.checked >= r.evicted || r.checked < r.Base.Index {
+		r.checked = r.Base.Index
+	}
+	for size := 0; r.checked < r.evicted && size < scrubBytes; {
+		r.checked++
+		if s := r.slot(r.checked); s.at != (Location{}) {
+			refs, size = append(refs, Ref{At: s.at, index: r.checked}), size+int(s.at.Size)+4*entryOverhead
+		}
+	}
+	return n.scrubbing, slices.Clip(refs)
+}

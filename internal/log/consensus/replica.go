@@ -1,0 +1,239 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A replica is this member's part in the Raft group of one stream.
+type replica struct {
+	entries
+	node   *Node
+	stream int
+
+	raft   *raft.RawNode // nil until the member has joined, and for a replica from before a recovery.
+	role   raft.StateType
+	leader ID
+	timer  electionTimer
+
+	needs   uint64     // The write that holds all that it has promised so far.
+	held    []response // Oldest first.
+	changed bool       // Its State differs from the last that was written.
+
+	waiting  []waiter // The proposals that it has taken as leader.
+	changing uint64   // The index of the last change of members that it proposed.
+	calm     int      // For how many reviews the first owner could have led instead.
+
+	due     uint64 // The furthest index that any replica had applied at the last review.
+	whole   bool
+	aged    uint64 // Applied, at the last review.
+	checked uint64 // The index up to which it has been scrubbed in this round.
+}
+
+// A response is a message that Raft must not send, or hear from itself, before a write is synced.
+type response struct {
+	write   uint64
+	message *pb.Message
+}
+
+// start gives the replica a Raft node that knows only what the State says.
+func (r *replica) start() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.ID, Storage: &r.entries, Applied: r.Applied, Logger: raftLogger{r.node.cfg.Logger},
+		HeartbeatTick: heartbeatTicks, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: 512 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 2 << 20, MaxCommittedSizePerReady: 1 << 30,
+	})
+	if err != nil {
+		panic(err) // The settings are constant.
+	}
+	r.raft, r.role, r.leader, r.held, r.waiting, r.whole = node, raft.StateFollower, 0, nil, nil, false
+	r.hurry()
+}
+
+// promise has the State written and synced before the replica next answers anybody.
+func (r *replica) promise() { r.changed, r.needs = true, r.node.wantWrite() }
+
+func (r *replica) leading() bool { return r.raft != nil && r.role == raft.StateLeader }
+
+func (r *replica) position() uint64 { return r.point(r.Applied).Position }
+
+// step takes a peer's message.
+func (r *replica) step(m *pb.Message) {
+	kind := m.GetType()
+	switch {
+	case m.GetTo() != r.ID:
+		return
+	case kind == pb.MsgHeartbeat && m.GetCommit() > r.Last.Index && m.GetTerm() >= r.State.Term:
+		r.node.distrustDisk("a leader remembers entries that it no longer has")
+		return
+	case kind == pb.MsgApp && r.node.backlog > maxBacklog:
+		return
+	case (kind == pb.MsgVote || kind == pb.MsgPreVote) && r.Floor.compare(Point{Index: m.GetIndex(), Term: m.GetLogTerm()}) > 0:
+		return
+	case kind == pb.MsgTimeoutNow && r.Floor != Point{}:
+		return
+	}
+	_ = r.raft.Step(m) // It refuses only what comes from outside the group.
+	r.drain()
+	if m.GetFrom() == r.leader && (kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap) {
+		r.heardLeader()
+	}
+}
+
+// drain carries out all that Raft wants done. It follows every call that may change Raft's state.
+func (r *replica) drain() {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		if s := ready.SoftState; s != nil {
+			r.follow(s.Lead, s.RaftState)
+		}
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				r.store(m)
+			case pb.MsgStorageApply:
+				for _, e := range m.Entries {
+					r.apply(e)
+				}
+				r.deliver(m.Responses...)
+			default:
+				r.deliver(m)
+			}
+		}
+	}
+}
+
+func (r *replica) follow(leader ID, role raft.StateType) {
+	if role != r.role {
+		r.waiting, r.changing, r.calm = nil, r.Last.Index+1, 0
+		r.node.reportDue = r.node.reportDue || role == raft.StateLeader // Members without a replica learn of it so.
+		r.becomes(role)
+	}
+	r.leader, r.role = leader, role
+	r.node.resendDue = true
+	r.node.advance(r.stream)
+}
+
+// store takes what Raft wants on disk. A new commit index alone is not worth a sync, and goes with the next.
+func (r *replica) store(m *pb.Message) {
+	if !raft.IsEmptySnap(m.Snapshot) {
+		r.install(m.Snapshot)
+		r.promise()
+		r.node.advance(r.stream)
+	}
+	for _, e := range m.Entries {
+		r.put(e)
+		if r.slot(r.Last.Index).id != 0 {
+			r.Appended = uint64(r.node.now)
+		}
+		r.write(e)
+	}
+	if m.Term != nil {
+		if m.GetTerm() != r.State.Term || m.GetVote() != r.Vote {
+			r.promise()
+			r.voted()
+		}
+		r.State.Term, r.Vote, r.Commit, r.changed = m.GetTerm(), m.GetVote(), m.GetCommit(), true
+	}
+	if r.Last.compare(r.Floor) >= 0 {
+		r.Floor = Point{}
+	}
+	if r.needs <= r.node.synced {
+		r.deliver(m.Responses...)
+		return
+	}
+	for _, message := range m.Responses {
+		r.held = append(r.held, response{r.needs, message})
+	}
+}
+
+// write queues the entry of a slot for the disk.
+func (r *replica) write(e *pb.Entry) {
+	r.promise()
+	r.node.queued = append(r.node.queued, queued{r, e, recordOf(r.stream, e, r.slot(e.GetIndex()).position)})
+	r.node.backlog += len(e.Data)
+}
+
+// release lets go of the responses whose write is synced.
+func (r *replica) release() {
+	n := 0
+	for ; n < len(r.held) && r.held[n].write <= r.node.synced; n++ {
+		r.deliver(r.held[n].message)
+	}
+	if n > 0 {
+		r.held = slices.Delete(r.held, 0, n)
+		r.drain()
+	}
+}
+
+func (r *replica) deliver(messages ...*pb.Message) {
+	for _, m := range messages {
+		if m.GetTo() == r.ID {
+			_ = r.raft.Step(m) // It refuses its own vote or acknowledgement once it has left the group.
+			continue
+		}
+		r.node.send(r.node.memberOf(m.GetTo()), Message{kind: raftMessage, stream: r.stream, raft: m})
+		if m.GetType() == pb.MsgSnap { // If it is lost, the next append finds that out.
+			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		}
+	}
+}
+
+func (r *replica) apply(e *pb.Entry) {
+	r.Applied, r.changed = e.GetIndex(), true
+	r.cached += len(e.Data)
+	switch h := headerOf(e); {
+	case e.GetType() == pb.EntryConfChangeV2 && r.Applied > r.Conf.Index:
+		r.changeMembers(e)
+	case h.kind == Trim:
+		base := min(r.indexOf(h.position)-1, r.Applied)
+		for base > r.Base.Index && r.slot(base).term == 0 {
+			base--
+		}
+		r.trim(r.point(base))
+		r.node.reportDue = true
+	case h.kind.takesPosition() && r.node.streams[r.stream] == PlacementStream:
+		r.node.adoptEncodedPlacement(e.Data[headerSize:])
+	}
+	for r.cached > maxCached && r.evicted < r.Applied {
+		r.evict(r.evicted + 1)
+	}
+	r.answerWaiters()
+	r.node.advance(r.stream)
+}
+
+func (r *replica) changeMembers(e *pb.Entry) {
+	var change pb.ConfChangeV2
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		panic(err) // The leader has read the same bytes.
+	}
+	r.Conf = confOf(e.GetIndex(), r.raft.ApplyConfChange(&change))
+	if r.votes() {
+		r.Former = 0
+	}
+	r.promise()
+	r.node.reportDue = true
+}
+
+// raftLogger drops what Raft says of its routine work.
+type raftLogger struct{ log *slog.Logger }
+
+func (raftLogger) Debug(...any)            {}
+func (raftLogger) Debugf(string, ...any)   {}
+func (raftLogger) Info(...any)             {}
+func (raftLogger) Infof(string, ...any)    {}
+func (raftLogger) Warning(...any)          {}
+func (raftLogger) Warningf(string, ...any) {}
+
+func (l raftLogger) Error(v ...any)            { l.log.Error("raft", "text", fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(f string, v ...any) { l.Error(fmt.Sprintf(f, v...)) }
+func (raftLogger) Fatal(v ...any)              { panic(fmt.Sprint(v...)) }
+func (raftLogger) Fatalf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
+func (raftLogger) Panic(v ...any)              { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }

@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"encoding/json"
+	"iter"
+	"slices"
+)
+
+// reportLife is for how many ticks a peer's report is believed.
+const reportLife = 30
+
+// A report is all that a member says of itself, to all the others, several times a second.
+type report struct {
+	run
+	BootCount uint64 // Count, when the process started.
+	Version   uint64 // Of its placement.
+	Stalled   bool   // Its disk takes no writes.
+	Consents  bool   // See Config.Consent.
+	Seen      []run
+	Replicas  []Replica // By stream.
+	Charter   []byte    // Only if somebody may lack it.
+}
+
+// A run is how far one process has written one member's disk.
+type run struct {
+	Member uint64 // The upper half of its IDs.
+	Disk   uint64 // Random, and new whenever the disk is known to have lost something.
+	Boot   uint64 // Random, and new with each process.
+	Count  uint64 // The writes that are synced.
+}
+
+// A peer is another member, as it last reported.
+type peer struct {
+	name string
+	report
+	history uint64
+	charter *charter // Its own, if that differs from ours and has come.
+	silence int      // Ticks since, up to reportLife.
+	old     bool     // It has started on a disk that lacks writes that we had heard of.
+}
+
+func (p *peer) fresh() bool { return p.silence < reportLife }
+
+// peer returns nil for one that has not reported since it was last unreachable.
+func (n *Node) peer(name string) *peer {
+	for _, p := range n.peers {
+		if p.name == name && p.Boot != 0 {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) peerOrNew(name string) *peer {
+	i := slices.IndexFunc(n.peers, func(p *peer) bool { return p.name == name })
+	if i < 0 {
+		i, n.peers = len(n.peers), append(n.peers, &peer{name: name})
+	}
+	return n.peers[i]
+}
+
+// inTouch reports whether a peer has lately reported from this history.
+func (n *Node) inTouch(p *peer) bool {
+	return p != nil && p.fresh() && !p.old && p.history == n.charter.id() && len(p.Replicas) == len(n.replicas)
+}
+
+func (n *Node) report() {
+	r := &report{run: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Seen: slices.Clone(n.seen)}
+	r.Count = n.synced
+	r.Replicas = make([]Replica, len(n.replicas))
+	for stream, own := range n.replicas {
+		r.Replicas[stream] = own.describe()
+	}
+	differs := func(p *peer) bool { return p.fresh() && (p.history != n.charter.id() || p.Version < r.Version) }
+	if n.charterDue || !n.joined || n.ticks%(10*reportTicks) == 0 || slices.ContainsFunc(n.peers, differs) {
+		r.Charter = n.encoded
+	}
+	n.reportDue, n.charterDue = false, false
+	n.Out.Messages = append(n.Out.Messages, Message{kind: reportMessage, history: n.charter.id(), report: r})
+}
+
+func (r *replica) describe() Replica {
+	if r == nil {
+		return Replica{}
+	}
+	d := Replica{State: r.State, Position: r.position(), Sure: r.position(), Leading: r.leading(), Whole: r.whole}
+	if from, _ := r.firstHole(); from != 0 {
+		d.Sure, d.Whole = r.point(from-1).Position, false
+	}
+	return d
+}
+
+func (n *Node) hear(name string, r *report, history uint64) {
+	p := n.peerOrNew(name)
+	if history != p.history || r.Boot != p.Boot {
+		p.charter, n.reportDue = nil, true
+	}
+	p.report, p.history, p.silence = *r, history, 0
+	n.compareRuns(p)
+	news := history != n.charter.id() || history == 0 || r.Version > n.Placement().Version
+	if theirs := new(charter); news && json.Unmarshal(r.Charter, theirs) == nil && len(theirs.Placement.Streams) == len(n.streams) {
+		p.charter = theirs
+	}
+	if p.charter != nil && history != 0 && history == n.charter.id() {
+		n.adoptPlacement(p.charter.Placement)
+		p.charter = nil
+	}
+	n.resendDue = true
+}
+
+// replicaOn returns a member's replica of a stream, if it has lately reported one of the group that now is.
+func (n *Node) replicaOn(name string, stream int) (Replica, bool) {
+	r := n.reported(name, stream)
+	if r.ID == 0 || r.Generation != n.charter.generation(n.streams[stream]) {
+		return Replica{}, false
+	}
+	return r, true
+}
+
+// reported is zero for a member that has no replica or is out of touch.
+func (n *Node) reported(name string, stream int) Replica {
+	if name == n.cfg.Name {
+		return n.replicas[stream].describe()
+	}
+	if p := n.peer(name); n.inTouch(p) {
+		return p.Replicas[stream]
+	}
+	return Replica{}
+}
+
+// others visits the peers' replicas of a stream, as replicaOn gives them.
+func (n *Node) others(stream int) iter.Seq2[string, *Replica] {
+	return func(yield func(string, *Replica) bool) {
+		generation := n.charter.generation(n.streams[stream])
+		for _, p := range n.peers {
+			if !n.inTouch(p) {
+				continue
+			}
+			if r := &p.Replicas[stream]; r.ID != 0 && r.Generation == generation && !yield(p.name, r) {
+				return
+			}
+		}
+	}
+}
+
+// assess decides whether the replica is whole.
+func (r *replica) assess() {
+	r.whole = r.votes() && len(r.Conf.Outgoing) == 0 && r.leader != 0 && r.due != 0 && r.Applied >= r.due && !r.node.stalled()
+	r.due = r.Applied
+	for _, theirs := range r.node.others(r.stream) {
+		r.due = max(r.due, theirs.Applied)
+	}
+}

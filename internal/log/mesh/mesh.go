@@ -1,0 +1,201 @@
+// Package mesh carries frames between the members of the log, over one TCP connection each way.
+//
+// A member takes frames only from connections that it has dialled itself, at the addresses of its peers. Whoever
+// connects to its port says who they are, and can then only listen. So even on a cluster without TLS, neither a web
+// page nor a stranger can put a word in.
+//
+// Frames may be lost. All that wait for one peer leave in one write, the urgent ones first.
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"vouch/internal/sched/pause"
+)
+
+const (
+	// greeting begins every connection. No HTTP request can, and it ends with the version of all that follows.
+	greeting = "\x00vouch log 1\n"
+
+	// MaxFrame is the size of the largest frame.
+	MaxFrame = 32 << 20
+
+	dialTimeout = time.Second
+	redialAfter = 100 * time.Millisecond
+	// silence ends a connection. A member that is alive sends something several times a second.
+	silence = 2 * time.Second
+)
+
+// Config describes one member's end. The functions are called from many goroutines.
+type Config struct {
+	Name   string
+	Addr   string // Where the others reach it.
+	Listen string
+	TLS    *tls.Config // Optional.
+	Logger *slog.Logger
+
+	Receive   func(from string, frame []byte) // It may keep the frame.
+	Lost      func(peer string)               // The connection from a peer has ended, or could not be made.
+	Listening func(name, addr string)         // Somebody has begun to listen, and says that this is who they are.
+}
+
+// A hello follows the greeting, on one line.
+type hello struct{ From, Addr, To string }
+
+// A Mesh is safe for concurrent use.
+type Mesh struct {
+	cfg      Config
+	listener net.Listener
+	life     context.Context
+	end      context.CancelFunc
+	workers  sync.WaitGroup
+
+	mu        sync.RWMutex // Guards the rest.
+	peers     map[string]*peer
+	listeners map[string]*listener
+	unknown   []net.Conn // Those that have yet to say hello, oldest first.
+}
+
+type peer struct {
+	addr  string
+	stop  context.CancelFunc
+	awake chan struct{} // It has just called, so it is worth dialling at once.
+}
+
+// Listen claims the port. Nothing is accepted before Start.
+func Listen(cfg Config) (*Mesh, error) {
+	ln, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("the log cannot listen: %w", err)
+	}
+	m := &Mesh{cfg: cfg, listener: ln, peers: map[string]*peer{}, listeners: map[string]*listener{}}
+	m.life, m.end = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Start lets peers listen.
+func (m *Mesh) Start() { m.workers.Go(m.accept) }
+
+// Close returns once no function of the Config is running.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.end()
+	m.mu.Unlock()
+	m.listener.Close()
+	m.workers.Wait()
+}
+
+// SetPeers says whom to listen to from now on, and at which address.
+func (m *Mesh) SetPeers(addrs map[string]string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, p := range m.peers {
+		if addrs[name] != p.addr {
+			p.stop()
+			delete(m.peers, name)
+		}
+	}
+	for name, addr := range addrs {
+		if m.peers[name] == nil && m.life.Err() == nil {
+			ctx, stop := context.WithCancel(m.life)
+			p := &peer{addr, stop, make(chan struct{}, 1)}
+			m.peers[name] = p
+			m.workers.Go(func() { m.follow(ctx, name, p) })
+		}
+	}
+}
+
+func (m *Mesh) follow(ctx context.Context, name string, p *peer) {
+	for warned := false; ctx.Err() == nil; pause.Until(ctx, p.awake, redialAfter) {
+		err := m.receive(ctx, name, p.addr)
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if untrusted && !warned {
+			m.cfg.Logger.Warn("cannot talk to a member of the log", "peer", name, "err", err)
+		}
+		warned = untrusted
+		m.cfg.Lost(name)
+	}
+}
+
+func (m *Mesh) dial(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: dialTimeout}
+	if m.cfg.TLS == nil {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	dialer.Timeout *= 3 // It covers the handshake too.
+	return (&tls.Dialer{NetDialer: dialer, Config: m.cfg.TLS}).DialContext(ctx, "tcp", addr)
+}
+
+func (m *Mesh) receive(ctx context.Context, name, addr string) error {
+	conn, err := m.dial(ctx, addr)
+	if err != nil {
+		return err
+	}
+	defer abort(conn)
+	defer context.AfterFunc(ctx, func() { abort(conn) })()
+	line, _ := json.Marshal(hello{m.cfg.Name, m.cfg.Addr, name}) // Strings cannot fail.
+	if _, err := fmt.Fprintf(conn, "%s%s\n", greeting, line); err != nil {
+		return err
+	}
+	r := bufio.NewReaderSize(&impatient{Conn: conn}, 64<<10)
+	if err := expectGreeting(r); err != nil {
+		return err
+	}
+	var head [4]byte
+	for {
+		if _, err := io.ReadFull(r, head[:]); err != nil {
+			return err
+		}
+		size := binary.BigEndian.Uint32(head[:])
+		if size > MaxFrame {
+			return fmt.Errorf("a frame has %d bytes", size)
+		}
+		frame := make([]byte, size)
+		if _, err := io.ReadFull(r, frame); err != nil {
+			return err
+		}
+		m.cfg.Receive(name, frame)
+	}
+}
+
+func expectGreeting(r *bufio.Reader) error {
+	for i := range len(greeting) {
+		if b, err := r.ReadByte(); err != nil || b != greeting[i] {
+			return errors.Join(errors.New("the other end is no member of this version"), err)
+		}
+	}
+	return nil
+}
+
+// abort closes a connection without the goodbye of TLS, which could wait for a frozen peer.
+func abort(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	conn.Close()
+}
+
+// impatient fails a read after a silence. It moves the deadline only now and then, as that is not free.
+type impatient struct {
+	net.Conn
+	moved time.Time
+}
+
+func (c *impatient) Read(p []byte) (int, error) {
+	if time.Since(c.moved) > silence/8 {
+		c.moved = time.Now()
+		_ = c.SetReadDeadline(c.moved.Add(silence)) // It fails only once the read would.
+	}
+	return c.Conn.Read(p)
+}

@@ -1,0 +1,83 @@
+package shardlog
+
+import (
+	"time"
+
+	"vouch/internal/log/consensus"
+	"vouch/internal/sched/pause"
+)
+
+const (
+	// syncSpacing is the least time from the start of one write to that of the next. A sync costs more than the
+	// entries in it, and so does each round of messages that it sets off, so under load a short wait saves much.
+	syncSpacing = 4 * time.Millisecond
+
+	retryWrite   = 500 * time.Millisecond
+	compactEvery = 2 * time.Second
+	stampEvery   = time.Second
+	scrubEvery   = 250 * time.Millisecond
+)
+
+// write puts the node's writes on the disk, one at a time, and a last one at Close.
+func (l *Log) write() {
+	for compacted, stamped := time.Now(), false; l.life.Err() == nil; {
+		select {
+		case <-l.writable:
+		case <-l.life.Done():
+		}
+		began := time.Now()
+		if began.Sub(compacted) > compactEvery {
+			l.do(func() { l.node.Compact(l.wal.Segments()) })
+			compacted = began
+		}
+		if !l.writeNext(!stamped) {
+			return
+		}
+		stamped = true
+		time.Sleep(syncSpacing - time.Since(began))
+	}
+	l.do(l.node.Flush)
+	l.writeNext(false)
+}
+
+// writeNext outlasts a disk that is full or failing, and reports false if the log closes first.
+func (l *Log) writeNext(stamp bool) bool {
+	var w *consensus.Write
+	l.do(func() { w = l.node.NextWrite() })
+	for failing := false; w != nil; failing = true {
+		at, err := l.wal.Write(w)
+		if err == nil && stamp { // Or a crash just now would leave files that look like a copy.
+			err = l.wal.Stamp()
+		}
+		if err == nil {
+			if failing {
+				l.cfg.Logger.Info("the log's disk takes writes again")
+			}
+			l.do(func() { l.node.Written(at) })
+			break
+		}
+		if !failing {
+			l.cfg.Logger.Error("the log's disk takes no writes", "err", err)
+		}
+		if !pause.For(l.life, retryWrite) {
+			return false
+		}
+	}
+	return true
+}
+
+// tend keeps the stamp fresh, and reads the entries over and over, so that damage is found while the peers can repair it.
+func (l *Log) tend() {
+	if _, err := await(l.life, l, l.joined); err != nil {
+		return
+	}
+	for round := 1; pause.For(l.life, scrubEvery); round++ {
+		if round%int(stampEvery/scrubEvery) == 0 {
+			_ = l.wal.Stamp() // The next write complains of the disk.
+		}
+		var stream int
+		var refs []consensus.Ref
+		l.do(func() { stream, refs = l.node.Scrub() })
+		l.load(stream, refs)
+	}
+}

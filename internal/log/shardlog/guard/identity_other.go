@@ -1,6 +1,0 @@
-//go:build !linux
-
-package guard
-
-// fileIdentity is unknown here, so only the counts can expose a restored copy.
-func fileIdentity(string) string { return "" }
