@@ -86,7 +86,8 @@ func (p *Replay) commit(s seal) {
 		r.drop(next.Last.Index+1, r.Last.Index)
 		r.State, r.gap = next.State, false
 	}
-	if p.count = s.count; s.whole {
+	p.count = s.count
+	if s.whole {
 		p.last, p.broken = s, false
 		p.last.charter = slices.Clone(s.charter)
 	}

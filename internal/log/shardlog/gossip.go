@@ -58,7 +58,8 @@ func (l *Log) Listen(topic string, f func(data []byte)) (stop func(), err error)
 
 func (g *gossip) hear(frame []byte) {
 	d := codec.NewDecoder(frame)
-	if topic := d.Text(); d.Err() == nil {
+	topic := d.Text()
+	if d.Err() == nil {
 		g.deliver(topic, d.Rest())
 	}
 }
