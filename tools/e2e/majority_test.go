@@ -84,6 +84,12 @@ func TestALoneSurvivorSaysWhoIsMissingAndShowsWhatItHas(t *testing.T) {
 	}
 	harness.Must(t, shows())
 
+	// It has taken no checkpoint yet, so after a crash all of this comes from its own log.
+	c.Kill("server-0")
+	c.Restart("server-0")
+	harness.Eventually(t, shows)
+	harness.Must(t, lacks(ask(c.Query[0]), "503", advice))
+
 	c.Restart("server-1")
 	firstAnswer := awaitSeries(t, c, 0, countOf("before"), "min_coverage", "0")
 	if len(firstAnswer) != 1 || firstAnswer[0].Values[0].Value != 5 {
