@@ -108,7 +108,7 @@ func (c secure) testLog(t *testing.T) {
 		"no certificate": nobody, "a gateway's": nobody.withCertificate(c.Credentials, "gateways/gateway-0"),
 		"another cluster's": nobody.withCertificate(c.foreign, "servers/server-0"),
 	}
-	for _, port := range []int{c.Port + 200, c.Port + 250} {
+	for _, port := range []int{c.Port + 200, c.Port + 201} {
 		if !nobody.withCertificate(c.Credentials, "servers/server-1").isHeardAt(port) {
 			t.Errorf("port %d does not answer a member", port)
 		}

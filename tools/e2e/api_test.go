@@ -84,7 +84,7 @@ func TestHTTPAPI(t *testing.T) {
 	expect("GET /api/v1/fleet?state=retired", 200, `"retired":1`, `"producers":[{"id":"host-1"`)
 	expect("POST /internal/v1/batches junk", 400, "cannot read the batches")
 	expect("POST /api/v1/write", 404, "gateway")
-	expect("GET /api/v1/status/cluster", 200, `"copies":1`, `"state":"ready"`)
+	expect("GET /api/v1/status/cluster", 200, `"replicas":1`, `"state":"ready"`)
 	expect("GET /metrics", 200, `vouch_query_failures_total{reason="unplanned"} 1`)
 	expect("GET /debug/pprof/goroutine?debug=1", 200, "goroutine profile")
 

@@ -92,7 +92,7 @@ func (c caller) isHeardAt(port int) bool {
 	}
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(harness.Timeout))
-	fmt.Fprint(conn, "hello\r\n\r\n")
+	fmt.Fprintf(conn, "\x00vouch log 1\n{\"From\":\"test\",\"To\":\"server-%d\"}\n", port%100)
 	line, _ := bufio.NewReader(conn).ReadString('\n')
 	return line != ""
 }

@@ -263,6 +263,12 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		b.damage(segments, flipBit)
 		eventually(cl.t, "b finds and repairs them", func() bool { return strings.Contains(cl.output.String(), "repaired entries") })
 	},
+	"a bit flips in a long entry that is then read": func(cl *cluster, a, b, c *process) {
+		must(cl.t, cl.append(a, "x", 3<<20, patience)) // Too long to stay in memory.
+		cl.progress(3, b)
+		b.damage(segments, flipBit)
+		cl.check("Read", b)
+	},
 	"a peer stalls as one with a hole starts": func(cl *cluster, a, b, c *process) {
 		cl.fill(a)
 		cl.progress(5, a, b, c)

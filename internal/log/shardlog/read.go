@@ -82,9 +82,11 @@ func (l *Log) load(stream int, refs []consensus.Ref) []Entry {
 	entries := make([]Entry, 0, len(refs))
 	for _, ref := range refs {
 		if ref.At != (consensus.Location{}) {
-			record, _ := l.wal.Read(ref.At) // The node logs why, as it tries for itself.
-			var err error
-			if ref.Data, err = ref.Payload(record); err != nil {
+			record, err := l.wal.Read(ref.At)
+			if err == nil {
+				ref.Data, err = ref.Payload(record)
+			}
+			if err != nil { // The node logs why, as it tries for itself.
 				l.do(func() { l.node.Damaged(stream, ref) })
 				break
 			}

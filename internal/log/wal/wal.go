@@ -226,8 +226,9 @@ func (l *Log) Read(at consensus.Location) ([]byte, error) {
 	if err != nil {
 		err = fmt.Errorf("%s is damaged near byte %d: %w", l.pathOf(s), at.Offset, err)
 		s.bad.Store(at.Offset/blockBytes, err)
+		return nil, err
 	}
-	return data, err
+	return data, nil
 }
 
 func (s *segment) read(at consensus.Location) ([]byte, error) {
