@@ -205,7 +205,7 @@ func (r *Roster) LoseUntil(restored int64) {
 				e := s.missing(Gap, restored)
 				if steady := s.gaps[1] != 0 && int64(max(s.gaps[0], s.gaps[1])) < min(e.interval, maxInterval)*3/2; !steady {
 					// Its interval may be a pause, and says neither when a sample was due nor which makes that good.
-					e.From, e.interval = min(e.From, max(s.last, min(p.seal, r.clock))), 0
+					e.From, e.interval, e.untimed = min(e.From, max(s.last, min(p.seal, r.clock))), 0, false
 				}
 				r.noted.add(e, int32(i))
 			}
