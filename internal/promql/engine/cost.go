@@ -267,7 +267,7 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 		out = shape{series: 1, labels: float64(TextBytes(c)), widest: float64(TextBytes(c))}
 	case "label_replace":
 		replacement, source, pattern := literal(c.Args[2]), out.value(literal(c.Args[3])), literal(c.Args[4])
-		size, captures := float64(patternSize(pattern)), float64(strings.Count(pattern, "("))
+		size, captures := float64(PatternSize(pattern)), float64(strings.Count(pattern, "("))
 		matching := size * out.series * source / 16 * (1 + captures/16) // Each state of a match copies all its captures.
 		e.work, e.unbroken = e.work+size*compileWork+matching, max(e.unbroken, matching)
 		out.write(literal(c.Args[1]), float64(len(replacement))+float64(strings.Count(replacement, "$"))*source)

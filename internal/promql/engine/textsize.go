@@ -78,7 +78,7 @@ func ParseCost(text string) (none meter.Cost, _ error) {
 		case item.Typ == parser.STRING && (!inBraces || previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX):
 			// Outside braces it may be the pattern of a label_replace.
 			pattern, _ := strutil.Unquote(item.Val)
-			if inflation += patternSize(pattern) - len(pattern); inflation > maxInflation {
+			if inflation += PatternSize(pattern) - len(pattern); inflation > maxInflation {
 				return none, fmt.Errorf("the expression's regular expressions would compile to more than %d instructions beyond their text; use fewer counted repeats and Unicode classes, or split it", maxInflation)
 			}
 		case !inBraces && (item.Typ.IsOperator() || item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACKET):
@@ -100,12 +100,12 @@ func ChargeParse(ctx context.Context, text string) (meter.Cost, error) {
 }
 
 // Inflates reports whether a regular expression compiles to more than a plain list of its length would.
-func Inflates(pattern string) bool { return patternSize(pattern) > len(pattern) }
+func Inflates(pattern string) bool { return PatternSize(pattern) > len(pattern) }
 
 var counted = regexp.MustCompile(`\{[0-9][0-9,]*\}`)
 
-// patternSize is about the number of instructions that a regular expression compiles to, and at least its length.
-func patternSize(pattern string) int {
+// PatternSize is about the number of instructions that a regular expression compiles to, and at least its length.
+func PatternSize(pattern string) int {
 	extra := classSize * (strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`))
 	if strings.Contains(pattern, "(?") && strings.Contains(pattern, "[") {
 		extra += foldedRangeSize * wideRanges(pattern)

@@ -119,9 +119,15 @@ func upwardCall(c *parser.Call) (transform, bool) {
 
 func replace(dst, replacement, src, expr string) transform {
 	re, err := regexp.Compile("^(?s:" + expr + ")$")
+	size := engine.PatternSize(expr)
 	return func(p Pattern) Pattern {
 		i, known := p.find(src)
 		if err != nil || !known || schema.IsMetadataLabel(dst) {
+			return drop(dst)(p)
+		}
+		// This runs for each series of each producer, outside the request's budget. Not knowing a label is always safe.
+		const mostMatching, longestValue = 1 << 18, 4 << 10
+		if n := len(p[i].Value); size*(1+n)*(1+re.NumSubexp()) > mostMatching || len(replacement)+n*strings.Count(replacement, "$") > longestValue {
 			return drop(dst)(p)
 		}
 		if match := re.FindStringSubmatchIndex(p[i].Value); match != nil {
