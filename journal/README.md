@@ -7,6 +7,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 ## The idea
 
 - [completeness](completeness.md): up to when an answer is complete, when some producer is always late
+- [streams](streams.md): why each series is judged on its own, and how whatever is missing stays named
 - [derived-summaries](derived-summaries.md): why summaries are never saved, and are made again from raw samples
 - [leases](leases.md): how an acknowledged sample gets into every later answer, on any server
 - [clocks](clocks.md): one time for the cluster, which a wrong wall clock cannot move

@@ -480,3 +480,9 @@ its number was acknowledged as a replay and not saved. **Fixed**: after a restor
 
 **Found** by the fuzzer of hostile queries, after eight minutes. Prometheus's engine counts the samples of nested subqueries by multiplying, the count overflows, and its own metric then panics, outside the part that
 it recovers from. On a goroutine that evaluated one shard's piece, nothing recovered. **Fixed** by recovering around the engine, and in every such goroutine.
+
+## Missing samples passed for complete
+
+**Found** from outside, six ways: a prober with a dead host's `instance`, two clusters with one pod address, a stalled queue of a real Prometheus, series stamped behind `up`, a host at its series limit,
+and failing, stopped or restarted collectors. Each gave a low number with a clean certificate. Senders that were always 30 s late were always absent, and 24 MiB of long labels took 2 GiB on each server.
+**Fixed** by [judging each series on its own](streams.md). `internal/query/absence_test.go` has a test of each.

@@ -29,6 +29,7 @@ interval rather than at the step's instant.
 A series that stops without a stale marker would hold its producer back for ever. It *lapses* once it is overdue
 and the producer has sent something newer. A dead host has sent nothing newer, so its series never lapse, and it is
 absent instead. What remains: if half of a sender's queues stall for over 10 s, the other half is certified.
+That proved to be a wrong answer in ordinary fleets, and series no longer lapse: see [streams.md](streams.md).
 
 ## Coverage from labels, not values
 

@@ -132,6 +132,31 @@ func staticConfig(t *testing.T, cluster *shardtest.Cluster, interval, address st
 scrape_configs: [{job_name: j, scrape_interval: %s, static_configs: [{targets: [%q], labels: {instance: i, host: h}}]}]`, interval, address)}
 }
 
+// With honor_labels, a target's up belongs to another producer than its series do.
+func TestAFailingTargetDoesNotEndTheProducersThatItSpeaksFor(t *testing.T) {
+	t.Parallel()
+	var failing atomic.Bool
+	address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+		if failing.Load() {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		fmt.Fprintln(w, `x{instance="other"} 1`)
+	}))
+	dir, cluster := t.TempDir(), shardtest.New(t, "instance")
+	const job = "scrape_configs: [{job_name: j, scrape_interval: 1s, honor_labels: true, static_configs: [{targets: [%q]}]}]"
+	start(t, Config{Servers: []string{"http://" + serve(t, cluster)}, Dir: dir, ConfigFile: writeFile(t, filepath.Join(dir, "scrape.yml"), job, address)})
+	eventually(t, "it is live", func() bool { return cluster.Member("other").State == roster.Live })
+	failing.Store(true)
+	eventually(t, "it is named", func() bool { return cluster.Named("other") == "failing" })
+	failing.Store(false)
+	since := time.Now().UnixMilli()
+	eventually(t, "it is back", func() bool { return cluster.Member("other").Through > since })
+	if state := cluster.Named("other"); state != "failing" {
+		t.Errorf("afterwards, the failure is named as %q", state)
+	}
+}
+
 func TestScrapingStartsWithoutTheClusterAndSurvivesARestart(t *testing.T) {
 	t.Parallel()
 	var scrapes atomic.Int64

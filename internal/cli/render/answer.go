@@ -137,7 +137,11 @@ func certify(w io.Writer, c certificate.Certificate) {
 	p := c.Producers
 	t.row("  producers\t%d complete (%d summarized by the cluster), %d absent", p.Required, p.Repaired, p.AbsentCount)
 	for _, a := range p.Absent {
-		t.row("  %s\t%q, whose samples count up to %s", a.State, a.ID, moment(a.Through))
+		only := ""
+		if !a.Labels.IsEmpty() {
+			only = ", in its series with " + a.Labels.String()
+		}
+		t.row("  %s\t%q, whose samples count up to %s%s", a.State, a.ID, moment(a.Through), only)
 	}
 	for _, g := range c.Withheld {
 		set := model.LabelSet{}

@@ -323,3 +323,25 @@ func TestSmallPushesAreDecodedFirstAndTheLargestTurnedAway(t *testing.T) {
 		t.Error("the largest still waits, or the smallest did not get the decoder")
 	}
 }
+
+func TestEachOTLPResourceIsAStreamOfItsOwn(t *testing.T) {
+	g := newGateway(t)
+	for round := range int64(2) {
+		both := pmetric.NewMetrics()
+		for _, service := range []string{"one", "other"} {
+			resource := otlpPush(g.now+round, pmetric.AggregationTemporalityCumulative).ResourceMetrics().At(0)
+			resource.Resource().Attributes().PutStr("service.name", service)
+			resource.MoveTo(both.ResourceMetrics().AppendEmpty())
+		}
+		body, _ := (&pmetric.ProtoMarshaler{}).MarshalMetrics(both)
+		g.post("/v1/metrics", body, http.StatusOK, "", "Content-Type", "application/x-protobuf")
+	}
+	g.write(http.StatusNoContent, "", sample(g.now, 1, "__name__", "x", "instance", "a"))
+	var streams []batch.Stream
+	for _, a := range g.cluster.Admitted() {
+		streams = append(streams, a.Stream)
+	}
+	if len(streams) != 5 || streams[0] == streams[1] || slices.Contains(streams[:2], 0) || !slices.Equal(streams[2:], []batch.Stream{streams[0], streams[1], 0}) {
+		t.Errorf("the batches have the streams %v", streams)
+	}
+}

@@ -241,14 +241,27 @@ func (c *Cluster) Member(producer string) roster.Member {
 }
 
 // Repaired reports whether the shard, and not a collector, computed the latest partials of any live producer.
-func (c *Cluster) Repaired() bool {
+func (c *Cluster) Repaired() bool { return c.read().Repaired > 0 }
+
+func (c *Cluster) read() roster.Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var reading roster.Reading
 	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{everything})})
-	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{}, &reading)
+	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{Reads: batch.Span{From: batch.Never, To: batch.Forever}}, &reading)
 	c.check(err)
-	return reading.Repaired > 0
+	return reading
+}
+
+// Named returns the state in which an answer about everything, at any time, would name a producer, or "".
+func (c *Cluster) Named(producer string) (state string) {
+	reading := c.read()
+	for _, a := range reading.Absent {
+		if a.ID == producer {
+			state, _ = a.Describe()
+		}
+	}
+	return state
 }
 
 var everything = labels.MustNewMatcher(labels.MatchNotEqual, "__name__", "")

@@ -134,17 +134,20 @@ func (v *review) targets() []int32 {
 // readMarker decides what a stale marker means. It reports true while that cannot be known.
 func (v *review) readMarker(i int32) bool {
 	s := &v.series[i]
+	c := v.collectorOf(s)
 	recovered, failed := v.failedUntil(i)
 	switch {
 	case s.has(isUp):
-	case !failed && v.collectorOf(s) != nil && v.collectorOf(s).sealed < s.last && v.awaitsUp(i, v.targets()),
-		!failed && v.collectorOf(s) == nil && v.awaitsUp(i, v.targets()) && !v.abandoned(s):
+	case !failed && v.awaitsUp(i, v.targets()) && !v.abandoned(s) && (c == nil || c.sealed < s.last):
 		return true
 	case !failed:
 	case recovered == batch.Forever:
+		if c != nil && v.now < min(c.sealed, c.heard)+v.overdue*3/4 { // It may be all that the producer has.
+			v.timely, v.complete, v.next = true, min(v.complete, c.sealed), min(v.next, c.sealed, c.heard)
+		}
 		v.setStatus(s, failing)
 		return false
-	case v.collectorOf(s) == nil && len(v.targets()) > 0 && v.now <= recovered+s.delay.millis()+v.overdue:
+	case c == nil && len(v.targets()) > 0 && v.now <= recovered+s.delay.millis()+v.overdue:
 		// Its target is back, and its sample may be in another of the sender's queues.
 		v.complete, v.next = min(v.complete, recovered-1), min(v.next, recovered+s.delay.millis())
 		v.setStatus(s, failing)

@@ -62,9 +62,10 @@ function freshness({ watermark }, asked) {
 
 function producers({ required, absent_count: missing, absent }) {
   if (!missing) return required ? `${required === 1 ? 'The only one' : `All ${whole(required)}`} that could match reported in full.` : 'None has series that match.';
-  const trouble = ({ state, through }) => (state === 'gap' ? 'lost some samples' : `${state}, counted up to ${clock(through)}`);
+  const past = { gap: 'lost some samples', failing: 'had scrapes that failed', limited: 'had samples refused by a limit' };
+  const trouble = ({ state, through, labels }) => (past[state] ?? `${state}, counted up to ${clock(through)}`) + (labels ? `, in ${seriesName(labels)}` : '');
   return [
-    h('b', `${whole(missing)} missing`), `, and ${whole(required - absent.filter(a => a.state === 'gap').length)} complete.`,
+    h('b', `${whole(missing)} missing`), `, and ${whole(Math.max(0, required - absent.filter(a => past[a.state]).length))} complete.`,
     some(absent, missing, a => [h('a', { href: link('fleet', { search: a.id }) }, a.id || '(unnamed)'), h('span.muted', ` ${trouble(a)}`)], link('fleet')),
   ];
 }

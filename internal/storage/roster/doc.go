@@ -1,0 +1,54 @@
+// Package roster knows, for one shard, who the producers are, which series each has, how far each is
+// complete, and what is missing. It is a pure function of the shard's log.
+//
+// # The problem
+//
+// A sum that lacks a host looks just like a sum that has fallen. So before a query is answered, somebody
+// must know which samples ought to be there. Collectors say so, by sealing. Remote write says nothing:
+// one host's series come through several queues of a sender, or through two senders, and any of them can
+// stall alone. Nor does a stale marker always mean that a series has ended, since a failed scrape leaves them too.
+//
+// # Each series is judged on its own
+//
+// The roster learns every series' usual interval and usual delay, and so when its next sample is due.
+// A review goes through a producer's series after each of its batches, and when one is overdue:
+//
+//	expected ──10 s past due──► overdue ──5 min, if the rest carries on──► ended
+//	   │  ▲                        │                                         ▲
+//	   │  └──── it catches up ─────┘                                         │
+//	   └── stale marker ──► up == 0 at that time? ── no ─────────────────────┤
+//	                              └─ yes ──► failing ── the target recovers ─┘
+//
+// The producer's seal is just short of the first sample that an expected series has yet to send, and
+// queries wait for it. An overdue series is not waited for. If all are overdue, the producer is absent.
+//
+// # Whatever is missing is an Absence
+//
+// An Absence is a set of series, a span of time and a Cause. Open ones follow from the series' states.
+// One is closed when its series resumes or ends, shrinks when the samples turn up, and is otherwise kept
+// for as long as samples are. Say x comes every 15 s and y with it, and x's queue stalls after 1:00:
+//
+//	1:00  x and y arrive        the seal is 1:14
+//	1:15  only y                the seal stays at 1:14, so queries wait
+//	1:25                        x is overdue: {x, from 1:14, open}. The seal is y's, 1:29
+//	2:00  x is back with 2:00   {x, 1:14 to 2:00, Gap}
+//	2:05  x's 1:15 turns up     {x, 1:29 to 2:00, Gap}
+//
+// A query names the absences that its selectors and windows touch. Only the steps inside one count against
+// coverage, and only the first Limits.Down of them.
+//
+// # What must hold
+//
+//  1. Replicas at one position have the same roster. The only clock is the log's.
+//  2. Summaries may hold a producer up to Producer.Settled. A value at or before a watermark changes only
+//     by a Revision, or for a slow sender that a request chose not to wait for, which Reading.Unsummarized
+//     sends to raw samples. The acks of both wait for every query node.
+//  3. No sample that was due is missing under a seal, unless an absence covers it. Merging absences, and
+//     outlining series that are forgotten, only ever covers more.
+//  4. The time in which the log was away, or senders were turned away, is held against nobody.
+//  5. A Catalog and its absences never change. A healthy producer gets a new one only when a series comes
+//     or goes, and so does one that falls silent as a whole.
+//
+// One goroutine changes a roster and publishes it at log positions. Any goroutine may read it as it was at
+// a published position of the last CutLife. All times are Unix milliseconds.
+package roster
