@@ -2,7 +2,9 @@ package plan
 
 import (
 	"fmt"
+	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
@@ -31,5 +33,24 @@ func affordable(expr parser.Expr, limit meter.Cost) error {
 	if bytes := engine.TextBytes(expr); bytes > maxPlannedText {
 		return fmt.Errorf("its matchers and strings have %d KiB, and collectors are sent at most %d", bytes>>10, maxPlannedText>>10)
 	}
+	if states := wildcards(expr); states > maxWildcards {
+		return fmt.Errorf("its regular expressions are too costly to try on every series: they have %d wildcards and repeats, and the limit is %d", states, maxWildcards)
+	}
 	return nil
+}
+
+// maxWildcards bounds the states that a selector's match follows at once. Each costs some 20 ns for each byte of a value.
+const maxWildcards = 300
+
+func wildcards(expr parser.Expr) (n int) {
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		own := 0
+		for _, m := range matchers {
+			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+				own += engine.PatternSize(m.Value) - len(m.Value) + strings.Count(m.Value, "*") + strings.Count(m.Value, "+") + strings.Count(m.Value, "?")
+			}
+		}
+		n = max(n, own)
+	}
+	return n
 }

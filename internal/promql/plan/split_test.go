@@ -81,6 +81,7 @@ func TestWhatCannotBeSplitSaysWhy(t *testing.T) {
 		`label_replace(x, "a", "b", "c", "(")`:        "invalid regular expression",
 		`histogram_quantile(2, rate(x[1m]))`:          "between 0 and 1",
 		`max_over_time(deriv(x[1m] anchored)[1h:1s])`: "anchored",
+		`x{a=~"` + strings.Repeat(".*a", 400) + `"}`:  "too costly",
 		`sum(max_over_time(x[1h:1ms]))`:               "too costly",
 		`max_over_time(sum(x)[30y:1s])`:               "too costly",
 		`count(label_join(label_join(x, "a", ""` + strings.Repeat(`, "b"`, 300) + `), "c", ""` + strings.Repeat(`, "a"`, 300) + `))`: "too costly",
