@@ -55,7 +55,7 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 		if i == len(f.scopes) {
 			f.scopes = append(f.scopes, roster.NewScope([]roster.Selector{roster.NewSelector(nil)}))
 		}
-		if _, err := s.Roster().Read(f.scopes[i], s.Position(), roster.Demand{Reads: batch.Span{From: now, To: now}}, &reading); err != nil {
+		if _, err := s.Roster().Read(f.scopes[i], s.Position(), roster.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &reading); err != nil {
 			return f.found
 		}
 	}
@@ -63,25 +63,18 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 	return f.found
 }
 
-// unreplaced is the reading as an alerting rule sees it, in which nobody misses a pod that has a successor.
-func (a *attempt) unreplaced() *roster.Reading {
-	if len(a.reading.Absent) == 0 {
-		return a.reading
-	}
-	return coverage.Excuse(a.reading, a.Replacements(a.shards))
-}
-
 // assess says what would have been withheld from an alerting rule, and what it may conclude all the same.
 func (a *attempt) assess() {
 	a.narrow()
-	if len(a.reading.Absent) == 0 || a.grid.Len() == 0 {
+	if a.evidence.Missing == 0 || a.grid.Len() == 0 {
 		return
 	}
-	rule, reading := a.coverageRule(), a.unreplaced()
+	// Nobody misses a pod that has a successor.
+	rule, reading := a.coverageRule(), coverage.Excuse(a.reading, a.Replacements(a.shards))
 	if rule == nil {
 		return
 	}
-	if a.answer.Withheld, _ = rule.Withhold(reading, a.alerting.MinCoverage, a.grid); len(a.answer.Withheld) > 0 {
+	if a.answer.Withheld, _ = rule.Withhold(&a.query.audience.coverage, reading, a.alerting.MinCoverage, a.grid); len(a.answer.Withheld) > 0 {
 		a.answer.Outlook = rule.Assess(reading, a.grid)
 	}
 }
@@ -98,7 +91,7 @@ func (a *attempt) silentTargets() (found []promql.Series) {
 		return nil
 	}
 	reads := a.reads(a.grid)
-	for _, p := range a.reading.Absent {
+	for p := range a.reading.Absent {
 		for _, m := range p.Missing {
 			silent := a.silentUps(p, m)
 			if len(silent) == 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,10 +24,11 @@ const (
 
 // A cutState is the shards at a cut, as far as one query is concerned.
 type cutState struct {
-	shards  []shard.Reader
-	cut     cut
-	reading *roster.Reading
-	scratch *scratch
+	shards   []shard.Reader
+	cut      cut
+	reading  *roster.Reading
+	scratch  *scratch
+	narrowed bool // the reading is for the attempt's grid
 }
 
 // scratch is the memory that a view borrows.
@@ -86,7 +86,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		a.scratch.matched = append(a.scratch.matched, matched)
 	}
 	a.evidence = certificate.Evidence{
-		Source: source, Rosters: certificate.Tally{Needed: len(a.shards), Consulted: len(a.scratch.matched)}, Missing: len(a.reading.Absent),
+		Source: source, Rosters: certificate.Tally{Needed: len(a.shards), Consulted: len(a.scratch.matched)},
 		Asked: demand.Time, MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",
 		Bound:    certificate.NoError,
 		Accepted: a.req.accepted(),
@@ -171,18 +171,20 @@ func (a *attempt) setWatermark(t int64) {
 	if g.Step != 0 && g.End > g.Start {
 		g.End -= (g.End - g.Start) % g.Step
 	}
-	a.grid, a.evidence.Watermark = g, t
+	a.grid, a.evidence.Watermark, a.narrowed = g, t, false
 }
 
-// narrow leaves in the reading only what the answer's own steps touch.
+// narrow leaves in the reading only what the answer's own steps touch, and counts that.
 func (a *attempt) narrow() {
-	if a.grid.Len() == 0 || !slices.ContainsFunc(a.reading.Absent, func(p roster.Absentee) bool { return p.Missing[0].Of != nil }) {
+	if a.narrowed {
 		return
 	}
-	if rule := a.coverageRule(); rule != nil {
-		a.reading.Narrow(rule.Windows(a.grid))
-		a.evidence.Missing = len(a.reading.Absent)
+	if a.grid.Len() > 0 && a.reading.Partial() {
+		if rule := a.coverageRule(); rule != nil {
+			a.reading.Narrow(rule.Windows(a.grid))
+		}
 	}
+	a.narrowed, a.evidence.Missing = true, a.reading.Count()
 }
 
 // certify fills in the certificate from the evidence, and returns the first check that failed.
@@ -192,19 +194,33 @@ func (a *attempt) certify() *refusal.Error {
 	given := a.cut
 	given.ceiling = a.evidence.Watermark
 	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(a.evidence.Watermark), a.evidence.Bound
-	c.Producers = certificate.Producers{Required: r.Required, AbsentCount: len(r.Absent)}
+	c.Producers = certificate.Producers{Required: r.Required, AbsentCount: a.evidence.Missing}
 	if source == certificate.Summary {
 		c.Producers.Repaired = r.Repaired
 	}
-	slices.SortFunc(r.Absent, func(x, y roster.Absentee) int { return strings.Compare(x.ID, y.ID) })
-	for _, p := range r.Absent[:a.listed(len(r.Absent))] {
-		state, only := p.Describe()
-		c.Producers.Absent = append(c.Producers.Absent, certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only})
+	c.Producers.Absent = a.listAbsent()
+	if r.Err != nil {
+		c.Producers.Absent = nil
+		return a.expired(r.Err).(*refusal.Error)
 	}
 	c.WithheldCount, c.Withheld = len(a.withheld), a.withheld[:a.listed(len(a.withheld))].forCertificate()
 	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, 7))
 	c.Checks = checks
 	return failure
+}
+
+func (a *attempt) listAbsent() []certificate.Absent {
+	if a.evidence.Missing == 0 {
+		return nil
+	}
+	list := make([]certificate.Absent, 0, a.listed(a.evidence.Missing))
+	for p := range a.reading.Absent {
+		state, only := p.Describe()
+		if list = append(list, certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only}); len(list) == cap(list) {
+			break
+		}
+	}
+	return list
 }
 
 func (a *attempt) listed(n int) int {

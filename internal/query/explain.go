@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -93,15 +94,11 @@ func estimate(s shard.Reader, entry plan.Entry) (c cost) {
 	}
 	var reading roster.Reading
 	reading.Reset()
-	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), roster.Demand{}, &reading); err != nil {
+	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), roster.Demand{Staleness: math.MaxInt32}, &reading); err != nil {
 		return c
 	}
-	catalogs := reading.Complete
-	for _, a := range reading.Absent {
-		catalogs = append(catalogs, a.Catalog)
-	}
 	groups := map[uint64]bool{}
-	for _, catalog := range catalogs {
+	for _, catalog := range reading.Rolls[0].Catalogs {
 		series := 0
 		for i, sel := range selectors {
 			sel.Active(catalog, func(l labels.Labels) {

@@ -33,6 +33,7 @@ const (
 type prepared struct {
 	expr        parser.Expr
 	selectors   []roster.Selector
+	audience    *audience
 	up          [][]*labels.Matcher // those of them that name `up`
 	need        shard.Need
 	builtins    int         // of the selectors
@@ -50,7 +51,6 @@ type prepared struct {
 	bytes        atomic.Int64 // with its results caches
 
 	mu     sync.Mutex
-	scopes []*roster.Scope // by shard
 	caches map[cacheKey]*resultsCache
 }
 
@@ -74,6 +74,8 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 		}
 		return nil
 	})
+	q.audience = c.audiences.of(q.selectors)
+	q.selectors = q.audience.selectors
 	if q.builtins = builtins(expr); q.builtins > 0 {
 		q.unplannable = errBuiltin
 	} else if lists != nil {
@@ -100,18 +102,12 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	return q, nil
 }
 
-func (q *prepared) scopesFor(shards int) []*roster.Scope {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for len(q.scopes) < shards {
-		q.scopes = append(q.scopes, roster.NewScope(q.selectors))
-	}
-	return q.scopes
-}
+func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.audience.scopesFor(shards) }
 
 // A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {
-	lists listCache
+	lists     listCache
+	audiences audiences
 
 	mu      sync.RWMutex
 	queries map[string]*prepared
@@ -177,6 +173,7 @@ func (a *attempt) countScopes() {
 
 // sweep drops idle queries, and then the least used until there is room for new ones.
 func (c *cache) sweep(now int64) {
+	c.audiences.sweep()
 	c.mu.RLock()
 	queries := maps.Clone(c.queries)
 	c.mu.RUnlock()

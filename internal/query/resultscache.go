@@ -175,9 +175,7 @@ func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
 		if m.positions[i] > a.cut.positions[i] { // The shard has gone from a copy to a mirror, or back.
 			return 0
 		}
-		r := a.shards[i].Roster()
-		revisions, _ := r.Revisions(m.positions[i])
-		stable = min(stable, r.FirstRevised(scope, revisions))
+		stable = min(stable, a.shards[i].Roster().FirstRevised(scope, m.positions[i]))
 		proof.Revisions.Consulted++
 	}
 	proof.Revisions.Needed, proof.FirstRevised = len(a.shards), stable

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -15,10 +14,6 @@ type Watch struct {
 	MaxStaleness time.Duration
 
 	query *prepared
-
-	// Everyone before this place in this shard's scope was complete up to step.
-	step         int64
-	shard, place int
 }
 
 // Watch finds the producers of a query that has no recorded name in it.
@@ -42,32 +37,26 @@ func (e *Engine) Shards(ctx context.Context) ([]shard.Reader, error) {
 func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
 
 // Complete reports whether the query's watermark has reached a step. It is a hint: a producer that
-// joins can take the watermark back, and only an answer's certificate is proof. One goroutine at a
-// time may call it.
+// joins can take the watermark back, and only an answer's certificate is proof.
 func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 	if w.query.lacks(shards) {
 		return false
 	}
-	if w.step != step {
-		w.step, w.shard, w.place = step, 0, 0
-	}
-	for scopes := w.query.scopesFor(len(shards)); w.shard < len(shards); w.shard, w.place = w.shard+1, 0 {
-		var complete bool
-		if w.place, complete = shards[w.shard].Roster().Await(scopes[w.shard], step, w.MaxStaleness.Milliseconds(), w.place); !complete {
+	for i, scope := range w.query.scopesFor(len(shards)) {
+		if !shards[i].Roster().Await(scope, shards[i].Position(), step, w.MaxStaleness.Milliseconds()) {
 			return false
 		}
 	}
-	w.shard = 0
 	return true
 }
 
-// FirstRevised returns the first time that the revisions, by shard, can have changed the query's
-// answer for, or batch.Forever.
-func (w *Watch) FirstRevised(shards []shard.Reader, revisions [][]roster.Revision) int64 {
+// FirstRevised returns the first time that the revisions after a position of each shard can have changed
+// the query's answer for, or batch.Forever.
+func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64) int64 {
 	first := batch.Forever
 	for i, scope := range w.query.scopesFor(len(shards)) {
-		if len(revisions[i]) > 0 {
-			first = min(first, shards[i].Roster().FirstRevised(scope, revisions[i]))
+		if shards[i] != shard.Omitted {
+			first = min(first, shards[i].Roster().FirstRevised(scope, after[i]))
 		}
 	}
 	return first

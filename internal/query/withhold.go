@@ -22,11 +22,11 @@ type withholding []coverage.Withheld
 func (a *attempt) decideCoverage() (blank bool) {
 	a.narrow()
 	a.withheld = nil
-	if len(a.reading.Absent) == 0 || a.req.MinCoverage == 0 {
+	if a.evidence.Missing == 0 || a.req.MinCoverage == 0 {
 		return false
 	}
 	if rule := a.coverageRule(); rule != nil {
-		a.withheld, blank = rule.Withhold(a.reading, a.req.MinCoverage, a.grid)
+		a.withheld, blank = rule.Withhold(&a.query.audience.coverage, a.reading, a.req.MinCoverage, a.grid)
 	}
 	return blank
 }

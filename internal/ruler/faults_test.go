@@ -13,7 +13,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/storage/roster"
 )
 
 // A depot serves 60 requests a second.
@@ -122,12 +121,8 @@ func score(told, want []string) (wrong, missed []string) {
 
 // corrections reviews every rule from the first revision that it was touched by, after a position of each shard.
 func (d *desk) corrections(positions []uint64) []alert.Correction {
-	revisions := make([][]roster.Revision, len(d.Shards))
-	for i, s := range d.Shards {
-		revisions[i], _ = s.Roster().Revisions(positions[i])
-	}
 	for _, r := range d.rules.Load().Rules {
-		if from := d.watch(r).FirstRevised(d.readers(), revisions); !r.Records && from != settled {
+		if from := d.watch(r).FirstRevised(d.readers(), positions); !r.Records && from != settled {
 			d.record(alert.Record{Corrections: must(d.evaluator.review(d.t.Context(), r, d.state(r.ID), from))})
 		}
 	}

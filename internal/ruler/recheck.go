@@ -7,7 +7,6 @@ import (
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -41,10 +40,10 @@ func (c *rechecker) note(shards []shard.Reader) {
 	if c.positions == nil {
 		c.positions = make([]uint64, len(shards))
 	}
-	revisions := make([][]roster.Revision, len(shards))
+	after := slices.Clone(c.positions)
 	for i, s := range shards {
 		if s != shard.Omitted {
-			revisions[i], c.positions[i] = s.Roster().Revisions(c.positions[i])
+			c.positions[i] = s.Position()
 		}
 	}
 	suspect := make(map[*slot]int64, len(c.suspect))
@@ -60,7 +59,7 @@ func (c *rechecker) note(shards []shard.Reader) {
 		if !known {
 			from = 0 // Its last owner may have died before a review.
 		}
-		suspect[s] = min(from, watch.FirstRevised(shards, revisions))
+		suspect[s] = min(from, watch.FirstRevised(shards, after))
 	}
 	c.suspect = suspect
 }

@@ -86,19 +86,28 @@ func children(e parser.Expr) (all []parser.Expr) {
 
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
 // says that some operand has no group left at any step.
-func (r *Rule) Withhold(reading *roster.Reading, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
-	if least == 0 || len(reading.Absent) == 0 {
+func (r *Rule) Withhold(memo *Memo, reading *roster.Reading, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+	if least == 0 {
 		return nil, false
 	}
 	// Pairing takes a pass over all the producers, and is needed only once a group falls short.
-	replacements := sync.OnceValue(func() map[string]Replacement { return Replacements(reading, r.producerLabel) })
+	replacements := sync.OnceValue(func() *pairing { return memo.pairing(reading, r.producerLabel) })
+	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
+		return memo.tally(o).withhold(reading, replacements, least, g)
+	})
+}
+
+// spread follows what each operand withholds up to the query's results.
+func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
 	var walk func(parser.Expr, engine.Grid) []Withheld
 	walk = func(e parser.Expr, g engine.Grid) (found []Withheld) {
 		if g.End < g.Start {
 			return nil
 		}
-		if o := r.operands[e]; o != nil {
-			found, none := o.withhold(reading, replacements, least, g)
+		if o := r.operands[e]; o != nil && len(o.sources) == 0 {
+			return nil
+		} else if o != nil {
+			found, none := judge(o, g)
 			blank = blank || none
 			return found
 		}

@@ -1,8 +1,10 @@
 package coverage
 
 import (
+	"fmt"
 	"slices"
-	"sync"
+	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -10,7 +12,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster"
-	"vouch/internal/wire/batch"
 )
 
 // An operand is an aggregation, or a selector under none, whose groups are judged together.
@@ -18,24 +19,16 @@ type operand struct {
 	producerLabel string
 	sources       []source
 	merges        bool // it is an aggregation
-
-	// Catalogs never change, so what each feeds is worked out once. Only absentees' groups are
-	// ever shown, so the others need no labels.
-	mu     sync.Mutex
-	groups map[*roster.Catalog][]uint64
-	lacks  map[part]feeding
+	// relabels says that a result may have the producer label with some other producer's value.
+	relabels bool
+	expr     parser.Expr
+	key      atomic.Pointer[string] // worked out when first asked for
 }
 
 // A part is the series of a catalog that an absence is about, or with none, all that have not ended.
 type part struct {
 	catalog *roster.Catalog
 	absence *roster.Absence
-}
-
-// A feeding is the groups that a part feeds.
-type feeding struct {
-	groups   []uint64
-	patterns []Pattern
 }
 
 // A source is one selector of an operand.
@@ -51,7 +44,7 @@ type source struct {
 }
 
 func newOperand(e parser.Expr, producerLabel string) *operand {
-	o := &operand{producerLabel: producerLabel}
+	o := &operand{producerLabel: producerLabel, expr: e}
 	var by []string
 	a, grouped := e.(*parser.AggregateExpr)
 	o.merges = grouped
@@ -62,6 +55,8 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 	var descend func(e parser.Expr, s source, plain, joined bool)
 	descend = func(e parser.Expr, s source, plain, joined bool) {
 		switch n := e.(type) {
+		case *parser.Call:
+			o.relabels = o.relabels || n.Func.Name == "label_replace" && text(n.Args[1]) == producerLabel
 		case *parser.SubqueryExpr:
 			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
 		case *parser.VectorSelector:
@@ -136,27 +131,36 @@ func (s *source) groupOf(l labels.Labels, scratch Pattern) Pattern {
 	return scratch
 }
 
-// runs returns the first and last positions of the stretches of g in which the operand reads up to a time in the span.
-func (o *operand) runs(g engine.Grid, span batch.Span) (runs [][2]int) {
-	for _, s := range o.sources {
-		from, to := stepsIn(g, span.From+s.lag, span.To+s.lag)
-		if s.pinned {
-			from, to = 0, g.Len()-1
-			if -s.lag <= span.From || -s.lag > span.To {
-				continue
-			}
-		}
-		if run := [2]int{from, to}; from <= to && !slices.Contains(runs, run) {
-			runs = append(runs, run)
-		}
+// owns reports whether a group is fed by one producer alone.
+func (o *operand) owns(p Pattern) bool {
+	i, named := p.find(o.producerLabel)
+	return named && p[i].Value != "" && !o.relabels
+}
+
+// identity is the same for operands that differ only in their functions and ranges, and so can share a tally.
+func (o *operand) identity() string {
+	if key := o.key.Load(); key != nil {
+		return *key
 	}
-	return runs
+	var b strings.Builder
+	for _, s := range o.sources {
+		fmt.Fprintf(&b, "%s %q %d %t %t %t;", s.selector, s.by, s.lag, s.pinned, s.vague, o.merges)
+	}
+	if slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
+		b.WriteString(o.expr.String())
+	}
+	o.key.Store(new(b.String()))
+	return b.String()
+}
+
+func (o *operand) vague() bool {
+	return slices.ContainsFunc(o.sources, func(s source) bool { return s.vague })
 }
 
 // each visits the series of a part that a source selects.
 func (o *operand) each(s *source, p part, visit func(labels.Labels)) {
 	// A series that has ended is final, unless it is still in a range and joined to one that has not.
-	if p.absence == nil && slices.ContainsFunc(o.sources, func(s source) bool { return s.vague }) {
+	if p.absence == nil && o.vague() {
 		s.selector.All(p.catalog, visit)
 		return
 	}
@@ -202,22 +206,4 @@ func (o *operand) feeds(of part) (groups []uint64, patterns []Pattern) {
 		}
 	}
 	return groups, patterns
-}
-
-func (o *operand) groupsOf(c *roster.Catalog) []uint64 {
-	groups, ok := o.groups[c]
-	if !ok {
-		groups, _ = o.feeds(part{catalog: c})
-		o.groups[c] = groups
-	}
-	return groups
-}
-
-func (o *operand) lacking(c *roster.Catalog, a *roster.Absence) feeding {
-	f, ok := o.lacks[part{c, a}]
-	if !ok {
-		f.groups, f.patterns = o.feeds(part{c, a})
-		o.lacks[part{c, a}] = f
-	}
-	return f
 }

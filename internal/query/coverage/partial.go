@@ -36,7 +36,7 @@ type Outlook struct {
 
 // Assess works out the outlook for the steps of g.
 func (r *Rule) Assess(reading *roster.Reading, g engine.Grid) Outlook {
-	a := assessor{reading: reading, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
+	a := assessor{reading: reading, absent: slices.Collect(reading.Absent), grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
 	expr := engine.Clone(r.expr)
 	a.survey(expr, use{})
 	asItIs := a.bias(expr)
@@ -54,6 +54,7 @@ func (r *Rule) Assess(reading *roster.Reading, g engine.Grid) Outlook {
 // An assessor follows the effect of missing producers up through one expression.
 type assessor struct {
 	reading       *roster.Reading
+	absent        []roster.Absentee
 	grid          engine.Grid
 	producerLabel string
 	uses          map[*parser.VectorSelector]*use
@@ -92,8 +93,8 @@ func (a *assessor) findAbsentees(u *use) {
 	if u.pinned {
 		reads = batch.Span{From: -u.lag - u.window, To: -u.lag}
 	}
-	for i := range a.reading.Absent {
-		p := &a.reading.Absent[i]
+	for i := range a.absent {
+		p := &a.absent[i]
 		bears := func(m roster.Missing) bool {
 			return m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
 		}
@@ -173,11 +174,17 @@ func (a *assessor) alike(left, right []*use) bool {
 	feeds := func(side []*use, c *roster.Catalog) bool {
 		return slices.ContainsFunc(side, func(u *use) bool { return u.selects(c, nil) })
 	}
-	i := slices.IndexFunc(a.reading.Complete, func(c *roster.Catalog) bool { return feeds(left, c) && feeds(right, c) })
-	if i < 0 {
+	var host *roster.Catalog
+	for c := range a.reading.Complete() {
+		if feeds(left, c) && feeds(right, c) {
+			host = c
+			break
+		}
+	}
+	if host == nil {
 		return false
 	}
-	hostLabels := engine.DropName(a.reading.Complete[i].Common)
+	hostLabels := engine.DropName(host.Common)
 	rulesOut := func(p *roster.Absentee) bool {
 		return slices.ContainsFunc(all, func(u *use) bool {
 			return slices.ContainsFunc(u.matchers, func(m *labels.Matcher) bool {

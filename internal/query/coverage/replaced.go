@@ -31,12 +31,15 @@ type Replacement struct {
 	From int64
 }
 
+// gone returns the time after which a replaced producer counts neither for nor against.
+func (r Replacement) gone(a *roster.Absentee) int64 { return min(a.Gone, max(a.Through, r.From)) }
+
 // excuse returns the absentee as one that is gone from the time that it was replaced.
 func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
 	if a.Gone == batch.Forever {
 		return a
 	}
-	a.Gone, a.Missing = min(a.Gone, max(a.Through, r.From)), slices.Clone(a.Missing)
+	a.Gone, a.Missing = r.gone(&a), slices.Clone(a.Missing)
 	for i := range a.Missing {
 		a.Missing[i].To = min(a.Missing[i].To, a.Gone)
 	}
@@ -48,32 +51,46 @@ func Excuse(r *roster.Reading, replacements map[string]Replacement) *roster.Read
 	if len(replacements) == 0 {
 		return r
 	}
-	excused := *r
-	excused.Absent = slices.Clone(r.Absent)
-	for i, a := range r.Absent {
-		if by, ok := replacements[a.ID]; ok {
-			excused.Absent[i] = by.excuse(a)
+	return r.With(func(a *roster.Absentee) *roster.Absentee {
+		if a.State != roster.Live && len(a.Missing) > 0 {
+			if by, ok := replacements[a.ID]; ok {
+				return new(by.excuse(*a))
+			}
 		}
+		return a
+	})
+}
+
+// mayBeReplaced is false if nobody is new enough, as in most outages.
+func mayBeReplaced(r *roster.Reading) bool {
+	newest, silent := batch.Never, batch.Forever
+	for _, roll := range r.Rolls {
+		newest, silent = max(newest, roll.Newest), min(silent, roll.FirstSilent)
 	}
-	return &excused
+	return newest >= silent-handover
 }
 
 // Replacements pairs silent producers, by ID, with the newcomers that replaced them. Each newcomer
 // stands for one, and only for one of its own kind and of an older generation. So growth in another
 // service excuses nobody, and neither do the hosts that a dead one started beside.
 func Replacements(r *roster.Reading, producerLabel string) map[string]Replacement {
-	var leavers []*roster.Absentee
-	for i := range r.Absent {
-		if r.Absent[i].Gone != batch.Forever {
-			leavers = append(leavers, &r.Absent[i])
-		}
-	}
-	pool := newPool(r, leavers, producerLabel)
-	if len(pool.kinds) == 0 {
+	if !mayBeReplaced(r) {
 		return nil
 	}
-	for i := range r.Retired { // A pod that signed off has used up its successor too.
-		leavers = append(leavers, &r.Retired[i])
+	var leavers []*roster.Absentee
+	since := batch.Forever
+	for _, roll := range r.Rolls {
+		for _, a := range roll.Lines {
+			if a.Gone != batch.Forever && r.Names(a) {
+				leavers, since = append(leavers, a), min(since, firstSuccessor(a))
+			} else if a.State == roster.Retired && !a.Outlined { // A pod that signed off has used up its successor too.
+				leavers = append(leavers, a)
+			}
+		}
+	}
+	pool := newPool(r, since, producerLabel)
+	if len(pool.kinds) == 0 {
+		return nil
 	}
 	slices.SortFunc(leavers, func(a, b *roster.Absentee) int {
 		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.ID, b.ID))
@@ -118,25 +135,18 @@ func byBirth(a, b *roster.Catalog) int {
 	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.ID, b.ID))
 }
 
-func newPool(r *roster.Reading, leavers []*roster.Absentee, producerLabel string) *pool {
-	since := batch.Forever
-	for _, a := range leavers {
-		since = min(since, firstSuccessor(a))
-	}
+func newPool(r *roster.Reading, since int64, producerLabel string) *pool {
 	var newcomers []*roster.Catalog
-	for _, c := range r.Complete {
-		if c.Born >= since {
-			newcomers = append(newcomers, c)
-		}
-	}
-	for _, a := range slices.Concat(r.Absent, r.Retired) { // The next deploy may have replaced them in turn.
-		if a.Born >= since {
-			newcomers = append(newcomers, a.Catalog)
+	for _, roll := range r.Rolls {
+		for _, c := range roll.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
+			if c.Born >= since {
+				newcomers = append(newcomers, c)
+			}
 		}
 	}
 	slices.SortFunc(newcomers, byBirth)
 	p, byLabels := &pool{producerLabel, nil, map[string][]*kind{}, map[string]bool{}}, map[string]*kind{}
-	for _, c := range slices.CompactFunc(newcomers, func(a, b *roster.Catalog) bool { return a.ID == b.ID }) {
+	for _, c := range newcomers {
 		l := p.kindOf(c)
 		k := byLabels[string(l.Bytes(nil))]
 		if k == nil {

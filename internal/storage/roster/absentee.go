@@ -1,12 +1,16 @@
 package roster
 
 import (
+	"math"
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
 )
 
-// An Absentee is a producer that could match a query but is not complete for it.
+// An Absentee is a producer that could match a query but is not complete for it. One that is shared by
+// many readings is called its line, and never changes.
 type Absentee struct {
 	*Catalog
 	State   State // Live if only some of its series, or only some times, are missing, or if it is merely slow
@@ -16,8 +20,83 @@ type Absentee struct {
 	// Gone is the time after which it counts neither for nor against. It is batch.Forever unless the whole producer is silent.
 	Gone int64
 
-	clock, retired int64
-	matches        bool // some series in its catalog is selected
+	// Outlined says that no series in its catalog is selected, but only some that it lacks. It is then no member of its roll.
+	Outlined bool
+
+	producer         int32
+	clock, retired   int64
+	waited, repaired bool
+
+	// What follows from Missing.
+	reach   reach
+	always  bool // every answer names it
+	partial bool // it has an Absence
+	delayed bool
+}
+
+// A reach is the one of a line's absences that ends last, which mostly settles whether a query is concerned.
+type reach struct {
+	batch.Span
+	last int64 // see lastConcerned
+}
+
+// lineOf returns nil for a producer that is waited for and has never lacked anything.
+func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
+	if p.waited && len(c.absences) == 0 {
+		return nil
+	}
+	a := Absentee{Catalog: c, State: Live, Through: p.Through, Delay: p.longestDelay(), Gone: batch.Forever,
+		producer: int32(producer), retired: batch.Forever, waited: p.waited, repaired: p.repaired}
+	down := c.times.Down.Milliseconds()
+	for _, one := range c.absences {
+		a.Missing = append(a.Missing, Missing{one.counted(down), one})
+	}
+	if p.State == Retired {
+		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
+	} else if !p.waited {
+		a.State, a.Gone = Absent, p.Through+down
+		from := p.Seal
+		if p.untimed {
+			from = p.Through + c.times.firstWait()
+		}
+		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
+	}
+	return a.line()
+}
+
+// line returns a copy that is fit for a roll.
+func (a Absentee) line() *Absentee {
+	a.reach, a.always, a.partial, a.delayed = reach{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}, false, false, false
+	for _, m := range a.Missing {
+		a.partial, a.delayed = a.partial || m.Of != nil, a.delayed || m.Of != nil && m.Of.Cause == Delayed
+		if m.absent() {
+			a.always, a.reach = true, reach{batch.Span{From: math.MinInt64, To: math.MaxInt64}, math.MaxInt64}
+		} else if m.Of.To > a.reach.To {
+			a.reach = reach{m.Of.Span, a.lastConcerned(m)}
+		}
+	}
+	return &a
+}
+
+// keeping returns the line itself if it loses nothing, and nil if nothing is left to say.
+func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
+	drop := func(m Missing) bool { return !keep(m) }
+	if !slices.ContainsFunc(a.Missing, drop) {
+		return a
+	}
+	less := *a
+	if less.Missing = slices.DeleteFunc(slices.Clone(a.Missing), drop); len(less.Missing) == 0 && a.State != Retired {
+		return nil
+	}
+	return less.line()
+}
+
+// lastConcerned is the latest time at which a query can begin to evaluate, and still be concerned by an absence.
+func (a *Absentee) lastConcerned(m Missing) int64 {
+	if m.Of.Cause == Overdue {
+		return min(a.retired, m.Of.To)
+	}
+	return a.retired
 }
 
 // Missing is one thing that an absentee lacks.
@@ -50,8 +129,12 @@ func (a *Absentee) Describe() (state string, only labels.Labels) {
 		}
 		if i == 0 {
 			only = a.labelsOf(m.Of)
+		} else if other := a.labelsOf(m.Of); !labels.Equal(only, other) {
+			only = intersect(only, other)
 		}
-		only = intersect(only, a.labelsOf(m.Of))
+	}
+	if labels.Equal(only, a.Common) {
+		return states[first], labels.EmptyLabels()
 	}
 	b := labels.NewBuilder(only)
 	a.Common.Range(func(l labels.Label) {

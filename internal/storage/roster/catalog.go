@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +24,7 @@ type Catalog struct {
 	renumbered uint64
 	// abridged means that names leave out the Common labels, so that a mirror's hosts can share them.
 	abridged bool
+	base     *Catalog // nil if it is its own
 }
 
 type catalogEntry struct {
@@ -32,6 +34,20 @@ type catalogEntry struct {
 }
 
 func metricHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
+
+// Base returns the first of the producer's catalogs that differs from this one only in its absences. What was
+// worked out about the series thus outlasts a gap. The base's own absences mean nothing.
+func (c *Catalog) Base() *Catalog { return cmp.Or(c.base, c) }
+
+// follow is for a catalog that no reader has seen yet. It reports whether the same selectors can match as in the old.
+func (c *Catalog) follow(old *Catalog) bool {
+	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || !slices.Equal(c.entries, old.entries) {
+		return false
+	}
+	c.base, c.names, c.entries = old.Base(), old.names, old.entries
+	outlines := func(a *Absence) bool { return a.unlisted != nil }
+	return !slices.ContainsFunc(c.absences, outlines) && !slices.ContainsFunc(old.absences, outlines)
+}
 
 // Names returns the labels of all the series. It is not for a mirror's catalogs.
 func (c *Catalog) Names() []labels.Labels { return c.names }

@@ -71,7 +71,7 @@ type deltaDecoder struct {
 }
 
 func (d *deltaDecoder) update(has []published) (b update) {
-	b.publication = publication{d.Uvarint64(), d.Varint64()}
+	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64()}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
 	}

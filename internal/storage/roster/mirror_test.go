@@ -59,16 +59,16 @@ func describe(r *Roster, s Selector, position uint64) (lines []string) {
 	g.Reset()
 	scope := NewScope([]Selector{s})
 	matched, err := r.Read(scope, position, Demand{Reads: batch.Span{From: start, To: 2 * start}}, &g)
-	revisions, through := r.Revisions(position)
-	lines = append(lines, fmt.Sprint(matched, err, g.Watermark, g.Required, through, r.FirstRevised(scope, revisions), scope.Size(r)))
-	for _, a := range g.Absent {
+	lines = append(lines, fmt.Sprint(matched, err, g.Watermark, g.Required, r.FirstRevised(scope, position), scope.Size(r)))
+	catalogs := slices.Collect(g.Complete())
+	for a := range g.Absent {
 		state, only := a.Describe()
-		lines, g.Complete = append(lines, fmt.Sprint(a.ID, a.State, a.Through, a.Gone, state, only)), append(g.Complete, a.Catalog)
+		lines, catalogs = append(lines, fmt.Sprint(a.ID, a.State, a.Through, a.Gone, state, only)), append(catalogs, a.Catalog)
 		for _, m := range a.Missing {
 			s.Missing(a.Catalog, m.Of, func(l labels.Labels) { lines = append(lines, fmt.Sprint("lacks ", l, m.Span)) })
 		}
 	}
-	for _, c := range g.Complete {
+	for _, c := range catalogs {
 		s.All(c, func(l labels.Labels) { lines = append(lines, "has "+l.String()) })
 		s.Active(c, func(l labels.Labels) { lines = append(lines, "sends "+l.String()) })
 	}

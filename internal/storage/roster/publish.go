@@ -37,14 +37,34 @@ func (p *Producer) progress(position uint64) Progress {
 // published is what readers see of a producer now. A query scans these, so they lie side by side.
 type published struct {
 	Progress
-	earliest     int64
-	arrived      int64
-	missingUntil int64 // the end of the last of its absences
-	catalog      *Catalog
-	producer     *Producer
+	earliest int64
+	arrived  int64
+	catalog  *Catalog
+	producer *Producer
+	derived
 }
 
-// A changeLog lists the producers whose catalogs were replaced, so that a scope can catch up
+// derived is what each server works out for itself, from one update to the next.
+type derived struct {
+	missingUntil int64 // the end of the last of its absences
+	base         *Catalog
+	line         *Absentee
+	turnedAt     uint64 // the position of its last turn
+	revisedAt    uint64
+}
+
+// turns reports whether a producer has done anything but carry on. While it does, its seal rises, and no
+// cohort need hear of that.
+func (p *published) turns(to *published) bool {
+	if p.catalog != to.catalog || p.waited != to.waited || p.repaired != to.repaired {
+		return true
+	} else if !p.waited {
+		return p.Seal != to.Seal || p.Through != to.Through || p.State != to.State || p.untimed != to.untimed || p.longestDelay() != to.longestDelay()
+	}
+	return to.Seal < p.Seal || p.delay != to.delay && max(p.delay, to.delay).millis() > leastDelay
+}
+
+// A changeLog lists the producers that something happened to, so that a reader can catch up
 // without looking at everyone.
 type changeLog struct {
 	dropped   int
@@ -52,6 +72,13 @@ type changeLog struct {
 }
 
 func (l *changeLog) end() int { return l.dropped + len(l.producers) }
+
+// trim drops what only a reader would need for whom a pass over so many producers is no slower.
+func (l *changeLog) trim(producers int) {
+	if extra := len(l.producers) - producers; extra > producers {
+		*l = changeLog{l.dropped + extra, slices.Clone(l.producers[extra:])}
+	}
+}
 
 // An update is what one position changes for readers.
 type update struct {
@@ -63,7 +90,7 @@ type update struct {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{r.position, r.clock}, r.items[:0], r.revised, r.described}
+	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.described}
 	for _, p := range r.touched {
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
 		if p.Index < len(r.published) {
@@ -109,25 +136,37 @@ func (r *Roster) show(b *update) {
 		} else {
 			p.history = append(p.history, r.published[p.Index].Progress)
 		}
-		if old := r.published[p.Index].catalog; old != item.catalog {
-			if old != nil {
-				p.undos = append(p.undos, newCatalogUndo(b.position, old, item.catalog))
-				if old.renumbered != item.catalog.renumbered {
-					r.forgotAt = b.position
-				}
-			}
-			r.changes.producers = append(r.changes.producers, int32(p.Index))
-			item.missingUntil = lastMissing(item.catalog.absences)
-		} else {
-			item.missingUntil = r.published[p.Index].missingUntil
-		}
+		r.derive(&r.published[p.Index], &item, b.position)
 		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.forgotten)
 		p.expire(r.oldest)
 	}
 	r.listRevisions(b.revisions)
-	if extra := len(r.changes.producers) - len(r.published); extra > len(r.published) { // By then a full scan is no slower.
-		r.changes = changeLog{r.changes.dropped + extra, slices.Clone(r.changes.producers[extra:])}
+	r.publications[len(r.publications)-1].turns = r.turns.end()
+	r.changes.trim(len(r.published))
+	r.turns.trim(len(r.published))
+}
+
+// derive notes what has changed about a producer, for the readers that have to catch up with it.
+func (r *Roster) derive(was, now *published, position uint64) {
+	p, old := now.producer, was.catalog
+	now.derived = was.derived
+	if !was.turns(now) {
+		return
 	}
+	if old != now.catalog {
+		if !now.catalog.follow(old) {
+			r.changes.producers = append(r.changes.producers, int32(p.Index))
+		}
+		if old != nil {
+			p.undos = append(p.undos, newCatalogUndo(position, old, now.catalog))
+			if old.renumbered != now.catalog.renumbered {
+				r.forgotAt = position
+			}
+		}
+		now.missingUntil, now.base = lastMissing(now.catalog.absences), now.catalog.Base()
+	}
+	now.line, now.turnedAt = lineOf(p.Index, now.catalog, &now.Progress), position
+	r.turns.producers = append(r.turns.producers, int32(p.Index))
 }
 
 // expire drops what only positions before oldest would need.

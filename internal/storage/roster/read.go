@@ -12,21 +12,6 @@ import (
 // ErrExpired means that a position is too old to be read.
 var ErrExpired = errors.New("the position is no longer kept")
 
-// A Reading says how complete a query's producers are. It adds up over shards.
-type Reading struct {
-	Watermark int64 // every required producer is complete up to here
-	Required  int
-	Repaired  int
-	Absent    []Absentee
-	// Unsummarized says that a producer is not waited for whose samples summaries hold only up to its seal.
-	Unsummarized bool
-
-	// Complete lists the catalogs of the required producers that are not in Absent.
-	Complete []*Catalog
-	// Retired lists those that have left. They are not named, but say whose place a newcomer took.
-	Retired []Absentee
-}
-
 // A Demand is what a query asks of its producers.
 type Demand struct {
 	Reads     batch.Span // at least the times of the samples that it covers
@@ -39,7 +24,7 @@ const leastDelay = 5000
 
 // leaves reports whether the query does not wait for series that have a usual delay and are complete up to a time.
 func (d Demand) leaves(delay centis, seal int64) bool {
-	return seal < d.Time && delay.millis() > max(d.Staleness, leastDelay)
+	return seal < d.Time && delay.millis() > d.patience()
 }
 
 // leavesDelayed is for series that summaries do not wait for either, and so need never make a query stale.
@@ -49,137 +34,96 @@ func (d Demand) leavesDelayed(g *Progress) bool {
 
 func (g *Progress) lateSeal() int64 { return g.Seal - int64(g.lateLag) }
 
-// Reset empties the reading and keeps its memory.
-func (g *Reading) Reset() {
-	clear(g.Complete)
-	*g = Reading{Watermark: batch.Forever, Absent: g.Absent[:0], Complete: g.Complete[:0], Retired: g.Retired[:0]}
-}
+func (g *Progress) longestDelay() int64 { return max(g.delay, g.lateDelay).millis() }
+
+// patience is the longest usual delay that the request always waits for.
+func (d Demand) patience() int64 { return max(d.Staleness, leastDelay) }
 
 // Read adds the scope's producers, as they were at a position, to a reading. matched is false if no
 // saved sample that the query reads can be selected.
 func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Reading) (matched bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	members := s.membersAt(r, position)
+	all, clock, err := members.cohort.attend(r, position, d.patience())
+	if err != nil {
+		return false, err
+	}
+	roll := s.sift(all.roll)
+	g.Watermark, g.window = min(g.Watermark, clock, all.seal), window{Span: d.Reads, first: batch.Never}
+	g.Required, g.Repaired = g.Required+all.required-roll.waived, g.Repaired+all.repaired-roll.waivedFixed
+
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	now, ok := r.at(position)
-	if !ok {
+	if position < r.oldest {
 		return false, ErrExpired
 	}
-	g.Watermark = min(g.Watermark, now.clock, r.forgottenSeal(position, d.Reads.From))
-	for _, m := range members {
-		p, matches := &r.published[m.producer], m.since <= position
-		matched = matched || m.series > 0
-		if p.position <= position && p.missingUntil <= d.Reads.From { // Nearly always.
-			if !matches {
-				continue
-			} else if p.waited && p.delay.millis() <= leastDelay {
-				g.require(&p.Progress)
-				g.Complete = append(g.Complete, p.catalog)
-				continue
-			}
-		}
-		if progress, ok := p.at(position); ok {
-			g.add(s, p.catalogAt(position), &progress, matches, d, now.clock)
-		}
+	edit := rollEdit{from: roll}
+	for _, producer := range all.slow {
+		edit.replace(nil, g.judge(s, &r.published[producer], position, true, d))
 	}
-	return matched || r.forgotten > d.Reads.From, nil
+	for _, producer := range members.outlined {
+		edit.replace(nil, g.judge(s, &r.published[producer], position, false, d))
+	}
+	g.Rolls, g.sources = append(g.Rolls, edit.done()), append(g.sources, source{r, publication{position: position, clock: clock}})
+	g.Watermark = min(g.Watermark, r.forgottenSeal(position, d.Reads.From))
+	return s.cohort != nil || members.cohort != nil || r.forgotten > d.Reads.From, nil
 }
 
-func (g *Reading) require(p *Progress) {
-	g.Watermark = min(g.Watermark, p.Seal)
-	g.Required++
-	if p.repaired {
-		g.Repaired++
+// judge takes a producer whose line depends on the request, and returns that or nil. matches is false if
+// the scope has none of its catalog's series.
+func (g *Reading) judge(s *Scope, p *published, position uint64, matches bool, d Demand) *Absentee {
+	progress, catalog, line := p.lineAt(position)
+	a := Absentee{Catalog: catalog, State: Live, Gone: batch.Forever, producer: int32(p.producer.Index), retired: batch.Forever}
+	var known []Missing
+	if line != nil {
+		line = s.selected(line)
 	}
-}
-
-// add takes a producer that may lack something. matches is false if the scope has none of its catalog's series.
-func (g *Reading) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand, clock int64) {
-	a := Absentee{Catalog: c, State: Live, Through: p.Through, Delay: max(p.delay, p.lateDelay).millis(), Gone: batch.Forever, clock: clock, retired: batch.Forever}
-	down := c.times.Down.Milliseconds()
-	for _, one := range c.absences {
-		if !one.Open() && !one.overlaps(d.Reads) || !s.touches(c, one) {
-			continue
+	if line != nil {
+		a, known = *line, line.Missing
+		a.Missing = nil
+	}
+	for _, m := range known {
+		switch {
+		case m.Of == nil && !matches:
+			a.State, a.Gone = Live, batch.Forever
+		case m.Of == nil || m.Of.Cause != Delayed:
+			a.Missing = append(a.Missing, m)
+		case d.leavesDelayed(&progress):
+			a.Missing = append(a.Missing, Missing{batch.Span{From: progress.lateSeal(), To: batch.Forever}, m.Of})
+		default:
+			g.Watermark = min(g.Watermark, progress.lateSeal())
 		}
-		counted := one.counted(down)
-		if one.Cause == Delayed && !d.leavesDelayed(p) {
-			g.Watermark = min(g.Watermark, p.lateSeal())
-			continue
-		} else if one.Cause == Delayed {
-			counted = batch.Span{From: p.lateSeal(), To: batch.Forever}
-		}
-		a.Missing = append(a.Missing, Missing{counted, one})
 	}
 	switch {
-	case p.State == Retired:
-		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
-	case !matches:
-	case !p.waited:
-		a.State, a.Gone = Absent, p.Through+down
-		from := p.Seal
-		if p.untimed {
-			from = p.Through + c.times.firstWait()
-		}
-		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
-		if clock > a.Gone {
-			a.State = Down
-		}
-	case d.leaves(p.delay, p.Seal):
-		a.Missing, g.Unsummarized = append(a.Missing, Missing{Span: batch.Span{From: p.Seal, To: batch.Forever}}), true
+	case !matches || !progress.waited:
+	case d.leaves(progress.delay, progress.Seal):
+		a.Missing, g.Unsummarized = append(a.Missing, Missing{Span: batch.Span{From: progress.Seal, To: batch.Forever}}), true
 	case slices.ContainsFunc(a.Missing, Missing.absent):
-		g.Watermark = min(g.Watermark, p.Seal)
+		g.Watermark = min(g.Watermark, progress.Seal)
 	default:
-		g.require(p)
+		g.Watermark, g.Required, g.Repaired = min(g.Watermark, progress.Seal), g.Required+1, g.Repaired+int(bit(progress.repaired))
 	}
-	a.matches = matches
-	if a.Missing != nil {
-		g.Absent = append(g.Absent, a)
-	} else {
-		g.acquit(a)
+	if len(a.Missing) == 0 && (a.State != Retired || !matches) {
+		return nil
 	}
-}
-
-// acquit takes a producer that lacks nothing.
-func (g *Reading) acquit(a Absentee) {
-	if a.matches && a.State == Retired {
-		g.Retired = append(g.Retired, a)
-	} else if a.matches {
-		g.Complete = append(g.Complete, a.Catalog)
-	}
-}
-
-// Narrow drops what does not concern the query after all, now that its steps are known. windows is the span
-// that its selectors' ranges cover, with no lookback, and first is the earliest time at which it evaluates one.
-func (g *Reading) Narrow(windows batch.Span, first int64) {
-	kept := g.Absent[:0]
-	for _, a := range g.Absent {
-		a.Missing = slices.DeleteFunc(a.Missing, func(m Missing) bool {
-			if m.absent() {
-				return false
-			}
-			// Ending a series, or retiring a producer, frees the later steps whatever their windows.
-			return !m.Of.overlaps(windows) || first > a.retired || m.Of.Cause == Overdue && first > m.Of.To
-		})
-		if len(a.Missing) > 0 {
-			kept = append(kept, a)
-		} else {
-			g.acquit(a)
-		}
-	}
-	g.Absent = kept
+	a.Outlined = !matches
+	return a.line()
 }
 
 // Overlaps reports whether, at a position, a producer in the scope had samples in a span, retired
 // or not. Up to the time forgotten, there may be others in series that the roster has dropped.
 // At a position that is no longer kept, anybody may have had some.
 func (r *Roster) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps bool, forgotten int64) {
-	members := s.refresh(r)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	members := s.membersAt(r, position)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return position < r.oldest || slices.ContainsFunc(members, func(m member) bool {
-		p := &r.published[m.producer]
+	return position < r.oldest || slices.ContainsFunc(members.producers(), func(producer int32) bool {
+		p := &r.published[producer]
 		progress, ok := p.at(position)
-		return ok && m.since <= position && progress.Through > span.From && p.earliest <= span.To
+		return ok && progress.Through > span.From && p.earliest <= span.To
 	}), r.forgotten
 }
 

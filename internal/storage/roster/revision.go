@@ -1,8 +1,8 @@
 package roster
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 
 	"vouch/internal/wire/batch"
 )
@@ -31,6 +31,9 @@ func (r *Roster) revise(p *Producer, from int64) {
 
 // listRevisions publishes some. The caller holds the lock.
 func (r *Roster) listRevisions(more []Revision) {
+	for _, v := range more {
+		r.published[v.producer].revisedAt = v.position
+	}
 	r.revisions = append(r.revisions, more...)
 	for len(r.revisions) > maxRevisions || len(r.revisions) > 1 && r.revisions[0].position <= r.oldest {
 		r.unlisted, r.revisions = r.revisions[0].position, r.revisions[1:]
@@ -47,36 +50,72 @@ func (r *Roster) LastRevision() uint64 {
 	return r.revisions[len(r.revisions)-1].position
 }
 
-// Revisions returns those after a position, and the position to ask with next time. The list is shared.
-func (r *Roster) Revisions(after uint64) (all []Revision, through uint64) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if len(r.publications) > 0 {
-		through = r.publications[len(r.publications)-1].position
-	}
-	if after < r.unlisted {
-		for i := range r.published {
-			all = append(all, Revision{through, int32(i), batch.Never})
-		}
-		return all, through
-	}
-	first := len(r.revisions)
-	for first > 0 && r.revisions[first-1].position > after {
-		first--
-	}
-	return slices.Clip(r.revisions[first:]), through
+// revisionsAfter returns those that are listed. The caller holds the lock.
+func (r *Roster) revisionsAfter(position uint64) []Revision {
+	return r.revisions[sort.Search(len(r.revisions), func(i int) bool { return r.revisions[i].position > position }):]
 }
 
-// FirstRevised returns the earliest time of the revisions that are in the scope, or batch.Forever.
-func (r *Roster) FirstRevised(s *Scope, revisions []Revision) int64 {
-	if len(revisions) == 0 {
+// FirstRevised returns the earliest time of the revisions after a position that are in the scope, or batch.Forever.
+func (r *Roster) FirstRevised(s *Scope, after uint64) int64 {
+	if r.LastRevision() <= after {
 		return unrevised
 	}
-	first, members := unrevised, s.refresh(r)
-	for _, v := range revisions {
-		if _, in := slices.BinarySearchFunc(members, v.producer, func(m member, p int32) int { return cmp.Compare(m.producer, p) }); in {
-			first = min(first, v.from)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refresh(r)
+	if len(s.outlined) == 0 {
+		return s.cohort.firstRevised(r, after)
+	}
+	return min(s.cohort.firstRevised(r, after), (&cohort{producers: s.outlined}).firstRevised(r, after))
+}
+
+// revisedSince is a cohort's revisions between two positions, less each that a later one reaches back as far
+// as. So the first after a position is also the earliest.
+type revisedSince struct {
+	after, through uint64
+	revisions      []Revision
+}
+
+// firstRevised is for a cohort that may be nil.
+func (c *cohort) firstRevised(r *Roster, after uint64) int64 {
+	if c == nil {
+		return unrevised
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if after < r.unlisted {
+		return batch.Never
+	}
+	if known := &c.revised; after < known.after || known.through < r.unlisted || known.through == 0 {
+		*known = revisedSince{after: after, through: after}
+	}
+	c.listRevisions(r)
+	all := c.revised.revisions
+	if i := sort.Search(len(all), func(i int) bool { return all[i].position > after }); i < len(all) {
+		return all[i].from
+	}
+	return unrevised
+}
+
+func (c *cohort) listRevisions(r *Roster) {
+	known := &c.revised
+	more := r.revisionsAfter(known.through)
+	if len(more) == 0 {
+		return
+	}
+	revised := func(producer int32) bool { return r.published[producer].revisedAt > known.through }
+	if 4*len(more) < len(c.producers) || slices.ContainsFunc(c.producers, revised) { // One host need not read of a region's backlog.
+		for _, v := range more {
+			if _, in := slices.BinarySearch(c.producers, v.producer); in {
+				kept := sort.Search(len(known.revisions), func(i int) bool { return known.revisions[i].from >= v.from })
+				known.revisions = append(known.revisions[:kept], v)
+			}
 		}
 	}
-	return first
+	for len(known.revisions) > 0 && known.revisions[0].position <= r.unlisted {
+		known.revisions = known.revisions[1:]
+	}
+	known.through = more[len(more)-1].position
 }

@@ -61,7 +61,9 @@ type Roster struct {
 	byID         map[string]*Producer
 	metadata     map[string]batch.Metadata
 	published    []published // by producer
-	changes      changeLog
+	changes      changeLog   // of those that other selectors may now match
+	turns        changeLog   // of those that did anything but carry on
+	cohorts      cohorts
 	forgotten    int64 // the newest sample of any series that is in no catalog any more
 	publications []publication
 	oldest       uint64     // the first position that can still be read
@@ -78,6 +80,7 @@ type Roster struct {
 type publication struct {
 	position uint64
 	clock    int64
+	turns    int // the end of the log of turns
 }
 
 // New returns an empty roster. label is the producer label's name.

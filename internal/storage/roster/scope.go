@@ -2,6 +2,8 @@ package roster
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -23,6 +25,9 @@ func NewSelector(matchers []*labels.Matcher) Selector {
 	name := engine.MetricName(matchers)
 	return Selector{matchers, metricHash(name), name != ""}
 }
+
+// String is the same for selectors that have the same matchers in the same order.
+func (s Selector) String() string { return fmt.Sprint(s.matchers) }
 
 // each visits the series that the selector selects, until told to stop. Most producers fail on their common labels.
 func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)) {
@@ -97,75 +102,95 @@ func (s Selector) Active(c *Catalog, visit func(labels.Labels)) { s.Missing(c, n
 type Scope struct {
 	selectors []Selector
 
-	mu      sync.Mutex
-	roster  *Roster
-	seen    int      // of the roster's change log
-	members []member // by producer; replaced, never changed
+	mu     sync.Mutex // taken before a cohort's lock
+	roster *Roster
+	seen   int // of the roster's change log
+	members
+	series []int32 // how many of each of the cohort's are selected
+	joined uint64  // from this position on, all the members could match
+	forgot uint64  // the roster's forgotAt
+	sieve  *sieve  // nil while nobody lacks only some of its series
 }
 
-type member struct {
-	producer, series int32  // no series if only the outline of an absence can match
-	since            uint64 // the position at which it first could match
+// members are the producers that can match.
+type members struct {
+	cohort   *cohort // those that have a series that does; nil if there are none
+	outlined []int32 // those of which only the outline of an absence can
+}
+
+func (m members) producers() []int32 {
+	if m.cohort == nil {
+		return nil
+	}
+	return m.cohort.producers
 }
 
 // NewScope returns a scope that is filled in when it is first read.
 func NewScope(selectors []Selector) *Scope { return &Scope{selectors: selectors} }
 
-// refresh returns the members at the newest published position.
-func (s *Scope) refresh(r *Roster) []member {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	type change struct {
-		producer int32
-		catalog  *Catalog
-	}
-	var changes []change
-	r.mu.RLock()
-	if s.roster != r || s.seen < r.changes.dropped {
-		s.roster, s.members = r, nil
-		for _, i := range r.candidates(s.selectors) {
-			changes = append(changes, change{i, r.published[i].catalog})
-		}
-	} else {
-		for _, i := range r.changes.producers[s.seen-r.changes.dropped:] {
-			changes = append(changes, change{i, r.published[i].catalog})
-		}
-	}
-	s.seen = r.changes.end()
-	r.mu.RUnlock() // Matching can take milliseconds, which a waiting Publish would pass on to every reader.
-
-	shared := true
-	for _, c := range changes {
-		now, in := s.match(c.producer, c.catalog)
-		i, was := slices.BinarySearchFunc(s.members, c.producer, func(m member, p int32) int { return int(m.producer - p) })
-		if was == in && (!in || s.members[i] == now) {
-			continue
-		}
-		if shared {
-			s.members, shared = slices.Clone(s.members), false
-		}
-		switch {
-		case !in:
-			s.members = slices.Delete(s.members, i, i+1)
-		case was:
-			s.members[i] = now
-		default:
-			s.members = slices.Insert(s.members, i, now)
-		}
-	}
-	return s.members
+// A candidate is a producer that is to be matched.
+type candidate struct {
+	producer int32
+	catalog  *Catalog
 }
 
-func (s *Scope) match(producer int32, c *Catalog) (m member, ok bool) {
-	m = member{producer: producer, since: ^uint64(0)}
+// refresh brings the members to the newest published position. The caller holds the scope's lock.
+func (s *Scope) refresh(r *Roster) {
+	var changed []int32
+	r.mu.RLock()
+	if s.roster != r || s.seen < r.changes.dropped {
+		s.roster, s.members, s.series, s.joined, changed = r, members{}, nil, 0, r.candidates(s.selectors)
+	} else {
+		changed = r.changes.producers[s.seen-r.changes.dropped:]
+	}
+	candidates := make([]candidate, 0, 16)
+	for _, producer := range changed {
+		candidates = append(candidates, candidate{producer, r.published[producer].catalog})
+	}
+	s.seen, s.forgot = r.changes.end(), r.forgotAt
+	r.mu.RUnlock() // Matching can take milliseconds, which a waiting Publish would pass on to every reader.
+	s.rematch(r, candidates)
+}
+
+func (s *Scope) rematch(r *Roster, candidates []candidate) {
+	producers, shared := s.producers(), true
+	for _, c := range candidates {
+		series, since, outlined := s.match(c.catalog)
+		if i, was := slices.BinarySearch(s.outlined, c.producer); was && !outlined {
+			s.outlined = slices.Delete(s.outlined, i, i+1)
+		} else if outlined && !was {
+			s.outlined = slices.Insert(s.outlined, i, c.producer)
+		}
+		i, was := slices.BinarySearch(producers, c.producer)
+		if shared && was != (series > 0) {
+			producers, shared = slices.Clone(producers), false
+		}
+		switch {
+		case was && series > 0:
+			s.series[i] = series
+		case was:
+			producers, s.series = slices.Delete(producers, i, i+1), slices.Delete(s.series, i, i+1)
+		case series > 0:
+			producers, s.series = slices.Insert(producers, i, c.producer), slices.Insert(s.series, i, series)
+			s.joined = max(s.joined, since)
+		}
+	}
+	if !shared {
+		s.cohort = r.cohorts.of(producers)
+	}
+}
+
+// match counts the selected series, and finds the position at which the first of them came.
+func (s *Scope) match(c *Catalog) (series int32, since uint64, outlined bool) {
+	since = math.MaxUint64
 	for _, sel := range s.selectors {
 		sel.each(c, nil, func(i int) bool {
-			m.series, m.since = m.series+1, min(m.since, c.entries[i].added)
+			series, since = series+1, min(since, c.entries[i].added)
 			return true
 		})
-		ok = ok || m.series > 0 || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.unlisted) })
+		outlined = outlined || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.unlisted) })
 	}
-	return m, ok
+	return series, since, outlined && series == 0
 }
 
 // A Size is how much a scope's selectors can match.
@@ -179,17 +204,17 @@ type Size struct {
 // Size measures the scope at the newest published position.
 func (s *Scope) Size(r *Roster) Size {
 	const assumedInterval = 15_000
-	members, size := s.refresh(r), Size{Earliest: batch.Forever, Latest: batch.Never}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refresh(r)
+	size := Size{Earliest: batch.Forever, Latest: batch.Never}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for _, m := range members {
-		if m.series == 0 {
-			continue
-		}
-		p := &r.published[m.producer]
-		size.Series, size.Earliest = size.Series+int(m.series), min(size.Earliest, p.earliest)
+	for i, producer := range s.producers() {
+		p := &r.published[producer]
+		size.Series, size.Earliest = size.Series+int(s.series[i]), min(size.Earliest, p.earliest)
 		size.Latest = max(size.Latest, p.Through)
-		size.PerMinute += max(1, int64(m.series)*60_000/int64(cmp.Or(p.interval, assumedInterval)))
+		size.PerMinute += max(1, int64(s.series[i])*60_000/int64(cmp.Or(p.interval, assumedInterval)))
 	}
 	return size
 }

@@ -57,29 +57,48 @@ func (p *published) catalogAt(position uint64) *Catalog {
 	return c
 }
 
-// membersAt returns at least the producers that could match at a position. Only one from before
-// some series was forgotten costs a pass over the roster.
-func (s *Scope) membersAt(r *Roster, position uint64) []member {
-	members := s.refresh(r)
-	var earlier map[int32]*Catalog
-	r.mu.RLock()
-	if position < r.forgotAt {
-		earlier = map[int32]*Catalog{}
-		for i := range r.published {
-			p := &r.published[i]
-			if slices.ContainsFunc(p.producer.undos, func(e catalogUndo) bool { return e.whole != nil && e.replaced > position }) {
-				earlier[int32(i)] = p.catalogAt(position)
-			}
+// membersAt returns the producers that could match at a position. Only one from before some of them joined
+// costs a pass over them, and only one from before some series was forgotten a pass over the roster. The
+// caller holds the scope's lock.
+func (s *Scope) membersAt(r *Roster, position uint64) members {
+	s.refresh(r)
+	if position >= max(s.joined, s.forgot) {
+		return s.members
+	}
+	var earlier []candidate
+	since := func(producer int32, forgot bool) {
+		p := &r.published[producer]
+		if p.turnedAt <= position {
+			return
+		} else if _, known := p.at(position); !known {
+			earlier = append(earlier, candidate{producer, &Catalog{}})
+		} else if slices.ContainsFunc(p.producer.undos, func(e catalogUndo) bool { return e.replaced > position && (!forgot || e.whole != nil) }) {
+			earlier = append(earlier, candidate{producer, p.catalogAt(position)})
 		}
+	}
+	r.mu.RLock()
+	for _, producer := range s.producers() {
+		since(producer, false)
+	}
+	for i := 0; position < s.forgot && i < len(r.published); i++ {
+		since(int32(i), true)
 	}
 	r.mu.RUnlock()
-	if len(earlier) > 0 {
-		members = slices.DeleteFunc(slices.Clone(members), func(m member) bool { return earlier[m.producer] != nil })
+	then := Scope{selectors: s.selectors, members: members{s.cohort, slices.Clone(s.outlined)}, series: slices.Clone(s.series)}
+	then.rematch(r, earlier)
+	return then.members
+}
+
+// lineAt returns the producer as it was at a position: its progress, its catalog's base, and its line or
+// nil. The caller holds the lock.
+func (p *published) lineAt(position uint64) (Progress, *Catalog, *Absentee) {
+	progress, known := p.at(position)
+	switch {
+	case !known:
+		return progress, &Catalog{ID: p.producer.ID}, nil
+	case p.turnedAt <= position:
+		return progress, p.base, p.line
 	}
-	for producer, c := range earlier {
-		if m, ok := s.match(producer, c); ok {
-			members = append(members, m)
-		}
-	}
-	return members
+	c := p.catalogAt(position)
+	return progress, c.Base(), lineOf(p.producer.Index, c, &progress)
 }

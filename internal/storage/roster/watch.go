@@ -11,21 +11,19 @@ import (
 // What is here serves rules, which wait for each step and look back on it. It reads the newest
 // published position, from any goroutine.
 
-// Await returns the place in the scope of the first producer from a place on that is not complete
-// up to t, among those that a request with this max_staleness waits for. A caller that passes it back in scans the scope once, however often it has to ask.
-func (r *Roster) Await(s *Scope, t, staleness int64, from int) (place int, complete bool) {
-	members := s.refresh(r)
+// Await reports whether, at a position, the producers in the scope are complete up to t, as far as a request
+// with this max_staleness waits for them.
+func (r *Roster) Await(s *Scope, position uint64, t, staleness int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := Demand{Time: t, Staleness: staleness}
+	all, clock, err := s.membersAt(r, position).cohort.attend(r, position, d.patience())
+	if err != nil || min(clock, all.seal) < t {
+		return false
+	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if len(r.publications) == 0 || r.publications[len(r.publications)-1].clock < t {
-		return from, false
-	}
-	for ; from < len(members); from++ {
-		if m := members[from]; m.series > 0 && r.published[m.producer].holdsUp(s, Demand{Time: t, Staleness: staleness}) {
-			return from, false
-		}
-	}
-	return from, true
+	return !slices.ContainsFunc(all.slow, func(producer int32) bool { return r.published[producer].holdsUp(s, d) })
 }
 
 func (p *published) holdsUp(s *Scope, d Demand) bool {

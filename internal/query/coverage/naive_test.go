@@ -8,6 +8,49 @@ import (
 	"vouch/internal/wire/batch"
 )
 
+// NaiveWithhold is the twin of Withhold. It works everything out anew, from just what the certificate names.
+func (r *Rule) NaiveWithhold(reading *roster.Reading, least float64, g engine.Grid) ([]Withheld, bool) {
+	l := &listing{slices.Collect(reading.Absent), slices.Collect(reading.Complete())}
+	found := Replacements(reading, r.producerLabel)
+	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
+		return o.naiveWithhold(l, func() map[string]Replacement { return found }, least, g)
+	})
+}
+
+type listing struct {
+	Absent   []roster.Absentee
+	Complete []*roster.Catalog
+}
+
+type feeding struct {
+	groups   []uint64
+	patterns []Pattern
+}
+
+func (o *operand) groupsOf(c *roster.Catalog) []uint64 { return o.lacking(c, nil).groups }
+
+func (o *operand) lacking(c *roster.Catalog, a *roster.Absence) (f feeding) {
+	f.groups, f.patterns = o.feeds(part{c, a})
+	return f
+}
+
+// runs returns the first and last positions of the stretches of g in which the operand reads up to a time in the span.
+func (o *operand) runs(g engine.Grid, span batch.Span) (runs [][2]int) {
+	for _, s := range o.sources {
+		from, to := stepsIn(g, span.From+s.lag, span.To+s.lag)
+		if s.pinned {
+			from, to = 0, g.Len()-1
+			if -s.lag <= span.From || -s.lag > span.To {
+				continue
+			}
+		}
+		if run := [2]int{from, to}; from <= to && !slices.Contains(runs, run) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
 // A doubt is a group that an absentee is missing from at some step.
 type doubt struct {
 	pattern   Pattern
@@ -34,7 +77,7 @@ func (o *operand) after(g engine.Grid, t int64) int {
 
 // excuse stops holding against a group the absentees whose successors can feed it.
 func (o *operand) excuse(d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
-	if _, own := d.pattern.find(o.producerLabel); own {
+	if o.owns(d.pattern) {
 		return
 	}
 	for _, a := range d.absentees {
@@ -48,12 +91,7 @@ func (o *operand) excuse(d *doubt, replacements func() map[string]Replacement, g
 	}
 }
 
-func (o *operand) withhold(r *roster.Reading, replacements func() map[string]Replacement, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.groups == nil || len(o.groups)+len(o.lacks) > 2*len(r.Complete)+8*len(r.Absent)+256 { // Old catalogs pile up.
-		o.groups, o.lacks = map[*roster.Catalog][]uint64{}, map[part]feeding{}
-	}
+func (o *operand) naiveWithhold(r *listing, replacements func() map[string]Replacement, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	doubts := o.doubts(r, g)
 	if len(doubts) == 0 {
 		return nil, false
@@ -84,7 +122,7 @@ func (o *operand) withhold(r *roster.Reading, replacements func() map[string]Rep
 }
 
 // doubts finds the groups that lack something at a step of g.
-func (o *operand) doubts(r *roster.Reading, g engine.Grid) map[uint64]*doubt {
+func (o *operand) doubts(r *listing, g engine.Grid) map[uint64]*doubt {
 	doubts := map[uint64]*doubt{}
 	for _, a := range r.Absent {
 		for _, m := range a.Missing {
@@ -138,7 +176,7 @@ func (o *operand) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.G
 func (o *operand) count(doubts map[uint64]*doubt, complete []*roster.Catalog, least float64) {
 	open := 0
 	for _, d := range doubts {
-		if _, own := d.pattern.find(o.producerLabel); !own { // Else nobody but the absentee feeds it.
+		if !o.owns(d.pattern) { // Else nobody but the absentee feeds it.
 			open++
 		}
 	}
@@ -156,13 +194,6 @@ func (o *operand) count(doubts map[uint64]*doubt, complete []*roster.Catalog, le
 		}
 	}
 }
-
-// covered says whether a group with so many complete and missing producers is shown.
-func covered(complete, missing int, least float64) bool {
-	return missing == 0 || complete > 0 && (missing == 1 && least < 1 || share(complete, missing) >= least)
-}
-
-func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }
 
 // judge appends the runs of steps at which the group is withheld.
 func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"vouch/internal/query/coverage"
+	"vouch/internal/storage/roster"
+)
+
+// An audience is what the queries with the same selectors know about their producers. Rules that differ
+// in a window or a threshold have the same, and so do a panel and every one-off variation on it.
+type audience struct {
+	selectors []roster.Selector
+	scopes    atomic.Pointer[[]*roster.Scope] // by shard
+	coverage  coverage.Memo
+}
+
+func (a *audience) scopesFor(shards int) []*roster.Scope {
+	for {
+		known := a.scopes.Load()
+		if known != nil && len(*known) >= shards {
+			return *known
+		}
+		scopes := make([]*roster.Scope, shards)
+		for i := range scopes {
+			scopes[i] = roster.NewScope(a.selectors)
+		}
+		a.scopes.CompareAndSwap(known, &scopes)
+	}
+}
+
+// audiences finds them by their selectors. One lives as long as some prepared query has it.
+type audiences struct {
+	mu     sync.Mutex
+	byText map[string]weak.Pointer[audience]
+}
+
+func (all *audiences) of(selectors []roster.Selector) *audience {
+	text := digest(fmt.Sprint(selectors))
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	a := all.byText[text].Value()
+	if a == nil {
+		if all.byText == nil {
+			all.byText = map[string]weak.Pointer[audience]{}
+		}
+		a = &audience{selectors: selectors}
+		all.byText[text] = weak.Make(a)
+	}
+	return a
+}
+
+func (all *audiences) sweep() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.byText, func(_ string, a weak.Pointer[audience]) bool { return a.Value() == nil })
+}

@@ -1,0 +1,99 @@
+package coverage
+
+import (
+	"slices"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// covered says whether a group with so many complete and missing producers is shown.
+func covered(complete, missing int, least float64) bool {
+	return missing == 0 || complete > 0 && (missing == 1 && least < 1 || share(complete, missing) >= least)
+}
+
+func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }
+
+// withhold returns the operand's groups that fall short. blank says that none is left at any step.
+func (t *tally) withhold(r *roster.Reading, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.follow(r, g.Start)
+	doubts := t.doubts(least)
+	if len(doubts) == 0 {
+		return nil, false
+	}
+	t.excuse(replacements())
+	dark := map[*group]bool{}
+	for _, group := range doubts {
+		before := len(withheld)
+		if withheld = group.judge(withheld, least, g); len(withheld) == before+1 {
+			dark[group] = withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
+		}
+	}
+	return withheld, len(dark) > 0 && !t.lit(r, dark, g.Start)
+}
+
+// doubts returns the groups that would fall short if all their absentees were missing at once. Their members are all counted.
+func (t *tally) doubts(least float64) (doubts []*group) {
+	safe := func(g *group) bool {
+		steady, lacking := 0, 0
+		for _, c := range g.classes {
+			steady, lacking = steady+c.steady(), lacking+c.lacking
+		}
+		return covered(steady, lacking, least)
+	}
+	for _, g := range t.groups {
+		for !safe(g) {
+			if g.own || !t.countMore() {
+				doubts = append(doubts, g)
+				break
+			}
+		}
+	}
+	return doubts
+}
+
+// judge appends the runs of steps at which the group is withheld.
+func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
+	running := false
+	for at, next := 0, 0; at < g.Len(); at = next {
+		complete, missing, through := 0, 0, batch.Forever
+		for _, c := range group.classes {
+			h, same := c.timeline.at(g.At(at))
+			complete, missing, through = complete+c.steady()+int(h.complete), missing+int(h.missing), min(through, same)
+		}
+		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)
+		if covered(complete, missing, least) {
+			running = false
+			continue
+		}
+		if !running {
+			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1})
+		}
+		w := &withheld[len(withheld)-1]
+		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))
+	}
+	return withheld
+}
+
+// lit reports whether some producer that is not gone by the first step feeds a group that is not dark.
+func (t *tally) lit(r *roster.Reading, dark map[*group]bool, start int64) bool {
+	shown := func(g *group) bool { return !dark[g] }
+	fed := func(c *class) bool {
+		h, _ := c.timeline.at(start)
+		return c.steady() > 0 || h.present > 0
+	}
+	for a := range r.RetiredAbsent {
+		if t.lastStep(a.Gone) >= start && slices.ContainsFunc(t.remember(a, nil).groups, shown) {
+			return true
+		}
+	}
+	for !slices.ContainsFunc(t.groups, func(g *group) bool { return shown(g) && slices.ContainsFunc(g.classes, fed) }) {
+		if !t.countMore() {
+			return false
+		}
+	}
+	return true
+}

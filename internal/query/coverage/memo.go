@@ -1,0 +1,75 @@
+package coverage
+
+import (
+	"slices"
+	"sync"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// maxTallies bounds a memo. Each value of an @ needs a tally of its own.
+const maxTallies = 64
+
+// A Memo is what earlier readings have left behind, so that the next costs only what has changed. Any
+// memo gives the same answers. It saves most if all its readings are of the same selectors. It is safe
+// for concurrent use.
+type Memo struct {
+	mu      sync.Mutex
+	tallies map[string]*tally
+	paired  *pairing
+}
+
+func (m *Memo) tally(o *operand) *tally {
+	key := o.identity()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t := m.tallies[key]
+	if t == nil {
+		if m.tallies == nil || len(m.tallies) == maxTallies {
+			m.tallies = map[string]*tally{}
+		}
+		t = &tally{operand: o}
+		m.tallies[key] = t
+	}
+	return t
+}
+
+// Clear frees the memory of an incident that is over.
+func (m *Memo) Clear() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tallies, m.paired = nil, nil
+}
+
+// A pairing is the Replacements of a reading, with all that they depend on.
+type pairing struct {
+	rolls []*roster.Roll
+	since int64 // the first successor of the retired producers that it names
+	found map[string]Replacement
+}
+
+// pairing returns nil if nobody can have been replaced.
+func (m *Memo) pairing(r *roster.Reading, producerLabel string) *pairing {
+	if !mayBeReplaced(r) {
+		return nil
+	}
+	since := batch.Forever
+	for a := range r.RetiredAbsent {
+		since = min(since, firstSuccessor(a))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.paired; p == nil || p.since != since || !slices.Equal(p.rolls, r.Rolls) {
+		m.paired = &pairing{slices.Clone(r.Rolls), since, Replacements(r, producerLabel)}
+	}
+	return m.paired
+}
+
+// of is for a pairing that may be nil. By is nil for one who has not been replaced.
+func (p *pairing) of(a *roster.Absentee) Replacement {
+	if p == nil || a.State == roster.Live {
+		return Replacement{}
+	}
+	return p.found[a.ID]
+}

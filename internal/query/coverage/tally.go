@@ -1,0 +1,284 @@
+package coverage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// A tally counts, for each group of an operand and for every step, the producers that are missing and those
+// that are complete. It goes from one reading to the next by taking out the lines that have gone and
+// entering those that are new. What a line adds is a pure function of it, so nothing is kept for each.
+type tally struct {
+	*operand
+
+	mu      sync.Mutex
+	horizon int64 // what bears only on earlier steps has not been entered
+	shards  []entered
+	pairing *pairing // by which the lines were excused
+	groups  []*group
+	byHash  map[uint64]*group
+	classes map[uint64]*class
+	known   map[part]*class // of the lines' parts, since hosts that flap come again
+}
+
+// entered is the roll that a tally has of one shard. Members are counted only until no group needs more, and
+// while few are absent, that is after the first few.
+type entered struct {
+	*roster.Roll
+	counted int
+}
+
+// A group is one result of the operand.
+type group struct {
+	pattern Pattern
+	hash    uint64
+	own     bool // of one producer
+	classes []*class
+}
+
+// A class is the producers that feed the same groups. All the hosts of a service have the same
+// histogram buckets, so they are counted once, and not for each bucket.
+type class struct {
+	groups   []*group
+	members  int // that have been counted
+	aside    int // members, counted or not, that are in a timeline instead
+	lacking  int // absentees that are missing at some step
+	timeline timeline
+}
+
+// steady is how many are known to be complete at every step.
+func (c *class) steady() int { return max(0, c.members-c.aside) }
+
+// follow brings the tally to a reading, for the steps from start on.
+func (t *tally) follow(r *roster.Reading, start int64) {
+	size := 256
+	for _, roll := range r.Rolls {
+		size += 2*len(roll.Catalogs) + 8*len(roll.Lines)
+	}
+	if len(t.shards) != len(r.Rolls) || len(t.known)+len(t.classes) > size { // Old catalogs pile up.
+		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{Roll: &roster.Roll{}}}, len(r.Rolls)), batch.Forever, nil
+		t.byHash, t.classes, t.known = map[uint64]*group{}, map[uint64]*class{}, map[part]*class{}
+	}
+	earlier := start < t.horizon
+	if earlier {
+		for _, s := range t.shards {
+			roster.Changes(s.Lines, nil, t.enter)
+		}
+		t.horizon = start - 60_000 // Viewers' clocks differ.
+	}
+	for i, roll := range r.Rolls {
+		s := &t.shards[i]
+		if earlier {
+			roster.Changes(nil, roll.Lines, t.enter)
+		} else {
+			roster.Changes(s.Lines, roll.Lines, t.enter)
+		}
+		s.Roll, s.counted = roll, t.recount(*s, roll)
+	}
+}
+
+// recount follows the counted members into a new roll, and returns how many they are there.
+func (t *tally) recount(old entered, now *roster.Roll) (counted int) {
+	if len(old.Catalogs) == len(now.Catalogs) && (old.counted == 0 || &old.Catalogs[0] == &now.Catalogs[0]) {
+		return old.counted
+	}
+	for i, was := range old.Catalogs[:old.counted] {
+		if counted < len(now.Catalogs) && now.Catalogs[counted] == was {
+			counted++
+			continue
+		}
+		t.find(part{catalog: was}).members--
+		for ; counted < len(now.Catalogs) && now.Producers[counted] <= old.Producers[i]; counted++ {
+			t.find(part{catalog: now.Catalogs[counted]}).members++
+		}
+	}
+	return counted
+}
+
+// countMore about doubles the members that are counted, and reports false if all are already.
+func (t *tally) countMore() (more bool) {
+	for i := range t.shards {
+		s := &t.shards[i]
+		for end := min(2*s.counted+1, len(s.Catalogs)); s.counted < end; s.counted++ {
+			t.find(part{catalog: s.Catalogs[s.counted]}).members++
+			more = true
+		}
+	}
+	return more
+}
+
+func (t *tally) find(p part) *class {
+	if c := t.known[p]; c != nil {
+		return c
+	}
+	hashes, patterns := t.feeds(p)
+	groups := make([]*group, len(hashes))
+	for i, hash := range hashes {
+		if groups[i] = t.byHash[hash]; groups[i] == nil {
+			groups[i] = &group{pattern: patterns[i], hash: hash, own: t.owns(patterns[i])}
+			t.byHash[hash], t.groups = groups[i], append(t.groups, groups[i])
+		}
+	}
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
+	return t.classOf(groups...)
+}
+
+func (t *tally) remember(a *roster.Absentee, of *roster.Absence) *class {
+	p := part{a.Base(), of}
+	c := t.known[p]
+	if c == nil {
+		c = t.find(p)
+		t.known[p] = c
+	}
+	return c
+}
+
+// classOf takes groups by their hashes.
+func (t *tally) classOf(groups ...*group) *class {
+	text := make([]byte, 0, 256)
+	for _, g := range groups {
+		text = binary.LittleEndian.AppendUint64(text, g.hash)
+	}
+	c := t.classes[xxhash.Sum64(text)]
+	if c == nil {
+		c = &class{groups: slices.Clone(groups)}
+		t.classes[xxhash.Sum64(text)] = c
+		for _, g := range groups {
+			g.classes = append(g.classes, c)
+		}
+	}
+	return c
+}
+
+// excuse enters anew the lines whose replacements have changed.
+func (t *tally) excuse(now *pairing) {
+	was := t.pairing
+	if was == now {
+		return
+	}
+	for _, s := range t.shards {
+		for _, a := range s.Lines {
+			if was.of(a) != now.of(a) {
+				t.enterAs(a, was.of(a), -1)
+				t.enterAs(a, now.of(a), 1)
+			}
+		}
+	}
+	t.pairing = now
+}
+
+func (t *tally) enter(a *roster.Absentee, sign int) { t.enterAs(a, t.pairing.of(a), sign) }
+
+// A lack is something that an absentee is missing, with the groups that it would have fed.
+type lack struct {
+	roster.Missing
+	from *class
+}
+
+// enterAs adds an absentee to the groups that it bears on. It is missing only from those of the series
+// concerned, and complete in its others.
+func (t *tally) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
+	lacks := make([]lack, 0, 8)
+	for _, m := range a.Missing {
+		if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
+			lacks = append(lacks, lack{m, t.remember(a, m.Of)})
+		}
+	}
+	if len(lacks) == 0 && (a.State == roster.Live || a.Outlined) {
+		return
+	}
+	own := t.remember(a, nil)
+	own.aside += sign
+	if a.State != roster.Retired {
+		own.timeline.add(batch.Span{From: batch.Never, To: t.lastStep(a.Gone)}, headcount{present: 1}, sign)
+	}
+	if replaced.By == nil && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+		t.trace(own, a, lacks, true, batch.Forever, sign)
+		return
+	}
+	groups := map[*group]bool{} // true for those that its active series feed
+	for _, l := range lacks {
+		for _, g := range l.from.groups {
+			groups[g] = false
+		}
+	}
+	for _, g := range own.groups {
+		groups[g] = true
+	}
+	for g, active := range groups {
+		excused := batch.Forever
+		if replaced.By != nil && !g.own && !g.pattern.contradicts(replaced.By.Common) {
+			excused = t.lastStep(replaced.gone(a))
+		}
+		here := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return !l.from.has(g) })
+		t.trace(t.classOf(g), a, here, active, excused, sign)
+	}
+}
+
+func (c *class) has(g *group) bool {
+	_, found := slices.BinarySearchFunc(c.groups, g, func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
+	return found
+}
+
+// trace adds to a class's timeline the steps at which an absentee is missing, and those at which it is complete.
+// After the step excused it is neither.
+func (t *tally) trace(c *class, a *roster.Absentee, lacks []lack, active bool, excused int64, sign int) {
+	gone := batch.Never
+	if active && a.State != roster.Retired {
+		gone = min(excused, t.lastStep(a.Gone))
+	}
+	missing := make([]batch.Span, 0, 8)
+	for _, l := range lacks {
+		for i := range t.sources {
+			missing = append(missing, t.sources[i].steps(l.Span))
+		}
+		if l.Of != nil && l.Of.Open() {
+			gone = min(gone, t.lastStep(l.To))
+		}
+	}
+	if len(lacks) > 0 {
+		c.lacking += sign
+	}
+	slices.SortFunc(missing, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
+	done := batch.Never
+	for _, m := range missing {
+		if m.From, m.To = max(m.From, done), min(m.To, excused); m.From < m.To {
+			c.timeline.add(batch.Span{From: done, To: min(m.From, gone)}, headcount{complete: 1}, sign)
+			c.timeline.add(m, headcount{missing: 1}, sign)
+			done = m.To
+		}
+	}
+	c.timeline.add(batch.Span{From: done, To: gone}, headcount{complete: 1}, sign)
+}
+
+// steps returns those at which the source reads up to a time in a span.
+func (s *source) steps(span batch.Span) batch.Span {
+	switch {
+	case !s.pinned:
+		return batch.Span{From: span.From + s.lag, To: span.To + s.lag}
+	case span.From < -s.lag && -s.lag <= span.To:
+		return batch.Span{From: batch.Never, To: batch.Forever}
+	}
+	return batch.Span{From: batch.Forever, To: batch.Forever}
+}
+
+// lastStep returns the last at which the operand reads nothing after a time.
+func (o *operand) lastStep(t int64) int64 {
+	last := batch.Forever
+	for i := range o.sources {
+		last = min(last, o.sources[i].steps(batch.Span{From: t, To: batch.Forever}).From)
+	}
+	return last
+}
+
+// reaches reports whether some step from the horizon on reads only up to a time, or less far.
+func (t *tally) reaches(to int64) bool {
+	return slices.ContainsFunc(t.sources, func(s source) bool { return s.pinned || to+s.lag >= t.horizon })
+}

@@ -1,0 +1,94 @@
+package coverage_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rostertest"
+	"vouch/internal/wire/batch"
+)
+
+// A panel is one query's way through the roster and the coverage rule.
+type panel struct {
+	expr   parser.Expr
+	rule   *coverage.Rule
+	scopes []*roster.Scope
+}
+
+func newPanel(t testing.TB, text string, shards int) *panel {
+	expr, err := engine.Parse(text)
+	if err == nil {
+		expr, err = engine.Resolve(expr, engine.Grid{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &panel{expr: expr, rule: coverage.NewRule(expr, "instance")}
+	var selectors []roster.Selector
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		selectors = append(selectors, roster.NewSelector(matchers))
+	}
+	for range shards {
+		p.scopes = append(p.scopes, roster.NewScope(selectors))
+	}
+	return p
+}
+
+func (p *panel) read(t testing.TB, rosters []*roster.Roster, back uint64, g engine.Grid, staleness int64, reading *roster.Reading) {
+	from, to := engine.Span(p.expr, g, 0)
+	reading.Reset()
+	for i, r := range rosters {
+		d := roster.Demand{Reads: batch.Span{From: from - 1, To: to}, Time: g.End, Staleness: staleness}
+		if _, err := r.Read(p.scopes[i], r.Position()-min(back, r.Position()-1), d, reading); err != nil {
+			t.Fatal(err)
+		}
+	}
+	reading.Narrow(p.rule.Windows(g))
+}
+
+var twinned = []string{
+	`sum(x)`, `sum(rate(x[1m]))`, `sum by (depot) (x)`, `sum by (code) (rate(x[30s]))`, `sum by (code, depot) (x)`, `x`, `y{depot="d1"}`,
+	`sum by (instance) (x)`, `sum without (instance) (x)`, `sum(z)`, `z`, `sum by (depot) (x) / sum by (depot) (y)`,
+	`sum by (depot) (x - x offset 45s)`, `sum by (depot) (x * on (instance) group_left y)`, `sum by (depot) (x @ 1800000100)`,
+	`sum by (depot) (sum by (instance) (x) * on (instance) group_left (depot) y)`, `sum by (instance) (sum by (depot) (x))`,
+	`sum by (instance) (label_replace(x, "instance", "$1", "instance", "(h.).*"))`, `max_over_time(sum by (depot) (y)[1m:10s])`,
+	`sum by (depot) (x) or on () vector(0)`, `sum(up)`, `sum(x{depot="d0"} or y @ 1800000200)`,
+}
+
+// A memo lasts through every change to the fleet, and serves grids and cuts in any order.
+func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
+	for seed := range uint64(20) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		fleet, calm := rostertest.New(rng, 1+rng.IntN(3), 2+rng.IntN(40)), 20+rng.IntN(300)
+		var panels []*panel
+		for range 4 {
+			panels = append(panels, newPanel(t, twinned[rng.IntN(len(twinned))], len(fleet.Rosters)))
+		}
+		memos := make([]coverage.Memo, 1+rng.IntN(2)*3)
+		for range 300 {
+			fleet.Step(calm)
+			i := rng.IntN(len(panels))
+			p, g := panels[i], engine.Grid{End: fleet.Now - rng.Int64N(30_000), Step: rng.Int64N(3) * 7000}
+			g.Start = g.End - g.Step*rng.Int64N(20)
+			reading := new(roster.Reading)
+			p.read(t, fleet.Rosters, []uint64{0, 0, 0, 1, 30}[rng.IntN(5)], g, []int64{60_000, 8000}[rng.IntN(30)/29], reading)
+			if rng.IntN(8) == 0 {
+				reading = coverage.Excuse(reading, coverage.Replacements(reading, "instance"))
+			}
+			least := []float64{0.9, 0.9, 0.5, 1}[rng.IntN(4)]
+			got, want := fmt.Sprint(p.rule.Withhold(&memos[i%len(memos)], reading, least, g)), fmt.Sprint(p.rule.NaiveWithhold(reading, least, g))
+			if got != want {
+				t.Fatalf("%s on %+v with %g:\n got %s\nwant %s", p.expr, g, least, got, want)
+			}
+		}
+	})
+}

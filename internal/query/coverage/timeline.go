@@ -1,0 +1,79 @@
+package coverage
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"vouch/internal/wire/batch"
+)
+
+// A headcount is of some absentees, at one step.
+type headcount struct {
+	missing, complete int32
+	present           int32 // not yet gone, whatever they lack
+}
+
+func (h headcount) plus(o headcount, sign int) headcount {
+	n := int32(sign)
+	return headcount{h.missing + n*o.missing, h.complete + n*o.complete, h.present + n*o.present}
+}
+
+// A timeline is a headcount for every time that a step can have, and so serves any grid.
+type timeline struct {
+	levels  []edge // in order, each with the headcount after it
+	pending []edge // each with the change at it
+}
+
+type edge struct {
+	after int64
+	headcount
+}
+
+// add counts somebody in, or with a sign of -1 out again, at the steps in a span.
+func (l *timeline) add(span batch.Span, h headcount, sign int) {
+	if span.From >= span.To {
+		return
+	}
+	l.pending = append(l.pending, edge{span.From, headcount{}.plus(h, sign)}, edge{span.To, headcount{}.plus(h, -sign)})
+	if len(l.pending) > 2*len(l.levels)+1024 {
+		l.settle()
+	}
+}
+
+func (l *timeline) settle() {
+	slices.SortFunc(l.pending, func(a, b edge) int { return cmp.Compare(a.after, b.after) })
+	levels, old, pending := make([]edge, 0, len(l.levels)+len(l.pending)/2), l.levels, l.pending
+	var was, change, last headcount
+	for len(old)+len(pending) > 0 {
+		var at int64
+		if len(pending) == 0 || len(old) > 0 && old[0].after <= pending[0].after {
+			at, was, old = old[0].after, old[0].headcount, old[1:]
+		} else {
+			at = pending[0].after
+		}
+		for ; len(pending) > 0 && pending[0].after == at; pending = pending[1:] {
+			change = change.plus(pending[0].headcount, 1)
+		}
+		if now := was.plus(change, 1); now != last {
+			levels, last = append(levels, edge{at, now}), now
+		}
+	}
+	l.levels, l.pending = levels, nil
+}
+
+// at returns the headcount at a step, and the last time at which it is sure to be the same.
+func (l *timeline) at(step int64) (h headcount, through int64) {
+	if len(l.pending) > 0 {
+		l.settle()
+	}
+	i := sort.Search(len(l.levels), func(i int) bool { return l.levels[i].after >= step })
+	through = batch.Forever
+	if i < len(l.levels) {
+		through = l.levels[i].after
+	}
+	if i > 0 {
+		h = l.levels[i-1].headcount
+	}
+	return h, through
+}

@@ -1,0 +1,95 @@
+package roster_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/rostertest"
+	"vouch/internal/wire/batch"
+)
+
+func selector(pairs ...string) roster.Selector {
+	var matchers []*labels.Matcher
+	for pair := range slices.Chunk(pairs, 2) {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, pair[0], pair[1]))
+	}
+	return roster.NewSelector(matchers)
+}
+
+func describe(absent []roster.Absentee, complete []*roster.Catalog) (lines []string) {
+	for _, a := range absent {
+		state, only := a.Describe()
+		lines = append(lines, fmt.Sprint(a.ID, a.State, a.Through, a.Delay, a.Gone, state, only, a.Missing))
+	}
+	var ids []string
+	for _, c := range complete {
+		ids = append(ids, c.ID)
+	}
+	slices.Sort(ids)
+	return append(lines, ids...)
+}
+
+// The scopes last, and share cohorts, while they are read at new and old positions with all sorts of demands.
+func FuzzAReadingIsThatOfItsNaiveTwin(f *testing.F) {
+	for seed := range uint64(12) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		fleet, calm := rostertest.New(rng, 1, 3+rng.IntN(60)), 20+rng.IntN(300)
+		r := fleet.Rosters[0]
+		queries := [][]roster.Selector{
+			{selector()}, {selector("__name__", "up")}, {selector("__name__", "x")}, {selector("__name__", "z")}, {selector("code", "500")},
+			{selector("__name__", "y", "depot", "d1")}, {selector("instance", "h1"), selector("code", "201")},
+		}
+		var scopes []*roster.Scope
+		for _, q := range queries {
+			scopes = append(scopes, roster.NewScope(q))
+		}
+		for range 300 + 900*(seed%4/3) { // Series are forgotten only after a quarter of an hour.
+			fleet.Step(calm)
+			for range rng.IntN(6) {
+				q, position := rng.IntN(len(queries)), r.Position()-min(r.Position()-1, []uint64{0, 0, 0, 1, 2, 40}[rng.IntN(6)])
+				compare(t, rng, r, queries[q], scopes[q], position, fleet.Now)
+			}
+		}
+	})
+}
+
+func compare(t *testing.T, rng *rand.Rand, r *roster.Roster, q []roster.Selector, scope *roster.Scope, position uint64, now int64) {
+	d := roster.Demand{Reads: batch.Span{From: now - rng.Int64N(400_000)}, Time: now - rng.Int64N(20_000), Staleness: 60_000}
+	d.Reads.To = d.Reads.From + 1 + rng.Int64N(now-d.Reads.From+1)
+	if position > 150 && rng.IntN(10) == 0 {
+		d.Staleness = rng.Int64N(30_000)
+	}
+	var got roster.Reading
+	got.Reset()
+	if _, err := r.Read(scope, position, d, &got); err != nil {
+		t.Fatal(err)
+	}
+	want := r.NaiveRead(q, position, d)
+	if rng.IntN(3) > 0 {
+		windows := batch.Span{From: d.Reads.From + rng.Int64N(d.Reads.To-d.Reads.From), To: d.Reads.To}
+		first := windows.From + rng.Int64N(windows.To-windows.From)
+		got.Narrow(windows, first)
+		want.Narrow(windows, first)
+	}
+	slices.SortFunc(want.Absent, func(a, b roster.Absentee) int { return strings.Compare(a.ID, b.ID) })
+	after := position - rng.Uint64N(min(position, 30))
+	g := fmt.Sprintln(got.Watermark, got.Required, got.Repaired, got.Unsummarized, got.Count(), r.FirstRevised(scope, after),
+		describe(slices.Collect(got.Absent), slices.Collect(got.Complete())))
+	w := fmt.Sprintln(want.Watermark, want.Required, want.Repaired, want.Unsummarized, len(want.Absent), r.NaiveFirstRevised(q, after),
+		describe(want.Absent, want.Complete))
+	if g != w {
+		t.Fatalf("%v at %d of %d, %+v:\n got %s\nwant %s", q, position, r.Position(), d, g, w)
+	}
+	if got.Watermark >= d.Time && position == r.Position() && !r.Await(scope, position, d.Time, d.Staleness) && !strings.Contains(g, "absent") {
+		t.Fatalf("%v at %d: a rule would wait, though it is complete", q, position)
+	}
+}

@@ -1,0 +1,160 @@
+// Package rostertest drives real rosters, with no samples behind them, through all that can befall a fleet.
+package rostertest
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// Start is when a fleet begins, and Interval is between a host's samples.
+const Start, Interval = 1_800_000_000_000, 10_000
+
+// Push saves one sample of each series, which are all of one producer. It is not published yet.
+func Push(r *roster.Roster, t int64, series []labels.Labels, values func(labels.Labels) float64) {
+	b := batch.Batch{Producer: series[0].Get("instance"), Kind: batch.Push}
+	for _, l := range series {
+		b.Samples.Add(l, []promql.FPoint{{T: t, F: values(l)}}, nil)
+	}
+	var in roster.Intake
+	if p, _, _ := r.Check(&b); p != nil && r.Sort(&in, p, &b).Outcome == 0 {
+		r.Save(&in, func(storage.SeriesRef, labels.Labels, *roster.Sample) (storage.SeriesRef, error) { return 0, nil })
+		r.Finish(&in)
+	}
+}
+
+// One is the value of a healthy series.
+func One(labels.Labels) float64 { return 1 }
+
+// A Fleet has the metrics up, x by code, and y. Its hosts are in the depots d0 to d2.
+type Fleet struct {
+	Rosters []*roster.Roster
+	Now     int64
+
+	rng    *rand.Rand
+	limits roster.Limits
+	hosts  []*host
+	born   int
+}
+
+type host struct {
+	series       []labels.Labels
+	next, delay  int64 // the time of its next sample, and how long that takes to arrive
+	trouble      trouble
+	troubleUntil int64
+}
+
+type trouble int
+
+const (
+	cutOff  trouble = iota // and sends its backlog afterwards
+	lossy                  // and does not
+	halved                 // some of its series stop
+	failing                // its scrapes do
+	flooding
+	troubles
+)
+
+// New returns a fleet that has sent nothing yet. Its limits are short, so that much happens in a few minutes.
+func New(rng *rand.Rand, shards, hosts int) *Fleet {
+	f := &Fleet{Now: Start, rng: rng, limits: roster.DefaultLimits()}
+	f.limits.Down, f.limits.Retire, f.limits.Late, f.limits.MaxSeries = 90*time.Second, 3*time.Minute, 2*time.Minute, 8
+	if rng.IntN(2) == 0 {
+		f.limits.Wait = 15 * time.Second
+	}
+	for range shards {
+		f.Rosters = append(f.Rosters, roster.New("instance"))
+	}
+	for range hosts {
+		f.hosts = append(f.hosts, f.newHost(fmt.Sprint("d", rng.IntN(3))))
+	}
+	return f
+}
+
+func (f *Fleet) newHost(depot string) *host {
+	f.born++
+	h := &host{next: f.Now + f.rng.Int64N(Interval)}
+	if f.rng.IntN(10) == 0 {
+		h.delay = f.rng.Int64N(40_000)
+	}
+	for i, kind := range [][]string{{"up"}, {"x", "code", "200"}, {"x", "code", "500"}, {"y"}} {
+		if i < 2 || f.rng.IntN(4) > 0 {
+			h.series = append(h.series, labels.FromStrings(append([]string{"instance", fmt.Sprint("h", f.born), "depot", depot, "__name__"}, kind...)...))
+		}
+	}
+	return h
+}
+
+// Step lets up to two seconds pass, and publishes them. A host gets into trouble once in so many steps.
+func (f *Fleet) Step(calm int) {
+	f.Now += 1 + f.rng.Int64N(2400)
+	for _, r := range f.Rosters {
+		r.Begin(r.Position()+1, f.Now)
+		r.Tick(f.limits, false)
+	}
+	for i, h := range f.hosts {
+		if f.rng.IntN(calm) == 0 {
+			f.harm(i)
+		}
+		for ; h.next+h.delay <= f.Now && (h.trouble != cutOff || f.Now > h.troubleUntil); h.next += Interval {
+			f.send(h)
+		}
+	}
+	for _, r := range f.Rosters {
+		r.Publish()
+	}
+}
+
+func (f *Fleet) rosterOf(h *host) *roster.Roster {
+	return f.Rosters[batch.ShardOf(h.series[0].Get("instance"), len(f.Rosters))]
+}
+
+func (f *Fleet) harm(i int) {
+	h := f.hosts[i]
+	switch f.rng.IntN(12) {
+	case 0:
+		f.rosterOf(h).Check(&batch.Batch{Producer: h.series[0].Get("instance"), Kind: batch.Retire})
+		fallthrough
+	case 1, 2:
+		f.hosts[i] = f.newHost(h.series[0].Get("depot"))
+	case 3:
+		h.series[1] = labels.NewBuilder(h.series[1]).Set("code", fmt.Sprint(200+f.rng.IntN(3))).Labels()
+	case 4:
+		Push(f.rosterOf(h), h.next-Interval*(2+f.rng.Int64N(5)), h.series, One)
+	default:
+		h.trouble, h.troubleUntil = trouble(f.rng.IntN(int(troubles))), f.Now+f.rng.Int64N(120_000)
+	}
+}
+
+func (f *Fleet) send(h *host) {
+	series, values := h.series, One
+	switch {
+	case f.Now > h.troubleUntil:
+	case h.trouble == lossy:
+		return
+	case h.trouble == halved:
+		series = series[:len(series)/2]
+	case h.trouble == failing:
+		values = func(l labels.Labels) float64 {
+			if l.Get("__name__") == "up" {
+				return 0
+			}
+			return math.Float64frombits(value.StaleNaN)
+		}
+	case h.trouble == flooding:
+		for i := range f.limits.MaxSeries {
+			series = append(slices.Clip(series), labels.NewBuilder(series[1]).Set("__name__", []string{"x", "y", "z"}[i/3]).Set("code", fmt.Sprint(i)).Labels())
+		}
+	}
+	Push(f.rosterOf(h), h.next, series, values)
+}
