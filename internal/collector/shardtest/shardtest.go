@@ -256,7 +256,7 @@ func (c *Cluster) read() roster.Reading {
 // Named returns the state in which an answer about everything, at any time, would name a producer, or "".
 func (c *Cluster) Named(producer string) (state string) {
 	reading := c.read()
-	for _, a := range reading.Absent {
+	for a := range reading.Absent {
 		if a.ID == producer {
 			state, _ = a.Describe()
 		}
