@@ -76,9 +76,18 @@ func readHeader(r *codec.Decoder, base int64) (h header, body []byte) {
 	h.kind, h.count = r.Byte(), int(r.Byte())
 	h.span.First = base + r.Varint64()
 	h.span.Last = h.span.First + r.Varint64()
-	body = r.Take(uint64(r.Varint64()))
+	body = take(r, uint64(r.Varint64()))
 	r.Require(0 < h.count && h.count <= maxSamples)
 	return h, body
+}
+
+// Slack is the capacity beyond encoded data with which decoding is quickest.
+const Slack = len(padded{})
+
+// take is r.Take, but keeps the capacity, so that a word can be loaded at any byte.
+func take(r *codec.Decoder, n uint64) []byte {
+	rest := r.Rest()
+	return rest[:len(r.Take(n))]
 }
 
 // A Decoder holds memory for reuse. The zero value is ready.
@@ -87,6 +96,8 @@ type Decoder struct {
 	step          int64             // between their times, unless those are uneven
 	rising        bool              // no integer is less than the one before
 	times, values [maxSamples]int64 // as integers
+	sparse        bool              // the values have been left packed, in ends
+	ends          ends
 	points        [maxSamples]promql.FPoint
 	padded        padded
 }

@@ -109,3 +109,24 @@ func BenchmarkHalfAnHour(b *testing.B) {
 		}
 	}
 }
+
+func TestSingleValuesAreThoseOfTheWholeColumn(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for width := range maxFolded + 1 {
+		for _, count := range []int{1, 2, 17, 100, maxSamples} {
+			values, least, shift := make([]int64, count), rng.Int64N(1000), rng.IntN(3)
+			for i := 1; i < count; i++ {
+				values[i] = values[i-1] + least + max(rng.Int64N(1<<width), int64(min(1, i%16)*(count/maxSamples))*(1<<width-1))<<shift
+			}
+			var e ends
+			if !e.open(appendColumn(make([]byte, 0, 2048), slices.Clone(values)), count) {
+				t.Fatalf("%d values of width %d were not taken", count, width)
+			}
+			for i, want := range values {
+				if got := e.value(i); got != want {
+					t.Fatalf("value %d of %d of width %d is %d, want %d", i, count, width, got, want)
+				}
+			}
+		}
+	}
+}

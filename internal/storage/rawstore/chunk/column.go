@@ -92,7 +92,7 @@ func (d *Decoder) column(r *codec.Decoder, values []int64) (rising bool) {
 		if width > maxPacked {
 			width = 64
 		}
-		packed := r.Take(uint64(uint(len(group))*width+7) / 8)
+		packed := take(r, uint64(uint(len(group))*width+7)/8)
 		if r.Err() != nil {
 			return false
 		} else if cap(packed) < len(padded{}) {

@@ -98,7 +98,7 @@ func (c *Cursor) takeOrEnter(into *window.Series, pane window.Pane) error {
 // take adds the samples of the present chunk that are in a pane.
 func (c *Cursor) take(into *window.Series, pane window.Pane) error {
 	d := &c.decoder
-	if !c.decoded && !d.load(c.header, c.body) {
+	if !c.decoded && !d.load(c.header, c.body, into.Needs&(window.Steps|window.Sum) == 0) {
 		return errMalformed
 	}
 	from, to := c.taken, d.upTo(pane.Last)
@@ -122,7 +122,11 @@ func (c *Cursor) take(into *window.Series, pane window.Pane) error {
 // there is something to add up, only two of them become floats.
 func (d *Decoder) add(into *window.Series, from, to int) {
 	values, kind, needs := d.values[from:to], d.kind&^uneven, into.Needs
-	if kind == floatBits || needs&window.Sum != 0 || needs&window.Rising != 0 && !d.rising && !slices.IsSorted(values) {
+	if d.sparse {
+		first, last := toFloat(d.ends.value(from), kind), toFloat(d.ends.value(to-1), kind)
+		into.Add(&window.Aggregate{First: promql.FPoint{T: d.at(from), F: first}, Last: promql.FPoint{T: d.at(to - 1), F: last}, Min: first, Max: last, Count: int32(to - from)})
+		return
+	} else if kind == floatBits || needs&window.Sum != 0 || needs&window.Rising != 0 && !d.rising && !slices.IsSorted(values) {
 		d.fill(d.points[:to-from], from)
 		into.AddPoints(d.points[:to-from])
 		return

@@ -60,7 +60,7 @@ func (e *Encoder) floats(points []promql.FPoint) {
 }
 
 func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.Span) bool {
-	if !d.load(h, body) {
+	if !d.load(h, body, false) {
 		return false
 	}
 	from, to := 0, d.upTo(within.Last)
@@ -73,14 +73,17 @@ func (d *Decoder) floats(p *bundle.Points, h header, body []byte, within bundle.
 	return true
 }
 
-// load decodes a chunk of floats as far as integers.
-func (d *Decoder) load(h header, body []byte) bool {
+// load decodes a chunk of floats as far as integers. If few of them are wanted, it may leave them packed.
+func (d *Decoder) load(h header, body []byte, few bool) bool {
 	r := codec.NewDecoder(body)
 	d.header, d.step = h, h.interval()
 	if h.kind&uneven != 0 {
 		d.column(&r, d.times[:h.count])
 	}
-	d.rising = d.column(&r, d.values[:h.count])
+	d.sparse = few && h.kind&^uneven < floatBits && d.ends.open(r.Rest(), h.count)
+	if !d.sparse {
+		d.rising = d.column(&r, d.values[:h.count])
+	}
 	return r.Err() == nil && h.kind&^uneven <= floatBits
 }
 

@@ -177,7 +177,7 @@ type extent struct {
 }
 
 func (w *extent) move(start, end int64) error {
-	w.start, w.data = start, slices.Grow(w.data[:0], int(end-start))[:end-start]
+	w.start, w.data = start, slices.Grow(w.data[:0], int(end-start)+chunk.Slack)[:end-start]
 	n, err := w.file.ReadAt(w.data, w.part.Start+start)
 	w.data = w.data[:n]
 	return err
