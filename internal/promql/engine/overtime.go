@@ -28,6 +28,10 @@ func roundedOnce(f *window.Function, stock promql.FunctionCall) promql.FunctionC
 		result, notes := stock(scalars, m, args, h)
 		if len(result) > 0 && result[0].H == nil { // It has passed over the histograms.
 			result[0].F = f.OfSamples(m[0].Floats)
+		} else if len(result) > 0 {
+			if exact := f.OfHistograms(m[0].Histograms); exact != nil {
+				exact.CounterResetHint, result[0].H = result[0].H.CounterResetHint, exact
+			}
 		}
 		return result, notes
 	}

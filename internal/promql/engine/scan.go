@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -49,8 +50,9 @@ type scan struct {
 	windows    *window.Call
 	aggregated bool // windows has been started
 
-	samples []promql.FPoint // of one series
-	points  []promql.FPoint // of all results, one after another
+	samples    []promql.FPoint // of one series
+	points     []promql.FPoint // of all results, one after another
+	histograms []promql.HPoint // of one result
 }
 
 var scans = sync.Pool{New: func() any { return &scan{windows: new(window.Call)} }}
@@ -83,7 +85,7 @@ func (s *scan) startWindows() {
 	if f := aggregatedBy(s.call, s.span, s.grid.Step); f != nil {
 		offset := s.selector.Offset.Milliseconds()
 		s.windows.Start(f, s.grid.Start-offset, s.grid.End-offset, s.grid.Step, s.span)
-		s.aggregated = true
+		s.aggregated, s.windows.Rise = true, s.rise
 	}
 }
 
@@ -163,10 +165,10 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 			}
 			s.windowed = 0
 		}
-		if total += len(s.points) - before; total > ev.in.MaxSamples {
+		if total += len(s.points) - before + len(s.histograms); total > ev.in.MaxSamples {
 			return nil, promql.ErrTooManySamples("query execution")
-		} else if len(s.points) > before {
-			m = append(m, s.name(promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:])}))
+		} else if len(s.points) > before || len(s.histograms) > 0 {
+			m = append(m, s.name(promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:]), Histograms: s.histograms}))
 			if err := ev.keep(sizeOf(m[len(m)-1])); err != nil {
 				return nil, err
 			}
@@ -182,13 +184,15 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	return m, nil
 }
 
-// add appends the results for one series, unless it has histograms.
+// add appends the results for one series, unless it has histograms that aggregates are not enough for.
 func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iterator) (onlyFloats bool, err error) {
 	offset := s.selector.Offset.Milliseconds()
+	s.histograms = nil
 	if stored, can := series.(Aggregator); can && s.aggregated {
 		if ok, err := stored.Aggregate(&s.windows.Series); ok || err != nil {
-			s.points = s.windows.Slide(s.points, offset)
-			return true, err
+			s.input[0].Metric = series.Labels()
+			s.points, s.histograms = s.windows.Slide(s.points, offset)
+			return s.windows.Usable(), err
 		}
 	}
 	*it, s.input[0].Metric = series.Iterator(*it), series.Labels()
@@ -196,7 +200,7 @@ func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iter
 	if onlyFloats && s.aggregated {
 		s.windows.Rewind()
 		s.windows.AddPoints(s.samples)
-		s.points = s.windows.Slide(s.points, offset)
+		s.points, _ = s.windows.Slide(s.points, offset)
 	} else if onlyFloats {
 		err = s.slide(ctx, s.samples)
 	}
@@ -247,6 +251,20 @@ func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 	return nil
 }
 
+func (s *scan) rise(points []promql.HPoint, counter bool, end int64) *histogram.FloatHistogram {
+	function := promql.FunctionCalls["delta"]
+	if counter {
+		function = promql.FunctionCalls["increase"]
+	}
+	s.helper.Ts = end + s.selector.Offset.Milliseconds()
+	result, notes := function(nil, promql.Matrix{{Metric: s.input[0].Metric, Histograms: points}}, s.call.Args, &s.helper)
+	s.notes.Merge(notes)
+	if len(result) == 0 {
+		return nil
+	}
+	return result[0].H
+}
+
 func isMarker(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
 
 func (s *scan) apply(t int64, points []promql.FPoint) {
@@ -269,7 +287,7 @@ func (s *scan) name(result promql.Series) promql.Series {
 	case "last_over_time", "first_over_time":
 		return result
 	case "rate", "increase":
-		if name := result.Metric.Get(model.MetricNameLabel); DoubtfulCounter(name) {
+		if name := result.Metric.Get(model.MetricNameLabel); DoubtfulCounter(name) && len(result.Floats) > 0 {
 			s.notes.Add(annotations.NewPossibleNonCounterInfo(name, s.call.Args[0].PositionRange()))
 		}
 	}

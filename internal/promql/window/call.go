@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
@@ -12,33 +13,51 @@ import (
 
 // A Function is one that aggregates are enough for.
 type Function struct {
-	Needs Needs
-	value func(*Call) (_ float64, ok bool)
+	Needs     Needs
+	value     func(*Call) (_ float64, ok bool)
+	histogram func(*Call) *histogram.FloatHistogram // of histograms, unless that is value too
+}
+
+func none(*Call) *histogram.FloatHistogram { return nil }
+
+func increase(needs Needs, perSecond bool) *Function {
+	per := func(c *Call) float64 {
+		if perSecond {
+			return seconds(c.width)
+		}
+		return 1
+	}
+	return &Function{needs, func(c *Call) (float64, bool) { return c.increase(needs == Rising, per(c)) },
+		func(c *Call) *histogram.FloatHistogram { return c.histogramIncrease(needs == Rising, per(c)) }}
 }
 
 // Functions has them by name. The one with no name is an instant selector, whose window is the lookback.
 var Functions = map[string]*Function{
-	"": {Markers, func(c *Call) (float64, bool) { return c.newest().F, !value.IsStaleNaN(c.newest().F) }},
+	"": {Markers, func(c *Call) (float64, bool) { return c.newest().F, !value.IsStaleNaN(c.newest().F) }, none},
 
-	"rate":     {Rising, func(c *Call) (float64, bool) { return c.increase(true, seconds(c.width)) }},
-	"increase": {Rising, func(c *Call) (float64, bool) { return c.increase(true, 1) }},
-	"delta":    {0, func(c *Call) (float64, bool) { return c.increase(false, 1) }},
-	"resets":   {Steps, func(c *Call) (float64, bool) { return float64(c.inside.Resets), true }},
-	"changes":  {Steps, func(c *Call) (float64, bool) { return float64(c.inside.Changes), true }},
+	"rate":     increase(Rising, true),
+	"increase": increase(Rising, false),
+	"delta":    increase(0, false),
+	"resets":   {Steps, func(c *Call) (float64, bool) { return float64(c.inside.Resets), true }, nil},
+	"changes":  {Steps, func(c *Call) (float64, bool) { return float64(c.inside.Changes), true }, nil},
 
-	"count_over_time":   {0, func(c *Call) (float64, bool) { return float64(c.inside.Count), true }},
-	"present_over_time": {0, func(*Call) (float64, bool) { return 1, true }},
-	"first_over_time":   {0, func(c *Call) (float64, bool) { return c.oldest().F, true }},
-	"last_over_time":    {0, func(c *Call) (float64, bool) { return c.newest().F, true }},
-	"min_over_time":     {Extremes, func(c *Call) (float64, bool) { return -c.greatest(true), true }},
-	"max_over_time":     {Extremes, func(c *Call) (float64, bool) { return c.greatest(false), true }},
-	"sum_over_time":     {Sum, func(c *Call) (float64, bool) { return c.sum.Sum(), true }},
-	"avg_over_time":     {Sum, func(c *Call) (float64, bool) { return c.sum.Avg(), true }},
-	"stdvar_over_time":  {Sum | Squares, func(c *Call) (float64, bool) { return c.sum.Variance() }},
+	"count_over_time":   {0, func(c *Call) (float64, bool) { return float64(c.inside.Count), true }, nil},
+	"present_over_time": {0, func(*Call) (float64, bool) { return 1, true }, nil},
+	"first_over_time": {0, func(c *Call) (float64, bool) { return c.oldest().F, true },
+		func(c *Call) *histogram.FloatHistogram { return c.Ends[c.from].First.Copy() }},
+	"last_over_time": {0, func(c *Call) (float64, bool) { return c.newest().F, true },
+		func(c *Call) *histogram.FloatHistogram { return c.Ends[c.to-1].Last.Copy() }},
+	"min_over_time": {Extremes, func(c *Call) (float64, bool) { return -c.greatest(true), true }, none},
+	"max_over_time": {Extremes, func(c *Call) (float64, bool) { return c.greatest(false), true }, none},
+	"sum_over_time": {Sum, func(c *Call) (float64, bool) { return c.sum.Sum(), true },
+		func(c *Call) *histogram.FloatHistogram { return c.histogramSum(false) }},
+	"avg_over_time": {Sum, func(c *Call) (float64, bool) { return c.sum.Avg(), true },
+		func(c *Call) *histogram.FloatHistogram { return c.histogramSum(true) }},
+	"stdvar_over_time": {Sum | Squares, func(c *Call) (float64, bool) { return c.sum.Variance() }, none},
 	"stddev_over_time": {Sum | Squares, func(c *Call) (float64, bool) {
 		variance, ok := c.sum.Variance()
 		return math.Sqrt(variance), ok
-	}},
+	}, none},
 }
 
 // OfSamples returns the value of a function that needs a Sum, over floats that are not stale markers.
@@ -59,6 +78,8 @@ var calls = sync.Pool{New: func() any { return new(Call) }}
 // and then slid over, for one series after another. It keeps its memory from one use to the next.
 type Call struct {
 	Series
+	// Rise is Prometheus's increase or delta of histograms, over the window with an end. Only they need it.
+	Rise func(points []promql.HPoint, counter bool, end int64) *histogram.FloatHistogram
 
 	function                 *Function
 	first, last, step, width int64 // the first two are ends
@@ -70,6 +91,7 @@ type Call struct {
 	marked   []int // the aggregates after a reset, or that may yet be the extreme
 	unmarked int   // how many of those have left the window
 	seen     int   // how many aggregates have been considered for that
+	points   []promql.HPoint
 }
 
 // Start begins a call. step is 0 if there is one window.
@@ -97,8 +119,12 @@ func (c *Call) Start(f *Function, first, last, step, width int64) {
 	c.Series.Start(f.Needs, panes)
 }
 
-// Slide appends a point for each window that has a value, dated by its end plus an offset.
-func (c *Call) Slide(dst []promql.FPoint, offset int64) []promql.FPoint {
+// Slide appends a point for each window that has a value, dated by its end plus an offset. They are of no
+// use unless the series is then Usable.
+func (c *Call) Slide(dst []promql.FPoint, offset int64) (_ []promql.FPoint, histograms []promql.HPoint) {
+	if !c.Usable() {
+		return dst, nil
+	}
 	all := c.Aggregates
 	c.from, c.to, c.inside, c.marked, c.unmarked, c.seen = 0, 0, Aggregate{}, c.marked[:0], 0, 0
 	c.sum.Reset(c.Needs.kind())
@@ -116,11 +142,15 @@ func (c *Call) Slide(dst []promql.FPoint, offset int64) []promql.FPoint {
 		if c.from == c.to {
 			continue
 		}
-		if v, ok := c.function.value(c); ok {
-			dst = append(dst, promql.FPoint{T: c.end + offset, F: v})
+		if !c.histograms || c.function.histogram == nil {
+			if v, ok := c.function.value(c); ok {
+				dst = append(dst, promql.FPoint{T: c.end + offset, F: v})
+			}
+		} else if h := c.function.histogram(c); h != nil {
+			histograms = append(histograms, promql.HPoint{T: c.end + offset, H: h})
 		}
 	}
-	return dst
+	return dst, histograms
 }
 
 // count adds an aggregate to the window's totals or takes it out, and likewise the step that leads to another.
@@ -129,7 +159,11 @@ func (c *Call) count(i, joint int, sign int32) {
 	c.inside.Count += sign * a.Count
 	if c.Needs&Steps != 0 {
 		steps := Aggregate{Resets: a.Resets, Changes: a.Changes}
-		if joint > c.from && (sign > 0 || joint < c.to) {
+		switch {
+		case joint == c.from || sign < 0 && joint == c.to:
+		case c.histograms:
+			steps.stepHistogram(c.Ends[joint-1].Last, c.Ends[joint].First)
+		default:
 			steps.step(c.Aggregates[joint-1].Last.F, c.Aggregates[joint].First.F)
 		}
 		c.inside.Resets, c.inside.Changes = c.inside.Resets+sign*steps.Resets, c.inside.Changes+sign*steps.Changes
@@ -164,19 +198,24 @@ func (c *Call) greatest(negated bool) float64 {
 	return of(c.marked[c.unmarked])
 }
 
+// breaks returns the window's aggregates that do not follow on from the one before.
+func (c *Call) breaks(at func(i int) bool) []int {
+	for c.seen = max(c.seen, c.from+1); c.seen < c.to; c.seen++ {
+		if at(c.seen) {
+			c.marked = append(c.marked, c.seen)
+		}
+	}
+	for c.unmarked < len(c.marked) && c.marked[c.unmarked] <= c.from {
+		c.unmarked++
+	}
+	return c.marked[c.unmarked:]
+}
+
 func (c *Call) increase(counter bool, per float64) (_ float64, ok bool) {
 	oldest, newest := c.oldest(), c.newest()
 	rise := newest.F - oldest.F
 	if counter {
-		for c.seen = max(c.seen, c.from+1); c.seen < c.to; c.seen++ {
-			if c.Aggregates[c.seen].First.F < c.Aggregates[c.seen-1].Last.F {
-				c.marked = append(c.marked, c.seen)
-			}
-		}
-		for c.unmarked < len(c.marked) && c.marked[c.unmarked] <= c.from {
-			c.unmarked++
-		}
-		for _, i := range c.marked[c.unmarked:] {
+		for _, i := range c.breaks(func(i int) bool { return c.Aggregates[i].First.F < c.Aggregates[i-1].Last.F }) {
 			rise += c.Aggregates[i-1].Last.F
 		}
 	} else {

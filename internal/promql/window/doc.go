@@ -15,6 +15,7 @@
 //   - Ends, counts and extremes merge without arithmetic.
 //   - Prometheus adds a counter's value before each reset to its increase, one by one, and rounds each
 //     time. So an aggregate for rate never spans a reset, and we add the same numbers in the same order.
+//     For histograms, its own function is given the samples around each reset, and skips only the rest.
 //   - Prometheus's sums, means and variances over time depend on the order of every addition. Ours are
 //     exact until one last rounding, from samples too, so they may differ from its in the last bit.
 package window

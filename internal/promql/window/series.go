@@ -66,6 +66,9 @@ type Series struct {
 	Needs      Needs
 	Aggregates []Aggregate
 	Sums       []summary.State // of each aggregate, if they are needed
+	Ends       []Ends          // likewise, if they are of histograms
+
+	histograms, irregular bool
 
 	all     []Pane
 	panes   []Pane // those that are not yet past, less what is hidden
@@ -84,6 +87,8 @@ func (s *Series) Start(needs Needs, panes []Pane) {
 // Rewind begins the next series.
 func (s *Series) Rewind() {
 	s.Aggregates, s.Sums, s.panes = s.Aggregates[:0], s.Sums[:0], s.all
+	clear(s.Ends)
+	s.Ends, s.histograms, s.irregular = s.Ends[:0], false, false
 	s.through, s.added, s.open = math.MaxInt64-1, math.MinInt64, math.MinInt64
 }
 
@@ -142,10 +147,14 @@ func (s *Series) skip(t int64) {
 // Add takes an aggregate that has what is needed. The caller then adds its samples to Total, if need be.
 func (s *Series) Add(a *Aggregate) {
 	s.added = a.Last.T
-	if n := len(s.Aggregates); a.First.T <= s.open && !(s.Needs&Rising != 0 && a.First.F < s.Aggregates[n-1].Last.F) {
+	if n := len(s.Aggregates); a.First.T <= s.open && !s.histograms && !(s.Needs&Rising != 0 && a.First.F < s.Aggregates[n-1].Last.F) {
 		s.Aggregates[n-1].Append(a)
 		return
 	}
+	s.begin(a)
+}
+
+func (s *Series) begin(a *Aggregate) {
 	s.Aggregates, s.open = append(s.Aggregates, *a), s.panes[0].Last
 	if s.Needs&Sum != 0 {
 		if len(s.Sums) == cap(s.Sums) {

@@ -44,8 +44,10 @@ type aggregator struct {
 // A source is a cursor, or the heads.
 type source struct {
 	next   int64
-	cursor int // or -1
+	cursor int // or one of these
 }
+
+const headFloats, headHistograms = -1, -2
 
 var aggregators = sync.Pool{New: func() any { return new(aggregator) }}
 
@@ -54,8 +56,8 @@ func (a *aggregator) close() {
 	a.held, a.wanted = a.held[:0], 0
 }
 
-// aggregate fills a series, and reports false if it has to be read sample by sample: it has histograms,
-// or there is damage. refs yields that series, and then those that will be asked for next.
+// aggregate fills a series, and reports false if it has to be read sample by sample: it has both floats
+// and histograms, or there is damage. refs yields that series, and then those that will be asked for next.
 func (a *aggregator) aggregate(db *DB, refs func(i int) storage.SeriesRef, into *window.Series, hider Hider) (ok bool, err error) {
 	id, slot := bundle.Of(refs(0))
 	if span := bundle.Span(into.Span()); id != a.id || !a.wanted.Has(slot) || span != a.span {
@@ -73,7 +75,7 @@ func (a *aggregator) aggregate(db *DB, refs func(i int) storage.SeriesRef, into 
 	if hider != nil {
 		err = hider.Hide(into)
 	}
-	return err == nil && !a.blocked && len(a.heads.Points[slot].Histograms) == 0 && a.merge(slot, into), err
+	return err == nil && !a.blocked && a.merge(slot, into), err
 }
 
 func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle.Span) {
@@ -118,10 +120,9 @@ func (s *stored) lacks(id bundle.ID) bool {
 // merge lets the source with the oldest sample go on until another's comes. So where a late sample
 // lies in the time of a stored aggregate, that is taken apart, and only as far as need be.
 func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
-	points, queue := a.heads.Points[slot].Floats, a.queue[:0]
-	if len(points) > 0 {
-		queue = append(queue, source{points[0].T, -1})
-	}
+	floats, histograms, queue := a.heads.Points[slot].Floats, a.heads.Points[slot].Histograms, a.queue[:0]
+	queue = requeue(append(queue, source{nextOf(floats, floatTime), headFloats}))
+	queue = requeue(append(queue, source{nextOf(histograms, histogramTime), headHistograms}))
 	for i := range slices.Backward(a.held) {
 		if err := a.cursors[i].Select(slot); err != nil {
 			a.note(a.held[i], err)
@@ -134,8 +135,10 @@ func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
 		if len(queue) > 1 {
 			through = max(s.next, queue[len(queue)-2].next-1) // Two samples at one time are the same.
 		}
-		if s.cursor < 0 {
-			points, s.next = advance(points, into, through)
+		if s.cursor == headFloats {
+			floats, s.next = advance(floats, floatTime, into.AddPoints, through)
+		} else if s.cursor == headHistograms {
+			histograms, s.next = advance(histograms, histogramTime, into.AddHistogramPoints, through)
 		} else if err := a.cursors[s.cursor].Advance(into, through); err != nil {
 			a.note(a.held[s.cursor], err)
 			return false
@@ -158,13 +161,20 @@ func requeue(queue []source) []source {
 	return queue
 }
 
-func advance(points []promql.FPoint, into *window.Series, through int64) (rest []promql.FPoint, next int64) {
-	n := sort.Search(len(points), func(i int) bool { return points[i].T > through })
-	into.AddPoints(points[:n])
-	if n == len(points) {
-		return nil, chunk.Done
+func floatTime(p promql.FPoint) int64     { return p.T }
+func histogramTime(p promql.HPoint) int64 { return p.T }
+
+func nextOf[P any](points []P, time func(P) int64) int64 {
+	if len(points) == 0 {
+		return chunk.Done
 	}
-	return points[n:], points[n].T
+	return time(points[0])
+}
+
+func advance[P any](points []P, time func(P) int64, add func([]P), through int64) (rest []P, next int64) {
+	n := sort.Search(len(points), func(i int) bool { return time(points[i]) > through })
+	add(points[:n])
+	return points[n:], nextOf(points[n:], time)
 }
 
 // Aggregate fills into with each of the chosen series in turn, less what its hider hides, and calls

@@ -17,7 +17,7 @@ func flipBit(path string) error {
 	if err != nil {
 		return err
 	}
-	data[len(data)/8] ^= 4
+	data[len(data)-180] ^= 4 // Among the samples, just before the two indexes.
 	return os.WriteFile(path, data, 0o666)
 }
 

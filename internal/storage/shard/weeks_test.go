@@ -67,7 +67,7 @@ func newPast(rng *rand.Rand) *past {
 		late, gap, marker, hostile, reset, odd := chance(), chance(), chance(), chance(), chance(), chance()
 		interval, jitter := int64([]int{20_000, 60_000, 300_000}[rng.IntN(3)]), int64(1+rng.IntN(2)*300)
 		if series >= 5 {
-			interval = 300_000
+			interval = int64([]int{60_000, 300_000}[rng.IntN(2)])
 		}
 		kind, scale, level := rng.IntN(4), []float64{1, 10, 1000, math.Pi}[rng.IntN(4)], 0.0
 		for t := int64(start - pastDays*day + 1 + rng.IntN(2)*rng.IntN(day)); t < start-300; t += interval {
@@ -200,6 +200,20 @@ func reference(function string, points []promql.FPoint, from, to int64) float64 
 	return exactly[function](big.NewRat(n, 1), exactSum, exactSquares)
 }
 
+func roundSums(answers ...promql.Matrix) {
+	for _, s := range slices.Concat(answers...) {
+		for _, p := range s.Histograms {
+			round := func(f *float64) { *f = float64(float32(*f * math.Pi)) }
+			round(&p.H.Sum)
+			round(&p.H.Count)
+			round(&p.H.ZeroCount)
+			for i := range p.H.PositiveBuckets {
+				round(&p.H.PositiveBuckets[i])
+			}
+		}
+	}
+}
+
 // describe gives every bit of an answer's floats but a NaN's.
 func describe(m promql.Matrix) (lines []string) {
 	for _, s := range m {
@@ -241,7 +255,7 @@ func newQuestion(rng *rand.Rand) question {
 	step := pick(15_000, 30*minute, 7*60*minute)
 	end := partial.Floor(start-rng.Int64N(2)*rng.Int64N(pastDays*day), step)
 	q.grid = engine.Grid{Start: end - step*rng.Int64N(12), End: end, Step: step}
-	metric := []string{"m_total", "m_total", "h_total"}[rng.IntN(3)]
+	metric := []string{"m_total", "m_total", "h_total", `h_total{n="5"}`}[rng.IntN(4)]
 	q.text = fmt.Sprintf("%s(%s[%dms] offset %dms)", q.function, metric, q.window, q.offset)
 	if q.function == "" {
 		q.text = fmt.Sprintf("%s offset %dms", metric, q.offset)
@@ -280,9 +294,16 @@ func checkExactPath(t *testing.T, r *replica, q question, series []promql.Series
 			s.Floats[j].F = reference(q.function, series[i].Floats, end-q.window, end)
 		}
 	}
-	got, notes, err := r.Evaluate(t.Context(), shard.Evaluation{Position: q.position, Through: start, Expr: must(engine.Parse(q.text)), Grid: q.grid})
-	if err != nil {
+	e := shard.Evaluation{Position: q.position, Through: start, Expr: must(engine.Parse(q.text)), Grid: q.grid}
+	got, notes, err := r.Evaluate(t.Context(), e)
+	e.EverySample = true
+	plain, _, plainErr := r.Evaluate(t.Context(), e)
+	if err = errors.Join(err, plainErr); err != nil {
 		t.Fatalf("%+v: %v", q, err)
+	}
+	wantSame(t, fmt.Sprintf("%+v, against every sample", q), describe(got), describe(plain))
+	if exactly[q.function] != nil { // Prometheus's sums of histograms are near enough to round to ours.
+		roundSums(got, want)
 	}
 	wantSame(t, fmt.Sprintf("%+v", q), describe(got), describe(want))
 	warnings, _ := notes.CountWarningsAndInfo()

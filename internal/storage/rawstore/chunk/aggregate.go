@@ -36,9 +36,7 @@ func (e *Encoder) describe(dst []byte, points []promql.FPoint, t *totals, sums b
 	if t.Count == 0 || t.First.T != points[0].T || t.Last.T != points[len(points)-1].T {
 		return dst
 	}
-	for _, n := range []int32{t.Count, t.Resets, t.Changes} {
-		dst = binary.AppendUvarint(dst, uint64(n))
-	}
+	dst = appendCounts(dst, &t.Aggregate)
 	var v [4]int64
 	dst = append(dst, toIntegers(v[:], []promql.FPoint{t.First, t.Last, {F: t.Min}, {F: t.Max}}))
 	for _, n := range []int64{v[0], v[1] - v[0], v[0] - v[2], v[3] - v[1]} {
@@ -93,12 +91,18 @@ func (e *Encoder) blocks(points []promql.FPoint) {
 			e.chunks(block)
 			continue
 		}
-		out, previous := e.out, e.previous
-		e.out, e.previous = appendField(e.nested[:0], description), block[0].T
-		e.chunks(block)
-		e.nested, e.out, e.previous = e.out, out, previous
-		e.emit(header{aggregate, 1, spanOf(block)}, e.nested)
+		_ = e.nest(header{aggregate, 1, spanOf(block)}, description, func() error { e.chunks(block); return nil })
 	}
+}
+
+// nest emits an aggregate, with the chunks that a function emits inside it.
+func (e *Encoder) nest(h header, description []byte, chunks func() error) error {
+	out, previous := e.out, e.previous
+	e.out, e.previous = appendField(e.nested[:0], description), h.span.First
+	err := chunks()
+	e.nested, e.out, e.previous = e.out, out, previous
+	e.emit(h, e.nested)
+	return err
 }
 
 func (e *Encoder) chunks(points []promql.FPoint) {
@@ -118,29 +122,32 @@ func appendField(dst, field []byte) []byte {
 // AppendOutline appends, after its length, an aggregate without chunks for all that Append was last given.
 // It is empty where it would save nothing.
 func (e *Encoder) AppendOutline(dst []byte, base int64, p *bundle.Points) []byte {
-	if len(p.Floats) <= maxSamples || len(p.Histograms) > 0 {
-		return appendField(dst, nil)
+	var h header
+	e.description = e.description[:0]
+	if len(p.Floats) > maxSamples && len(p.Histograms) == 0 {
+		h, e.description = header{aggregate, 1, p.Span()}, e.describe(e.description, p.Floats, &e.whole, len(p.Floats) > blockSamples)
+	} else if len(p.Histograms) > maxSamples && len(p.Floats) == 0 {
+		h, e.description = header{histogramAggregate, 1, p.Span()}, describeHistograms(e.description, p.Histograms, &e.all)
 	}
-	e.description = e.describe(e.description[:0], p.Floats, &e.whole, len(p.Floats) > blockSamples)
 	if len(e.description) == 0 {
 		return appendField(dst, nil)
 	}
-	e.out, e.previous, e.body = e.nested[:0], base, appendField(e.body[:0], e.description)
-	e.emit(header{aggregate, 1, spanOf(p.Floats)}, e.body)
-	e.nested = e.out
-	return appendField(dst, e.nested)
+	e.out, e.previous = e.body[:0], base
+	_ = e.nest(h, e.description, func() error { return nil })
+	e.body = e.out
+	return appendField(dst, e.out)
 }
 
 // addDescribed gives a series an aggregate, and reports whether that has what it needs.
 func addDescribed(into *window.Series, span bundle.Span, description []byte) (added bool, _ error) {
 	r := codec.NewDecoder(description)
-	a := window.Aggregate{Count: int32(r.Uvarint32()), Resets: int32(r.Uvarint32()), Changes: int32(r.Uvarint32())}
+	a := readCounts(&r)
 	kind, first := r.Byte(), r.Varint64()
 	last := first + r.Varint64()
 	least, greatest := first-r.Varint64(), last+r.Varint64()
 	if r.Err() != nil || kind > floatBits {
 		return false, errMalformed
-	} else if needs := into.Needs; needs&window.Markers != 0 || needs&window.Rising != 0 && a.Resets > 0 || needs&window.Sum != 0 && r.Len() == 0 {
+	} else if !enough(into.Needs, &a, &r) {
 		return false, nil
 	}
 	a.First, a.Last = promql.FPoint{T: span.First, F: toFloat(first, kind)}, promql.FPoint{T: span.Last, F: toFloat(last, kind)}
@@ -150,6 +157,22 @@ func addDescribed(into *window.Series, span bundle.Span, description []byte) (ad
 		return true, into.Total().MergeMoments(r.Rest())
 	}
 	return true, nil
+}
+
+func appendCounts(dst []byte, a *window.Aggregate) []byte {
+	for _, n := range []int32{a.Count, a.Resets, a.Changes} {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+func readCounts(r *codec.Decoder) window.Aggregate {
+	return window.Aggregate{Count: int32(r.Uvarint32()), Resets: int32(r.Uvarint32()), Changes: int32(r.Uvarint32())}
+}
+
+// enough reports whether a description, which has been read up to its sums, meets some needs.
+func enough(needs window.Needs, a *window.Aggregate, sums *codec.Decoder) bool {
+	return sums.Err() == nil && needs&window.Markers == 0 && (needs&window.Rising == 0 || a.Resets == 0) && (needs&window.Sum == 0 || sums.Len() > 0)
 }
 
 func toFloat(v int64, kind byte) float64 {

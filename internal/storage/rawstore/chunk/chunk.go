@@ -25,10 +25,11 @@ const maxSamples = 128
 
 // A kind is a position in scales, or one of these, and perhaps the flag uneven.
 const (
-	floatBits  = byte(len(scales))
-	histograms = floatBits + 1
-	aggregate  = histograms + 1
-	uneven     = 0x80
+	floatBits          = byte(len(scales))
+	histograms         = floatBits + 1
+	aggregate          = histograms + 1
+	histogramAggregate = aggregate + 1
+	uneven             = 0x80
 )
 
 var errMalformed = errors.New("malformed chunk")
@@ -39,6 +40,8 @@ type header struct {
 	span  bundle.Span
 }
 
+func (h header) isAggregate() bool { return h.kind == aggregate || h.kind == histogramAggregate }
+
 // An Encoder holds memory for reuse. The zero value is ready.
 type Encoder struct {
 	out, body []byte
@@ -47,6 +50,7 @@ type Encoder struct {
 
 	nested, description []byte
 	collected           window.Series
+	all                 window.Series // of histograms
 	block, whole        totals
 }
 
@@ -55,14 +59,8 @@ type Encoder struct {
 func (e *Encoder) Append(dst []byte, base int64, p *bundle.Points) ([]byte, error) {
 	e.out, e.previous = dst, base
 	e.blocks(p.Floats)
-	for rest := p.Histograms; len(rest) > 0; {
-		n, err := e.histograms(rest[:min(len(rest), maxSamples)])
-		if err != nil {
-			return nil, err
-		}
-		rest = rest[n:]
-	}
-	return e.out, nil
+	err := e.histogramBlocks(p.Histograms)
+	return e.out, err
 }
 
 func (e *Encoder) emit(h header, body []byte) {
@@ -110,7 +108,7 @@ func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundl
 		base = h.span.Last
 		switch {
 		case !ok || !h.span.Overlaps(within):
-		case h.kind == aggregate:
+		case h.isAggregate():
 			inner := codec.NewDecoder(body)
 			inner.Bytes()
 			r, base = codec.NewDecoder(data[len(data)-r.Len()-inner.Len():]), h.span.First

@@ -4,18 +4,21 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/window"
+	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/wire/codec"
 )
 
 var (
 	// ErrOutline means that an outline is not enough. Open the cursor on the series itself, and go on.
 	ErrOutline = errors.New("the samples are needed")
-	// ErrHistograms means that a series must be read sample by sample.
-	ErrHistograms = errors.New("the series has histograms")
+	// ErrMixed means that a series must be read sample by sample.
+	ErrMixed = errors.New("the series has floats and histograms")
 )
 
 // Done is a cursor's Next when it has no more samples.
@@ -30,19 +33,31 @@ type Cursor struct {
 	end  int // of the present chunk in data
 	base int64
 	header
-	body    []byte
-	decoded bool
-	taken   int // samples of the present chunk
-	decoder Decoder
+	body        []byte
+	decoded     bool
+	taken       int // samples of the present chunk
+	decoder     Decoder
+	points      bundle.Points // of the present chunk, if it is of histograms
+	markersLeft bool          // out, being floats among histograms
 }
 
-// Open starts on what Append wrote, or on an outline. If there was one, the series has no histograms.
-func (c *Cursor) Open(data []byte, base int64, outlined bool) error {
-	c.data, c.end, c.base = data, 0, base
-	for r := codec.NewDecoder(data); !outlined && r.Len() > 0; { // They come last.
-		if h, _ := readHeader(&r, 0); h.kind == histograms {
-			return ErrHistograms
+// Open starts on what Append wrote, or on an outline.
+func (c *Cursor) Open(data []byte, base int64) error {
+	c.data, c.end, c.base, c.markersLeft = data, 0, base, false
+	for r, previous := codec.NewDecoder(data), base; r.Len() > 0; {
+		at := len(data) - r.Len()
+		h, _ := readHeader(&r, previous)
+		if h.kind == histograms || h.kind == histogramAggregate { // They come after any floats, which are usually stale markers.
+			c.points.Reset()
+			if err := c.decoder.Decode(&c.points, data[:at], base, bundle.Always); err != nil {
+				return err
+			} else if slices.ContainsFunc(c.points.Floats, func(p promql.FPoint) bool { return !value.IsStaleNaN(p.F) }) {
+				return ErrMixed
+			}
+			c.end, c.base, c.markersLeft = at, previous, at > 0
+			break
 		}
+		previous = h.span.Last
 	}
 	return c.skip()
 }
@@ -61,6 +76,9 @@ func (c *Cursor) skip() error {
 
 // Advance gives a series the wanted samples up to a time, which is not before Next.
 func (c *Cursor) Advance(into *window.Series, through int64) (err error) {
+	if c.markersLeft && into.Needs&window.Markers != 0 {
+		return ErrMixed
+	}
 	for err == nil && c.Next <= through {
 		pane, wanted := into.Pane(c.Next)
 		pane.Last = min(pane.Last, through)
@@ -69,8 +87,10 @@ func (c *Cursor) Advance(into *window.Series, through int64) (err error) {
 			c.Next = Done
 		case c.span.Last < pane.First:
 			err = c.skip()
-		case c.kind == aggregate:
+		case c.isAggregate():
 			err = c.takeOrEnter(into, pane)
+		case c.kind == histograms:
+			err = c.takeHistograms(into, through)
 		default:
 			err = c.take(into, pane)
 		}
@@ -82,7 +102,11 @@ func (c *Cursor) takeOrEnter(into *window.Series, pane window.Pane) error {
 	r := codec.NewDecoder(c.body)
 	description := r.Bytes()
 	if pane.First <= c.span.First && c.span.Last <= pane.Last {
-		if added, err := addDescribed(into, c.span, description); err != nil {
+		add := addDescribed
+		if c.kind == histogramAggregate {
+			add = addDescribedHistograms
+		}
+		if added, err := add(into, c.span, description); err != nil {
 			return err
 		} else if added {
 			return c.skip()
@@ -93,6 +117,23 @@ func (c *Cursor) takeOrEnter(into *window.Series, pane window.Pane) error {
 	}
 	c.end, c.base = c.end-r.Len(), c.span.First
 	return c.skip()
+}
+
+func (c *Cursor) takeHistograms(into *window.Series, through int64) error {
+	if !c.decoded {
+		c.points.Reset()
+		if !decodeHistograms(&c.points, c.body, bundle.Always) {
+			return errMalformed
+		}
+	}
+	rest := c.points.Histograms[c.taken:]
+	n := sort.Search(len(rest), func(i int) bool { return rest[i].T > through })
+	into.AddHistogramPoints(rest[:n])
+	if n == len(rest) {
+		return c.skip()
+	}
+	c.decoded, c.taken, c.Next = true, c.taken+n, rest[n].T
+	return nil
 }
 
 // take adds the samples of the present chunk that are in a pane.

@@ -59,12 +59,12 @@ func (c *Cursor) Select(slot int) error {
 		c.Next = chunk.Done
 		return nil
 	} else if o := c.outline[slot]; len(c.outlines) > 0 && o.end > o.start {
-		return c.Open(c.outlines[o.start:o.end], c.base, true)
+		return c.Open(c.outlines[o.start:o.end], c.base)
 	}
-	return c.load(false)
+	return c.load()
 }
 
-func (c *Cursor) load(outlined bool) (err error) {
+func (c *Cursor) load() (err error) {
 	if len(c.places) == 0 {
 		if c.places, err = c.extent.locate(c.places, c.wanted); err != nil {
 			return err
@@ -74,14 +74,14 @@ func (c *Cursor) load(outlined bool) (err error) {
 	if err != nil {
 		return err
 	}
-	return c.Open(data, c.base, outlined)
+	return c.Open(data, c.base)
 }
 
 // Advance gives a series the wanted samples up to a time, which is not before Next.
 func (c *Cursor) Advance(into *window.Series, through int64) error {
 	err := c.Cursor.Advance(into, through)
 	if err == chunk.ErrOutline {
-		if err = c.load(true); err == nil {
+		if err = c.load(); err == nil {
 			err = c.Cursor.Advance(into, through)
 		}
 	}
