@@ -37,3 +37,43 @@ A query that has expired is remembered for 15 days. One use brings it back, and 
 It is waiting from the third visit on, or the fourth if each visit asks only once. At most 5,000 are kept like that, since each costs its work at every step.
 
 A view reaches up to the present, so a question about last Tuesday at 15 s costs 40,000 steps of backfill. It is learned up to 50,000 steps back. Beyond that, the refusal says that it will not be, and why.
+
+## What it costs
+
+On a crowded machine, three runs each, before and after. The differences in time are within the noise.
+
+| | before | after |
+| --- | --- | --- |
+| a cached summary answer | 5.9-6.3 µs, 12 allocations | 4.2-4.8 µs, 12 |
+| one new step | 46-63 µs, 250 | 34-50 µs, 251 |
+| a kernel's step of `rate` | 3.6-4.4 µs, 0 | 4.1-4.9 µs, 0 |
+
+## The fuzzer
+
+`tools/hostile` attacks three servers of four threads each, which share eight cores with 10,000 pushed series and a dashboard that is refreshed ten times a second. Six readers send one-off queries without a pause,
+and one more uses `explain`, `format_query` and look-ups. With plans, one teaches ten new queries every ten seconds, and one keeps 50 declared. Other work kept the machine's load at 30 to 150 on 32 cores, so the times are upper bounds.
+
+| attack | minutes | largest process | acks: p50, p99, failed | refreshes: p50, p99, failed | verdict |
+| --- | --- | --- | --- | --- | --- |
+| none | | 0.2 GiB | 4-7 ms, 9-102 ms, 0 | 2-8 ms, 5-22 ms, 0 | |
+| one-off, first version | 1.5 | 3.4 GiB | 5 ms, 148 ms, 0 | 3 ms, 43 ms, 0 | the acks' p99 was over its limit |
+| one-off | 8 | 2.4 GiB | 7 ms, 59 ms, 0 | 4 ms, 36 ms, 0 | a server died of a panic |
+| one-off, with that fixed | 10 | 2.6 GiB | 11 ms, 148 ms, 0 | 10 ms, 91 ms, 0 | two of 1,600 queries outlasted their timeout |
+| with plans, first version | 1.5 | 3.8 GiB | 23 ms, 463 ms, 0 | 7 ms, 103 ms, 0 | slow, and also after a crash |
+| with plans | 3 | over 6 GiB | 126 ms, 9 s, 3% | 33 ms, 2.6 s, 1% | killed at the bound |
+| with plans, later | 10 | 5.3 GiB | 400 ms, 20 s, 41% | 173 ms, 4.2 s, 42% | **fails** |
+
+**Limits on one evaluation do not bound the sum.** We had hoped that they would do for now. Hundreds of views, each within its limits, add up in the goroutine that applies the log, and their tables may take a GiB in each shard.
+Only a budget for all views together, away from that goroutine, can end that.
+
+It also found these, which are fixed:
+
+- Some sixty nested subqueries [panic in Prometheus's engine](bugs.md).
+- A `label_replace` with hundreds of captures, and `sort_by_label` on long labels, ran 40 to 90 s past their timeout. The engine cannot be stopped inside either, so each is bounded beforehand.
+- Coverage followed `label_replace` for each series outside the budget. It now takes a costly one's label as unknown.
+- Looking at the context at every step was a fifth of all the time under attack. It is now done only where one series can take long.
+- Indenting a deep query for `format_query` made 40 GB of garbage in 40 s. Such a query is printed on one line.
+
+Reading the bound again showed the opposite mistake: it took each point of a `count_values` for a series, and would have refused ordinary panels. It now counts the groups.
+
+**Still open:** a selector's regular expression with thousands of wildcards is tried on each series with no charge and few looks at the context. One outlasted its timeout by 22 s. It cannot be planned, but it can be asked.
