@@ -79,6 +79,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 
 - [query-testing](query-testing.md): summary answers against raw samples, from a seed
 - [simulation](simulation.md): the core in one goroutine, and what that found
+- [produced](produced.md): holding answers to what a fleet produced, and not only to what was saved
 - [canary](canary.md): checking what a running server really sent
 - [request-budget](request-budget.md): one budget of memory and time for each request, and what may be learned
 - [fault-suite](fault-suite.md): real processes under load, judged from outside

@@ -486,3 +486,12 @@ it recovers from. On a goroutine that evaluated one shard's piece, nothing recov
 **Found** from outside, six ways: a prober with a dead host's `instance`, two clusters with one pod address, a stalled queue of a real Prometheus, series stamped behind `up`, a host at its series limit,
 and failing, stopped or restarted collectors. Each gave a low number with a clean certificate. Senders that were always 30 s late were always absent, and 24 MiB of long labels took 2 GiB on each server.
 **Fixed** by [judging each series on its own](streams.md). `internal/query/absence_test.go` has a test of each.
+## A flapping sender's second outage passed for complete
+
+**Found** by [the oracle of what was produced](produced.md), in 2 seeds of 400. A gap counted as one only if it was half as long again as the longer of the last two, so after one outage a shorter one looked usual,
+and its steps were answered clean and low once the sender was back. A lost third sample of a new series went unnamed too. **Fixed**: a gap that was noted as one is no measure of the next.
+
+## Signing off erased an outage
+
+**Found** by the same oracle. A collector that came back and signed off before it had scraped made its whole outage clean.
+**Fixed**: signing off changes only later steps, as the interface says.

@@ -56,6 +56,9 @@ func (w *world) send(encoded [][]byte, over link, reply func([]batch.Verdict)) {
 		b := new(batch.Batch)
 		w.must(b.Decode(e))
 		w.must(w.oracle.Sent(b))
+		if w.witness != nil {
+			w.witness.sent(b)
+		}
 		c.batches = append(c.batches, b)
 	}
 	if over.cut {
@@ -108,6 +111,9 @@ func (w *world) acknowledge(c *call, verdicts []batch.Verdict) {
 	for i, v := range verdicts {
 		if v.Outcome == batch.Saved {
 			w.oracle.Acknowledged(c.batches[i])
+			if w.witness != nil {
+				w.witness.acked(c.batches[i], v)
+			}
 		}
 	}
 	if c.lossy {
@@ -123,7 +129,9 @@ func (l *log) agree(position uint64, verdicts []batch.Verdict) {
 		v.PlanTag = 0
 		if i == len(r.decided) {
 			r.decided = append(r.decided, v)
-			l.must(l.oracle.Decided(r.call.batches[i], position, v))
+			if l.witness == nil {
+				l.must(l.oracle.Decided(r.call.batches[i], position, v))
+			}
 			l.reached[outcomes[v.Outcome]]++
 		} else if v != r.decided[i] {
 			l.fail("replicas of shard %d disagree at position %d: %+v and %+v", l.shard, position, r.decided[i], v)

@@ -45,10 +45,11 @@ type setup struct {
 // A world is a cluster, its producers and its clients.
 type world struct {
 	setup
-	random *rand.Rand
-	now    int64
-	events events
-	oracle *oracle.Oracle
+	random  *rand.Rand
+	now     int64
+	events  events
+	oracle  *oracle.Oracle
+	witness *fleet // if not nil, it judges in the oracle's place
 
 	history int // counts restores
 	logs    []*log

@@ -64,6 +64,8 @@ func (r *Roster) signOff(p *Producer, stream uint8) {
 	p.eachOf(stream, func(i int32, s *series) {
 		if s.status != expected { // The seal speaks for the others.
 			r.end(p, i, at)
+		} else if s.skips(at-s.last, p.times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
+			r.noted.add(s.missing(Overdue, at), i)
 		}
 		p.setStatus(s, ended)
 	})
@@ -72,6 +74,7 @@ func (r *Roster) signOff(p *Producer, stream uint8) {
 	} else if p.state != Retired {
 		r.retire(p, at)
 	}
+	r.record(p)
 	r.revise(p, unrevised)
 }
 

@@ -372,7 +372,17 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		if _, failed := p.failedUntil(i); failed && !s.has(isUp) {
 			r.noted.add(s.missing(Failing, sample.T-1), i)
 		}
-	case s.skips(gap, long), s.gaps[0] == 0 && p.interval != 0 && gap > max(p.times.firstWait(), p.interval*3/2):
+	case s.skips(gap, long), r.flaps(p, i, gap, long), s.gaps[0] == 0 && p.interval != 0 && gap > max(p.times.firstWait(), p.interval*3/2):
 		r.noted.add(s.missing(Gap, sample.T-1), i)
 	}
+}
+
+// flaps reports whether a long gap follows another that was noted as one, and so is no measure of what is usual.
+func (r *Roster) flaps(p *Producer, i int32, gap, long int64) bool {
+	s := &p.series[i]
+	recent := func(a *Absence) bool {
+		return a.To >= s.last-int64(s.gaps[0])-1 && a.Cause != Limited && a.series.has(i)
+	}
+	return s.interval() > oneRound && gap > s.interval()*3/2+long &&
+		(slices.ContainsFunc(p.absences, recent) || slices.ContainsFunc(r.noted, recent))
 }

@@ -109,7 +109,7 @@ func (s *series) skips(gap, long int64) bool {
 		return false
 	}
 	onSchedule := func(gap int64) bool { return (gap+least/20)%least <= least/10 }
-	return gap > max(most*3/2, most+long) || s.gaps[1] != 0 && most <= 10*least && onSchedule(most) && onSchedule(gap)
+	return gap > max(most*3/2, most+long) || (most <= 10*least || least >= oneRound) && onSchedule(most) && onSchedule(gap)
 }
 
 // learnDelay takes the delay of a batch's first new sample. The usual delay moves only when two in a row

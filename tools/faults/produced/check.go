@@ -1,0 +1,228 @@
+package produced
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// The ways in which an answer can be wrong.
+var (
+	ErrUnnamed   = errors.New("something is missing and not named")
+	ErrBlameless = errors.New("named or withheld without cause")
+)
+
+// A check is of one answer. Its Answer has the steps that the reply should cover.
+type check struct {
+	Answer
+	*Ledger
+	reply    reply
+	got      result
+	window   int64
+	matching []*Series
+
+	// What has been worked out.
+	holesOf map[*Series][]span
+	absent  map[*producer]bool
+	results map[string][2]result
+}
+
+// Check holds an answer to the ledger, which must have all that was produced before the answer returned.
+func (l *Ledger) Check(a Answer) (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := &check{Answer: a, Ledger: l, holesOf: map[*Series][]span{}, absent: map[*producer]bool{}, results: map[string][2]result{}}
+	if c.reply, c.got, err = decode(a.Body); err != nil {
+		return fmt.Errorf("cannot read %s: %w", a.Body, err)
+	}
+	if err := c.selectSeries(); err != nil {
+		return err
+	}
+	c.count()
+	certificate := c.reply.Certificate
+	c.End = min(c.End, millis(certificate.Watermark))
+	if c.Step == 0 {
+		c.Start, c.Step = c.End, 1
+	}
+	if c.reply.Error != "" && certificate.Refused != "incomplete" || c.End < c.Start {
+		return nil
+	}
+	if err := cmp.Or(c.checkValues(), c.checkNamed(), c.checkWithheld()); err != nil {
+		return fmt.Errorf("%w\n%s from %d to %d, min_coverage %v, asked at %d: %.3000s", err, c.Expr, c.Start, c.End, c.MinCoverage, c.Asked, fmt.Sprintf("%+v", certificate))
+	}
+	return nil
+}
+
+func (c *check) selectSeries() error {
+	expr, err := language.ParseExpr(c.Expr)
+	if err != nil {
+		return err
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if m, ok := node.(*parser.MatrixSelector); ok {
+			c.window = max(c.window, m.Range.Milliseconds())
+		}
+		return nil
+	})
+	c.window = cmp.Or(c.window, lookback)
+	selectors := parser.ExtractSelectors(expr)
+	for _, key := range slices.Sorted(maps.Keys(c.series)) {
+		s := c.series[key]
+		if len(s.samples) > 0 && slices.ContainsFunc(selectors, func(all []*labels.Matcher) bool { return matches(s.Labels, all) }) {
+			c.matching = append(c.matching, s)
+		}
+	}
+	return nil
+}
+
+func (c *check) count() {
+	if c.tally == nil {
+		c.tally = Tally{}
+	}
+	certificate := c.reply.Certificate
+	c.tally[Asked]++
+	switch {
+	case c.reply.Error != "":
+		c.tally["refused as "+certificate.Refused]++
+		return
+	case len(certificate.Withheld) > 0:
+		c.tally[Withheld]++
+	case len(certificate.Producers.Absent) == 0:
+		c.tally[Clean]++
+	}
+	c.tally[Answered]++
+	for _, a := range certificate.Producers.Absent {
+		c.tally["named as "+a.State]++
+	}
+}
+
+// checkValues requires every point to be that of all owed samples, unless the certificate owns up to it.
+func (c *check) checkValues() error {
+	want, err := c.evaluate(false, "")
+	if err != nil {
+		return err
+	}
+	maps.Copy(want.labels, c.got.labels)
+	points := slices.Concat(slices.Collect(maps.Keys(want.values)), slices.Collect(maps.Keys(c.got.values)))
+	all := len(want.values)
+	points = slices.DeleteFunc(points, func(p point) bool { return c.got.agrees(want, p) })
+	slices.SortFunc(points, func(a, b point) int { return cmp.Or(cmp.Compare(a.t, b.t), cmp.Compare(a.series, b.series)) })
+	points = slices.Compact(points)
+	c.tally[Points] += max(0, all-len(points))
+	for _, p := range points {
+		switch group := want.labels[p.series]; {
+		case c.ownsUp(group, p.t):
+			c.tally[Short]++
+		case c.excused(p):
+			c.tally[Excused]++
+		default:
+			return fmt.Errorf("%w: %.120s at %d is %s, and what was produced gives %s%s",
+				ErrUnnamed, p.series, p.t, c.got.text(p), want.text(p), c.describe(group, p.t))
+		}
+	}
+	return nil
+}
+
+// excused reports whether a point is right but for series that had ended by its step, or depends on a sample
+// that is not owed and may be on its way.
+func (c *check) excused(p point) bool {
+	ended := make([]byte, len(c.matching))
+	for i, s := range c.matching {
+		if c.endedBy(s, p.t) {
+			ended[i] = 1
+		}
+	}
+	bounds, ok := c.results[string(ended)]
+	if !ok { // The query has run once, so it cannot fail.
+		bounds[0], _ = c.evaluate(false, string(ended))
+		bounds[1], _ = c.evaluate(true, string(ended))
+		c.results[string(ended)] = bounds
+	}
+	return c.got.agrees(bounds[0], p) || !bounds[0].agrees(bounds[1], p)
+}
+
+// ownsUp reports whether a group is withheld at a step, or one of its series that lacks something there is named.
+func (c *check) ownsUp(group map[string]string, t int64) bool {
+	certificate, set := c.reply.Certificate, labels.FromMap(group)
+	return slices.ContainsFunc(certificate.Withheld, func(w withheld) bool {
+		return has(set, w.Labels) && millis(w.From) <= t && t <= millis(w.To)
+	}) || slices.ContainsFunc(c.matching, func(s *Series) bool {
+		return has(s.Labels, group) && slices.ContainsFunc(certificate.Producers.Absent, func(a absent) bool { return a.names(s) }) &&
+			slices.ContainsFunc(c.holes(s), span{t - c.window, t + 1}.overlaps)
+	})
+}
+
+// describe lists the first sample that each series of a group lacks in a step's window.
+func (c *check) describe(group map[string]string, t int64) (text string) {
+	for _, s := range c.matching {
+		i := slices.IndexFunc(s.samples, func(x sample) bool { return x.t > t-c.window && x.t <= t && (x.acked >= c.Asked || x.refused) })
+		if i >= 0 && has(s.Labels, group) && len(text) < 500 {
+			text += fmt.Sprintf("\n%.120s %+v lacks sample %d: %+v", s.Labels, s.Habits, i, s.samples[i])
+		}
+	}
+	return text
+}
+
+// checkNamed requires a cause for every entry. One that is absent is named in every answer that it could match.
+// The others must lack something that the answer reads.
+func (c *check) checkNamed() error {
+	read := span{c.Start - c.window, c.End + 1}
+	for _, a := range c.reply.Certificate.Producers.Absent {
+		p := c.producers[a.ID]
+		if p == nil {
+			continue // It belongs to another part of the test.
+		}
+		lacks := func(s *Series) bool { return a.names(s) && slices.ContainsFunc(c.holes(s), read.overlaps) }
+		if (a.State == "absent" || a.State == "down") && (c.mayBeAbsent(p) || slices.ContainsFunc(p.series, c.untimed)) {
+			continue
+		}
+		if !slices.ContainsFunc(c.matching, func(s *Series) bool { return lacks(s) && c.troubled(s, read) }) {
+			return fmt.Errorf("%w: %+v", ErrBlameless, a)
+		}
+	}
+	return nil
+}
+
+// checkWithheld requires that, at every step at which a group is withheld, too many of its producers may be missing.
+func (c *check) checkWithheld() error {
+	for _, w := range c.reply.Certificate.Withheld {
+		for t := millis(w.From); t <= millis(w.To); t += c.Step {
+			missing, complete := c.standing(w.Labels, t)
+			share := float64(complete) / float64(complete+missing)
+			if c.MinCoverage == 0 || missing == 0 || complete > 0 && (share >= c.MinCoverage || missing == 1 && c.MinCoverage < 1) {
+				return fmt.Errorf("%w: %v is withheld at %d, with %d producers complete and %d missing", ErrBlameless, w.Labels, t, complete, missing)
+			}
+		}
+	}
+	return nil
+}
+
+// standing counts the producers of a group that may be held against it at a step, and those that surely count for it.
+func (c *check) standing(group map[string]string, t int64) (missing, complete int) {
+	lacking, sure := map[*producer]bool{}, map[*producer]bool{}
+	for _, s := range c.matching {
+		if !has(s.Labels, group) {
+			continue
+		}
+		at := span{t - 1, t + 1}
+		// Until a collector has caught up, it is complete only as far as it has said, though later samples may be in.
+		catchingUp := slices.ContainsFunc(s.producer.silences, func(h span) bool {
+			return h.from-overdue < t && t <= h.from+downAfter && (h.to > c.Asked || t < h.to && c.mayBeAbsent(s.producer))
+		})
+		if catchingUp || c.troubled(s, at) && slices.ContainsFunc(c.holes(s), at.overlaps) && t <= max(c.lastBy(s, t).t, s.samples[0].t)+s.Every+downAfter {
+			lacking[s.producer] = true
+		} else if i, _ := s.search(t); i > 0 && i < len(s.samples) && c.saved(s.samples[i-1]) && !s.samples[i-1].marker() {
+			sure[s.producer] = true
+		}
+	}
+	maps.DeleteFunc(sure, func(p *producer, _ bool) bool { return lacking[p] })
+	if len(sure) > 0 {
+		maps.DeleteFunc(lacking, func(p *producer, _ bool) bool { return p.replaced })
+	}
+	return len(lacking), len(sure)
+}
