@@ -362,6 +362,20 @@ func TestANewTargetOnALongIntervalIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestASteadyIntervalMayBeLong(t *testing.T) {
+	s := newScene(t, `sum(last_over_time(x[1h]))`)
+	s.senders["a"] = &sender{series: `x{instance="a"} 1`, every: 900}
+	for now := 2700; now < 3700; now += 50 {
+		s.until(now)
+		if c := s.want(`sum(last_over_time(x[1h]))`, now, "1"); c.Watermark < certificate.Seconds(s.Now())-5 {
+			t.Errorf("at %d the watermark is %v", now, c.Watermark)
+		}
+	}
+	clear(s.senders)
+	s.until(4520)
+	s.want(`sum(last_over_time(x[1h]))`, 3700, "1; a down")
+}
+
 func TestAnExportEndsWhatItLeavesOutUnlessItsSenderSplitsThem(t *testing.T) {
 	s := newScene(t)
 	whole := &sender{series: "x{instance='a',pod='1'} 1\nx{instance='a',pod='2'} 1", every: 10, stream: 1}

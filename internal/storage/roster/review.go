@@ -9,6 +9,8 @@ const (
 	endAfter = 5 * 60_000
 	// exportWait is how long after it was due a series that an OTLP export left out may yet come in another request.
 	exportWait = 2000
+	// maxAhead is how far into the future a producer is sealed. One with a longer interval is reviewed meanwhile.
+	maxAhead = maxInterval + 60_000
 )
 
 // A review goes once through a producer's series, to find which have ended, which are waited for, and so
@@ -58,7 +60,7 @@ func (r *Roster) review(p *Producer, news bool) {
 		}
 	}
 	if shortest != batch.Forever {
-		p.interval = shortest
+		p.interval = min(shortest, maxInterval)
 	}
 	switch {
 	case p.active == 0 && len(p.series) > 0:
@@ -212,6 +214,9 @@ func (v *review) seal() {
 		}
 		v.complete, v.next = min(v.complete, mark), min(v.next, due)
 		p.untimed = p.untimed && s.gaps[0] == 0 && p.collectorOf(s) == nil
+	}
+	if v.complete != batch.Forever && v.complete > v.now+maxAhead { // Summaries would be made that far in advance.
+		v.complete, v.next = v.now+maxAhead, min(v.next, v.now+maxAhead/2)
 	}
 	p.due = v.next
 	if v.complete != batch.Forever {

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// maxInterval caps how long a pusher's next sample is waited for: a longer gap may be a pause.
-	maxInterval = 5 * 60_000
+	// maxInterval caps how long a pusher's next sample is waited for: a longer gap may be a pause, unless it
+	// has come twice in a row and is within maxSteadyInterval.
+	maxInterval, maxSteadyInterval = 5 * 60_000, 2 * 3600_000
 	// maxGap is the longest interval that is remembered.
 	maxGap = 24 * 3600_000
 	// maxDelay is the longest usual delay: five minutes, and room for jitter.
@@ -95,7 +96,11 @@ func (s *series) usual(otherwise int64) int64 {
 	if s.gaps[0] == 0 {
 		return otherwise
 	}
-	return min(s.interval(), maxInterval)
+	interval := s.interval()
+	if interval > maxInterval && (interval > maxSteadyInterval || int64(max(s.gaps[0], s.gaps[1])) > interval+interval/50 || s.gaps[1] == 0) {
+		return maxInterval
+	}
+	return interval
 }
 
 // shortOf returns a time just before the sample that follows another, however the sender's timer jitters.
