@@ -63,6 +63,9 @@ and one more uses `explain`, `format_query` and look-ups. With plans, one teache
 | with plans | 3 | over 6 GiB | 126 ms, 9 s, 3% | 33 ms, 2.6 s, 1% | killed at the bound |
 | with plans, later | 10 | 5.3 GiB | 400 ms, 20 s, 41% | 173 ms, 4.2 s, 42% | **fails** |
 
+After the ten minutes, the whole cluster is killed and started again. Following one-off queries, it was at its usual speed in 18 s. With the hostile plan in place, the dashboard
+took 83 s to return, and a tenth of the acks still failed.
+
 **Limits on one evaluation do not bound the sum.** We had hoped that they would do for now. Hundreds of views, each within its limits, add up in the goroutine that applies the log, and their tables may take a GiB in each shard.
 Only a budget for all views together, away from that goroutine, can end that.
 
@@ -77,3 +80,4 @@ It also found these, which are fixed:
 Reading the bound again showed the opposite mistake: it took each point of a `count_values` for a series, and would have refused ordinary panels. It now counts the groups.
 
 **Still open:** a selector's regular expression with thousands of wildcards is tried on each series with no charge and few looks at the context. One outlasted its timeout by 22 s. It cannot be planned, but it can be asked.
+And one query, a `label_replace` with hundreds of captures over a subquery of 30 days, held its request for over two minutes in two runs. After the change to coverage, and with the pushers absent, it took 20 s against a timeout of 10. The cause of that is not known.
