@@ -495,3 +495,8 @@ and its steps were answered clean and low once the sender was back. A lost third
 
 **Found** by the same oracle. A collector that came back and signed off before it had scraped made its whole outage clean.
 **Fixed**: signing off changes only later steps, as the interface says.
+
+## An old cut named a producer in another state
+
+**Found** by seed 1809 of the simulation. A producer's series were forgotten and came again between two readings of a scope, which therefore took it to have matched all along.
+**Fixed**: a scope notes when a member's first series came each time that it matches it.

@@ -167,7 +167,7 @@ func (s *Scope) rematch(r *Roster, candidates []candidate) {
 		}
 		switch {
 		case was && series > 0:
-			s.series[i] = series
+			s.series[i], s.joined = series, max(s.joined, since) // Its series may have been forgotten, and have come again.
 		case was:
 			producers, s.series = slices.Delete(producers, i, i+1), slices.Delete(s.series, i, i+1)
 		case series > 0:
