@@ -115,6 +115,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.SortFlags = false
 	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
+	f.Var(&t.Memory, "memory", "the most memory for one server, such as 4GiB; its caches and budgets follow (default: nine tenths of its control group's, or of the machine's)")
 	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever")
 	f.Int64Var(&t.ScrubRate, "scrub-rate", t.ScrubRate, "the most bytes a second that a server reads to check its stored samples for damage")
 	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one replica of all raw samples, in equal parts for the shards; 0 for no limit")
@@ -147,6 +148,6 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.Int64Var(&b.ProducerSamples, "plan-producer-samples", b.ProducerSamples, "samples that it may read from one producer at each step")
 	f.IntVar(&b.CollectorSeries, "plan-collector-series", b.CollectorSeries, "series that a collector summarizes for the whole plan; servers do the rest")
 	f.Int64Var(&b.ViewBytes, "plan-view-bytes", b.ViewBytes, "memory for one query's summaries in one shard")
-	f.Int64Var(&b.ShardBytes, "plan-shard-bytes", b.ShardBytes, "memory for all summaries in one shard")
+	f.Int64Var(&b.ShardBytes, "plan-shard-bytes", b.ShardBytes, "memory for all summaries in one shard, if --memory allows as much")
 	return f
 }

@@ -22,6 +22,14 @@ groups:
   # These need a collector to scrape the servers' /metrics.
   - name: vouch-scraped
     rules:
+      - alert: VouchMemoryTight
+        expr: vouch_memory_pressure > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of memory, and will then refuse new series."
+          runbook_url: "{{ $externalURL }}/runbook/VouchMemoryTight"
+
       - alert: VouchRuleFilesRefused
         expr: vouch_rule_files_refused == 1
         for: 5m

@@ -12,11 +12,14 @@ import (
 	"vouch/internal/wire/promjson"
 )
 
-// roomBytes is the memory of all requests together. Large ones get half of it, which is the limit
+// roomBytes is the most memory for all requests together. Large ones get half of it, which is the limit
 // of one request for each slot of the exact budget.
 func roomBytes() int64 {
 	return max(3*meter.DefaultLimit.Bytes, int64(runtime.GOMAXPROCS(0))*meter.DefaultLimit.Bytes/2)
 }
+
+// RequestBytes is the memory that requests hold now.
+func (e *Engine) RequestBytes() int64 { return e.room.Used() }
 
 // Metered returns a context for a request other than a query, such as a lookup, whose work is then
 // inside the same budget. The caller calls done when the work has ended.

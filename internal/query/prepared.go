@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	cacheBytes = 2 << 30
-	longText   = 2 << 10
+	maxCacheBytes = 2 << 30
+	longText      = 2 << 10
 	// idleFor is how long a query that recurred is kept, and oneOffFor one that has not yet.
 	idleFor   = 10 * 60_000
 	oneOffFor = 3 * 60_000
@@ -106,6 +106,7 @@ func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.audience.sco
 
 // A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {
+	limit     int64 // in bytes
 	lists     listCache
 	audiences audiences
 
@@ -147,7 +148,7 @@ func (c *cache) put(text string, q *prepared) *prepared {
 	if c.queries == nil {
 		c.queries = map[string]*prepared{}
 	}
-	if q.cached = c.bytes.Load() < cacheBytes; q.cached {
+	if q.cached = c.bytes.Load() < c.limit; q.cached {
 		c.queries[text] = q
 		c.bytes.Add(q.bytes.Load())
 	}
@@ -157,7 +158,7 @@ func (c *cache) put(text string, q *prepared) *prepared {
 // grow counts what a query has come to hold since it was put, and reports whether the cache has room for that.
 func (c *cache) grow(q *prepared, bytes int64) bool {
 	q.bytes.Add(bytes)
-	return q.cached && c.bytes.Add(bytes) < cacheBytes
+	return q.cached && c.bytes.Add(bytes) < c.limit
 }
 
 // countScopes counts a new query's lists of producers, which can be far larger than its text.
@@ -192,9 +193,9 @@ func (c *cache) sweep(now int64) {
 			kept, bytes = append(kept, ranked{text, uses}), bytes+q.bytes.Load()
 		}
 	}
-	if bytes > cacheBytes*3/4 {
+	if bytes > c.limit*3/4 {
 		slices.SortFunc(kept, func(a, b ranked) int { return cmp.Compare(a.uses, b.uses) })
-		for ; bytes > cacheBytes*3/4 && len(kept) > 0; kept = kept[1:] {
+		for ; bytes > c.limit*3/4 && len(kept) > 0; kept = kept[1:] {
 			drop, bytes = append(drop, kept[0].text), bytes-queries[kept[0].text].bytes.Load()
 		}
 	}

@@ -3,8 +3,10 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/memory"
 	"vouch/internal/sched/meter"
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/shard"
@@ -50,6 +53,8 @@ type Config struct {
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
 	Budget   *exact.Budget
+	// Memory is the server's. If it is zero, requests and the cache get the most that they ever do.
+	Memory memory.Size
 	// Now is time.Now, unless time is simulated.
 	Now func() time.Time
 }
@@ -73,7 +78,9 @@ func New(cfg Config) *Engine {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, room: share.Room{Bytes: roomBytes()}}
+	size := cmp.Or(cfg.Memory, math.MaxInt64)
+	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost,
+		cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
 }
 
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,

@@ -19,8 +19,8 @@ import (
 // maxResultsCaches is the number of grids and variants in which one expression's points are kept.
 const maxResultsCaches = 8
 
-// maxResultsBytes keeps one panel from taking the room of thousands.
-const maxResultsBytes = cacheBytes / 16
+// resultsShare of the cache is the most for one panel, which must not take the room of thousands.
+const resultsShare = 16
 
 // A resultsCache keeps a range query's finished points as JSON, so that a refresh computes one new step
 // and copies the rest. It holds the answer over all saved samples: what is withheld depends on the
@@ -143,7 +143,7 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 		}
 		bytes := m.size()
 		// In a full cache, those that only slide along keep their points, and newcomers wait for the sweep.
-		if fits := a.cache.grow(a.query, bytes-m.bytes); bytes > maxResultsBytes || !fits && bytes > 2*m.bytes {
+		if fits := a.cache.grow(a.query, bytes-m.bytes); bytes > a.cache.limit/resultsShare || !fits && bytes > 2*m.bytes {
 			defer a.empty(m)
 		}
 		m.bytes = bytes

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/memory"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store"
@@ -57,6 +58,7 @@ type Tuning struct {
 	Retention      time.Duration
 	RetentionBytes int64
 	ScrubRate      int64
+	Memory         memory.Size // zero for what is available
 	Exact          exact.Config
 	PlanBudget     shard.Budget
 	BarrierReads   bool
@@ -99,6 +101,7 @@ func (t Tuning) Check() error {
 		{byLabel == nil, fmt.Sprint("--absence-for ", byLabel)},
 		{t.Limits.MaxSeries > 0, "--max-series must be more than 0"},
 		{t.Retention == 0 || t.Retention >= t.Limits.Late, "--retention must be at least --max-late, or 0 to keep everything"},
+		{t.Memory == 0 || t.Memory >= memory.Least, "--memory must be at least " + memory.Least.String()},
 		{t.ScrubRate > 0, "--scrub-rate must be above 0"},
 		{t.RetentionBytes >= 0, "--retention-bytes must be 0 or more"},
 		{t.Defaults.MaxError >= 0, "--max-error must be 0 or more"},
@@ -180,6 +183,7 @@ func (c Config) complete() (Config, error) {
 	if c.Listen == "" {
 		c.Listen = c.Members[self].Addr
 	}
+	c.Memory = cmp.Or(c.Memory, memory.Available())
 	if c.Alerting.ExternalURL == "" {
 		c.Alerting.ExternalURL = c.urlOf(c.Members[self])
 	}

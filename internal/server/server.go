@@ -31,6 +31,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/memory"
 	"vouch/internal/sched/spare"
 	"vouch/internal/server/api"
 	"vouch/internal/storage/backup"
@@ -43,6 +44,7 @@ type server struct {
 	log      *slog.Logger
 	members  *members
 	clock    *clock.Clock
+	memory   memory.Keeper
 	registry *prometheus.Registry
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
@@ -79,7 +81,7 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Release()
-	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), registry: prometheus.NewRegistry()}
+	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), memory: memory.Keeper{Size: cfg.Memory}, registry: prometheus.NewRegistry()}
 	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
 		return err
 	}
@@ -94,7 +96,7 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	if err := cfg.markFolder(); err != nil {
 		return fmt.Errorf("cannot write to --dir: %w", err)
 	}
-	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards)
+	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards, "memory", cfg.Memory>>20<<20)
 	if cfg.Port.Open && cfg.Port.Credentials == nil {
 		log.Warn("this server is open: whoever reaches its ports can read, write and administer")
 	}
@@ -135,7 +137,8 @@ func (s *server) meetPeers(ctx context.Context) error {
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags})
+	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags,
+		ReplyBytes: s.cfg.Memory.Replies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
 		port = port.Named(m.Addr)
@@ -164,7 +167,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Client: cfg.Port.Credentials.Client(),
-		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Budget: cfg.PlanBudget, Spare: cores,
+		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
+		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
 		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
 	})
 	if err != nil {
@@ -181,7 +185,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Horizon: b.Store.Horizon, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
-		Budget: budget, Now: s.clock.Now,
+		Budget: budget, Memory: cfg.Memory, Now: s.clock.Now,
 	})
 	b.Ruler, err = ruler.New(ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
@@ -201,7 +205,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })
-	running.Go(func() { fitHeap(ctx) })
+	running.Go(func() { s.memory.Run(ctx, plan.BaseStep, b.Engine.RequestBytes) })
 	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
 	running.Go(func() { s.warmUp(ctx, b) })

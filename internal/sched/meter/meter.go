@@ -81,6 +81,9 @@ func (m *Meter) Charge(ctx context.Context, c Cost) error {
 	if limit == (Cost{}) {
 		limit = DefaultLimit
 	}
+	if m.Room != nil { // A large claim gets no more than half of it, so retrying would be in vain.
+		limit.Bytes = min(limit.Bytes, m.Room.Bytes/2)
+	}
 	if err := limit.Allows(total); err != nil {
 		return err
 	}

@@ -12,6 +12,9 @@ type Room struct {
 	used  atomic.Int64
 }
 
+// Used is what all claims hold.
+func (r *Room) Used() int64 { return r.used.Load() }
+
 // A Claim is one request's part of a Room.
 type Claim struct {
 	room  *Room

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/pprof"
@@ -51,13 +52,14 @@ type Backend struct {
 
 // Config is what an API needs.
 type Config struct {
-	Node     Node
-	Clock    *clock.Clock
-	Defaults query.Options
-	Timeout  time.Duration // of any read; a request may ask for less
-	Registry *prometheus.Registry
-	Port     access.Port
-	Flags    []string // the tuning that servers take over when they join
+	Node       Node
+	Clock      *clock.Clock
+	Defaults   query.Options
+	Timeout    time.Duration // of any read; a request may ask for less
+	Registry   *prometheus.Registry
+	Port       access.Port
+	ReplyBytes int64    // that clients have yet to read; zero for the most
+	Flags      []string // the tuning that servers take over when they join
 }
 
 // An API is an http.Handler.
@@ -70,6 +72,7 @@ type API struct {
 
 // New routes every endpoint.
 func New(cfg Config) *API {
+	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
 	mux := http.NewServeMux()
 	a := &API{Config: cfg, Handler: guard(cfg.Port, mux), metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
 	for path, h := range map[string]http.HandlerFunc{

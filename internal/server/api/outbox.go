@@ -21,11 +21,9 @@ var outgoing = outbox{limit: outboxBytes}
 // An outbox bounds the memory of replies that are not being read. When it is full, the reader who
 // has taken nothing for longest loses its connection, so those who do read are never turned away.
 type outbox struct {
-	limit int
-
-	mu      sync.Mutex // guards the rest
-	sending map[*delivery]bool
-	bytes   int
+	mu           sync.Mutex // guards the rest
+	sending      map[*delivery]bool
+	bytes, limit int
 }
 
 type delivery struct {
@@ -52,6 +50,12 @@ func (o *outbox) write(w http.ResponseWriter, body []byte, held int) {
 		}
 		body = body[n:]
 	}
+}
+
+func (o *outbox) resize(limit int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.limit = limit
 }
 
 func (o *outbox) enter(d *delivery) {

@@ -22,6 +22,9 @@ type Client struct {
 	// Owners returns the base URLs of the servers that hold a shard, best first.
 	Owners func(shard int) []string
 
+	// MaxHeld, unless it is zero, lowers the bound on all replies that are in use.
+	MaxHeld int64
+
 	held atomic.Int64 // bytes, in all rooms
 }
 
@@ -39,7 +42,7 @@ func (c *Client) Latest(shard int, position uint64) storage.Queryable {
 // Evaluate has one of a shard's owners evaluate an expression that has no holes.
 func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
 	// The space keeps every node from position 0, where the engine puts a note that has no place.
-	text, room := " "+e.Expr.String(), &room{all: &c.held}
+	text, room := " "+e.Expr.String(), &room{client: c}
 	defer room.vacate()
 	r, err := c.ask(ctx, opEvaluate, request{
 		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense, EverySample: e.EverySample,
@@ -64,7 +67,7 @@ func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (p
 
 func (c *Client) queryable(req request) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
-		q := &querier{client: c, base: req, room: room{all: &c.held}}
+		q := &querier{client: c, base: req, room: room{client: c}}
 		q.base.From, q.base.To = mint, maxt
 		return q, nil
 	})

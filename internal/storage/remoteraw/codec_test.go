@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"vouch/internal/wire/refusal"
@@ -87,7 +86,7 @@ func sampleReply() []byte {
 }
 
 func parse(data, request []byte) (*reply, error) {
-	return readReply(bytes.NewReader(data), request, &room{all: new(atomic.Int64)})
+	return readReply(bytes.NewReader(data), request, &room{client: new(Client)})
 }
 
 func TestOnlyAWholeReplyToThisRequestCounts(t *testing.T) {
@@ -115,14 +114,14 @@ func TestOnlyAWholeReplyToThisRequestCounts(t *testing.T) {
 }
 
 func TestRepliesAreBoundedEachAndTogether(t *testing.T) {
-	var held atomic.Int64
+	var held Client
 	read := func(r *room) error {
 		_, err := readReply(bytes.NewReader(sampleReply()), asked, r)
 		return err
 	}
 	full := make([]room, maxHeld/maxRoom)
 	for i := range full {
-		full[i].all = &held
+		full[i].client = &held
 		if err := full[i].take(maxRoom); err != nil {
 			t.Fatal(err)
 		}
@@ -130,11 +129,11 @@ func TestRepliesAreBoundedEachAndTogether(t *testing.T) {
 	if err := read(&full[0]); !errors.Is(err, errTooLarge) {
 		t.Errorf("into a full room: %v", err)
 	}
-	if refused, ok := errors.AsType[*refusal.Error](read(&room{all: &held})); !ok || refused.Reason != refusal.Overloaded {
+	if refused, ok := errors.AsType[*refusal.Error](read(&room{client: &held})); !ok || refused.Reason != refusal.Overloaded {
 		t.Errorf("beside full rooms: %v", refused)
 	}
 	full[0].vacate()
-	if err := read(&room{all: &held}); err != nil {
+	if err := read(&room{client: &held}); err != nil {
 		t.Errorf("once one is vacated: %v", err)
 	}
 }

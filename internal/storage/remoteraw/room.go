@@ -1,6 +1,7 @@
 package remoteraw
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"vouch/internal/wire/refusal"
@@ -18,19 +19,20 @@ const (
 
 // A room accounts for the bytes of the replies that are in use together.
 type room struct {
-	own atomic.Int64
-	all *atomic.Int64
+	own    atomic.Int64
+	client *Client
 }
 
 func (r *room) take(bytes int) error {
-	switch own, all := r.own.Add(int64(bytes)), r.all.Add(int64(bytes)); {
-	case own > maxRoom:
+	limit := min(cmp.Or(r.client.MaxHeld, maxHeld), maxHeld)
+	switch own, all := r.own.Add(int64(bytes)), r.client.held.Add(int64(bytes)); {
+	case own > min(maxRoom, limit):
 		return errTooLarge
-	case all > maxHeld:
+	case all > limit:
 		return refusal.New(refusal.Overloaded,
-			"queries hold %d MiB of other servers' raw samples, which is the limit; retry shortly, or narrow this one", maxHeld>>20)
+			"queries hold %d MiB of other servers' raw samples, which is the limit; retry shortly, or narrow this one", limit>>20)
 	}
 	return nil
 }
 
-func (r *room) vacate() { r.all.Add(-r.own.Swap(0)) }
+func (r *room) vacate() { r.client.held.Add(-r.own.Swap(0)) }

@@ -14,7 +14,7 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-const checkpointFormat = 3
+const checkpointFormat = 4
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
@@ -42,6 +42,8 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(int64(r.limits.Wait))
 	e.PutVarint64(int64(r.limits.Keep))
 	e.PutUvarintStr(r.limits.ByLabel)
+	e.PutVarint64(r.pressedUntil[Tight])
+	e.PutVarint64(r.pressedUntil[Full])
 	e.PutUvarint64(r.epochFloor)
 	e.PutUvarint(len(r.metadata))
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
@@ -137,6 +139,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	limits.MaxSeries = d.Uvarint()
 	if format == checkpointFormat {
 		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
+		r.pressedUntil[Tight], r.pressedUntil[Full] = d.Varint64(), d.Varint64()
 		r.epochFloor, decode = d.Uvarint64(), r.decodeProducer
 	}
 	r.setLimits(limits)

@@ -35,7 +35,24 @@ type Limits struct {
 
 	MaxSeries     int // of one producer, that have not ended
 	MaxLabelBytes int // of one producer, in all the series that the roster has
+
+	Pressure Pressure `json:",omitempty"` // on the server that ticks
 }
+
+// Pressure is how short of memory a server is. The worst of a shard's owners counts.
+type Pressure uint8
+
+// The pressures.
+const (
+	Roomy Pressure = iota
+	Tight          // ended series are forgotten early
+	Full           // and new ones are refused
+)
+
+// pressureLife is how long one tick's pressure lasts.
+const pressureLife = 5000
+
+func (r *Roster) under(p Pressure) bool { return r.clock < r.pressedUntil[p] }
 
 // DefaultLimits are those of the public interface.
 func DefaultLimits() Limits {
@@ -132,6 +149,8 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 	switch {
 	case l.ByteSize() > maxSeriesBytes:
 		return fmt.Sprintf("its labels take more than %d KiB", maxSeriesBytes>>10)
+	case r.under(Full):
+		return "a server's memory is full, so no new series are taken; raise --memory, add servers or drop series"
 	case p.active-ending >= r.limits.MaxSeries:
 		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)
 	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:

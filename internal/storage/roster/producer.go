@@ -53,8 +53,8 @@ type Producer struct {
 	recatalog    bool
 	repaired     bool
 
-	history []Progress // published, guarded by the roster's lock, like the next three
-	turned  uint64     // the position at which its state last changed
+	history history // published, guarded by the roster's lock, like the next three
+	turned  uint64  // the position at which its state last changed
 	undos   []catalogUndo
 	late    lateLog
 }
@@ -172,10 +172,11 @@ func (r *Roster) tidy(p *Producer) {
 }
 
 // forget drops the series that have ended and are too old to get another sample without our noticing. A
-// producer with many labels loses them as soon as no cut or cached point can depend on them.
+// producer with many labels loses them as soon as no cut or cached point can depend on them, and so does
+// everybody while memory is tight.
 func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
-	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4
+	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(Tight)
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
 	if !slices.ContainsFunc(p.series, old) {
 		return

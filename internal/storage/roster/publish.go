@@ -134,11 +134,16 @@ func (r *Roster) show(b *update) {
 		if p.Index == len(r.published) {
 			r.published = append(r.published, published{})
 		} else {
-			p.history = append(p.history, r.published[p.Index].Progress)
+			p.history.add(&r.published[p.Index].Progress, &item.Progress)
 		}
 		r.derive(&r.published[p.Index], &item, b.position)
 		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.forgotten)
 		p.expire(r.oldest)
+	}
+	if n := len(r.publications); n > 1 && r.publications[n-2].clock/tidyEvery != b.clock/tidyEvery {
+		for i := range r.published { // Those that have left are in no update.
+			r.published[i].producer.expire(r.oldest)
+		}
 	}
 	r.listRevisions(b.revisions)
 	r.publications[len(r.publications)-1].turns = r.turns.end()
@@ -171,9 +176,7 @@ func (r *Roster) derive(was, now *published, position uint64) {
 
 // expire drops what only positions before oldest would need.
 func (p *Producer) expire(oldest uint64) {
-	for len(p.history) > 1 && p.history[1].position <= oldest {
-		p.history = p.history[1:]
-	}
+	p.history.expire(oldest)
 	for len(p.undos) > 0 && p.undos[0].replaced <= oldest {
 		p.undos[0], p.undos = catalogUndo{}, p.undos[1:]
 	}
@@ -203,7 +206,7 @@ func (p *published) at(position uint64) (Progress, bool) {
 	if p.position <= position {
 		return p.Progress, true
 	}
-	for _, s := range slices.Backward(p.producer.history) {
+	for s := range p.earlier {
 		if s.position <= position {
 			return s, true
 		}

@@ -37,17 +37,18 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 
 // A Roster is the producers of one shard.
 type Roster struct {
-	label      string
-	limits     Limits
-	overrides  []override // of the limits
-	noted      notes      // absences of the producer in hand
-	position   uint64
-	clock      int64
-	listening  int64  // timers count from here at the earliest
-	epochFloor uint64 // every new epoch is above it
-	producers  []*Producer
-	away       map[*Producer]struct{} // not live
-	handovers  []*Producer            // whose held samples are due
+	label        string
+	limits       Limits
+	overrides    []override // of the limits
+	noted        notes      // absences of the producer in hand
+	position     uint64
+	clock        int64
+	pressedUntil [Full + 1]int64
+	listening    int64  // timers count from here at the earliest
+	epochFloor   uint64 // every new epoch is above it
+	producers    []*Producer
+	away         map[*Producer]struct{} // not live
+	handovers    []*Producer            // whose held samples are due
 
 	refusal atomic.Pointer[Refusal]
 
@@ -115,6 +116,10 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 
 // Tick adopts a server's limits. A refusing server has turned producers away, which is not their silence.
 func (r *Roster) Tick(limits Limits, refusing bool) {
+	for level := Tight; level <= min(limits.Pressure, Full); level++ {
+		r.pressedUntil[level] = r.clock + pressureLife
+	}
+	limits.Pressure = Roomy
 	r.setLimits(limits)
 	if refusing {
 		r.listening = r.clock

@@ -118,7 +118,7 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 // appendChanges goes back from the newest to the one that held at a position.
 func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64) []Change {
 	first, last := p.Progress, p.Progress // of the spell in one state that is being traced back
-	for _, s := range slices.Backward(p.producer.history) {
+	for s := range p.earlier {
 		if s.Through == batch.Never || first.position <= position && first.State != Absent {
 			break
 		}

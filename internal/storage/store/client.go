@@ -28,7 +28,7 @@ func (s *Store) connect() {
 	s.responses = &mirror.Client{Owners: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
 		return s.exchange(ctx, name, http.MethodPost, "read responses", request)
 	}}
-	s.raw = &remoteraw.Client{HTTP: s.client, Owners: func(shard int) (urls []string) {
+	s.raw = &remoteraw.Client{HTTP: s.client, MaxHeld: s.cfg.RemoteBytes, Owners: func(shard int) (urls []string) {
 		r := s.routes.Load()
 		for _, name := range r.reads[shard] {
 			urls = append(urls, r.urls[name])

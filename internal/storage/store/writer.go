@@ -197,6 +197,9 @@ func (w *writer) next() (p *flight, wait time.Duration) {
 	}
 	if t >= w.lastTick+tickEvery && !w.tickInFlight() {
 		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
+		if w.cfg.Pressure != nil {
+			p.header.limits.Pressure = w.cfg.Pressure()
+		}
 	}
 	p.sent, w.lastSent = t, t
 	w.flights = append(w.flights, p)

@@ -1,0 +1,98 @@
+package memory
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/sched/pause"
+)
+
+// Nearly all of a server's heap is series and summaries, which stay. Go's default would keep as much again
+// free for garbage that a quiet server takes minutes to make. So the room follows the rate at which garbage comes.
+//
+// Most of it comes just after each step, when the cores are busiest, and Go would collect it then.
+// So a collection that is due before the next lull is made in this one.
+const (
+	collectEvery   = 20 * time.Second
+	leastSpareHeap = 64 << 20
+	mostSpareShare = 0.4 // of the live heap
+	// usableShare of that room is sure to be filled before Go starts a collection.
+	usableShare = 0.75
+
+	looksInStep, lull = 6, 3 // the lull is at that look
+
+	// programBytes is about what the program's code takes, which Go's limit does not count.
+	programBytes = 64 << 20
+)
+
+// A Keeper sizes the room for garbage, times its collection, and measures what stays.
+type Keeper struct {
+	Size Size
+	kept atomic.Int64
+}
+
+// Kept is the memory of series, summaries and caches: the least live heap of the last step, without that of requests.
+func (k *Keeper) Kept() int64 { return k.kept.Load() }
+
+// Run is for one goroutine of a process, until ctx ends. requests returns what those hold. GOGC and
+// GOMEMLIMIT, if they are set, have the last word.
+func (k *Keeper) Run(ctx context.Context, step time.Duration, requests func() int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(k.Size - programBytes))
+	}
+	var (
+		period    = step / looksInStep
+		allocated [looksInStep]float64 // by each look of the last step
+		kept      [looksInStep]int64
+		pacer     = pacer{percent: 100}
+	)
+	for {
+		next := time.Now().Truncate(period).Add(period)
+		if !pause.For(ctx, time.Until(next)) {
+			return
+		}
+		h, look := readHeap(), next.Sub(next.Truncate(step))/period
+		kept[look] = max(0, int64(h.live)-requests())
+		k.kept.Store(slices.Min(kept[:]))
+		if os.Getenv("GOGC") == "" {
+			pacer.pace(h, h.allocated-allocated[look], step, look == lull)
+		}
+		allocated[look] = h.allocated
+	}
+}
+
+type heap struct{ live, allocated, used, free float64 }
+
+func readHeap() heap {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
+	return heap{max(1, value(0)), value(1), value(2), value(3)}
+}
+
+type pacer struct{ percent int }
+
+// pace is given the garbage of the last step.
+func (p *pacer) pace(h heap, garbage float64, step time.Duration, inLull bool) {
+	spare := max(leastSpareHeap, min(garbage*collectEvery.Seconds()/step.Seconds(), h.live*mostSpareShare))
+	if percent := int(min(400, 100*spare/h.live)); percent > p.percent+2 || percent < p.percent-2 { // Setting it stops the world.
+		debug.SetGCPercent(percent)
+		p.percent = percent
+	}
+	switch room := usableShare * spare; {
+	case !inLull:
+	case h.free > 2*spare: // Left alone, the runtime takes a minute to give back what a backfill has used.
+		debug.FreeOSMemory()
+	case garbage < spare && h.used-h.live+garbage > room:
+		runtime.GC()
+	}
+}

@@ -1,0 +1,79 @@
+// Package memory keeps a server within one number, its --memory.
+//
+// Three things take memory, and each is held in its own way:
+//
+//   - What readers cause has a fixed share each: requests, replies, cached results and summaries. Beyond
+//     its share a query is refused or answered exactly, so no reader can cost a sample.
+//   - Series take what they need, and cannot be given back at will. A [Keeper] watches the heap. As it
+//     fills, the shards first forget ended series early, and at last refuse new ones, which certificates say.
+//   - Garbage gets room in proportion to the rate at which it comes, and Go's own limit is the last line.
+//
+// Of 4 GiB, series, summaries and caches may thus take 2.4, and requests and replies 1.1. The rest is for
+// garbage and the program itself.
+package memory
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/alecthomas/units"
+)
+
+// Least is the smallest size that leaves room for what a server needs when it is empty.
+const Least Size = 512 << 20
+
+// A Size is all of a server's memory, in bytes. As a flag it is like 4GiB.
+type Size int64
+
+// Available is nine tenths of what the process's control group allows, or of the machine if that is less.
+func Available() Size {
+	size := uint64(16 << 30) // on a system that does not say
+	if machine, err := memlimit.FromSystem(); err == nil {
+		size = machine
+	}
+	if group, err := memlimit.FromCgroup(); err == nil {
+		size = min(size, group)
+	}
+	return max(Least, Size(size/10*9))
+}
+
+// Requests is the share of all queries while they run.
+func (s Size) Requests() int64 { return int64(s) / 5 }
+
+// Replies is the share of those that clients have yet to read, and again of those from other servers.
+func (s Size) Replies() int64 { return int64(s) / 25 }
+
+// Results is the share of prepared queries and their cached points.
+func (s Size) Results() int64 { return int64(s) / 10 }
+
+// Summaries is their share, in all shards together.
+func (s Size) Summaries() int64 { return int64(s) / 5 }
+
+// Tight is how much may be kept before ended series are forgotten early.
+func (s Size) Tight() int64 { return int64(s) / 100 * 45 }
+
+// Full is how much may be kept before new series are refused.
+func (s Size) Full() int64 { return int64(s) / 100 * 60 }
+
+// Set implements pflag.Value.
+func (s *Size) Set(text string) error {
+	bytes, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		if bytes, err = units.ParseStrictBytes(text); err != nil {
+			return fmt.Errorf("%q is not a size such as 4GiB", text)
+		}
+	}
+	*s = Size(bytes)
+	return nil
+}
+
+func (s Size) String() string {
+	if s == 0 {
+		return "0"
+	}
+	return units.Base2Bytes(s).String()
+}
+
+// Type implements pflag.Value.
+func (Size) Type() string { return "size" }

@@ -1,0 +1,27 @@
+package server
+
+import (
+	"vouch/internal/log/placement"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+)
+
+// pressure is what this server's ticks tell its shards.
+func (s *server) pressure() roster.Pressure {
+	switch kept := s.memory.Kept(); {
+	case kept > s.cfg.Memory.Full():
+		return roster.Full
+	case kept > s.cfg.Memory.Tight():
+		return roster.Tight
+	}
+	return roster.Roomy
+}
+
+// planBudget divides the summaries' share of memory among the shards that one of so many servers holds.
+func (t Tuning) planBudget(servers int) shard.Budget {
+	held := min(t.Shards, (t.Shards*placement.Replicas+servers-1)/servers)
+	b := t.PlanBudget
+	b.ShardBytes = min(b.ShardBytes, t.Memory.Summaries()/int64(held))
+	b.ViewBytes = min(b.ViewBytes, b.ShardBytes)
+	return b
+}

@@ -1,0 +1,88 @@
+package roster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+func TestAHistoryGivesBackWhatItWasGiven(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	p, kept := &published{producer: new(Producer)}, []Progress{}
+	for range 3000 {
+		fields := p.fields()
+		fields[rng.IntN(8)] = []int64{batch.Never, batch.Forever, rng.Int64N(32), rng.Int64()}[rng.IntN(4)]
+		fields[7] &= 31
+		next := progressOf(p.position+1+rng.Uint64N(300), fields)
+		p.producer.history.add(&p.Progress, &next)
+		kept, p.Progress = append(kept, p.Progress), next
+		if rng.IntN(20) == 0 {
+			drop := rng.IntN(len(kept) + 1)
+			p.producer.history.expire(append(slices.Clip(kept), next)[drop].position)
+			kept = kept[drop:]
+		}
+		got := slices.Collect(p.earlier)
+		slices.Reverse(got)
+		if !slices.Equal(got, kept) {
+			t.Fatalf("got %v, want %v", got, kept)
+		}
+	}
+}
+
+// minute plays one in which a host sends a lasting series and one of a pod. Of two owners, one is under pressure.
+func minute(r *Roster, pressure Pressure, host, pod string) {
+	for range 30 {
+		r.Begin(r.Position()+1, max(start, r.Clock())+2000)
+		limits := DefaultLimits()
+		limits.Pressure = pressure
+		r.Tick(limits, false)
+		r.Tick(DefaultLimits(), false)
+		push(r, r.Clock(), labels.FromStrings("__name__", "load", "instance", host), labels.FromStrings("__name__", "cpu", "instance", host, "pod", pod))
+		r.Publish()
+	}
+}
+
+func TestUnderPressureChurnLevelsOff(t *testing.T) {
+	for pressure, want := range map[Pressure][2]int{Roomy: {91, 91}, Tight: {15, 25}} {
+		r := New("instance")
+		for pod := range 90 {
+			minute(r, pressure, "a", fmt.Sprint(pod))
+		}
+		if n := len(r.producers[0].series); n < want[0] || n > want[1] {
+			t.Errorf("at pressure %d the roster has %d series, want from %d to %d", pressure, n, want[0], want[1])
+		}
+	}
+}
+
+func TestAFullServerRefusesOnlyNewSeriesAndSaysSo(t *testing.T) {
+	r := New("instance")
+	minute(r, Roomy, "a", "old")
+	minute(r, Full, "a", "new")
+	restored, err := Restore("instance", r.Checkpoint())
+	if err != nil || !restored.under(Full) {
+		t.Errorf("a replica that restarts forgets the pressure: %v", err)
+	}
+	p := r.producers[0]
+	if limited := func(a *Absence) bool { return a.Cause == Limited }; len(p.series) != 2 || p.through != r.clock || !slices.ContainsFunc(p.absences, limited) {
+		t.Errorf("it has %d series, samples until %d ms ago, and absences %v", len(p.series), r.clock-p.through, p.absences)
+	}
+	minute(r, Roomy, "a", "new")
+	if len(p.series) != 3 {
+		t.Error("the new series is still refused")
+	}
+}
+
+func TestAProducerThatHasLeftKeepsNoPast(t *testing.T) {
+	r := New("instance")
+	for host := range 40 {
+		minute(r, Roomy, fmt.Sprint(host), "p")
+	}
+	if p := r.producers[0]; p.history.entries != nil || len(p.undos) > 0 {
+		t.Errorf("it has %d bytes of history and %d old catalogs", len(p.history.entries), len(p.undos))
+	}
+}
