@@ -55,6 +55,7 @@ func (d *realDisk) close() error { return d.db.Close() }
 type memoryDisk struct {
 	live, saved memory
 	checkpoint  []byte
+	position    uint64
 }
 
 func (d *memoryDisk) open() (shard.Raw, []byte, error) {
@@ -62,8 +63,8 @@ func (d *memoryDisk) open() (shard.Raw, []byte, error) {
 	return &d.live, d.checkpoint, nil
 }
 
-func (d *memoryDisk) save(_ uint64, checkpoint []byte) error {
-	d.saved, d.checkpoint = d.live.clone(), checkpoint
+func (d *memoryDisk) save(position uint64, checkpoint []byte) error {
+	d.saved, d.checkpoint, d.position = d.live.clone(), checkpoint, position
 	return nil
 }
 

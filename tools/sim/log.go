@@ -12,19 +12,20 @@ import (
 // verdictWait is how long a sender waits before it takes a batch's fate as unknown.
 const verdictWait = 8 * second
 
-// A log is one shard's records, which the real log is trusted to keep in one order.
+// A log is one shard's records. They are committed at once, unless the world has a raftLog.
 type log struct {
 	*world
 	shard   int
 	records []*record
-	base    uint64 // the position that it was last restored to
+	breaks  []uint64 // the positions that it was restored or recovered to
 	down    bool
 	full    bool              // servers turn batches away, and say so in their ticks
 	digests map[uint64]uint64 // of the checkpoint that the first replica had at a position
 }
 
 type record struct {
-	dated    int64 // by the clock of its writer
+	id       uint64 // in the raftLog
+	dated    int64  // by the clock of its writer
 	time     int64
 	writer   *replica
 	refusing bool
@@ -42,11 +43,32 @@ type call struct {
 }
 
 func (l *log) append(r *record) {
-	if !l.down {
-		r.dated = r.writer.server.clock.Now().UnixMilli()
-		r.time, r.refusing, l.records = l.now, l.full, append(l.records, r)
-		l.oracle.Record(l.shard, l.now, r.refusing)
+	if l.down {
+		return
 	}
+	r.dated, r.time, r.refusing = r.writer.server.clock.Now().UnixMilli(), l.now, l.full
+	if l.raft != nil {
+		l.raft.propose(l.shard, r)
+	} else {
+		l.commit(r)
+	}
+}
+
+// commit goes by the time at which the record was sent, as a shard does, and that never goes back.
+func (l *log) commit(r *record) {
+	if n := len(l.records); n > 0 {
+		r.time = max(r.time, l.records[n-1].time)
+	}
+	l.records = append(l.records, r)
+	l.oracle.Record(l.shard, r.time, r.refusing)
+}
+
+// unread returns the records that a replica can read next.
+func (l *log) unread(r *replica) []*record {
+	if l.raft != nil {
+		return l.raft.visible(r)
+	}
+	return l.records[r.core.Position():]
 }
 
 // send takes batches to any server, and calls reply once. They may still arrive after that.

@@ -41,7 +41,7 @@ func (s *scenario) restore(b *backup) {
 	s.history++
 	for i, l := range s.logs {
 		position := b.positions[i]
-		l.records, l.digests, l.base = slices.Clip(l.records[:position]), map[uint64]uint64{}, position
+		l.records, l.digests, l.breaks = slices.Clip(l.records[:position]), map[uint64]uint64{}, []uint64{position}
 		s.reached["samples given up"] += s.oracle.Rewind(i, position)
 	}
 	for _, server := range s.servers {

@@ -224,7 +224,7 @@ func (r *replica) tick() {
 func (r *replica) follow() {
 	s, from := r.server, r.core.Position()
 	var ours []held
-	for i, rec := range r.log.records[from:] {
+	for i, rec := range r.log.unread(r) {
 		if rec.time > s.now-s.lag {
 			break
 		}
@@ -263,7 +263,7 @@ func (r *replica) follow() {
 
 func (r *replica) apply(position uint64, rec *record) held {
 	s, h := r.server, held{call: rec.call}
-	if r.log.base > 0 && position == r.log.base+1 {
+	if slices.Contains(r.log.breaks, position-1) {
 		r.core.Restored(rec.dated)
 	}
 	r.core.Begin(position, rec.dated)

@@ -101,6 +101,37 @@ func TestRestores(t *testing.T) {
 	}
 }
 
+// The same worlds, but for their raw stores, run on the real log, which has faults of its own on top of theirs.
+func TestOnRaft(t *testing.T) {
+	var mu sync.Mutex
+	reached := map[string]int{}
+	t.Run("seed", func(t *testing.T) {
+		for seed := *first; seed < *first+max(1, *seeds/4); seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				setup := setupOf(seed, t.TempDir())
+				setup.realStore = false
+				s := &scenario{world: newWorld(setup)}
+				s.useRaft()
+				if err := s.play(s.happen); err != nil {
+					t.Errorf("%v\n%s", err, strings.Join(s.story, "\n"))
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				for name, n := range s.reached {
+					reached[name] += n
+				}
+			})
+		}
+	})
+	t.Log(reached)
+	for _, name := range []string{"summary answers", "log: old disks", "log: power cuts", "log: lost majorities", "samples given up"} {
+		if reached[name] == 0 && *seeds >= defaultSeeds {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
 // These seeds once failed. They mean other runs whenever the scenario changes, and then only add to the rest.
 func TestSeedsThatFoundBugs(t *testing.T) {
 	for _, seed := range []uint64{1520, 1809, 3046, 3288, 4256, 4950, 5484, 6267, 7420} {

@@ -51,7 +51,8 @@ type world struct {
 	oracle  *oracle.Oracle
 	witness *fleet // if not nil, it judges in the oracle's place
 
-	history int // counts restores
+	history int      // counts restores
+	raft    *raftLog // nil if the logs commit at once
 	logs    []*log
 	servers []*server
 	hosts   []*host
