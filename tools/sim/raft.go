@@ -79,8 +79,15 @@ func (l *raftLog) visible(r *replica) []*record {
 	}
 	entries, _ := m.Read(r.log.shard, from+1)
 	for i, data := range entries {
-		if !l.take(r.log, from+uint64(i)+1, data) {
-			l.fail("%s has another record than the others at %d of shard %d", m, from+uint64(i)+1, r.log.shard)
+		last := from + uint64(i)
+		if last == uint64(len(r.log.records)) && slices.Contains(r.log.breaks, last) {
+			if i > 0 { // The survivor may have kept records that nobody had applied, and the oracle must see those first.
+				return r.log.records[from:]
+			}
+			l.oracle.Rewind(r.log.shard, last)
+		}
+		if !l.take(r.log, last+1, data) {
+			l.fail("%s has another record than the others at %d of shard %d", m, last+1, r.log.shard)
 		}
 	}
 	return r.log.records[from : from+uint64(len(entries))]
