@@ -121,8 +121,13 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 	}
 }
 
-// Restored comes before the first record after a backup, with its time.
-func (s *Shard) Restored(logTime int64) { s.roster.LoseUntil(logTime) }
+// Restored comes before the first record after a backup or a recovery, with its time. What it changes belongs to
+// that record, also on a replica that has replayed the one before and not yet published it.
+func (s *Shard) Restored(logTime int64) {
+	if s.Publish() == nil {
+		s.roster.LoseUntil(logTime)
+	}
+}
 
 // Tick applies a server's tick. A refusing server has lately turned producers away.
 func (s *Shard) Tick(limits Limits, refusing bool) { s.roster.Tick(limits, refusing) }
