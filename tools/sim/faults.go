@@ -144,6 +144,9 @@ func signOff(s *scenario) {
 	c := h.collectors[0]
 	s.tell("%s signs off", h.id)
 	c.stopping, c.sequencer.SignOff = true, true
+	if len(c.holds) > 0 { // A scrape that is under way is abandoned now, and not when it would have ended.
+		s.oracle.Forgive(h.id, slices.Min(c.holds))
+	}
 	c.advance(nil)
 	s.after(5*second, func() {
 		if !c.killed {

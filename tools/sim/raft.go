@@ -56,10 +56,9 @@ func (l *raftLog) member(s *server) *consensustest.Member {
 }
 
 func (l *raftLog) propose(shard int, r *record) {
-	failed := func() { r.writer.ticking = r.writer.ticking && r.call != nil }
 	m := l.member(r.writer.server)
 	if m == nil {
-		failed()
+		r.writer.ticking = r.writer.ticking && r.call != nil
 		return
 	}
 	l.proposed = append(l.proposed, *r)
@@ -120,9 +119,10 @@ func (l *raftLog) stopMember(m *consensustest.Member, how func()) {
 
 // harm is over within a time.
 func (l *raftLog) harm(m *consensustest.Member, span int64) {
-	if l.harmed = l.harmed && slices.ContainsFunc(l.Members, func(m *consensustest.Member) bool {
+	l.harmed = l.harmed && slices.ContainsFunc(l.Members, func(m *consensustest.Member) bool {
 		return !m.Running() || !m.Node.Votes() || m.Node.History() != l.current
-	}); l.harmed {
+	})
+	if l.harmed {
 		return
 	}
 	var what string

@@ -4,6 +4,7 @@
 //
 //	go test ./tools/sim -run Seeds -seeds 10000
 //	go test ./tools/sim -run Seeds -first 417 -seeds 1 -v     one seed again, with its story
+//	go test ./tools/sim -run OnRaft -seeds 4000              a quarter as many, on the real log
 //	go test ./tools/sim -run Scripts -rewrite
 //
 // All times are milliseconds.
