@@ -54,7 +54,9 @@ func BenchmarkAbsent(b *testing.B) {
 				"dark": func(host int, second int64) bool { return host < absent && second > 60 },
 				"gaps": func(host int, second int64) bool { return host < absent && second > 60 && second <= 90 },
 				// Four times as many take turns: each misses two pushes of six, and is absent for 20 s of the 90.
-				"flapping": func(host int, second int64) bool { return host < 4*absent && second > 45 && (second/15+int64(host/15))%6 < 2 },
+				"flapping": func(host int, second int64) bool {
+					return host < 4*absent && second > 45 && (second/15+int64(host/15))%6 < 2
+				},
 			} {
 				if absent > hosts/4 || absent == 0 && kind != "dark" {
 					continue

@@ -2,7 +2,6 @@ package query
 
 import (
 	"fmt"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -55,7 +54,17 @@ func (all *audiences) of(selectors []roster.Selector) *audience {
 }
 
 func (all *audiences) sweep() {
+	var live []*audience
 	all.mu.Lock()
-	defer all.mu.Unlock()
-	maps.DeleteFunc(all.byText, func(_ string, a weak.Pointer[audience]) bool { return a.Value() == nil })
+	for text, pointer := range all.byText {
+		if a := pointer.Value(); a != nil {
+			live = append(live, a)
+		} else {
+			delete(all.byText, text)
+		}
+	}
+	all.mu.Unlock()
+	for _, a := range live {
+		a.coverage.Sweep()
+	}
 }

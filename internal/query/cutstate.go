@@ -76,6 +76,9 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	a.reading.Reset()
 	a.scratch.matched = a.scratch.matched[:0]
 	reads := a.reads(a.req.Grid)
+	if a.req.Grid.Step == 0 && a.req.Grid.End > a.cut.taken {
+		reads.From = min(reads.From, a.reads(engine.Grid{Start: a.cut.taken, End: a.cut.taken}).From)
+	}
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
 	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.taken), Staleness: a.req.MaxStaleness.Milliseconds()}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {

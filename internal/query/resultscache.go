@@ -12,6 +12,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/query/coverage"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
 )
@@ -237,10 +238,10 @@ func (m *resultsCache) size() (bytes int64) {
 // appendData writes the API's `data` for the steps from first up to end, less what is withheld.
 func (m *resultsCache) appendData(dst []byte, first, end int, withheld *withholding) (_ []byte, empty bool) {
 	dst = append(dst, `{"resultType":"matrix","result":[`...)
-	start, hasBare := len(dst), false
+	start, hasBare, index := len(dst), false, coverage.NewIndex(*withheld)
 	var spans []batch.Span
 	for _, s := range m.series {
-		spans, hasBare = withheld.of(s.labels, spans[:0]), hasBare || s.labels.IsEmpty()
+		spans, hasBare = hiddenSpans(spans[:0], index, s.labels), hasBare || s.labels.IsEmpty()
 		before := len(dst)
 		dst = append(dst, s.head...)
 		dst = m.appendTrack(dst, `,"values":[`, &s.floats, first, end, spans)
@@ -261,15 +262,14 @@ func (m *resultsCache) appendData(dst []byte, first, end int, withheld *withhold
 func (m *resultsCache) appendTrack(dst []byte, opening string, t *track, first, end int, withheld []batch.Span) []byte {
 	before := len(dst)
 	dst = append(dst, opening...)
-	if len(withheld) == 0 {
-		dst = append(dst, t.text[t.end(first):t.end(end)]...)
-	} else {
-		for i := first; i < min(end, len(t.ends)); i++ {
-			if !within(withheld, m.grid.At(i)) {
-				dst = append(dst, t.text[t.end(i):t.ends[i]]...)
-			}
-		}
+	stepsUpTo := func(at int64) int {
+		return min(end, engine.Grid{Start: m.grid.Start, End: at, Step: m.grid.Step}.Len())
 	}
+	for _, span := range withheld {
+		dst = append(dst, t.text[t.end(first):t.end(max(first, stepsUpTo(span.From)))]...)
+		first = max(first, stepsUpTo(span.To))
+	}
+	dst = append(dst, t.text[t.end(first):t.end(end)]...)
 	if len(dst) == before+len(opening) {
 		return dst[:before]
 	}

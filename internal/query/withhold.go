@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -43,13 +44,10 @@ func (a *attempt) coverageRule() *coverage.Rule {
 	return coverage.NewRule(expr, a.cfg.ProducerLabel)
 }
 
-// of appends the spans at which a series is withheld.
-func (w withholding) of(l labels.Labels, spans []batch.Span) []batch.Span {
-	for _, x := range w {
-		if x.Covers(l) {
-			spans = append(spans, batch.Span{From: x.From - 1, To: x.To})
-		}
-	}
+// hiddenSpans appends to an empty list the spans at which a series is withheld, by their starts.
+func hiddenSpans(spans []batch.Span, withheld coverage.Index, l labels.Labels) []batch.Span {
+	withheld.Covering(l, func(w coverage.Withheld) { spans = append(spans, batch.Span{From: w.From - 1, To: w.To}) })
+	slices.SortFunc(spans, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
 	return spans
 }
 
@@ -67,10 +65,10 @@ func (a *attempt) withhold(value parser.Value) (_ parser.Value, empty bool) {
 	if len(a.withheld) == 0 {
 		return value, false
 	}
-	hasBare := false
+	hasBare, index := false, coverage.NewIndex(a.withheld)
 	hidden := func(l labels.Labels) []batch.Span {
 		hasBare = hasBare || l.IsEmpty()
-		return a.withheld.of(l, nil)
+		return hiddenSpans(nil, index, l)
 	}
 	defer func() { a.withheld = a.withheld.dropIdle(hasBare) }()
 	switch v := value.(type) {

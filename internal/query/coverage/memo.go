@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -32,14 +33,22 @@ func (m *Memo) tally(o *operand) *tally {
 		t = &tally{operand: o}
 		m.tallies[key] = t
 	}
+	t.idle = 0
 	return t
 }
 
-// Clear frees the memory of an incident that is over.
-func (m *Memo) Clear() {
+// Sweep frees the memory of an incident that is over: that which no query has used for a few sweeps.
+func (m *Memo) Sweep() {
+	const patience = 4
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.tallies, m.paired = nil, nil
+	maps.DeleteFunc(m.tallies, func(_ string, t *tally) bool {
+		t.idle++
+		return t.idle > patience
+	})
+	if len(m.tallies) == 0 {
+		m.tallies, m.paired = nil, nil
+	}
 }
 
 // A pairing is the Replacements of a reading, with all that they depend on.

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -181,6 +182,28 @@ func (o *operand) each(s *source, p part, visit func(labels.Labels)) {
 			visit(l)
 		}
 	})
+}
+
+// sign appends the values that decide which groups a part feeds, which is far cheaper than making those. It
+// reports false unless the groups are just picked labels.
+func (o *operand) sign(dst []byte, of part) (_ []byte, ok bool) {
+	if o.vague() || of.absence != nil && of.absence.Cause == roster.Limited || slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
+		return dst, false
+	}
+	for _, s := range o.sources {
+		names, values := make([]string, 0, 8), make([]string, 0, 8)
+		for _, by := range s.by {
+			names, values = append(names, by.Name), append(values, "")
+		}
+		s.selector.Values(of.catalog, of.absence, names, values, func() {
+			dst = append(dst, 1)
+			for _, v := range values {
+				dst = append(binary.AppendUvarint(dst, uint64(len(v))), v...)
+			}
+		})
+		dst = append(dst, 0)
+	}
+	return dst, true
 }
 
 // feeds returns the groups that a part of a producer feeds.

@@ -106,9 +106,8 @@ func (a *assessor) findAbsentees(u *use) {
 
 // selects reports whether it selects any of the series that an absence is about, or any at all if that is nil.
 func (u *use) selects(c *roster.Catalog, of *roster.Absence) bool {
-	_, found := u.selector.Refused(of)
-	u.selector.Missing(c, of, func(labels.Labels) { found = true })
-	return found
+	_, refused := u.selector.Refused(of)
+	return refused || u.selector.Selects(c, of)
 }
 
 func (a *assessor) missing() (ids []string) {

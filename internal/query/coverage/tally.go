@@ -3,6 +3,7 @@ package coverage
 import (
 	"cmp"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -17,6 +18,7 @@ import (
 // entering those that are new. What a line adds is a pure function of it, so nothing is kept for each.
 type tally struct {
 	*operand
+	idle int // sweeps since it was last used; guarded by the memo's lock
 
 	mu      sync.Mutex
 	horizon int64 // what bears only on earlier steps has not been entered
@@ -25,6 +27,8 @@ type tally struct {
 	groups  []*group
 	byHash  map[uint64]*group
 	classes map[uint64]*class
+	signed  map[uint64]*class // by the hash of what sign gives
+	seed    maphash.Seed
 	known   map[part]*class // of the lines' parts, since hosts that flap come again
 }
 
@@ -62,9 +66,10 @@ func (t *tally) follow(r *roster.Reading, start int64) {
 	for _, roll := range r.Rolls {
 		size += 2*len(roll.Catalogs) + 8*len(roll.Lines)
 	}
-	if len(t.shards) != len(r.Rolls) || len(t.known)+len(t.classes) > size { // Old catalogs pile up.
+	if len(t.shards) != len(r.Rolls) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
 		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{Roll: &roster.Roll{}}}, len(r.Rolls)), batch.Forever, nil
 		t.byHash, t.classes, t.known = map[uint64]*group{}, map[uint64]*class{}, map[part]*class{}
+		t.signed, t.seed = map[uint64]*class{}, maphash.MakeSeed()
 	}
 	earlier := start < t.horizon
 	if earlier {
@@ -118,6 +123,18 @@ func (t *tally) find(p part) *class {
 	if c := t.known[p]; c != nil {
 		return c
 	}
+	signature, ok := t.sign(make([]byte, 0, 512), p)
+	if !ok {
+		return t.classify(p)
+	}
+	hash := maphash.Bytes(t.seed, signature)
+	if t.signed[hash] == nil {
+		t.signed[hash] = t.classify(p)
+	}
+	return t.signed[hash]
+}
+
+func (t *tally) classify(p part) *class {
 	hashes, patterns := t.feeds(p)
 	groups := make([]*group, len(hashes))
 	for i, hash := range hashes {

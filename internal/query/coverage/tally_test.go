@@ -3,12 +3,15 @@ package coverage_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/querytest"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/rostertest"
 	"vouch/internal/wire/batch"
@@ -91,4 +94,54 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAnIndexFindsWhatCoversASeries(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	random := func() (p coverage.Pattern) {
+		for _, name := range []string{"a", "b", "c"} {
+			if value := rng.IntN(4); value > 0 {
+				p = append(p, labels.Label{Name: name, Value: []string{"", "1", "2"}[value-1]})
+			}
+		}
+		return p
+	}
+	for range 500 {
+		series := labels.New(random()...).WithoutEmpty()
+		var all []coverage.Withheld
+		var got, want []int64
+		for i := range rng.Int64N(60) {
+			w := coverage.Withheld{Pattern: random(), From: i}
+			if rng.IntN(10) == 0 {
+				w = coverage.Withheld{Bare: true, From: i}
+			}
+			all = append(all, w)
+			if w.Covers(series) {
+				want = append(want, i)
+			}
+		}
+		coverage.NewIndex(all).Covering(series, func(w coverage.Withheld) { got = append(got, w.From) })
+		slices.Sort(got)
+		if !slices.Equal(got, want) {
+			t.Fatalf("%s is covered by %v, want %v", series, got, want)
+		}
+	}
+}
+
+func TestAGroupThatOnlyLooksLikeOneHostsIsCounted(t *testing.T) {
+	f := newFleet(t)
+	f.want(`sum by (instance) (label_replace(label_join(x{depot="big"}, "was", "", "instance"), "instance", "$1", "instance", "(big).*"))`, 0.9, "big=20")
+	f.want(`sum by (instance) (sum by (depot) (x{depot="big"}))`, 0.9, "all=20")
+}
+
+func TestAnInstantInTheFutureNamesTheGapsAtItsWatermark(t *testing.T) {
+	f := newFleet(t)
+	clear(f.silent)
+	f.run(2 * step)
+	for _, at := range []int64{f.Now(), f.Now() + 3600_000} {
+		a, err := f.Ask(`sum(count_over_time(x{depot="thin"}[3m]))`, querytest.At(at))
+		if err != nil || a.Certificate.Producers.AbsentCount != 2 {
+			t.Errorf("%d ms ahead: %+v, %v", at-f.Now(), a.Certificate.Producers, err)
+		}
+	}
 }

@@ -44,9 +44,9 @@ func certified(dst []byte, c *certificate.Certificate) []byte {
 }
 
 func appendAbsent(dst []byte, a certificate.Absent) []byte {
-	dst = text(append(dst, '{'), "id", a.ID)
-	dst = number(dst, "through", a.Through)
-	dst = text(dst, "state", a.State)
+	dst = promjson.AppendString(append(dst, `{"id":`...), a.ID) // A full certificate has thousands.
+	dst = promjson.AppendSeconds(append(dst, `,"through":`...), a.Through)
+	dst = promjson.AppendString(append(dst, `,"state":`...), a.State)
 	if !a.Labels.IsEmpty() {
 		dst = promjson.AppendLabels(key(dst, "labels"), a.Labels)
 	}

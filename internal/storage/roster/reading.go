@@ -102,30 +102,37 @@ func (g *Reading) Count() (n int) {
 
 // Absent yields, by ID, the producers that could match the query but are not complete for it.
 func (g *Reading) Absent(yield func(Absentee) bool) {
-	type cursor struct{ roll, line int }
-	next := make([]cursor, 0, 16) // the first named line of each roll that has one left, by ID
-	seek := func(c cursor) {
-		r := g.Rolls[c.roll]
-		for c.line < len(r.Lines) && !g.window.names(r, c.line) {
-			c.line++
+	type cursor struct {
+		id         string
+		roll, line int
+	}
+	next := make([]cursor, 0, 16) // the first named line of each roll that has one left. The least is last
+	seek := func(roll, line int) {
+		r := g.Rolls[roll]
+		for line < len(r.Lines) && !g.window.names(r, line) {
+			line++
 		}
-		if c.line < len(r.Lines) {
-			i, _ := slices.BinarySearchFunc(next, r.Lines[c.line], func(o cursor, a *Absentee) int { return byID(a, g.Rolls[o.roll].Lines[o.line]) })
-			next = slices.Insert(next, i, c)
+		if line == len(r.Lines) {
+			return
 		}
+		c, i := cursor{r.Lines[line].ID, roll, line}, len(next)
+		for next = append(next, c); i > 0 && next[i-1].id < c.id; i-- {
+			next[i] = next[i-1]
+		}
+		next[i] = c
 	}
 	for i, r := range g.Rolls {
 		if r.always > 0 || r.until > g.window.From {
-			seek(cursor{roll: i})
+			seek(i, 0)
 		}
 	}
-	for len(next) > 0 { // The least is last.
+	for len(next) > 0 {
 		c := next[len(next)-1]
 		if !yield(g.absentee(c.roll, *g.Rolls[c.roll].Lines[c.line])) {
 			return
 		}
 		next = next[:len(next)-1]
-		seek(cursor{c.roll, c.line + 1})
+		seek(c.roll, c.line+1)
 	}
 }
 

@@ -79,6 +79,39 @@ func (s Selector) Missing(c *Catalog, a *Absence, visit func(labels.Labels)) {
 	})
 }
 
+// Values is Missing for one who needs only some labels, in values. It passes over a series that has the
+// same ones as the last, and most producers' series all have the same.
+func (s Selector) Values(c *Catalog, a *Absence, names, values []string, visit func()) {
+	own := make([]int, 0, 8) // the names whose values are not common
+	for i, name := range names {
+		if values[i] = c.Common.Get(name); values[i] == "" {
+			own = append(own, i)
+		}
+	}
+	first := true
+	s.each(c, a, func(series int) bool {
+		if a == nil && !c.entries[series].active {
+			return true
+		}
+		differs := first
+		for _, i := range own {
+			value := c.names[series].Get(names[i])
+			differs, values[i] = differs || value != values[i], value
+		}
+		if differs {
+			visit()
+		}
+		first = false
+		return len(own) > 0
+	})
+}
+
+// Selects reports whether Missing would visit any series.
+func (s Selector) Selects(c *Catalog, a *Absence) (found bool) {
+	s.Values(c, a, nil, nil, func() { found = true })
+	return found
+}
+
 // Refused returns the labels that are known of the series which a limit kept out of the catalog, if the
 // selector may select any. The absence may be nil.
 func (s Selector) Refused(a *Absence) (common labels.Labels, ok bool) {

@@ -76,3 +76,13 @@ func BenchmarkPanel(b *testing.B) {
 		}
 	})
 }
+
+func TestSecondsAreWrittenAsAnyNumberIs(t *testing.T) {
+	for ms := int64(0); ms < 1e15; ms += 1 + ms/997 {
+		for _, v := range []float64{float64(ms) / 1000, float64(ms) / 7000, float64(ms / 10), -float64(ms)} {
+			if got, want := string(promjson.AppendSeconds(nil, v)), string(promjson.AppendNumber(nil, v)); got != want {
+				t.Fatalf("got %s, want %s", got, want)
+			}
+		}
+	}
+}

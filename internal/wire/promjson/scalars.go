@@ -14,6 +14,19 @@ func AppendNumber(dst []byte, v float64) []byte {
 	return appendFloat(dst, v)
 }
 
+// AppendSeconds is AppendNumber, but quicker for a time in whole milliseconds.
+func AppendSeconds(dst []byte, v float64) []byte {
+	ms := int64(v*1000 + 0.5)
+	if v < 1 || v > 1e11 || float64(ms)/1000 != v {
+		return AppendNumber(dst, v)
+	}
+	dst = appendTime(dst, ms)
+	for ms%1000 != 0 && dst[len(dst)-1] == '0' {
+		dst = dst[:len(dst)-1]
+	}
+	return dst
+}
+
 // appendValue appends a sample's value, which is quoted so that it can be NaN or infinite.
 func appendValue(dst []byte, v float64) []byte {
 	return append(appendFloat(append(dst, '"'), v), '"')
