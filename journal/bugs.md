@@ -500,3 +500,16 @@ and its steps were answered clean and low once the sender was back. A lost third
 
 **Found** by seed 1809 of the simulation. A producer's series were forgotten and came again between two readings of a scope, which therefore took it to have matched all along.
 **Fixed**: a scope notes when a member's first series came each time that it matches it.
+## Retiring a producer took old steps out of a graph
+
+**Found** by [the oracle of what was produced](produced.md). A retired producer counted as complete at no step, so after a scale-down, old steps at which a group had lacked just one other producer were withheld.
+**Fixed**: it is complete from its first sample to its last, in the groups of all the series that it had.
+
+## An instant in the future did not name gaps
+
+**Found** by reading, while [readings were made incremental](readings.md). A query for an hour from now is evaluated at the watermark, but gaps were looked for around the time that was asked, so its answer was low and clean.
+**Fixed**: they are looked for where the query is evaluated.
+
+## A group that had the producer label was taken for one producer's
+
+**Found** the same way. In `sum by (instance) (label_replace(...))` that strips a port, and in `sum by (instance) (sum by (job) (x))`, the complete producers were not counted, so one absent host withheld the group. **Fixed.**

@@ -3,6 +3,7 @@ package query_test
 import (
 	"testing"
 
+	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,4 +42,20 @@ func TestSigningOffAfterAnOutageLeavesItNamed(t *testing.T) {
 	s.until(210)
 	s.want(`sum(x)`, 120, "incomplete; a gap")
 	s.want(`sum(count_over_time(x[1h]))`, 210, "12")
+}
+
+func TestAProducerThatHasLeftStillCoversTheStepsThatItFed(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"], s.senders["b"] = &sender{series: `x{instance="a"} 1`, every: 5}, &sender{series: `x{instance="b"} 2`, every: 5}
+	s.until(60)
+	delete(s.senders, "a")
+	s.until(120)
+	delete(s.senders, "b")
+	s.Send(&batch.Batch{Producer: "b", Kind: batch.Retire})
+	s.until(150)
+	for at, shown := range map[int]bool{100: true, 140: false} {
+		if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(at))); shown != (err == nil) {
+			t.Errorf("at %d, shown should be %t: %v", at, shown, err)
+		}
+	}
 }

@@ -86,7 +86,7 @@ func (t *tally) lit(r *roster.Reading, dark map[*group]bool, start int64) bool {
 		return c.steady() > 0 || h.present > 0
 	}
 	for a := range r.RetiredAbsent {
-		if t.lastStep(a.Gone) >= start && slices.ContainsFunc(t.remember(a, nil).groups, shown) {
+		if t.lastStep(a.Gone) >= start && slices.ContainsFunc(t.remember(part{catalog: a.Base()}).groups, shown) {
 			return true
 		}
 	}

@@ -10,7 +10,14 @@ import (
 
 // NaiveWithhold is the twin of Withhold. It works everything out anew, from just what the certificate names.
 func (r *Rule) NaiveWithhold(reading *roster.Reading, least float64, g engine.Grid) ([]Withheld, bool) {
-	l := &listing{slices.Collect(reading.Absent), slices.Collect(reading.Complete())}
+	l := &listing{slices.Collect(reading.Absent), slices.Collect(reading.Complete()), nil}
+	for _, roll := range reading.Rolls {
+		for _, a := range roll.Lines {
+			if a.State == roster.Retired && !reading.Names(a) {
+				l.Retired = append(l.Retired, *a)
+			}
+		}
+	}
 	found := Replacements(reading, r.producerLabel)
 	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
 		return o.naiveWithhold(l, func() map[string]Replacement { return found }, least, g)
@@ -20,6 +27,7 @@ func (r *Rule) NaiveWithhold(reading *roster.Reading, least float64, g engine.Gr
 type listing struct {
 	Absent   []roster.Absentee
 	Complete []*roster.Catalog
+	Retired  []roster.Absentee
 }
 
 type feeding struct {
@@ -30,7 +38,7 @@ type feeding struct {
 func (o *operand) groupsOf(c *roster.Catalog) []uint64 { return o.lacking(c, nil).groups }
 
 func (o *operand) lacking(c *roster.Catalog, a *roster.Absence) (f feeding) {
-	f.groups, f.patterns = o.feeds(part{c, a})
+	f.groups, f.patterns = o.feeds(part{catalog: c, absence: a})
 	return f
 }
 
@@ -63,6 +71,7 @@ type doubt struct {
 type absence struct {
 	of      *roster.Absentee
 	missing [][2]int
+	born    int // before here it is not complete
 	gone    int // from here on it is not complete, even where it is not missing
 }
 
@@ -106,6 +115,7 @@ func (o *operand) naiveWithhold(r *listing, replacements func() map[string]Repla
 			continue
 		}
 		o.excuse(d, replacements, g)
+		o.retired(r, group, d, g)
 		before := len(withheld)
 		if withheld = d.judge(withheld, least, g); len(withheld) == before+1 {
 			dark[group] = withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
@@ -199,7 +209,7 @@ func (o *operand) count(doubts map[uint64]*doubt, complete []*roster.Catalog, le
 func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
 	edges := []int{g.Len()}
 	for _, a := range d.absentees {
-		edges = append(edges, a.gone)
+		edges = append(edges, a.born, a.gone)
 		for _, m := range a.missing {
 			edges = append(edges, m[0], m[1]+1)
 		}
@@ -212,7 +222,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 		for _, a := range d.absentees {
 			if slices.ContainsFunc(a.missing, func(m [2]int) bool { return m[0] <= at && at <= m[1] }) {
 				missing++
-			} else if at < a.gone {
+			} else if a.born <= at && at < a.gone {
 				complete++
 			}
 		}
@@ -227,4 +237,20 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 		w.To, w.Coverage = g.At(edges[i+1]-1), min(w.Coverage, share(complete, missing))
 	}
 	return withheld
+}
+
+// retired adds to a doubt the producers that fed it and have left since.
+func (o *operand) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
+	for _, a := range slices.Concat(r.Retired, r.Absent) {
+		if a.State != roster.Retired {
+			continue
+		} else if groups, _ := o.feeds(part{catalog: a.Catalog, ended: true}); !slices.Contains(groups, group) {
+			continue
+		}
+		i := slices.IndexFunc(d.absentees, func(known *absence) bool { return known.of.ID == a.ID })
+		if i < 0 {
+			i, d.absentees = len(d.absentees), append(d.absentees, &absence{of: &a})
+		}
+		d.absentees[i].born, d.absentees[i].gone = o.after(g, a.Born-1), o.after(g, a.Through-1)
+	}
 }

@@ -30,6 +30,7 @@ type operand struct {
 type part struct {
 	catalog *roster.Catalog
 	absence *roster.Absence
+	ended   bool // with no absence: those that have, too
 }
 
 // A source is one selector of an operand.
@@ -161,7 +162,7 @@ func (o *operand) vague() bool {
 // each visits the series of a part that a source selects.
 func (o *operand) each(s *source, p part, visit func(labels.Labels)) {
 	// A series that has ended is final, unless it is still in a range and joined to one that has not.
-	if p.absence == nil && o.vague() {
+	if p.ended || p.absence == nil && o.vague() {
 		s.selector.All(p.catalog, visit)
 		return
 	}
@@ -187,7 +188,8 @@ func (o *operand) each(s *source, p part, visit func(labels.Labels)) {
 // sign appends the values that decide which groups a part feeds, which is far cheaper than making those. It
 // reports false unless the groups are just picked labels.
 func (o *operand) sign(dst []byte, of part) (_ []byte, ok bool) {
-	if o.vague() || of.absence != nil && of.absence.Cause == roster.Limited || slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
+	limited := of.absence != nil && of.absence.Cause == roster.Limited
+	if o.vague() || of.ended || limited || slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
 		return dst, false
 	}
 	for _, s := range o.sources {

@@ -147,8 +147,7 @@ func (t *tally) classify(p part) *class {
 	return t.classOf(groups...)
 }
 
-func (t *tally) remember(a *roster.Absentee, of *roster.Absence) *class {
-	p := part{a.Base(), of}
+func (t *tally) remember(p part) *class {
 	c := t.known[p]
 	if c == nil {
 		c = t.find(p)
@@ -205,37 +204,43 @@ func (t *tally) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
 		if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
-			lacks = append(lacks, lack{m, t.remember(a, m.Of)})
+			lacks = append(lacks, lack{m, t.remember(part{catalog: a.Base(), absence: m.Of})})
 		}
 	}
 	if len(lacks) == 0 && (a.State == roster.Live || a.Outlined) {
 		return
 	}
-	own := t.remember(a, nil)
+	own := t.remember(part{catalog: a.Base()})
 	own.aside += sign
+	feeds := batch.Span{From: batch.Never, To: t.lastStep(a.Gone)}
 	if a.State != roster.Retired {
-		own.timeline.add(batch.Span{From: batch.Never, To: t.lastStep(a.Gone)}, headcount{present: 1}, sign)
-	}
-	if replaced.By == nil && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
-		t.trace(own, a, lacks, true, batch.Forever, sign)
+		own.timeline.add(feeds, headcount{present: 1}, sign)
+	} else if len(lacks) > 0 || t.reaches(a.Through) {
+		// It was complete while it lasted, or else a scale-down would take steps out of a graph that had been shown.
+		own, feeds = t.remember(part{catalog: a.Base(), ended: true}), batch.Span{From: t.lastStep(a.Born - 1), To: t.lastStep(a.Through - 1)}
+	} else {
 		return
 	}
-	groups := map[*group]bool{} // true for those that its active series feed
+	if replaced.By == nil && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+		t.trace(own, lacks, feeds, batch.Forever, sign)
+		return
+	}
+	groups := map[*group]batch.Span{} // with the steps at which it feeds them
 	for _, l := range lacks {
 		for _, g := range l.from.groups {
-			groups[g] = false
+			groups[g] = batch.Span{}
 		}
 	}
 	for _, g := range own.groups {
-		groups[g] = true
+		groups[g] = feeds
 	}
-	for g, active := range groups {
+	for g, feeds := range groups {
 		excused := batch.Forever
 		if replaced.By != nil && !g.own && !g.pattern.contradicts(replaced.By.Common) {
 			excused = t.lastStep(replaced.gone(a))
 		}
 		here := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return !l.from.has(g) })
-		t.trace(t.classOf(g), a, here, active, excused, sign)
+		t.trace(t.classOf(g), here, feeds, excused, sign)
 	}
 }
 
@@ -244,13 +249,10 @@ func (c *class) has(g *group) bool {
 	return found
 }
 
-// trace adds to a class's timeline the steps at which an absentee is missing, and those at which it is complete.
-// After the step excused it is neither.
-func (t *tally) trace(c *class, a *roster.Absentee, lacks []lack, active bool, excused int64, sign int) {
-	gone := batch.Never
-	if active && a.State != roster.Retired {
-		gone = min(excused, t.lastStep(a.Gone))
-	}
+// trace adds to a class's timeline the steps at which an absentee is missing, and the others of those that it
+// feeds, at which it is complete. After the step excused it is neither.
+func (t *tally) trace(c *class, lacks []lack, feeds batch.Span, excused int64, sign int) {
+	gone := min(feeds.To, excused)
 	missing := make([]batch.Span, 0, 8)
 	for _, l := range lacks {
 		for i := range t.sources {
@@ -267,12 +269,12 @@ func (t *tally) trace(c *class, a *roster.Absentee, lacks []lack, active bool, e
 	done := batch.Never
 	for _, m := range missing {
 		if m.From, m.To = max(m.From, done), min(m.To, excused); m.From < m.To {
-			c.timeline.add(batch.Span{From: done, To: min(m.From, gone)}, headcount{complete: 1}, sign)
+			c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, headcount{complete: 1}, sign)
 			c.timeline.add(m, headcount{missing: 1}, sign)
 			done = m.To
 		}
 	}
-	c.timeline.add(batch.Span{From: done, To: gone}, headcount{complete: 1}, sign)
+	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, headcount{complete: 1}, sign)
 }
 
 // steps returns those at which the source reads up to a time in a span.
