@@ -23,12 +23,6 @@ const (
 )
 
 func splitLabel(wire []byte) (name, value []byte, err error) {
-	// Nearly every label is a short name and then a short value, and there are a million a second.
-	if len(wire) >= 4 && wire[0] == byte(labelName) && wire[1] < 0x80 {
-		if end := 2 + int(wire[1]); end+2 <= len(wire) && wire[end] == byte(labelValue) && wire[end+1] < 0x80 && end+2+int(wire[end+1]) == len(wire) {
-			return wire[2:end], wire[end+2:], nil
-		}
-	}
 	m := message{rest: wire}
 	for m.next() {
 		switch m.tag {

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"encoding/binary"
 	"math"
 	"mime"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/prompb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"vouch/internal/wire/batch"
 )
@@ -79,9 +81,10 @@ func decodeRemoteWrite1(p *push, body []byte) error {
 }
 
 func (p *push) decodeSeries1(wire []byte) error {
-	var labels, producer, replica []byte // labels reaches to the end of the last label, which samples normally follow
+	producer, replica, skipped := p.skipLabels(wire)
+	labels := wire[:skipped] // It reaches to the end of the last label, which samples normally follow.
 	from := len(p.samples.Times)
-	m := message{rest: wire}
+	m := message{rest: wire[skipped:]}
 	for m.next() {
 		switch m.tag {
 		case seriesLabel:
@@ -105,7 +108,30 @@ func (p *push) decodeSeries1(wire []byte) error {
 	return p.addSeries(producer, replica, labels, from)
 }
 
+// skipLabels passes over the labels at the start of a series that have a short name and then a short value.
+// Nearly all do, and there are a million a second.
+func (p *push) skipLabels(wire []byte) (producer, replica []byte, length int) {
+	for rest := wire; len(rest) > 4 && rest[0] == byte(seriesLabel) && rest[2] == byte(labelName); rest = wire[length:] {
+		end, nameEnd := 2+int(rest[1]), 4+int(rest[3])
+		if rest[1] >= 0x80 || end > len(rest) || nameEnd+2 >= end || rest[nameEnd] != byte(labelValue) || nameEnd+2+int(rest[nameEnd+1]) != end {
+			break
+		}
+		if name := rest[4:nameEnd]; string(name) == p.label {
+			producer = rest[nameEnd+2 : end]
+		} else if string(name) == p.replicaLabel {
+			replica = rest[nameEnd+2 : end]
+		}
+		length += end
+	}
+	return producer, replica, length
+}
+
 func (p *push) decodeSample(wire []byte) error {
+	if len(wire) > 10 && wire[0] == byte(sampleValue) && wire[9] == byte(sampleTime) { // Nearly always.
+		if t, n := protowire.ConsumeVarint(wire[10:]); 10+n == len(wire) {
+			return p.addFloat(int64(t), math.Float64frombits(binary.LittleEndian.Uint64(wire[1:])))
+		}
+	}
 	var t, bits uint64
 	m := message{rest: wire}
 	for m.next() {

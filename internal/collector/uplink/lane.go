@@ -15,6 +15,9 @@ const (
 	// spacing is the least time between two requests that are not full. An idle lane sends at
 	// once, and a busy one lets each request, and so each fsync of the log, carry many batches.
 	spacing = 10 * time.Millisecond
+	// spacingPerOrder is added for each caller of the last request, up to crowdedSpacing. That is longer than a
+	// server's beat, so the batches of a busy gateway wait here once, and not there again.
+	spacingPerOrder, crowdedSpacing = 3 * time.Millisecond, 24 * time.Millisecond
 	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
 	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
 	spacingPerRequest = 2 * time.Millisecond
@@ -134,7 +137,8 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		if p == nil {
 			return
 		}
-		earliest = time.Now().Add(spacing + time.Duration(len(slots)-1)*spacingPerRequest)
+		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, crowdedSpacing)
+		earliest = time.Now().Add(gap + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
 			p.finish(deliver(ctx, p.body, p.batches, l.hedgeDelay))
 			<-slots

@@ -68,7 +68,7 @@ func newReplica(t *handle) *replica {
 		handle: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
 		planChanged: make(chan struct{}, 1), state: apiv1.ShardLoading,
 	}
-	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, r.absent, r.logger)
+	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, &r.store.beat, r.absent, r.logger)
 	r.ticked.Store(int64(never))
 	return r
 }

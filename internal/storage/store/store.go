@@ -108,6 +108,7 @@ type Store struct {
 	client    *http.Client
 	responses *mirror.Client
 	raw       *remoteraw.Client
+	beat      beat
 
 	closing context.Context
 	stop    context.CancelFunc

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// The log's cost follows appends more than bytes, so under load records are kept apart.
-	recordSpacing = 25 * time.Millisecond
 	tickEvery     = time.Second
 	appendWait    = 5 * time.Second
 	appendBackoff = 100 * time.Millisecond
@@ -59,6 +57,7 @@ type writer struct {
 	stream string
 	logger *slog.Logger
 	peers  *peers
+	beat   *beat
 	wake   chan struct{}
 
 	mu         sync.Mutex // guards the rest
@@ -69,12 +68,13 @@ type writer struct {
 	window     overQuotaWindow
 
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
+	waitingSince                 time.Duration // when the write queue was last found empty
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 }
 
-func newWriter(cfg *Config, stream string, peers *peers, absent func(string) bool, logger *slog.Logger) *writer {
+func newWriter(cfg *Config, stream string, peers *peers, beat *beat, absent func(string) bool, logger *slog.Logger) *writer {
 	return &writer{
-		cfg: cfg, stream: stream, peers: peers, logger: logger, wake: make(chan struct{}, 1),
+		cfg: cfg, stream: stream, peers: peers, beat: beat, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
 		writeQueue: writeQueue{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
 	}
@@ -91,6 +91,9 @@ func (w *writer) enqueue(batches []*pendingBatch) bool {
 		return false
 	}
 	idle := w.writeQueue.queue.Len() == 0
+	if idle {
+		w.waitingSince = t
+	}
 	w.writeQueue.addAll(batches, t)
 	if idle && w.writeQueue.queue.Len() > 0 || w.pressed() {
 		pause.Nudge(w.wake)
@@ -191,6 +194,7 @@ func (w *writer) next() (p *flight, wait time.Duration) {
 	if w.sendable(t) {
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
+		w.beat.strike(t)
 	}
 	if p.overQuota > 0 {
 		p.header.flags, w.window.out = hasOverQuota, append(w.window.out, p)
@@ -214,7 +218,7 @@ func (w *writer) due(t time.Duration) time.Duration {
 	case sendable && w.pressed(), w.barrierAfter >= w.lastSent && !w.lagging():
 		return t
 	case sendable:
-		due = w.lastData + recordSpacing
+		due = w.beat.due(w.waitingSince, w.lastData)
 	case w.writeQueue.queue.Len() > 0:
 		due = t + peerPoll
 	}

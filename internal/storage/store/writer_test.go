@@ -17,7 +17,7 @@ import (
 func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
-		w := newWriter(&Config{Name: "a"}, "s", &peers{}, func(p string) bool { return p == "absent" }, nil)
+		w := newWriter(&Config{Name: "a"}, "s", &peers{}, new(beat), func(p string) bool { return p == "absent" }, nil)
 		w.start(0)
 		settle(w, wantSent(t, w, isTick|claimsLease, 0))
 		f(t, w)
@@ -348,5 +348,23 @@ func TestTheOverQuotaWindowFollowsTheCostOfApplyingAndNotTheLogsDelay(t *testing
 		if cheap, dear := serve(time.Millisecond), serve(10*time.Millisecond); cheap < 100<<10 || dear > 12<<10 {
 			t.Errorf("records took %d bytes of cheap over-quota data, and %d of dear", cheap, dear)
 		}
+	})
+}
+
+func TestWritersAppendOnOneBeat(t *testing.T) {
+	withWriter(t, func(t *testing.T, a *writer) {
+		b := newWriter(a.cfg, "other", &peers{}, a.beat, a.writeQueue.absent, nil)
+		b.start(0)
+		settle(b, wantSent(t, b, isTick|claimsLease, 0))
+		offer(a, []byte("1"))
+		offer(b, []byte("2"))
+		settle(a, wantSent(t, a, 0, 1))
+		time.Sleep(recordSpacing / 2) // One that wakes late has not missed the beat.
+		settle(b, wantSent(t, b, 0, 1))
+
+		offer(a, []byte("3"))
+		offer(b, []byte("4"))
+		wantQuiet(t, a, recordSpacing/2)
+		wantQuiet(t, b, recordSpacing/2)
 	})
 }
