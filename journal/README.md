@@ -8,7 +8,8 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 
 - [completeness](completeness.md): up to when an answer is complete, when some producer is always late
 - [streams](streams.md): why each series is judged on its own, and how whatever is missing stays named
-- [derived-summaries](derived-summaries.md): why summaries are never saved, and are made again from raw samples
+- [summaries-as-a-cache](summaries-as-a-cache.md): summaries that never hold up the log, are computed once, and are saved
+- [derived-summaries](derived-summaries.md): the first design, in which summaries were updated with each batch and never saved
 - [leases](leases.md): how an acknowledged sample gets into every later answer, on any server
 - [clocks](clocks.md): one time for the cluster, which a wrong wall clock cannot move
 - [mirrors](mirrors.md): shards on three servers, and answers from any

@@ -112,8 +112,11 @@ func checkRange(e *Evidence) *refusal.Error {
 		case e.ReadSteps == 0:
 		case !p.Read || !p.Shards.all():
 			return unproven("every shard has these steps")
-		case p.First <= p.Last && p.First < p.From:
-			return refusal.New(refusal.Unplanned, "the summaries do not reach back to %s yet; wait for the backfill, or declare a longer range", clock(p.First))
+		case p.First > p.Last || p.Lacking > p.Last:
+		case p.Shed:
+			return refusal.New(refusal.Unplanned, "the servers have no time to keep this query's summaries up to date, as others are worth more; use source=auto, or add servers")
+		default:
+			return refusal.New(refusal.Unplanned, "the summaries lack the step at %s; wait for the backfill, or declare a longer range", clock(p.Lacking))
 		}
 	}
 	return nil
@@ -155,11 +158,11 @@ func checkSequence(e *Evidence) *refusal.Error {
 		case e.ReadSteps == 0:
 		case !p.Read || !p.Shards.all():
 			return unproven("its summaries are those of the cut")
-		case p.First > p.Last || p.Stable > p.Last:
+		case p.First > p.Last || p.Stale > p.Last:
 		case e.Pinned:
 			return refusal.New(refusal.CutExpired, "the summaries have been revised since this cut; use source=auto").ForGood()
 		default:
-			return refusal.New(refusal.Unavailable, "the summaries kept changing while they were read; retry")
+			return refusal.New(refusal.Unavailable, "the summaries are being repaired after late samples; retry, or use source=auto")
 		}
 	}
 	return nil

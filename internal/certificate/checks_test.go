@@ -13,7 +13,7 @@ import (
 // very limit of what passes, so that each case below needs to move only one, and by one.
 func sound() *Evidence {
 	part := Part{Defined: true, HasValues: true, OnGrid: true, First: 4000, Last: 4000,
-		Read: true, Shards: Tally{2, 2}, From: 4000, Stable: 4001}
+		Read: true, Shards: Tally{2, 2}, Lacking: 4001, Stale: 4001}
 	return &Evidence{
 		Source: Summary, Asked: 64_000, MaxStaleness: time.Minute, Accepted: Bound{Relative, 0.01, 0.9},
 		Rosters: Tally{1, 1}, Watermark: 4000,
@@ -74,12 +74,13 @@ func TestEachFlawFailsItsCheck(t *testing.T) {
 	f(func(_ *Evidence, p *Part) { p.OnGrid = false }, "plan labels !range complete fresh accuracy", "unplanned: the query is planned, but not at these times")
 	f(func(e *Evidence, _ *Part) { e.Steps++ }, but("range"), unproven+"its summaries have every step")
 	f(func(e *Evidence, _ *Part) { e.Steps-- }, but("range"), unproven+"its summaries have every step")
-	f(func(_ *Evidence, p *Part) { p.From++ }, but("range"), "unplanned: the summaries do not reach back to 1970-01-01T00:00:04Z")
+	f(func(_ *Evidence, p *Part) { p.Lacking-- }, but("range"), "unplanned: the summaries lack the step at 1970-01-01T00:00:04Z")
+	f(func(_ *Evidence, p *Part) { p.Lacking, p.Shed = 0, true }, but("range"), "unplanned: the servers have no time")
 	f(func(_ *Evidence, p *Part) { p.Read = false }, but("range", "sequence"), unproven+"every shard has these steps")
 	f(func(_ *Evidence, p *Part) { p.Shards.Consulted-- }, but("range", "sequence"), unproven+"every shard has these steps")
 	f(func(_ *Evidence, p *Part) { p.Shards.Consulted++ }, but("range", "sequence"), unproven+"every shard has these steps")
 	f(func(_ *Evidence, p *Part) { p.Shards = Tally{} }, all, "")                         // No producer can match.
-	f(func(_ *Evidence, p *Part) { p.Last, p.From, p.Stable = 3999, 9000, 0 }, all, "")   // A subquery has no step here.
+	f(func(_ *Evidence, p *Part) { p.Last, p.Lacking, p.Stale = 3999, 0, 0 }, all, "")    // A subquery has no step here.
 	f(func(e *Evidence, p *Part) { e.Steps, e.ReadSteps, p.Read = 3, 0, false }, all, "") // All is cached.
 
 	f(func(e *Evidence, _ *Part) { e.Rosters.Needed++ }, but("complete", "fresh"), unproven+"it knows every producer")
@@ -93,8 +94,8 @@ func TestEachFlawFailsItsCheck(t *testing.T) {
 	f(func(e *Evidence, _ *Part) { e.Cached.FirstRevised-- }, but("sequence"), unproven+"its cached points are unrevised")
 	f(func(e *Evidence, _ *Part) { e.Steps, e.Cached.Steps, e.Cached.Revisions = 2, 1, Tally{} }, but("sequence"), unproven+"its cached points are unrevised")
 	f(func(e *Evidence, _ *Part) { e.Steps, e.Cached = 1, Cached{} }, all, "")
-	f(func(_ *Evidence, p *Part) { p.Stable-- }, but("sequence"), "unavailable: the summaries kept changing")
-	f(func(e *Evidence, p *Part) { e.Pinned, p.Stable = true, 4000 }, but("sequence"), "cut_expired for good")
+	f(func(_ *Evidence, p *Part) { p.Stale-- }, but("sequence"), "unavailable: the summaries are being repaired")
+	f(func(e *Evidence, p *Part) { e.Pinned, p.Stale = true, 4000 }, but("sequence"), "cut_expired for good")
 
 	f(func(e *Evidence, _ *Part) { e.Bound, e.Accepted = NoError, Bound{} }, all, "")
 	if NoError != (Bound{None, 0, 1}) {

@@ -61,11 +61,12 @@ type Part struct {
 	Unnamed   bool // a group's labels are unknown, or two series have the same
 
 	OnGrid      bool  // the plan has it on a grid that includes the steps
-	First, Last int64 // the steps that the query needs
+	First, Last int64 // the steps that are read for it
 
-	Read   bool  // the shards were asked, and the rest is what they said
-	Shards Tally // those in which a producer can match, and those that answered
-	From   int64 // the first step that every shard covers
-	Failed bool  // some producer's partial could not be computed
-	Stable int64 // the first step that has changed since the cut
+	Read    bool  // the shards were asked, and the rest is what they said
+	Shards  Tally // those in which a producer can match, and those that answered
+	Lacking int64 // the first step that one of them does not have
+	Stale   int64 // the first that one of them has only as of another position than the cut's
+	Shed    bool  // one of them has no time to keep the view up to date
+	Failed  bool  // some producer's partial could not be computed
 }

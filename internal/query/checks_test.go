@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/refusal"
 )
 
@@ -102,7 +103,7 @@ func TestPlanCheck(t *testing.T) {
 	lookback := func(r *query.Request) { r.Lookback = time.Minute }
 	question{r, `sum(x)`, epoch, []querytest.Option{lookback}}.failsOnly(t, "plan", refusal.Unplanned, "{} 3")
 
-	r.ShardOf("a").SetPlan(plan.Build(9, nil, querytest.Label, nil)) // One shard is ahead of the query node.
+	r.ShardOf("a").Tables().SetPlan(plan.Build(9, nil, querytest.Label, nil)) // One shard is ahead of the query node.
 	question{r, `sum(x)`, epoch, nil}.failsOnly(t, "plan", refusal.Unplanned, "{} 3")
 }
 
@@ -120,9 +121,40 @@ func TestRangeCheck(t *testing.T) {
 	question{r, `sum(x)`, epoch - 8*minute, nil}.failsOnly(t, "range", refusal.Unplanned, "{} 3")
 
 	r.SetPlan(plan.Query{Expr: `max(x)`})
-	question{r, `max(x)`, epoch, nil}.failsOnly(t, "range", refusal.Unplanned, "{} 2")
-	r.Backfill()
-	question{r, `max(x)`, epoch, nil}.passes(t, "{} 2")
+	question{r, `max(x)`, epoch, nil}.passes(t, "{} 2") // A little is computed on the spot.
+}
+
+// manySeries makes computing a few minutes of sum(many) more than a query may do without a turn in the exact budget.
+func manySeries(t *testing.T, r *querytest.Rig, host string, from int64, values string) {
+	var text strings.Builder
+	for i := range 10_000 {
+		fmt.Fprintf(&text, "many{instance=%q,i=\"%d\"} %s\n", host, i, values)
+	}
+	r.Push(querytest.Series(t, from, 5*time.Minute, text.String())...)
+}
+
+func TestMuchIsComputedOnlyForAClientThatTakesExactAnswersAndIsThenKept(t *testing.T) {
+	r, g := querytest.New(t, 1, epoch), engine.Grid{Start: epoch - 40*minute, End: epoch, Step: step}
+	ask := func(source certificate.Source, cut, failed string) string {
+		t.Helper()
+		a, _ := r.Ask(`sum(many)`, g, querytest.From(source), func(r *query.Request) { r.Cut = cut })
+		if got := strings.Join(failedChecks(a), " "); got != failed || failed == "" && a.Certificate.Source != certificate.Summary {
+			t.Fatalf("from %s, the checks %q failed, want %q: %+v", source, got, failed, a.Certificate)
+		}
+		return a.Certificate.Cut
+	}
+	manySeries(t, r, "a", g.Start, "1x8")
+	r.SetPlan(plan.Query{Expr: `sum(many)`, Range: time.Hour})
+	ask(certificate.Summary, "", "range")
+	ask(certificate.Auto, "", "")
+	cut := ask(certificate.Summary, "", "")
+
+	manySeries(t, r, "a", g.Start+1, "2x7")
+	ask(certificate.Summary, "", "sequence")
+	ask(certificate.Auto, "", "")
+	ask(certificate.Summary, cut, "sequence")
+	ask(certificate.Auto, cut, "")
+	ask(certificate.Summary, "", "") // The earlier cut has not replaced what was kept.
 }
 
 func TestCompleteCheck(t *testing.T) {
@@ -138,7 +170,7 @@ func TestCompleteCheckOnAFailedPartial(t *testing.T) {
 	r.Push(querytest.Series(t, epoch-minute, 15*time.Second, `y{instance="a",depot="d1",twin="1"} 1 stale`)...)
 	const expr = `count(x * on (instance) y)`
 	declare(r, expr)
-	question{r, expr, epoch, nil}.failsOnly(t, "complete", refusal.Incomplete, "{} 2")
+	question{r, expr, epoch - 2*minute, nil}.failsOnly(t, "complete", refusal.Incomplete, "{} 2")
 	if a, err := r.Ask(expr, querytest.At(epoch-minute)); err == nil || a.Certificate.Refused != "" || a.Certificate.Cut == "" {
 		t.Errorf("where the join has two partners: %v, with %+v", err, a.Certificate)
 	}
@@ -161,10 +193,10 @@ func TestSequenceCheck(t *testing.T) {
 	atCut.passes(t, "{} 3")
 
 	r.Push(querytest.Series(t, epoch-second, time.Second, `x{instance="a",late="1"} 10`)...)
-	atCut.passes(t, "{} 3") // For a moment, the revision can be undone.
 	r.Advance(5 * time.Second)
-	atCut.failsOnly(t, "sequence", refusal.CutExpired, "{} 3")
-	r.Retire("a") // Or its new series would be waited for.
+	r.Backfill()
+	atCut.passes(t, "{} 3") // The revision is undone.
+	r.Retire("a")           // Or its new series would be waited for.
 	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 13")
 }
 
@@ -197,20 +229,20 @@ func TestAccuracyCheck(t *testing.T) {
 }
 
 func TestWhatIsOverBudgetStaysExactAndExplainSaysWhy(t *testing.T) {
-	for why, change := range map[string]func(*shard.Budget){
-		"has 2 series for it":       func(b *shard.Budget) { b.ProducerSeries = 1 },
-		"samples at each step":      func(b *shard.Budget) { b.ProducerSamples = 30 },
-		"need more than the budget": func(b *shard.Budget) { b.ViewBytes = 2500 },
+	for why, change := range map[string]func(*tables.Budget){
+		"has 2 series for it":       func(b *tables.Budget) { b.ProducerSeries = 1 },
+		"samples at each step":      func(b *tables.Budget) { b.ProducerSamples = 30 },
+		"need more than the budget": func(b *tables.Budget) { b.ViewBytes = 1000 },
 	} {
 		t.Run(why, func(t *testing.T) {
 			const large = `count(max by (__name__, instance) ({__name__=~"x|y"}) or on () topk(9, {__name__=~"x|y"}))`
-			r, budget := twoHosts(t), shard.DefaultBudget()
+			r, budget := twoHosts(t), tables.DefaultBudget()
 			if x, _ := r.Engine.Explain(t.Context(), plan.Query{Expr: large}); x.Source != "summary" || x.Producers != 2 || x.Bytes == 0 {
 				t.Errorf("within the default budget: %+v", x)
 			}
 			change(&budget)
 			for _, s := range r.Shards {
-				s.SetBudget(budget)
+				s.Tables().SetBudget(budget)
 			}
 			queries := []plan.Query{{Expr: large, Range: 20 * time.Minute}, {Expr: `count(x)`}}
 			explain := func(when string) {

@@ -11,6 +11,9 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
+	"vouch/internal/storage/tables/block"
+	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -35,22 +38,16 @@ type cutState struct {
 type scratch struct {
 	reading   roster.Reading
 	matched   []bool // by shard: some producer there may have samples for the query
-	requests  []shard.ReadRequest
-	responses []shard.ReadResponse // by placeholder
-	rows      rows
+	requests  []tables.ReadRequest
+	responses []tables.ReadResponse // by placeholder
+	merger    block.Merger
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) responsesFor(placeholders int) []shard.ReadResponse {
+func (s *scratch) responsesFor(placeholders int) []tables.ReadResponse {
 	s.responses = slices.Grow(s.responses[:0], placeholders)[:placeholders]
 	return s.responses
-}
-
-func (s *scratch) rowsOf(first, end int) *rows {
-	r := &s.rows
-	r.placeholder, r.grid, r.responses, r.picks, r.names = first, s.requests[first].Rows, s.responses[first:end], nil, nil
-	return r
 }
 
 func (v *cutState) release() {
@@ -59,7 +56,7 @@ func (v *cutState) release() {
 		for i := range s.responses {
 			s.responses[i].Reset()
 		}
-		s.rows.picks, s.rows.names = nil, nil
+		s.merger.Reset(summary.Sum, engine.Grid{})
 		scratches.Put(s)
 	}
 }

@@ -35,55 +35,48 @@ type filling struct {
 
 const pointBytes = 16
 
-// fill merges the shards' rows, step by step.
-func (a *attempt) fill(r *rows) (filling, error) {
-	h, part := a.variant.Placeholders[r.placeholder], &a.evidence.Parts[r.placeholder]
-	f := filling{name: h.Name}
-	m, n := &r.merger, r.grid.Len()
-	m.Reset(h.Part.Merge.Kind)
+// fill merges the blocks of a placeholder and its siblings, step by step.
+func (a *attempt) fill(first, end int) (filling, error) {
+	h, part, g := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch.requests[first].Grid
+	f, m, n := filling{name: h.Name}, &a.scratch.merger, g.Len()
 	if kind := h.Part.Merge.Kind; kind == summary.Quantile || kind == summary.Ranks || kind == summary.Distinct {
 		f.bounds = make([]stepBound, n)
 	}
-	var series []int // for each of the merger's groups, once it has a point
-	var grown int64  // bytes, at the last step
+	if !a.addBlocks(first, end) {
+		return f, errCheck
+	}
+	series := make([]int32, m.Len()) // for each of the merger's groups once it has a point: its position, plus one
+	var grown int64                  // bytes, at the last step
 	for step := range n {
-		m.Clear()
-		for x := range r.responses {
-			for cells, i := r.responses[x].Cells, step; i < len(cells); i += n {
-				if a.mergeCell(r, cells[i]) != nil {
-					part.Failed = true
-					return f, errCheck
-				}
-			}
+		states, err := m.Step(step)
+		if part.Failed = err != nil; part.Failed {
+			return f, errCheck
 		}
 		if err := a.charge(meter.Cost{Bytes: grown, Work: int64(m.Len())}); err != nil {
 			return f, err
 		}
-		losing := losers(h, m)
+		losing := losers(h, states)
 		grown = 0
-		for i := range m.Len() {
-			group, state := m.At(i)
-			if i == len(series) {
-				series = append(series, -1)
-			}
+		for i := range states {
+			state := &states[i]
 			if part.Unnamed = h.Op == 0 && state.Count() > 1; part.Unnamed {
 				return f, errCheck
 			}
 			if state.Empty() || losing(state) {
 				continue
 			}
-			if series[i] < 0 {
-				l, ok := r.mergedLabels(group)
+			if series[i] == 0 {
+				l, ok := partial.LabelsOf(m.Key(i))
 				part.Unnamed = !ok
 				if !ok {
 					return f, errCheck
 				}
-				series[i] = len(f.values)
 				f.addSeries(l, n-step)
-				grown += pointBytes * int64(cap(f.values[series[i]].Floats))
+				series[i] = int32(len(f.values))
+				grown += pointBytes * int64(cap(f.values[series[i]-1].Floats))
 			}
 			grown += pointBytes
-			if !f.addPoint(h, series[i], r.grid.At(step), state) {
+			if !f.addPoint(h, int(series[i]-1), g.At(step), state) {
 				a.evidence.Inexact = "a group has samples that the engine treats specially, such as histograms among floats"
 				return f, errCheck
 			}
@@ -98,9 +91,29 @@ func (a *attempt) fill(r *rows) (filling, error) {
 	return f, nil
 }
 
+// addBlocks gives the merger the responses. If it reports false, the evidence says why.
+func (a *attempt) addBlocks(first, end int) (ok bool) {
+	h, part, s := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch
+	var regroup func(key string) (string, bool)
+	if h.Apart != nil { // The groups were kept apart by some labels, so that the query's lists can pick among them.
+		regroup = func(key string) (string, bool) {
+			l, named := partial.LabelsOf(key)
+			part.Unnamed = part.Unnamed || !named
+			return partial.Key(h.Regroup.Group(l)), a.query.lists.picks(l, h.Apart)
+		}
+	}
+	s.merger.Reset(h.Part.Merge.Kind, s.requests[first].Grid)
+	for i := first; i < end; i++ {
+		for _, b := range s.responses[i].Blocks {
+			part.Failed = part.Failed || s.merger.Add(b, regroup) != nil
+		}
+	}
+	return !part.Failed && !part.Unnamed
+}
+
 // losers returns a test for the series that topk or bottomk is sure to pass over at this step, so
 // that a thousand hosts need not be named and sorted to show five.
-func losers(h *plan.Placeholder, m *partial.Merger) func(*summary.State) bool {
+func losers(h *plan.Placeholder, states []summary.State) func(*summary.State) bool {
 	score := func(s *summary.State) float64 {
 		v, hist := s.Value()
 		if hist != nil {
@@ -111,9 +124,8 @@ func losers(h *plan.Placeholder, m *partial.Merger) func(*summary.State) bool {
 		return v
 	}
 	var best []float64 // ascending, from the runner-up
-	for i := 0; h.Best > 0 && i < m.Len(); i++ {
-		_, state := m.At(i)
-		if v := score(state); !math.IsNaN(v) && (len(best) <= h.Best || v > best[0]) {
+	for i := 0; h.Best > 0 && i < len(states); i++ {
+		if v := score(&states[i]); !math.IsNaN(v) && (len(best) <= h.Best || v > best[0]) {
 			at, _ := slices.BinarySearch(best, v)
 			best = slices.Insert(best, at, v)
 			best = best[max(0, len(best)-h.Best-1):]

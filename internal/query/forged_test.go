@@ -45,10 +45,11 @@ func expectForgeryRefused(t *testing.T, expr string, group labels.Labels) {
 		own := at(`x{instance="liar",depot="near"} 1`)[0]
 		b.Samples.Add(own.Metric, own.Floats, nil)
 		r.Send(b)
+		r.Backfill()
 		sealed = r.Now()
 	}
 	r.Advance(time.Second)
-	if r.Shards[0].Work().Rejected == 0 {
+	if r.Shards[0].Tables().Counts().Rejected == 0 {
 		t.Errorf("%s: no partial was refused", expr)
 	}
 	expectSourcesAgree(t, r, expr, sealed)

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
@@ -36,14 +37,18 @@ func TestARevisionDoesNotTakeBackAHistogramThatWasNeverAdded(t *testing.T) {
 	push(`instance="a",s="1"`, 10, 0, 9) // Only a read as wide as the backfill's meets the late one.
 	push(`instance="a",s="2"`, 3, 2)
 	push(`instance="b"`, 1, 0)
-	r.Declare(plan.Query{Expr: `sum(h)`, Range: 15 * time.Minute})
+	push(`instance="c"`, 1, 0) // With only two hosts, starting afresh would be no more work.
+	r.SetPlan(plan.Query{Expr: `sum(h)`, Range: 15 * time.Minute})
+	if _, err := r.Ask(`sum(h)`, engine.Grid{Start: now - 15*minute, End: now, Step: step}); err != nil {
+		t.Fatal(err)
+	}
 	if sum(certificate.Summary).CounterResetHint == sum(certificate.Exact).CounterResetHint {
 		t.Fatal("the width of a read no longer changes this hint; find one that does, or drop Result.Fragile")
 	}
 
 	push(`instance="a",s="2"`, 1)
 	r.Advance(15 * time.Second) // Its next sample is waited for.
-	if got, want := sum(certificate.Summary), sum(certificate.Exact); got.Count != 59 || got.CounterResetHint != want.CounterResetHint {
+	if got, want := sum(certificate.Summary), sum(certificate.Exact); got.Count != 79 || got.CounterResetHint != want.CounterResetHint {
 		t.Errorf("summaries have %v with the hint %d, and raw samples %v with %d", got, got.CounterResetHint, want, want.CounterResetHint)
 	}
 }

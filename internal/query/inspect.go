@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 
@@ -13,15 +12,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
-	"vouch/internal/sched/meter"
-	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
-
-// cellBytes is what reading one step of one shard takes.
-const cellBytes = 48
-
-// nowhere is a grid with no steps.
-var nowhere = engine.Grid{Start: 1, End: 0, Step: 1}
 
 // inspect chooses a view for each placeholder, and gathers the shards' evidence on it, with their rows
 // for the steps that the results cache m, which may be nil, does not have.
@@ -34,36 +26,56 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	if len(a.silentTargets()) > 0 {
 		e.Unplannable = errors.New("it is a rule on `up`, and some of its targets are silent")
 	}
-	if a.reading.Unsummarized {
-		e.Unplannable = errors.New("they wait for a producer whose usual delay is beyond its max_staleness")
-	}
 	if e.Unplannable != nil {
 		return nil
 	}
+	for {
+		deferred, err := a.gather(ctx, m)
+		if deferred == batch.Forever || err != nil {
+			return err
+		}
+		// The summaries are about to have that step. The answer stops short of it, as it would have a moment ago.
+		a.setWatermark(deferred - 1)
+	}
+}
+
+// gather is inspect at the present watermark. It returns the first step that some shard has put off, if any.
+func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, err error) {
+	e := &a.evidence
 	// A cut fixes the watermark too, so that the same request gives the same answer from either source.
+	grain := int64(1)
 	if a.grid.Step == 0 && (a.req.Cut == "" || a.req.Source == certificate.Summary) {
-		a.alignInstant()
+		grain = a.alignInstant()
 	}
 	if l := a.query.lists; l != nil {
 		a.listsFallShort = a.unlisted(ctx)
 		e.Unlisted = a.listsFallShort && l.all.has(a.variant)
 	}
-	a.fresh = a.grid
+	a.fresh, e.Cached = a.grid, certificate.Cached{}
 	if m != nil && a.grid.Len() > 0 {
 		a.fresh = a.trim(m)
 	}
 	e.Steps, e.ReadSteps = a.grid.Len(), min(a.grid.Len(), a.fresh.Len())
 	candidates := a.candidates()
-	if m != nil && a.grid.Len() > 0 && a.fresh.Len() == 0 { // Its points were certified, and no revision has touched them.
-		a.heed(m.notes)
-		return nil
+	if e.Unlisted || slices.ContainsFunc(e.Parts, func(p certificate.Part) bool { return !p.OnGrid }) || e.Stale() != nil {
+		e.Steps, e.ReadSteps, e.Cached = 0, 0, certificate.Cached{} // It has failed, so no step is answered.
+		return batch.Forever, nil
 	}
-	notes, err := a.readShards(ctx, candidates)
+	var notes []partial.Annotation
+	if e.ReadSteps > 0 {
+		mayDefer := e.Asked - e.MaxStaleness.Milliseconds() + grain
+		if a.req.Cut != "" || a.doubt.reason() != "" {
+			mayDefer = batch.Forever
+		}
+		if notes, deferred, err = a.readViews(ctx, candidates, mayDefer); deferred != batch.Forever || err != nil {
+			return deferred, err
+		}
+	}
+	if m != nil && !slices.Contains(notes, partial.Unusual) {
+		notes = m.remember(notes, a.fresh.End, a.grid.Start)
+	}
 	a.heed(notes)
-	if m != nil {
-		m.notes = notes
-	}
-	return err
+	return batch.Forever, nil
 }
 
 // candidates sets out the plan's evidence, and returns for each placeholder the views that are on its grid.
@@ -77,86 +89,10 @@ func (a *attempt) candidates() [][]plan.Entry {
 		if slices.ContainsFunc(entries, offGrid) {
 			all[i] = slices.DeleteFunc(slices.Clone(entries), offGrid)
 		}
-		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0, First: g.Start, Last: g.End}
+		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0}
 	}
 	a.evidence.Parts = parts
 	return all
-}
-
-// readShards fills a read response for each placeholder from its first candidate that reaches back far enough.
-func (a *attempt) readShards(ctx context.Context, candidates [][]plan.Entry) (notes []partial.Annotation, err error) {
-	placeholders, parts := a.variant.Placeholders, a.evidence.Parts
-	if slices.ContainsFunc(parts, func(p certificate.Part) bool { return !p.OnGrid }) {
-		return nil, nil
-	}
-	responses := a.scratch.responsesFor(len(placeholders))
-	wantRows := a.fresh.Len() > 0 && !a.evidence.Unlisted && a.evidence.Stale() == nil
-	for again := true; again; {
-		requests := a.scratch.requests[:0]
-		for i, h := range placeholders {
-			ask := shard.ReadRequest{View: candidates[i][0].ID, Grid: h.Grid(a.grid), Rows: nowhere}
-			responses[i].Reset()
-			if wantRows {
-				ask.Rows = h.Grid(a.fresh)
-				cells := int64(min(ask.Rows.Len(), math.MaxInt32)) * int64(len(a.shards))
-				if err := a.charge(meter.Cost{Bytes: cells * cellBytes, Work: cells}); err != nil {
-					return nil, err
-				}
-			}
-			requests = append(requests, ask)
-		}
-		if a.scratch.requests, err = requests, a.ask(ctx, requests, responses); err != nil {
-			return nil, err
-		}
-		again = false
-		for i, x := range responses {
-			if (x.Dropped || x.From > parts[i].First) && len(candidates[i]) > 1 {
-				candidates[i], again = candidates[i][1:], true
-			}
-		}
-	}
-	for i, x := range responses {
-		p := &parts[i]
-		p.Read, p.Shards = true, certificate.Tally{Needed: a.matchedShards(), Consulted: x.Shards}
-		p.Dropped, p.OverBudget, p.Failed, p.From, p.Stable = x.Dropped, x.OverBudget, x.Failed, x.From, x.Stable
-		for _, n := range x.Notes {
-			if !slices.Contains(notes, n) {
-				notes = append(notes, n)
-			}
-		}
-	}
-	slices.Sort(notes)
-	return notes, nil
-}
-
-func (a *attempt) matchedShards() (n int) {
-	for _, matched := range a.scratch.matched {
-		if matched {
-			n++
-		}
-	}
-	return n
-}
-
-// ask puts the requests to every shard in which a producer can match.
-func (a *attempt) ask(ctx context.Context, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
-	var distant []shard.Place
-	for i, reader := range a.shards {
-		if !a.scratch.matched[i] {
-			continue
-		}
-		if s, local := reader.(*shard.Shard); local {
-			for j := range requests {
-				s.Read(&requests[j], a.cut.positions[i], &responses[j])
-			}
-		} else {
-			distant = append(distant, shard.Place{Shard: i, Position: a.cut.positions[i]})
-		}
-	}
-	if len(distant) == 0 {
-		return nil
-	}
-	return a.cfg.Distant(ctx, distant, requests, responses)
 }
 
 func (a *attempt) heed(notes []partial.Annotation) {
@@ -186,7 +122,7 @@ func (a *attempt) placed(note string) string {
 
 // alignInstant holds the watermark back to the newest complete step, if the time asked for lies
 // between that and the next. The answer then says that it is for that step.
-func (a *attempt) alignInstant() {
+func (a *attempt) alignInstant() (step int64) {
 	t, step := a.grid.End, int64(1)
 	for _, h := range a.variant.Placeholders {
 		entries := a.plan.Lookup(h.Part)
@@ -199,6 +135,7 @@ func (a *attempt) alignInstant() {
 	if newest := partial.Floor(a.evidence.Watermark, step); t > newest {
 		a.setWatermark(newest)
 	}
+	return step
 }
 
 func (a *attempt) offGrid() bool {

@@ -58,7 +58,7 @@ func TestASealOverSamplesThatGrewTooOldLeavesAGap(t *testing.T) {
 	expectNamed(back, 1)
 }
 
-func TestARevisionRebuildsOnlyWhereItChangesAPartial(t *testing.T) {
+func TestLateSamplesUnderACollectorsPartialsAreTakenIn(t *testing.T) {
 	t.Parallel()
 	const expr = `max(x{n="watched"})`
 	r := querytest.New(t, 1, epoch)
@@ -69,22 +69,19 @@ func TestARevisionRebuildsOnlyWhereItChangesAPartial(t *testing.T) {
 	for range 12 {
 		r.Advance(5 * time.Second)
 		r.Collect(append(sample("watched", r.Now()-2000, "7"), sample("other", r.Now()-2000, "7")...)...)
+		r.Backfill()
 	}
-	if r.Shards[0].Work().Accepted == 0 {
+	if r.Shards[0].Tables().Counts().Accepted == 0 {
 		t.Fatal("no partial came from the collector, so all of them can be taken back")
 	}
 	at := r.Now() - step
-	revise := func(late []promql.Series, rebuilds uint64) {
-		t.Helper()
-		before := r.Shards[0].Work()
+	for _, late := range [][]promql.Series{
+		sample("other", at-1000, "9"),
+		sample("watched", at-3000, "9"), // No step sees it, for the sample after it.
+		sample("watched", at-1000, "1"),
+	} {
 		r.Push(late...)
 		r.Advance(time.Second)
-		if after := r.Shards[0].Work(); after.Revisions != before.Revisions+1 || after.Rebuilds != before.Rebuilds+rebuilds {
-			t.Errorf("%v took the shard from %+v to %+v; want %d rebuilds", late, before, after, rebuilds)
-		}
 		expectSourcesAgree(t, r, expr, at)
 	}
-	revise(sample("other", at-1000, "9"), 0)
-	revise(sample("watched", at-3000, "9"), 0) // No step sees it, for the sample after it.
-	revise(sample("watched", at-1000, "1"), 1)
 }

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 )
 
 // A memoryLog holds the control stream, since the real log's sockets would stop simulated time.
@@ -86,7 +87,7 @@ func (l *learner) wait() {
 	l.Push(querytest.Between(l.series, before, l.Now())...)
 	if p := l.control.Plan(); p != l.applied {
 		for _, s := range l.Shards {
-			s.SetPlan(p)
+			s.Tables().SetPlan(p)
 		}
 		l.applied = p
 	}
@@ -258,10 +259,10 @@ func TestAQuestionAboutThePastIsLearnedOrToldThatItWillNotBe(t *testing.T) {
 func TestALearnedQueryIsDroppedByItsCostOrByAnOperator(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		l, budget := newLearner(t), shard.DefaultBudget()
+		l, budget := newLearner(t), tables.DefaultBudget()
 		budget.ProducerSamples = 1000
 		for _, s := range l.Shards {
-			s.SetBudget(budget)
+			s.Tables().SetBudget(budget)
 		}
 		const cheap, costly = "sum(requests_total)", "sum(rate(requests_total[30d]))"
 		ask := func(expr string) string {

@@ -20,14 +20,8 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/refusal"
-)
-
-const (
-	// attempts bounds the rereads of a query that keeps meeting a change in mid-publication. The
-	// pauses grow fourfold, since a mirror has to hear of it first.
-	attempts   = 5
-	retryPause = 200 * time.Microsecond
 )
 
 // Config ties an engine to its server.
@@ -38,7 +32,7 @@ type Config struct {
 	// ShardsFor, if not nil, is Shards for a read that can do with less. If it gives a needed shard unconfirmed, doubt says why.
 	ShardsFor func(context.Context, shard.Need) (_ []shard.Reader, doubt string, _ error)
 	// Distant adds to each ask's read response the shards that Shards gave mirrors of.
-	Distant func(context.Context, []shard.Place, []shard.ReadRequest, []shard.ReadResponse) error
+	Distant func(context.Context, []shard.Place, []tables.ReadRequest, []tables.ReadResponse) error
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -28,9 +29,9 @@ const resultsShare = 16
 // request, and is left out while copying.
 type resultsCache struct {
 	mu        sync.Mutex
-	positions []uint64             // the cut at which its points were last known to hold; nil if they are not to be kept
-	taken     int64                // when that cut was
-	notes     []partial.Annotation // on the views that they came from
+	positions []uint64                     // the cut at which its points were last known to hold; nil if they are not to be kept
+	taken     int64                        // when that cut was
+	notes     map[partial.Annotation]int64 // on the views that they came from, with the last step that had each
 
 	grid      engine.Grid
 	series    []*cachedSeries // sorted by labels
@@ -120,6 +121,7 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m, proof)
 	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
 		m.grid, m.series, m.bounds, m.annotated = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil, nil
+		m.notes = nil
 	} else {
 		m.keep(first, end)
 	}
@@ -127,6 +129,21 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	proof.Last = min(m.grid.End, g.End)
 	proof.Steps = engine.Grid{Start: g.Start, End: proof.Last, Step: g.Step}.Len()
 	return engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}
+}
+
+// remember takes the notes on the steps up to last, and returns all those on the steps from first on.
+func (m *resultsCache) remember(notes []partial.Annotation, last, first int64) []partial.Annotation {
+	if m.notes == nil && len(notes) > 0 {
+		m.notes = map[partial.Annotation]int64{}
+	}
+	for _, n := range notes {
+		m.notes[n] = last
+	}
+	if len(m.notes) == 0 {
+		return nil
+	}
+	maps.DeleteFunc(m.notes, func(_ partial.Annotation, seen int64) bool { return seen < first })
+	return slices.Sorted(maps.Keys(m.notes))
 }
 
 // refresh adds the fresh steps to a results cache, and answers from it.

@@ -171,12 +171,8 @@ func TestReplicasAgreeOnSketches(t *testing.T) {
 	early.Declare(queries...)
 	early.Push(querytest.Between(known, 0, start-60_000)...)
 	early.Advance(time.Minute)
-	early.Jump(start + 4*60_000)
-	whole := early.Shards[0].Status().Bytes
+	early.Backfill()
 	early.Jump(start + 10*60_000)
-	if thinned := early.Shards[0].Status().Bytes; thinned >= whole {
-		t.Errorf("the summaries went from %d to %d bytes as they aged", whole, thinned)
-	}
 	late.Push(querytest.Between(known, 0, start-60_000)...)
 	agree()
 

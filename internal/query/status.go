@@ -42,6 +42,7 @@ func (e *Engine) Rollout(ctx context.Context) (apiv1.Rollout, error) {
 	for _, s := range shards {
 		status := s.Status()
 		r.Active, r.Backfilling = min(r.Active, status.Plan), r.Backfilling || status.Backfilling
+		r.Shed = max(r.Shed, status.Shed)
 		r.CollectorsBehind, r.Bytes = r.CollectorsBehind+status.CollectorsBehind, r.Bytes+status.Bytes
 	}
 	if r.Active < p.Version {

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -34,28 +33,24 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		m.mu.Lock() // Before the cut is fixed, so that a results cache's cuts only move forward.
 		defer m.mu.Unlock()
 	}
-	for i := range attempts {
-		a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
-		if err := a.look(ctx, certificate.Summary); err != nil {
+	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
+	if err := a.look(ctx, certificate.Summary); err != nil {
+		return nil, err
+	}
+	if a.reading.Unsummarized {
+		m = nil // A producer that is not waited for can change these points, and that is no revision.
+	}
+	if err := a.inspect(ctx, m); err != nil {
+		return nil, err
+	}
+	if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
+		if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
+			a.certify() // The cut lets a client see the same error again.
 			return nil, err
 		}
-		if err := a.inspect(ctx, m); err != nil {
-			return nil, err
-		}
-		if _, failure = a.evidence.Verify(make([]certificate.Check, 0, 7)); failure == nil {
-			if err := a.answerFrom(ctx, m); err != nil && err != errCheck {
-				a.certify() // The cut lets a client see the same error again.
-				return nil, err
-			}
-		}
-		if failure = a.certify(); failure == nil {
-			return nil, nil
-		} else if a.evidence.Blank {
-			return nil, failure // The raw store lacks the same producers.
-		} else if failure.Reason != refusal.Unavailable {
-			break
-		}
-		time.Sleep(retryPause << (2 * i))
+	}
+	if failure = a.certify(); failure != nil && a.evidence.Blank {
+		return nil, failure // The raw store lacks the same producers.
 	}
 	return failure, nil
 }
@@ -86,8 +81,7 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool) (r result, err er
 		for end < len(split.Placeholders) && split.Placeholders[end].Sibling {
 			end++
 		}
-		rows := a.scratch.rowsOf(first, end)
-		f, err := a.fill(rows)
+		f, err := a.fill(first, end)
 		if err != nil {
 			return r, err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 )
 
@@ -125,12 +126,21 @@ func (w *world) send(h *host, through func(...promql.Series), series []promql.Se
 
 // backfillSlowly lets late samples land in the middle of a backfill.
 func (w *world) backfillSlowly(t testing.TB) {
+	var jobs []*tables.Job
 	for _, s := range w.Shards {
-		if _, err := s.Backfill(); err != nil {
-			t.Fatal(err)
+		s.Tables().NewSteps()
+		if job := s.Tables().History().Start(); job.Step() {
+			jobs = append(jobs, job)
 		}
 	}
 	w.step()
+	for _, job := range jobs {
+		for job.Step() {
+		}
+		if job.Err() != nil {
+			t.Fatal(job.Err())
+		}
+	}
 	w.Backfill()
 }
 

@@ -18,8 +18,8 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
@@ -60,7 +60,7 @@ type Tuning struct {
 	ScrubRate      int64
 	Memory         memory.Size // zero for what is available
 	Exact          exact.Config
-	PlanBudget     shard.Budget
+	PlanBudget     tables.Budget
 	BarrierReads   bool
 	Alerting       ruler.Settings
 }
@@ -69,7 +69,7 @@ type Tuning struct {
 func Defaults() Tuning {
 	return Tuning{
 		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
-		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: shard.DefaultBudget(),
+		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: tables.DefaultBudget(),
 		QueryTimeout: 2 * time.Minute, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
 	}
 }

@@ -3,7 +3,7 @@ package server
 import (
 	"vouch/internal/log/placement"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 )
 
 // pressure is what this server's ticks tell its shards.
@@ -18,7 +18,7 @@ func (s *server) pressure() roster.Pressure {
 }
 
 // planBudget divides the summaries' share of memory among the shards that one of so many servers holds.
-func (t Tuning) planBudget(servers int) shard.Budget {
+func (t Tuning) planBudget(servers int) tables.Budget {
 	held := min(t.Shards, (t.Shards*placement.Replicas+servers-1)/servers)
 	b := t.PlanBudget
 	b.ShardBytes = min(b.ShardBytes, t.Memory.Summaries()/int64(held))

@@ -82,6 +82,21 @@ func (r reading) shards(b *api.Backend) {
 func (r reading) replica(s apiv1.ShardStatus, shard []string) {
 	r.counter("vouch_shard_samples_total", "Samples that this replica has acknowledged, replays included. Every copy counts them.", s.Samples, shard...)
 	r.counter("vouch_shard_refused_samples_total", "Samples that it will never take: too old, too new, in conflict or over a limit.", s.Refused, shard...)
+	for _, c := range []struct {
+		name, help string
+		n          uint64
+	}{
+		{"partials_taken", "Collectors' partials that went into summaries.", s.Summaries.Accepted},
+		{"partials_rejected", "Collectors' partials that were not from exactly the saved samples.", s.Summaries.Rejected},
+		{"partials_repaired", "Times that this replica computed one view for one producer from raw samples.", s.Summaries.Evaluated},
+		{"summary_repairs", "Runs of steps in which only the producers with late samples were computed again.", s.Summaries.Repairs},
+		{"summary_rebuilds", "Runs for which that was tried, and all producers had to be computed.", s.Summaries.Rebuilds},
+		{"summary_computing_reads", "Reads that first computed what the summaries lacked.", s.Summaries.OnDemand},
+		{"summary_copied_steps", "Steps of one view that were taken from another replica.", s.Summaries.Copied},
+		{"summary_loaded_steps", "Steps of one view that were taken from disk at the start.", s.Summaries.Loaded},
+	} {
+		r.counter("vouch_shard_"+c.name+"_total", c.help, c.n, shard...)
+	}
 	r.gauge("vouch_shard_series", "Series within retention.", float64(s.Series), shard...)
 	r.counter("vouch_shard_scrubbed_bytes_total", "Stored samples that were read back from the disk and checked.", s.Scrubbed, shard...)
 	r.counter("vouch_shard_repaired_segments_total", "Damaged files that were written anew.", s.Repaired, shard...)
@@ -104,6 +119,7 @@ func (r reading) plan(b *api.Backend) {
 	r.gauge("vouch_plan_active_version", "The plan that every shard keeps.", float64(rollout.Active))
 	r.gauge("vouch_plan_backfilling", "1 until summaries cover every planned range.", bit(rollout.Backfilling))
 	r.gauge("vouch_plan_collectors_behind", "Live collectors on an older plan, whose work the servers do.", float64(rollout.CollectorsBehind))
+	r.gauge("vouch_plan_shed_views", "Views that some shard has no time to keep up to date, and computes only when they are read.", float64(rollout.Shed))
 	r.gauge("vouch_plan_memory_bytes", "One copy of all shards' summaries.", float64(rollout.Bytes))
 }
 

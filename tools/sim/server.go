@@ -13,6 +13,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -26,11 +27,12 @@ const (
 type server struct {
 	*world
 	machine
-	index    int
-	name     string
-	disks    []disk
-	replicas []*replica // by shard; nil while it is down
-	engine   *query.Engine
+	index     int
+	name      string
+	disks     []disk
+	summaries map[*log][][]byte // all that it has saved
+	replicas  []*replica        // by shard; nil while it is down
+	engine    *query.Engine
 
 	lag      int64 // how old a record is when it gets to see it
 	paused   bool  // it neither reads nor writes the log, but does answer
@@ -50,11 +52,11 @@ type replica struct {
 
 	plan      *plan.Plan
 	caughtUp  bool
-	opened    uint64 // the position of the checkpoint that it started from
-	filling   uint64 // the last at which it was backfilling
-	ticked    int64  // when it sent its last tick
-	ticking   bool   // it has yet to see that tick
-	confirmed int64  // when it sent the last one that it has seen
+	opened    uint64         // the position of the checkpoint that it started from
+	jobs      [2]*tables.Job // under way: for new steps, and for history
+	ticked    int64          // when it sent its last tick
+	ticking   bool           // it has yet to see that tick
+	confirmed int64          // when it sent the last one that it has seen
 	holders   lease.Holders
 	held      []held
 }
@@ -99,6 +101,7 @@ func (s *server) start() {
 				r.holders.Ticked(name, s.monotonic())
 			}
 		}
+		r.loadSummaries()
 		s.replicas[i] = r
 		if (s.index+i)%2 == 1 {
 			r.mirror = mirrortest.New(producerLabel, r.holder)
@@ -116,16 +119,9 @@ func (s *server) stop() {
 	for i, r := range s.replicas {
 		s.replicas[i] = nil
 		if r != nil {
-			s.count(r.core.Work())
+			s.count(r.core.Tables().Counts())
 			s.must(r.disk.close())
 		}
-	}
-}
-
-func (s *server) count(w shard.Work) {
-	for name, n := range map[string]uint64{"partials accepted": w.Accepted, "partials rejected": w.Rejected,
-		"repairs": w.Repairs, "revisions": w.Revisions, "rebuilds": w.Rebuilds} {
-		s.reached[name] += int(n)
 	}
 }
 
@@ -164,7 +160,7 @@ func (r *replica) others() (all []*replica) {
 func (r *replica) holder() *shard.Shard {
 	for _, o := range r.others() {
 		ahead := o.core.Roster().Clock() - r.core.Roster().Clock()
-		if ahead > 0 && ahead < 2*second && o.plan == r.plan && !o.core.Status().Backfilling && o.filling <= r.core.Position() {
+		if ahead > 0 && ahead < 2*second && o.plan == r.plan && !o.core.Status().Backfilling {
 			return o.core
 		}
 	}
@@ -300,23 +296,10 @@ func (r *replica) release() {
 	})
 }
 
-// summarize hands the shard its plan, and does a little of its backfill between reads of the log.
-func (r *replica) summarize() {
-	s := r.server
-	if r.caughtUp && r.plan != s.plan {
-		r.plan = s.plan
-		r.core.SetPlan(r.plan)
-	}
-	if r.plan != nil && r.core.Status().Backfilling && s.chance(0.15) {
-		r.filling = r.core.Position()
-		_, err := r.core.Backfill()
-		s.must(err)
-	}
-}
-
 func (s *server) checkpoint() {
 	for _, r := range s.replicas {
 		if r != nil && r.core.Position() > 0 {
+			r.saveSummaries()
 			s.must(r.disk.save(r.core.Position(), r.core.Checkpoint()))
 		}
 	}

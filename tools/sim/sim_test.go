@@ -20,7 +20,8 @@ var (
 
 // rare lists what a run must have reached for its passing to mean anything.
 var rare = []string{
-	"partials accepted", "partials rejected", "repairs", "revisions", "rebuilds", "fenced", "restored", "checkpoints compared",
+	"partials accepted", "partials rejected", "repairs", "rebuilds", "computed for a query", "steps copied", "steps loaded", "damaged summaries",
+	"fenced", "restored", "checkpoints compared",
 	"leases waited out", "summary answers", "exact answers", "stale answers", "incomplete answers", "groups withheld",
 	"named as absent", "named as down", "named as gap", "cuts repeated from summary", "cuts repeated from exact", "cuts expired", "clock steps",
 	"mirrors fed by a peer",

@@ -77,7 +77,7 @@ func (c *Cluster) Wipe() {
 	c.t.Cleanup(func() { raw.Close() })
 	c.raw, c.shard = raw, shard.New(c.label, raw)
 	c.apply(nil)
-	c.shard.SetPlan(c.plan)
+	c.shard.Tables().SetPlan(c.plan)
 }
 
 // SetFault applies to every request from now on.
@@ -103,7 +103,7 @@ func (c *Cluster) Declare(exprs ...string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.plan = plan.Build(c.plan.Version+1, queries, c.label, c.plan)
-	c.shard.SetPlan(c.plan)
+	c.shard.Tables().SetPlan(c.plan)
 }
 
 // ProducerLabel is as for uplink.Uplink.
@@ -168,12 +168,8 @@ func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
 		c.check(err)
 		verdicts, c.admitted = append(verdicts, a.Verdict), append(c.admitted, a)
 	}
-	for more := true; more; {
-		c.check(c.shard.Publish())
-		var err error
-		more, err = c.shard.Backfill()
-		c.check(err)
-	}
+	c.check(c.shard.Publish())
+	c.check(c.shard.Tables().CatchUp())
 	return verdicts
 }
 

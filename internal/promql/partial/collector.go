@@ -7,7 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 )
 
@@ -26,6 +28,7 @@ type Evaluator struct {
 	names      []labels.Labels
 	tasks      []Task
 	frame      Frame
+	groups     groupStates
 	overrun    map[plan.ID]bool // views that are left to the shard, which drops them if it fares no better
 }
 
@@ -56,16 +59,12 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 		if errors.Is(r.Err, ErrOverrun) {
 			e.overrun[t.View.ID] = true
 		}
-		if r.Err != nil || len(r.rows) > maxRowBytes || slices.Contains(r.Notes, Unusual) {
+		if r.Err != nil || slices.Contains(r.Notes, Unusual) {
 			continue // The shard meets the same trouble when it repairs, and can record it.
 		}
-		var groups []labels.Labels
-		if _, known := t.Yields(r.rows, e.names, nil); !known { // Only the engine gives such rows, and it names them all.
-			groups = slices.Clone(r.Groups)
-		}
-		for step := range g.Len() {
-			partials = append(partials, batch.Partial{View: t.View.ID, Step: g.At(step), Groups: groups, Rows: slices.Clone(r.Rows(step))})
-		}
+		e.groups.reset(def.Merge.Kind, g.Len())
+		r.AddTo(&e.groups, g.Start)
+		partials = e.groups.appendPartials(partials, t, g)
 	}
 	return partials
 }
@@ -75,7 +74,61 @@ func (e *Evaluator) bind(series []promql.Series, generation uint64) {
 	for i, s := range series {
 		e.names[i] = s.Metric
 	}
+	var binder Binder
 	for _, m := range e.index.Match(e.names) {
-		e.tasks = append(e.tasks, Bind(m, e.names, nil))
+		e.tasks = append(e.tasks, Task{m.View, binder.Bind(m, e.names)})
 	}
+}
+
+// groupStates is the Sink of one task.
+type groupStates struct {
+	kind      summary.Kind
+	steps     int
+	keys      []string
+	positions map[string]int
+	states    []summary.State // by group, then step
+}
+
+func (s *groupStates) reset(kind summary.Kind, steps int) {
+	if s.positions == nil || len(s.keys) > 256 { // Clearing a map costs its largest size ever.
+		s.positions = map[string]int{}
+	}
+	clear(s.positions)
+	s.kind, s.steps, s.keys, s.states = kind, steps, s.keys[:0], s.states[:0]
+}
+
+func (s *groupStates) States(key string, _ int64) []summary.State {
+	group, known := s.positions[key]
+	if !known {
+		group = len(s.keys)
+		s.positions[key], s.keys = group, append(s.keys, key)
+		s.states = slices.Grow(s.states, s.steps)[:len(s.states)+s.steps]
+		for i := group * s.steps; i < len(s.states); i++ {
+			s.states[i].Reset(s.kind)
+		}
+	}
+	return s.states[group*s.steps:][:s.steps]
+}
+
+// appendPartials adds one for each step, or none if they are too large.
+func (s *groupStates) appendPartials(partials []batch.Partial, t *Task, g engine.Grid) []batch.Partial {
+	var groups []labels.Labels
+	for i := 0; t.Groups == nil && i < len(s.keys); i++ { // Only the engine gives groups that a server cannot foresee.
+		l, _ := LabelsOf(s.keys[i])
+		groups = append(groups, l)
+	}
+	first, bytes := len(partials), 0
+	for step := range s.steps {
+		p := batch.Partial{View: t.View.ID, Step: g.At(step), Groups: groups}
+		for group, key := range s.keys {
+			if state := &s.states[group*s.steps+step]; !state.Empty() {
+				p.Rows = AppendRow(p.Rows, key, state)
+			}
+		}
+		partials, bytes = append(partials, p), bytes+len(p.Rows)
+	}
+	if bytes > maxRowBytes {
+		return partials[:first]
+	}
+	return partials
 }

@@ -46,17 +46,17 @@ func (c *compiler) compile(e parser.Expr) (k kernel) {
 	case *parser.AggregateExpr:
 		k = c.aggregate(n)
 	}
-	if k == nil || len(c.hashes(k, GroupKey)) < k.width() {
+	if k == nil || len(c.keys(k, Key)) < k.width() {
 		return nil
 	}
 	return k
 }
 
-// hashes maps each of a kernel's outputs to its position.
-func (c *compiler) hashes(k kernel, hash func(labels.Labels) uint64) map[uint64]int32 {
-	positions := make(map[uint64]int32, k.width())
+// keys maps the key of each of a kernel's outputs to its position.
+func (c *compiler) keys(k kernel, key func(labels.Labels) string) map[string]int32 {
+	positions := make(map[string]int32, k.width())
 	for i := range k.width() {
-		positions[hash(k.labels(i, c.all))] = int32(i)
+		positions[key(k.labels(i, c.all))] = int32(i)
 	}
 	return positions
 }
@@ -140,13 +140,13 @@ func (c *compiler) buckets(call *parser.Call) kernel {
 
 // partition lists the outputs of a kernel that fall in each group.
 func (c *compiler) partition(k kernel, group func(labels.Labels) labels.Labels) (members [][]int32) {
-	positions := map[uint64]int{}
+	positions := map[string]int{}
 	for i := range k.width() {
-		hash := GroupKey(group(k.labels(i, c.all)))
-		if _, ok := positions[hash]; !ok {
-			positions[hash], members = len(members), append(members, nil)
+		key := Key(group(k.labels(i, c.all)))
+		if _, ok := positions[key]; !ok {
+			positions[key], members = len(members), append(members, nil)
 		}
-		members[positions[hash]] = append(members[positions[hash]], int32(i))
+		members[positions[key]] = append(members[positions[key]], int32(i))
 	}
 	return members
 }
@@ -195,9 +195,9 @@ func (c *compiler) binary(b *parser.BinaryExpr) kernel {
 		return nil
 	}
 	m := b.VectorMatching
-	signature := func(l labels.Labels) uint64 { return GroupKey(l.MatchLabels(m.On, m.MatchingLabels...)) }
-	partners := c.hashes(right, signature)
-	if len(partners) < right.width() || m.Card == parser.CardOneToOne && len(c.hashes(left, signature)) < left.width() {
+	signature := func(l labels.Labels) string { return Key(l.MatchLabels(m.On, m.MatchingLabels...)) }
+	partners := c.keys(right, signature)
+	if len(partners) < right.width() || m.Card == parser.CardOneToOne && len(c.keys(left, signature)) < left.width() {
 		return nil
 	}
 	k := &joinKernel{left: left, right: right, op: b}

@@ -2,7 +2,7 @@ package partial
 
 // WithoutKernel returns a task that only the engine evaluates, and whether that is a change.
 func WithoutKernel(t Task) (_ Task, hadOne bool) {
-	return Task{View: t.View, Program: &Program{Series: t.Series}}, t.kernel != nil
+	return Task{t.View, Binding{Program: &Program{Series: t.Series}}}, t.kernel != nil
 }
 
 // MaxShared bounds what Shared returns.

@@ -12,9 +12,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/storage/tables/block"
 	"vouch/internal/summary"
 )
 
@@ -33,26 +35,24 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 		for range 200 {
 			queries = append(queries, plan.Query{Expr: querytest.RandomExpr(rng, 1+rng.IntN(3)), Step: 15 * time.Second})
 		}
-		var kernels, engine partial.Frame
+		var kernels, stock partial.Frame
 		kernels.Load(names, series)
-		engine.Load(names, series)
+		stock.Load(names, series)
 		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
-			task := partial.Bind(m, names, nil)
+			task := bind(m, names)
 			plain, differs := partial.WithoutKernel(task)
 			if !differs {
 				continue
 			}
 			compared++
 			g := partial.Steps(epoch, epoch+16*60_000, m.View.Def.Step)
-			got, want := kernels.Evaluate(&task, g), engine.Evaluate(&plain, g)
+			got, want := kernels.Evaluate(&task, g), stock.Evaluate(&plain, g)
 			if (got.Err == nil) != (want.Err == nil) || slices.Contains(got.Notes, partial.Unusual) != slices.Contains(want.Notes, partial.Unusual) {
 				t.Fatalf("seed %d: %s: got %v and %q, want %v and %q", seed, m.View.Text, got.Err, got.Notes, want.Err, want.Notes)
 			}
-			if got, want := sorted(got.Groups), sorted(want.Groups); !slices.Equal(got, want) {
-				t.Fatalf("seed %d: %s has the groups %v, want %v", seed, m.View.Text, got, want)
-			}
+			gotStates, wantStates := states(m.View, got, g), states(m.View, want, g)
 			for i := range g.Len() {
-				if got, want := states(t, m.View, got.Rows(i)), states(t, m.View, want.Rows(i)); !maps.Equal(got, want) {
+				if got, want := gotStates[i], wantStates[i]; !maps.Equal(got, want) {
 					t.Fatalf("seed %d: %s at step %d: %x, want %x", seed, m.View.Text, i, got, want)
 				}
 			}
@@ -64,29 +64,29 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 	}
 }
 
-func sorted(groups []labels.Labels) (texts []string) {
-	for _, l := range groups {
-		texts = append(texts, l.String())
-	}
-	slices.Sort(texts)
-	return texts
+func bind(m plan.Match, names []labels.Labels) partial.Task {
+	return partial.Task{View: m.View, Binding: new(partial.Binder).Bind(m, names)}
 }
 
-func states(t *testing.T, s *plan.View, rows partial.Rows) map[uint64]string {
-	var m partial.Merger
-	m.Reset(s.Def.Merge.Kind)
-	if err := m.Add(rows); err != nil {
-		t.Fatal(err)
-	}
-	all := map[uint64]string{}
-	for i := range m.Len() {
-		group, state := m.At(i)
-		all[group] = string(state.AppendTo(nil))
-		if s.Def.Merge.Kind == summary.Value {
-			if v, _ := state.Value(); math.IsNaN(v) {
-				all[group] = "NaN" // No answer shows which.
+// states returns, for each step, each group's state by its key.
+func states(v *plan.View, r *partial.Result, g engine.Grid) (all []map[string]string) {
+	b := new(block.Arena).NewBuilder(v.Def.Merge.Kind, g)
+	r.AddTo(&b, g.Start)
+	var m block.Merger
+	m.Reset(v.Def.Merge.Kind, g)
+	_ = m.Add(b.Block(), nil)
+	for i := range g.Len() {
+		step := map[string]string{}
+		merged, _ := m.Step(i)
+		for group := range merged {
+			state := &merged[group]
+			if value, _ := state.Value(); v.Def.Merge.Kind == summary.Value && state.Count() == 1 && math.IsNaN(value) {
+				step[m.Key(group)] = "NaN" // No answer shows which.
+			} else if !state.Empty() {
+				step[m.Key(group)] = string(state.AppendTo(nil))
 			}
 		}
+		all = append(all, step)
 	}
 	return all
 }
@@ -104,7 +104,7 @@ func BenchmarkOneStep(b *testing.B) {
 		names = append(names, s.Metric)
 	}
 	for _, expr := range []string{`sum by (code) (rate(x_total[5m]))`, `rate(x_total{code="1"}[5m]) / ignoring (code) rate(x_total{code="0"}[5m]) > 2`} {
-		task := partial.Bind(plan.Build(1, []plan.Query{{Expr: expr}}, querytest.Label, nil).Index().Match(names)[0], names, nil)
+		task := bind(plan.Build(1, []plan.Query{{Expr: expr}}, querytest.Label, nil).Index().Match(names)[0], names)
 		plain, _ := partial.WithoutKernel(task)
 		for way, task := range map[string]partial.Task{"kernel": task, "engine": plain} {
 			b.Run(expr[:4]+"/"+way, func(b *testing.B) {

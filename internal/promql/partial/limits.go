@@ -33,6 +33,9 @@ const (
 // since the next step would cost as much.
 var ErrOverrun = errors.New("evaluating it for one producer was given up")
 
+// ErrArchive is in the error of an evaluation whose archive could not be read. It says nothing of the view.
+var ErrArchive = errors.New("the samples cannot be read")
+
 func overrun(why any) error { return fmt.Errorf("%w: %v", ErrOverrun, why) }
 
 func (f *Frame) allowance(t *Task, g engine.Grid) time.Duration {

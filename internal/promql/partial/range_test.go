@@ -37,16 +37,17 @@ func TestTasksShareRangeResultsOnlyWithinABoundAndOnlyTheirOwn(t *testing.T) {
 				queries = append(queries, plan.Query{Expr: fmt.Sprintf(shape, i), Step: 15 * time.Second})
 			}
 		}
-		var kernels, engine partial.Frame
+		var kernels, stock partial.Frame
 		kernels.Load(names, series)
-		engine.Load(names, series)
+		stock.Load(names, series)
 		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
-			task := partial.Bind(m, names, nil)
+			task := bind(m, names)
 			plain, _ := partial.WithoutKernel(task)
 			g := partial.Steps(epoch+60_000, epoch+60_000+int64(c.steps)*15_000, 15_000)
-			got, want := kernels.Evaluate(&task, g), engine.Evaluate(&plain, g)
+			got, want := kernels.Evaluate(&task, g), stock.Evaluate(&plain, g)
+			gotStates, wantStates := states(m.View, got, g), states(m.View, want, g)
 			for i := range g.Len() {
-				if got, want := states(t, m.View, got.Rows(i)), states(t, m.View, want.Rows(i)); len(want) == 0 || !maps.Equal(got, want) {
+				if got, want := gotStates[i], wantStates[i]; len(want) == 0 || !maps.Equal(got, want) {
 					t.Fatalf("%+v: %s at step %d: %x, want %x", c, m.View.Text, i, got, want)
 				}
 			}
@@ -65,7 +66,7 @@ func TestEachTaskMeetsAnAnnotationOnACallThatTheyShare(t *testing.T) {
 	var frame partial.Frame
 	frame.Load(names, series)
 	for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
-		task := partial.Bind(m, names, nil)
+		task := bind(m, names)
 		if r := frame.Evaluate(&task, partial.Steps(epoch, epoch+30_000, 15_000)); !slices.Contains(r.Notes, partial.Unusual) {
 			t.Errorf("%s: the notes are %q", m.View.Text, r.Notes)
 		}

@@ -162,6 +162,7 @@ func (d *Definition) Project(l labels.Labels) labels.Labels {
 // A View is a definition with a value for each lifted label: the unit that is computed and stored.
 type View struct {
 	ID     ID
+	Input  ID // names what it shares with views that differ only in their grid or threshold
 	Def    *Definition
 	Values []string
 	Filter Filter
@@ -178,7 +179,7 @@ func (p *Part) On(step int64, shared map[ID]*Definition) *View {
 		def.Reach, def.Lag = Window(p.expr)
 		shared[id] = def
 	}
-	return &View{ID: hash("%x %d", p.Key, step), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}
+	return &View{ID: hash("%x %d", p.Key, step), Input: hash("%x %q", p.Shape, p.values), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}
 }
 
 // Selectors returns the view's selectors with the lifted matchers put back.

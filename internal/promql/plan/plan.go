@@ -26,6 +26,7 @@ type Query struct {
 	Step, Range time.Duration
 	Variant     Variant `json:",omitzero"`
 	Urgent      bool    `json:",omitzero"` // a rule waits for it
+	Learned     bool    `json:"-"`         // nobody has declared it
 }
 
 // An Entry is a view with the history that is kept of it.
@@ -33,6 +34,7 @@ type Entry struct {
 	*View
 	History int64
 	Urgent  bool
+	Learned bool
 }
 
 // A Plan is a numbered set of views. It never changes.
@@ -66,12 +68,15 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 	shared := map[ID]*Definition{}
 	maps.Copy(shared, previous.definitions)
 	for _, q := range queries {
+		learned := q.Learned
+		q.Learned = false // It is the same query either way.
 		needs, ok := previous.needs[q]
 		if !ok {
 			needs = needsOf(q, producerLabel, shared)
 		}
 		p.needs[q] = needs
 		for _, n := range needs {
+			n.Learned = learned
 			p.add(n)
 		}
 	}
@@ -96,6 +101,7 @@ func (p *Plan) add(n need) {
 	entries := p.byPart[n.key]
 	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.ID == n.ID }); i >= 0 {
 		entries[i].History, entries[i].Urgent = max(entries[i].History, n.History), entries[i].Urgent || n.Urgent
+		entries[i].Learned = entries[i].Learned && n.Learned
 	} else {
 		p.byPart[n.key] = append(entries, n.Entry)
 	}
@@ -130,7 +136,7 @@ func (h *Placeholder) Entry(q Query, shared map[ID]*Definition) Entry {
 		step = max(cmp.Or(sq.Step, engine.SubqueryStep), MinStep)
 		history += (sq.Range + sq.OriginalOffset + step).Milliseconds()
 	}
-	return Entry{h.Part.On(step.Milliseconds(), shared), history, q.Urgent}
+	return Entry{h.Part.On(step.Milliseconds(), shared), history, q.Urgent, q.Learned}
 }
 
 // Lookup returns the grids that a part is planned on, finest first.

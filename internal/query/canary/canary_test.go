@@ -82,6 +82,7 @@ func TestItReportsACollectorsWrongPartials(t *testing.T) {
 		}
 		b.Samples.Add(claimed[0].Metric, []promql.FPoint{{T: w.Now(), F: 1}}, nil)
 		w.Send(b)
+		w.Backfill()
 	}
 	whole := engine.Grid{Start: epoch, End: w.Now(), Step: step}
 	w.ask(count, whole, encoded)()

@@ -64,7 +64,7 @@ func (c *Control) publish() {
 	if wasReady && s.Version == previous.Version {
 		return
 	}
-	p := plan.Build(s.Version, s.queries(), c.cfg.ProducerLabel, previous)
+	p := plan.Build(s.Version, s.ranked(), c.cfg.ProducerLabel, previous)
 	c.plan.Store(p)
 	c.cfg.OnPlan(p)
 	c.cfg.Logger.Debug("new plan", "plan", s.Version, "sets", len(s.Sets), "learned", len(s.Learned))

@@ -2,6 +2,7 @@ package control
 
 import (
 	"time"
+
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 )

@@ -118,3 +118,16 @@ func (s *state) hold(delta int, queries ...plan.Query) {
 func (s *state) queries() []plan.Query {
 	return slices.SortedFunc(maps.Keys(s.owners), plan.Query.Compare)
 }
+
+// ranked is queries, with those that no set declares marked as learned. Declaring one of them does not
+// make a new version, so it keeps the lower rank until the next.
+func (s *state) ranked() []plan.Query {
+	learned, queries := map[plan.Query]int{}, s.queries()
+	for _, l := range s.Learned {
+		learned[l.Query]++
+	}
+	for i, q := range queries {
+		queries[i].Learned = learned[q] >= s.owners[q]
+	}
+	return queries
+}

@@ -202,7 +202,7 @@ func (r *Rig) SetPlan(queries ...plan.Query) {
 	old := r.plan.Load()
 	p := plan.Build(old.Version+1, queries, Label, old)
 	for _, s := range r.Shards {
-		s.SetPlan(p)
+		s.Tables().SetPlan(p)
 	}
 	r.plan.Store(p)
 }
@@ -211,11 +211,7 @@ func (r *Rig) SetPlan(queries ...plan.Query) {
 func (r *Rig) Backfill() {
 	r.t.Helper()
 	for _, s := range r.Shards {
-		for more := true; more; {
-			var err error
-			more, err = s.Backfill()
-			r.must(err)
-		}
+		r.must(s.Tables().CatchUp())
 	}
 }
 
@@ -261,7 +257,7 @@ func (r *Rig) Restart() {
 	for i, old := range r.Shards {
 		s, err := shard.Restore(Label, r.stores[i], old.Checkpoint())
 		r.must(err)
-		s.SetPlan(r.plan.Load())
+		s.Tables().SetPlan(r.plan.Load())
 		r.Shards[i] = s
 	}
 }

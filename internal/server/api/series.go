@@ -210,14 +210,8 @@ func formatQuery(ctx context.Context, c *call, _ *Backend) error {
 
 // buildInfo gives the linked Prometheus's version, from which clients infer what the API can do.
 func buildInfo(c *call) error {
-	info := map[string]string{"application": "Vouch", "version": "", "revision": "", "goVersion": runtime.Version()}
+	info := map[string]string{"application": "Vouch", "version": engine.Version(), "revision": "", "goVersion": runtime.Version()}
 	if build, ok := debug.ReadBuildInfo(); ok {
-		for _, dep := range build.Deps {
-			// Prometheus 3.16.0 is the module v0.316.0.
-			if v, ok := strings.CutPrefix(dep.Version, "v0."); ok && dep.Path == "github.com/prometheus/prometheus" {
-				info["version"] = v[:1] + "." + strings.TrimPrefix(v[1:], "0")
-			}
-		}
 		for _, s := range build.Settings {
 			if s.Key == "vcs.revision" {
 				info["revision"] = s.Value

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/refusal"
 )
 
@@ -38,7 +39,7 @@ func (c *Client) peer(name string) *peer {
 type read struct {
 	*Client
 	ctx      context.Context
-	requests []shard.ReadRequest
+	requests []tables.ReadRequest
 	open     []shard.Place // no answer covers them yet
 	waiting  []*call
 	refused  []*peer // gave no answer
@@ -47,7 +48,7 @@ type read struct {
 
 // Read adds the shards, each at its position, to the read response of each ask. It turns to other owners
 // when one fails or falls silent, and takes whichever answer comes first.
-func (c *Client) Read(ctx context.Context, places []shard.Place, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
+func (c *Client) Read(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := read{Client: c, ctx: ctx, requests: requests, open: slices.Clone(places), done: make(chan *call, 4*len(places))}
@@ -58,7 +59,7 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, requests []shar
 		select {
 		case call := <-r.done:
 			if r.settle(call) {
-				if err := addAnswer(call.answer, requests, responses); err != nil {
+				if err := addAnswer(call.answer, responses); err != nil {
 					return refusal.New(refusal.Unavailable, "the summaries from %s cannot be read: %v", call.peer.name, err)
 				}
 			}

@@ -16,6 +16,8 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
+	"vouch/internal/storage/tables/block"
 	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -27,7 +29,7 @@ const now = 1_800_000_000_000
 type fleet struct {
 	shards   []*shard.Shard
 	places   []shard.Place
-	requests []shard.ReadRequest
+	requests []tables.ReadRequest
 }
 
 func newFleet(t testing.TB) *fleet {
@@ -37,7 +39,7 @@ func newFleet(t testing.TB) *fleet {
 		}
 	}
 	p, g := plan.Build(1, []plan.Query{{Expr: "sum by (depot) (m)"}}, "instance", nil), engine.Grid{Start: now, End: now}
-	f := &fleet{requests: []shard.ReadRequest{{View: p.Entries[0].ID, Grid: g, Rows: g}}}
+	f := &fleet{requests: []tables.ReadRequest{{View: p.Entries[0].ID, Grid: g}}}
 	for i, value := range []float64{1, 10, 100} {
 		db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
 		must(err)
@@ -47,11 +49,8 @@ func newFleet(t testing.TB) *fleet {
 		s.Begin(1, now)
 		_, _, err = s.Admit(&b)
 		must(errors.Join(err, s.Publish()))
-		s.SetPlan(p)
-		for more := true; more; {
-			more, err = s.Backfill()
-			must(err)
-		}
+		s.Tables().SetPlan(p)
+		must(s.Tables().CatchUp())
 		f.shards, f.places = append(f.shards, s), append(f.places, shard.Place{Shard: i, Position: 1})
 	}
 	return f
@@ -67,23 +66,23 @@ func (f *fleet) owner() *Responder {
 }
 
 func (f *fleet) sum(ctx context.Context, c *Client) (float64, error) {
-	responses := make([]shard.ReadResponse, 1)
+	responses := make([]tables.ReadResponse, 1)
 	responses[0].Reset()
 	if err := c.Read(ctx, f.places, f.requests, responses); err != nil {
 		return 0, err
 	}
-	var m partial.Merger
-	m.Reset(summary.Sum)
-	for _, rows := range responses[0].Cells {
-		if err := m.Add(rows); err != nil {
+	var m block.Merger
+	m.Reset(summary.Sum, f.requests[0].Grid)
+	for _, b := range responses[0].Blocks {
+		if err := m.Add(b, nil); err != nil {
 			return 0, err
 		}
 	}
-	group, state := m.At(0)
-	if l, _ := responses[0].Labels(group); l.Get("depot") != "d" {
+	states, err := m.Step(0)
+	if l, _ := partial.LabelsOf(m.Key(0)); l.Get("depot") != "d" {
 		return 0, errors.New("the group has lost its labels")
 	}
-	return state.Sum(), nil
+	return states[0].Sum(), err
 }
 
 func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
@@ -116,7 +115,7 @@ func TestEveryShardCountsOnceWhoeverAnswers(t *testing.T) {
 					}
 					select {
 					case <-time.After(c.delays[server]):
-						return h.Reply(nil, request)
+						return h.Reply(context.Background(), nil, request)
 					case <-ctx.Done():
 						return nil, ctx.Err()
 					}
@@ -148,7 +147,7 @@ func TestABusyHolderGetsFewRequestsAndNoRival(t *testing.T) {
 			requests[server]++
 			mu.Unlock()
 			time.Sleep(hedgeDelay * 2 / 3)
-			return f.owner().Reply(nil, request)
+			return f.owner().Reply(context.Background(), nil, request)
 		}
 		var wg sync.WaitGroup
 		for range 1000 {
@@ -170,15 +169,18 @@ func FuzzExchange(f *testing.F) {
 	fleet := newFleet(f)
 	question := encodeQuestion(fleet.places, fleet.requests)
 	request := append([]byte{readFormat, byte(len(question))}, question...)
-	reply, _ := fleet.owner().Reply(nil, request)
+	reply, _ := fleet.owner().Reply(context.Background(), nil, request)
 	f.Add(request, reply[1:])
 	f.Fuzz(func(t *testing.T, request, answer []byte) {
-		_, _ = fleet.owner().Reply(nil, request)
-		responses := make([]shard.ReadResponse, 1)
-		if addAnswer(answer, fleet.requests, responses) == nil {
-			for _, rows := range responses[0].Cells {
-				rows.Groups(func(group uint64) { responses[0].Labels(group) })
+		_, _ = fleet.owner().Reply(context.Background(), nil, request)
+		responses := make([]tables.ReadResponse, 1)
+		if addAnswer(answer, responses) == nil {
+			var m block.Merger
+			m.Reset(summary.Sum, fleet.requests[0].Grid)
+			for _, b := range responses[0].Blocks {
+				_ = m.Add(b, nil)
 			}
+			_, _ = m.Block()
 		}
 	})
 }

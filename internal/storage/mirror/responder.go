@@ -1,16 +1,17 @@
 package mirror
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/storage/shard"
-	"vouch/internal/summary"
+	"vouch/internal/storage/tables"
+	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -18,9 +19,9 @@ import (
 // A request is a format byte and then questions, and its reply an answer to each. Both come behind
 // their lengths. An empty answer means that this owner cannot give one now.
 //
-//	question  places...  asks...
-//	answer    for each ask:  flags  shards  over budget  from  stable  notes...  cells...  (group, labels)...
-const readFormat = 2
+//	question  places...  requests...
+//	answer    for each request: flags, shards, over budget, lacking, stale, deferred, notes..., blocks...
+const readFormat = 3
 
 // maxSteps is far more than any table holds.
 const maxSteps = 1 << 22
@@ -28,9 +29,10 @@ const maxSteps = 1 << 22
 const (
 	dropped = 1 << iota
 	failed
+	shed
 )
 
-func encodeQuestion(places []shard.Place, requests []shard.ReadRequest) []byte {
+func encodeQuestion(places []shard.Place, requests []tables.ReadRequest) []byte {
 	e := encoding.Encbuf{B: make([]byte, 0, 8*len(places)+64*len(requests))}
 	e.PutUvarint(len(places))
 	for _, p := range places {
@@ -40,10 +42,9 @@ func encodeQuestion(places []shard.Place, requests []shard.ReadRequest) []byte {
 	e.PutUvarint(len(requests))
 	for i := range requests {
 		e.PutUvarintBytes(requests[i].View[:])
-		for _, g := range []engine.Grid{requests[i].Grid, requests[i].Rows} {
-			e.PutVarint64(g.Start)
-			e.PutVarint64(g.End - g.Start)
-			e.PutVarint64(g.Step)
+		g := requests[i].Grid
+		for _, n := range []int64{g.Start, g.End - g.Start, g.Step, requests[i].MayDefer} {
+			e.PutVarint64(n)
 		}
 	}
 	return e.Get()
@@ -63,16 +64,13 @@ type Responder struct {
 	// Open returns this server's copy of a shard if that has published a position, or does in a moment.
 	Open func(shard.Place) *shard.Shard
 
-	response   shard.ReadResponse
-	merger     partial.Merger
-	answer     encoding.Encbuf
-	rows       partial.Rows
-	groups     []uint64
-	seriesList batch.SeriesList
+	response tables.ReadResponse
+	merger   block.Merger
+	answer   encoding.Encbuf
 }
 
 // Reply appends the reply to a request.
-func (h *Responder) Reply(dst, request []byte) ([]byte, error) {
+func (h *Responder) Reply(ctx context.Context, dst, request []byte) ([]byte, error) {
 	d := codec.NewDecoder(request)
 	if format := d.Byte(); format != readFormat {
 		return nil, fmt.Errorf("a peer asks for summaries in format %d, and this version of Vouch reads %d", format, readFormat)
@@ -80,7 +78,7 @@ func (h *Responder) Reply(dst, request []byte) ([]byte, error) {
 	defer h.response.Reset()
 	for d.Len() > 0 && d.Err() == nil {
 		h.answer.Reset()
-		if !h.respond(codec.NewDecoder(d.Bytes())) {
+		if !h.respond(ctx, codec.NewDecoder(d.Bytes())) {
 			h.answer.Reset()
 		}
 		dst = append(binary.AppendUvarint(dst, uint64(h.answer.Len())), h.answer.Get()...)
@@ -88,7 +86,7 @@ func (h *Responder) Reply(dst, request []byte) ([]byte, error) {
 	return dst, d.End()
 }
 
-func (h *Responder) respond(d codec.Decoder) bool {
+func (h *Responder) respond(ctx context.Context, d codec.Decoder) bool {
 	n := d.Count()
 	places, shards := make([]shard.Place, n), make([]*shard.Shard, n)
 	for i := range places {
@@ -98,122 +96,74 @@ func (h *Responder) respond(d codec.Decoder) bool {
 		}
 	}
 	for range d.Count() {
-		var ask shard.ReadRequest
-		copy(ask.View[:], d.Bytes())
-		ask.Grid, ask.Rows = decodeGrid(&d), decodeGrid(&d)
-		if d.Err() != nil {
-			return false
-		}
+		req := tables.ReadRequest{MayWork: tables.SmallWork}
+		copy(req.View[:], d.Bytes())
+		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		h.response.Reset()
 		for i, s := range shards {
-			s.Read(&ask, places[i].Position, &h.response)
+			if d.Err() != nil || s.Tables().Read(ctx, &req, places[i].Position, &h.response) != nil {
+				return false
+			}
 		}
-		if !h.putResponse(ask.Rows.Len()) {
+		if h.putResponse(req.Grid) != nil {
 			return false
 		}
 	}
 	return d.End() == nil
 }
 
-func (h *Responder) putResponse(steps int) bool {
+func (h *Responder) putResponse(g engine.Grid) error {
 	e, x := &h.answer, &h.response
 	var flags byte
-	if x.Dropped {
-		flags |= dropped
-	}
-	if x.Failed {
-		flags |= failed
+	for i, set := range [...]bool{x.Dropped, x.Failed, x.Shed} {
+		if set {
+			flags |= 1 << i
+		}
 	}
 	e.PutByte(flags)
 	e.PutUvarint(x.Shards)
 	e.PutUvarintStr(x.OverBudget)
-	e.PutVarint64(x.From)
-	e.PutVarint64(x.Stable)
+	for _, step := range []int64{x.Lacking, x.Stale, x.Deferred} {
+		e.PutVarint64(batch.Forever - step)
+	}
 	e.PutUvarint(len(x.Notes))
 	for _, n := range x.Notes {
 		e.PutUvarintStr(string(n))
 	}
-	if !h.putCells(steps) {
-		return false
+	if !x.Whole() || len(x.Blocks) == 0 {
+		e.PutUvarintBytes(nil)
+		return nil
 	}
-	e.PutUvarint(len(h.groups))
-	for _, group := range h.groups {
-		l, ok := x.Labels(group)
-		h.seriesList = h.seriesList[:0]
-		if !l.IsEmpty() {
-			h.seriesList = h.seriesList.Append(l)
+	h.merger.Reset(x.Kind, g)
+	defer h.merger.Reset(x.Kind, engine.Grid{})
+	for _, b := range x.Blocks {
+		if err := h.merger.Add(b, nil); err != nil {
+			return err
 		}
-		e.PutBE64(group)
-		if !ok {
-			return false
-		}
-		e.PutUvarintBytes(h.seriesList)
 	}
-	return true
+	merged, err := h.merger.Block()
+	e.PutUvarintBytes(merged.Data)
+	return err
 }
 
-// putCells writes the read response's layers merged into one, and leaves their groups in h.groups.
-func (h *Responder) putCells(steps int) bool {
-	e, x := &h.answer, &h.response
-	h.groups = h.groups[:0]
-	if len(x.Cells) <= steps || x.Kind == summary.Ranks { // Ranks are thinned shard by shard, wherever the shards are.
-		e.PutUvarint(len(x.Cells))
-		for _, rows := range x.Cells {
-			e.PutUvarintBytes(rows)
-			rows.Groups(h.noteGroup)
-		}
-		slices.Sort(h.groups)
-		h.groups = slices.Compact(h.groups)
-		return true
-	}
-	e.PutUvarint(steps)
-	h.merger.Reset(x.Kind)
-	for step := range steps {
-		h.merger.Clear()
-		for i := step; i < len(x.Cells); i += steps {
-			if h.merger.Add(x.Cells[i]) != nil {
-				return false
-			}
-		}
-		h.rows = h.merger.AppendTo(h.rows[:0])
-		e.PutUvarintBytes(h.rows)
-	}
-	for i := range h.merger.Len() {
-		group, _ := h.merger.At(i)
-		h.noteGroup(group)
-	}
-	return true
-}
-
-func (h *Responder) noteGroup(group uint64) { h.groups = append(h.groups, group) }
-
-// addAnswer adds to the read responses, which then alias the answer. After an error they are of no use.
-func addAnswer(answer []byte, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
+// addAnswer adds to the responses, which then alias the answer. After an error they are of no use.
+func addAnswer(answer []byte, responses []tables.ReadResponse) error {
 	d := codec.NewDecoder(answer)
-	for i := range requests {
-		x, flags := &responses[i], d.Byte()
-		x.Shards += d.Uvarint()
-		x.Dropped, x.Failed = x.Dropped || flags&dropped != 0, x.Failed || flags&failed != 0
-		if why := d.Text(); why != "" {
-			x.OverBudget = why
+	for i := range responses {
+		flags := d.Byte()
+		x := tables.ReadResponse{Dropped: flags&dropped != 0, Failed: flags&failed != 0, Shed: flags&shed != 0, Shards: d.Uvarint(), OverBudget: d.Text()}
+		for _, step := range []*int64{&x.Lacking, &x.Stale, &x.Deferred} {
+			*step = batch.Forever - d.Varint64()
 		}
-		x.From, x.Stable = max(x.From, d.Varint64()), min(x.Stable, d.Varint64())
 		for range d.Count() {
-			x.Annotate(partial.Annotation(d.Text()))
+			x.Notes = append(x.Notes, partial.Annotation(d.Text()))
 		}
-		cells, steps := d.Count(), requests[i].Rows.Len()
-		d.Require(cells == 0 || steps > 0 && cells%steps == 0)
-		for range cells {
-			x.Cells = append(x.Cells, d.Bytes())
+		if data := d.Bytes(); len(data) > 0 {
+			b, err := block.Parse(data)
+			d.Require(err == nil)
+			x.Blocks = []block.Block{b}
 		}
-		groups := d.Count()
-		if x.Named == nil && groups > 0 {
-			x.Named = make(map[uint64]batch.SeriesList, groups)
-		}
-		for range groups {
-			group := d.Be64()
-			x.Named[group] = d.Bytes()
-		}
+		responses[i].Add(&x)
 	}
 	return d.End()
 }

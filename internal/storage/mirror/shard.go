@@ -20,13 +20,14 @@ import (
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 )
 
 // Config describes the mirror of one shard.
 type Config struct {
 	Index         int
 	ProducerLabel string
-	Budget        shard.Budget
+	Budget        tables.Budget
 	Raw           *remoteraw.Client
 	Status        func() shard.Status // of the owners
 }
@@ -65,7 +66,7 @@ func (s *Shard) Apply(d roster.Delta) error {
 func (s *Shard) Position() uint64       { return s.position.Load() }
 func (s *Shard) Roster() *roster.Roster { return s.roster.Load() }
 func (s *Shard) Status() shard.Status   { return s.cfg.Status() }
-func (s *Shard) Budget() shard.Budget   { return s.cfg.Budget }
+func (s *Shard) Budget() tables.Budget  { return s.cfg.Budget }
 
 // Weigh counts nothing, as this server keeps none of the shard's summaries.
 func (s *Shard) Weigh(plan.ID) (bytes int64, overBudget string) { return 0, "" }

@@ -132,13 +132,12 @@ func (p *Producer) setStatus(s *series, to status) {
 	s.status, p.recatalog = to, true
 }
 
-// Settled returns the time up to which answers may cover the producer, given the log's time:
-// its seal if it is waited for, and everything so far if it is not.
-func (p *Producer) Settled(clock int64) int64 {
+// Awaited returns its seal if queries wait for it, and batch.Forever if they do not.
+func (p *Producer) Awaited() int64 {
 	if p.state == Live {
 		return p.seal
 	}
-	return max(p.seal, clock)
+	return batch.Forever
 }
 
 // State is never Down.
@@ -150,9 +149,9 @@ func (p *Producer) Saved() batch.Span { return batch.Span{From: p.earliest - 1, 
 // Forgotten is the time up to which it has samples in series that are no longer in Names.
 func (p *Producer) Forgotten() int64 { return p.forgotten }
 
-// Vouches reports whether the saved samples after a time are exactly those that the producer's
+// VouchesAfter returns the time after which the saved samples are exactly those that the producer's
 // collector has sent in its current epoch, so that its partials over them count.
-func (p *Producer) Vouches(after int64) bool { return after >= p.foreign }
+func (p *Producer) VouchesAfter() int64 { return p.foreign }
 
 // SetRepaired records whether the cluster, rather than a collector, computed its latest partials.
 func (p *Producer) SetRepaired(repaired bool) { p.repaired = repaired }

@@ -47,8 +47,7 @@ type Roster struct {
 	listening    int64  // timers count from here at the earliest
 	epochFloor   uint64 // every new epoch is above it
 	producers    []*Producer
-	away         map[*Producer]struct{} // not live
-	handovers    []*Producer            // whose held samples are due
+	handovers    []*Producer // whose held samples are due
 
 	refusal atomic.Pointer[Refusal]
 
@@ -86,7 +85,7 @@ type publication struct {
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
-	r := &Roster{label: label, forgotten: batch.Never, away: map[*Producer]struct{}{},
+	r := &Roster{label: label, forgotten: batch.Never,
 		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}, unsteady: map[*Producer]struct{}{}}
 	r.setLimits(DefaultLimits())
 	return r
@@ -135,20 +134,12 @@ func (r *Roster) Clock() int64 { return r.clock }
 // Producers lists everyone who has ever sent a batch, by Producer.Index.
 func (r *Roster) Producers() []*Producer { return r.producers }
 
-// Unsettled calls visit for each producer that has changed since the last Publish or is not live.
-// It may do so twice.
-func (r *Roster) Unsettled(visit func(*Producer)) {
-	for _, p := range r.touched {
-		visit(p)
-	}
-	for p := range r.away {
-		visit(p)
-	}
-}
+// Touched lists the producers that have changed since the last Publish.
+func (r *Roster) Touched() []*Producer { return r.touched }
 
 func (r *Roster) add(id string) *Producer {
 	p := newProducer(id, len(r.producers))
-	r.producers, r.away[p] = append(r.producers, p), struct{}{}
+	r.producers = append(r.producers, p)
 	p.override = len(r.overrides) - 1
 	r.classify(p)
 	r.touch(p)
@@ -169,11 +160,6 @@ func (r *Roster) setState(p *Producer, s State) {
 		return
 	}
 	p.state = s
-	if s == Live {
-		delete(r.away, p)
-	} else {
-		r.away[p] = struct{}{}
-	}
 	r.touch(p)
 }
 

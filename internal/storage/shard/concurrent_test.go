@@ -76,14 +76,14 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 		r.apply(t, at, [][]byte{twinPush(rng, fmt.Sprint("host-", i%6), at)}, map[string]uint64{})
 		if i%60 == 0 {
 			current.Store(planOf(uint64(i+1), concurrentQueries[:2+i/60%2]...))
-			r.SetPlan(current.Load())
+			r.Tables().SetPlan(current.Load())
 		}
-		must(r.Backfill())
+		must(0, r.Tables().CatchUp())
 		for asked.Load() < i { // However few the cores, queries must meet every stage.
 			runtime.Gosched()
 		}
 	}
-	if w := r.Work(); summary.Load() == 0 || w.Revisions == 0 || w.Rebuilds == 0 {
+	if w := r.Tables().Counts(); summary.Load() == 0 || w.Repairs == 0 || w.OnDemand == 0 {
 		t.Errorf("%d answers came from summaries, with %+v", summary.Load(), w)
 	}
 }

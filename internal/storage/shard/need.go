@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 )
 
@@ -50,7 +51,7 @@ func newOmitted() omitted {
 func (omitted) Position() uint64                     { return NoPosition }
 func (o omitted) Roster() *roster.Roster             { return o.roster }
 func (omitted) Status() Status                       { return Status{} }
-func (omitted) Budget() Budget                       { return DefaultBudget() }
+func (omitted) Budget() tables.Budget                { return tables.DefaultBudget() }
 func (omitted) Weigh(plan.ID) (int64, string)        { return 0, "" }
 func (o omitted) At(uint64, int64) storage.Queryable { return o }
 func (o omitted) Latest() storage.Queryable          { return o }

@@ -93,17 +93,14 @@ func room(series []promql.Series) (points int) {
 	return points
 }
 
-// list returns the matching series that may have samples in a span.
-func (r *rawSamples) list(span batch.Span, matcher *labels.Matcher) (names []labels.Labels, _ error) {
-	if err := r.flush(); err != nil {
-		return nil, err
-	}
-	q, err := r.store.Querier(span.From+1, span.To)
+// seriesOf lists those of a producer's series that may have samples in a span. Any goroutine may call it.
+func (s *Shard) seriesOf(producer string, span batch.Span) (names []labels.Labels, _ error) {
+	q, err := s.raw.store.Querier(span.From+1, span.To)
 	if err != nil {
 		return nil, fmt.Errorf("cannot list series: %w", err)
 	}
 	defer q.Close()
-	set := q.Select(context.Background(), false, nil, matcher)
+	set := q.Select(context.Background(), false, nil, labels.MustNewMatcher(labels.MatchEqual, s.label, producer))
 	for set.Next() {
 		names = append(names, set.At().Labels())
 	}

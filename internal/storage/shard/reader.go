@@ -12,6 +12,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/tables"
 )
 
 // A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
@@ -20,7 +21,7 @@ type Reader interface {
 	Position() uint64
 	Roster() *roster.Roster
 	Status() Status
-	Budget() Budget
+	Budget() tables.Budget
 	Weigh(plan.ID) (bytes int64, overBudget string)
 
 	At(position uint64, through int64) storage.Queryable

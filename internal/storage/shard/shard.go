@@ -1,10 +1,8 @@
-// Package shard is the pure core: it applies a shard's log to its roster, its raw samples and its
-// summaries. It has no clock, disk or network of its own.
+// Package shard is the pure core: it applies a shard's log to its roster and its raw samples. It has no
+// clock, disk or network of its own.
 //
-// The invariant behind every summary answer: at each published position, a table's cell for a step
-// is the merge, over every producer that is settled through that step, of its definition over
-// that producer's saved samples. Summaries are derived from raw samples by that rule alone, so
-// they are never checkpointed.
+// Applying a batch does no work on summaries. It only tells the shard's tables what has changed, so
+// saving and acknowledging take the same time whatever is being asked.
 //
 // One goroutine calls the methods that change a shard. After an error from one of them the shard
 // is spoiled, and must be restored from its checkpoint.
@@ -12,7 +10,6 @@ package shard
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,10 +17,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/partial"
-	"vouch/internal/promql/plan"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
-	"vouch/internal/summary"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,39 +37,18 @@ type Raw interface {
 // Limits are the limits that a shard applies.
 type Limits = roster.Limits
 
-// A Shard is the state of one stream of the log.
+// A Shard is the state of one log.
 type Shard struct {
 	label    string
 	roster   *roster.Roster
 	raw      rawSamples
+	tables   *tables.Tables
 	position atomic.Uint64
 	err      error
 
-	unpublished   bool
-	revising      bool // the current record may have changed steps that answers have covered
-	intake        roster.Intake
-	workers       []*worker // by producer
-	evaluator     evaluator
-	staged        map[cellKey]*cell
-	rebuilds      map[*table]batch.Span
-	loose         []cellKey // cells to merge down once their step is over
-	urgent, usual lane      // of backfill
-	bytes         int64
-	plans         uint64 // counts those that were set
-	tidied        int64
-	work          workCounters
-	sent          map[sentKey]*batch.Partial
-	state         summary.State
-	added         []batch.Span // by series, of the revision in hand
-	merger        partial.Merger
-	scratch       partial.Rows
-
-	mu     sync.RWMutex // guards what follows, and the published fields of each table
-	plan   *plan.Plan
-	tables map[plan.ID]*table
-	undo   undoLog
-	budget Budget
-	status Status
+	unpublished bool
+	intake      roster.Intake
+	collectors  collectors
 }
 
 // New returns a shard at the start of its log.
@@ -92,13 +67,18 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 }
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
-	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}, budget: DefaultBudget(),
-		sent: map[sentKey]*batch.Partial{}, staged: map[cellKey]*cell{}, rebuilds: map[*table]batch.Span{}, tables: map[plan.ID]*table{}}
-	s.status.Backfilling = true
-	r.Publish()
-	s.position.Store(r.Position())
+	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}}
+	s.collectors.plans = map[*roster.Producer]uint64{}
+	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf,
+		Samples: func(position uint64, producer string, names []labels.Labels, refs []storage.SeriesRef) (partial.Archive, error) {
+			return s.Samples(position, producer, names, refs)
+		}}, r.Position(), r.Clock())
+	s.show()
 	return s
 }
+
+// Tables are the shard's summaries.
+func (s *Shard) Tables() *tables.Tables { return s.tables }
 
 // Position is the last published one. Any goroutine may ask.
 func (s *Shard) Position() uint64 { return s.position.Load() }
@@ -144,33 +124,28 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 			return refusal, after, nil
 		}
 		v, after, s.err = s.take(&s.intake, b)
-		if s.plan != nil {
-			_, generation := p.Names()
-			v.PlanTag = s.plan.Version<<32 + generation
-		}
+		_, generation := p.Names()
+		v.PlanTag = s.tables.Version()<<32 + generation
 	}
 	return v, after, s.err
 }
 
 func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after uint64, err error) {
-	p, w := in.Producer, s.worker(in.Producer)
 	if err := s.settleDoubts(in); err != nil {
 		return v, 0, err
 	}
-	save := func() { s.roster.Save(in, s.raw.put) }
-	if span := in.Span(func(*roster.Sample) bool { return true }); span.From >= w.summarized {
-		save()
-	} else if err := s.revise(w, in.Samples, save); err != nil {
-		return v, 0, err
+	p, position := in.Producer, s.roster.Position()
+	s.roster.Save(in, s.raw.put)
+	if span := in.Span(func(*roster.Sample) bool { return true }); span.From < span.To {
+		s.tables.Added(p, position, span)
 	}
-	if v, after = s.roster.Finish(in); after == s.roster.Position() {
-		w.exposed = s.roster.Clock()
-	}
+	v, after = s.roster.Finish(in)
 	if b.Kind == batch.Sequenced {
-		w.collectorPlan, w.hasCollector = b.Plan, true
-		err = s.advance(p, b)
+		s.tables.Offered(p, position, b)
+		s.collectors.plans[p] = b.Plan
 	}
-	return v, after, err
+	p.SetRepaired(s.tables.Repaired(p))
+	return v, after, nil
 }
 
 // settleDoubts looks up the samples that may be replays.
@@ -201,19 +176,19 @@ func (s *Shard) Publish() error {
 	if s.err != nil || !s.unpublished {
 		return s.err
 	}
-	s.roster.Unsettled(func(p *roster.Producer) {
-		if s.err == nil {
-			s.err = s.advance(p, nil)
-		}
-	})
-	if s.err = errors.Join(s.err, s.rebuild(), s.raw.flush()); s.err != nil {
-		return s.err
+	if s.err = s.raw.flush(); s.err == nil {
+		s.show()
+		s.unpublished = false
 	}
-	s.mergeDown(looseAtOnce)
-	s.commit() // Before the position moves: a reader can tell, or undo, a cell that is ahead of its cut.
+	return s.err
+}
+
+func (s *Shard) show() {
+	for _, p := range s.roster.Touched() {
+		s.tables.Observe(p)
+	}
 	s.roster.Publish()
+	s.tables.Publish(s.roster.Position(), s.roster.Clock())
 	s.position.Store(s.roster.Position())
-	s.unpublished = false
-	s.tidy()
-	return nil
+	s.collectors.count(s.tables.Version(), s.roster.Clock())
 }

@@ -88,7 +88,8 @@ func BenchmarkWeeks(b *testing.B) {
 // benchmarkStep makes the summaries of 15 series for one step after another.
 func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call string) {
 	p := plan.Build(1, []plan.Query{{Expr: "sum(" + call + ")", Step: 15 * time.Second}}, label, nil)
-	task, refs := partial.Bind(p.Index().Match(names)[0], names, nil), make([]storage.SeriesRef, len(names))
+	m := p.Index().Match(names)[0]
+	task, refs := partial.Task{View: m.View, Binding: new(partial.Binder).Bind(m, names)}, make([]storage.SeriesRef, len(names))
 	var frame partial.Frame
 	loaded := make([]promql.Series, len(names))
 	for i := int64(0); b.Loop(); i++ {

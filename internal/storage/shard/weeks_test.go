@@ -24,6 +24,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )
 
@@ -317,7 +318,7 @@ func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels,
 	p := plan.Build(1, []plan.Query{{Expr: "sum by (n) (" + q.text + ")", Step: time.Duration(q.grid.Step) * time.Millisecond, Range: time.Hour}}, label, nil)
 	for _, m := range p.Index().Match(names) {
 		var whole, lean partial.Frame
-		task, archive := partial.Bind(m, names, nil), must(r.Samples(q.position, "a", names, nil))
+		task, archive := partial.Task{View: m.View, Binding: new(partial.Binder).Bind(m, names)}, must(r.Samples(q.position, "a", names, nil))
 		after, loaded := slices.Repeat([]int64{batch.Forever}, len(names)), make([]promql.Series, len(names))
 		if err := archive.Read(loaded, after, task.Want(after, q.grid)); err != nil {
 			t.Fatal(err)
@@ -330,10 +331,13 @@ func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels,
 		wantSame(t, "the samples", describe(nearEdges(all, q)), describe(nearEdges(series, q)))
 		whole.Load(names, all)
 		got, want := lean.Evaluate(&task, q.grid), whole.Evaluate(&task, q.grid)
-		for i := range q.grid.Len() {
-			if got.Err != nil || !want.Fragile && string(got.Rows(i)) != string(want.Rows(i)) {
-				t.Fatalf("%+v: step %d is %x, want %x: %v", q, i, got.Rows(i), want.Rows(i), got.Err)
-			}
+		encode := func(r *partial.Result) []byte {
+			b := new(block.Arena).NewBuilder(m.View.Def.Merge.Kind, q.grid)
+			r.AddTo(&b, q.grid.Start)
+			return b.Block().Data
+		}
+		if got.Err != nil || !want.Fragile && string(encode(got)) != string(encode(want)) {
+			t.Fatalf("%+v: the summaries are %x, want %x: %v", q, encode(got), encode(want), got.Err)
 		}
 	}
 }

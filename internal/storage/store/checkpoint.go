@@ -64,6 +64,7 @@ func (c *checkpointer) start() error {
 	state := rawstore.State{Position: c.core.Position(), Data: c.core.Checkpoint()}
 	saving := make(chan error, 1)
 	go func() {
+		c.replica.saveSummaries(c.core)
 		err := mark.Save(state)
 		if err == nil {
 			c.replica.addCheckpoint(state.Position)

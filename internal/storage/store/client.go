@@ -16,6 +16,7 @@ import (
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 	"vouch/internal/wire/refusal"
@@ -26,7 +27,7 @@ func (s *Store) connect() {
 	client := *s.cfg.Client
 	client.Timeout, client.Transport, s.client = 0, peerTransport{cmp.Or(client.Transport, http.DefaultTransport), s}, &client
 	s.responses = &mirror.Client{Owners: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
-		return s.exchange(ctx, name, http.MethodPost, "read responses", request)
+		return s.exchange(ctx, name, http.MethodPost, "summaries", request)
 	}}
 	s.raw = &remoteraw.Client{HTTP: s.client, MaxHeld: s.cfg.RemoteBytes, Owners: func(shard int) (urls []string) {
 		r := s.routes.Load()
@@ -38,7 +39,7 @@ func (s *Store) connect() {
 }
 
 // ReadDistant adds to the read responses the shards that Shards gave mirrors of.
-func (s *Store) ReadDistant(ctx context.Context, places []shard.Place, requests []shard.ReadRequest, responses []shard.ReadResponse) error {
+func (s *Store) ReadDistant(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
 	return s.responses.Read(ctx, places, requests, responses)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 )
 
 const (
@@ -128,7 +129,7 @@ func (d *directory) whileAlive(ctx context.Context, name string) (context.Contex
 // latest horizon that any store has told of.
 func (d *directory) statusOf(index int) func() shard.Status {
 	return func() shard.Status {
-		status, found := shard.Status{Backfilling: true}, false
+		status, found := shard.Status{Status: tables.Status{Backfilling: true}}, false
 		for _, c := range d.replicas(index) {
 			if c.Filled && !found {
 				status, found = c.Status, true

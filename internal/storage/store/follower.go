@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"vouch/internal/log/shardlog"
-	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
@@ -25,10 +24,7 @@ type follower struct {
 	checkpointer checkpointer
 	breaks       []uint64 // the positions after which a restore or a recovery may have lost records
 
-	caughtUp    bool // it has published a tick that was sent since the opening
-	plan        *plan.Plan
-	mayBackfill bool
-	rest        *time.Timer // until backfill may have a turn
+	caughtUp bool // it has published a tick that was sent since the opening
 
 	reported  uint64 // the position that our peers were last told
 	reportDue bool
@@ -60,12 +56,14 @@ func (f *follower) run(ctx context.Context) error {
 	defer reader.Wait()
 	defer cancel(nil)
 	defer f.checkpointer.wait()
-	f.rest = time.NewTimer(0)
-	defer f.rest.Stop()
 
 	for ctx.Err() == nil {
-		if err := f.step(ctx, reads); err != nil {
-			return err
+		select {
+		case entries := <-reads:
+			if err := f.apply(entries); err != nil {
+				return err
+			}
+		case <-ctx.Done():
 		}
 	}
 	if err := context.Cause(ctx); errors.Is(err, shardlog.ErrTrimmed) {
@@ -91,38 +89,6 @@ func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlo
 			case <-ctx.Done():
 			}
 		}
-	}
-	return nil
-}
-
-// step does one piece of work, and waits if there is none.
-func (f *follower) step(ctx context.Context, reads <-chan []shardlog.Entry) error {
-	if p := f.store.plan.Load(); f.caughtUp && p != f.plan {
-		f.core.SetPlan(p)
-		f.plan, f.mayBackfill = p, true
-	}
-	var turn <-chan time.Time
-	if f.mayBackfill {
-		turn = f.rest.C
-	}
-	select {
-	case entries := <-reads:
-		return f.apply(entries)
-	case <-turn:
-		return f.backfill()
-	case <-f.planChanged:
-	case <-ctx.Done():
-	}
-	return nil
-}
-
-func (f *follower) backfill() (err error) {
-	f.rest.Reset(f.store.cfg.Spare.Try(func() { f.mayBackfill, err = f.core.Backfill() }))
-	if err != nil {
-		return fmt.Errorf("cannot backfill: %w", err)
-	}
-	if !f.mayBackfill && f.plan != nil {
-		f.filled.Store(true)
 	}
 	return nil
 }

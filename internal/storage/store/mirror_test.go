@@ -14,6 +14,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
+	"vouch/internal/storage/tables/block"
 	"vouch/internal/summary"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -68,13 +70,15 @@ func (n *node) count() (total uint64, err error) {
 		return 0, err
 	}
 	at := partial.Floor(time.Now().UnixMilli(), 1000) - 1000
-	g, responses := engine.Grid{Start: at, End: at}, make([]shard.ReadResponse, 1)
-	requests := []shard.ReadRequest{{View: planOf(1, "sum(m)").Entries[0].ID, Grid: g, Rows: g}}
+	g, responses := engine.Grid{Start: at, End: at}, make([]tables.ReadResponse, 1)
+	requests := []tables.ReadRequest{{View: planOf(1, "sum(m)").Entries[0].ID, Grid: g, MayWork: tables.SmallWork, MayDefer: batch.Forever}}
 	responses[0].Reset()
 	var distant []shard.Place
 	for i, r := range readers {
 		if core, ok := r.(*shard.Shard); ok {
-			core.Read(&requests[0], r.Position(), &responses[0])
+			if err := core.Tables().Read(n.t.Context(), &requests[0], r.Position(), &responses[0]); err != nil {
+				return 0, err
+			}
 		} else {
 			distant = append(distant, shard.Place{Shard: i, Position: r.Position()})
 		}
@@ -82,14 +86,15 @@ func (n *node) count() (total uint64, err error) {
 	if err := s.ReadDistant(n.t.Context(), distant, requests, responses); err != nil {
 		return 0, err
 	}
-	var m partial.Merger
-	m.Reset(summary.Sum)
-	for _, rows := range responses[0].Cells {
-		must(n.t, m.Add(rows))
+	var m block.Merger
+	m.Reset(summary.Sum, g)
+	for _, b := range responses[0].Blocks {
+		must(n.t, m.Add(b, nil))
 	}
-	if m.Len() > 0 {
-		_, state := m.At(0)
-		total = state.Count()
+	states, err := m.Step(0)
+	must(n.t, err)
+	if len(states) > 0 {
+		total = states[0].Count()
 	}
 	return total, nil
 }

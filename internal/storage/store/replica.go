@@ -47,8 +47,10 @@ type replica struct {
 	core   atomic.Pointer[shard.Shard]
 	filled atomic.Bool // it has finished its first backfill
 
-	ticked            atomic.Int64 // when we sent the newest tick or barrier that the open core has published
-	advanced, revised signal
+	ticked    atomic.Int64 // when we sent the newest tick or barrier that the open core has published
+	computing atomic.Bool  // the shard's summaries, which the other replicas copy
+
+	advanced, revised, summarized signal
 
 	scrubbed, repaired atomic.Uint64 // bytes and segments, for operators
 	samples, refused   atomic.Uint64 // for operators
@@ -158,7 +160,11 @@ func (r *replica) serve(ctx context.Context) error {
 	r.setState(apiv1.ShardCatchingUp, nil)
 	r.writer.start(core.Position())
 
+	r.loadSummaries(core)
+	summarizing := startTask(ctx, (&summarizer{r, core, core.Tables()}).run)
 	err = newFollower(r, db, core).run(ctx)
+	summarizing.stop()
+	r.computing.Store(false)
 
 	r.core.Store(nil)
 	r.handle.vacate(core)
@@ -185,7 +191,7 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 	}
 	if saved.Position == 0 {
 		core := shard.New(cfg.ProducerLabel, db)
-		core.SetBudget(cfg.Budget)
+		core.Tables().SetBudget(cfg.Budget)
 		return db, core, nil
 	}
 	core, err := shard.Restore(cfg.ProducerLabel, db, saved.Data)
@@ -194,7 +200,7 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		err = fmt.Errorf("cannot restore the roster; delete %s to fetch it from a peer: %w", r.dir, err)
 		return nil, nil, errors.Join(err, db.Close())
 	}
-	core.SetBudget(cfg.Budget)
+	core.Tables().SetBudget(cfg.Budget)
 	return db, core, nil
 }
 

@@ -37,8 +37,9 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/backup", s.ofShard(serveBackup))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/lend", s.ofShard(serveLoan))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/runs", s.ofShard(serveRuns))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
-	mux.HandleFunc("POST "+PathPrefix+"read responses", exchanges(s.serveReads))
+	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
 	mux.HandleFunc("POST "+PathPrefix+"batches", exchanges(s.serveBatches))
 	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", exchanges(s.serveBatchesWhileRefusing))
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {
@@ -96,7 +97,7 @@ func (s *Store) serveReads(ctx context.Context, request []byte) ([]byte, error) 
 	h, deadline := owners.Get().(*mirror.Responder), now()+readPositionWait
 	defer owners.Put(h)
 	h.Open = func(p shard.Place) *shard.Shard { return s.replicaAt(ctx, p, deadline-now()) }
-	return h.Reply(nil, request)
+	return h.Reply(ctx, nil, request)
 }
 
 func (s *Store) serveBatches(ctx context.Context, request []byte) ([]byte, error) {

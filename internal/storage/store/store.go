@@ -41,6 +41,7 @@ import (
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 )
 
 // Config describes a node's store. Shards and ProducerLabel must be the same on every node.
@@ -51,8 +52,8 @@ type Config struct {
 	Shards        int
 	ProducerLabel string
 	Limits        shard.Limits
-	Budget        shard.Budget // of the plan, in each shard; zero for the default
-	Spare         *spare.Cores // for backfill; nil if the store need not share them
+	Budget        tables.Budget // of the plan, in each shard; zero for the default
+	Spare         *spare.Cores  // for backfill; nil if the store need not share them
 
 	Pressure    func() roster.Pressure // on this server's memory; may be nil
 	RemoteBytes int64                  // of other servers' raw samples that queries may hold; zero for the default
@@ -97,6 +98,7 @@ type Store struct {
 
 	plan           atomic.Pointer[plan.Plan]
 	overQuotaTurns chan struct{} // held while a record with over-quota batches is applied
+	summaryTurns   chan struct{} // held while a shard computes new steps
 	verdicts       [len(outcomeNames)]atomic.Uint64
 	refusingUntil  atomic.Int64 // one of our gateways has lately turned senders away
 
@@ -122,7 +124,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	}
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
 	cfg.ScrubRate = cmp.Or(cfg.ScrubRate, DefaultScrubRate)
-	cfg.Budget = cmp.Or(cfg.Budget, shard.DefaultBudget())
+	cfg.Budget = cmp.Or(cfg.Budget, tables.DefaultBudget())
 	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
@@ -136,7 +138,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if err := adoptFolder(cfg); err != nil {
 		return nil, errors.Join(err, lock.Release())
 	}
-	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns()}
+	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))

@@ -102,5 +102,6 @@ type Rollout struct {
 	Definitions      int     `json:"definitions"`
 	Views            int     `json:"views"`
 	CollectorsBehind int     `json:"collectors_behind"`
+	Shed             int     `json:"shed"` // views that there is no time to keep up to date, in the shard with the most
 	Bytes            int64   `json:"bytes"`
 }

@@ -23,21 +23,22 @@ type StoreStatus struct {
 
 // ShardStatus describes a node's replica of one shard.
 type ShardStatus struct {
-	Shard       int        `json:"shard"`
-	State       ShardState `json:"state"`
-	Replica     bool       `json:"replica"`    // or else a mirror, of which only the position is known
-	Position    uint64     `json:"position"`   // the last log record published
-	Checkpoint  uint64     `json:"checkpoint"` // the last one that is safe on this node's disk
-	Series      uint64     `json:"series"`     // in memory
-	Samples     uint64     `json:"samples"`    // acknowledged since the server started
-	Refused     uint64     `json:"refused"`    // likewise
-	Horizon     int64      `json:"horizon"`    // of retention, in Unix ms; zero if nothing has been dropped
-	Scrubbed    uint64     `json:"scrubbed"`   // bytes since the server started
-	Repaired    uint64     `json:"repaired"`   // segments, likewise
-	Damaged     int        `json:"damaged"`    // segments that wait for repair
-	Lost        int        `json:"lost"`       // spans of series that are damaged on every replica
-	QueuedBytes int        `json:"queued_bytes"`
-	Error       string     `json:"error,omitempty"` // why it is not serving, if something went wrong
+	Shard       int           `json:"shard"`
+	State       ShardState    `json:"state"`
+	Replica     bool          `json:"replica"`    // or else a mirror, of which only the position is known
+	Position    uint64        `json:"position"`   // the last log record published
+	Checkpoint  uint64        `json:"checkpoint"` // the last one that is safe on this node's disk
+	Series      uint64        `json:"series"`     // in memory
+	Samples     uint64        `json:"samples"`    // acknowledged since the server started
+	Refused     uint64        `json:"refused"`    // likewise
+	Horizon     int64         `json:"horizon"`    // of retention, in Unix ms; zero if nothing has been dropped
+	Scrubbed    uint64        `json:"scrubbed"`   // bytes since the server started
+	Repaired    uint64        `json:"repaired"`   // segments, likewise
+	Damaged     int           `json:"damaged"`    // segments that wait for repair
+	Lost        int           `json:"lost"`       // spans of series that are damaged on every replica
+	QueuedBytes int           `json:"queued_bytes"`
+	Summaries   SummaryCounts `json:"summaries"`
+	Error       string        `json:"error,omitempty"` // why it is not serving, if something went wrong
 }
 
 // LogStatus is this member's view of the log.
@@ -88,4 +89,16 @@ type Loss struct {
 	Kept     uint64   `json:"kept"`               // The last position that stays.
 	// Through is when the survivor last wrote to that log, in Unix seconds by its own clock.
 	Through float64 `json:"through,omitempty"`
+}
+
+// SummaryCounts say how a replica has come by its summaries since it was opened.
+type SummaryCounts struct {
+	Accepted  uint64 `json:"accepted"`  // collectors' partials that were merged
+	Rejected  uint64 `json:"rejected"`  // those that were not
+	Evaluated uint64 `json:"evaluated"` // times that one view was computed from one producer's raw samples
+	Repairs   uint64 `json:"repairs"`   // runs in which only the producers with late samples were computed again
+	Rebuilds  uint64 `json:"rebuilds"`  // runs for which that was tried, and all producers had to be
+	OnDemand  uint64 `json:"on_demand"` // reads that computed what they lacked
+	Copied    uint64 `json:"copied"`    // steps that were taken from another replica
+	Loaded    uint64 `json:"loaded"`    // steps that were taken from disk
 }

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 )
 
 // A Mirror takes its roster from deltas, and its raw samples straight from the shard.
@@ -40,7 +41,7 @@ func (m *Mirror) At(position uint64, through int64) storage.Queryable {
 	return m.owner().At(position, through)
 }
 
-func (m *Mirror) Budget() shard.Budget { return m.owner().Budget() }
+func (m *Mirror) Budget() tables.Budget { return m.owner().Budget() }
 
 func (m *Mirror) Latest() storage.Queryable { return m.owner().Latest() }
 
@@ -52,9 +53,9 @@ func (m *Mirror) Evaluate(ctx context.Context, e shard.Evaluation) (promql.Matri
 func Client(owner func(shard int) *shard.Shard) *mirror.Client {
 	return &mirror.Client{
 		Owners: func(shard int) []string { return []string{strconv.Itoa(shard / 4)} },
-		Exchange: func(_ context.Context, _ string, request []byte) ([]byte, error) {
+		Exchange: func(ctx context.Context, _ string, request []byte) ([]byte, error) {
 			h := mirror.Responder{Open: func(p shard.Place) *shard.Shard { return owner(p.Shard) }}
-			return h.Reply(nil, request)
+			return h.Reply(ctx, nil, request)
 		},
 	}
 }

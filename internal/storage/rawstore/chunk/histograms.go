@@ -1,11 +1,12 @@
 package chunk
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"slices"
 
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore/bundle"

@@ -1,0 +1,138 @@
+package partial
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/summary"
+)
+
+// An Annotation is one of the engine's annotations.
+type Annotation string
+
+// Unusual stands for every annotation but the everyday ones, on a counter's name and on buckets out
+// of order. The others mean that samples were dropped or misread, which only the exact path can tell in full.
+const Unusual Annotation = ""
+
+// A Frame is one producer's samples, with the scratch memory to evaluate tasks over them.
+type Frame struct {
+	names  []labels.Labels
+	series []promql.Series
+	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for
+
+	functionCaches []functionCache
+	shared         []cell
+
+	grid    engine.Grid
+	cells   []cell
+	call    rangeCall
+	buckets promql.Buckets
+	state   summary.State
+	result  Result
+	watch   stopwatch
+}
+
+// Load points the frame at samples, which are in time order and include stale markers.
+// names are the labels that tasks were bound to, and series has an element for each.
+func (f *Frame) Load(names []labels.Labels, series []promql.Series) {
+	f.names, f.series, f.functionCaches, f.shared = names, series, f.functionCaches[:0], f.shared[:0]
+	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
+	clear(f.live)
+}
+
+// An Archive has the samples of a frame's series that it was not loaded with.
+type Archive interface {
+	// Read sets into[i] to the samples of series i after a time and through another.
+	Read(into []promql.Series, after []int64, through int64) error
+}
+
+// Want lowers after[i] for each series whose samples the task needs loaded on a grid, if the frame has
+// an archive. It returns the time through which it needs them, or batch.Never.
+func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
+	for _, i := range t.Series {
+		after[i] = min(after[i], g.Start-t.View.Def.Reach)
+	}
+	return g.End - t.View.Def.Lag
+}
+
+// LoadFrom is Load of just the samples that the tasks Want.
+func (f *Frame) LoadFrom(names []labels.Labels, series []promql.Series, _ Archive) {
+	f.Load(names, series)
+}
+
+// Evaluate computes the task's partials on g, which is a range grid.
+func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
+	// The view would meet the same samples after a restart, so a bug that it provokes must not end the process.
+	defer func() {
+		if bug := recover(); bug != nil {
+			f.result.Err, r = overrun(bug), &f.result
+		}
+	}()
+	f.resetResult(t)
+	floats := !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
+	if t.kernel == nil || !floats || !f.runKernel(t, g) {
+		f.resetResult(t)
+		f.result.Err = f.runEngine(t, g)
+	}
+	return &f.result
+}
+
+func (f *Frame) resetResult(t *Task) {
+	clear(f.result.histograms)
+	f.result = Result{view: t.View, cells: f.result.cells[:0], histograms: f.result.histograms[:0]}
+}
+
+// runKernel reports false if it met something that the engine would annotate.
+func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
+	r := &f.result
+	r.keys, r.groupOf, r.items = t.Groups.keys, t.groupOf, t.Groups.items
+	f.grid, f.call.annotated, f.watch = g, false, stopwatch{task: t}
+	for at := g.Start; at <= g.End; at += g.Step {
+		f.cells = f.cells[:0]
+		r.cells = append(r.cells, t.kernel.eval(f, at)...)
+		if f.call.annotated {
+			return false
+		}
+		if !f.spend(len(f.cells)) {
+			return true
+		}
+	}
+	if len(t.Notes) > 0 && slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Floats) > 1 }) {
+		r.Notes = t.Notes
+	}
+	return true
+}
+
+func (f *Frame) runEngine(t *Task, g engine.Grid) error {
+	r := &f.result
+	fed := make([]promql.Series, len(t.Series))
+	for i, at := range t.Series {
+		fed[i] = f.series[at]
+		fed[i].Metric = f.names[at]
+	}
+	value, notes, err := f.evalWithin(t, g, fed)
+	if err != nil {
+		return err
+	}
+	for _, note := range notes {
+		if errors.Is(note, annotations.PossibleNonCounterInfo) || errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
+			r.Notes = append(r.Notes, Annotation(note.Error()))
+		} else {
+			r.Notes = append(r.Notes, Unusual)
+		}
+	}
+	return r.take(value.(promql.Matrix), g)
+}
+
+// Steps returns the multiples of step in (after, through].
+func Steps(after, through, step int64) engine.Grid {
+	return engine.Grid{Start: Floor(after, step) + step, End: Floor(through, step), Step: step}
+}
+
+// Floor rounds t down to a multiple of step.
+func Floor(t, step int64) int64 { return t - (t%step+step)%step }

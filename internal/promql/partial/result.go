@@ -1,0 +1,90 @@
+package partial
+
+import (
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/summary"
+)
+
+// A Result is a task's values on a run of steps. It is valid until the frame's next Evaluate.
+type Result struct {
+	Notes []Annotation
+	Err   error // ErrOverrun, or the expression fails on these samples and only the exact path can say how
+	// Fragile means that evaluating again might give other bytes, so these cannot be retracted:
+	// a raw histogram's reset hint depends on where storage began its chunk.
+	Fragile bool
+
+	view       *plan.View
+	keys       []string                    // of the groups
+	groupOf    []int32                     // for each output
+	items      []uint64                    // likewise, in a distinct count
+	cells      []cell                      // by step, then output
+	histograms []*histogram.FloatHistogram // like cells, or empty if all are floats
+}
+
+// take lays out the engine's result as a kernel's would be.
+func (r *Result) take(m promql.Matrix, g engine.Grid) error {
+	if len(m)*g.Len() > maxSamples {
+		return overrun("it has too many results")
+	}
+	outputs := make([]labels.Labels, len(m))
+	r.cells = append(r.cells, make([]cell, len(m)*g.Len())...)
+	for i, s := range m {
+		outputs[i] = s.Metric
+		at := func(t int64) int { return int((t-g.Start)/g.Step)*len(m) + i }
+		for _, p := range s.Floats {
+			r.cells[at(p.T)] = cell{p.F, true}
+		}
+		if len(s.Histograms) > 0 && len(r.histograms) == 0 {
+			r.histograms = append(r.histograms, make([]*histogram.FloatHistogram, len(r.cells))...)
+		}
+		for _, p := range s.Histograms {
+			r.cells[at(p.T)].ok, r.histograms[at(p.T)] = true, p.H
+			r.Fragile = r.Fragile || p.H.CounterResetHint != histogram.GaugeType
+		}
+	}
+	r.keys, r.groupOf, r.items = groupOutputs(r.view.Def.Merge, outputs)
+	return nil
+}
+
+// A Sink has a state for each group and step.
+type Sink interface {
+	// States returns a group's, from a step on.
+	States(key string, from int64) []summary.State
+}
+
+// AddTo adds the values to their groups' states. first is the result's first step. A group that has no
+// value is not asked for.
+func (r *Result) AddTo(sink Sink, first int64) {
+	if r.Err != nil {
+		return
+	}
+	filter, width := r.view.Filter, len(r.groupOf)
+	var states []summary.State
+	for output, group := range r.groupOf {
+		if output > 0 && group != r.groupOf[output-1] {
+			states = nil
+		}
+		for step, i := 0, output; i < len(r.cells); step, i = step+1, i+width {
+			c, isHistogram := r.cells[i], len(r.histograms) > 0 && r.histograms[i] != nil
+			if !c.ok || filter.Op != 0 && !isHistogram && !compare(filter.Op, c.v, filter.Threshold) {
+				continue
+			}
+			if states == nil {
+				states = sink.States(r.keys[group], first)
+			}
+			switch {
+			case r.items != nil:
+				states[step].AddItem(r.items[output])
+			case isHistogram:
+				states[step].AddHistogram(r.histograms[i])
+			default:
+				states[step].Add(c.v)
+			}
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
+)
+
+const (
+	lookEvery = 100 * time.Millisecond
+	// copyWait is how long a replica keeps another's request for steps that it is about to have.
+	copyWait = 500 * time.Millisecond
+	// copyTimeout covers that, and sending a large reply.
+	copyTimeout = 3 * time.Second
+	// summariesFile is in the replica's folder, but no part of its checkpoint: it can be lost.
+	summariesFile = "summaries"
+)
+
+// A summarizer keeps one replica's tables ahead of the queries, beside the follower and never in its way.
+//
+// The shard's replicas agree, from their inventories, on an order. The first computes, and the others copy
+// from it. Nothing depends on that agreement: if two take themselves for the first, work is done twice, and if
+// none does, each soon finds a step overdue and computes it.
+type summarizer struct {
+	*replica
+	core   *shard.Shard
+	tables *tables.Tables
+}
+
+// newSummaryTurns leaves most cores to queries, since every shard's steps fall due at the same moment.
+func newSummaryTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)) }
+
+func (s *summarizer) run(ctx context.Context) {
+	for s.ticked.Load() == int64(never) || s.store.plan.Load() == nil { // Replaying the log comes first.
+		if !pause.For(ctx, lookEvery/10) {
+			return
+		}
+	}
+	var history sync.WaitGroup
+	defer history.Wait()
+	history.Go(func() { s.keepHistory(ctx) })
+	for kept := (*plan.Plan)(nil); ctx.Err() == nil; pause.Until(ctx, s.planChanged, lookEvery) {
+		if p := s.store.plan.Load(); p != kept {
+			s.tables.SetPlan(p)
+			kept = p
+		}
+		s.addNewSteps(ctx)
+	}
+}
+
+func (s *summarizer) addNewSteps(ctx context.Context) {
+	order := s.order()
+	copying := order[0] != s.store.cfg.Name
+	s.computing.Store(!copying)
+	s.tables.Tend(copying, s.store.coresForShard())
+	work := s.tables.NewSteps()
+	if copying && !work.Empty() {
+		s.copyFrom(ctx, order[0], work)
+		work.Overdue()
+	}
+	if work.Empty() {
+		return
+	}
+	select {
+	case s.store.summaryTurns <- struct{}{}:
+		defer func() { <-s.store.summaryTurns }()
+	case <-ctx.Done():
+		return
+	}
+	s.finish(ctx, work.Start(), func(step func()) {
+		step()
+		runtime.Gosched() // Go has no priorities, and would let this keep a core for 10 ms at a time.
+	})
+}
+
+// coresForShard divides what a server may spend on new steps among the shards that it computes for.
+func (s *Store) coresForShard() float64 {
+	const busyShare = 0.7 // of the turns, so that a step is done well before the next
+	computing := 0
+	for _, t := range s.handles {
+		if t.replica.computing.Load() {
+			computing++
+		}
+	}
+	return busyShare * float64(cap(s.summaryTurns)) / float64(max(1, computing))
+}
+
+// keepHistory fills tables' older steps, on the cores that the server can spare.
+func (s *summarizer) keepHistory(ctx context.Context) {
+	for ctx.Err() == nil {
+		order, work := s.order(), s.tables.History()
+		if work.Empty() {
+			s.filled.Store(s.filled.Load() || !s.tables.Status().Backfilling)
+			s.rest(ctx, len(order) > 1 && order[1] == s.store.cfg.Name)
+			continue
+		}
+		// Any replica may have computed these steps for a query, or have kept them while this one was away.
+		for _, name := range slices.Backward(order) {
+			if name != s.store.cfg.Name && !work.Empty() {
+				s.copyFrom(ctx, name, work)
+			}
+		}
+		if order[0] != s.store.cfg.Name {
+			work.Overdue()
+		}
+		if !work.Empty() {
+			s.finish(ctx, work.Start(), func(step func()) { s.store.cfg.Spare.Do(ctx, step) })
+		}
+	}
+}
+
+func (s *summarizer) rest(ctx context.Context, nextInLine bool) {
+	more := nextInLine && s.tables.Unrehearsed()
+	if more {
+		s.store.cfg.Spare.Do(ctx, s.tables.Rehearse)
+	} else {
+		pause.For(ctx, lookEvery)
+	}
+}
+
+// finish runs a job, with each of its steps in a turn.
+func (s *summarizer) finish(ctx context.Context, job *tables.Job, inTurn func(step func())) {
+	for more := true; more; {
+		if ctx.Err() != nil {
+			job.Abandon()
+			return
+		}
+		inTurn(func() { more = job.Step() })
+	}
+	s.summarized.raise()
+	if job.Err() != nil {
+		s.logger.Warn("cannot compute some summaries; trying again shortly", "err", job.Err())
+	}
+}
+
+// order lists the replicas that are keeping up, and this one. Each shard starts at another server, and one
+// that has its history goes before one that has not.
+func (s *summarizer) order() []string {
+	replicas := s.store.directory.replicas(s.handle.index)
+	names := append(slices.Collect(maps.Keys(replicas)), s.store.cfg.Name)
+	slices.Sort(names)
+	names = slices.Compact(names)
+	first := s.handle.index % len(names)
+	names = slices.Concat(names[first:], names[:first])
+	slices.SortStableFunc(names, func(a, b string) int { return trueFirst(replicas[a].Filled, replicas[b].Filled) })
+	return names
+}
+
+// copyFrom takes what another replica has of the work. If it fails, the work stays as it was.
+func (s *summarizer) copyFrom(ctx context.Context, name string, work *tables.Work) {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	reply, err := s.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/runs", s.handle.index), work.Request())
+	if err == nil {
+		err = work.Adopt(reply, func(position uint64) { awaitPosition(ctx, s.core, &s.advanced, position, copyWait) })
+	}
+	if err != nil {
+		s.logger.Debug("cannot copy summaries", "peer", name, "err", err)
+	}
+}
+
+func serveRuns(w http.ResponseWriter, req *http.Request, r *replica) {
+	exchanges(func(ctx context.Context, request []byte) ([]byte, error) {
+		core, deadline, summarized := r.core.Load(), now()+copyWait, r.summarized.next()
+		if core == nil {
+			return nil, errNotHere
+		}
+		return core.Tables().Reply(request, func() bool {
+			waited := now() < deadline && pause.Until(ctx, summarized, deadline-now())
+			summarized = r.summarized.next()
+			return waited
+		})
+	})(w, req)
+}
+
+// saveSummaries comes before a checkpoint is committed, so that the file is never older than that. It is
+// not synced: whatever a power cut leaves of it is either sound or found to be damaged.
+func (r *replica) saveSummaries(core *shard.Shard) {
+	if core.Tables().Version() == 0 { // What it loaded is still waiting for a plan.
+		return
+	}
+	path := filepath.Join(r.dir, summariesFile)
+	f, err := os.Create(path + ".new")
+	if err == nil {
+		err = errors.Join(core.Tables().Save(f, r.store.history), f.Close())
+	}
+	if err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		os.Remove(path + ".new")
+		r.logger.Warn("cannot save the summaries; after a restart they will be copied or computed again", "err", err)
+	}
+}
+
+func (r *replica) loadSummaries(core *shard.Shard) {
+	saved, err := os.ReadFile(filepath.Join(r.dir, summariesFile))
+	if err == nil {
+		err = core.Tables().Load(saved, r.store.history)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.logger.Warn("cannot use all the saved summaries; the rest will be copied or computed again", "err", err)
+	}
+}

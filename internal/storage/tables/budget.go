@@ -1,0 +1,134 @@
+package tables
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"vouch/internal/promql/plan"
+)
+
+// A Budget keeps one query from hurting the fleet or the server. A view that goes over it is
+// dropped from this shard, and its queries are answered from exact data.
+type Budget struct {
+	ProducerSeries  int   // that one view may read from one producer, which also bounds its rows
+	ProducerSamples int64 // likewise at each step, taking them to be 15 s apart
+	CollectorSeries int   // that a collector evaluates for all its views; the shard repairs the rest
+	ViewBytes       int64 // of one view's summaries in this shard
+	ShardBytes      int64 // of all of them
+}
+
+// DefaultBudget suits a shard with 4 GiB of memory to itself.
+func DefaultBudget() Budget {
+	return Budget{ProducerSeries: 100_000, ProducerSamples: 4_000_000, CollectorSeries: 20_000,
+		ViewBytes: 64 << 20, ShardBytes: 1 << 30}
+}
+
+// SetBudget must come before SetPlan.
+func (t *Tables) SetBudget(b Budget) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.budget = b
+}
+
+// Budget returns the shard's budget.
+func (t *Tables) Budget() Budget {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.budget
+}
+
+// CheckProducer says how a producer that feeds a definition so many series is over budget, if it is.
+func (b Budget) CheckProducer(id string, def *plan.Definition, series int) string {
+	if series > b.ProducerSeries {
+		return fmt.Sprintf("producer %s has %d series for it, and the budget is %d", id, series, b.ProducerSeries)
+	}
+	if samples := int64(series) * (def.Reach - def.Lag) / plan.BaseStep.Milliseconds(); samples > b.ProducerSamples {
+		return fmt.Sprintf("producer %s would read about %d samples at each step, and the budget is %d", id, samples, b.ProducerSamples)
+	}
+	return ""
+}
+
+// CheckView says how a view of this size in one shard is over budget, if it is.
+func (b Budget) CheckView(bytes int64) string {
+	if bytes > b.ViewBytes {
+		return fmt.Sprintf("its summaries need more than the budget of %d KiB in one shard; aggregate further, or shorten the range", b.ViewBytes>>10)
+	}
+	return ""
+}
+
+// enforceBudget follows the growth of a table, under the lock. Rules go last: one that finds the shard full takes the
+// room of the largest other tables, whether or not those are growing.
+func (t *Tables) enforceBudget(tb *table) {
+	if tb.class == forRule && t.bytes > t.budget.limitFor(tb) && tb.bytes <= t.budget.ViewBytes {
+		for _, other := range slices.SortedStableFunc(slices.Values(t.inOrder()), func(a, b *table) int { return cmp.Compare(b.bytes, a.bytes) }) {
+			if t.bytes > t.budget.ShardBytes && other.class != forRule && other.bytes > 0 {
+				t.close(other, t.budget.full())
+			}
+		}
+	}
+	if t.bytes > t.budget.limitFor(tb) {
+		t.close(tb, t.budget.full())
+	} else if why := t.budget.CheckView(tb.bytes); why != "" {
+		t.close(tb, why)
+	}
+}
+
+// limitFor is the size of the shard at which a table may grow no more. It spares the small ones at
+// first, so that the query which filled the shard is the one to go.
+func (b Budget) limitFor(tb *table) int64 {
+	switch {
+	case tb.class == forRule:
+		return b.ShardBytes + b.ShardBytes/4
+	case tb.bytes <= b.ViewBytes/16:
+		return b.ShardBytes + b.ShardBytes/8
+	}
+	return b.ShardBytes
+}
+
+func (b Budget) full() string {
+	return fmt.Sprintf("the plan's summaries have filled a shard's budget of %d KiB; drop other queries, or raise it", b.ShardBytes>>10)
+}
+
+// review shares out the cores for new steps, by what each table has been measured to cost. Rules are
+// always kept up. Then come declared views and then learned ones, in each class those with the most reads
+// for their cost first. What does not fit is computed only when it is read, within the budget of queries.
+func (t *Tables) review(clock int64) {
+	const every = 10_000
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if clock < t.schedule.reviewAt {
+		return
+	}
+	type claim struct {
+		table        *table
+		cores, price float64
+	}
+	claims, total, earliest := make([]claim, 0, len(t.tables)), 0.0, clock
+	for _, tb := range t.inOrder() {
+		reads := tb.reads.Load()
+		tb.reads.Add(-(reads + 3) / 4)
+		tb.shed, earliest = false, min(earliest, tb.earliestRead(clock))
+		cores := float64(tb.cost.Load()) / 1e6 / float64(tb.step())
+		if tb.eager(clock) && !tb.closed {
+			claims, total = append(claims, claim{tb, cores, cores / float64(reads+1)}), total+cores
+		}
+	}
+	t.schedule.reviewAt, t.schedule.shed = clock+every, 0
+	if earliest-horizonMargin > t.roster.horizon {
+		t.roster.reachBack(earliest - horizonMargin)
+	}
+	if t.copying.Load() || t.schedule.cores == 0 || total <= t.schedule.cores {
+		return
+	}
+	slices.SortFunc(claims, func(a, b claim) int {
+		return cmp.Or(cmp.Compare(a.table.class, b.table.class), cmp.Compare(a.price, b.price))
+	})
+	left := t.schedule.cores
+	for _, c := range claims {
+		if left -= c.cores; left < 0 && c.table.class != forRule {
+			c.table.shed = true
+			t.schedule.shed++
+		}
+	}
+}

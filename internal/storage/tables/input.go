@@ -1,0 +1,123 @@
+package tables
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+)
+
+// An input is the series that feed a view. Views that differ only in their grid or threshold share
+// one, so zooming in matches and compiles nothing.
+type input struct {
+	view      *plan.View  // any of them
+	rehearsed atomic.Bool // its feeders have been bound once
+	tables    int         // that use it; guarded by Tables.mu
+
+	mu        sync.Mutex // guards the rest
+	selectors [][]*labels.Matcher
+	seen      int       // of the producer list's changes
+	feeders   []*feeder // by producer; replaced, and never changed
+}
+
+// A feeder is one producer's series in an input.
+type feeder struct {
+	*producer
+	list    *seriesList
+	binding atomic.Pointer[partial.Binding] // nil until it is first evaluated
+	count   int32                           // of the series
+}
+
+// feedersOf returns an input's, as of the published position or a later one.
+func (t *Tables) feedersOf(in *input) ([]*feeder, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	changed, horizon, seen := t.roster.since(in.seen)
+	feeders, shared := in.feeders, true
+	for _, p := range changed {
+		if p == nil {
+			continue
+		}
+		list, err := t.seriesOf(p, horizon)
+		if err != nil {
+			return nil, err
+		}
+		var old *feeder
+		at, was := find(feeders, p.index)
+		if was {
+			old = feeders[at]
+		}
+		f := in.feederOf(p, list, old)
+		if f != old && shared {
+			feeders, shared = slices.Clone(feeders), false
+		}
+		switch {
+		case f == old:
+		case f == nil:
+			feeders = slices.Delete(feeders, at, at+1)
+		case was:
+			feeders[at] = f
+		default:
+			feeders = slices.Insert(feeders, at, f)
+		}
+	}
+	in.feeders, in.seen = feeders, seen
+	return feeders, nil
+}
+
+func find(feeders []*feeder, producer int32) (at int, found bool) {
+	return slices.BinarySearchFunc(feeders, producer, func(f *feeder, index int32) int { return cmp.Compare(f.index, index) })
+}
+
+// feederOf returns nil if none of the series matches. It keeps what it can of old, which may be nil.
+func (in *input) feederOf(p *producer, list *seriesList, old *feeder) *feeder {
+	if old != nil && old.list == list {
+		return old
+	} else if in.view.Excludes(list.common) {
+		return nil
+	}
+	if in.selectors == nil {
+		in.selectors = in.view.Selectors()
+	}
+	count := int32(len(in.match(make([]int32, 0, 64), list)))
+	if count == 0 {
+		return nil
+	}
+	f := &feeder{producer: p, list: list, count: count}
+	if old != nil && old.list.lineage == list.lineage && old.count == count {
+		f.binding.Store(old.binding.Load())
+	}
+	return f
+}
+
+// match appends the positions of the series that any selector selects.
+func (in *input) match(series []int32, list *seriesList) []int32 {
+	for _, matchers := range in.selectors {
+		metric := engine.MetricName(matchers)
+		for i, l := range list.names {
+			if (metric == "" || l.Get(model.MetricNameLabel) == metric) && engine.Matches(matchers, l) {
+				series = append(series, int32(i))
+			}
+		}
+	}
+	if len(in.selectors) > 1 {
+		slices.Sort(series)
+	}
+	return slices.Compact(series)
+}
+
+// bind compiles the view for a feeder, the first time.
+func (t *Tables) bind(in *input, f *feeder) partial.Binding {
+	if f.binding.Load() == nil {
+		series := in.match(make([]int32, 0, f.count), f.list)
+		f.binding.Store(new(t.binder.Bind(plan.Match{View: in.view, Series: series}, f.list.names)))
+	}
+	return *f.binding.Load()
+}

@@ -1,0 +1,421 @@
+package tables
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/tables/block"
+	"vouch/internal/summary"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// passWidth keeps steps that lie far apart from sharing a read of everything between.
+	passWidth = int64(time.Hour / time.Millisecond)
+	// keptPoints bounds the memory that a job leaves for the next.
+	keptPoints = 1 << 19
+)
+
+// A Job meets some needs, as of one position. It goes producer by producer, so that each series is read
+// once, and each function of it computed once for each grid, however many views use it.
+// It is for one goroutine.
+type Job struct {
+	*Tables
+	*scratch
+	position uint64
+	budget   Budget
+	pieces   []*piece
+	next     int // unit
+	results  []run
+	err      error
+	discard  bool // they are only for the caller
+}
+
+// A piece is a need in hand.
+type piece struct {
+	need
+	fresh, old block.Builder // old has what is to be taken out of the stale run
+	repairing  bool
+	redo       bool // the repair cannot be done after all
+	overBudget string
+	err        error
+	took       time.Duration
+}
+
+// A unit is one producer's part in a piece.
+type unit struct {
+	piece    *piece
+	feeder   *feeder
+	position uint64
+	grid     engine.Grid
+}
+
+// scratch is the memory that jobs pass on to one another.
+type scratch struct {
+	arena   block.Arena
+	units   []unit
+	frame   partial.Frame
+	after   []int64
+	samples []promql.Series
+	offered map[offerKey]*batch.Partial
+}
+
+type offerKey struct {
+	view plan.ID
+	step int64
+}
+
+var scratches = sync.Pool{New: func() any { return &scratch{offered: map[offerKey]*batch.Partial{}} }}
+
+func (t *Tables) newJob(position uint64, needs []need) *Job {
+	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget()}
+	pieces := make([]piece, len(needs))
+	for i, n := range needs {
+		pieces[i] = piece{need: n, repairing: n.repairable() && retractable(n, position)}
+		j.pieces = append(j.pieces, &pieces[i])
+	}
+	j.plan()
+	return j
+}
+
+// retractable reports whether evaluating the changed producers at the stale run's position gives the very
+// values that went into it. A collector on another kind of processor may have rounded differently.
+func retractable(n need, position uint64) bool {
+	clean := n.table.view.Def.Merge.Kind != summary.Ranks
+	n.stale.Notes(n.grid.Start, n.grid.End, func(note block.Note) { clean = clean && note.Text != block.Failed && note.Text != partial.Unusual })
+	return clean && !slices.ContainsFunc(n.changes, func(c change) bool {
+		at, _ := find(n.feeders, c.producer)
+		return c.underPartials || n.stale.position > position && n.feeders[at].offered.Load() >= n.grid.Start
+	})
+}
+
+// plan lists the units of the pieces, with those that can share a read side by side.
+func (j *Job) plan() {
+	j.units, j.next = j.units[:0], 0
+	add := func(p *piece, f *feeder, position uint64, first, last int64) {
+		if g := stepsReading(p.table, p.grid, first, last); g.Start <= g.End {
+			j.units = append(j.units, unit{p, f, position, g})
+		}
+	}
+	for _, p := range j.pieces {
+		kind := p.table.view.Def.Merge.Kind
+		p.fresh, p.old = j.arena.NewBuilder(kind, p.grid), j.arena.NewBuilder(kind, p.grid)
+		for i := 0; p.repairing && i < len(p.changes); i++ {
+			c := p.changes[i]
+			at, _ := find(p.feeders, c.producer)
+			add(p, p.feeders[at], p.stale.position, c.first, c.last)
+			add(p, p.feeders[at], j.position, c.first, c.last)
+		}
+		for i := 0; !p.repairing && i < len(p.feeders); i++ {
+			f := p.feeders[i]
+			add(p, f, j.position, f.first.Load(), f.last.Load())
+		}
+	}
+	if len(j.pieces) > 1 {
+		j.units = byProducer(j.units)
+	}
+}
+
+// byProducer is a counting sort, as a step has a hundred units for each producer.
+func byProducer(units []unit) []unit {
+	var starts []int
+	for _, u := range units {
+		starts = append(starts, make([]int, max(0, int(u.feeder.index)+2-len(starts)))...)
+		starts[u.feeder.index+1]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	n := len(units)
+	units = slices.Grow(units, n)[:2*n]
+	copy(units[n:], units[:n])
+	for _, u := range units[n:] {
+		units[starts[u.feeder.index]] = u
+		starts[u.feeder.index]++
+	}
+	clear(units[n:])
+	return units[:n]
+}
+
+// Step does one producer's work, or stores the results and reports that there is no more.
+func (j *Job) Step() (more bool) {
+	if j.next == len(j.units) {
+		if j.finish() {
+			return true
+		}
+		j.Abandon()
+		return false
+	}
+	units, n := j.units[j.next:], 1
+	for n < len(units) && units[n].feeder.producer == units[0].feeder.producer {
+		n++
+	}
+	j.next += n
+	p, isNew := units[0].feeder.producer, func(u unit) bool { return u.piece.stale == nil }
+	anyNew := slices.ContainsFunc(units[:n], isNew)
+	left := j.takeOffers(units[:n])
+	if anyNew {
+		p.helped.Store(!slices.ContainsFunc(left, isNew))
+	}
+	j.evaluate(left)
+	return true
+}
+
+// Err says why some table has not got its steps, if its raw samples could not be read.
+func (j *Job) Err() error { return j.err }
+
+// Abandon ends a job that has more to do.
+func (j *Job) Abandon() {
+	j.arena.Release()
+	clear(j.units)
+	points := 0
+	for _, s := range j.samples[:cap(j.samples)] {
+		points += cap(s.Floats)
+	}
+	if points <= keptPoints {
+		scratches.Put(j.scratch)
+	}
+	j.scratch = nil
+}
+
+// takeOffers merges the partials that a producer's collector has sent, and returns the units that are left.
+func (j *Job) takeOffers(units []unit) []unit {
+	p := units[0].feeder.producer
+	offers := p.offers.Load()
+	if offers == nil {
+		return units
+	}
+	defer clear(j.offered)
+	since := batch.Never
+	for _, o := range *offers {
+		for i := 0; o.position <= j.position && i < len(o.partials); i++ {
+			since, j.offered[offerKey{o.partials[i].View, o.partials[i].Step}] = max(since, o.since), &o.partials[i]
+		}
+	}
+	mine := func(l labels.Labels) bool { return cmp.Or(l.Get(j.cfg.ProducerLabel), p.id) == p.id }
+	left := units[:0]
+	for _, u := range units {
+		for u.position == j.position && u.grid.Start <= u.grid.End && j.takeOffer(u, since, mine) {
+			u.grid.End -= u.grid.Step
+		}
+		if u.grid.Start <= u.grid.End {
+			left = append(left, u)
+		}
+	}
+	return left
+}
+
+// takeOffer merges the partial for a unit's last step, if that was computed from exactly the saved samples.
+func (j *Job) takeOffer(u unit, since int64, mine func(labels.Labels) bool) bool {
+	view, step := u.piece.table.view, u.grid.End
+	part := j.offered[offerKey{view.ID, step}]
+	if part == nil {
+		return false
+	}
+	task, floats, ok := j.task(u), false, step-view.Def.Reach >= since
+	if ok {
+		floats, ok = j.frame.Accept(&task, part, mine, &u.piece.fresh)
+	}
+	if !ok {
+		j.counts.rejected.Add(1)
+		return false
+	}
+	j.counts.accepted.Add(1)
+	for i := 0; floats && i < len(task.Notes); i++ {
+		u.piece.fresh.Note(task.Notes[i], engine.Grid{Start: step, End: step})
+	}
+	return true
+}
+
+func (j *Job) task(u unit) partial.Task {
+	return partial.Task{View: u.piece.table.view, Binding: j.bind(u.piece.table.input, u.feeder)}
+}
+
+// evaluate computes one producer's units from its raw samples.
+func (j *Job) evaluate(units []unit) {
+	pass := func(u unit) int64 { return (j.opened - u.grid.End + u.piece.table.view.Def.Lag) / passWidth }
+	order := func(a, b unit) int {
+		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.feeder.list.lineage, b.feeder.list.lineage), cmp.Compare(pass(a), pass(b)))
+	}
+	if !slices.IsSortedFunc(units, order) {
+		slices.SortStableFunc(units, order)
+	}
+	for len(units) > 0 {
+		n := 1
+		for n < len(units) && order(units[0], units[n]) == 0 {
+			n++
+		}
+		j.evaluateTogether(units[:n])
+		units = units[n:]
+	}
+}
+
+func (j *Job) evaluateTogether(units []unit) {
+	list := units[0].feeder.list
+	for _, u := range units { // In one lineage, the longest list has all the others.
+		if len(u.feeder.list.names) > len(list.names) {
+			list = u.feeder.list
+		}
+	}
+	units = slices.DeleteFunc(units, func(u unit) bool { return !j.worthDoing(u) })
+	if len(units) == 0 {
+		return
+	}
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	began := elapsed()
+	if err := j.load(units, list); err != nil {
+		for _, u := range units {
+			j.fail(u, err)
+		}
+		return
+	}
+	loaded := elapsed()
+	share := (loaded - began) / time.Duration(len(units))
+	for _, u := range units {
+		j.run(u)
+		began, loaded = loaded, elapsed()
+		u.piece.took += share + loaded - began
+	}
+	j.counts.evaluated.Add(uint64(len(units)))
+}
+
+// fail gives a piece up, unless it is only the past that cannot be read. The others go on.
+func (j *Job) fail(u unit, err error) {
+	if u.position != j.position {
+		u.piece.redo = true
+	} else {
+		u.piece.err, j.err = err, err
+	}
+}
+
+func (j *Job) worthDoing(u unit) bool {
+	p := u.piece
+	if p.overBudget == "" {
+		p.overBudget = j.budget.CheckProducer(u.feeder.id, p.table.view.Def, int(u.feeder.count))
+	}
+	if p.overBudget == "" {
+		p.overBudget = j.budget.CheckView(p.fresh.LeastSize())
+	}
+	return p.overBudget == "" && p.err == nil && !p.redo
+}
+
+// load gives the frame the samples that the units need.
+func (j *Job) load(units []unit, list *seriesList) error {
+	archive, err := j.cfg.Samples(units[0].position, units[0].feeder.id, list.names, list.refs)
+	if err != nil {
+		return err
+	}
+	n, through := len(list.names), batch.Never
+	j.after, j.samples = slices.Grow(j.after[:0], n)[:n], slices.Grow(j.samples[:0], n)[:n]
+	for i := range j.after {
+		j.after[i] = batch.Forever
+	}
+	for _, u := range units {
+		task := j.task(u)
+		through = max(through, task.Want(j.after, u.grid))
+	}
+	err = archive.Read(j.samples, j.after, through)
+	j.frame.LoadFrom(list.names, j.samples, archive)
+	return err
+}
+
+func (j *Job) run(u unit) {
+	p, task := u.piece, j.task(u)
+	r := j.frame.Evaluate(&task, u.grid)
+	switch {
+	case errors.Is(r.Err, partial.ErrOverrun):
+		p.overBudget = r.Err.Error()
+	case errors.Is(r.Err, partial.ErrArchive):
+		j.fail(u, r.Err)
+	case u.position != j.position:
+		p.redo = p.redo || r.Fragile || r.Err != nil
+		r.AddTo(&p.old, u.grid.Start)
+	case r.Err != nil:
+		p.fresh.Note(block.Failed, u.grid)
+	default:
+		for _, note := range r.Notes {
+			p.fresh.Note(note, u.grid)
+		}
+		r.AddTo(&p.fresh, u.grid.Start)
+	}
+}
+
+// finish stores the pieces' runs. It reports whether some repair has failed, and is to be computed afresh.
+func (j *Job) finish() (again bool) {
+	const together = 64 // Readers wait while the lock is held.
+	var redo []*piece
+	for pieces := range slices.Chunk(j.pieces, together) {
+		var runs [together]run
+		for i, p := range pieces {
+			if b, ok := j.blockOf(p); ok {
+				runs[i] = run{b, j.position}
+			} else if p.overBudget == "" && p.err == nil {
+				p.repairing, p.redo, redo = false, false, append(redo, p)
+			}
+		}
+		j.mu.Lock()
+		for i, p := range pieces {
+			j.keep(p, runs[i])
+		}
+		j.mu.Unlock()
+	}
+	j.counts.rebuilds.Add(uint64(len(redo)))
+	j.pieces = redo
+	j.plan()
+	return redo != nil
+}
+
+func (j *Job) blockOf(p *piece) (_ block.Block, ok bool) {
+	if p.overBudget != "" || p.err != nil || p.redo {
+		return block.Block{}, false
+	}
+	fresh := p.fresh.Block()
+	if !p.repairing {
+		return fresh, true
+	}
+	j.counts.repairs.Add(1)
+	kind := p.table.view.Def.Merge.Kind
+	b := j.arena.NewBuilder(kind, p.grid)
+	ok = b.Add(p.stale.Block) == nil
+	// A maximum can be taken back once a larger one is in, and a lone value only before another is.
+	if kind == summary.Min || kind == summary.Max {
+		ok = ok && b.Add(fresh) == nil && b.Retract(&p.old)
+	} else {
+		ok = ok && b.Retract(&p.old) && b.Add(fresh) == nil
+	}
+	return b.Block(), ok
+}
+
+// keep takes a piece's run, which may be empty. The caller holds the lock.
+func (j *Job) keep(p *piece, r run) {
+	tb := p.table
+	switch {
+	case p.overBudget != "":
+		j.close(tb, p.overBudget)
+	case p.err != nil:
+		tb.restUntil = j.clock.Load() + restAfterError
+	case r.Data == nil:
+	case !j.discard:
+		j.store(tb, r)
+		fallthrough
+	default:
+		j.results = append(j.results, r)
+	}
+	if r.Data != nil && !p.repairing {
+		tb.groups = p.fresh.Groups()
+		if p.grid.Len() == 1 { // Several steps cost less each, and it is single ones that the budget is about.
+			old := cmp.Or(tb.cost.Load(), int64(p.took))
+			tb.cost.Store((3*old + min(int64(p.took), 4*old+1000)) / 4)
+		}
+	}
+}

@@ -1,0 +1,246 @@
+package tables
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// offerLife is how long a collector's partials wait to be used, in milliseconds.
+const offerLife = 20_000
+
+// A producer is what the tables know of one. It is never behind the published position.
+type producer struct {
+	id    string
+	index int32
+
+	first, last atomic.Int64 // of its saved samples
+	seal        atomic.Int64 // batch.Forever unless it is waited for
+	catalog     atomic.Pointer[catalog]
+	offers      atomic.Pointer[[]offer]
+	helped      atomic.Bool  // its newest steps came from its collector's partials alone
+	offered     atomic.Int64 // the last step of any partial from its collector
+
+	mu     sync.Mutex // guards the next
+	series *seriesList
+}
+
+// A catalog is a producer's series in the roster.
+type catalog struct {
+	names      []labels.Labels
+	generation uint64
+	forgotten  int64 // up to this time, it has samples in series that the roster has dropped
+}
+
+// An offer is the partials of one batch.
+type offer struct {
+	position uint64
+	since    int64 // they are from exactly the saved samples after this time
+	last     int64 // step
+	partials []batch.Partial
+}
+
+// A seriesList is the series that a producer's bindings refer to by their positions.
+type seriesList struct {
+	// names begins with the forgotten series that some table still reads, and ends with the catalog.
+	names   []labels.Labels
+	catalog *catalog
+	horizon int64 // it has every series with a sample after this
+	common  labels.Labels
+	// lineage is shared by the lists of which each only adds to the one before.
+	lineage uint64
+
+	mu   sync.Mutex // held while the samples are read
+	refs []storage.SeriesRef
+}
+
+// Added notes that a producer has saved samples in a span, at a position that is not yet published.
+func (t *Tables) Added(from *roster.Producer, position uint64, span batch.Span) {
+	p := t.producerFor(from)
+	c := change{p.index, span.From < p.offered.Load(), span.From + 1, span.To}
+	t.journal.add(line{c, position}, t.clock.Load())
+	if c.underPartials {
+		p.keepOffers(func(o offer) bool { return o.last < c.first })
+	}
+}
+
+// Offered takes the partials in a collector's batch, after its samples have been Added.
+func (t *Tables) Offered(from *roster.Producer, position uint64, b *batch.Batch) {
+	p, o := t.producerFor(from), offer{position: position, since: max(b.Since, from.VouchesAfter()), last: batch.Never}
+	size := 0
+	for _, part := range b.Partials {
+		o.last, size = max(o.last, part.Step), size+len(part.Rows)
+	}
+	p.offered.Store(max(p.offered.Load(), o.last))
+	clock := t.clock.Load()
+	current := func(o offer) bool { return o.last+offerLife > clock && o.last < clock+offerLife }
+	if t.copying.Load() || !current(o) {
+		p.keepOffers(current)
+		return
+	}
+	o.partials = slices.Clone(b.Partials) // The batch's memory is about to be used again.
+	rows := make([]byte, 0, size)
+	for i := range o.partials {
+		rows = append(rows, o.partials[i].Rows...)
+		o.partials[i].Rows = rows[len(rows)-len(o.partials[i].Rows):]
+	}
+	p.keepOffers(current, o)
+}
+
+func (p *producer) keepOffers(keep func(offer) bool, more ...offer) {
+	const most = 8
+	old := p.offers.Load()
+	if old == nil && more == nil {
+		return
+	}
+	for i := 0; old != nil && i < len(*old) && len(more) < most; i++ {
+		if keep((*old)[i]) {
+			more = append(more, (*old)[i])
+		}
+	}
+	if more == nil {
+		p.offers.Store(nil)
+	} else {
+		p.offers.Store(&more)
+	}
+}
+
+// Repaired reports whether any of a producer's newest steps were computed from its raw samples.
+func (t *Tables) Repaired(p *roster.Producer) bool { return !t.producerFor(p).helped.Load() }
+
+// Observe takes a producer's series and seal. It comes before Publish, for each that has changed.
+func (t *Tables) Observe(from *roster.Producer) {
+	p, saved := t.producerFor(from), from.Saved()
+	p.first.Store(saved.From + 1)
+	p.last.Store(saved.To)
+	p.seal.Store(from.Awaited())
+	if names, generation := from.Names(); p.catalog.Load().generation != generation || p.catalog.Load().forgotten != from.Forgotten() {
+		p.catalog.Store(&catalog{slices.Clip(names), generation, from.Forgotten()})
+		t.roster.mu.Lock()
+		defer t.roster.mu.Unlock()
+		t.roster.noteChange(p)
+	}
+}
+
+func (t *Tables) producerFor(from *roster.Producer) *producer {
+	r := &t.roster
+	if from.Index < len(r.producers) && r.producers[from.Index] != nil { // Only this goroutine changes the list.
+		return r.producers[from.Index]
+	}
+	p := &producer{id: from.ID, index: int32(from.Index)}
+	p.catalog.Store(&catalog{generation: ^uint64(0), forgotten: batch.Never})
+	p.offered.Store(t.opened) // Runs from before a restart may have its partials.
+	p.seal.Store(batch.Forever)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if from.Index < len(r.producers) { // Readers hold the old list.
+		r.producers = slices.Clone(r.producers)
+	}
+	r.producers = append(r.producers, make([]*producer, max(0, from.Index+1-len(r.producers)))...)
+	r.producers[from.Index] = p
+	return p
+}
+
+// A producerList says whose series have changed, so that an input need look only at those.
+type producerList struct {
+	mu        sync.RWMutex
+	producers []*producer // by index; nil until it has been heard of
+	changed   []*producer
+	dropped   int   // from the front of changed
+	horizon   int64 // no table reads a sample at or before this
+}
+
+func (r *producerList) noteChange(p *producer) {
+	r.changed = append(r.changed, p)
+	if extra := len(r.changed) - len(r.producers); extra > len(r.producers) { // By then, looking at all is no slower.
+		r.dropped, r.changed = r.dropped+extra, slices.Clone(r.changed[extra:])
+	}
+}
+
+// reachBack makes sure that forgotten series are looked up, if they have samples after a time.
+func (r *producerList) reachBack(horizon int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.producers {
+		if p != nil && horizon < r.horizon && p.catalog.Load().forgotten > horizon {
+			r.noteChange(p)
+		}
+	}
+	r.horizon = horizon
+}
+
+// since returns those that have changed since an earlier call, which returned seen. The first call passes -1.
+func (r *producerList) since(seen int) (changed []*producer, horizon int64, _ int) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	changed = r.producers
+	if seen >= r.dropped {
+		changed = r.changed[seen-r.dropped:]
+	}
+	return changed, r.horizon, r.dropped + len(r.changed)
+}
+
+// seriesOf returns a producer's series, with all that have samples after a time.
+func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c, old := p.catalog.Load(), p.series
+	reaches := old != nil && (old.horizon <= horizon || c.forgotten <= horizon)
+	if reaches && old.catalog == c {
+		return old, nil
+	}
+	s := &seriesList{names: c.names, catalog: c, horizon: max(horizon, c.forgotten)}
+	s.lineage = t.lineages.Add(1)
+	if reaches && old.continuesInto(c) {
+		s.lineage, s.horizon = old.lineage, old.horizon
+		if forgotten := old.forgotten(); len(forgotten) > 0 {
+			s.names = slices.Concat(forgotten, c.names)
+		}
+	} else if c.forgotten > horizon {
+		saved, err := t.cfg.Series(p.id, batch.Span{From: horizon, To: c.forgotten})
+		if err != nil {
+			return nil, err
+		}
+		s.names, s.horizon = append(without(saved, c.names), c.names...), horizon
+	}
+	s.common, s.refs = commonLabels(s.names), make([]storage.SeriesRef, len(s.names))
+	p.series = s
+	return s, nil
+}
+
+func (s *seriesList) forgotten() []labels.Labels { return s.names[:len(s.names)-len(s.catalog.names)] }
+
+// continuesInto reports whether a catalog only adds new series to the list's.
+func (s *seriesList) continuesInto(c *catalog) bool {
+	had, forgotten := s.catalog.names, s.forgotten()
+	return c.forgotten == s.catalog.forgotten && len(c.names) >= len(had) && slices.EqualFunc(had, c.names[:len(had)], labels.Equal) &&
+		len(without(forgotten, c.names[len(had):])) == len(forgotten)
+}
+
+func without(all, some []labels.Labels) []labels.Labels {
+	if len(all) == 0 {
+		return nil
+	}
+	keys := make(map[string]bool, len(some))
+	for _, l := range some {
+		keys[string(l.Bytes(nil))] = true
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(l labels.Labels) bool { return keys[string(l.Bytes(nil))] })
+}
+
+func commonLabels(names []labels.Labels) labels.Labels {
+	var common []labels.Label
+	for i, l := range names {
+		if i == 0 {
+			l.Range(func(l labels.Label) { common = append(common, l) })
+		}
+		common = slices.DeleteFunc(common, func(c labels.Label) bool { return l.Get(c.Name) != c.Value })
+	}
+	return labels.New(common...)
+}

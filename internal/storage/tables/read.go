@@ -1,0 +1,261 @@
+package tables
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/tables/block"
+	"vouch/internal/summary"
+	"vouch/internal/wire/batch"
+)
+
+// SmallWork is what a read may always do by itself, in samples. It takes some tens of milliseconds.
+const SmallWork = 2_000_000
+
+// A ReadRequest is for one view's summaries, at times that are among its steps.
+type ReadRequest struct {
+	View plan.ID
+	Grid engine.Grid
+	// MayWork bounds the samples that a shard may read to supply steps that it lacks.
+	MayWork int64
+	// MayDefer is the first step that a shard may leave out because it is about to have it anyway.
+	MayDefer int64
+}
+
+// A ReadResponse is what some shards say to a request, each at one position.
+type ReadResponse struct {
+	Shards     int  // that have answered
+	Dropped    bool // one of them does not keep the view
+	OverBudget string
+
+	// The first step that one of them lacks, has only as of another position, or is about to have.
+	// Each is batch.Forever if there is none.
+	Lacking, Stale, Deferred int64
+	// Work is what they would have to be allowed for the first two, or 0 if that would not help.
+	Work int64
+	Shed bool // one of them has no time to keep the view up to date
+
+	Failed bool
+	Notes  []partial.Annotation
+	Kind   summary.Kind
+	Blocks []block.Block // to be merged; they never change
+}
+
+// Reset empties the response, and keeps its memory.
+func (x *ReadResponse) Reset() {
+	clear(x.Blocks)
+	*x = ReadResponse{Lacking: batch.Forever, Stale: batch.Forever, Deferred: batch.Forever, Blocks: x.Blocks[:0]}
+}
+
+// Add takes in what other shards say.
+func (x *ReadResponse) Add(o *ReadResponse) {
+	x.Shards, x.Work = x.Shards+o.Shards, x.Work+o.Work
+	x.Dropped, x.Failed, x.Shed = x.Dropped || o.Dropped, x.Failed || o.Failed, x.Shed || o.Shed
+	x.Lacking, x.Stale, x.Deferred = min(x.Lacking, o.Lacking), min(x.Stale, o.Stale), min(x.Deferred, o.Deferred)
+	if o.OverBudget != "" {
+		x.OverBudget = o.OverBudget
+	}
+	for _, n := range o.Notes {
+		x.note(block.Note{Text: n})
+	}
+	x.Blocks = append(x.Blocks, o.Blocks...)
+}
+
+// Whole reports whether every shard so far has given every step.
+func (x *ReadResponse) Whole() bool {
+	return !x.Dropped && min(x.Lacking, x.Stale, x.Deferred) == batch.Forever
+}
+
+func (x *ReadResponse) note(n block.Note) {
+	if n.Text == block.Failed {
+		x.Failed = true
+	} else if !slices.Contains(x.Notes, n.Text) {
+		x.Notes = append(x.Notes, n.Text)
+	}
+}
+
+// Read adds this shard, as it was at a published position, to a response. The steps must not be later
+// than the log's time there. An error means that the raw samples could not be read.
+func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x *ReadResponse) error {
+	x.Shards++
+	r := reader{Tables: t, req: req, position: position, x: x}
+	if !r.look(false) {
+		return r.err
+	}
+	select { // Whoever holds it is most likely computing the same steps.
+	case r.table.busy <- struct{}{}:
+		defer func() { <-r.table.busy }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if r.look(true) {
+		r.supply(ctx)
+	}
+	return r.err
+}
+
+type reader struct {
+	*Tables
+	req      *ReadRequest
+	position uint64
+	x        *ReadResponse
+
+	table *table
+	sound []run
+	needs []need
+	ahead bool // the table has runs from a later position, which ours must not replace
+	err   error
+}
+
+// look answers the request, unless there is work that it may do first.
+func (r *reader) look(again bool) (work bool) {
+	g, now := r.req.Grid, r.now.Load()
+	r.mu.RLock()
+	tb := r.tables[r.req.View]
+	if tb == nil || tb.closed {
+		r.x.Dropped = true
+		if tb != nil && tb.why != "" {
+			r.x.OverBudget = tb.why
+		}
+		r.mu.RUnlock()
+		return false
+	}
+	runs, oldest, eager, shed := tb.runs, tb.oldest(now.clock), tb.eager(now.clock), tb.shed
+	r.mu.RUnlock()
+	r.table, r.x.Kind = tb, tb.view.Def.Merge.Kind
+	if !again {
+		tb.use(now.clock)
+	}
+	if g.Start > g.End {
+		return false
+	} else if g.Start < oldest {
+		r.x.Lacking = min(r.x.Lacking, g.Start)
+		return false
+	}
+	s := survey{Tables: r.Tables, position: r.position, published: now.position}
+	if r.sound, r.needs, r.err = s.sort(tb, runs, g.Start, g.End, r.sound[:0], r.needs[:0]); r.err != nil {
+		return false
+	}
+	r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return !hasStepOf(g, n.grid) })
+	if len(r.needs) == 0 {
+		r.give(r.sound)
+		return false
+	}
+	last := r.needs[len(r.needs)-1]
+	if eager && r.tended.Load() && imminent(last, runs, max(r.req.MayDefer, now.clock-longestDeferral)) && last.work() > tinyWork {
+		r.x.Deferred = min(r.x.Deferred, last.grid.Start)
+		return false
+	}
+	r.ahead = slices.ContainsFunc(overlapping(runs, g.Start, g.End), func(o run) bool { return o.position > r.position })
+	r.x.Shed = r.x.Shed || shed
+	return r.affordable()
+}
+
+// hasStepOf reports whether a grid, which may be coarser than a table's, has a step among those of part.
+func hasStepOf(g, part engine.Grid) bool {
+	step := max(g.Step, 1)
+	return partial.Floor(part.End-g.Start, step)+g.Start >= part.Start
+}
+
+// tinyWork is less trouble to do than to put off.
+const tinyWork = 2000
+
+// longestDeferral bounds how far summaries hold the watermark back, in milliseconds. After that, queries
+// stop waiting for the work in the background.
+const longestDeferral = 20_000
+
+// imminent reports whether a need is just for the next steps of a table that has all before them.
+func imminent(n need, runs []run, earliest int64) bool {
+	return n.stale == nil && n.grid.Start >= earliest && len(runs) > 0 && runs[len(runs)-1].Grid.End+n.grid.Step == n.grid.Start
+}
+
+func (r *reader) affordable() bool {
+	var work int64
+	for i := range r.needs {
+		work += r.needs[i].work()
+	}
+	if work <= r.req.MayWork {
+		return true
+	}
+	r.x.Work += work
+	for _, n := range r.needs {
+		if n.stale == nil {
+			r.x.Lacking = min(r.x.Lacking, n.grid.Start)
+		} else {
+			r.x.Stale = min(r.x.Stale, n.grid.Start)
+		}
+	}
+	return false
+}
+
+// supply computes what is needed, and keeps it for the next reader.
+func (r *reader) supply(ctx context.Context) {
+	r.counts.onDemand.Add(1)
+	for needs := r.needs; len(needs) > 0 && r.err == nil; {
+		var some []need
+		r.mu.RLock()
+		some, needs = takeNeeds(needs)
+		r.mu.RUnlock()
+		j := r.newJob(r.position, some)
+		j.discard = r.ahead
+		for more := true; more; {
+			if r.err = ctx.Err(); r.err != nil {
+				j.Abandon()
+				return
+			}
+			more = j.Step()
+		}
+		r.sound, r.err = append(r.sound, j.results...), j.Err()
+		if len(j.results) < len(some) && r.err == nil {
+			r.x.Dropped = true
+			_, r.x.OverBudget = r.Weigh(r.req.View)
+			return
+		}
+	}
+	if errors.Is(r.err, roster.ErrExpired) {
+		r.x.Stale, r.err = min(r.x.Stale, r.req.Grid.Start), nil
+	} else if r.err == nil {
+		r.give(r.sound)
+	}
+}
+
+func (r *reader) give(runs []run) {
+	for _, one := range runs {
+		one.Notes(r.req.Grid.Start, r.req.Grid.End, r.x.note)
+		r.x.Blocks = append(r.x.Blocks, one.Block)
+	}
+}
+
+// takeNeeds splits off as much as one job should take: its states are all in memory at once, and so are
+// one producer's samples. The newest steps of each need go first. The caller holds the lock.
+func takeNeeds(needs []need) (some, rest []need) {
+	const mostStates, mostValues, mostSteps, longest = 200_000, 1 << 20, 256, 6 * 3600_000
+	states := 0
+	for i, n := range needs {
+		if states >= mostStates {
+			return some, append(rest, needs[i:]...)
+		}
+		groups, series := max(n.table.groups, 4), 1
+		if n.grid.Len() > 1 {
+			for _, f := range n.feeders {
+				series = max(series, int(f.count))
+			}
+			if n.table.groups == 0 { // It has yet to show how many it has.
+				groups = max(groups, series*len(n.feeders)/8)
+			}
+		}
+		steps := int64(max(1, min(mostSteps, mostStates/groups, mostValues/series, int(longest/n.grid.Step))))
+		if first := n.grid.End - (steps-1)*n.grid.Step; first > n.grid.Start {
+			earlier := n
+			earlier.grid.End, n.grid.Start = first-n.grid.Step, first
+			rest = append(rest, earlier)
+		}
+		some, states = append(some, n), states+groups*n.grid.Len()
+	}
+	return some, rest
+}

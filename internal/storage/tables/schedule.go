@@ -1,0 +1,409 @@
+package tables
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/storage/tables/block"
+	"vouch/internal/wire/batch"
+)
+
+// These are in milliseconds. They decide what summaries cost, and never what they say.
+const (
+	// A step waits this long at most for the shard's slowest few producers, so that its tables are computed together.
+	gatherFor = 2000
+	// recent is how far back steps are repaired along with each new one.
+	recent = 5 * 60_000
+	// copyFor is how long a step that is due is left to the replica that should compute it.
+	copyFor        = 8000
+	restAfterError = 5000
+	tidyEvery      = 30_000
+	scanEvery      = 1000
+	// A view that nobody has declared is idle once it has not been read for so long. It then catches up only now and then.
+	idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
+)
+
+type schedule struct {
+	cores    float64 // for new steps; 0 sets no limit
+	reviewAt int64
+	unfilled int // tables
+	shed     int
+	unbound  []*input
+
+	pending         []*table
+	nextDue, scanAt int64 // of the tables that are not pending
+	historyAt       int64 // when to look at their history again, unless some have yet to be filled
+}
+
+// tableSchedule is a table's part in that.
+type tableSchedule struct {
+	due       int64 // its newest step that is worth computing
+	waiting   bool  // it lacks that step
+	dueAt     int64 // since when
+	tidyAt    int64
+	restUntil int64
+	askAfter  int64 // for its history
+	behind    bool  // it lacks history, or some is out of date
+	unfilled  bool  // it has never had all the history that the plan asks for
+	shed      bool  // there is no time to keep it up to date
+}
+
+func (tb *table) use(clock int64) {
+	tb.used.Store(clock)
+	tb.reads.Add(1)
+}
+
+func (tb *table) idle(clock int64) bool {
+	return tb.class >= learned && clock-tb.used.Load() > max(idleAfter, 4*tb.step())
+}
+
+// eager reports whether the table's new steps are computed before anybody asks.
+func (tb *table) eager(clock int64) bool { return !tb.shed && tb.class != unplanned && !tb.idle(clock) }
+
+func (t *Tables) markUnfilled(tb *table) {
+	if !tb.unfilled && !tb.closed {
+		tb.unfilled, tb.behind = true, true
+		t.schedule.unfilled++
+	}
+}
+
+func (t *Tables) markFilled(tb *table) {
+	if tb.unfilled {
+		t.schedule.unfilled--
+	}
+	tb.unfilled, tb.behind = false, false
+}
+
+// Tend says that the caller will keep asking for NewSteps, so that a read may leave those to it. If
+// copying, another replica computes them. Else they may take so many cores, or any number if that is 0.
+func (t *Tables) Tend(copying bool, cores float64) {
+	t.tended.Store(true)
+	t.copying.Store(copying)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.schedule.cores = cores
+}
+
+// Work is what some tables need, as of one position. It is for one goroutine.
+type Work struct {
+	t       *Tables
+	now     *moment
+	history bool
+	tables  []*table
+	needs   []need
+	// peerBusy means that the replica which was asked has yet to finish its own history.
+	peerBusy bool
+}
+
+// Empty reports whether there is nothing to do.
+func (w *Work) Empty() bool { return len(w.needs) == 0 }
+
+// Start returns a job for as much of the work as one should take. The rest comes up again.
+func (w *Work) Start() *Job {
+	w.t.mu.RLock()
+	some, _ := takeNeeds(w.needs)
+	w.t.mu.RUnlock()
+	return w.t.newJob(w.now.position, some)
+}
+
+// NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
+// It also does the tables' housekeeping. One goroutine at a time may call it.
+func (t *Tables) NewSteps() *Work {
+	w := &Work{t: t, now: t.now.Load()}
+	t.review(w.now.clock)
+	limit := t.gathered(w.now.clock)
+	candidates, untidy := t.scan(limit, w.now.clock)
+	s, joiner := w.survey(), new(block.Joiner)
+	for _, tb := range untidy {
+		s.tidy(tb, w.now.clock, joiner)
+	}
+	for _, tb := range candidates {
+		if t.advanceDue(tb, limit, w.now.clock) {
+			w.tables = append(w.tables, tb)
+		}
+	}
+	w.refresh(s)
+	return w
+}
+
+// scan returns the tables that may have a step due by a limit, and those to be tidied. Most calls find
+// nothing new, so they look only at what the call before has left.
+func (t *Tables) scan(limit, clock int64) (candidates, untidy []*table) {
+	s := &t.schedule
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ordered == nil || limit >= s.nextDue || clock >= s.scanAt || !t.tended.Load() {
+		s.pending, s.nextDue, s.scanAt = t.inOrder(), batch.Forever, clock+scanEvery
+	}
+	for _, tb := range s.pending {
+		if tb.closed && tb.class != unplanned || tb.restUntil > clock {
+			continue
+		}
+		if next := tb.due + tb.step(); tb.waiting || next <= limit && (tb.eager(clock) || tb.behind) {
+			candidates = append(candidates, tb)
+		} else if next > limit {
+			s.nextDue = min(s.nextDue, next)
+		}
+		if tb.tidyAt <= clock {
+			untidy = append(untidy, tb)
+		}
+	}
+	s.pending = candidates
+	return candidates, untidy
+}
+
+// gathered returns the time up to which nearly all of the shard's producers are complete, or have had long enough.
+func (t *Tables) gathered(clock int64) int64 {
+	all, _, _ := t.roster.since(-1)
+	var late []int64
+	for _, p := range all {
+		if p != nil && p.seal.Load() < clock {
+			late = append(late, p.seal.Load())
+		}
+	}
+	return max(clock-gatherFor, sealedBut(late, len(all)/32, clock))
+}
+
+// sealedBut returns the time up to which all but so many producers are complete, given the seals before a limit.
+func sealedBut(late []int64, spared int, limit int64) int64 {
+	if len(late) <= spared {
+		return limit
+	}
+	slices.Sort(late)
+	return late[spared]
+}
+
+// advanceDue reports whether a table has a step to compute. A few of its feeders may still be missing
+// from it, since putting those in afterwards is cheaper than reading all the others a second time.
+func (t *Tables) advanceDue(tb *table, limit, clock int64) bool {
+	feeders, _ := t.feedersOf(tb.input) // The survey meets the same error.
+	var late []int64
+	for _, f := range feeders {
+		if seal := f.seal.Load(); seal < partial.Floor(limit, tb.step()) {
+			late = append(late, seal)
+		}
+	}
+	due := partial.Floor(sealedBut(late, len(feeders)/8, limit), tb.step())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if due = max(due, tb.oldest(clock)-tb.step()); due > tb.due {
+		if !tb.waiting {
+			tb.dueAt = clock
+		}
+		tb.due, tb.waiting = due, true
+	}
+	tb.waiting = tb.waiting && tb.eager(clock) && !tb.closed
+	return tb.waiting
+}
+
+// inOrder returns the tables with the most valuable first, and next to each other those that read the same
+// metric. The list never changes. The caller holds the lock.
+func (t *Tables) inOrder() []*table {
+	if t.ordered == nil {
+		t.ordered = slices.SortedFunc(maps.Values(t.tables), func(a, b *table) int {
+			if a.class != b.class || a.metric != b.metric {
+				return cmp.Or(cmp.Compare(a.class, b.class), strings.Compare(a.metric, b.metric))
+			}
+			return slices.Compare(a.view.ID[:], b.view.ID[:])
+		})
+		t.schedule.scanAt = 0
+	}
+	return t.ordered
+}
+
+func (w *Work) survey() *survey {
+	return &survey{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}}
+}
+
+// refresh works out what the tables need, and notes which of them need nothing.
+func (w *Work) refresh(s *survey) {
+	w.needs = w.needs[:0]
+	var sound []run
+	for _, tb := range w.tables {
+		w.t.mu.RLock()
+		runs, from, due, closed := tb.runs, tb.oldest(w.now.clock), tb.due, tb.closed
+		w.t.mu.RUnlock()
+		if !w.history {
+			from = max(from, due-recent)
+		}
+		first := len(w.needs)
+		var err error
+		if !closed {
+			sound, w.needs, err = s.sort(tb, runs, from, min(due, w.now.clock), sound[:0], w.needs)
+		}
+		w.t.mu.Lock()
+		if err != nil {
+			w.needs, tb.restUntil = w.needs[:first], w.now.clock+restAfterError
+		} else {
+			w.needs = append(w.needs[:first], w.narrow(tb, due, w.needs[first:])...)
+		}
+		w.t.mu.Unlock()
+	}
+}
+
+// narrow keeps the needs that belong to this kind of work. The caller holds the lock.
+func (w *Work) narrow(tb *table, due int64, needs []need) []need {
+	const mostNew = 4
+	isNew := func(n need) bool { return n.stale == nil && n.grid.End == due && n.grid.Len() <= mostNew }
+	if w.history {
+		if tb.eager(w.now.clock) { // Its new steps and their repairs are seen to anyway.
+			needs = slices.DeleteFunc(needs, func(n need) bool {
+				return isNew(n) && len(tb.runs) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
+			})
+		}
+		if len(needs) == 0 {
+			w.t.markFilled(tb)
+		}
+		return needs
+	}
+	tb.waiting = false
+	kept := needs[:0]
+	for _, n := range needs {
+		if n.stale == nil && !isNew(n) {
+			tb.behind, n.grid = true, engine.Grid{Start: max(n.grid.Start, due), End: n.grid.End, Step: n.grid.Step}
+		}
+		if n.grid.Start <= n.grid.End {
+			kept, tb.waiting = append(kept, n), tb.waiting || n.stale == nil
+		}
+	}
+	return kept
+}
+
+// History returns what the most valuable tables lack of their older steps. One goroutine at a time may call it.
+func (t *Tables) History() *Work {
+	const mostTables = 512
+	w := &Work{t: t, now: t.now.Load(), history: true}
+	var tables []*table
+	t.mu.Lock()
+	if s := &t.schedule; s.unfilled > 0 || w.now.clock >= s.historyAt || !t.tended.Load() {
+		for _, tb := range t.inOrder() {
+			if tb.behind && tb.due != batch.Never && max(tb.restUntil, tb.askAfter) <= w.now.clock && len(tb.busy) == 0 {
+				tables = append(tables, tb)
+			}
+		}
+		if tables == nil {
+			s.historyAt = w.now.clock + scanEvery
+		}
+	}
+	t.mu.Unlock()
+	for w.tables = range slices.Chunk(tables, mostTables) {
+		w.refresh(w.survey())
+		if !w.Empty() {
+			break
+		}
+	}
+	return w
+}
+
+// Overdue keeps only what should not be left any longer to the replica that computes for the shard.
+func (w *Work) Overdue() {
+	w.t.mu.Lock()
+	defer w.t.mu.Unlock()
+	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
+		if !w.history {
+			return n.stale != nil || n.table.shed || w.now.clock < n.table.dueAt+copyFor
+		} else if w.peerBusy {
+			n.table.askAfter = w.now.clock + 300
+		}
+		return w.peerBusy
+	})
+}
+
+// tidy drops a table's expired steps, joins its short runs, and brings to the present position those that
+// hold there. The last keeps each run within the journal, and the part of it that a read searches short.
+func (s *survey) tidy(tb *table, clock int64, joiner *block.Joiner) {
+	s.mu.RLock()
+	runs, edits, oldest, due := tb.runs, tb.edits, tb.oldest(clock), tb.due
+	s.mu.RUnlock()
+	sound, needs, err := s.sort(tb, runs, oldest, clock, nil, nil)
+	runs = join(sound, clock, joiner)
+	behind := false
+	for _, n := range needs {
+		if n.stale != nil {
+			runs = replace(runs, *n.stale)
+		}
+		behind = behind || n.grid.End <= due-recent || n.grid.Start < clock-max(idleCatchUp, 4*tb.step())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case tb.class == unplanned && tb.idle(clock) && s.tables[tb.view.ID] == tb:
+		s.remove(tb)
+	case err == nil && edits == tb.edits && !tb.closed:
+		s.setRuns(tb, runs)
+		tb.tidyAt, tb.behind = clock+tidyEvery, tb.behind || behind && tb.class != unplanned
+		if s.copying.Load() && tb.eager(clock) && !tb.input.rehearsed.Load() && len(s.schedule.unbound) < len(s.inputs) {
+			s.schedule.unbound = append(s.schedule.unbound, tb.input)
+		}
+	default:
+		tb.tidyAt = clock + tidyEvery/10
+	}
+}
+
+// join makes longer runs of those that follow one another, but for the newest, which are the ones that get repaired.
+func join(runs []run, clock int64, joiner *block.Joiner) (joined []run) {
+	const longest, settledAfter = 64, 45_000
+	var blocks []block.Block
+	for len(runs) > 0 {
+		blocks = append(blocks[:0], runs[0].Block)
+		for steps := runs[0].Grid.Len(); len(blocks) < len(runs); {
+			next := runs[len(blocks)]
+			steps += next.Grid.Len()
+			if steps > longest || next.Grid.Start-next.Grid.Step != blocks[len(blocks)-1].Grid.End || next.Grid.End > clock-settledAfter {
+				break
+			}
+			blocks = append(blocks, next.Block)
+		}
+		// A run that is a small part of its block is copied, so that the rest can be freed.
+		if len(blocks) == 1 && 2*runs[0].Size() > len(runs[0].Data) {
+			joined = append(joined, runs[0])
+		} else if b, err := joiner.Join(blocks...); err == nil {
+			joined = append(joined, run{b, runs[0].position})
+		}
+		runs = runs[len(blocks):]
+	}
+	return slices.Clip(joined)
+}
+
+// Unrehearsed reports whether Rehearse has anything to do.
+func (t *Tables) Unrehearsed() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.schedule.unbound) > 0
+}
+
+// Rehearse compiles one view for the producers here. A replica that copies its steps does so in its spare
+// time, so that it can take over from another without a pause.
+func (t *Tables) Rehearse() {
+	t.mu.Lock()
+	n := len(t.schedule.unbound)
+	if n == 0 {
+		t.mu.Unlock()
+		return
+	}
+	in := t.schedule.unbound[n-1]
+	t.schedule.unbound = slices.Delete(t.schedule.unbound, n-1, n)
+	t.mu.Unlock()
+	feeders, _ := t.feedersOf(in)
+	for _, f := range feeders {
+		t.bind(in, f)
+	}
+	in.rehearsed.Store(true)
+}
+
+// CatchUp does all the work that is due, here and now.
+func (t *Tables) CatchUp() (err error) {
+	for _, next := range []func() *Work{t.NewSteps, t.History} {
+		for w := next(); !w.Empty() && err == nil; w = next() {
+			j := w.Start()
+			for j.Step() {
+			}
+			err = j.Err()
+		}
+	}
+	return err
+}

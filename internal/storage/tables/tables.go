@@ -1,0 +1,287 @@
+package tables
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/tables/block"
+	"vouch/internal/wire/batch"
+)
+
+// retryClosed is when a table that was over budget gets another chance.
+const retryClosed = 30 * 60_000
+
+// Config gives the tables their shard's raw samples. Any goroutine may call its functions.
+type Config struct {
+	ProducerLabel string
+	// Samples reads a producer's series as they were at a position. It keeps refs up to date.
+	Samples func(position uint64, producer string, names []labels.Labels, refs []storage.SeriesRef) (partial.Archive, error)
+	// Series lists those of a producer's that may have samples in a span.
+	Series func(producer string, span batch.Span) ([]labels.Labels, error)
+}
+
+// Tables are one shard's summaries. The goroutine that applies the log calls Added, Offered, Observe
+// and Publish, none of which waits for any work. Any goroutine may call the rest.
+type Tables struct {
+	cfg     Config
+	opened  int64
+	journal journal
+	roster  producerList
+	binder  partial.Binder
+
+	now      atomic.Pointer[moment]
+	clock    atomic.Int64
+	version  atomic.Uint64 // of the plan
+	lineages atomic.Uint64
+	copying  atomic.Bool // another replica computes the new steps
+	tended   atomic.Bool // somebody is calling Next
+	counts   counts
+
+	mu       sync.RWMutex // guards the rest, and each table
+	plan     *plan.Plan
+	tables   map[plan.ID]*table
+	ordered  []*table // nil if it is out of date
+	inputs   map[plan.ID]*input
+	loaded   map[plan.ID][]run // loaded before there was a plan
+	budget   Budget
+	bytes    int64
+	schedule schedule
+}
+
+// A moment is a published position, and the log's time there.
+type moment struct {
+	position uint64
+	clock    int64
+}
+
+// A table is one view's summaries in this shard.
+type table struct {
+	view   *plan.View
+	input  *input
+	every  int64         // its view's step
+	metric string        // of its first selector
+	busy   chan struct{} // held by a query that repairs it, so that others use the result
+	used   atomic.Int64  // when it was last read
+	reads  atomic.Int32  // since the last review of the budget
+	cost   atomic.Int64  // of one step, in nanoseconds
+
+	// The rest is guarded by Tables.mu.
+	history int64
+	class   class
+	runs    []run // in order, and apart; replaced, and never changed
+	edits   uint64
+	bytes   int64
+	groups  int // in its newest run
+
+	closed   bool
+	closedAt int64
+	why      string // it is over budget
+	tableSchedule
+}
+
+// A class says whose work goes first.
+type class uint8
+
+const (
+	forRule class = iota
+	declared
+	learned
+	unplanned // a query has computed it, in case that comes again
+)
+
+func classOf(e plan.Entry) class {
+	switch {
+	case e.Urgent:
+		return forRule
+	case e.Learned:
+		return learned
+	}
+	return declared
+}
+
+// A run is a view's values at some steps, as of a position.
+type run struct {
+	block.Block
+	position uint64
+}
+
+// New returns empty tables for a shard that stands at a position.
+func New(cfg Config, position uint64, clock int64) *Tables {
+	t := &Tables{cfg: cfg, opened: clock, budget: DefaultBudget(),
+		tables: map[plan.ID]*table{}, inputs: map[plan.ID]*input{}, loaded: map[plan.ID][]run{}}
+	t.journal.start, t.roster.horizon = position, batch.Forever
+	t.Publish(position, clock)
+	return t
+}
+
+// Publish lets work begin at a position. The raw samples and the roster must be readable there.
+func (t *Tables) Publish(position uint64, clock int64) {
+	t.clock.Store(clock)
+	t.now.Store(&moment{position, clock})
+}
+
+// Version is that of the plan, or 0.
+func (t *Tables) Version() uint64 { return t.version.Load() }
+
+// SetPlan starts to keep the plan's views, and drops all others. Those that it already keeps are not disturbed.
+func (t *Tables) SetPlan(p *plan.Plan) {
+	clock, planned := t.clock.Load(), make(map[plan.ID]bool, len(p.Entries))
+	for _, e := range p.Entries {
+		planned[e.ID] = true
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reachBack(clock - p.Depth)
+	for _, e := range p.Entries {
+		tb := t.tables[e.ID]
+		if tb != nil && tb.closed && clock > tb.closedAt+retryClosed {
+			t.remove(tb)
+			tb = nil
+		}
+		if tb == nil {
+			tb = t.create(e.View)
+		}
+		if e.History > tb.history || classOf(e) < tb.class {
+			t.markUnfilled(tb)
+		}
+		tb.history, tb.class = e.History, classOf(e)
+	}
+	for id, tb := range t.tables {
+		if !planned[id] && tb.class != unplanned {
+			t.remove(tb)
+		}
+	}
+	t.plan, t.loaded, t.ordered = p, nil, nil
+	t.version.Store(p.Version)
+}
+
+// horizonMargin lets jobs that are under way read from a little before what the tables need now.
+const horizonMargin = 3600_000
+
+// reachBack prepares for a table that reads samples after a time. The caller holds the lock.
+func (t *Tables) reachBack(earliest int64) {
+	if earliest < t.roster.horizon {
+		t.roster.reachBack(earliest - horizonMargin)
+	}
+}
+
+// Propose makes room for a view that is not in the plan, for as long as it is read. So the work of
+// answering a new query is not lost if the query comes again. It reports whether the shard has the view.
+func (t *Tables) Propose(e plan.Entry) bool {
+	const most = 4096
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tb := t.tables[e.ID]
+	if tb == nil && t.plan != nil && len(t.tables) < len(t.plan.Entries)+most && t.bytes < t.budget.ShardBytes/2 {
+		tb = t.create(e.View)
+	}
+	if tb != nil && tb.class == unplanned {
+		tb.history = max(tb.history, e.History)
+		t.reachBack(tb.earliestRead(t.clock.Load()))
+	}
+	return tb != nil && !tb.closed
+}
+
+func (t *Tables) create(view *plan.View) *table {
+	in := t.inputs[view.Input]
+	if in == nil {
+		in = &input{view: view, seen: -1}
+		t.inputs[view.Input] = in
+	}
+	in.tables++
+	tb := &table{view: view, every: view.Def.Step, input: in, metric: engine.MetricName(view.Def.Selectors[0]), class: unplanned, busy: make(chan struct{}, 1)}
+	tb.used.Store(t.clock.Load())
+	tb.due, tb.tidyAt = batch.Never, t.clock.Load()+tidyEvery*int64(view.ID[0])/256
+	t.tables[view.ID], t.ordered = tb, nil
+	t.setRuns(tb, slices.DeleteFunc(t.loaded[view.ID], func(r run) bool { return !tb.onGrid(r.Grid) }))
+	return tb
+}
+
+func (t *Tables) remove(tb *table) {
+	t.close(tb, "")
+	delete(t.tables, tb.view.ID)
+	t.ordered = nil
+	if tb.input.tables--; tb.input.tables == 0 {
+		delete(t.inputs, tb.view.Input)
+	}
+}
+
+// close frees a table that has left the plan or, with a reason, gone over budget.
+func (t *Tables) close(tb *table, why string) {
+	if !tb.closed {
+		t.setRuns(tb, nil)
+		t.markFilled(tb)
+		tb.closed, tb.closedAt, tb.why = true, t.clock.Load(), why
+	}
+}
+
+func (t *Tables) setRuns(tb *table, runs []run) {
+	var bytes int64
+	for _, r := range runs {
+		bytes += runBytes + int64(r.Size())
+	}
+	t.bytes += bytes - tb.bytes
+	tb.runs, tb.bytes = runs, bytes
+	tb.edits++
+}
+
+const runBytes = 64
+
+// store puts a run in the place of whatever the table has for its steps. The caller holds the lock.
+func (t *Tables) store(tb *table, r run) {
+	if !tb.closed {
+		t.setRuns(tb, replace(tb.runs, r))
+		t.enforceBudget(tb)
+	}
+}
+
+func replace(runs []run, r run) []run {
+	kept := make([]run, 0, len(runs)+2)
+	keep := func(old run, from, to int64) {
+		old.Block = old.Within(from, to)
+		if old.Grid.Start <= old.Grid.End {
+			kept = append(kept, old)
+		}
+	}
+	for _, old := range runs {
+		keep(old, batch.Never, r.Grid.Start-1)
+	}
+	kept = append(kept, r)
+	for _, old := range runs {
+		keep(old, r.Grid.End+1, batch.Forever)
+	}
+	return kept
+}
+
+// overlapping returns the runs that have steps between two times.
+func overlapping(runs []run, from, to int64) []run {
+	first, _ := slices.BinarySearchFunc(runs, from, func(r run, t int64) int { return cmp.Compare(r.Grid.End, t) })
+	end, _ := slices.BinarySearchFunc(runs, to+1, func(r run, t int64) int { return cmp.Compare(r.Grid.Start, t) })
+	return runs[first:max(first, end)]
+}
+
+func (tb *table) step() int64 { return tb.every }
+
+// oldest is the first step that the table should have at a time.
+func (tb *table) oldest(clock int64) int64 { return partial.Floor(clock-tb.history, tb.step()) }
+
+func (tb *table) earliestRead(clock int64) int64 { return tb.oldest(clock) - tb.view.Def.Reach }
+
+// steps returns the table's from one time to another.
+func (tb *table) steps(from, to int64) engine.Grid { return partial.Steps(from-1, to, tb.step()) }
+
+func (tb *table) onGrid(g engine.Grid) bool { return g.Step == tb.step() && g.Start%g.Step == 0 }
+
+// elapsed reads a monotonic clock, for measuring what work costs. No result depends on it.
+var elapsed = func(began time.Time) func() time.Duration {
+	return func() time.Duration { return time.Since(began) }
+}(time.Now())

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/tables"
+)
+
+// summarize hands the shard its plan, and does a little of the work on its summaries between reads of the log.
+// Jobs last for many turns, so they end at a position that late samples have since passed. Some replicas
+// copy from others, which may be ahead, behind or on another plan.
+func (r *replica) summarize() {
+	s, t := r.server, r.core.Tables()
+	if r.caughtUp && r.plan != s.plan {
+		r.plan = s.plan
+		t.SetPlan(r.plan)
+	}
+	if r.plan == nil {
+		return
+	}
+	for i, next := range []func() *tables.Work{t.NewSteps, t.History} {
+		switch {
+		case r.jobs[i] != nil:
+			for r.jobs[i] != nil && s.chance(0.5) {
+				if !r.jobs[i].Step() {
+					if err := r.jobs[i].Err(); !errors.Is(err, roster.ErrExpired) { // Time may have leapt.
+						s.must(err)
+					}
+					r.jobs[i] = nil
+				}
+			}
+		case s.chance(0.2):
+			work := next()
+			if others := r.others(); len(others) > 0 && !work.Empty() && s.chance(0.5) {
+				reply, err := others[s.random.IntN(len(others))].core.Tables().Reply(work.Request(), nil)
+				s.must(err)
+				s.must(work.Adopt(reply, nil))
+			}
+			if !work.Empty() {
+				r.jobs[i] = work.Start()
+			}
+		}
+	}
+}
+
+// saveSummaries keeps every file, since a disk may come back with an old one.
+func (r *replica) saveSummaries() {
+	var file bytes.Buffer
+	r.server.must(r.core.Tables().Save(&file, fmt.Sprint(r.server.history)))
+	if r.server.summaries == nil {
+		r.server.summaries = map[*log][][]byte{}
+	}
+	r.server.summaries[r.log] = append(r.server.summaries[r.log], file.Bytes())
+}
+
+// loadSummaries takes the newest file, an older one, or one with a bit flipped or its end missing.
+func (r *replica) loadSummaries() {
+	s, files := r.server, r.server.summaries[r.log]
+	if len(files) == 0 {
+		return
+	}
+	file := bytes.Clone(files[len(files)-1])
+	switch s.random.IntN(6) {
+	case 0:
+		file = files[s.random.IntN(len(files))]
+	case 1:
+		file[s.random.IntN(len(file))] ^= 1 << s.random.IntN(8)
+	case 2:
+		file = file[:s.random.IntN(len(file))]
+	}
+	if r.core.Tables().Load(file, fmt.Sprint(s.history)) != nil {
+		s.reached["damaged summaries"]++
+	}
+}
+
+func (s *server) count(c tables.Counts) {
+	for name, n := range map[string]uint64{"partials accepted": c.Accepted, "partials rejected": c.Rejected, "repairs": c.Repairs,
+		"rebuilds": c.Rebuilds, "computed for a query": c.OnDemand, "steps copied": c.Copied, "steps loaded": c.Loaded} {
+		s.reached[name] += int(n)
+	}
+}
