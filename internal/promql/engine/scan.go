@@ -85,6 +85,7 @@ func (s *scan) startWindows() {
 	if f := aggregatedBy(s.call, s.span, s.grid.Step); f != nil {
 		offset := s.selector.Offset.Milliseconds()
 		s.windows.Start(f, s.grid.Start-offset, s.grid.End-offset, s.grid.Step, s.span)
+		s.windows.Recur(offset) // Only a server that is making summaries heeds it.
 		s.aggregated, s.windows.Rise = true, s.rise
 	}
 }

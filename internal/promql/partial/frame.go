@@ -35,6 +35,7 @@ type Frame struct {
 	state   summary.State
 	result  Result
 	watch   stopwatch
+	far     far
 }
 
 // Load points the frame at samples, which are in time order and include stale markers.
@@ -43,26 +44,7 @@ func (f *Frame) Load(names []labels.Labels, series []promql.Series) {
 	f.names, f.series, f.functionCaches, f.shared = names, series, f.functionCaches[:0], f.shared[:0]
 	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
 	clear(f.live)
-}
-
-// An Archive has the samples of a frame's series that it was not loaded with.
-type Archive interface {
-	// Read sets into[i] to the samples of series i after a time and through another.
-	Read(into []promql.Series, after []int64, through int64) error
-}
-
-// Want lowers after[i] for each series whose samples the task needs loaded on a grid, if the frame has
-// an archive. It returns the time through which it needs them, or batch.Never.
-func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
-	for _, i := range t.Series {
-		after[i] = min(after[i], g.Start-t.View.Def.Reach)
-	}
-	return g.End - t.View.Def.Lag
-}
-
-// LoadFrom is Load of just the samples that the tasks Want.
-func (f *Frame) LoadFrom(names []labels.Labels, series []promql.Series, _ Archive) {
-	f.Load(names, series)
+	f.far.archive = nil
 }
 
 // Evaluate computes the task's partials on g, which is a range grid.
@@ -74,7 +56,8 @@ func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
 		}
 	}()
 	f.resetResult(t)
-	floats := !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
+	f.far.in = f.far.archive != nil && isLong(t.View.Def)
+	floats := f.far.in || !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
 	if t.kernel == nil || !floats || !f.runKernel(t, g) {
 		f.resetResult(t)
 		f.result.Err = f.runEngine(t, g)
@@ -102,7 +85,8 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 			return true
 		}
 	}
-	if len(t.Notes) > 0 && slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Floats) > 1 }) {
+	if len(t.Notes) > 0 && (f.far.in && slices.ContainsFunc(r.cells, func(c cell) bool { return c.ok }) ||
+		slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Floats) > 1 })) {
 		r.Notes = t.Notes
 	}
 	return true
@@ -110,12 +94,7 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 
 func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 	r := &f.result
-	fed := make([]promql.Series, len(t.Series))
-	for i, at := range t.Series {
-		fed[i] = f.series[at]
-		fed[i].Metric = f.names[at]
-	}
-	value, notes, err := f.evalWithin(t, g, fed)
+	value, notes, err := f.evalWithin(t, g, f.queryable(t))
 	if err != nil {
 		return err
 	}

@@ -1,12 +1,16 @@
 package partial
 
 import (
+	"strconv"
+	"unique"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/window"
 )
 
 // A kernel evaluates an expression over floats whose label matching is already done. It has a
@@ -54,6 +58,10 @@ func (k *instantKernel) labels(i int, series []labels.Labels) labels.Labels {
 }
 
 func (k *instantKernel) eval(f *Frame, t int64) []cell {
+	if f.far.in {
+		last := rangeKernel{series: k.series, span: engine.Lookback.Milliseconds(), offset: k.offset, signature: unique.Make(strconv.FormatInt(k.offset, 10))}
+		return f.fromArchive(&last, window.Functions[""], t)
+	}
 	out, t := f.take(len(k.series)), t-k.offset
 	for i, s := range k.series {
 		points := f.series[s].Floats

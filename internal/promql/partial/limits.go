@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
@@ -74,12 +75,12 @@ func (f *Frame) checkTime() {
 }
 
 // evalWithin runs the engine inside the limits. It tries twice, in case the process was paused.
-func (f *Frame) evalWithin(t *Task, g engine.Grid, fed []promql.Series) (v parser.Value, notes annotations.Annotations, err error) {
+func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v parser.Value, notes annotations.Annotations, err error) {
 	allowed := f.allowance(t, g)
 	for range 2 {
 		limit := meter.Cost{Bytes: maxBytes, Work: 2 * allowed.Nanoseconds() / 30}
 		ctx, cancel := context.WithTimeout(&meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit}}, allowed)
-		v, notes, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: engine.Memory(fed), MaxSamples: maxSamples})
+		v, notes, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples})
 		late := err != nil && ctx.Err() != nil
 		cancel()
 		if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany || errors.Is(err, meter.ErrLimit) {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/window"
 )
 
 // maxShared bounds the values that a frame keeps for other tasks.
@@ -50,6 +51,9 @@ func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
 }
 
 func (k *rangeKernel) eval(f *Frame, t int64) []cell {
+	if f.far.in {
+		return f.fromArchive(k, window.Functions[k.call.Func.Name], t)
+	}
 	out, g := f.take(len(k.series)), f.grid
 	ends, steps, left := f.functionCache(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
 	for i, s := range k.series {

@@ -119,6 +119,9 @@ func (c *Call) Start(f *Function, first, last, step, width int64) {
 	c.Series.Start(f.Needs, panes)
 }
 
+// Recur says that the call, whose windows end an offset before its steps, will be made for later steps too.
+func (c *Call) Recur(offset int64) { c.Recurring = Recurring{c.width, offset, c.step} }
+
 // Slide appends a point for each window that has a value, dated by its end plus an offset. They are of no
 // use unless the series is then Usable.
 func (c *Call) Slide(dst []promql.FPoint, offset int64) (_ []promql.FPoint, histograms []promql.HPoint) {

@@ -59,16 +59,6 @@ func (s *Series) AddHistograms(a *Aggregate, ends Ends) {
 	s.Ends[n-1].Last = ends.Last
 }
 
-// AddSeries adds the histograms that another series has collected.
-func (s *Series) AddSeries(o *Series) {
-	for i := range o.Aggregates {
-		s.AddHistograms(&o.Aggregates[i], o.Ends[i])
-		if s.Needs&Sum != 0 {
-			s.Total().Include(&o.Sums[i])
-		}
-	}
-}
-
 // follows reports whether two neighbours may be in one aggregate.
 func (s *Series) follows(a, b *histogram.FloatHistogram) bool {
 	return a.Schema == b.Schema && a.ZeroThreshold == b.ZeroThreshold && isGauge(a) == isGauge(b) &&
@@ -87,7 +77,7 @@ func (a *Aggregate) stepHistogram(from, to *histogram.FloatHistogram) {
 // Usable is false of a series that has to be evaluated from its samples: it has histograms, and either
 // floats too, or something that Prometheus would annotate, or it is wanted with its stale markers.
 func (s *Series) Usable() bool {
-	return !s.histograms || len(s.Ends) == len(s.Aggregates) && s.Needs&Markers == 0 && !s.irregular
+	return !s.irregular && (!s.histograms || len(s.Ends) == len(s.Aggregates) && s.Needs&Markers == 0)
 }
 
 func (c *Call) histogramSum(mean bool) *histogram.FloatHistogram {

@@ -60,10 +60,15 @@ func (a *Aggregate) widen(least, greatest float64) {
 // A Pane is the times from First to Last, both included.
 type Pane struct{ First, Last int64 }
 
+// Recurring names a window that will be asked for again, a little later, so that a store may keep something
+// for it. The zero value is for one that will not.
+type Recurring struct{ Width, Offset, Step int64 }
+
 // A Series collects one series' aggregates in order of time. None of them reaches beyond its pane. It
 // keeps its memory from one use to the next.
 type Series struct {
 	Needs      Needs
+	Recurring  Recurring
 	Aggregates []Aggregate
 	Sums       []summary.State // of each aggregate, if they are needed
 	Ends       []Ends          // likewise, if they are of histograms
@@ -80,7 +85,7 @@ type Series struct {
 
 // Start begins to collect series for some panes, which are in order and which it does not change.
 func (s *Series) Start(needs Needs, panes []Pane) {
-	s.Needs, s.all = needs, panes
+	s.Needs, s.Recurring, s.all = needs, Recurring{}, panes
 	s.Rewind()
 }
 
@@ -98,6 +103,40 @@ func (s *Series) Span() Pane {
 		return Pane{0, -1}
 	}
 	return Pane{s.all[0].First, s.all[len(s.all)-1].Last}
+}
+
+// Widest returns the longest pane.
+func (s *Series) Widest() (widest Pane) {
+	for _, p := range s.all {
+		if p.Last-p.First > widest.Last-widest.First {
+			widest = p
+		}
+	}
+	return widest
+}
+
+// Bytes is about the memory that the aggregates take.
+func (s *Series) Bytes() int { return 64*cap(s.Aggregates) + 160*cap(s.Sums) + 2000*len(s.Ends) }
+
+// Resume has the series take only the samples of a span from now on.
+func (s *Series) Resume(span Pane) { s.added, s.through = max(s.added, span.First-1), span.Last }
+
+// AddSeries adds what another series has collected, which must all lie in one pane.
+func (s *Series) AddSeries(o *Series) {
+	if len(o.Aggregates) > 0 {
+		s.Pane(o.Aggregates[0].First.T)
+	}
+	s.irregular = s.irregular || !o.Usable()
+	for i := 0; i < len(o.Aggregates) && !s.irregular; i++ {
+		if o.histograms {
+			s.AddHistograms(&o.Aggregates[i], o.Ends[i])
+		} else {
+			s.Add(&o.Aggregates[i])
+		}
+		if s.Needs&Sum != 0 {
+			s.Total().Include(&o.Sums[i])
+		}
+	}
 }
 
 // Hide leaves out of this series the samples after a time, and those in some spans, which are in order.

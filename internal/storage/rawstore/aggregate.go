@@ -16,10 +16,8 @@ import (
 	"vouch/internal/storage/rawstore/segment"
 )
 
-// A Hider hides from a series those of the samples so far that came after some position of the log.
-type Hider interface {
-	Hide(*window.Series) error
-}
+// A Hider says which of a series' samples so far came after some position of the log, and so are hidden.
+type Hider func() (through int64, spans []window.Pane, _ error)
 
 // A Series is what a querier selects.
 type Series interface {
@@ -39,6 +37,10 @@ type aggregator struct {
 	cursors []*segment.Cursor
 	heads   bundle.Reading
 	queue   []source
+
+	encoder   chunk.Encoder // these are for memos
+	encoded   []byte
+	replaying chunk.Cursor
 }
 
 // A source is a cursor, or the heads.
@@ -57,25 +59,34 @@ func (a *aggregator) close() {
 }
 
 // aggregate fills a series, and reports false if it has to be read sample by sample: it has both floats
-// and histograms, or there is damage. refs yields that series, and then those that will be asked for next.
-func (a *aggregator) aggregate(db *DB, refs func(i int) storage.SeriesRef, into *window.Series, hider Hider) (ok bool, err error) {
-	id, slot := bundle.Of(refs(0))
+// and histograms, or there is damage. ahead returns the slots that will be asked for next, this one included.
+func (a *aggregator) aggregate(db *DB, ref storage.SeriesRef, ahead func() bundle.Slots, into *window.Series, hider Hider) (ok bool, _ error) {
+	id, slot := bundle.Of(ref)
 	if span := bundle.Span(into.Span()); id != a.id || !a.wanted.Has(slot) || span != a.span {
-		var wanted bundle.Slots
-		for i, next := 1, slot; ; i++ {
-			wanted |= 1 << next
-			var of bundle.ID
-			if of, next = bundle.Of(refs(i)); of != id {
-				break
-			}
-		}
-		a.open(db, id, wanted, span)
+		a.open(db, id, ahead(), span)
 	}
 	into.Rewind()
 	if hider != nil {
-		err = hider.Hide(into)
+		through, spans, err := hider()
+		if err != nil {
+			return false, err
+		}
+		into.Hide(through, spans)
 	}
-	return err == nil && !a.blocked && a.merge(slot, into), err
+	return !a.blocked && a.merge(slot, into), nil
+}
+
+// slotsOf returns those of the first series' bundle among the series that come together with it.
+func slotsOf[S any](series []S, ref func(S) storage.SeriesRef) (slots bundle.Slots, n int) {
+	first, _ := bundle.Of(ref(series[0]))
+	for ; n < len(series); n++ {
+		id, slot := bundle.Of(ref(series[n]))
+		if id != first {
+			break
+		}
+		slots |= 1 << slot
+	}
+	return slots, n
 }
 
 func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle.Span) {
@@ -177,37 +188,61 @@ func advance[P any](points []P, time func(P) int64, add func([]P), through int64
 	return points[n:], nextOf(points[n:], time)
 }
 
-// Aggregate fills into with each of the chosen series in turn, less what its hider hides, and calls
-// visit. If ok is false, that series has to be read instead. The names and references are as for Read.
-func (db *DB) Aggregate(into *window.Series, names []labels.Labels, refs []storage.SeriesRef, chosen []int32, hider func(series int32) Hider, visit func(series int32, ok bool)) error {
+// A Selection is some series of one producer, as they were at a position of the log.
+type Selection struct {
+	Names   []labels.Labels
+	Refs    []storage.SeriesRef // as for Read
+	Through int64               // later samples are hidden
+	// Hidden returns the spans in which a series' samples so far are hidden too.
+	Hidden func(series int32) ([]window.Pane, error)
+}
+
+// Aggregate fills into with each of the chosen series in turn, and calls visit. If ok is false, that
+// series has to be read instead.
+func (db *DB) Aggregate(from *Selection, chosen []int32, into *window.Series, visit func(series int32, ok bool)) error {
 	if !db.enter() {
 		return ErrClosed
 	}
 	defer db.users.Done()
-	db.catalog.Load().Resolve(refs, names, func(yield func(int) bool) {
-		for _, i := range chosen {
-			yield(int(i))
+	db.catalog.Load().Resolve(from.Refs, from.Names, func(yield func(int) bool) {
+		for i := 0; i < len(chosen) && yield(int(chosen[i])); i++ {
 		}
 	})
 	a := aggregators.Get().(*aggregator)
 	defer aggregators.Put(a)
 	defer a.close()
-	for n, i := range chosen {
-		into.Rewind()
-		if refs[i] == 0 {
-			visit(i, true)
-			continue
-		}
-		ok, err := a.aggregate(db, func(ahead int) storage.SeriesRef {
-			if n+ahead >= len(chosen) {
-				return 0
-			}
-			return refs[chosen[n+ahead]]
-		}, into, hider(i))
-		if err != nil {
+	for len(chosen) > 0 {
+		slots, n := slotsOf(chosen, func(i int32) storage.SeriesRef { return from.Refs[i] })
+		if err := a.aggregateBundle(db, from, chosen[:n], slots, into, visit); err != nil {
 			return err
 		}
-		visit(i, ok)
+		chosen = chosen[n:]
+	}
+	return nil
+}
+
+func (a *aggregator) aggregateBundle(db *DB, from *Selection, chosen []int32, slots bundle.Slots, into *window.Series, visit func(int32, bool)) error {
+	id, _ := bundle.Of(from.Refs[chosen[0]])
+	all := bundle.Span{First: into.Span().First, Last: min(into.Span().Last, from.Through)}
+	m, rest := a.recall(db, id, slots, into, from.Through), all
+	if m != nil {
+		defer m.mu.Unlock()
+		rest.First = m.through.Load() + 1
+	}
+	a.open(db, id, slots, rest)
+	for n := 0; n < len(chosen); n++ {
+		hidden, err := from.Hidden(chosen[n])
+		if err != nil {
+			return err
+		} else if m != nil && len(hidden) > 0 { // A memo hides nothing, so do without.
+			m, n = nil, n-1
+			a.open(db, id, slots, all)
+			continue
+		}
+		_, slot := bundle.Of(from.Refs[chosen[n]])
+		into.Rewind()
+		into.Hide(from.Through, hidden)
+		visit(chosen[n], (m == nil || a.replay(m.series[slot], into)) && !a.blocked && a.merge(slot, into))
 	}
 	return nil
 }

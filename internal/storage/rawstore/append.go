@@ -73,6 +73,7 @@ func (a *appender) Commit() error {
 		return err
 	}
 	db.catalog.Load().Note(a.pending)
+	defer db.memos.spoil(a.pending)
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	db.heads[len(db.heads)-1].Add(a.pending)

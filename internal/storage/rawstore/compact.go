@@ -48,6 +48,7 @@ func (db *DB) maintain(ctx context.Context, work func(context.Context) error) er
 }
 
 func (db *DB) compact(ctx context.Context) error {
+	db.memos.sweep()
 	db.expire(db.cfg.Clock.Now())
 	err := db.spillOver(ctx, db.fullHead())
 	for err == nil {

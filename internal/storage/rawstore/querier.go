@@ -184,10 +184,8 @@ func (s *series) AggregateBehind(hider Hider, into *window.Series) (ok bool, _ e
 	} else if q.aggregator == nil {
 		q.aggregator = aggregators.Get().(*aggregator)
 	}
-	return q.aggregator.aggregate(q.db, func(i int) storage.SeriesRef {
-		if i >= len(rest) {
-			return 0
-		}
-		return rest[i].Ref
+	return q.aggregator.aggregate(q.db, rest[0].Ref, func() bundle.Slots {
+		slots, _ := slotsOf(rest, func(s catalog.Series) storage.SeriesRef { return s.Ref })
+		return slots
 	}, into, hider)
 }

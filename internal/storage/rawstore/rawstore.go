@@ -69,6 +69,7 @@ type DB struct {
 	catalog  atomic.Pointer[catalog.Catalog]
 	horizon  atomic.Int64
 	appender appender
+	memos    memos
 
 	closing context.Context // ends at Close
 	stop    context.CancelFunc

@@ -95,24 +95,20 @@ func (s *maskedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 // Aggregate implements engine.Aggregator.
 func (s *maskedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
 	if stored, can := s.Series.(rawstore.Series); can {
-		return stored.AggregateBehind(s, into)
+		return stored.AggregateBehind(func() (int64, []window.Pane, error) {
+			hidden, err := hiddenPanes(s.mask, s.Labels())
+			return s.through, hidden, err
+		}, into)
 	}
 	return false, nil
 }
 
-// Hide implements rawstore.Hider.
-func (s *maskedSeries) Hide(from *window.Series) error {
-	return hide(from, s.mask, s.Labels(), s.through)
-}
-
-func hide(from *window.Series, mask *roster.Mask, series labels.Labels, through int64) error {
+func hiddenPanes(mask *roster.Mask, series labels.Labels) (panes []window.Pane, _ error) {
 	hidden, err := mask.Hidden(series)
-	var panes []window.Pane
 	for _, span := range hidden {
 		panes = append(panes, window.Pane{First: span.From + 1, Last: span.To})
 	}
-	from.Hide(through, panes)
-	return err
+	return panes, err
 }
 
 type maskedIterator struct {

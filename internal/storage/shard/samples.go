@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 )
@@ -62,6 +63,19 @@ func (s *Samples) Read(into []promql.Series, after []int64, through int64) error
 		}
 	}
 	return nil
+}
+
+// Aggregate implements partial.Archive.
+func (s *Samples) Aggregate(series []int32, into *window.Series, visit func(series int32, ok bool)) error {
+	db, stored := s.raw.(*rawstore.DB)
+	if !stored {
+		for _, i := range series {
+			visit(i, false)
+		}
+		return nil
+	}
+	hidden := func(i int32) ([]window.Pane, error) { return hiddenPanes(s.mask, s.names[i]) }
+	return db.Aggregate(&rawstore.Selection{Names: s.names, Refs: s.refs, Through: s.mask.Through, Hidden: hidden}, series, into, visit)
 }
 
 // hideHistograms also takes back each hint that there was no reset since a sample that is hidden.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/promql/plan"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -67,7 +65,7 @@ func BenchmarkWeeks(b *testing.B) {
 	r, names := aMonth(b)
 	for _, call := range []string{"rate(c_total[%s])", "changes(g[%s])", "max_over_time(g[%s])", "avg_over_time(g[%s])", "stdvar_over_time(g[%s])"} {
 		for _, window := range []string{"5m", "30m", "6h", "30d"} {
-			b.Run("step/"+fmt.Sprintf(call, window), func(b *testing.B) { benchmarkStep(b, r, names, fmt.Sprintf(call, window)) })
+			b.Run("step/"+fmt.Sprintf(call, window), func(b *testing.B) { benchmarkStep(b, r, names, call, window) })
 		}
 	}
 	for _, expr := range []string{"rate(c_total[35m])", "rate(c_total[6h])", "max_over_time(g[35m])", "avg_over_time(g[1h])", "g"} {
@@ -85,20 +83,22 @@ func BenchmarkWeeks(b *testing.B) {
 	}
 }
 
-// benchmarkStep makes the summaries of 15 series for one step after another.
-func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call string) {
-	p := plan.Build(1, []plan.Query{{Expr: "sum(" + call + ")", Step: 15 * time.Second}}, label, nil)
-	m := p.Index().Match(names)[0]
-	task, refs := partial.Task{View: m.View, Binding: new(partial.Binder).Bind(m, names)}, make([]storage.SeriesRef, len(names))
+// benchmarkStep makes the summaries of 15 series for one step after another of the last two hours. Each
+// lap has a slightly longer window, so that it starts with nothing remembered.
+func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call, window string) {
+	const steps = 480
 	var frame partial.Frame
-	loaded := make([]promql.Series, len(names))
+	var task partial.Task
+	loaded, refs := make([]promql.Series, len(names)), make([]storage.SeriesRef, len(names))
 	for i := int64(0); b.Loop(); i++ {
-		at := start - (15-i%16)*15_000
-		g, after, archive := engine.Grid{Start: at, End: at, Step: 15_000}, slices.Repeat([]int64{batch.Forever}, len(names)), must(r.Samples(r.Position(), "a", names, refs))
-		err := archive.Read(loaded, after, task.Want(after, g))
-		frame.LoadFrom(names, loaded, archive)
-		if result := frame.Evaluate(&task, g); errors.Join(err, result.Err) != nil {
-			b.Fatal(err, result.Err)
+		if i%steps == 0 {
+			task = tasksOf("sum("+fmt.Sprintf(call, fmt.Sprint(window, i/steps+1, "ms"))+")", 15_000, names)[0]
+			_ = r.db.Compact(b.Context())
+		}
+		at := start - (steps-1-i%steps)*15_000
+		archive := must(r.Samples(r.Position(), "a", names, refs))
+		if result := evaluate(&frame, &task, engine.Grid{Start: at, End: at, Step: 15_000}, archive, names, loaded); result.Err != nil {
+			b.Fatal(result.Err)
 		}
 	}
 }

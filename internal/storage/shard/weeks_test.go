@@ -24,7 +24,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/storage/tables/block"
+	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 )
 
@@ -50,7 +50,7 @@ type past struct {
 	scrapes []scrape // by series and time
 }
 
-const pastRecords, pastDays = 48, 4
+const pastRecords, pastDays, mostSteps = 48, 4, 12
 
 func newPast(rng *rand.Rand) *past {
 	p := new(past)
@@ -131,7 +131,7 @@ func (p *past) within(first, last uint64) []promql.Series {
 }
 
 // replay applies the past among checkpoints, merges and restarts.
-func (p *past) replay(t *testing.T, rng *rand.Rand, r *replica) {
+func (p *past) replay(t *testing.T, rng *rand.Rand, r *replica, after func(record uint64)) {
 	limits := roster.DefaultLimits()
 	limits.Late = 2 * pastDays * 24 * time.Hour
 	for record := uint64(1); record <= pastRecords; record++ {
@@ -147,6 +147,7 @@ func (p *past) replay(t *testing.T, rng *rand.Rand, r *replica) {
 		if err = errors.Join(err, r.Publish()); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
 			t.Fatalf("record %d: %+v, %v", record, v, err)
 		}
+		after(record)
 		if record < pastRecords/2 && rng.IntN(12) == 0 {
 			r.restart(t)
 		} else if rng.IntN(3) > 0 {
@@ -255,7 +256,7 @@ func newQuestion(rng *rand.Rand) question {
 	q.window, q.offset = pick(minute, 20*minute+15_000, 3*60*minute, day, 3*day, 30*day), pick(0, 0, 7*minute, day)
 	step := pick(15_000, 30*minute, 7*60*minute)
 	end := partial.Floor(start-rng.Int64N(2)*rng.Int64N(pastDays*day), step)
-	q.grid = engine.Grid{Start: end - step*rng.Int64N(12), End: end, Step: step}
+	q.grid = engine.Grid{Start: end - step*rng.Int64N(mostSteps), End: end, Step: step}
 	metric := []string{"m_total", "m_total", "h_total", `h_total{n="5"}`}[rng.IntN(4)]
 	q.text = fmt.Sprintf("%s(%s[%dms] offset %dms)", q.function, metric, q.window, q.offset)
 	if q.function == "" {
@@ -272,8 +273,26 @@ func FuzzLongWindowsAreAsFromSamples(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		p, r := newPast(rng), openReplica(t)
-		p.replay(t, rng, r)
-		for range 40 {
+		var rules []question
+		for len(rules) < 4 {
+			if q := newQuestion(rng); q.grid.Step < minute && q.window > 60*minute {
+				q.grid.End, rules = start-pastDays*day/8, append(rules, q)
+			}
+		}
+		// Rules step on while samples come under their windows and after them, and now and then look back.
+		p.replay(t, rng, r, func(record uint64) {
+			for i := 0; i < len(rules) && record > pastRecords*3/4; i++ {
+				q := &rules[i]
+				q.position = record - rng.Uint64N(8)/7
+				series := p.within(1, q.position)
+				for range 3 {
+					q.grid.Start = q.grid.End + q.grid.Step*(1+rng.Int64N(2)*rng.Int64N(60))
+					q.grid.End = q.grid.Start + q.grid.Step*rng.Int64N(2)*rng.Int64N(3)
+					checkSummaries(t, r, *q, p.names, series)
+				}
+			}
+		})
+		for range 30 {
 			q := newQuestion(rng)
 			series := p.within(1, q.position)
 			checkExactPath(t, r, q, series)
@@ -313,40 +332,59 @@ func checkExactPath(t *testing.T, r *replica, q question, series []promql.Series
 	}
 }
 
-// checkSummaries compares a frame that asks the store with one that has every sample, as a collector's does.
-func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels, series []promql.Series) {
-	p := plan.Build(1, []plan.Query{{Expr: "sum by (n) (" + q.text + ")", Step: time.Duration(q.grid.Step) * time.Millisecond, Range: time.Hour}}, label, nil)
+func tasksOf(expr string, step int64, names []labels.Labels) (tasks []partial.Task) {
+	p := plan.Build(1, []plan.Query{{Expr: expr, Step: time.Duration(step) * time.Millisecond, Range: time.Hour}}, label, nil)
 	for _, m := range p.Index().Match(names) {
-		var whole, lean partial.Frame
-		task, archive := partial.Task{View: m.View, Binding: new(partial.Binder).Bind(m, names)}, must(r.Samples(q.position, "a", names, nil))
-		after, loaded := slices.Repeat([]int64{batch.Forever}, len(names)), make([]promql.Series, len(names))
-		if err := archive.Read(loaded, after, task.Want(after, q.grid)); err != nil {
-			t.Fatal(err)
-		}
-		lean.LoadFrom(names, loaded, archive)
-		all := make([]promql.Series, len(names))
-		if err := archive.Read(all, slices.Repeat([]int64{batch.Never}, len(names)), start); err != nil {
-			t.Fatal(err)
-		}
-		wantSame(t, "the samples", describe(nearEdges(all, q)), describe(nearEdges(series, q)))
-		whole.Load(names, all)
-		got, want := lean.Evaluate(&task, q.grid), whole.Evaluate(&task, q.grid)
-		encode := func(r *partial.Result) []byte {
-			b := new(block.Arena).NewBuilder(m.View.Def.Merge.Kind, q.grid)
-			r.AddTo(&b, q.grid.Start)
-			return b.Block().Data
-		}
-		if got.Err != nil || !want.Fragile && string(encode(got)) != string(encode(want)) {
-			t.Fatalf("%+v: the summaries are %x, want %x: %v", q, encode(got), encode(want), got.Err)
-		}
+		tasks = append(tasks, partial.Task{View: m.View, Binding: new(partial.Binder).Bind(m, names)})
 	}
+	return tasks
 }
 
-// nearEdges keeps the floats of the hour before a question's last step.
-func nearEdges(series []promql.Series, q question) (near promql.Matrix) {
-	for i, s := range series {
-		far := func(p promql.FPoint) bool { return p.T > q.grid.End || p.T < q.grid.End-60*minute }
-		near = append(near, promql.Series{Metric: labels.FromStrings("n", fmt.Sprint(i)), Floats: slices.DeleteFunc(slices.Clone(s.Floats), far)})
+// evaluate runs a task as a server does.
+func evaluate(frame *partial.Frame, task *partial.Task, g engine.Grid, archive *shard.Samples, names []labels.Labels, loaded []promql.Series) *partial.Result {
+	after := slices.Repeat([]int64{batch.Forever}, len(names))
+	if err := archive.Read(loaded, after, task.Want(after, g)); err != nil {
+		return &partial.Result{Err: err}
 	}
-	return near
+	frame.LoadFrom(names, loaded, archive)
+	return frame.Evaluate(task, g)
+}
+
+// groups is a partial.Sink of sums.
+type groups map[string][]summary.State
+
+func (g groups) States(key string, _ int64) []summary.State {
+	if g[key] == nil {
+		g[key] = make([]summary.State, mostSteps)
+	}
+	return g[key]
+}
+
+func describeResult(r *partial.Result, g engine.Grid) []string {
+	var m promql.Matrix
+	sums := groups{}
+	r.AddTo(sums, g.Start)
+	for key, states := range sums {
+		l, _ := partial.LabelsOf(key)
+		s := promql.Series{Metric: l}
+		for i := range states {
+			if h, _ := states[i].HistogramSum(); h != nil {
+				s.Histograms = append(s.Histograms, promql.HPoint{T: g.At(i), H: h})
+			} else if !states[i].Empty() {
+				s.Floats = append(s.Floats, promql.FPoint{T: g.At(i), F: states[i].Sum()})
+			}
+		}
+		m = append(m, s)
+	}
+	return append(describe(m), fmt.Sprint("error: ", r.Err))
+}
+
+// checkSummaries compares a frame that asks the store with one that has every sample, as a collector's does.
+func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels, series []promql.Series) {
+	for _, task := range tasksOf("sum by (n) ("+q.text+")", q.grid.Step, names) {
+		var whole, lean partial.Frame
+		whole.Load(names, series)
+		got := evaluate(&lean, &task, q.grid, must(r.Samples(q.position, "a", names, nil)), names, make([]promql.Series, len(names)))
+		wantSame(t, fmt.Sprintf("the summaries of %+v", q), describeResult(got, q.grid), describeResult(whole.Evaluate(&task, q.grid), q.grid))
+	}
 }

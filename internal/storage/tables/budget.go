@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 )
 
@@ -43,7 +46,14 @@ func (b Budget) CheckProducer(id string, def *plan.Definition, series int) strin
 	if series > b.ProducerSeries {
 		return fmt.Sprintf("producer %s has %d series for it, and the budget is %d", id, series, b.ProducerSeries)
 	}
-	if samples := int64(series) * (def.Reach - def.Lag) / plan.BaseStep.Milliseconds(); samples > b.ProducerSamples {
+	samples := int64(series) * (def.Reach - def.Lag) / plan.BaseStep.Milliseconds()
+	if samples > b.ProducerSamples { // Aggregates may stand for most of them.
+		census := func(_ []*labels.Matcher, from, to int64) (int64, int64) {
+			return int64(series), int64(series) * (to - from)
+		}
+		samples, _ = engine.Work(def.Expr, engine.Grid{}, engine.Input{}, census, plan.BaseStep.Milliseconds())
+	}
+	if samples > b.ProducerSamples {
 		return fmt.Sprintf("producer %s would read about %d samples at each step, and the budget is %d", id, samples, b.ProducerSamples)
 	}
 	return ""

@@ -1,0 +1,198 @@
+package partial
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/promql/window"
+	"vouch/internal/wire/batch"
+)
+
+// An Archive has all the samples of a frame's series. A definition that reaches far back asks it for
+// what it needs, where the others share what the frame was loaded with.
+type Archive interface {
+	// Read sets into[i] to the samples of series i after a time and through another.
+	Read(into []promql.Series, after []int64, through int64) error
+	// Aggregate fills into with each of some series in turn, and calls visit. If ok is false, it has to be read.
+	Aggregate(series []int32, into *window.Series, visit func(series int32, ok bool)) error
+}
+
+func isLong(def *plan.Definition) bool { return def.Reach-def.Lag >= engine.LongWindow }
+
+// Want lowers after[i] for each series whose samples the task needs loaded on a grid, if the frame has
+// an archive. It returns the time through which it needs them, or batch.Never.
+func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
+	if isLong(t.View.Def) {
+		return batch.Never
+	}
+	for _, i := range t.Series {
+		after[i] = min(after[i], g.Start-t.View.Def.Reach)
+	}
+	return g.End - t.View.Def.Lag
+}
+
+// LoadFrom is Load of just the samples that the tasks Want.
+func (f *Frame) LoadFrom(names []labels.Labels, series []promql.Series, archive Archive) {
+	f.Load(names, series)
+	f.far.archive = archive
+}
+
+// far is a frame's way to its archive.
+type far struct {
+	archive Archive // nil in a collector, which is loaded with everything
+	in      bool    // the present task uses it
+	call    window.Call
+	missing []int32
+	points  []promql.FPoint
+}
+
+// fromArchive is a kernel's eval by aggregates. If those are not enough, it leaves the task to the engine.
+func (f *Frame) fromArchive(k *rangeKernel, function *window.Function, t int64) []cell {
+	out, g := f.take(len(k.series)), f.grid
+	if function == nil || f.call.annotated || f.result.Err != nil {
+		f.call.annotated = f.result.Err == nil
+		return out
+	}
+	ends, steps := f.functionCache(k.signature), g.Len()
+	missing := slices.DeleteFunc(append(f.far.missing[:0], k.series...), func(s int32) bool { return ends != nil && ends[s] > 0 })
+	f.far.missing = missing
+	if ends == nil || len(f.shared)+len(missing)*steps > maxShared {
+		i := 0
+		f.slide(k, function, k.series, engine.Grid{Start: t, End: t, Step: g.Step}, func(_ int32, points []promql.FPoint) {
+			if len(points) > 0 {
+				out[i] = cell{points[0].F, true}
+			}
+			i++
+		})
+		return out
+	}
+	f.slide(k, function, missing, g, func(s int32, points []promql.FPoint) {
+		start := len(f.shared)
+		f.shared = append(f.shared, make([]cell, steps)...)
+		for _, p := range points {
+			f.shared[start+int((p.T-g.Start)/g.Step)] = cell{p.F, true}
+		}
+		ends[s] = int32(len(f.shared))
+	})
+	for i, s := range k.series {
+		if ends[s] > 0 {
+			out[i] = f.shared[ends[s]-int32((g.End-t)/g.Step)-1]
+		}
+	}
+	return out
+}
+
+func (f *Frame) slide(k *rangeKernel, function *window.Function, series []int32, g engine.Grid, take func(int32, []promql.FPoint)) {
+	if len(series) == 0 {
+		return
+	}
+	c := &f.far.call
+	c.Start(function, g.Start-k.offset, g.End-k.offset, g.Step, k.span)
+	c.Recur(k.offset)
+	err := f.far.archive.Aggregate(series, &c.Series, func(s int32, ok bool) {
+		if !ok || len(c.Ends) > 0 || !c.Usable() {
+			f.call.annotated = true
+			return
+		}
+		f.far.points, _ = c.Slide(f.far.points[:0], k.offset)
+		take(s, f.far.points)
+	})
+	f.result.Err = unread(err)
+}
+
+func unread(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrArchive, err)
+}
+
+// queryable gives the engine a task's series.
+func (f *Frame) queryable(t *Task) storage.Queryable {
+	if !f.far.in {
+		fed := make([]promql.Series, len(t.Series))
+		for i, at := range t.Series {
+			fed[i] = f.series[at]
+			fed[i].Metric = f.names[at]
+		}
+		return engine.Memory(fed)
+	}
+	return storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
+		return &archived{Querier: storage.NoopQuerier(), frame: f, fed: t.Series}, nil
+	})
+}
+
+// archived is a querier of an archive. The engine only selects, and always with hints.
+type archived struct {
+	storage.Querier
+	frame *Frame
+	fed   []int32
+}
+
+func (q *archived) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := &archivedSet{SeriesSet: storage.EmptySeriesSet(), frame: q.frame, after: hints.Start - 1, through: hints.End, at: -1}
+	for _, i := range q.fed {
+		if engine.Matches(matchers, q.frame.names[i]) {
+			set.series = append(set.series, i)
+		}
+	}
+	return set
+}
+
+type archivedSet struct {
+	storage.SeriesSet
+	frame          *Frame
+	series         []int32
+	after, through int64
+	at             int
+
+	samples []promql.Series // read when the first is asked for
+	err     error
+}
+
+func (s *archivedSet) Next() bool         { s.at++; return s.at < len(s.series) }
+func (s *archivedSet) At() storage.Series { return archivedSeries{s, s.series[s.at]} }
+
+type archivedSeries struct {
+	set *archivedSet
+	i   int32
+}
+
+func (s archivedSeries) Labels() labels.Labels { return s.set.frame.names[s.i] }
+
+// Aggregate implements engine.Aggregator.
+func (s archivedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
+	err := s.set.frame.far.archive.Aggregate([]int32{s.i}, into, func(_ int32, filled bool) { ok = filled })
+	return ok, unread(err)
+}
+
+func (s archivedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	set, n := s.set, len(s.set.frame.names)
+	if set.samples == nil {
+		after := slices.Repeat([]int64{batch.Forever}, n)
+		for _, i := range set.series {
+			after[i] = set.after
+		}
+		set.samples = make([]promql.Series, n)
+		set.err = unread(set.frame.far.archive.Read(set.samples, after, set.through))
+	}
+	if set.err != nil {
+		return failed{chunkenc.NewNopIterator(), set.err}
+	}
+	return promql.NewStorageSeries(set.samples[s.i]).Iterator(reuse)
+}
+
+type failed struct {
+	chunkenc.Iterator
+	err error
+}
+
+func (f failed) Err() error { return f.err }
