@@ -97,7 +97,7 @@ func (r reading) replica(s apiv1.ShardStatus, shard []string) {
 	} {
 		r.counter("vouch_shard_"+c.name+"_total", c.help, c.n, shard...)
 	}
-	r.gauge("vouch_shard_series", "Series within retention.", float64(s.Series), shard...)
+	r.gauge("vouch_shard_series", "Series whose labels are in memory. Those that ended days ago may be on disk instead.", float64(s.Series), shard...)
 	r.counter("vouch_shard_scrubbed_bytes_total", "Stored samples that were read back from the disk and checked.", s.Scrubbed, shard...)
 	r.counter("vouch_shard_repaired_segments_total", "Damaged files that were written anew.", s.Repaired, shard...)
 	r.gauge("vouch_shard_damaged_segments", "Damaged files that wait for another replica's help.", float64(s.Damaged), shard...)

@@ -36,15 +36,15 @@ type aggregator struct {
 	held    []*stored // for each cursor in use
 	cursors []*segment.Cursor
 	heads   bundle.Reading
-	queue   []source
+	queue   []lane
 
 	encoder   chunk.Encoder // these are for memos
 	encoded   []byte
 	replaying chunk.Cursor
 }
 
-// A source is a cursor, or the heads.
-type source struct {
+// A lane is a cursor, or the heads.
+type lane struct {
 	next   int64
 	cursor int // or one of these
 }
@@ -98,9 +98,13 @@ func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle
 		if len(a.cursors) == len(a.held) {
 			a.cursors = append(a.cursors, new(segment.Cursor))
 		}
-		found, err := s.Start(a.cursors[len(a.held)], id, wanted, span)
+		index, err := s.load()
+		found := false
+		if err == nil {
+			found, err = index.Start(a.cursors[len(a.held)], id, wanted, span)
+		}
 		a.note(s, err)
-		a.blocked = a.blocked || err != nil || s.open == nil || len(s.Lost) > 0 && s.lacks(id)
+		a.blocked = a.blocked || err != nil || len(s.Lost) > 0 && s.lacks(id)
 		if found {
 			a.held = append(a.held, s)
 		} else {
@@ -128,18 +132,18 @@ func (s *stored) lacks(id bundle.ID) bool {
 	return slices.ContainsFunc(s.Lost, func(h bundle.Hole) bool { return h.Ref/bundle.Size == storage.SeriesRef(id) })
 }
 
-// merge lets the source with the oldest sample go on until another's comes. So where a late sample
+// merge lets the lane with the oldest sample go on until another's comes. So where a late sample
 // lies in the time of a stored aggregate, that is taken apart, and only as far as need be.
 func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
 	floats, histograms, queue := a.heads.Points[slot].Floats, a.heads.Points[slot].Histograms, a.queue[:0]
-	queue = requeue(append(queue, source{nextOf(floats, floatTime), headFloats}))
-	queue = requeue(append(queue, source{nextOf(histograms, histogramTime), headHistograms}))
+	queue = requeue(append(queue, lane{nextOf(floats, floatTime), headFloats}))
+	queue = requeue(append(queue, lane{nextOf(histograms, histogramTime), headHistograms}))
 	for i := range slices.Backward(a.held) {
 		if err := a.cursors[i].Select(slot); err != nil {
 			a.note(a.held[i], err)
 			return false
 		}
-		queue = requeue(append(queue, source{a.cursors[i].Next, i}))
+		queue = requeue(append(queue, lane{a.cursors[i].Next, i}))
 	}
 	for a.queue = queue; len(queue) > 0; queue = requeue(queue) {
 		s, through := &queue[len(queue)-1], int64(chunk.Done-1)
@@ -160,8 +164,8 @@ func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
 	return true
 }
 
-// requeue puts the last source in its place among the others, of which the oldest is last.
-func requeue(queue []source) []source {
+// requeue puts the last lane in its place among the others, of which the oldest is last.
+func requeue(queue []lane) []lane {
 	i := len(queue) - 1
 	if queue[i].next == chunk.Done {
 		return queue[:i]
@@ -204,10 +208,13 @@ func (db *DB) Aggregate(from *Selection, chosen []int32, into *window.Series, vi
 		return ErrClosed
 	}
 	defer db.users.Done()
-	db.catalog.Load().Resolve(from.Refs, from.Names, func(yield func(int) bool) {
+	err := db.names.Load().resolve(from.Refs, from.Names, func(yield func(int) bool) {
 		for i := 0; i < len(chosen) && yield(int(chosen[i])); i++ {
 		}
-	})
+	}, into.Span().First)
+	if err != nil {
+		return err
+	}
 	a := aggregators.Get().(*aggregator)
 	defer aggregators.Put(a)
 	defer a.close()

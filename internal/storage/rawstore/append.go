@@ -1,6 +1,7 @@
 package rawstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -34,12 +35,11 @@ type appender struct {
 	db      *DB
 	pending []bundle.Sample
 	small   int
+	failed  error // for good: the caller may take it for a fault of the sample, which other replicas accept
 }
 
 func (a *appender) Append(ref storage.SeriesRef, l labels.Labels, t int64, f float64) (storage.SeriesRef, error) {
-	ref = a.resolve(ref, l)
-	a.pending = append(a.pending, bundle.Sample{Ref: ref, T: t, F: f})
-	return ref, nil
+	return a.add(l, bundle.Sample{Ref: ref, T: t, F: f})
 }
 
 func (a *appender) AppendHistogram(ref storage.SeriesRef, l labels.Labels, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) (storage.SeriesRef, error) {
@@ -49,19 +49,18 @@ func (a *appender) AppendHistogram(ref storage.SeriesRef, l labels.Labels, t int
 	if err := fh.Validate(); err != nil {
 		return 0, err
 	}
-	ref = a.resolve(ref, l)
-	a.pending = append(a.pending, bundle.Sample{Ref: ref, T: t, H: chunk.Plain(fh.Copy())})
-	return ref, nil
+	return a.add(l, bundle.Sample{Ref: ref, T: t, H: chunk.Plain(fh.Copy())})
 }
 
-func (a *appender) resolve(ref storage.SeriesRef, l labels.Labels) storage.SeriesRef {
-	series := a.db.catalog.Load()
-	if series.Has(ref) {
-		return ref
-	} else if ref = series.Find(l); ref != 0 {
-		return ref
+func (a *appender) add(l labels.Labels, s bundle.Sample) (_ storage.SeriesRef, err error) {
+	if n := a.db.names.Load(); !n.live.Has(s.Ref) {
+		if s.Ref, err = n.enter(l); err != nil {
+			a.failed = err
+			return 0, err
+		}
 	}
-	return series.Add(l)
+	a.pending = append(a.pending, s)
+	return s.Ref, nil
 }
 
 // Commit shows the samples to readers. If they come faster than Compact writes heads out, it does
@@ -69,10 +68,10 @@ func (a *appender) resolve(ref storage.SeriesRef, l labels.Labels) storage.Serie
 func (a *appender) Commit() error {
 	defer a.Rollback()
 	db := a.db
-	if err := db.spillOver(db.closing, db.fullHead()*3/2); err != nil {
+	if err := cmp.Or(a.failed, db.spillOver(db.closing, db.fullHead()*3/2)); err != nil {
 		return err
 	}
-	db.catalog.Load().Note(a.pending)
+	db.names.Load().live.Note(a.pending)
 	defer db.memos.spoil(a.pending)
 	db.mu.RLock()
 	defer db.mu.RUnlock()

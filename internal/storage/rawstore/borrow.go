@@ -2,6 +2,7 @@ package rawstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -55,11 +56,13 @@ func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) err
 	if position < through {
 		return fmt.Errorf("%w in %s, in samples so new that the other replicas may not have them", ErrDamaged, db.cfg.Dir)
 	}
+	var unnamed error
 	var wants []want
 	var open [][]bundle.Span // for each want
 	asked := slices.DeleteFunc(r.Holes, func(h bundle.Hole) bool {
 		_, slot := bundle.Of(h.Ref)
-		l, known := db.catalog.Load().Labels(h.Ref)
+		l, known, err := db.names.Load().labels(h.Ref, h.Span)
+		unnamed = cmp.Or(unnamed, err)
 		span := h.Span.Within(bundle.Span{First: db.Horizon(), Last: math.MaxInt64})
 		if !known || span.Empty() || !r.Wanted.Has(slot) {
 			return true
@@ -68,8 +71,8 @@ func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) err
 		return false
 	})
 	r.Holes = nil
-	if len(asked) == 0 {
-		return nil
+	if len(asked) == 0 || unnamed != nil {
+		return unnamed
 	}
 	err := db.cfg.Peers.Ask(ctx, position, pack(wants), func(reply []byte) (bool, error) {
 		err := takeLoans(r, asked, open, reply)
@@ -141,7 +144,9 @@ func (db *DB) Lend(request []byte, mask Mask) (reply []byte, _ error) {
 
 func (db *DB) lend(into *loan, r *bundle.Reading, w want, mask Mask) error {
 	l, ref := labels.FromMap(w.Labels), make([]storage.SeriesRef, 1)
-	db.catalog.Load().Resolve(ref, []labels.Labels{l}, slices.Values([]int{0}))
+	if err := db.names.Load().resolve(ref, []labels.Labels{l}, slices.Values([]int{0}), w.Span.First); err != nil {
+		return err
+	}
 	id, slot := bundle.Of(ref[0])
 	r.Start(id)
 	r.Want(slot, w.Span)

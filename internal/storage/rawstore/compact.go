@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/segment"
 )
 
@@ -48,7 +49,7 @@ func (db *DB) maintain(ctx context.Context, work func(context.Context) error) er
 }
 
 func (db *DB) compact(ctx context.Context) error {
-	db.memos.sweep()
+	db.sweep()
 	db.expire(db.cfg.Clock.Now())
 	err := db.spillOver(ctx, db.fullHead())
 	for err == nil {
@@ -103,13 +104,38 @@ func (db *DB) dueForMerge() []*stored {
 	return nil
 }
 
+// A source is a segment whose bundles are known.
+type source struct {
+	*stored
+	bundles []bundle.ID
+}
+
+func (s source) Bundles() []bundle.ID { return s.bundles }
+
+// sweep frees what no read has needed for a while.
+func (db *DB) sweep() {
+	db.memos.sweep()
+	for _, a := range db.names.Load().archives {
+		a.sweep()
+	}
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	for _, s := range db.segments {
+		s.sweep()
+	}
+}
+
 // merge replaces neighbouring segments by one. Only a compaction takes segments off the list, so
 // they stay there meanwhile.
 func (db *DB) merge(ctx context.Context, inputs []*stored) error {
 	var sources []segment.Source
 	var bytes int64
 	for _, s := range inputs {
-		sources, bytes = append(sources, s), bytes+s.Size
+		index, err := s.load()
+		if err != nil {
+			return err
+		}
+		sources, bytes = append(sources, source{s, index.Bundles()}), bytes+s.Size
 	}
 	if err := needRoom(db.cfg.Dir, bytes+spareRoom); err != nil {
 		return err

@@ -13,13 +13,14 @@ import (
 	"strings"
 	"syscall"
 
+	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 )
 
 // Names within a shard's folder.
 const (
 	manifestFile  = "manifest"
-	draftFile     = "draft"
+	draftPrefix   = "draft-"
 	segmentPrefix = "segment-"
 	damagedDir    = "damaged"
 
@@ -54,7 +55,7 @@ func prepare(dir, producerLabel string) error {
 	} else if has(firstFormatPrefix) {
 		return wrongVersion("vouch checkpoint 1")
 	}
-	none, _ := catalog.New(producerLabel).Snapshot(0)
+	none, _ := catalog.New(producerLabel).Snapshot(0, bundle.Always)
 	return manifest{Horizon: math.MinInt64}.commit(dir, none)
 }
 
@@ -89,7 +90,7 @@ func commitManifest(dir string, encoded []byte) error {
 		return err
 	}
 	if err := replace(filepath.Join(dir, manifestFile), func(w io.Writer) error {
-		_, err := w.Write(seal(slices.Concat(encoded, encoded))) // Without it, no segment can be read.
+		_, err := w.Write(twice(encoded)) // Without it, no segment can be read.
 		return err
 	}); err != nil {
 		return err
@@ -98,9 +99,12 @@ func commitManifest(dir string, encoded []byte) error {
 	return syncDirs(dir, filepath.Dir(dir), filepath.Dir(filepath.Dir(dir)))
 }
 
+// twice is for what no other replica could give us piece by piece.
+func twice(sealed []byte) []byte { return seal(slices.Concat(sealed, sealed)) }
+
 // replace gives a file new contents, whole and synced, or leaves it as it was.
 func replace(path string, write func(io.Writer) error) error {
-	draft, err := os.Create(filepath.Join(filepath.Dir(path), draftFile))
+	draft, err := os.Create(filepath.Join(filepath.Dir(path), draftPrefix+filepath.Base(path)))
 	if err != nil {
 		return err
 	}
@@ -113,6 +117,8 @@ func replace(path string, write func(io.Writer) error) error {
 // sweep deletes the segments that the manifest does not list.
 func sweep(dir string, listed []file) error {
 	paths, err := listSegments(dir)
+	drafts, _ := filepath.Glob(filepath.Join(dir, draftPrefix+"*")) // A name that spoils the pattern only leaves them there.
+	paths = append(paths, drafts...)
 	for _, f := range listed {
 		paths = slices.DeleteFunc(paths, func(path string) bool { return path == f.in(dir) })
 	}

@@ -20,7 +20,11 @@ import (
 // A manifest's file is this line, a zstd frame of its gob, the owner's state and the catalog, and a
 // checksum of both. The version covers the segments too. Every version must keep the line and the
 // checksum, by which another format is told from damage.
-const manifestVersion = "vouch checkpoint 4\n"
+const (
+	manifestVersion = "vouch checkpoint 5\n"
+	// firstRelease's backups must restore. Its files are what later ones would be without aggregates and spare copies.
+	firstRelease = "vouch checkpoint 4\n"
+)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -28,22 +32,25 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type manifest struct {
 	Position  uint64
 	Horizon   int64
-	Files     []file // oldest written first
+	Dropped   []int64 // as in names; a list of one, since gob cannot tell zero from missing
+	Files     []file  // oldest written first
 	DataBytes int
 
 	data    []byte // the owner's
 	catalog []byte // set only by decoding
 }
 
-// A file holds a segment. Its ID is random, so the same name on a peer means the same contents.
+// A file holds a segment or an archive. Its ID is random, so the same name on a peer means the same contents.
 type file struct {
 	ID   uint64
 	Size int64
 	CRC  uint32
 
-	SpareIndex int64         // where it ends; zero in files from before there was one
-	Span       bundle.Span   // of its samples, and of those that are lost; set if SpareIndex is
-	Lost       []bundle.Hole // what was damaged on every replica, in a file that this one replaced
+	Names             bool          // it is an archive
+	Samples, Heaviest int64         // as in its index; zero in files from before they were here
+	SpareIndex        int64         // where it ends; zero in files from before there was one
+	Span              bundle.Span   // of its samples, and of those that are lost; set if SpareIndex is
+	Lost              []bundle.Hole // what was damaged on every replica, in a file that this one replaced
 }
 
 func (f file) in(dir string) string {
@@ -62,20 +69,32 @@ func (f file) copy(w io.Writer, r io.Reader) error {
 
 func (m manifest) encode(series *catalog.Snapshot) ([]byte, error) {
 	out := bytes.NewBufferString(manifestVersion)
+	m.DataBytes = len(m.data)
+	err := compress(out, func(w io.Writer) error {
+		err := gob.NewEncoder(w).Encode(m)
+		_, unwritten := w.Write(m.data)
+		return errors.Join(err, unwritten, series.Encode(w))
+	})
+	return seal(out.Bytes()), err
+}
+
+func compress(out io.Writer, write func(io.Writer) error) error {
 	w, err := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
 	if err != nil {
+		return err
+	}
+	return errors.Join(write(w), w.Close())
+}
+
+// decompress sets no limit on size: the log is trimmed behind whatever Save wrote, so that must be read.
+func decompress(frame []byte) ([]byte, error) {
+	r, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	if err != nil {
 		return nil, err
 	}
-	m.DataBytes = len(m.data)
-	if err := gob.NewEncoder(w).Encode(m); err != nil {
-		return nil, err
-	}
-	_, err = w.Write(m.data)
-	if err = errors.Join(err, series.Encode(w), w.Close()); err != nil {
-		return nil, err
-	}
-	return seal(out.Bytes()), nil
+	defer r.Close()
+	return r.DecodeAll(frame, nil)
 }
 
 func seal(body []byte) []byte {
@@ -94,16 +113,13 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 	}
 	frame, ok := bytes.CutPrefix(body, []byte(manifestVersion))
 	if !ok {
+		frame, ok = bytes.CutPrefix(body, []byte(firstRelease))
+	}
+	if !ok {
 		line, _, _ := bytes.Cut(body, []byte{'\n'})
 		return m, wrongVersion(string(line))
 	}
-	// No limit on size: the log is trimmed behind whatever Save wrote, so that must be read.
-	r, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return m, err
-	}
-	defer r.Close()
-	plain, err := r.DecodeAll(frame, nil)
+	plain, err := decompress(frame)
 	rest := bytes.NewBuffer(plain)
 	if err == nil {
 		err = gob.NewDecoder(rest).Decode(&m)

@@ -268,6 +268,9 @@ func FuzzSameAsPrometheus(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		p := &pair{fixture: start(t), fleet: fleet{rand.New(rand.NewPCG(seed, 0)), 30 * hour}}
+		if seed%2 == 1 {
+			archiveSoon(t)
+		}
 		p.restartPrometheus()
 		for range 25 {
 			switch p.IntN(8) {
@@ -288,6 +291,9 @@ func FuzzSameAsPrometheus(f *testing.F) {
 				p.must(mark.Save(State{}))
 			case 7:
 				p.cutPower()
+			}
+			if p.IntN(3) == 0 {
+				p.forget()
 			}
 			from := p.clock - p.Int64N(6*hour)
 			p.compare(bundle.Span{First: from, Last: from + p.Int64N(6*hour)}, p.selector()...)

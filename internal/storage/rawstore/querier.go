@@ -67,9 +67,9 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	if hints != nil {
 		span = bundle.Span{First: hints.Start, Last: hints.End}
 	}
-	found, err := q.db.catalog.Load().Select(ctx, span, matchers)
+	found, err := q.db.names.Load().selectSeries(ctx, span, matchers)
 	if err != nil {
-		return storage.ErrSeriesSet(err)
+		return storage.ErrSeriesSet(refuseIfDamaged(err))
 	}
 	if sorted {
 		slices.SortFunc(found, func(a, b catalog.Series) int { return labels.Compare(a.Labels, b.Labels) })
@@ -82,12 +82,14 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 }
 
 func (q *querier) LabelNames(ctx context.Context, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	names, err := q.db.catalog.Load().Names(ctx, q.span, matchers)
+	names, err := q.db.names.Load().list(q.span, func(c *catalog.Catalog, span bundle.Span) ([]string, error) { return c.Names(ctx, span, matchers) })
 	return names, nil, err
 }
 
 func (q *querier) LabelValues(ctx context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	values, err := q.db.catalog.Load().Values(ctx, name, q.span, matchers)
+	values, err := q.db.names.Load().list(q.span, func(c *catalog.Catalog, span bundle.Span) ([]string, error) {
+		return c.Values(ctx, name, span, matchers)
+	})
 	return values, nil, err
 }
 
@@ -131,6 +133,11 @@ func (q *querier) readAhead(series []catalog.Series) error {
 		}
 		return nil
 	})
+	return refuseIfDamaged(err)
+}
+
+// refuseIfDamaged has the query go to another server.
+func refuseIfDamaged(err error) error {
 	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) {
 		return errors.Join(refusal.New(refusal.Unavailable, "this server cannot read what the query needs; see VouchDataDamaged in the runbook"), err)
 	}

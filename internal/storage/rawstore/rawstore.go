@@ -5,7 +5,8 @@
 // is written out as a segment, and small segments are merged in the background. The catalog has the
 // series' labels. A shard's folder holds:
 //
-//	segment-X   samples; synced when written, and never changed
+//	segment-X   samples, or an archive of the labels of series that have ended;
+//	            synced when written, and never changed
 //	manifest    the checkpoint: its segments' sizes and checksums, the catalog, the owner's state
 //	damaged/    files whose damage could not be repaired, for a person to look at
 //
@@ -19,7 +20,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,7 +66,7 @@ type State struct {
 // A DB is one shard's raw samples. One goroutine appends; any may query.
 type DB struct {
 	cfg      Config
-	catalog  atomic.Pointer[catalog.Catalog]
+	names    atomic.Pointer[names]
 	horizon  atomic.Int64
 	appender appender
 	memos    memos
@@ -83,7 +83,7 @@ type DB struct {
 	segments []*stored    // oldest written first
 	heads    []*head.Head // likewise, and never changed in place; the last takes the commits
 	spilled  int          // counts the heads that have become segments
-	dropped  int64        // the horizon of the segments that have gone since Open
+	dropped  int64        // the horizon of the segments that have gone
 	scrubbed uint64       // the ID of the segment that Scrub took last
 	marked   bool
 	spoiled  error // why no further checkpoint may be taken
@@ -122,17 +122,25 @@ func (db *DB) restore() (State, error) {
 	if err != nil {
 		return State{}, asDamage(err)
 	}
-	db.catalog.Store(series)
 	db.horizon.Store(m.Horizon)
-
+	db.dropped = slices.Max(append(m.Dropped, math.MinInt64))
+	n := &names{live: series, dropped: db.dropped}
 	for _, f := range m.Files {
-		s, err := openStored(dir, f)
+		if f.Names {
+			var a *archive
+			a, err = openArchive(dir, db.cfg.ProducerLabel, f)
+			n.archives = append(n.archives, a)
+		} else if s, unopened := openStored(dir, f); unopened == nil {
+			db.segments = append(db.segments, s)
+		} else {
+			err = unopened
+		}
 		if err != nil {
 			return State{}, err
 		}
-		db.segments = append(db.segments, s)
 	}
-	db.saved = hold(db.segments)
+	db.names.Store(n)
+	db.saved = hold(db.files())
 	return State{Position: m.Position, Data: m.data}, sweep(dir, m.Files)
 }
 
@@ -147,12 +155,18 @@ func (db *DB) enter() bool {
 	return true
 }
 
-// Series counts the series that have samples within retention.
-func (db *DB) Series() uint64 { return uint64(db.catalog.Load().Len()) }
+// Series counts the series in memory. Those that ended days ago may be on disk instead.
+func (db *DB) Series() uint64 { return uint64(db.names.Load().live.Len()) }
 
 // Census is an engine.Census.
 func (db *DB) Census(selector []*labels.Matcher, from, to int64) (series, alive int64) {
-	return db.catalog.Load().Census(bundle.Span{First: from, Last: to}, selector)
+	// An error is for the query to meet.
+	_ = db.names.Load().during(bundle.Span{First: from, Last: to}, func(c *catalog.Catalog, span bundle.Span) error {
+		n, time := c.Census(span, selector)
+		series, alive = series+n, alive+time
+		return nil
+	})
+	return series, alive
 }
 
 // Close turns new queries away, waits for those under way, and discards whatever is not in a
@@ -163,9 +177,7 @@ func (db *DB) Close() (err error) {
 	db.mu.Unlock()
 	db.users.Wait()
 	for _, s := range slices.Concat(db.segments, db.saved) {
-		if closed := s.open.Close(); s.open != nil && !errors.Is(closed, os.ErrClosed) {
-			err = errors.Join(err, closed)
-		}
+		err = errors.Join(err, s.close())
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func TestRetention(t *testing.T) {
 			f := start(t)
 			old := labels.FromStrings("__name__", "m", "n", "9")
 			f.add(point{9, 0})
-			ref := f.db.catalog.Load().Find(old)
+			ref := f.db.names.Load().live.Find(old)
 			f.hours(0, 2)
 			if f.db.Horizon() != math.MinInt64 {
 				t.Fatalf("the horizon is %d before anything was dropped", f.db.Horizon())
@@ -146,7 +146,7 @@ func TestFailedSaveKeepsTheOldCheckpointAndAllowsNoOther(t *testing.T) {
 	f.scrape(12*hour, 13*hour)
 	mark, err := f.db.Mark()
 	f.must(err)
-	obstacle := filepath.Join(f.dir, draftFile)
+	obstacle := filepath.Join(f.dir, draftPrefix+manifestFile)
 	f.must(os.Mkdir(obstacle, 0o777))
 	if mark.Save(State{Position: 99}) == nil {
 		t.Fatal("saved without writing a manifest")

@@ -22,10 +22,17 @@ func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.S
 		return ErrClosed
 	}
 	defer db.users.Done()
-	db.catalog.Load().Resolve(refs, names, func(yield func(int) bool) {
+	from := through
+	for _, t := range after {
+		from = min(from, t)
+	}
+	err := db.names.Load().resolve(refs, names, func(yield func(int) bool) {
 		for i := 0; i < len(after) && (after[i] >= through || yield(i)); i++ {
 		}
-	})
+	}, from)
+	if err != nil {
+		return err
+	}
 	r := readings.Get().(*bundle.Reading)
 	defer readings.Put(r)
 	var owners [bundle.Size]*promql.Series

@@ -13,11 +13,22 @@ import (
 	"vouch/internal/storage/rawstore/bundle"
 )
 
+// files returns the segments, and the archives that have been written. The caller holds the lock.
+func (db *DB) files() []*stored {
+	all := slices.Clone(db.segments)
+	for _, a := range db.names.Load().archives {
+		if a.written() {
+			all = append(all, a.stored)
+		}
+	}
+	return all
+}
+
 // Damage counts the segments that wait for repair, and the spans of series that no replica has left.
 func (db *DB) Damage() (segments, lost int) {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	for _, s := range db.segments {
+	for _, s := range db.files() {
 		if s.damaged.Load() {
 			segments++
 		}
@@ -31,7 +42,7 @@ func (db *DB) Suspect(sendError error) {
 	failed, ok := errors.AsType[unsent](sendError)
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	for _, s := range db.segments {
+	for _, s := range db.files() {
 		if ok && s.ID == failed.id && errors.Is(failed, ErrDamaged) {
 			s.damaged.Store(true)
 		}
@@ -42,6 +53,7 @@ func (db *DB) Suspect(sendError error) {
 // the rest. That lasts from the next checkpoint on. If it fails, nothing is lost and it may be tried again.
 func (db *DB) Repair(ctx context.Context) (repaired int, _ error) {
 	err := db.maintain(ctx, func(ctx context.Context) (failures error) {
+		repaired, failures = db.repairArchives()
 		db.mu.RLock()
 		damaged := slices.DeleteFunc(slices.Clone(db.segments), func(s *stored) bool { return !s.damaged.Load() })
 		db.mu.RUnlock()
@@ -61,12 +73,16 @@ func (db *DB) repair(ctx context.Context, old *stored) error {
 	if err := needRoom(db.cfg.Dir, old.Size+spareRoom); err != nil {
 		return err
 	}
-	source := &patched{stored: old, db: db, ctx: ctx}
+	bundles, err := db.names.Load().bundles(old.Span)
+	if err != nil {
+		return err
+	}
+	source := &patched{source: source{old, bundles}, db: db, ctx: ctx}
 	s, err := writeStored(ctx, db.cfg.Dir, old.Span.Last, source)
 	if err != nil {
 		return err
 	}
-	s.spill, s.Lost, s.Span, s.file.Span = old.spill, source.lost, old.Span, old.Span
+	s.spill, s.Lost, s.Span = old.spill, source.lost, old.Span
 	if len(s.Lost) > 0 { // A person may get more out of it, or out of its disk on another day.
 		damaged := filepath.Join(db.cfg.Dir, damagedDir)
 		_ = errors.Join(os.MkdirAll(damaged, 0o777), os.Link(old.path, old.in(damaged)))
@@ -94,13 +110,11 @@ func (db *DB) swap(old, repaired *stored) bool {
 
 // patched is a damaged segment as a source, with its holes filled from other replicas.
 type patched struct {
-	*stored
+	source
 	db   *DB
 	ctx  context.Context
 	lost []bundle.Hole
 }
-
-func (p *patched) Bundles() []bundle.ID { return p.db.catalog.Load().Bundles() }
 
 func (p *patched) Read(r *bundle.Reading) error {
 	err := p.stored.Read(r)

@@ -175,21 +175,21 @@ func newReplicaSet(t *testing.T, rng *rand.Rand) *replicaSet {
 // holes returns the points that a replica cannot read by itself.
 func (r *testReplica) holes() map[point]bool {
 	holes := map[point]bool{}
-	for _, id := range r.db.catalog.Load().Bundles() {
+	for _, id := range r.db.names.Load().live.Bundles() {
 		var reading bundle.Reading
 		reading.Start(id)
 		for slot := range bundle.Size {
 			reading.Want(slot, bundle.Always)
 		}
 		for _, s := range r.db.segments {
-			if s.open == nil {
+			if index, err := s.load(); err != nil {
 				reading.Miss(reading.Wanted, s.Span)
 			} else {
-				r.must(s.Segment.Read(&reading))
+				r.must(index.Read(&reading))
 			}
 		}
 		for _, h := range reading.Holes {
-			l, _ := r.db.catalog.Load().Labels(h.Ref)
+			l, _ := r.db.names.Load().live.Labels(h.Ref)
 			n, err := strconv.Atoi(l.Get("n"))
 			for t := h.Span.First; t <= h.Span.Last && err == nil; t += 60_000 {
 				holes[point{n, t}] = true

@@ -16,6 +16,7 @@ type Mark struct {
 	db     *DB
 	head   int // the number of the last one before the mark
 	series *catalog.Snapshot
+	names  *names
 }
 
 // Mark starts a new head and copies the catalog. It is quick and never waits for the disk. The
@@ -26,12 +27,18 @@ func (db *DB) Mark() (*Mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	series, whole := db.catalog.Load().Snapshot(dropped)
-	if !whole {
-		rest, _ := db.catalog.Load().Snapshot(dropped)
-		db.catalog.Store(rest.Catalog())
+	db.mu.RLock()
+	idle := min(db.newest(), db.cfg.Clock.Now().UnixMilli()) - archiveAfter
+	db.mu.RUnlock()
+	before := db.names.Load()
+	names, series := before.next(db.cfg.Dir, dropped, idle)
+	db.names.Store(names)
+	for _, a := range before.archives {
+		if !slices.Contains(names.archives, a) {
+			release([]*stored{a.stored}) // The last checkpoint holds it, so this does not touch the disk.
+		}
 	}
-	return &Mark{db, head, series}, nil
+	return &Mark{db, head, series, names}, nil
 }
 
 func (db *DB) mark() (head int, dropped int64, _ error) {
@@ -66,9 +73,14 @@ func (m *Mark) save(state State) error {
 	if err := db.spillThrough(db.closing, m.head); err != nil {
 		return err
 	}
+	for _, a := range m.names.archives {
+		if err := a.write(); err != nil {
+			return err
+		}
+	}
 	db.mu.RLock()
-	segments := hold(slices.DeleteFunc(slices.Clone(db.segments), func(s *stored) bool { return s.spill > m.head }))
-	next := manifest{Position: state.Position, Horizon: db.Horizon(), data: state.Data}
+	segments := hold(slices.DeleteFunc(db.files(), func(s *stored) bool { return s.spill > m.head }))
+	next := manifest{Position: state.Position, Horizon: db.Horizon(), Dropped: []int64{m.names.dropped}, data: state.Data}
 	db.mu.RUnlock()
 	// If the commit fails, either manifest may be the one that lasts, so the files of both must.
 	before := db.saved

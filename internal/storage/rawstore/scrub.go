@@ -36,7 +36,7 @@ func (db *DB) nextToScrub() *stored {
 	if len(db.segments) == 0 {
 		return nil
 	}
-	next := slices.MinFunc(db.segments, func(a, b *stored) int { return cmp.Compare(a.ID-db.scrubbed-1, b.ID-db.scrubbed-1) })
+	next := slices.MinFunc(db.files(), func(a, b *stored) int { return cmp.Compare(a.ID-db.scrubbed-1, b.ID-db.scrubbed-1) })
 	db.scrubbed = next.ID
 	return next
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,16 +21,26 @@ import (
 // A stored is a segment in its file. The DB's list, the checkpoint and each read hold it, and the
 // last to let go deletes it.
 type stored struct {
-	*segment.Segment
 	file
-	Span    bundle.Span
 	path    string
-	open    *os.File // nil if neither index can be read, so that all of it is a hole
 	refs    atomic.Int32
 	spill   int         // the number of the last head that went into it, or zero if it was there at Open
 	through uint64      // no sample in it is from a later record of the log
 	damaged atomic.Bool // it is waiting for repair
 	goesAt  time.Time   // zero until the horizon has passed it; guarded by the DB's lock
+
+	// The index is in memory only while reads need it, so that old data costs neither memory nor time at a start.
+	index atomic.Pointer[segment.Segment]
+	idle  atomic.Int32 // sweeps since it was used
+
+	opening sync.Mutex // guards open
+	open    *os.File
+}
+
+func newStored(dir string, f file) *stored {
+	s := &stored{file: f, path: f.in(dir)}
+	s.refs.Store(1)
+	return s
 }
 
 func hold(segments []*stored) []*stored {
@@ -43,51 +54,80 @@ func hold(segments []*stored) []*stored {
 func release(segments []*stored) {
 	for _, s := range segments {
 		if s.refs.Add(-1) == 0 {
-			s.open.Close()
+			s.close()
 			os.Remove(s.path)
 		}
 	}
 }
 
-// openStored returns a segment with one reference. It reads only the index.
+// openStored returns a segment with one reference. It reads the index only for what the manifest lacks.
 func openStored(dir string, f file) (*stored, error) {
-	s := &stored{Segment: new(segment.Segment), file: f, Span: f.Span, path: f.in(dir)}
-	s.refs.Store(1)
-	err := s.openAt(f.Size)
-	if errors.Is(err, ErrDamaged) && f.SpareIndex > 0 {
-		s.damaged.Store(true)
-		if err = s.openAt(f.SpareIndex); errors.Is(err, ErrDamaged) {
-			return s, nil
-		}
+	s := newStored(dir, f)
+	if f.SpareIndex > 0 {
+		return s, nil
 	}
+	index, err := s.load()
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", s.path, err)
+		return nil, errors.Join(err, s.close())
 	}
-	if f.SpareIndex == 0 {
-		s.Span = s.Segment.Span
-	}
+	s.Span, s.Samples, s.Heaviest = index.Span, index.Samples, index.Heaviest
 	return s, nil
 }
 
-func (s *stored) openAt(indexEnd int64) error {
-	open, err := os.Open(s.path)
-	if err != nil {
-		return asDamage(err)
+func (s *stored) close() error {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if s.open == nil {
+		return nil
 	}
-	opened, err := segment.Open(open, indexEnd)
-	if err != nil {
-		return errors.Join(asDamage(err), open.Close())
+	defer func() { s.open = nil }()
+	return s.open.Close()
+}
+
+// load returns the index. After ErrDamaged, all of the segment is a hole.
+func (s *stored) load() (index *segment.Segment, err error) {
+	if s.idle.Load() != 0 {
+		s.idle.Store(0)
 	}
-	s.Segment, s.open = opened, open
-	return nil
+	if index = s.index.Load(); index != nil {
+		return index, nil
+	}
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if s.open == nil {
+		s.open, err = os.Open(s.path)
+	}
+	if err == nil {
+		index, err = segment.Open(s.open, s.Size)
+	}
+	if errors.Is(asDamage(err), ErrDamaged) {
+		s.damaged.Store(true)
+		if s.open != nil && s.SpareIndex > 0 {
+			index, err = segment.Open(s.open, s.SpareIndex)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.path, asDamage(err))
+	}
+	s.index.Store(index)
+	return index, nil
+}
+
+func (s *stored) sweep() {
+	if s.idle.Add(1) > idleSweeps {
+		s.index.Store(nil)
+	}
 }
 
 // Read adds the wanted samples to a reading, or holes in their place. It notes any new damage.
 func (s *stored) Read(r *bundle.Reading) error {
 	holes := len(r.Holes)
-	if s.open == nil {
+	index, err := s.load()
+	if errors.Is(err, ErrDamaged) {
 		r.Miss(r.Wanted, s.Span)
-	} else if err := s.Segment.Read(r); err != nil {
+	} else if err != nil {
+		return err
+	} else if err := index.Read(r); err != nil {
 		return fmt.Errorf("cannot read %s: %w", s.path, err)
 	}
 	if len(r.Holes) > holes {
@@ -120,7 +160,7 @@ func writeStored(ctx context.Context, dir string, base int64, sources ...segment
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(out.Name()))
 	}
-	s.SpareIndex, s.file.Span = spare, s.Span
+	s.SpareIndex = spare
 	return s, nil
 }
 

@@ -26,7 +26,7 @@ type shape uint32
 // vacant is the shape of a slot whose series has been dropped. No other ever takes the slot.
 const vacant shape = 0
 
-// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Note and Snapshot.
+// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Adopt, Note, Idle and Snapshot.
 type Catalog struct {
 	label string
 
@@ -200,6 +200,21 @@ func join(b *labels.ScratchBuilder, rest labels.Labels, common []labels.Label) l
 func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	p, rest := c.prepare(l)
+	if n := len(p.Bundles); n == 0 || len(p.Bundles[n-1].Shapes) == bundle.Size {
+		c.newest++
+		m := &members{ID: c.newest, owner: p}
+		p.Bundles, c.bundles[m.ID] = append(p.Bundles, m), m
+	}
+	m := p.Bundles[len(p.Bundles)-1]
+	slot := len(m.Shapes)
+	m.Shapes, m.Spans = append(m.Shapes, vacant), append(m.Spans, bundle.Never)
+	c.place(m, slot, rest)
+	return m.ID.Ref(slot)
+}
+
+// prepare returns a new series' producer, and the labels that are not common to that.
+func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 	p := c.byID[l.Get(c.label)]
 	if p == nil {
 		p = &producer{ID: l.Get(c.label)}
@@ -210,19 +225,16 @@ func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
 	if shared < len(p.Common) {
 		c.narrow(p, l)
 	}
-	if n := len(p.Bundles); n == 0 || len(p.Bundles[n-1].Shapes) == bundle.Size {
-		c.newest++
-		m := &members{ID: c.newest, owner: p}
-		p.Bundles, c.bundles[m.ID] = append(p.Bundles, m), m
-	}
-	m, s := p.Bundles[len(p.Bundles)-1], c.intern(rest)
-	slot := len(m.Shapes)
-	m.Shapes, m.Spans = append(m.Shapes, s), append(m.Spans, bundle.Never)
+	return p, rest
+}
+
+func (c *Catalog) place(m *members, slot int, rest labels.Labels) {
+	s := c.intern(rest)
+	m.Shapes[slot] = s
 	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
-	at, _ := p.search(s)
-	p.byShape = slices.Insert(p.byShape, at, entry{s, m.ID, uint8(slot)})
+	at, _ := m.owner.search(s)
+	m.owner.byShape = slices.Insert(m.owner.byShape, at, entry{s, m.ID, uint8(slot)})
 	c.series++
-	return m.ID.Ref(slot)
 }
 
 // narrow moves the common labels that a new series lacks into the shapes of the others.

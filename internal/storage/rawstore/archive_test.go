@@ -1,0 +1,101 @@
+package rawstore
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"testing"
+	"time"
+)
+
+// archiveSoon archives any series that has been idle for twenty minutes.
+func archiveSoon(t testing.TB) {
+	after, least := archiveAfter, leastArchived
+	archiveAfter, leastArchived = hour/3, 1
+	t.Cleanup(func() { archiveAfter, leastArchived = after, least })
+}
+
+// forget frees all that is kept only while reads need it.
+func (f *fixture) forget() {
+	for range idleSweeps + 1 {
+		f.db.sweep()
+	}
+}
+
+// churn gives each hour 128 series of its own.
+func (f *fixture) churn(from, to int64) {
+	for h := from; h < to; h++ {
+		for n := range 128 {
+			f.add(point{int(h)*128 + n, h*hour + 1})
+		}
+		f.save()
+		f.compact()
+	}
+}
+
+func TestEndedSeriesLeaveMemoryAndComeBack(t *testing.T) {
+	archiveSoon(t)
+	f := start(t)
+	f.churn(0, 12)
+	f.crash()
+	f.forget()
+	for _, a := range f.db.names.Load().archives {
+		if a.catalog != nil {
+			t.Error("an archive stays in memory")
+		}
+	}
+	f.churn(12, 13)
+	if n := f.db.Series(); n != 128 {
+		t.Errorf("%d series are in memory, want those of the last hour", n)
+	} else if f.db.names.Load().archives[5].catalog != nil {
+		t.Error("new series were looked for on disk")
+	}
+	for round := range int64(2) { // The second time, two archives have it.
+		f.add(point{5, (13 + 2*round) * hour}, point{6, 2 + round})
+		f.check()
+		f.churn(14+2*round, 15+2*round)
+		f.crash()
+	}
+
+	f.db.cfg.Retention = 3 * time.Hour
+	f.db.expire(time.Now())
+	f.db.expire(time.Now().Add(notice))
+	before := len(f.db.names.Load().archives)
+	f.save()
+	if after := len(f.db.names.Load().archives); after >= before || len(f.segmentFiles()) != len(f.db.files()) {
+		t.Errorf("of %d archives, retention left %d, and %d files", before, after, len(f.segmentFiles()))
+	}
+	f.add(point{130, 17 * hour}, point{7, 17 * hour})
+	found, err := readAll(f.db, f.db.Horizon())
+	for p := range f.points {
+		if err != nil || p.t >= f.db.Horizon() && !found[p] {
+			t.Fatalf("%v is gone: %v", p, err)
+		}
+	}
+}
+
+func TestADamagedArchiveIsRepairedFromItsOtherCopy(t *testing.T) {
+	archiveSoon(t)
+	f := start(t)
+	f.churn(0, 3)
+	path := f.db.names.Load().archives[0].path
+	sound, err := os.ReadFile(path)
+	f.must(err)
+	for _, at := range []int{0, len(sound) / 3, len(sound) * 2 / 3, len(sound) - 1} {
+		damaged := bytes.Clone(sound)
+		damaged[at] ^= 1
+		f.must(os.WriteFile(path, damaged, 0o666))
+		f.forget()
+		f.check()
+		_, err := f.db.Repair(t.Context())
+		if now, _ := os.ReadFile(path); err != nil || !bytes.Equal(now, sound) {
+			t.Fatalf("byte %d was not repaired: %v", at, err)
+		}
+	}
+	f.must(os.Truncate(path, 10))
+	f.forget()
+	if _, err := readAll(f.db, math.MinInt64); !errors.Is(err, ErrDamaged) {
+		t.Errorf("with neither copy, reading returned %v", err)
+	}
+}
