@@ -9,9 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"vouch/internal/wire/apiv1"
-
 	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"vouch/internal/wire/apiv1"
 )
 
 // An identity is what a folder's data was written under, and can only be read under.

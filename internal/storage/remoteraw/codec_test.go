@@ -11,12 +11,12 @@ import (
 	"strings"
 	"testing"
 
-	"vouch/internal/wire/refusal"
-
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/refusal"
 )
 
 // bits prints everything about a series, down to the payloads of its NaNs.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"sync/atomic"
 
-	"vouch/internal/wire/refusal"
-
 	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/refusal"
 )
 
 const (
