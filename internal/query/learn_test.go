@@ -264,7 +264,7 @@ func TestALearnedQueryIsDroppedByItsCostOrByAnOperator(t *testing.T) {
 		for _, s := range l.Shards {
 			s.Tables().SetBudget(budget)
 		}
-		const cheap, costly = "sum(requests_total)", "sum(rate(requests_total[30d]))"
+		const cheap, costly = "sum(requests_total)", "sum(deriv(requests_total[30d]))"
 		ask := func(expr string) string {
 			var err error
 			for range 4 {
