@@ -39,10 +39,11 @@ type prepared struct {
 	builtins    int         // of the selectors
 	split       *plan.Split // nil if unplannable says why
 	unplannable error
-	variantSets []*variantSet  // in the order to try
-	lists       *lists         // nil if it has no long ones
-	rule        *coverage.Rule // nil if it depends on the request
-	reach, lag  int64          // as of a definition, if split is not nil
+	variantSets []*variantSet // in the order to try
+	lists       *lists        // nil if it has no long ones
+	reach, lag  int64         // as of a definition, if split is not nil
+
+	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
 	uses, usedAt atomic.Int64
 	ownBytes     int64
@@ -97,7 +98,6 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	if err != nil {
 		return nil, err
 	}
-	q.rule = coverage.NewRule(resolved, producerLabel)
 	q.reach, q.lag = plan.Window(resolved)
 	return q, nil
 }

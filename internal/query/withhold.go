@@ -34,14 +34,18 @@ func (a *attempt) decideCoverage() (blank bool) {
 
 // coverageRule is nil for a query that cannot be evaluated.
 func (a *attempt) coverageRule() *coverage.Rule {
-	if a.query.rule != nil {
-		return a.query.rule
+	if rule := a.query.rule.Load(); rule != nil {
+		return rule
 	}
 	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
 	if err != nil {
 		return nil
 	}
-	return coverage.NewRule(expr, a.cfg.ProducerLabel)
+	rule := coverage.NewRule(expr, a.cfg.ProducerLabel)
+	if !engine.DependsOnGrid(a.query.expr) {
+		a.query.rule.Store(rule)
+	}
+	return rule
 }
 
 // hiddenSpans appends to an empty list the spans at which a series is withheld, by their starts.

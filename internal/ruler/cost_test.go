@@ -13,23 +13,25 @@ import (
 	"vouch/internal/ruler/rule"
 )
 
-// BenchmarkRoster shows what grows with the roster. A service has 5 hosts whatever its size, and 10 hosts are dead.
+// BenchmarkRoster shows what grows with the roster. A service has 5 hosts whatever its size.
 func BenchmarkRoster(b *testing.B) {
-	for _, hosts := range []int{1000, 40_000} {
+	for _, fleet := range [][2]int{{1000, 10}, {40_000, 10}, {40_000, 5000}} {
+		hosts, dead := fleet[0], fleet[1]
 		d := newDesk(b, epoch)
 		d.load("f", `groups: [{name: g, rules: [
-			{alert: Service, expr: 'sum(x{service="s7"}) < 1'}, {alert: Fleet, expr: 'sum(x) < 1'}, {alert: Down, expr: up == 0},
+			{alert: Service, expr: 'sum(x{service="s7"}) < 1'}, {alert: Fleet, expr: 'sum(x) < 1'}, {alert: Ratio, expr: 'sum(x) / count(x) > 2'},
+			{alert: Down, expr: up == 0},
 			{alert: HostDead, expr: vouch_producer_absent}, {alert: DepotDark, expr: 'max by (depot) (vouch_producer_up) == 0'}]}]`)
 		for round := range 24 { // Long enough for the roster to forget that all were newcomers.
 			d.Advance(time.Minute)
-			for i := min(round, 1) * 10; i < hosts; i++ {
+			for i := round / 22 * dead; i < hosts; i++ {
 				l := labels.FromStrings("__name__", "x", "instance", fmt.Sprint("h", i), "service", fmt.Sprint("s", i/5), "depot", fmt.Sprint("d", i%40))
 				one := []promql.FPoint{{T: d.Now(), F: 1}}
 				d.Push(promql.Series{Metric: l, Floats: one}, promql.Series{Metric: labels.NewBuilder(l).Set("__name__", "up").Labels(), Floats: one})
 			}
 		}
 		for _, r := range d.rules.Load().Rules {
-			b.Run(fmt.Sprint(r.Name, "/", hosts), func(b *testing.B) {
+			b.Run(fmt.Sprint(r.Name, "/", hosts, "/", dead), func(b *testing.B) {
 				s := &alert.State{Last: d.Now() - r.Group.Interval}
 				for b.Loop() {
 					d.watch(r).Complete(d.readers(), d.Now())
@@ -37,7 +39,7 @@ func BenchmarkRoster(b *testing.B) {
 				}
 			})
 		}
-		b.Run(fmt.Sprint("TakeOver/", hosts), func(b *testing.B) {
+		b.Run(fmt.Sprint("TakeOver/", hosts, "/", dead), func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				d.prepare(b.Context(), &slot{expr: fmt.Sprintf(`sum(x{service="s%d"}) < %d`, i%200, time.Now().UnixNano())})
 			}

@@ -35,10 +35,22 @@ func (l *timeline) add(span batch.Span, h headcount, sign int) {
 	if span.From >= span.To {
 		return
 	}
-	l.pending = append(l.pending, edge{span.From, headcount{}.plus(h, sign)}, edge{span.To, headcount{}.plus(h, -sign)})
+	l.change(span.From, h, sign)
+	l.change(span.To, h, -sign)
 	if len(l.pending) > 2*len(l.levels)+1024 {
 		l.settle()
 	}
+}
+
+// change merges what it can at once, since one span mostly begins where the last began or ended.
+func (l *timeline) change(after int64, h headcount, sign int) {
+	for i := len(l.pending) - 1; i >= max(0, len(l.pending)-8); i-- {
+		if e := &l.pending[i]; e.after == after {
+			e.headcount = e.plus(h, sign)
+			return
+		}
+	}
+	l.pending = append(l.pending, edge{after, headcount{}.plus(h, sign)})
 }
 
 func (l *timeline) settle() {

@@ -1,8 +1,11 @@
 package roster
 
 import (
+	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -13,6 +16,7 @@ import (
 // many readings is called its line, and never changes.
 type Absentee struct {
 	*Catalog
+	head    idHead
 	State   State // Live if only some of its series, or only some times, are missing, or if it is merely slow
 	Through int64
 	Delay   int64 // how long after their times its samples usually arrive
@@ -32,6 +36,27 @@ type Absentee struct {
 	always  bool // every answer names it
 	partial bool // it has an Absence
 	delayed bool
+}
+
+// An idHead is the first bytes of an ID, which mostly settle its order without the two further cache misses.
+type idHead [2]uint64
+
+func headOf(id string) idHead {
+	var b [16]byte
+	copy(b[:], id)
+	return idHead{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
+}
+
+func byID(a, b *Absentee) int {
+	switch {
+	case a.head[0] != b.head[0]:
+		return cmp.Compare(a.head[0], b.head[0])
+	case a.head[1] != b.head[1]:
+		return cmp.Compare(a.head[1], b.head[1])
+	case a.Catalog == b.Catalog:
+		return 0
+	}
+	return strings.Compare(a.ID, b.ID)
 }
 
 // A reach is the one of a line's absences that ends last, which mostly settles whether a query is concerned.
@@ -66,7 +91,8 @@ func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
 
 // line returns a copy that is fit for a roll.
 func (a Absentee) line() *Absentee {
-	a.reach, a.always, a.partial, a.delayed = reach{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}, false, false, false
+	a.head, a.reach = headOf(a.ID), reach{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}
+	a.always, a.partial, a.delayed = false, false, false
 	for _, m := range a.Missing {
 		a.partial, a.delayed = a.partial || m.Of != nil, a.delayed || m.Of != nil && m.Of.Cause == Delayed
 		if m.absent() {

@@ -103,7 +103,7 @@ func (g *Reading) Count() (n int) {
 // Absent yields, by ID, the producers that could match the query but are not complete for it.
 func (g *Reading) Absent(yield func(Absentee) bool) {
 	type cursor struct {
-		id         string
+		*Absentee
 		roll, line int
 	}
 	next := make([]cursor, 0, 16) // the first named line of each roll that has one left. The least is last
@@ -115,8 +115,8 @@ func (g *Reading) Absent(yield func(Absentee) bool) {
 		if line == len(r.Lines) {
 			return
 		}
-		c, i := cursor{r.Lines[line].ID, roll, line}, len(next)
-		for next = append(next, c); i > 0 && next[i-1].id < c.id; i-- {
+		c, i := cursor{r.Lines[line], roll, line}, len(next)
+		for next = append(next, c); i > 0 && byID(next[i-1].Absentee, c.Absentee) < 0; i-- {
 			next[i] = next[i-1]
 		}
 		next[i] = c
@@ -128,7 +128,7 @@ func (g *Reading) Absent(yield func(Absentee) bool) {
 	}
 	for len(next) > 0 {
 		c := next[len(next)-1]
-		if !yield(g.absentee(c.roll, *g.Rolls[c.roll].Lines[c.line])) {
+		if !yield(g.absentee(c.roll, *c.Absentee)) {
 			return
 		}
 		next = next[:len(next)-1]
@@ -179,7 +179,7 @@ func (g *Reading) Complete() iter.Seq[*Catalog] {
 	return func(yield func(*Catalog) bool) {
 		for _, r := range g.Rolls {
 			for _, c := range r.Catalogs {
-				i, lacks := slices.BinarySearchFunc(r.Lines, &Absentee{Catalog: c}, byID)
+				i, lacks := slices.BinarySearchFunc(r.Lines, &Absentee{Catalog: c, head: headOf(c.ID)}, byID)
 				if (!lacks || r.Lines[i].State != Retired && !g.window.names(r, i)) && !yield(c) {
 					return
 				}

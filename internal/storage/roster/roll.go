@@ -2,7 +2,6 @@ package roster
 
 import (
 	"slices"
-	"strings"
 
 	"vouch/internal/wire/batch"
 )
@@ -27,8 +26,6 @@ type Roll struct {
 }
 
 var noRoll = (&Roll{Newest: batch.Never}).withLines(nil)
-
-func byID(a, b *Absentee) int { return strings.Compare(a.ID, b.ID) }
 
 // withLines returns a roll of the same members.
 func (o *Roll) withLines(lines []*Absentee) *Roll {
@@ -109,7 +106,7 @@ func (e *rollEdit) lines() []*Absentee {
 		lines, rest = append(lines, rest[:i]...), rest[i:]
 	}
 	for gone, arrived := e.gone, e.arrived; len(gone)+len(arrived) > 0; {
-		if len(arrived) == 0 || len(gone) > 0 && gone[0].ID <= arrived[0].ID {
+		if len(arrived) == 0 || len(gone) > 0 && byID(gone[0], arrived[0]) <= 0 {
 			keepUpTo(gone[0])
 			rest, gone = rest[1:], gone[1:]
 		} else {
@@ -129,7 +126,7 @@ func Changes(old, now []*Absentee, visit func(a *Absentee, sign int)) {
 		switch {
 		case len(old) > 0 && len(now) > 0 && old[0] == now[0]:
 			old, now = old[1:], now[1:]
-		case len(now) == 0 || len(old) > 0 && old[0].ID <= now[0].ID:
+		case len(now) == 0 || len(old) > 0 && byID(old[0], now[0]) <= 0:
 			visit(old[0], -1)
 			old = old[1:]
 		default:

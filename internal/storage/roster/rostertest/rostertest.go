@@ -83,13 +83,14 @@ func New(rng *rand.Rand, shards, hosts int) *Fleet {
 
 func (f *Fleet) newHost(depot string) *host {
 	f.born++
+	id := fmt.Sprint([]string{"h", "h-with-a-name-", "h-with-a-far-longer-name-"}[f.born/2%3], f.born)
 	h := &host{next: f.Now + f.rng.Int64N(Interval)}
 	if f.rng.IntN(10) == 0 {
 		h.delay = f.rng.Int64N(40_000)
 	}
 	for i, kind := range [][]string{{"up"}, {"x", "code", "200"}, {"x", "code", "500"}, {"y"}} {
 		if i < 2 || f.rng.IntN(4) > 0 {
-			h.series = append(h.series, labels.FromStrings(append([]string{"instance", fmt.Sprint("h", f.born), "depot", depot, "__name__"}, kind...)...))
+			h.series = append(h.series, labels.FromStrings(append([]string{"instance", id, "depot", depot, "__name__"}, kind...)...))
 		}
 	}
 	return h
