@@ -75,7 +75,7 @@ func (a *attempt) assess() {
 		return
 	}
 	if a.answer.Withheld, _ = rule.Withhold(&a.query.audience.coverage, reading, a.alerting.MinCoverage, a.grid); len(a.answer.Withheld) > 0 {
-		a.answer.Outlook = rule.Assess(reading, a.grid)
+		a.answer.Outlook = rule.Assess(&a.query.audience.coverage, reading, a.grid)
 	}
 }
 

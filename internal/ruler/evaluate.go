@@ -119,7 +119,7 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 			}
 		}
 		slices.Sort(d.Unknown)
-		if missing := alert.Some(at.outlook.Missing); missing != s.Missing {
+		if missing := alert.SomeOf(at.outlook.Missing.First, at.outlook.Missing.Count); missing != s.Missing {
 			d.Missing = missing
 		}
 	}

@@ -48,7 +48,7 @@ func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g eng
 	if !slices.ContainsFunc(all, sight.needsPresent) {
 		return answer, all, nil
 	}
-	second, err := e.ask(ctx, answer.Outlook.Present, g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
+	second, err := e.ask(ctx, answer.Outlook.Present(), g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && (source == certificate.Summary || !refused.Final) {
 		return answer, nil, err
 	} else if err == nil && second.Certificate.Watermark < min(answer.Certificate.Watermark, certificate.Seconds(g.End)) {
@@ -132,7 +132,7 @@ func (at sight) coverageOf(series labels.Labels) (share float64, withheld bool) 
 }
 
 func (at sight) needsPresent() bool {
-	return at.outlook.Present != "" && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
+	return at.outlook.Present != nil && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
 		share, withheld := at.coverageOf(result.Metric)
 		return withheld && share > 0
 	})

@@ -16,9 +16,10 @@ const maxTallies = 64
 // memo gives the same answers. It saves most if all its readings are of the same selectors. It is safe
 // for concurrent use.
 type Memo struct {
-	mu      sync.Mutex
-	tallies map[string]*tally
-	paired  *pairing
+	mu         sync.Mutex
+	tallies    map[string]*tally
+	paired     *pairing
+	selections map[string]selection // by selector
 }
 
 func (m *Memo) tally(o *operand) *tally {
@@ -47,8 +48,42 @@ func (m *Memo) Sweep() {
 		return t.idle > patience
 	})
 	if len(m.tallies) == 0 {
-		m.tallies, m.paired = nil, nil
+		m.tallies, m.paired, m.selections = nil, nil, nil
 	}
+}
+
+// A selection is the lines that lack something which one selector does not select. There are seldom any.
+type selection struct {
+	rolls    []*roster.Roll
+	doubtful map[*roster.Absentee]bool // replaced, never changed
+}
+
+func (m *Memo) doubtful(u *use, r *roster.Reading) map[*roster.Absentee]bool {
+	key := u.selector.String()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.selections[key]
+	if len(s.rolls) != len(r.Rolls) {
+		s = selection{slices.Repeat([]*roster.Roll{{}}, len(r.Rolls)), map[*roster.Absentee]bool{}}
+	}
+	own := sync.OnceFunc(func() { s.doubtful = maps.Clone(s.doubtful) })
+	for i, roll := range r.Rolls {
+		roster.Changes(s.rolls[i].Lines, roll.Lines, func(a *roster.Absentee, sign int) {
+			if sign < 0 && s.doubtful[a] {
+				own()
+				delete(s.doubtful, a)
+			} else if sign > 0 && slices.ContainsFunc(a.Missing, func(m roster.Missing) bool { return !u.selects(a.Catalog, m.Of) }) {
+				own()
+				s.doubtful[a] = true
+			}
+		})
+		s.rolls[i] = roll
+	}
+	if m.selections == nil {
+		m.selections = map[string]selection{}
+	}
+	m.selections[key] = s
+	return s.doubtful
 }
 
 // A pairing is the Replacements of a reading, with all that they depend on.

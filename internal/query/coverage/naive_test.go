@@ -1,7 +1,10 @@
 package coverage
 
 import (
+	"fmt"
 	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster"
@@ -253,4 +256,30 @@ func (o *operand) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 		}
 		d.absentees[i].born, d.absentees[i].gone = o.after(g, a.Born-1), o.after(g, a.Through-1)
 	}
+}
+
+// Lacks says who is missing from each selector, as Assess finds that and as its twin does.
+func (r *Rule) Lacks(memo *Memo, reading *roster.Reading, g engine.Grid) (got, want string) {
+	a := assessor{reading: reading, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
+	a.survey(r.expr, use{})
+	few := a.findAbsentees(memo)
+	var all []string
+	for _, u := range a.uses {
+		var found, ids []string
+		for _, p := range u.lacks {
+			found = append(found, p.ID)
+		}
+		reads, stale := u.reads(g), false
+		for p := range reading.Absent {
+			if slices.ContainsFunc(p.Missing, func(m roster.Missing) bool {
+				return m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
+			}) {
+				ids, stale = append(ids, p.ID), stale || p.Through > reads.From
+			}
+		}
+		slices.Sort(found)
+		got, want, all = got+fmt.Sprint(found, u.stale), want+fmt.Sprint(ids, stale), append(all, ids...)
+	}
+	all = slices.Compact(slices.Sorted(slices.Values(all)))
+	return got + fmt.Sprint(few), want + fmt.Sprint(Few{all[:min(len(all), 5)], len(all)})
 }

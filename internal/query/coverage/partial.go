@@ -1,9 +1,11 @@
 package coverage
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -25,28 +27,45 @@ const (
 
 // An Outlook says what an alerting rule may conclude from the groups that would be withheld.
 type Outlook struct {
-	Missing []string // the producers' IDs, sorted
+	Missing Few // producers
 	// True is the trust in a result that is there, and False in the lack of one.
 	True, False Trust
-	// Present is the query over only the producers that are there, if its results deserve
+	// Present, if not nil, gives the query over only the producers that are there, if its results deserve
 	// more trust, namely PresentTrue. It reads none of the others' last samples, which are stale.
-	Present     string
+	Present     func() string
 	PresentTrue Trust
 }
 
+// A Few is the first of some IDs, in order, and how many there are in all.
+type Few struct {
+	First []string
+	Count int
+}
+
+const fewKept = 5
+
+func (f *Few) add(id string) {
+	f.Count++
+	if len(f.First) < fewKept || id < f.First[fewKept-1] {
+		i, _ := slices.BinarySearch(f.First, id)
+		f.First = slices.Insert(f.First, i, id)[:min(f.Count, fewKept)]
+	}
+}
+
 // Assess works out the outlook for the steps of g.
-func (r *Rule) Assess(reading *roster.Reading, g engine.Grid) Outlook {
-	a := assessor{reading: reading, absent: slices.Collect(reading.Absent), grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
+func (r *Rule) Assess(memo *Memo, reading *roster.Reading, g engine.Grid) Outlook {
+	a := assessor{reading: reading, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
 	expr := engine.Clone(r.expr)
 	a.survey(expr, use{})
+	o := Outlook{Missing: a.findAbsentees(memo)}
 	asItIs := a.bias(expr)
-	o := Outlook{Missing: a.missing(), True: asItIs.there, False: asItIs.lacking}
+	o.True, o.False = asItIs.there, asItIs.lacking
 	if o.True != Unsure {
 		return o
 	}
 	a.onlyPresent = true
 	if expr = a.decidable(expr); expr != nil {
-		o.PresentTrue, o.Present = a.bias(expr).there, a.without(expr, o.Missing)
+		o.PresentTrue, o.Present = a.bias(expr).there, sync.OnceValue(func() string { return a.without(expr, a.missing()) })
 	}
 	return o
 }
@@ -54,7 +73,6 @@ func (r *Rule) Assess(reading *roster.Reading, g engine.Grid) Outlook {
 // An assessor follows the effect of missing producers up through one expression.
 type assessor struct {
 	reading       *roster.Reading
-	absent        []roster.Absentee
 	grid          engine.Grid
 	producerLabel string
 	uses          map[*parser.VectorSelector]*use
@@ -81,27 +99,57 @@ func (a *assessor) survey(e parser.Expr, u use) {
 		u.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
 		u.selector, u.matchers, u.window = roster.NewSelector(n.LabelMatchers), n.LabelMatchers, u.window+engine.Lookback.Milliseconds()
 		a.uses[n] = &u
-		a.findAbsentees(&u)
 	}
 	for _, child := range children(e) {
 		a.survey(child, u)
 	}
 }
 
-func (a *assessor) findAbsentees(u *use) {
-	reads := batch.Span{From: a.grid.Start - u.lag - u.window, To: a.grid.End - u.lag}
+func (u *use) reads(g engine.Grid) batch.Span {
 	if u.pinned {
-		reads = batch.Span{From: -u.lag - u.window, To: -u.lag}
+		return batch.Span{From: -u.lag - u.window, To: -u.lag}
 	}
-	for i := range a.absent {
-		p := &a.absent[i]
-		bears := func(m roster.Missing) bool {
-			return m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
-		}
-		if slices.ContainsFunc(p.Missing, bears) {
-			u.lacks, u.stale = append(u.lacks, p), u.stale || p.Through > reads.From
+	return batch.Span{From: g.Start - u.lag - u.window, To: g.End - u.lag}
+}
+
+// findAbsentees fills in who is missing from each use, and returns who is from any.
+func (a *assessor) findAbsentees(memo *Memo) (missing Few) {
+	uses := slices.Collect(maps.Values(a.uses))
+	doubtful := make([]map[*roster.Absentee]bool, len(uses))
+	for i, u := range uses {
+		doubtful[i] = memo.doubtful(u, a.reading)
+	}
+	for shard, roll := range a.reading.Rolls {
+		listed := 0
+		for _, p := range roll.Lines {
+			lacked := false
+			for i, u := range uses {
+				lacked = a.meet(u, shard, p, doubtful[i][p]) || lacked
+			}
+			if !lacked {
+				continue
+			} else if listed++; listed <= fewKept { // A roll is by ID.
+				missing.add(p.ID)
+			} else {
+				missing.Count++
+			}
 		}
 	}
+	return missing
+}
+
+// meet adds a line to a use if it is missing from it. Unless it is doubtful, the use selects all that it lacks.
+func (a *assessor) meet(u *use, shard int, p *roster.Absentee, doubtful bool) bool {
+	reads := u.reads(a.grid)
+	bears := func(m roster.Missing) bool {
+		return m.From < m.To && m.From < reads.To && m.To > reads.From && a.reading.Concerns(p, m) && (!doubtful || u.selects(p.Catalog, m.Of))
+	}
+	if !slices.ContainsFunc(p.Missing, bears) {
+		return false
+	}
+	u.lacks = append(u.lacks, p)
+	u.stale = u.stale || p.Through > reads.From || p.State == roster.Live && a.reading.Absentee(shard, p).Through > reads.From
+	return true
 }
 
 // selects reports whether it selects any of the series that an absence is about, or any at all if that is nil.
@@ -184,12 +232,21 @@ func (a *assessor) alike(left, right []*use) bool {
 		return false
 	}
 	hostLabels := engine.DropName(host.Common)
+	var picky []*labels.Matcher // about the labels of hosts
+	for _, u := range all {
+		picky = append(picky, slices.DeleteFunc(slices.Clone(u.matchers), func(m *labels.Matcher) bool { return !hostLabels.Has(m.Name) })...)
+	}
+	// One whose own series a use selects has passed its matchers, so those that all the uses have rule out nobody.
+	unshared := slices.DeleteFunc(slices.Clone(picky), func(m *labels.Matcher) bool {
+		same := func(o *labels.Matcher) bool { return o.Type == m.Type && o.Name == m.Name && o.Value == m.Value }
+		return !slices.ContainsFunc(all, func(u *use) bool { return !slices.ContainsFunc(u.matchers, same) })
+	})
 	rulesOut := func(p *roster.Absentee) bool {
-		return slices.ContainsFunc(all, func(u *use) bool {
-			return slices.ContainsFunc(u.matchers, func(m *labels.Matcher) bool {
-				return hostLabels.Has(m.Name) && p.Common.Has(m.Name) && !m.Matches(p.Common.Get(m.Name))
-			})
-		})
+		matchers := unshared
+		if p.Missing[0].Of != nil {
+			matchers = picky
+		}
+		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return p.Common.Has(m.Name) && !m.Matches(p.Common.Get(m.Name)) })
 	}
 	return !slices.ContainsFunc(all, func(u *use) bool { return slices.ContainsFunc(u.lacks, rulesOut) })
 }

@@ -93,14 +93,14 @@ func TestWhatMissingProducersCanExplain(t *testing.T) {
 		a, err := r.Ask(expr, querytest.At(r.Now()), func(r *query.Request) { r.Alerting = true })
 		o, words := a.Outlook, []string{"sure", "estimated", "unsure"}
 		got := words[o.True] + ", " + words[o.False]
-		if o.Present != "" {
+		if o.Present != nil {
 			got = words[o.PresentTrue] + " of those present, " + words[o.False]
-			if present, err := r.Ask(o.Present, querytest.At(r.Now())); err != nil || present.Certificate.Producers.AbsentCount > 0 {
-				t.Errorf("%s: %+v, %v", o.Present, present.Certificate, err)
+			if present, err := r.Ask(o.Present(), querytest.At(r.Now())); err != nil || present.Certificate.Producers.AbsentCount > 0 {
+				t.Errorf("%s: %+v, %v", o.Present(), present.Certificate, err)
 			}
 		}
-		if err != nil || got != want || strings.Join(o.Missing, " ") != "a0 a1" {
-			t.Errorf("%s: %s, want %s; missing %q, %v", expr, got, want, o.Missing, err)
+		if err != nil || got != want || strings.Join(o.Missing.First, " ") != "a0 a1" {
+			t.Errorf("%s: %s, want %s; missing %v, %v", expr, got, want, o.Missing, err)
 		}
 	}
 }
@@ -158,8 +158,8 @@ func TestWhatIsSureIsFinal(t *testing.T) {
 			a, results := ask(expr)
 			_, candidates := ask(value)
 			var present promql.Vector
-			if a.Outlook.Present != "" && a.Outlook.PresentTrue == coverage.Sure {
-				_, present = ask(a.Outlook.Present)
+			if a.Outlook.Present != nil && a.Outlook.PresentTrue == coverage.Sure {
+				_, present = ask(a.Outlook.Present())
 			}
 			for _, s := range candidates {
 				dark := slices.ContainsFunc(a.Withheld, func(w coverage.Withheld) bool { return w.Coverage == 0 && w.Covers(s.Metric) })

@@ -18,10 +18,12 @@ const UnknownAfter = 2 * 60_000
 const heldBackAfter = 60_000
 
 // Some lists the first few names.
-func Some(names []string) string {
-	const most = 5
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+func Some(names []string) string { return SomeOf(names[:min(len(names), 5)], len(names)) }
+
+// SomeOf lists the first few of so many names.
+func SomeOf(names []string, total int) string {
+	if total > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), total-len(names))
 	}
 	return strings.Join(names, ", ")
 }

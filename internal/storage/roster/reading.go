@@ -128,7 +128,7 @@ func (g *Reading) Absent(yield func(Absentee) bool) {
 	}
 	for len(next) > 0 {
 		c := next[len(next)-1]
-		if !yield(g.absentee(c.roll, *c.Absentee)) {
+		if !yield(g.Absentee(c.roll, c.Absentee)) {
 			return
 		}
 		next = next[:len(next)-1]
@@ -136,9 +136,9 @@ func (g *Reading) Absent(yield func(Absentee) bool) {
 	}
 }
 
-// absentee adds to a line what changes too often to be kept in it, and drops what is not of concern.
-func (g *Reading) absentee(roll int, a Absentee) Absentee {
-	from := g.sources[roll]
+// Absentee adds to a line of a roll what changes too often to be kept in it, and drops what is not of concern.
+func (g *Reading) Absentee(roll int, line *Absentee) Absentee {
+	a, from := *line, g.sources[roll]
 	a.clock = from.clock
 	if a.State == Absent && a.clock > a.Gone {
 		a.State = Down
@@ -157,6 +157,9 @@ func (g *Reading) absentee(roll int, a Absentee) Absentee {
 	}
 	return a
 }
+
+// Concerns reports whether something that a line lacks is a reason to name it.
+func (g *Reading) Concerns(a *Absentee, m Missing) bool { return g.window.concerns(a, m) }
 
 // Names reports whether a line is among those that Absent yields.
 func (g *Reading) Names(a *Absentee) bool {
