@@ -55,7 +55,7 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 	f.StringVar(&dir, "dir", "", "`folder` for the authority and the holders' folders (required)")
 	f.StringSliceVar(&servers, "servers", nil, "servers, as `name=host`, with the host of --members; repeat a name to give it more")
 	f.StringSliceVar(&gateways, "gateways", nil, "gateways, as `name=host`, likewise")
-	f.StringSliceVar(&hosts, "hosts", nil, "values of the producer label, each to get a token that writes only that `producer`")
+	f.StringSliceVar(&hosts, "hosts", nil, "values of the producer label, each to get a token that writes only that `producer`, with or without a port")
 	f.BoolVar(&asJSON, "json", false, "print the folders that were made as JSON")
 	cmd.MarkFlagRequired("dir")
 	return cmd

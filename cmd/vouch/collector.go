@@ -27,15 +27,17 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 				return errors.New("--spool-mib must be at least 1, and fit a disk")
 			}
 			cfg.Logger, cfg.SpoolLimit = logs.logger(cmd), spoolMiB<<20
+			cfg.Reload = hangups()
 			return collector.Run(cmd.Context(), cfg)
 		},
 	}
 	f := cmd.Flags()
 	f.StringSliceVar(&cfg.Servers, "servers", []string{defaultServer}, "`URLs` of some servers; the rest are learned")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` on which to take pushes, and queries for the servers")
-	f.StringVar(&cfg.Status, "status", "", "`host:port` for /metrics, /-/healthy and /-/ready alone; --listen serves them too")
+	f.StringVar(&cfg.Status, "status", "", "`host:port` for metrics, health, targets and reloading alone; --listen serves them too")
 	f.StringVar(&cfg.ReplicaLabel, "replica-label", receive.DefaultReplicaLabel, "`label` that tells apart senders of the same series, which are then counted once; the same on every gateway")
-	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml")
+	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml; SIGHUP reloads it")
+	f.StringToStringVar(&cfg.ConfigVars, "config-var", nil, "`name=value` to put in place of each ${name} in --config")
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away")
 	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait in --dir")
 	f.BoolVar(&cfg.SignOff, "sign-off", false, "on stopping, retire what it scrapes, as on a host that is not coming back")

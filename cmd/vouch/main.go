@@ -61,3 +61,10 @@ func arguments(least, most int) cobra.PositionalArgs {
 		return nil
 	}
 }
+
+// hangups receives each SIGHUP, which then no longer ends the process.
+func hangups() <-chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	return signals
+}

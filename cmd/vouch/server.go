@@ -52,6 +52,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 				cfg.Exact.Slots = cmp.Or(cfg.Exact.Slots, max(2, min(runtime.GOMAXPROCS(0)/4, cores/2)))
 				runtime.GOMAXPROCS(cores)
 			}
+			cfg.Reload = hangups()
 			return server.Run(cmd.Context(), cfg, logs.logger(cmd))
 		},
 	}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -38,7 +39,9 @@ type Config struct {
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
 	Logger     *slog.Logger
 
-	ReplicaLabel string // of pushed series; "" means receive.DefaultReplicaLabel
+	ConfigVars   map[string]string // for each ${name} in ConfigFile
+	Reload       <-chan os.Signal  // has ConfigFile read again
+	ReplicaLabel string            // of pushed series; "" means receive.DefaultReplicaLabel
 }
 
 // DefaultSpoolLimit holds days of a typical host's samples.
@@ -70,17 +73,19 @@ func Run(ctx context.Context, cfg Config) error {
 	wg.Go(func() { link.Run(linkCtx) })
 
 	group, ctx := errgroup.WithContext(ctx)
-	status := newStatus(link)
+	status := newStatus(link, &targets{cfg: cfg})
+	wg.Go(func() { status.targets.reloadOnSignal(ctx) })
 	if cfg.Listen != "" {
 		pushes := receive.Handler(link, cmp.Or(cfg.ReplicaLabel, receive.DefaultReplicaLabel))
 		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
 		wg.Go(func() { api.Run(linkCtx) })
-		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, withAPI(api, status.routes(pushes))) })
+		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, withAPI(cfg, api, status.routes(pushes))) })
 	}
 	if cfg.Status != "" {
 		group.Go(func() error { return listen(ctx, cfg, cfg.Status, status.routes(http.NotFoundHandler())) })
 	}
 	if cfg.ConfigFile != "" {
+		wg.Go(func() { status.targets.reportErrors(ctx, link) })
 		group.Go(func() error { return scrapeTargets(ctx, cfg, link, status) })
 	}
 	return group.Wait()
@@ -110,5 +115,5 @@ func listen(ctx context.Context, cfg Config, address string, handler http.Handle
 		return fmt.Errorf("cannot listen: %w", err)
 	}
 	cfg.Logger.Info("listening", "address", listener.Addr().String())
-	return cfg.Port.Named(address).Serve(ctx, guard(cfg.Port, handler), listener, cfg.Logger)
+	return cfg.Port.Named(address).Serve(ctx, guard(cfg, handler), listener, cfg.Logger)
 }

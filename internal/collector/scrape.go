@@ -11,10 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
-	"vouch/internal/collector/scraper"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
 	"vouch/internal/collector/uplink"
@@ -36,8 +34,7 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 	if cfg.Dir == "" {
 		return errors.New("scraping needs a folder for the spool; give the collector one")
 	}
-	targets, err := scraper.Load(cfg.ConfigFile, cfg.Logger)
-	if err != nil {
+	if err := status.targets.load(); err != nil {
 		return err
 	}
 	lock, err := lockFolder(cfg.Dir)
@@ -54,7 +51,7 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 	}
 	for label := cmp.Or(string(remembered), link.ProducerLabel(), model.InstanceLabel); ; label = cmp.Or(link.ProducerLabel(), label) {
 		assumed := labelled{link, label, link.Clock().Misdated()}
-		if err := scrapeBy(ctx, cfg, targets, assumed, status); err != nil || ctx.Err() != nil {
+		if err := scrapeBy(ctx, cfg, assumed, status); err != nil || ctx.Err() != nil {
 			return err
 		}
 		cfg.Logger.Error("dropping the samples spooled so far", "why", assumed.confirm(ctx))
@@ -77,7 +74,7 @@ func lockFolder(dir string) (fileutil.Releaser, error) {
 }
 
 // scrapeBy scrapes until ctx ends or the cluster turns out to have another label, or another time.
-func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labelled, status *status) error {
+func scrapeBy(ctx context.Context, cfg Config, link labelled, status *status) error {
 	limit := cmp.Or(max(0, cfg.SpoolLimit), DefaultSpoolLimit)
 	sp, err := spool.Open(filepath.Join(cfg.Dir, spoolFolder), limit, link.Clock().Now().UnixMilli(), cfg.Logger)
 	if err != nil {
@@ -100,7 +97,7 @@ func scrapeBy(ctx context.Context, cfg Config, targets *config.Config, link labe
 		for link.confirm(ctx) == nil && pause.Until(ctx, link.Misdated(), time.Hour) {
 		}
 	})
-	return scraper.Run(ctx, targets, link.label, streams, cfg.Logger)
+	return status.targets.scrape(ctx, link.label, streams)
 }
 
 // labelled is an uplink for batches that were divided by a certain label, and dated by the clock as it

@@ -22,12 +22,13 @@ import (
 type status struct {
 	link     *uplink.Uplink
 	spool    atomic.Pointer[spool.Spool] // nil unless it scrapes
+	targets  *targets
 	registry *prometheus.Registry
 	pushes   *prometheus.CounterVec
 }
 
-func newStatus(link *uplink.Uplink) *status {
-	s := &status{link: link, registry: prometheus.NewRegistry()}
+func newStatus(link *uplink.Uplink, targets *targets) *status {
+	s := &status{link: link, targets: targets, registry: prometheus.NewRegistry()}
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	with := promauto.With(s.registry)
 	s.pushes = with.NewCounterVec(prometheus.CounterOpts{Name: "vouch_collector_pushes_total", Help: "Pushes, by the status of their replies."}, []string{"code"})
@@ -46,14 +47,20 @@ func newStatus(link *uplink.Uplink) *status {
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_collector_spool_bytes", Help: "Scraped samples that wait on disk."}, s.spoolBytes)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_clock_skew_seconds", Help: "How far this host's wall clock is ahead of the cluster's time."},
 		func() float64 { return link.Clock().Skew().Seconds() })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_collector_reload_failed", Help: "1 if the last reload failed, and an older configuration is in use."},
+		func() float64 { return bit(targets.reloadFailed.Load()) })
 	return s
 }
 
 func (s *status) connected() float64 {
-	if s.link.ProducerLabel() == "" || s.link.Stats().Failing {
-		return 0
+	return bit(s.link.ProducerLabel() != "" && !s.link.Stats().Failing)
+}
+
+func bit(b bool) float64 {
+	if b {
+		return 1
 	}
-	return 1
+	return 0
 }
 
 func (s *status) spoolBytes() float64 {
@@ -71,16 +78,23 @@ func (s *status) routes(pushes http.Handler) http.Handler {
 	}
 	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "healthy") })
 	mux.HandleFunc("GET /-/ready", s.ready)
+	mux.HandleFunc("POST "+reloadPath, s.targets.serveReload)
+	mux.HandleFunc("GET "+targetsPath, s.targets.serveList)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	return mux
 }
 
+// passesOn reports whether a request is for the servers. A collector that scrapes lists its own targets.
+func (c Config) passesOn(r *http.Request) bool {
+	return proxy.Serves(r) && (r.URL.Path != targetsPath || c.ConfigFile == "")
+}
+
 // withAPI leaves to the servers the requests that are theirs.
-func withAPI(api, own http.Handler) http.Handler {
+func withAPI(cfg Config, api, own http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if proxy.Serves(r) {
+		if cfg.passesOn(r) {
 			api.ServeHTTP(w, r)
 		} else {
 			own.ServeHTTP(w, r)
@@ -91,6 +105,10 @@ func withAPI(api, own http.Handler) http.Handler {
 // ready stays so through an outage. A gateway that its load balancer had dropped would get no pushes,
 // and so not find out that the cluster is back.
 func (s *status) ready(w http.ResponseWriter, _ *http.Request) {
+	if err := s.link.Denied(); err != nil {
+		http.Error(w, "the cluster refuses this collector: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	if s.link.ProducerLabel() == "" {
 		http.Error(w, "the cluster has not been reached yet", http.StatusServiceUnavailable)
 		return
@@ -99,18 +117,19 @@ func (s *status) ready(w http.ResponseWriter, _ *http.Request) {
 }
 
 // guard has a port check tokens. The mux redirects any other spelling of a path.
-func guard(port access.Port, handler http.Handler) http.Handler {
+func guard(cfg Config, handler http.Handler) http.Handler {
+	port := cfg.Port
 	needs := func(r *http.Request) access.Role {
 		switch path := r.URL.Path; {
 		case r.Method == http.MethodGet && (path == "/-/ready" || path == "/-/healthy"):
 			return access.Anyone
-		case proxy.Serves(r) && proxy.IsRead(r): // The server checks the same token again.
+		case cfg.passesOn(r) && proxy.IsRead(r): // The server checks the same token again.
 			return access.Read
-		case proxy.Serves(r):
+		case cfg.passesOn(r):
 			return access.Admin
-		case path == "/metrics" && port.Secure(): // On any other port, whoever may push may read them.
+		case (path == "/metrics" || path == targetsPath) && port.Secure(): // On any other port, whoever may push may read them.
 			return access.Read
-		case strings.HasPrefix(path, "/debug/"):
+		case strings.HasPrefix(path, "/debug/"), path == reloadPath && port.Secure():
 			return access.Admin
 		}
 		return access.Host

@@ -22,12 +22,14 @@ func TestMetricsNeedATokenOnlyWhereOneCanBeShown(t *testing.T) {
 			t.Fatal(err)
 		}
 		w, ok := httptest.NewRecorder(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-		guard(access.Port{Credentials: credentials}, ok).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		guard(Config{ConfigFile: "prometheus.yml", Port: access.Port{Credentials: credentials}}, ok).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 		if w.Code != want {
 			t.Errorf("%s of %s: %d, want %d", path, holder.Folder, w.Code, want)
 		}
 	}
 	f(access.ForHost("host-17"), "/metrics", http.StatusOK)
 	f(access.ForHost("host-17"), "/debug/pprof/", http.StatusForbidden)
+	f(access.ForHost("host-17"), targetsPath, http.StatusOK)
+	f(access.ForGateway("edge", "127.0.0.1"), targetsPath, http.StatusUnauthorized)
 	f(access.ForGateway("edge", "127.0.0.1"), "/metrics", http.StatusUnauthorized)
 }

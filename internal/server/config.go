@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,6 +41,8 @@ type Config struct {
 	Joined *placement.Map
 	Flags  []string // the Tuning as it was given, for servers that join through this one
 	Port   access.Port
+	// Reload has the rule files read again.
+	Reload <-chan os.Signal
 	// Restore is the folder of the backup that a new cluster begins with.
 	Restore string
 	// ForceJoin is this server's consent to a recovery, in place of an operator's command.

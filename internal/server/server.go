@@ -207,6 +207,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Engine.Run(ctx, cores) })
 	running.Go(func() { s.memory.Run(ctx, plan.BaseStep, b.Engine.RequestBytes) })
 	running.Go(func() { b.Ruler.Run(ctx) })
+	running.Go(func() { s.reloadOnSignal(ctx, b.Ruler) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
 	running.Go(func() { s.warmUp(ctx, b) })
 	running.Go(func() {
@@ -217,6 +218,21 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		}
 	})
 	return cmp.Or(b.Store.Run(ctx), context.Cause(ctx))
+}
+
+func (s *server) reloadOnSignal(ctx context.Context, r *ruler.Ruler) {
+	for {
+		select {
+		case <-s.cfg.Reload:
+		case <-ctx.Done():
+			return
+		}
+		if err := r.Reload(ctx); err != nil {
+			s.log.Warn("cannot reload; keeping the rules as they were", "err", err)
+		} else {
+			s.log.Info("reloaded the rule files")
+		}
+	}
 }
 
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {

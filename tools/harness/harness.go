@@ -144,6 +144,9 @@ func (p *Program) Running() bool {
 	}
 }
 
+// Signal signals the program, and does not wait for it to end.
+func (p *Program) Signal(signal syscall.Signal) { p.cmd.Process.Signal(signal) }
+
 // Stop signals the program, if it is running, and returns its exit code: -1 if a signal ended it.
 func (p *Program) Stop(signal syscall.Signal) int {
 	p.cmd.Process.Signal(signal)

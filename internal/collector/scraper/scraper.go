@@ -1,13 +1,13 @@
-// Package scraper runs Prometheus's scrape loops, with static and file discovery, and hands their
-// samples to each producer's stream.
+// Package scraper runs Prometheus's service discovery and scrape loops, and hands their samples to each
+// producer's stream.
 package scraper
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
-	_ "github.com/prometheus/prometheus/discovery/file" // registers file_sd_configs
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/scrape"
 
 	"vouch/internal/collector/stream"
@@ -26,86 +26,95 @@ const (
 	reloadEvery = time.Second
 	// lastScrapeGrace is how long stopping waits for the scrapes in flight.
 	lastScrapeGrace = time.Second
-	// sampleLimit is the default sample_limit: as many series as a cluster lets a producer have by default.
-	sampleLimit = 200_000
 )
 
-// Load reads a configuration in the format of prometheus.yml.
-func Load(file string, logger *slog.Logger) (*config.Config, error) {
-	cfg, err := config.LoadFile(file, false, logger)
-	if err != nil {
-		return nil, fmt.Errorf("cannot load the scrape configuration: %w", err)
-	}
-	if len(cfg.RemoteWriteConfigs)+len(cfg.RemoteReadConfigs)+len(cfg.RuleFiles)+len(cfg.AlertingConfig.AlertmanagerConfigs) > 0 {
-		logger.Warn("a collector uses only global and scrape_configs; the rest is ignored", "file", file)
-	}
-	// Prometheus's default is no limit, which lets one target take all of its host's memory.
-	cfg.GlobalConfig.SampleLimit = cmp.Or(cfg.GlobalConfig.SampleLimit, sampleLimit)
-	for _, job := range cfg.ScrapeConfigs {
-		job.SampleLimit = cmp.Or(job.SampleLimit, sampleLimit)
-	}
-	return cfg, nil
+// A Scraper scrapes the targets of a configuration that may change. It is safe for concurrent use.
+type Scraper struct {
+	sink       *sink
+	discoverer *discovery.Manager
+	manager    *scrape.Manager
+
+	mu   sync.Mutex // guards jobs, and lets one configuration be applied at a time
+	jobs []*config.ScrapeConfig
 }
 
-// Run scrapes until ctx ends.
-func Run(ctx context.Context, cfg *config.Config, producerLabel string, streams *stream.Set, logger *slog.Logger) error {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
+// New returns a scraper that lasts until ctx ends. The caller must call Run. The configuration is from Load.
+func New(ctx context.Context, cfg *config.Config, producerLabel string, streams *stream.Set, logger *slog.Logger) (*Scraper, error) {
 	registry := prometheus.NewRegistry()
-	discoverer, err := newDiscoverer(ctx, cfg, registry, logger)
+	metrics, err := discovery.CreateAndRegisterSDMetrics(registry)
 	if err != nil {
-		return fmt.Errorf("cannot discover targets: %w", err)
+		return nil, fmt.Errorf("cannot discover targets: %w", err)
 	}
-	wg.Go(func() { _ = discoverer.Run() }) // only ever returns ctx's error
-
+	s := &Scraper{
+		sink:       newSink(streams, producerLabel, cfg.GlobalConfig.ExternalLabels),
+		discoverer: discovery.NewManager(ctx, logger, registry, metrics, discovery.Updatert(reloadEvery)),
+	}
+	if s.discoverer == nil {
+		return nil, errors.New("cannot discover targets: its metrics cannot be registered")
+	}
 	options := &scrape.Options{
 		PassMetadataInContext:    true, // for the target
 		AppendMetadata:           true,
 		DiscoveryReloadOnStartup: true,
 		DiscoveryReloadInterval:  model.Duration(reloadEvery),
 	}
-	sink := newSink(streams, producerLabel, cfg.GlobalConfig.ExternalLabels)
-	manager, err := scrape.NewManager(options, logger, nil, nil, sink, registry)
-	if err == nil {
-		err = manager.ApplyConfig(cfg)
+	if s.manager, err = scrape.NewManager(options, logger, nil, nil, s.sink, registry); err != nil {
+		return nil, fmt.Errorf("cannot start scraping: %w", err)
 	}
-	if err != nil {
-		return fmt.Errorf("cannot start scraping: %w", err)
+	return s, s.Apply(cfg)
+}
+
+// Apply replaces the configuration. Targets that stay are not interrupted.
+func (s *Scraper) Apply(cfg *config.Config) error {
+	if !labels.Equal(cfg.GlobalConfig.ExternalLabels, s.sink.external) {
+		return errors.New("external_labels are part of every series' name, and cannot be reloaded; " +
+			"stop the collector, with --sign-off so that the old series end, and start it again")
 	}
-	err = manager.Run(discoverer.SyncCh()) // until the discoverer closes its channel
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := *cfg
+	next.ScrapeConfigs = withEmptied(cfg.ScrapeConfigs, s.jobs)
+	s.jobs = next.ScrapeConfigs
+	sources := map[string]discovery.Configs{}
+	for _, job := range s.jobs {
+		sources[job.JobName] = job.ServiceDiscoveryConfigs
+	}
+	if err := errors.Join(s.manager.ApplyConfig(&next), s.discoverer.ApplyConfig(sources)); err != nil {
+		return fmt.Errorf("cannot apply the scrape configuration: %w", err)
+	}
+	return nil
+}
+
+// withEmptied keeps each job that has been deleted, but with no targets. Prometheus marks the series of a
+// removed target stale, and not those of a removed job, which the cluster would go on waiting for.
+func withEmptied(jobs, before []*config.ScrapeConfig) []*config.ScrapeConfig {
+	all := slices.Clone(jobs)
+	for _, old := range before {
+		if !slices.ContainsFunc(jobs, func(job *config.ScrapeConfig) bool { return job.JobName == old.JobName }) {
+			emptied := *old
+			emptied.ServiceDiscoveryConfigs = nil
+			all = append(all, &emptied)
+		}
+	}
+	return all
+}
+
+// Run scrapes until New's context ends.
+func (s *Scraper) Run() error {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { _ = s.discoverer.Run() })    // only ever returns the context's error
+	err := s.manager.Run(s.discoverer.SyncCh()) // until the discoverer closes its channel
 
 	// The library cannot interrupt a scrape. One that hangs is left to its timeout, and then discarded.
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		manager.Stop()
+		s.manager.Stop()
 	}()
 	select {
 	case <-stopped:
 	case <-time.After(lastScrapeGrace):
 	}
 	return err
-}
-
-func newDiscoverer(ctx context.Context, cfg *config.Config, registry prometheus.Registerer, logger *slog.Logger) (*discovery.Manager, error) {
-	jobs, err := cfg.GetScrapeConfigs()
-	if err != nil {
-		return nil, err
-	}
-	metrics, err := discovery.CreateAndRegisterSDMetrics(registry)
-	if err != nil {
-		return nil, err
-	}
-	manager := discovery.NewManager(ctx, logger, registry, metrics, discovery.Updatert(reloadEvery))
-	if manager == nil {
-		return nil, errors.New("its metrics cannot be registered")
-	}
-	sources := map[string]discovery.Configs{}
-	for _, job := range jobs {
-		sources[job.JobName] = job.ServiceDiscoveryConfigs
-	}
-	return manager, manager.ApplyConfig(sources)
 }

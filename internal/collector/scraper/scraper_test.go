@@ -12,7 +12,7 @@ func TestEveryJobHasASampleLimit(t *testing.T) {
 	if err := os.WriteFile(file, []byte("scrape_configs: [{job_name: plain}, {job_name: large, sample_limit: 900000}]"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	cfg, err := Load(file, slog.New(slog.DiscardHandler))
+	cfg, err := Load(file, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

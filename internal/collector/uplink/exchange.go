@@ -151,6 +151,7 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 	}
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
+	u.hearStatus(resp.StatusCode, reply)
 	switch {
 	case err != nil:
 		return nil, err

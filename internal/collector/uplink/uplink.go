@@ -7,6 +7,7 @@ package uplink
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/sched/share"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
@@ -43,6 +45,7 @@ type Uplink struct {
 	turnover atomic.Int64  // of the cluster, when it listed its servers
 	outdated chan struct{} // it has grown since
 
+	denial    atomic.Pointer[denial]
 	counters  counters
 	crowd     atomic.Int64
 	failing   atomic.Bool  // the last exchange found no server that answered
@@ -101,6 +104,7 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 		}
 		u.counters.count(len(o.encoded), got, err)
 		u.refund(o.encoded, got, err)
+		u.hearVerdicts(o.encoded, got)
 		if err != nil {
 			return nil, err
 		}
@@ -200,4 +204,16 @@ func (u *Uplink) Plan(ctx context.Context, producer string) (encoded []byte, err
 		return nil
 	})
 	return encoded, err
+}
+
+// ReportErrors tells one server why targets are failing. It is tried once, and says nothing of the server's health.
+func (u *Uplink) ReportErrors(ctx context.Context, failing []apiv1.Target) error {
+	body, err := json.Marshal(failing)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
+	_, err = u.call(ctx, u.servers.fromPreferred()[0], apiv1.ScrapeErrorsPath, body)
+	return err
 }

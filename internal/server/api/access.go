@@ -11,6 +11,7 @@ import (
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -21,7 +22,7 @@ func roleFor(pattern string) access.Role {
 	switch pattern {
 	case "GET /-/healthy", "GET /-/ready", "GET /runbook/{entry}", web.HomeRoute, web.FilesRoute:
 		return access.Anyone
-	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster":
+	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster", "POST " + apiv1.ScrapeErrorsPath:
 		return access.Host
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone

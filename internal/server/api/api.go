@@ -66,8 +66,9 @@ type Config struct {
 type API struct {
 	Config
 	http.Handler
-	metrics metrics
-	peers   http.RoundTripper
+	metrics      metrics
+	scrapeErrors scrapeErrors
+	peers        http.RoundTripper
 }
 
 // New routes every endpoint.
@@ -110,6 +111,9 @@ func New(cfg Config) *API {
 	mux.Handle("DELETE /api/v1/rules/files/{name}", a.once(deleteRuleFile))
 	mux.Handle("POST /-/reload", handle(a.reloadRules))
 
+	mux.Handle("GET /api/v1/targets", a.anywhere(a.targets))
+	mux.Handle("GET "+ownScrapeErrorsPath, handle(a.ownScrapeErrors))
+	mux.Handle("POST "+apiv1.ScrapeErrorsPath, handle(a.hearScrapeErrors))
 	mux.Handle("GET /api/v1/fleet", a.anywhere(fleet))
 	mux.Handle("GET /api/v1/fleet/overview", a.anywhere(fleetOverview))
 	mux.Handle("POST /api/v1/producers/retire", a.once(retire))

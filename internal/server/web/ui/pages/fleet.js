@@ -34,7 +34,25 @@ export function fleetPage(route, signal) {
   const { match } = route.params;
   const toolbar = h('div.toolbar', field('Group by', grouping), field('Name', searchBox(route, 'Part of a name', () => refresh())),
     match && h('a.button', { href: route.with({ match: '', offset: 0, group_offset: 0 }), title: 'Remove this filter' }, h('code', match), ' ×'));
-  return [trouble, top, toolbar, lists];
+  return [trouble, top, failingTargets(route, signal), toolbar, lists];
+}
+
+// A producer whose scrapes fail is on time all the same, since it sends `up`. So targets have a card of their own.
+function failingTargets(route, signal) {
+  const { trouble, regions, refresh } = live({
+    signal,
+    every: 10,
+    load: signal => get('targets', { health: 'down', match: route.params.match, offset: route.params.target_offset, limit: pageSize }, signal),
+    render: ({ data: { activeTargets: targets, activeTargetCount: size } }) => [size > 0 && h('section.card.targets',
+      h('h2', badge('bad', `${count(size, 'target')} ${size === 1 ? 'is' : 'are'} down`)),
+      table([
+        ['Target', t => labelChips(t.labels)],
+        ['Last error', t => [t.lastError, t.scrapeUrl && !t.lastError.includes(t.scrapeUrl) && h('p.muted', t.scrapeUrl)], 'wide'],
+      ], targets),
+      pager(route, 'target_offset', size, refresh))],
+  });
+  patch(trouble); // The page says that it is loading once.
+  return [trouble, regions];
 }
 
 const total = counts => counts.live + counts.late + counts.absent + counts.down;
