@@ -27,7 +27,7 @@ func serverCommand() *cobra.Command {
 		Use: "server --dir DIR", GroupID: "run", Args: arguments(0, 0),
 		Short: "Run one server: its part of the log, its store and the query API",
 		Long: `A server answers queries and takes collectors' batches on one HTTP port. With --members it also
-replicates the log, on the ports 200 and 250 above that one. It listens beyond loopback only with
+replicates the log, on the port 200 above that one. It listens beyond loopback only with
 --credentials or --open. Give all servers the same flags but for --name, --dir, --listen and --credentials.
 A server that joins a running cluster takes the other flags from it, and then its share of the shards.`,
 		Example: `  vouch server --dir /var/lib/vouch

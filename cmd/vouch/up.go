@@ -38,7 +38,7 @@ them all, and up on the same DIR resumes with its data.`,
 	f.IntVar(&cfg.Nodes, "nodes", 3, "servers; an existing DIR keeps its number")
 	f.IntVar(&cfg.Gateways, "gateways", 1, "collectors that take remote write and OTLP")
 	f.IntVar(&cfg.Hosts, "hosts", 0, "simulated hosts of Tallowmere Logistics")
-	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 and 250 above")
+	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 above")
 	f.BoolVar(&cfg.Secure, "secure", false, "use TLS and tokens everywhere, made under DIR/credentials; an existing DIR stays secure")
 	restore := f.String("restore", "", restoreUsage)
 	browse := f.Bool("browser", true, "with --hosts, open the dashboard in a browser, if this is a terminal on a desktop")

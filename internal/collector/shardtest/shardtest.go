@@ -22,6 +22,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
@@ -206,6 +207,8 @@ func (c *Cluster) serve(r *http.Request) ([]byte, error) {
 		return []byte(`{"serving": true, "producer_label": "` + c.label + `"}`), err
 	case "/internal/v1/plan":
 		return c.Plan(r.Context(), r.FormValue("producer"))
+	case apiv1.ScrapeErrorsPath:
+		return nil, nil
 	}
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
