@@ -1,0 +1,93 @@
+package shape
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// A List is the labels of some series. The zero value is empty.
+type List struct {
+	common []labels.Label
+	shapes []labels.Labels
+}
+
+// NewList keeps the shapes, of which none may have a label that is named in common.
+func NewList(common labels.Labels, shapes []labels.Labels) List {
+	l := List{shapes: shapes}
+	common.Range(func(label labels.Label) { l.common = append(l.common, label) })
+	return l
+}
+
+// Of returns a list that keeps whole labels, and so saves nothing.
+func Of(series ...labels.Labels) List { return List{shapes: series} }
+
+// Len counts the series.
+func (l List) Len() int { return len(l.shapes) }
+
+// Common returns labels that every series has. The shapes may agree on more.
+func (l List) Common() labels.Labels { return labels.New(l.common...) }
+
+// Shapes returns each series' labels without the common ones. The slice is shared.
+func (l List) Shapes() []labels.Labels { return slices.Clip(l.shapes) }
+
+// First returns the list of the first n series.
+func (l List) First(n int) List { return List{l.common, l.shapes[:n]} }
+
+// At returns all the labels of a series. It allocates them.
+func (l List) At(i int) labels.Labels {
+	if len(l.common) == 0 {
+		return l.shapes[i]
+	}
+	b := labels.NewScratchBuilder(16)
+	return Join(&b, l.shapes[i], l.common)
+}
+
+// All returns all the labels of every series.
+func (l List) All() []labels.Labels {
+	all := make([]labels.Labels, l.Len())
+	for i := range all {
+		all[i] = l.At(i)
+	}
+	return all
+}
+
+// Open appends the matchers that are left for the shapes to pass. It reports false if the common labels fail one.
+func (l List) Open(open, matchers []*labels.Matcher) (_ []*labels.Matcher, possible bool) {
+	for _, m := range matchers {
+		if i := slices.IndexFunc(l.common, func(c labels.Label) bool { return c.Name == m.Name }); i < 0 {
+			open = append(open, m)
+		} else if !m.Matches(l.common[i].Value) {
+			return open, false
+		}
+	}
+	return open, true
+}
+
+// Join returns the labels of a shape together with common ones, which are sorted by name.
+func Join(b *labels.ScratchBuilder, shape labels.Labels, common []labels.Label) labels.Labels {
+	b.Reset()
+	shape.Range(func(l labels.Label) {
+		for ; len(common) > 0 && common[0].Name < l.Name; common = common[1:] {
+			b.Add(common[0].Name, common[0].Value)
+		}
+		b.Add(l.Name, l.Value)
+	})
+	for _, l := range common {
+		b.Add(l.Name, l.Value)
+	}
+	return b.Labels()
+}
+
+// Split leaves in b the labels of a series that are not among common ones. It reports whether it has all of those.
+func Split(b *labels.ScratchBuilder, series labels.Labels, common []labels.Label) (hasAll bool) {
+	b.Reset()
+	series.Range(func(l labels.Label) {
+		if len(common) > 0 && common[0] == l {
+			common = common[1:]
+		} else {
+			b.Add(l.Name, l.Value)
+		}
+	})
+	return len(common) == 0
+}

@@ -1,0 +1,79 @@
+package shape_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/shape"
+)
+
+func FuzzASetActsLikeASliceOfLabels(f *testing.F) {
+	for seed := range uint64(200) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		set := shape.NewSet(new(shape.Pool))
+		var want []labels.Labels
+		var lists []shape.List
+		for range 200 {
+			b := labels.NewBuilder(labels.EmptyLabels())
+			for i, name := range []string{"A", "__name__", "b", "c", "d", "e"} {
+				if b.Set(name, "usual"); rng.IntN(1+int(seed+uint64(i))%6*20) == 0 {
+					b.Set(name, []string{"", "x", "y", "z"}[rng.IntN(4)])
+				}
+			}
+			l := b.Labels()
+			at := slices.IndexFunc(want, func(o labels.Labels) bool { return labels.Equal(o, l) })
+			if got, found := set.Find(l); int(got) != at || found != (at >= 0) {
+				t.Fatalf("%s is found at %d, want %d", l, got, at)
+			}
+			if at < 0 && int(set.Add(l)) == len(want) {
+				want, lists = append(want, l), append(lists, set.List)
+			}
+		}
+		m := labels.MustNewMatcher(labels.MatchEqual, "c", []string{"usual", "x", ""}[seed%3])
+		for n, list := range lists { // Those that were given out before have not changed.
+			if got := list.All(); !slices.EqualFunc(got, want[:n+1], labels.Equal) {
+				t.Fatalf("the list has %v, want %v", got, want[:n+1])
+			}
+			open, possible := list.Open(nil, []*labels.Matcher{m})
+			for i, s := range list.Shapes() {
+				if got := possible && (open == nil || m.Matches(s.Get("c"))); got != m.Matches(want[i].Get("c")) {
+					t.Fatalf("%s on %s gives %v", m, want[i], got)
+				}
+			}
+		}
+	})
+}
+
+func TestHostsOfOneKindShareTheirShapesUnderChurn(t *testing.T) {
+	const hosts, each, pods = 2000, 225, 10
+	live := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	before, pool, sets := live(), new(shape.Pool), make([]shape.Set, hosts)
+	for h := range sets {
+		sets[h] = shape.NewSet(pool)
+		for i := range each {
+			pod := ""
+			if i >= each-pods {
+				pod = fmt.Sprint("checkout-", h, "-", i)
+			}
+			sets[h].Add(labels.FromStrings("__name__", fmt.Sprint("node_something_or_other_", i/5), "depot", fmt.Sprint("depot-", h/100),
+				"instance", fmt.Sprint("host-", h), "mode", fmt.Sprint(i%5), "pod", pod, "region", "north"))
+		}
+	}
+	if bytes := (live() - before) / (hosts * each); bytes > 50 {
+		t.Errorf("a series takes %d bytes", bytes)
+	}
+	runtime.KeepAlive(sets)
+}
