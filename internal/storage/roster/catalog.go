@@ -7,6 +7,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/shape"
 )
 
 // A Catalog lists a producer's series. It never changes, so its address can key a cache.
@@ -17,14 +19,12 @@ type Catalog struct {
 	// Born is the time of the producer's oldest sample.
 	Born int64
 
-	names      []labels.Labels
+	names      shape.List
 	entries    []catalogEntry
 	absences   []*Absence
 	times      times
 	renumbered uint64
-	// abridged means that names leave out the Common labels, so that a mirror's hosts can share them.
-	abridged bool
-	base     *Catalog // nil if it is its own
+	base       *Catalog // nil if it is its own
 }
 
 type catalogEntry struct {
@@ -49,38 +49,23 @@ func (c *Catalog) follow(old *Catalog) bool {
 	return !slices.ContainsFunc(c.absences, outlines) && !slices.ContainsFunc(old.absences, outlines)
 }
 
-// Names returns the labels of all the series. It is not for a mirror's catalogs.
-func (c *Catalog) Names() []labels.Labels { return c.names }
+// Names returns the labels of all the series.
+func (c *Catalog) Names() shape.List { return c.names }
 
 // Absences returns what the producer lacks, in part or for a time. The list is shared.
 func (c *Catalog) Absences() []*Absence { return c.absences }
 
-// name returns all the labels of a series.
-func (c *Catalog) name(i int, b *labels.ScratchBuilder) labels.Labels {
-	if !c.abridged {
-		return c.names[i]
-	}
-	b.Reset()
-	c.Common.Range(func(l labels.Label) { b.Add(l.Name, l.Value) })
-	c.names[i].Range(func(l labels.Label) {
-		if !c.Common.Has(l.Name) { // At an old cut, more may have been common than the names were abridged by.
-			b.Add(l.Name, l.Value)
-		}
-	})
-	b.Sort()
-	return b.Labels()
-}
-
 // catalog reuses what it can of the last one, which may be nil.
 func (p *Producer) catalog(old *Catalog) *Catalog {
-	c := &Catalog{ID: p.ID, Born: p.earliest, names: slices.Clip(p.names), entries: make([]catalogEntry, len(p.names)),
+	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
 		absences: slices.Concat(p.absences, p.openAbsences()), times: p.times, renumbered: p.renumbered}
 	kept := 0
 	if old != nil && old.renumbered == c.renumbered {
 		kept, c.Common = copy(c.entries, old.entries), old.Common
 	}
-	for i, l := range p.names {
+	for i := range p.series {
 		if i >= kept {
+			l := p.names.At(i)
 			c.entries[i] = catalogEntry{added: p.series[i].added, metric: metricHash(l.Get(model.MetricNameLabel))}
 			if i == 0 {
 				c.Common = l
@@ -94,7 +79,7 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 
 // shared returns the value of a label that all of the producer's series have, listed or not, or "".
 func (c *Catalog) shared(name string) string {
-	value, known := c.Common.Get(name), len(c.names) > 0
+	value, known := c.Common.Get(name), c.names.Len() > 0
 	for _, a := range c.absences {
 		if a.unlisted == nil {
 			continue
@@ -114,13 +99,12 @@ func (c *Catalog) labelsOf(a *Absence) labels.Labels {
 	if known := a.common.Load(); known != nil {
 		return *known
 	}
-	var b labels.ScratchBuilder
 	common, first := labels.EmptyLabels(), a.unlisted == nil
 	if !first {
 		common = a.unlisted.common
 	}
 	for i := range a.series.all {
-		l := c.name(int(i), &b)
+		l := c.names.At(int(i))
 		if first {
 			common, first = l, false
 		} else {

@@ -14,7 +14,7 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-const checkpointFormat = 4
+const checkpointFormat = 5
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
@@ -28,7 +28,7 @@ func (l *Limits) durations() []*time.Duration {
 
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
 func (r *Roster) Checkpoint() []byte {
-	e := encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}
+	e := labelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
 	e.PutByte(checkpointFormat)
 	e.PutUvarintStr(r.label)
 	e.PutUvarint64(r.position)
@@ -47,31 +47,23 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint64(r.epochFloor)
 	e.PutUvarint(len(r.metadata))
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
-		putMetadata(&e, r.metadata[name])
+		putMetadata(&e.Encbuf, r.metadata[name])
 	}
 	e.PutUvarint(len(r.producers))
-	var names batch.SeriesList
 	for _, p := range r.producers {
-		names = names[:0]
-		for _, l := range p.names {
-			names = names.Append(l)
-		}
 		e.PutUvarintStr(p.ID)
-		e.PutUvarintBytes(names)
-		p.encode(&e)
+		e.putNames(p.names.List)
+		p.encode(&e.Encbuf)
 	}
-	r.encodeHA(&e)
+	r.encodeHA(&e.Encbuf)
 	return e.Get()
 }
 
 // checkpointSize is a little more than most need. Growing to it would leave four times as much garbage.
 func (r *Roster) checkpointSize() (size int) {
-	const perSeries, perProducer = 32, 256
+	const perSeries, perProducer = 26, 512
 	for _, p := range r.producers {
-		size += perProducer
-		for _, l := range p.names {
-			size += perSeries + int(l.ByteSize())
-		}
+		size += perProducer + perSeries*len(p.series)
 	}
 	return size
 }
@@ -122,7 +114,8 @@ var errDamaged = errors.New("the checkpoint is damaged")
 
 // Restore returns the roster that wrote a checkpoint, not yet published.
 func Restore(label string, checkpoint []byte) (*Roster, error) {
-	d := codec.NewDecoder(checkpoint)
+	r := New(label)
+	d := labelDecoder{Decoder: codec.NewDecoder(checkpoint), pool: &r.shapes}
 	format := d.Byte()
 	if format != checkpointFormat && format != oldCheckpointFormat {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
@@ -130,9 +123,8 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	if had := d.Text(); had != label {
 		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}
-	r := New(label)
 	r.position, r.clock, r.listening = d.Uvarint64(), d.Varint64(), d.Varint64()
-	limits, decode := DefaultLimits(), r.decodeOldProducer
+	limits, readNames, decode := DefaultLimits(), d.oldNames, r.decodeOldProducer
 	for _, field := range limits.durations() {
 		*field = time.Duration(d.Varint64())
 	}
@@ -140,24 +132,22 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	if format == checkpointFormat {
 		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
 		r.pressedUntil[Tight], r.pressedUntil[Full] = d.Varint64(), d.Varint64()
-		r.epochFloor, decode = d.Uvarint64(), r.decodeProducer
+		r.epochFloor, readNames, decode = d.Uvarint64(), d.names, r.decodeProducer
 	}
 	r.setLimits(limits)
 	for range d.Count() {
-		m := readMetadata(&d)
+		m := readMetadata(&d.Decoder)
 		r.metadata[m.Metric] = m
 	}
 	for range d.Count() {
 		p := r.add(d.Text())
-		names, err := batch.SeriesList(d.Bytes()).Decode()
-		decode(p, names, &d)
-		if err != nil || d.Err() != nil {
+		if decode(p, readNames(), &d.Decoder); d.Err() != nil {
 			return nil, errDamaged
 		}
-		p.decodeLists(&d)
-		r.classify(p, names...)
+		p.decodeLists(&d.Decoder)
+		r.classify(p, p.names.List)
 	}
-	if r.decodeHA(&d) != nil || d.End() != nil {
+	if r.decodeHA(&d.Decoder) != nil || d.End() != nil {
 		return nil, errDamaged
 	}
 	return r, nil
@@ -200,7 +190,7 @@ func (p *Producer) decodeLists(d *codec.Decoder) {
 		copy(l.digest[:], d.Bytes())
 		for range d.Count() {
 			i := d.Uvarint64()
-			d.Require(i < uint64(len(p.names)))
+			d.Require(i < uint64(len(p.series)))
 			l.series = append(l.series, int32(i))
 		}
 		p.lists = append(p.lists, l)
@@ -209,6 +199,12 @@ func (p *Producer) decodeLists(d *codec.Decoder) {
 
 // oldCheckpointFormat is that of backups from before there were streams and absences.
 const oldCheckpointFormat = 2
+
+func (d *labelDecoder) oldNames() []labels.Labels {
+	names, err := batch.SeriesList(d.Bytes()).Decode()
+	d.Require(err == nil)
+	return names
+}
 
 // decodeOldProducer leaves every series to be judged by its interval, until its collector has opened a stream.
 func (r *Roster) decodeOldProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -35,6 +36,59 @@ func readLabels(d *codec.Decoder) labels.Labels {
 		return labels.EmptyLabels()
 	}
 	return sets[0]
+}
+
+// A labelEncoder spells a set of labels out the first time, after a 0, and gives its number from then on.
+type labelEncoder struct {
+	encoding.Encbuf
+	spelled map[labels.Labels]int // numbered from 1
+}
+
+func (e *labelEncoder) putLabels(l labels.Labels) {
+	number := e.spelled[l]
+	if e.PutUvarint(number); number > 0 {
+		return
+	}
+	if e.spelled == nil {
+		e.spelled = map[labels.Labels]int{}
+	}
+	e.spelled[l] = len(e.spelled) + 1
+	putLabels(&e.Encbuf, l)
+}
+
+func (e *labelEncoder) putNames(names shape.List) {
+	e.putLabels(names.Common())
+	e.PutUvarint(names.Len())
+	for _, l := range names.Shapes() {
+		e.putLabels(l)
+	}
+}
+
+type labelDecoder struct {
+	codec.Decoder
+	pool    *shape.Pool
+	spelled []labels.Labels
+}
+
+func (d *labelDecoder) labels() labels.Labels {
+	if number := d.UpTo(uint64(len(d.spelled))); number > 0 {
+		return d.spelled[number-1]
+	}
+	d.spelled = append(d.spelled, d.pool.Share(readLabels(&d.Decoder)))
+	return d.spelled[len(d.spelled)-1]
+}
+
+func (d *labelDecoder) names() []labels.Labels {
+	common, shapes := d.labels(), make([]labels.Labels, d.Count())
+	for i := range shapes {
+		shapes[i] = d.labels()
+	}
+	names := shape.NewList(common, shapes).All()
+	for _, l := range names {
+		_, twice := l.HasDuplicateLabelNames()
+		d.Require(!twice && !l.IsEmpty())
+	}
+	return names
 }
 
 // putAbsences gives each absence as its place, from 1, among those that the reader has, or in full after a 0.

@@ -7,8 +7,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
-
-	"vouch/internal/wire/batch"
 )
 
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
@@ -77,7 +75,7 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 
 // encode writes the update for a mirror that has the given producers, as they were at a position.
 func (b *update) encode(after uint64, has []published) Delta {
-	e := deltaEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, 32+24*len(b.items))}}
+	e := labelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, 32+24*len(b.items))}}
 	e.PutByte(deltaFormat)
 	e.PutUvarint64(after)
 	e.PutUvarint64(b.position)
@@ -123,15 +121,7 @@ func bit(set bool) byte {
 	return 0
 }
 
-type deltaEncoder struct {
-	encoding.Encbuf
-	spelled    map[string]int // the abridged names so far, numbered from 1
-	builder    labels.ScratchBuilder
-	name       labels.Labels
-	seriesList batch.SeriesList
-}
-
-func (e *deltaEncoder) putCatalog(old, c *Catalog) {
+func (e *labelEncoder) putCatalog(old, c *Catalog) {
 	kept := 0
 	switch {
 	case old == c:
@@ -139,9 +129,9 @@ func (e *deltaEncoder) putCatalog(old, c *Catalog) {
 		return
 	case old != nil && old.renumbered != c.renumbered:
 		e.PutByte(renumberedCatalog)
-	case old != nil && len(old.names) > 0 && labels.Equal(old.Common, c.Common):
+	case old != nil && len(old.entries) > 0 && labels.Equal(old.Common, c.Common):
 		e.PutByte(longerCatalog)
-		kept = len(old.names)
+		kept = len(old.entries)
 	default:
 		e.PutByte(wholeCatalog)
 	}
@@ -149,16 +139,16 @@ func (e *deltaEncoder) putCatalog(old, c *Catalog) {
 	if kept == 0 {
 		e.putLabels(c.Common)
 	}
-	e.PutUvarint(len(c.names) - kept)
-	for i := kept; i < len(c.names); i++ {
-		e.builder.Reset()
-		c.names[i].Range(func(l labels.Label) {
+	e.PutUvarint(len(c.entries) - kept)
+	var b labels.ScratchBuilder
+	for i := kept; i < len(c.entries); i++ {
+		b.Reset()
+		c.names.Shapes()[i].Range(func(l labels.Label) {
 			if !c.Common.Has(l.Name) {
-				e.builder.Add(l.Name, l.Value)
+				b.Add(l.Name, l.Value)
 			}
 		})
-		e.builder.Overwrite(&e.name)
-		e.putLabels(e.name)
+		e.putLabels(b.Labels())
 		e.PutUvarint64(c.entries[i].added)
 	}
 	active := make([]byte, (len(c.entries)+7)/8)
@@ -173,21 +163,4 @@ func (e *deltaEncoder) putCatalog(old, c *Catalog) {
 		old = new(Catalog)
 	}
 	putAbsences(&e.Encbuf, c.absences, old.absences)
-}
-
-// putLabels spells a set out the first time, after a 0, and gives its number from then on.
-func (e *deltaEncoder) putLabels(l labels.Labels) {
-	e.seriesList = e.seriesList[:0]
-	if !l.IsEmpty() {
-		e.seriesList = e.seriesList.Append(l)
-	}
-	number := e.spelled[string(e.seriesList)]
-	e.PutUvarint(number)
-	if number == 0 {
-		if e.spelled == nil {
-			e.spelled = map[string]int{}
-		}
-		e.spelled[string(e.seriesList)] = len(e.spelled) + 1
-		e.PutUvarintBytes(e.seriesList)
-	}
 }

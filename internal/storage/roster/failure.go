@@ -32,7 +32,7 @@ func scrapes(up, series labels.Labels) bool {
 
 // noteUp takes a sample that is about to become the newest of an up.
 func (p *Producer) noteUp(s *Sample) {
-	up, failed := p.names[s.Series], s.H == nil && s.F == 0
+	up, failed := p.name(s.Series), s.H == nil && s.F == 0
 	open := slices.IndexFunc(p.failures, func(f failure) bool { return f.to == batch.Forever && labels.Equal(f.up, up) })
 	switch {
 	case open >= 0 && !failed:
@@ -52,7 +52,7 @@ func (p *Producer) noteUp(s *Sample) {
 func (p *Producer) failedUntil(i int32) (recovered int64, failed bool) {
 	s := &p.series[i]
 	for _, f := range p.failures {
-		if f.from <= s.last && s.last < f.to && scrapes(f.up, p.names[i]) {
+		if f.from <= s.last && s.last < f.to && scrapes(f.up, p.name(i)) {
 			return f.to, true
 		}
 	}
@@ -79,7 +79,7 @@ func (p *Producer) targets() []int32 {
 func (p *Producer) awaitsUp(i int32, ups []int32) bool {
 	return slices.ContainsFunc(ups, func(j int32) bool {
 		up := &p.series[j]
-		return up.gaps[0] != 0 && shortOf(up.last, up.interval()) <= p.series[i].last && scrapes(p.names[j], p.names[i])
+		return up.gaps[0] != 0 && shortOf(up.last, up.interval()) <= p.series[i].last && scrapes(p.name(j), p.name(i))
 	})
 }
 

@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 )
 
@@ -162,11 +161,11 @@ func (p *Producer) heldRhythms() (rhythms map[replicaSeries]rhythm) {
 }
 
 // renumberHeld follows the series from their old positions in names to their present ones.
-func (p *Producer) renumberHeld(names []labels.Labels) {
+func (p *Producer) renumberHeld(names shape.List) {
 	all := p.held
 	p.held, p.missed = nil, nil
 	for _, h := range all {
-		if i, ok := p.Find(names[h.Series]); ok {
+		if i, ok := p.Find(names.At(int(h.Series))); ok {
 			h.Series = i
 			p.held = append(p.held, h)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 )
 
@@ -116,7 +117,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			if s.Series < 0 {
 				l = names[i]
 			} else {
-				l = p.names[s.Series]
+				l = p.name(s.Series)
 			}
 			if in.refused == 0 {
 				r.refusal.Store(&Refusal{r.clock, p.ID, why})
@@ -147,7 +148,7 @@ func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
 		return -1, why
 	}
 	in.revision = true
-	r.classify(p, l)
+	r.classify(p, shape.Of(l))
 	r.touch(p)
 	return p.addSeries(l, series{last: batch.Never, added: r.position, flags: flagsOf(l), status: overdue}), "" // It is waited for once it is on time.
 }
@@ -220,7 +221,7 @@ func (in *Intake) dropRepeats(doubtful bool) {
 // compare refuses a second value for a time. The same value again is a replay, and no error.
 func (in *Intake) compare(first, second Sample) {
 	if !first.sameValue(second) {
-		in.refuse(in.Producer.names[first.Series], first.T, "another value is already saved for that time")
+		in.refuse(in.Producer.name(first.Series), first.T, "another value is already saved for that time")
 	}
 }
 
@@ -274,7 +275,8 @@ func (in *Intake) Settle(saved []promql.Series) {
 }
 
 // Save passes each sample to put, which must not show it to readers before Save returns. An error
-// from put refuses that sample.
+// from put refuses that sample. It gets labels only if there is no reference, or once it has returned
+// storage.ErrNotFound for the reference.
 func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)) {
 	p := in.Producer
 	r.noteLate(in)
@@ -282,9 +284,15 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	for i := range in.Samples {
 		s := &in.Samples[i]
 		state := &p.series[s.Series]
-		ref, err := put(state.ref, p.names[s.Series], s)
+		ref, err := state.ref, storage.ErrNotFound
+		if ref != 0 {
+			ref, err = put(ref, labels.EmptyLabels(), s)
+		}
+		if err == storage.ErrNotFound {
+			ref, err = put(0, p.name(s.Series), s)
+		}
 		if err != nil {
-			in.refuse(p.names[s.Series], s.T, err.Error())
+			in.refuse(p.name(s.Series), s.T, err.Error())
 			continue
 		}
 		state.ref, saved = ref, append(saved, *s)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -37,7 +38,7 @@ type lateBatch struct {
 	position uint64
 	clock    int64
 	from     int64 // the earliest of any hole
-	names    []labels.Labels
+	names    shape.List
 	holes    []byte
 }
 
@@ -86,7 +87,7 @@ func (p *Producer) appendHoles(holes []batch.Span, samples []Sample) []batch.Spa
 // noteLate must come before the samples can be read.
 func (r *Roster) noteLate(in *Intake) {
 	p := in.Producer
-	b := lateBatch{position: r.position, clock: r.clock, from: batch.Forever, names: p.names}
+	b := lateBatch{position: r.position, clock: r.clock, from: batch.Forever, names: p.names.List}
 	var holes, before []batch.Span
 	var lastSeries int32
 	for rest := in.Samples; len(rest) > 0; {
@@ -136,7 +137,7 @@ func (b *lateBatch) each(visit func(labels.Labels, []batch.Span)) {
 				holes = append(holes, batch.Span{From: from, To: end})
 			}
 		}
-		visit(b.names[series], holes)
+		visit(b.names.At(series), holes)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/shape"
 )
 
 const (
@@ -124,14 +125,15 @@ func (r *Roster) setLimits(l Limits) {
 	r.overrides, _ = l.overrides() // A server does not start with a bad one.
 	for _, p := range r.producers {
 		p.override = len(r.overrides) - 1
-		r.classify(p, p.names...)
+		r.classify(p, p.names.List)
 	}
 }
 
 // classify gives a producer the times of the first override that matches any of its series, given the new ones.
-func (r *Roster) classify(p *Producer, names ...labels.Labels) {
+func (r *Roster) classify(p *Producer, names shape.List) {
 	for i, o := range r.overrides[:p.override] {
-		if slices.ContainsFunc(names, func(l labels.Labels) bool { return engine.Matches(o.matchers, l) }) {
+		open, possible := names.Open(nil, o.matchers)
+		if possible && slices.ContainsFunc(names.Shapes(), func(l labels.Labels) bool { return engine.Matches(open, l) }) {
 			p.override = i
 			break
 		}

@@ -43,7 +43,8 @@ func (d dated) record(clock int64, producer string, times ...[]int64) {
 	var in Intake
 	p, _, _ := d.Check(&b)
 	d.Sort(&in, p, &b)
-	names, _ := p.Names()
+	list, _ := p.Names()
+	names := list.All()
 	saved := make([]promql.Series, len(names))
 	for i, l := range names {
 		for _, t := range slices.Sorted(maps.Keys(d.came[l.String()])) {

@@ -9,12 +9,9 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/wire/batch"
+	"vouch/internal/shape"
 	"vouch/internal/wire/codec"
 )
-
-// maxShared bounds the names that a mirror remembers in order to share them, as churn makes new ones.
-const maxShared = 1 << 15
 
 var errDelta = errors.New("the delta is damaged, or does not follow on from the mirror's position")
 
@@ -23,12 +20,12 @@ var errDelta = errors.New("the delta is damaged, or does not follow on from the 
 type Mirror struct {
 	label  string
 	roster *Roster
-	shared map[string]labels.Labels
+	shapes shape.Pool
 }
 
 // NewMirror returns a mirror that is waiting for a snapshot.
 func NewMirror(label string) *Mirror {
-	return &Mirror{label: label, roster: New(label), shared: map[string]labels.Labels{}}
+	return &Mirror{label: label, roster: New(label)}
 }
 
 // Roster is for reading only. Each snapshot replaces it.
@@ -39,7 +36,7 @@ func (m *Mirror) Position() uint64 { return m.roster.position }
 
 // Apply publishes a delta. After an error, nothing has changed.
 func (m *Mirror) Apply(delta Delta) error {
-	d := deltaDecoder{Decoder: codec.NewDecoder(delta), mirror: m}
+	d := labelDecoder{Decoder: codec.NewDecoder(delta), pool: &m.shapes}
 	if format := d.Byte(); format != deltaFormat {
 		return fmt.Errorf("a peer sends its roster in format %d, and this version of Vouch reads %d", format, deltaFormat)
 	}
@@ -64,13 +61,7 @@ func (m *Mirror) Apply(delta Delta) error {
 	return nil
 }
 
-type deltaDecoder struct {
-	codec.Decoder
-	mirror  *Mirror
-	spelled []labels.Labels
-}
-
-func (d *deltaDecoder) update(has []published) (b update) {
+func (d *labelDecoder) update(has []published) (b update) {
 	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64()}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
@@ -110,29 +101,30 @@ func (d *deltaDecoder) update(has []published) (b update) {
 }
 
 // catalog returns nil for one that does not fit the old.
-func (d *deltaDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
+func (d *labelDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
 	how := d.Byte()
 	if how == sameCatalog {
 		return old
 	}
 	old = cmp.Or(old, &Catalog{})
-	c := &Catalog{ID: id, Born: born, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog)), abridged: true}
+	c := &Catalog{ID: id, Born: born, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog))}
 	kept := d.Uvarint64()
-	if kept > uint64(len(old.names)) {
+	if kept > uint64(len(old.entries)) {
 		return nil
 	} else if kept == 0 {
 		c.Common = d.labels()
 	}
 	more := d.Count()
-	c.names = append(make([]labels.Labels, 0, int(kept)+more), old.names[:kept]...)
+	shapes := append(make([]labels.Labels, 0, int(kept)+more), old.names.Shapes()[:kept]...)
 	c.entries = append(make([]catalogEntry, 0, int(kept)+more), old.entries[:kept]...)
 	for range more {
 		l := d.labels()
 		metric := cmp.Or(l.Get(model.MetricNameLabel), c.Common.Get(model.MetricNameLabel))
-		c.names, c.entries = append(c.names, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
+		shapes, c.entries = append(shapes, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
 	}
+	c.names = shape.NewList(c.Common, shapes)
 	active := d.Bytes()
-	if len(active) != (len(c.entries)+7)/8 || how != renumberedCatalog && len(c.names) < len(old.names) {
+	if len(active) != (len(c.entries)+7)/8 || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
 	for i := range c.entries {
@@ -141,28 +133,6 @@ func (d *deltaDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
 	for _, field := range c.times.fields() {
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
-	c.absences = readAbsences(&d.Decoder, old.absences, len(c.names))
+	c.absences = readAbsences(&d.Decoder, old.absences, len(c.entries))
 	return c
-}
-
-func (d *deltaDecoder) labels() labels.Labels {
-	if number := d.Uvarint64(); number > 0 {
-		if !d.Require(number <= uint64(len(d.spelled))) {
-			return labels.EmptyLabels()
-		}
-		return d.spelled[number-1]
-	}
-	seriesList, shared := d.Bytes(), d.mirror.shared
-	l, ok := shared[string(seriesList)]
-	if !ok && len(seriesList) > 0 {
-		if sets, err := batch.SeriesList(seriesList).Decode(); d.Require(err == nil && len(sets) == 1) {
-			if len(shared) == maxShared {
-				clear(shared)
-			}
-			l = sets[0]
-			shared[string(seriesList)] = l
-		}
-	}
-	d.spelled = append(d.spelled, l)
-	return l
 }

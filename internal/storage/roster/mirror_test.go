@@ -118,8 +118,8 @@ func TestTheIndexLeavesOutNobodyWhoMatches(t *testing.T) {
 		matchers := randomMatchers(rng)
 		found := r.candidates([]Selector{NewSelector(matchers)})
 		for _, p := range r.producers {
-			if slices.ContainsFunc(p.names, func(l labels.Labels) bool { return engine.Matches(matchers, l) }) && !slices.Contains(found, int32(p.Index)) {
-				t.Fatalf("%v leaves out %s, which has %v", matchers, p.ID, p.names)
+			if slices.ContainsFunc(p.names.All(), func(l labels.Labels) bool { return engine.Matches(matchers, l) }) && !slices.Contains(found, int32(p.Index)) {
+				t.Fatalf("%v leaves out %s, which has %v", matchers, p.ID, p.names.All())
 			}
 		}
 		narrowed += len(r.producers) - len(found)

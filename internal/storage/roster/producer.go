@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 )
 
@@ -31,8 +32,8 @@ type Producer struct {
 	forgotten int64 // the newest sample of any series that the roster has dropped
 
 	streams  []stream
-	speaker  batch.Stream    // the collector that sent its last sealed batch
-	names    []labels.Labels // only appended to, or replaced whole: catalogs share it
+	speaker  batch.Stream // the collector that sent its last sealed batch
+	names    shape.Set
 	series   []series
 	lists    []seriesList // newest last
 	failures []failure
@@ -41,11 +42,10 @@ type Producer struct {
 
 	// The rest follows from the above, or is not in checkpoints.
 	times        times
-	override     int   // where in the roster's overrides they come from
-	active       int   // series that have not ended
-	bytes        int   // see labelBytes
-	missingUntil int64 // the end of the last of its absences
-	byHash       map[uint64]int32
+	override     int    // where in the roster's overrides they come from
+	active       int    // series that have not ended
+	bytes        int    // see labelBytes
+	missingUntil int64  // the end of the last of its absences
 	revisedAt    uint64 // the position of its last revision
 	generation   uint64 // counts changes to names
 	renumbered   uint64 // counts the times that names lost some
@@ -74,15 +74,15 @@ type seriesList struct {
 	series []int32
 }
 
-func newProducer(id string, index int) *Producer {
-	return &Producer{ID: id, Index: index, byHash: map[uint64]int32{}, recatalog: true, repaired: true,
+func newProducer(id string, index int, shapes *shape.Pool) *Producer {
+	return &Producer{ID: id, Index: index, names: shape.NewSet(shapes), recatalog: true, repaired: true,
 		seal: batch.Never, complete: batch.Never, due: batch.Never, missingUntil: batch.Never, pace: pace{lateSeal: batch.Forever},
 		through: batch.Never, earliest: batch.Forever,
 		foreign: batch.Never, forgotten: batch.Never, haState: haState{handover: batch.Never}}
 }
 
 // Names returns the labels of the producer's series, and a number that changes when they do.
-func (p *Producer) Names() (names []labels.Labels, generation uint64) { return p.names, p.generation }
+func (p *Producer) Names() (names shape.List, generation uint64) { return p.names.List, p.generation }
 
 // AppendRefs appends what the raw store last gave for each of Names, or zero.
 func (p *Producer) AppendRefs(refs []storage.SeriesRef) []storage.SeriesRef {
@@ -93,31 +93,19 @@ func (p *Producer) AppendRefs(refs []storage.SeriesRef) []storage.SeriesRef {
 }
 
 // Find returns a series' position in Names.
-func (p *Producer) Find(l labels.Labels) (int32, bool) {
-	i, _, ok := p.probe(l)
-	return i, ok
-}
+func (p *Producer) Find(l labels.Labels) (int32, bool) { return p.names.Find(l) }
 
-// probe also returns the key that the series has or would get: the next free one after its hash.
-func (p *Producer) probe(l labels.Labels) (i int32, key uint64, ok bool) {
-	for key = l.Hash(); ; key++ {
-		if i, ok = p.byHash[key]; !ok || labels.Equal(p.names[i], l) {
-			return i, key, ok
-		}
-	}
-}
+func (p *Producer) name(series int32) labels.Labels { return p.names.At(int(series)) }
 
 func (p *Producer) addSeries(l labels.Labels, s series) int32 {
-	_, key, _ := p.probe(l)
-	p.byHash[key] = int32(len(p.names))
-	p.names, p.series = append(p.names, l), append(p.series, s)
+	p.series = append(p.series, s)
 	p.bytes += labelBytes(l)
 	if s.status != ended {
 		p.active++
 	}
 	p.generation++
 	p.recatalog = true
-	return p.byHash[key]
+	return p.names.Add(l)
 }
 
 func (p *Producer) setStatus(s *series, to status) {
@@ -180,14 +168,14 @@ func (r *Roster) forget(p *Producer) {
 	if !slices.ContainsFunc(p.series, old) {
 		return
 	}
-	names, all, places := p.names, p.series, make([]int32, len(p.series))
-	p.names, p.series, p.lists, p.byHash, p.active, p.bytes = nil, nil, nil, map[uint64]int32{}, 0, 0
+	names, all, places := p.names.List, p.series, make([]int32, len(p.series))
+	p.names, p.series, p.lists, p.active, p.bytes = shape.NewSet(&r.shapes), nil, nil, 0, 0
 	for i, s := range all {
 		places[i] = -1
 		if old(s) {
 			p.forgotten = max(p.forgotten, s.last)
 		} else {
-			places[i] = p.addSeries(names[i], s)
+			places[i] = p.addSeries(names.At(i), s)
 		}
 	}
 	p.renumberHeld(names)
@@ -197,19 +185,19 @@ func (r *Roster) forget(p *Producer) {
 	}
 	r.setAbsences(p, absences)
 	p.override = len(r.overrides) - 1
-	r.classify(p, p.names...)
+	r.classify(p, p.names.List)
 	p.generation++
 	p.renumbered++
 }
 
 // renumber follows the series to their new places, and outlines those that have none.
-func (a *Absence) renumber(places []int32, names []labels.Labels) *Absence {
+func (a *Absence) renumber(places []int32, names shape.List) *Absence {
 	moved := &Absence{extent: a.extent}
 	for i := range a.series.all {
 		if places[i] >= 0 {
 			moved.series.add(places[i])
 		} else {
-			moved.unlisted = moved.unlisted.include(names[i])
+			moved.unlisted = moved.unlisted.include(names.At(int(i)))
 		}
 	}
 	moved.unlisted = moved.unlisted.union(a.unlisted)

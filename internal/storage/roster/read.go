@@ -178,7 +178,7 @@ func (r *Roster) Members(dst []Member) []Member {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, p := range r.published {
-		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, len(p.catalog.names)}
+		m := Member{p.catalog.ID, p.catalog.Common, p.State, p.Seal, p.Through, p.catalog.names.Len()}
 		if now := r.publications[len(r.publications)-1]; m.State == Absent && now.clock > m.Through+p.catalog.times.Down.Milliseconds() {
 			m.State = Down
 		}

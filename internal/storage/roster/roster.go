@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 )
 
@@ -43,10 +44,11 @@ type Roster struct {
 	noted        notes      // absences of the producer in hand
 	position     uint64
 	clock        int64
-	pressedUntil [Full + 1]int64
+	pressedUntil [Full + 1]int64 // by pressure
 	listening    int64  // timers count from here at the earliest
 	epochFloor   uint64 // every new epoch is above it
 	producers    []*Producer
+	shapes shape.Pool
 	handovers    []*Producer // whose held samples are due
 
 	refusal atomic.Pointer[Refusal]
@@ -138,10 +140,10 @@ func (r *Roster) Producers() []*Producer { return r.producers }
 func (r *Roster) Touched() []*Producer { return r.touched }
 
 func (r *Roster) add(id string) *Producer {
-	p := newProducer(id, len(r.producers))
+	p := newProducer(id, len(r.producers), &r.shapes)
 	r.producers = append(r.producers, p)
 	p.override = len(r.overrides) - 1
-	r.classify(p)
+	r.classify(p, p.names.List)
 	r.touch(p)
 	r.mu.Lock()
 	defer r.mu.Unlock()

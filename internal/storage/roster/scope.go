@@ -39,8 +39,9 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 			return
 		}
 	}
+	shapes := c.names.Shapes()
 	for i, e := range c.entries {
-		if (!s.named || e.metric == s.metric) && (among == nil || among.series.has(int32(i))) && engine.Matches(rest, c.names[i]) && !visit(i) {
+		if (!s.named || e.metric == s.metric) && (among == nil || among.series.has(int32(i))) && engine.Matches(rest, shapes[i]) && !visit(i) {
 			return
 		}
 	}
@@ -70,10 +71,9 @@ func (s *Scope) touches(c *Catalog, a *Absence) (found bool) {
 
 // Missing visits the selected series that an absence is about. If it is nil, that is all the active ones.
 func (s Selector) Missing(c *Catalog, a *Absence, visit func(labels.Labels)) {
-	var b labels.ScratchBuilder
 	s.each(c, a, func(i int) bool {
 		if a != nil || c.entries[i].active {
-			visit(c.name(i, &b))
+			visit(c.names.At(i))
 		}
 		return true
 	})
@@ -123,8 +123,7 @@ func (s Selector) Refused(a *Absence) (common labels.Labels, ok bool) {
 
 // All visits the selected series, ended or not.
 func (s Selector) All(c *Catalog, visit func(labels.Labels)) {
-	var b labels.ScratchBuilder
-	s.each(c, nil, func(i int) bool { visit(c.name(i, &b)); return true })
+	s.each(c, nil, func(i int) bool { visit(c.names.At(i)); return true })
 }
 
 // Active visits the selected series that the producer was still sending when last heard from.

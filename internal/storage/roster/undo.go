@@ -24,7 +24,7 @@ func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 	if old.renumbered != now.renumbered {
 		return catalogUndo{replaced: position, whole: old}
 	}
-	e := catalogUndo{replaced: position, series: len(old.names), common: old.Common, born: old.Born, absences: old.absences, times: old.times}
+	e := catalogUndo{replaced: position, series: len(old.entries), common: old.Common, born: old.Born, absences: old.absences, times: old.times}
 	for i, entry := range old.entries {
 		if entry.active != now.entries[i].active {
 			e.flipped = append(e.flipped, int32(i))
@@ -47,9 +47,9 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			continue
 		}
 		if !copied {
-			c, copied = &Catalog{ID: c.ID, names: c.names, entries: slices.Clone(c.entries), abridged: c.abridged}, true
+			c, copied = &Catalog{ID: c.ID, names: c.names, entries: slices.Clone(c.entries)}, true
 		}
-		c.names, c.entries, c.absences, c.times, c.Common, c.Born = c.names[:e.series], c.entries[:e.series], e.absences, e.times, e.common, e.born
+		c.names, c.entries, c.absences, c.times, c.Common, c.Born = c.names.First(e.series), c.entries[:e.series], e.absences, e.times, e.common, e.born
 		for _, i := range e.flipped {
 			c.entries[i].active = !c.entries[i].active
 		}

@@ -100,7 +100,7 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 			changes = r.appendChanges(changes[:0], p, first.position, overdue)
 			slices.Reverse(changes)
 		}
-		if len(p.catalog.names) > 0 {
+		if p.catalog.names.Len() > 0 {
 			visit(p.catalog, changes)
 		}
 	}
