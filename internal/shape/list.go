@@ -31,8 +31,29 @@ func (l List) Common() labels.Labels { return labels.New(l.common...) }
 // Shapes returns each series' labels without the common ones. The slice is shared.
 func (l List) Shapes() []labels.Labels { return slices.Clip(l.shapes) }
 
-// First returns the list of the first n series.
-func (l List) First(n int) List { return List{l.common, l.shapes[:n]} }
+// Slice returns the list of the series from one place up to another.
+func (l List) Slice(from, to int) List { return List{l.common, l.shapes[from:to]} }
+
+// Extends reports whether the list is known to begin with another. It may not be, if its common labels are fewer.
+func (l List) Extends(o List) bool {
+	return l.Len() >= o.Len() && slices.Equal(l.common, o.common) && slices.EqualFunc(l.shapes[:o.Len()], o.shapes, labels.Equal)
+}
+
+// After returns the list of some other series and then its own.
+func (l List) After(series []labels.Labels) List {
+	if len(series) == 0 {
+		return l
+	}
+	var b labels.ScratchBuilder
+	shapes := make([]labels.Labels, 0, len(series)+l.Len())
+	for _, s := range series {
+		if !Split(&b, s, l.common) {
+			return Of(slices.Concat(series, l.All())...)
+		}
+		shapes = append(shapes, b.Labels())
+	}
+	return List{l.common, append(shapes, l.shapes...)}
+}
 
 // At returns all the labels of a series. It allocates them.
 func (l List) At(i int) labels.Labels {

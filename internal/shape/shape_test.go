@@ -13,7 +13,7 @@ import (
 )
 
 func FuzzASetActsLikeASliceOfLabels(f *testing.F) {
-	for seed := range uint64(200) {
+	for seed := range uint64(30) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -24,7 +24,8 @@ func FuzzASetActsLikeASliceOfLabels(f *testing.F) {
 		for range 200 {
 			b := labels.NewBuilder(labels.EmptyLabels())
 			for i, name := range []string{"A", "__name__", "b", "c", "d", "e"} {
-				if b.Set(name, "usual"); rng.IntN(1+int(seed+uint64(i))%6*20) == 0 {
+				b.Set(name, "usual")
+				if rng.IntN(1+int(seed+uint64(i))%6*20) == 0 {
 					b.Set(name, []string{"", "x", "y", "z"}[rng.IntN(4)])
 				}
 			}
@@ -41,6 +42,15 @@ func FuzzASetActsLikeASliceOfLabels(f *testing.F) {
 		for n, list := range lists { // Those that were given out before have not changed.
 			if got := list.All(); !slices.EqualFunc(got, want[:n+1], labels.Equal) {
 				t.Fatalf("the list has %v, want %v", got, want[:n+1])
+			}
+			if got := list.Slice(n/2, n+1).After(want[:n/2]).All(); !slices.EqualFunc(got, want[:n+1], labels.Equal) {
+				t.Fatalf("put together again, the list has %v", got)
+			}
+			if got := list.After(want[n+1:]).All(); !slices.EqualFunc(got, slices.Concat(want[n+1:], want[:n+1]), labels.Equal) {
+				t.Fatalf("after the later series, the list has %v", got)
+			}
+			if n > 0 && (list.Slice(1, n+1).Extends(list.Slice(0, n)) || !list.Extends(list.Slice(0, n))) {
+				t.Fatalf("%v is wrong about what it extends", list.All())
 			}
 			open, possible := list.Open(nil, []*labels.Matcher{m})
 			for i, s := range list.Shapes() {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 )
@@ -90,10 +91,10 @@ func (m *memory) Querier(mint, maxt int64) (storage.Querier, error) {
 	return engine.Memory(m.series).Querier(mint, maxt)
 }
 
-func (m *memory) Read(into []promql.Series, names []labels.Labels, _ []storage.SeriesRef, after []int64, through int64) error {
+func (m *memory) Read(into []promql.Series, names shape.List, _ []storage.SeriesRef, after []int64, through int64) error {
 	for i := range into {
 		into[i] = promql.Series{}
-		if at, ok := m.index[names[i].Hash()]; ok && after[i] < through {
+		if at, ok := m.index[names.At(i).Hash()]; ok && after[i] < through {
 			unwanted := func(t int64) bool { return t <= after[i] || t > through }
 			into[i].Floats = slices.DeleteFunc(slices.Clone(m.series[at].Floats), func(p promql.FPoint) bool { return unwanted(p.T) })
 			into[i].Histograms = slices.DeleteFunc(slices.Clone(m.series[at].Histograms), func(p promql.HPoint) bool { return unwanted(p.T) })

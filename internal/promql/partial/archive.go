@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/window"
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 )
 
@@ -40,7 +41,7 @@ func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
 }
 
 // LoadFrom is Load of just the samples that the tasks Want.
-func (f *Frame) LoadFrom(names []labels.Labels, series []promql.Series, archive Archive) {
+func (f *Frame) LoadFrom(names shape.List, series []promql.Series, archive Archive) {
 	f.Load(names, series)
 	f.far.archive = archive
 }
@@ -121,7 +122,7 @@ func (f *Frame) queryable(t *Task) storage.Queryable {
 		fed := make([]promql.Series, len(t.Series))
 		for i, at := range t.Series {
 			fed[i] = f.series[at]
-			fed[i].Metric = f.names[at]
+			fed[i].Metric = f.names.At(int(at))
 		}
 		return engine.Memory(fed)
 	}
@@ -140,7 +141,7 @@ type archived struct {
 func (q *archived) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := &archivedSet{SeriesSet: storage.EmptySeriesSet(), frame: q.frame, after: hints.Start - 1, through: hints.End, at: -1}
 	for _, i := range q.fed {
-		if engine.Matches(matchers, q.frame.names[i]) {
+		if engine.Matches(matchers, q.frame.names.At(int(i))) {
 			set.series = append(set.series, i)
 		}
 	}
@@ -166,7 +167,7 @@ type archivedSeries struct {
 	i   int32
 }
 
-func (s archivedSeries) Labels() labels.Labels { return s.set.frame.names[s.i] }
+func (s archivedSeries) Labels() labels.Labels { return s.set.frame.names.At(int(s.i)) }
 
 // Aggregate implements engine.Aggregator.
 func (s archivedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
@@ -175,7 +176,7 @@ func (s archivedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
 }
 
 func (s archivedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	set, n := s.set, len(s.set.frame.names)
+	set, n := s.set, s.set.frame.names.Len()
 	if set.samples == nil {
 		after := slices.Repeat([]int64{batch.Forever}, n)
 		for _, i := range set.series {

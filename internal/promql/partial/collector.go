@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/shape"
 	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 )
@@ -47,7 +48,7 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 	if e.names == nil || generation != e.generation {
 		e.bind(series, generation)
 	}
-	e.frame.Load(e.names, series)
+	e.frame.Load(shape.Of(e.names...), series)
 	for i := range e.tasks {
 		t := &e.tasks[i]
 		def := t.View.Def

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/shape"
 	"vouch/internal/summary"
 )
 
@@ -21,7 +21,7 @@ const Unusual Annotation = ""
 
 // A Frame is one producer's samples, with the scratch memory to evaluate tasks over them.
 type Frame struct {
-	names  []labels.Labels
+	names  shape.List
 	series []promql.Series
 	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for
 
@@ -40,7 +40,7 @@ type Frame struct {
 
 // Load points the frame at samples, which are in time order and include stale markers.
 // names are the labels that tasks were bound to, and series has an element for each.
-func (f *Frame) Load(names []labels.Labels, series []promql.Series) {
+func (f *Frame) Load(names shape.List, series []promql.Series) {
 	f.names, f.series, f.functionCaches, f.shared = names, series, f.functionCaches[:0], f.shared[:0]
 	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
 	clear(f.live)

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/shape"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/summary"
 )
@@ -36,8 +37,8 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 			queries = append(queries, plan.Query{Expr: querytest.RandomExpr(rng, 1+rng.IntN(3)), Step: 15 * time.Second})
 		}
 		var kernels, stock partial.Frame
-		kernels.Load(names, series)
-		stock.Load(names, series)
+		kernels.Load(shape.Of(names...), series)
+		stock.Load(shape.Of(names...), series)
 		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
 			task := bind(m, names)
 			plain, differs := partial.WithoutKernel(task)
@@ -110,7 +111,7 @@ func BenchmarkOneStep(b *testing.B) {
 			b.Run(expr[:4]+"/"+way, func(b *testing.B) {
 				var frame partial.Frame
 				for b.ReportAllocs(); b.Loop(); {
-					frame.Load(names, series)
+					frame.Load(shape.Of(names...), series)
 					frame.Evaluate(&task, partial.Steps(epoch+1785_000, epoch+1800_000, 15_000))
 				}
 			})

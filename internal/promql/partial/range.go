@@ -75,7 +75,7 @@ func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 // over appends a series' value at each step.
 func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
 	c, function, points := &f.call, engine.Function(k.call.Func.Name), f.withoutMarkers(series)
-	c.window[0].Metric, c.helper.LookbackDelta = f.names[series], engine.Lookback
+	c.window[0].Metric, c.helper.LookbackDelta = f.names.Shapes()[series], engine.Lookback // Functions read only the metric's name and type.
 	from, to := through(points, g.Start-k.offset-k.span), through(points, g.Start-k.offset)
 	for t := g.Start; t <= g.End; t += g.Step {
 		for to < len(points) && points[to].T <= t-k.offset {

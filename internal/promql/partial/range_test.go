@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/shape"
 )
 
 func TestTasksShareRangeResultsOnlyWithinABoundAndOnlyTheirOwn(t *testing.T) {
@@ -38,8 +39,8 @@ func TestTasksShareRangeResultsOnlyWithinABoundAndOnlyTheirOwn(t *testing.T) {
 			}
 		}
 		var kernels, stock partial.Frame
-		kernels.Load(names, series)
-		stock.Load(names, series)
+		kernels.Load(shape.Of(names...), series)
+		stock.Load(shape.Of(names...), series)
 		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
 			task := bind(m, names)
 			plain, _ := partial.WithoutKernel(task)
@@ -64,7 +65,7 @@ func TestEachTaskMeetsAnAnnotationOnACallThatTheyShare(t *testing.T) {
 	names := []labels.Labels{series[0].Metric}
 	queries := []plan.Query{{Expr: `sum(quantile_over_time(2, x[1m]))`}, {Expr: `max(quantile_over_time(2, x[1m]))`}}
 	var frame partial.Frame
-	frame.Load(names, series)
+	frame.Load(shape.Of(names...), series)
 	for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
 		task := bind(m, names)
 		if r := frame.Evaluate(&task, partial.Steps(epoch, epoch+30_000, 15_000)); !slices.Contains(r.Notes, partial.Unusual) {

@@ -6,11 +6,11 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/window"
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/chunk"
 	"vouch/internal/storage/rawstore/segment"
@@ -194,7 +194,7 @@ func advance[P any](points []P, time func(P) int64, add func([]P), through int64
 
 // A Selection is some series of one producer, as they were at a position of the log.
 type Selection struct {
-	Names   []labels.Labels
+	Names   shape.List
 	Refs    []storage.SeriesRef // as for Read
 	Through int64               // later samples are hidden
 	// Hidden returns the spans in which a series' samples so far are hidden too.

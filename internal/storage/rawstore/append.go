@@ -54,6 +54,9 @@ func (a *appender) AppendHistogram(ref storage.SeriesRef, l labels.Labels, t int
 
 func (a *appender) add(l labels.Labels, s bundle.Sample) (_ storage.SeriesRef, err error) {
 	if n := a.db.names.Load(); !n.live.Has(s.Ref) {
+		if l.IsEmpty() { // The caller had hoped to do without them.
+			return 0, storage.ErrNotFound
+		}
 		if s.Ref, err = n.enter(l); err != nil {
 			a.failed = err
 			return 0, err

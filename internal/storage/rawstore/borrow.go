@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/chunk"
 )
@@ -144,7 +145,7 @@ func (db *DB) Lend(request []byte, mask Mask) (reply []byte, _ error) {
 
 func (db *DB) lend(into *loan, r *bundle.Reading, w want, mask Mask) error {
 	l, ref := labels.FromMap(w.Labels), make([]storage.SeriesRef, 1)
-	if err := db.names.Load().resolve(ref, []labels.Labels{l}, slices.Values([]int{0}), w.Span.First); err != nil {
+	if err := db.names.Load().resolve(ref, shape.Of(l), slices.Values([]int{0}), w.Span.First); err != nil {
 		return err
 	}
 	id, slot := bundle.Of(ref[0])

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 )
@@ -102,14 +103,14 @@ func (n *names) bundles(span bundle.Span) (all []bundle.ID, _ error) {
 }
 
 // resolve is catalog.Resolve, but may leave zero for a series that has no samples from a time on.
-func (n *names) resolve(refs []storage.SeriesRef, series []labels.Labels, wanted iter.Seq[int], from int64) (err error) {
-	n.live.Resolve(refs, series, wanted)
+func (n *names) resolve(refs []storage.SeriesRef, series shape.List, wanted iter.Seq[int], from int64) (err error) {
+	n.live.Resolve(refs, series.At, wanted)
 	if len(n.archives) == 0 {
 		return nil
 	}
 	for i := range wanted {
 		if refs[i] == 0 && err == nil {
-			_, refs[i], err = n.archived(series[i], from)
+			_, refs[i], err = n.archived(series.At(i), from)
 		}
 	}
 	return err

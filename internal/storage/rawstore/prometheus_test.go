@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/prometheus/prometheus/util/teststorage"
 
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -232,7 +233,7 @@ func (p *pair) compareRead(batch []labelled, through int64) {
 		names, refs, after = append(names, s.labels), append(refs, p.refs[s.labels.String()]), append(after, through-p.Int64N(2*hour))
 	}
 	p.into = append(p.into, make([]promql.Series, len(names))...)[:len(names)]
-	p.must(p.db.Read(p.into, names, refs, after, through))
+	p.must(p.db.Read(p.into, shape.Of(names...), refs, after, through))
 	for i, l := range names {
 		if i%8 > 0 {
 			continue

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/head"
 )
@@ -17,7 +17,7 @@ import (
 // for the series of one producer in the order in which they first came. Any goroutine may call it.
 //
 // After ErrLost, into has all that is left on any replica.
-func (db *DB) Read(into []promql.Series, names []labels.Labels, refs []storage.SeriesRef, after []int64, through int64) (lost error) {
+func (db *DB) Read(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) (lost error) {
 	if !db.enter() {
 		return ErrClosed
 	}

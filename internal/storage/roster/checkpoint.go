@@ -141,7 +141,8 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	for range d.Count() {
 		p := r.add(d.Text())
-		if decode(p, readNames(), &d.Decoder); d.Err() != nil {
+		decode(p, readNames(), &d.Decoder)
+		if d.Err() != nil {
 			return nil, errDamaged
 		}
 		p.decodeLists(&d.Decoder)

@@ -46,7 +46,8 @@ type labelEncoder struct {
 
 func (e *labelEncoder) putLabels(l labels.Labels) {
 	number := e.spelled[l]
-	if e.PutUvarint(number); number > 0 {
+	e.PutUvarint(number)
+	if number > 0 {
 		return
 	}
 	if e.spelled == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 )
 
@@ -61,7 +62,10 @@ func (h Hidden) Has(t int64) bool {
 
 // Hidden holds for the samples that the caller has already read, since late ones keep arriving
 // while a query runs. The result lasts until the next call.
-func (m *Mask) Hidden(series labels.Labels) (Hidden, error) {
+func (m *Mask) Hidden(series labels.Labels) (Hidden, error) { return m.HiddenOf(shape.Of(series), 0) }
+
+// HiddenOf is Hidden for one series of a list.
+func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 	if m.producer != nil && m.producer.late.count.Load() != m.seen {
 		if err := m.catchUp(); err != nil {
 			return nil, err
@@ -70,7 +74,7 @@ func (m *Mask) Hidden(series labels.Labels) (Hidden, error) {
 	if m.series == nil {
 		return nil, nil
 	}
-	if !labels.Equal(series, m.asked) {
+	if series := names.At(i); !labels.Equal(series, m.asked) {
 		m.key = series.Bytes(m.key)
 		m.asked, m.found = series, m.series[string(m.key)]
 	}

@@ -45,10 +45,10 @@ type Roster struct {
 	position     uint64
 	clock        int64
 	pressedUntil [Full + 1]int64 // by pressure
-	listening    int64  // timers count from here at the earliest
-	epochFloor   uint64 // every new epoch is above it
+	listening    int64           // timers count from here at the earliest
+	epochFloor   uint64          // every new epoch is above it
 	producers    []*Producer
-	shapes shape.Pool
+	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
 
 	refusal atomic.Pointer[Refusal]

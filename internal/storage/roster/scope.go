@@ -95,7 +95,7 @@ func (s Selector) Values(c *Catalog, a *Absence, names, values []string, visit f
 		}
 		differs := first
 		for _, i := range own {
-			value := c.names[series].Get(names[i])
+			value := c.names.Shapes()[series].Get(names[i])
 			differs, values[i] = differs || value != values[i], value
 		}
 		if differs {

@@ -49,7 +49,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 		if !copied {
 			c, copied = &Catalog{ID: c.ID, names: c.names, entries: slices.Clone(c.entries)}, true
 		}
-		c.names, c.entries, c.absences, c.times, c.Common, c.Born = c.names.First(e.series), c.entries[:e.series], e.absences, e.times, e.common, e.born
+		c.names, c.entries, c.absences, c.times, c.Common, c.Born = c.names.Slice(0, e.series), c.entries[:e.series], e.absences, e.times, e.common, e.born
 		for _, i := range e.flipped {
 			c.entries[i].active = !c.entries[i].active
 		}

@@ -96,15 +96,14 @@ func (s *maskedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 func (s *maskedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
 	if stored, can := s.Series.(rawstore.Series); can {
 		return stored.AggregateBehind(func() (int64, []window.Pane, error) {
-			hidden, err := hiddenPanes(s.mask, s.Labels())
+			hidden, err := panesOf(s.mask.Hidden(s.Labels()))
 			return s.through, hidden, err
 		}, into)
 	}
 	return false, nil
 }
 
-func hiddenPanes(mask *roster.Mask, series labels.Labels) (panes []window.Pane, _ error) {
-	hidden, err := mask.Hidden(series)
+func panesOf(hidden roster.Hidden, err error) (panes []window.Pane, _ error) {
 	for _, span := range hidden {
 		panes = append(panes, window.Pane{First: span.From + 1, Last: span.To})
 	}

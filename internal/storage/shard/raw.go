@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/shape"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -66,7 +67,7 @@ func (r *rawSamples) want(n int) []int64 {
 
 // read returns the wanted samples up to a time, indexed like names, which begin with the
 // producer's own. They last until the next call.
-func (r *rawSamples) read(p *roster.Producer, names []labels.Labels, through int64) ([]promql.Series, error) {
+func (r *rawSamples) read(p *roster.Producer, names shape.List, through int64) ([]promql.Series, error) {
 	if err := r.flush(); err != nil {
 		return nil, err
 	}
@@ -74,9 +75,9 @@ func (r *rawSamples) read(p *roster.Producer, names []labels.Labels, through int
 		r.series, r.points = nil, 0
 	}
 	r.refs = p.AppendRefs(r.refs[:0])
-	r.refs = append(r.refs, make([]storage.SeriesRef, len(names)-len(r.refs))...)
-	r.series = append(r.series, make([]promql.Series, max(0, len(names)-len(r.series)))...)
-	series := r.series[:len(names)]
+	r.refs = append(r.refs, make([]storage.SeriesRef, names.Len()-len(r.refs))...)
+	r.series = append(r.series, make([]promql.Series, max(0, names.Len()-len(r.series)))...)
+	series := r.series[:names.Len()]
 	r.points -= room(series)
 	err := r.store.Read(series, names, r.refs, r.wanted, through)
 	r.points += room(series)

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/window"
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 )
@@ -30,15 +31,15 @@ func (s *Shard) MaskAt(position uint64) rawstore.Mask {
 type Samples struct {
 	raw   Raw
 	mask  *roster.Mask
-	names []labels.Labels
+	names shape.List
 	refs  []storage.SeriesRef
 }
 
 // Samples may be called from any goroutine. refs is nil, or has a reference or a zero for each name,
 // and reads keep it up to date.
-func (s *Shard) Samples(position uint64, producer string, names []labels.Labels, refs []storage.SeriesRef) (*Samples, error) {
+func (s *Shard) Samples(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (*Samples, error) {
 	if refs == nil {
-		refs = make([]storage.SeriesRef, len(names))
+		refs = make([]storage.SeriesRef, names.Len())
 	}
 	mask, err := s.roster.Mask(producer, position)
 	return &Samples{s.raw.store, mask, names, refs}, err
@@ -54,7 +55,7 @@ func (s *Samples) Read(into []promql.Series, after []int64, through int64) error
 		if len(series.Floats)+len(series.Histograms) == 0 {
 			continue
 		}
-		hidden, err := s.mask.Hidden(s.names[i])
+		hidden, err := s.mask.HiddenOf(s.names, i)
 		if err != nil {
 			return err
 		} else if len(hidden) > 0 {
@@ -74,7 +75,7 @@ func (s *Samples) Aggregate(series []int32, into *window.Series, visit func(seri
 		}
 		return nil
 	}
-	hidden := func(i int32) ([]window.Pane, error) { return hiddenPanes(s.mask, s.names[i]) }
+	hidden := func(i int32) ([]window.Pane, error) { return panesOf(s.mask.HiddenOf(s.names, int(i))) }
 	return db.Aggregate(&rawstore.Selection{Names: s.names, Refs: s.refs, Through: s.mask.Through, Hidden: hidden}, series, into, visit)
 }
 

@@ -12,11 +12,11 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/partial"
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables"
@@ -25,11 +25,12 @@ import (
 
 // Raw is the store of raw samples.
 type Raw interface {
+	// Its appenders take a reference without labels, and return storage.ErrNotFound if that has lapsed.
 	storage.Appendable
 	storage.Queryable
 	// Read sets into[i] to the samples of series i after a time and through another, in into[i]'s
 	// memory. A reference is from Append, or zero.
-	Read(into []promql.Series, names []labels.Labels, refs []storage.SeriesRef, after []int64, through int64) error
+	Read(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) error
 	// Horizon is the time before which retention may have dropped samples, and moves well before it does.
 	Horizon() int64
 }
@@ -70,7 +71,7 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}}
 	s.collectors.plans = map[*roster.Producer]uint64{}
 	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf,
-		Samples: func(position uint64, producer string, names []labels.Labels, refs []storage.SeriesRef) (partial.Archive, error) {
+		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.Archive, error) {
 			return s.Samples(position, producer, names, refs)
 		}}, r.Position(), r.Clock())
 	s.show()
@@ -155,7 +156,7 @@ func (s *Shard) settleDoubts(in *roster.Intake) error {
 		return nil
 	}
 	names, _ := in.Producer.Names()
-	want := s.raw.want(len(names))
+	want := s.raw.want(names.Len())
 	for _, sample := range in.Samples {
 		if sample.Doubtful {
 			want[sample.Series] = span.From

@@ -29,7 +29,7 @@ func (s *Shard) Weigh(id plan.ID) (bytes int64, overBudget string) { return s.ta
 // Views returns what a producer's collector should evaluate.
 func (s *Shard) Views(producer string) (version uint64, sent []*plan.View) {
 	if catalog := s.roster.Catalog(producer); catalog != nil {
-		return s.tables.ViewsFor(catalog.Names())
+		return s.tables.ViewsFor(catalog.Names().All())
 	}
 	return s.tables.Version(), nil
 }

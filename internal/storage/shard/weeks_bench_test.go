@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -96,7 +97,7 @@ func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call, window
 			_ = r.db.Compact(b.Context())
 		}
 		at := start - (steps-1-i%steps)*15_000
-		archive := must(r.Samples(r.Position(), "a", names, refs))
+		archive := must(r.Samples(r.Position(), "a", shape.Of(names...), refs))
 		if result := evaluate(&frame, &task, engine.Grid{Start: at, End: at, Step: 15_000}, archive, names, loaded); result.Err != nil {
 			b.Fatal(result.Err)
 		}

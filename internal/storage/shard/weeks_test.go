@@ -21,6 +21,7 @@ import (
 	"vouch/internal/promql/engine/enginetest"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -346,7 +347,7 @@ func evaluate(frame *partial.Frame, task *partial.Task, g engine.Grid, archive *
 	if err := archive.Read(loaded, after, task.Want(after, g)); err != nil {
 		return &partial.Result{Err: err}
 	}
-	frame.LoadFrom(names, loaded, archive)
+	frame.LoadFrom(shape.Of(names...), loaded, archive)
 	return frame.Evaluate(task, g)
 }
 
@@ -383,8 +384,8 @@ func describeResult(r *partial.Result, g engine.Grid) []string {
 func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels, series []promql.Series) {
 	for _, task := range tasksOf("sum by (n) ("+q.text+")", q.grid.Step, names) {
 		var whole, lean partial.Frame
-		whole.Load(names, series)
-		got := evaluate(&lean, &task, q.grid, must(r.Samples(q.position, "a", names, nil)), names, make([]promql.Series, len(names)))
+		whole.Load(shape.Of(names...), series)
+		got := evaluate(&lean, &task, q.grid, must(r.Samples(q.position, "a", shape.Of(names...), nil)), names, make([]promql.Series, len(names)))
 		wantSame(t, fmt.Sprintf("the summaries of %+v", q), describeResult(got, q.grid), describeResult(whole.Evaluate(&task, q.grid), q.grid))
 	}
 }

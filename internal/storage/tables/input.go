@@ -100,9 +100,13 @@ func (in *input) feederOf(p *producer, list *seriesList, old *feeder) *feeder {
 // match appends the positions of the series that any selector selects.
 func (in *input) match(series []int32, list *seriesList) []int32 {
 	for _, matchers := range in.selectors {
-		metric := engine.MetricName(matchers)
-		for i, l := range list.names {
-			if (metric == "" || l.Get(model.MetricNameLabel) == metric) && engine.Matches(matchers, l) {
+		open, possible := list.names.Open(make([]*labels.Matcher, 0, 8), matchers)
+		if !possible {
+			continue
+		}
+		metric := engine.MetricName(open)
+		for i, l := range list.names.Shapes() {
+			if (metric == "" || l.Get(model.MetricNameLabel) == metric) && engine.Matches(open, l) {
 				series = append(series, int32(i))
 			}
 		}
@@ -114,10 +118,31 @@ func (in *input) match(series []int32, list *seriesList) []int32 {
 }
 
 // bind compiles the view for a feeder, the first time.
-func (t *Tables) bind(in *input, f *feeder) partial.Binding {
+func (t *Tables) bind(in *input, f *feeder, s *speller) partial.Binding {
 	if f.binding.Load() == nil {
 		series := in.match(make([]int32, 0, f.count), f.list)
-		f.binding.Store(new(t.binder.Bind(plan.Match{View: in.view, Series: series}, f.list.names)))
+		f.binding.Store(new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.spell(f.list, series))))
 	}
 	return *f.binding.Load()
+}
+
+// A speller keeps the whole labels of one list's series, as far as bindings have needed them. A job goes
+// producer by producer, so each series is spelled once for all of its views.
+type speller struct {
+	list    *seriesList
+	spelled []labels.Labels
+}
+
+// spell returns at least some of a list's series, by their places.
+func (s *speller) spell(list *seriesList, series []int32) []labels.Labels {
+	if s.list != list {
+		clear(s.spelled)
+		s.list, s.spelled = list, slices.Grow(s.spelled[:0], list.names.Len())[:list.names.Len()]
+	}
+	for _, i := range series {
+		if s.spelled[i].IsEmpty() {
+			s.spelled[i] = list.names.At(int(i))
+		}
+	}
+	return s.spelled
 }

@@ -67,6 +67,7 @@ type scratch struct {
 	after   []int64
 	samples []promql.Series
 	offered map[offerKey]*batch.Partial
+	speller speller
 }
 
 type offerKey struct {
@@ -237,7 +238,7 @@ func (j *Job) takeOffer(u unit, since int64, mine func(labels.Labels) bool) bool
 }
 
 func (j *Job) task(u unit) partial.Task {
-	return partial.Task{View: u.piece.table.view, Binding: j.bind(u.piece.table.input, u.feeder)}
+	return partial.Task{View: u.piece.table.view, Binding: j.bind(u.piece.table.input, u.feeder, &j.speller)}
 }
 
 // evaluate computes one producer's units from its raw samples.
@@ -262,7 +263,7 @@ func (j *Job) evaluate(units []unit) {
 func (j *Job) evaluateTogether(units []unit) {
 	list := units[0].feeder.list
 	for _, u := range units { // In one lineage, the longest list has all the others.
-		if len(u.feeder.list.names) > len(list.names) {
+		if u.feeder.list.names.Len() > list.names.Len() {
 			list = u.feeder.list
 		}
 	}
@@ -315,7 +316,7 @@ func (j *Job) load(units []unit, list *seriesList) error {
 	if err != nil {
 		return err
 	}
-	n, through := len(list.names), batch.Never
+	n, through := list.names.Len(), batch.Never
 	j.after, j.samples = slices.Grow(j.after[:0], n)[:n], slices.Grow(j.samples[:0], n)[:n]
 	for i := range j.after {
 		j.after[i] = batch.Forever

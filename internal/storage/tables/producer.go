@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/shape"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -33,7 +34,7 @@ type producer struct {
 
 // A catalog is a producer's series in the roster.
 type catalog struct {
-	names      []labels.Labels
+	names      shape.List
 	generation uint64
 	forgotten  int64 // up to this time, it has samples in series that the roster has dropped
 }
@@ -49,7 +50,7 @@ type offer struct {
 // A seriesList is the series that a producer's bindings refer to by their positions.
 type seriesList struct {
 	// names begins with the forgotten series that some table still reads, and ends with the catalog.
-	names   []labels.Labels
+	names   shape.List
 	catalog *catalog
 	horizon int64 // it has every series with a sample after this
 	common  labels.Labels
@@ -121,7 +122,7 @@ func (t *Tables) Observe(from *roster.Producer) {
 	p.last.Store(saved.To)
 	p.seal.Store(from.Awaited())
 	if names, generation := from.Names(); p.catalog.Load().generation != generation || p.catalog.Load().forgotten != from.Forgotten() {
-		p.catalog.Store(&catalog{slices.Clip(names), generation, from.Forgotten()})
+		p.catalog.Store(&catalog{names, generation, from.Forgotten()})
 		t.roster.mu.Lock()
 		defer t.roster.mu.Unlock()
 		t.roster.noteChange(p)
@@ -199,48 +200,37 @@ func (t *Tables) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 	s.lineage = t.lineages.Add(1)
 	if reaches && old.continuesInto(c) {
 		s.lineage, s.horizon = old.lineage, old.horizon
-		if forgotten := old.forgotten(); len(forgotten) > 0 {
-			s.names = slices.Concat(forgotten, c.names)
-		}
+		s.names = c.names.After(old.forgotten())
 	} else if c.forgotten > horizon {
 		saved, err := t.cfg.Series(p.id, batch.Span{From: horizon, To: c.forgotten})
 		if err != nil {
 			return nil, err
 		}
-		s.names, s.horizon = append(without(saved, c.names), c.names...), horizon
+		s.names, s.horizon = c.names.After(without(saved, c.names)), horizon
 	}
-	s.common, s.refs = commonLabels(s.names), make([]storage.SeriesRef, len(s.names))
+	s.common, s.refs = s.names.Common(), make([]storage.SeriesRef, s.names.Len())
 	p.series = s
 	return s, nil
 }
 
-func (s *seriesList) forgotten() []labels.Labels { return s.names[:len(s.names)-len(s.catalog.names)] }
+func (s *seriesList) forgotten() []labels.Labels {
+	return s.names.Slice(0, s.names.Len()-s.catalog.names.Len()).All()
+}
 
 // continuesInto reports whether a catalog only adds new series to the list's.
 func (s *seriesList) continuesInto(c *catalog) bool {
 	had, forgotten := s.catalog.names, s.forgotten()
-	return c.forgotten == s.catalog.forgotten && len(c.names) >= len(had) && slices.EqualFunc(had, c.names[:len(had)], labels.Equal) &&
-		len(without(forgotten, c.names[len(had):])) == len(forgotten)
+	return c.forgotten == s.catalog.forgotten && c.names.Extends(had) &&
+		len(without(forgotten, c.names.Slice(had.Len(), c.names.Len()))) == len(forgotten)
 }
 
-func without(all, some []labels.Labels) []labels.Labels {
+func without(all []labels.Labels, some shape.List) []labels.Labels {
 	if len(all) == 0 {
 		return nil
 	}
-	keys := make(map[string]bool, len(some))
-	for _, l := range some {
+	keys := make(map[string]bool, some.Len())
+	for _, l := range some.All() {
 		keys[string(l.Bytes(nil))] = true
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(l labels.Labels) bool { return keys[string(l.Bytes(nil))] })
-}
-
-func commonLabels(names []labels.Labels) labels.Labels {
-	var common []labels.Label
-	for i, l := range names {
-		if i == 0 {
-			l.Range(func(l labels.Label) { common = append(common, l) })
-		}
-		common = slices.DeleteFunc(common, func(c labels.Label) bool { return l.Get(c.Name) != c.Value })
-	}
-	return labels.New(common...)
 }

@@ -389,8 +389,9 @@ func (t *Tables) Rehearse() {
 	t.schedule.unbound = slices.Delete(t.schedule.unbound, n-1, n)
 	t.mu.Unlock()
 	feeders, _ := t.feedersOf(in)
+	var s speller
 	for _, f := range feeders {
-		t.bind(in, f)
+		t.bind(in, f, &s)
 	}
 	in.rehearsed.Store(true)
 }

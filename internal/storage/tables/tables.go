@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/shape"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )
@@ -24,7 +25,7 @@ const retryClosed = 30 * 60_000
 type Config struct {
 	ProducerLabel string
 	// Samples reads a producer's series as they were at a position. It keeps refs up to date.
-	Samples func(position uint64, producer string, names []labels.Labels, refs []storage.SeriesRef) (partial.Archive, error)
+	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.Archive, error)
 	// Series lists those of a producer's that may have samples in a span.
 	Series func(producer string, span batch.Span) ([]labels.Labels, error)
 }

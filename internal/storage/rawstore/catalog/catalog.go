@@ -117,7 +117,7 @@ func (c *Catalog) members(id bundle.ID) *members {
 func (c *Catalog) Find(l labels.Labels) storage.SeriesRef { return c.find(&c.builder, l) }
 
 // Resolve replaces each of the wanted references that is not that of a series by that of its name, or by zero.
-func (c *Catalog) Resolve(refs []storage.SeriesRef, names []labels.Labels, wanted iter.Seq[int]) {
+func (c *Catalog) Resolve(refs []storage.SeriesRef, name func(int) labels.Labels, wanted iter.Seq[int]) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	var builder labels.ScratchBuilder
@@ -128,7 +128,7 @@ func (c *Catalog) Resolve(refs []storage.SeriesRef, names []labels.Labels, wante
 			m = c.bundles[id]
 		}
 		if !m.has(slot) {
-			refs[i] = c.find(&builder, names[i])
+			refs[i] = c.find(&builder, name(i))
 		}
 	}
 }
