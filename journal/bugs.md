@@ -513,3 +513,13 @@ and its steps were answered clean and low once the sender was back. A lost third
 ## A group that had the producer label was taken for one producer's
 
 **Found** the same way. In `sum by (instance) (label_replace(...))` that strips a port, and in `sum by (instance) (sum by (job) (x))`, the complete producers were not counted, so one absent host withheld the group. **Fixed.**
+## A target that failed while its collector restarted read as a clean 0 after five minutes
+
+**Found** by the same oracle, in 2 seeds of 1,500. The new collector had never seen the series, so it sent only `up == 0` and no stale markers. The series were overdue, their producer carried on, and so they ended.
+**Fixed**: a series does not end while its target's `up` is 0.
+
+## Two more low answers passed for clean, and two healthy ones did not
+
+**Found** in the same run. A refused sample was named for one and a half of its producer's *shortest* interval, so steps between two refusals of a slower stream were clean. A series that had ended for being overdue
+and then came back, as a cluster that was dark for ten minutes does, was not named in later windows over that time. A series that was in only the first OTLP export was named as a gap for good. And a collector that died
+before its first seal had its group withheld back to the beginning of time. All **fixed**, each with a test in `internal/query/hindsight_test.go`.

@@ -59,3 +59,71 @@ func TestAProducerThatHasLeftStillCoversTheStepsThatItFed(t *testing.T) {
 		}
 	}
 }
+
+func TestATargetThatFailsAcrossARestartEndsNothing(t *testing.T) {
+	s := newScene(t)
+	s.senders["own"] = &sender{series: "up{instance='a'} 1\nx{instance='a'} 1", every: 5, scrapes: true, stream: 1}
+	s.until(60)
+	s.senders["own"] = &sender{series: "up{instance='a'} 0", every: 5, scrapes: true, stream: 1} // It has no markers to give.
+	s.until(600)
+	s.want(`sum(x) or vector(0)`, 600, `incomplete; a absent {__name__="x"}`)
+	s.senders["own"].series = "up{instance='a'} 1"
+	s.until(630)
+	s.want(`sum(x) or vector(0)`, 630, "0")
+}
+
+func TestASeriesThatComesBackAfterItHasEndedHasAGap(t *testing.T) {
+	s := newScene(t)
+	west := &sender{series: `x{instance="a",cluster="west"} 1`, every: 15}
+	s.senders["west"], s.senders["east"] = west, &sender{series: `x{instance="a",cluster="east"} 1`, every: 15}
+	s.until(60)
+	delete(s.senders, "west")
+	s.until(600)
+	s.senders["west"] = west
+	s.until(660)
+	s.want(`sum(count_over_time(x[1h]))`, 660, `52; a gap {cluster="west"}`)
+	s.want(`sum(count_over_time(x[1m]))`, 660, "8")
+}
+
+func TestASeriesMayBeInOnlyTheFirstExport(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"] = &sender{series: "x{instance='a',part='0'} 1\ny{instance='a'} 1", every: 60, stream: 1}
+	s.until(60)
+	s.senders["a"].series = "x{instance='a',part='1'} 1\ny{instance='a'} 1"
+	s.until(180)
+	s.want(`sum(x)`, 90, "1")
+}
+
+func TestNothingIsWithheldBeforeAProducersFirstSample(t *testing.T) {
+	s := newScene(t)
+	s.senders["b"] = &sender{series: `x{instance="b"} 1`, every: 5}
+	s.until(100)
+	spooled := &batch.Batch{Producer: "a", Kind: batch.Resend, Stream: 1}
+	s.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Stream: 1, Seq: 1})
+	for _, series := range querytest.Series(t, fromStart(70), 5000, `x{instance="a"} 1 1 1`) {
+		spooled.Samples.Add(series.Metric, series.Floats, nil)
+	}
+	s.Send(spooled)
+	s.until(130)
+	s.want(`sum(x)`, 50, "1; a absent")
+}
+
+func TestNoStepIsCleanBetweenTwoRefusalsOfASlowerStream(t *testing.T) {
+	s := newScene(t)
+	s.Limits.MaxSeries = 2
+	s.senders["quick"] = &sender{series: `y{instance="a"} 1`, every: 5}
+	s.senders["slow"] = &sender{series: `x{instance="a",n="1"} 1`, every: 30}
+	s.until(90)
+	s.senders["slow"].series += "\nx{instance='a',n='2'} 1"
+	s.until(180)
+	s.want(`sum(x)`, 145, `incomplete; a limited {__name__="x", n="2"}`)
+}
+
+func TestASeriesThatQuickExportsLeaveOutHasNoGap(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"] = &sender{series: "x{instance='a',part='0'} 1\ny{instance='a'} 1", every: 1, stream: 1}
+	s.until(20)
+	s.senders["a"].series = "y{instance='a'} 1"
+	s.until(40)
+	s.want(`sum(count_over_time(x[1m]))`, 22, "20")
+}

@@ -18,7 +18,8 @@ type scenario struct {
 	script          func(*stage)
 	cast            func([]workload.Producer) // changes the fleet beforehand
 	demands         record.Demands
-	servers, shards int // 3 and 8, if 0
+	servers, shards int      // 3 and 8, if 0
+	flags           []string // for the servers
 	short           bool
 	needsRoot       bool
 	smallDisks      bool
@@ -32,7 +33,7 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds, ofRecoveries)
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds, ofRecoveries, ofProducers)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{

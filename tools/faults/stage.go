@@ -127,7 +127,7 @@ func (s *stage) run(scenario scenario) error {
 	serving.Go(func() { _ = targets.Serve(listener) }) // It ends with Close.
 
 	if s.port != 0 {
-		s.AddCluster(s.port, len(s.servers), cmp.Or(scenario.shards, 8))
+		s.AddCluster(s.port, len(s.servers), cmp.Or(scenario.shards, 8), scenario.flags...)
 	}
 	for _, p := range s.fleet {
 		if !p.Pushes {

@@ -80,7 +80,7 @@ func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
 	} else if !p.waited {
 		a.State, a.Gone = Absent, p.Through+down
-		from := p.Seal
+		from := max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
 		if p.untimed {
 			from = p.Through + c.times.firstWait()
 		}

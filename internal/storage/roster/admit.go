@@ -139,7 +139,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		r.advance(in)
 	} else if in.stream != nil && b.Kind == batch.Push {
 		in.stream.heard = r.clock
-		p.leaveOut(in)
+		r.leaveOut(in)
 	}
 	// Some requests do not wait for a slow sender, so every query node must have its samples before the ack.
 	urgent := p.slow() || len(r.noted) > 0 || in.filled

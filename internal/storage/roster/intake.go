@@ -44,6 +44,7 @@ type Intake struct {
 	stream   *stream // nil for remote write
 	number   uint8   // of the stream
 	ending   int     // series that the batch ends, or -1 until a limit makes it matter
+	longest  int64   // see slowest; 0 until a limit makes it matter
 	filled   bool    // a sample has shrunk an absence
 	news     bool    // a sample is the newest of its series
 	revision bool
@@ -124,7 +125,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 			in.refuse(l, s.T, why)
 			if limited {
-				r.noteLimited(p, s, l)
+				r.noteLimited(in, s, l)
 			}
 		}
 	}
@@ -166,12 +167,13 @@ func (in *Intake) countEnding() (n int) {
 }
 
 // noteLimited notes a sample that a limit has refused, unless it may be a replay of one that is saved.
-func (r *Roster) noteLimited(p *Producer, s Sample, l labels.Labels) {
+func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
+	p := in.Producer
 	if s.T <= batch.Never || s.isMarker() || s.Series >= 0 && s.T <= p.series[s.Series].last {
 		return
 	}
 	// It lasts until after the next is due, so that no step passes for complete between two refusals.
-	e := extent{Cause: Limited, Span: batch.Span{From: s.T - 1, To: s.T + cmp.Or(p.interval, firstInterval)*3/2}}
+	e := extent{Cause: Limited, Span: batch.Span{From: s.T - 1, To: s.T + in.slowest()*3/2}}
 	var a *Absence
 	if n := len(r.noted); n > 0 && r.noted[n-1].overlaps(e.Span) {
 		a = r.noted[n-1]
@@ -184,6 +186,22 @@ func (r *Roster) noteLimited(p *Producer, s Sample, l labels.Labels) {
 	} else {
 		a.unlisted = a.unlisted.include(l)
 	}
+}
+
+// slowest is the interval that a refused series is taken to have: the longest of its producer's, since it may
+// belong to any of its streams.
+func (in *Intake) slowest() int64 {
+	p := in.Producer
+	if in.longest == 0 {
+		in.longest = p.interval
+		for i := range p.series {
+			if s := &p.series[i]; s.status != ended {
+				in.longest = max(in.longest, min(s.usual(0), firstInterval))
+			}
+		}
+		in.longest = cmp.Or(in.longest, firstInterval)
+	}
+	return in.longest
 }
 
 // order sorts the samples, and marks the doubtful ones.
@@ -376,6 +394,11 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 	}
 	switch {
 	case s.status == ended:
+		for _, a := range p.absences { // It had not ended after all, so later steps' windows lack that time too.
+			if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {
+				r.noted.add(extent{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)
+			}
+		}
 	case s.has(stale):
 		if _, failed := p.failedUntil(i); failed && !s.has(isUp) {
 			r.noted.add(s.missing(Failing, sample.T-1), i)

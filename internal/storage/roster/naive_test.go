@@ -79,7 +79,7 @@ func (g *NaiveReading) add(s *Scope, c *Catalog, p *Progress, matches bool, d De
 	case !matches:
 	case !p.waited:
 		a.State, a.Gone = Absent, p.Through+down
-		from := p.Seal
+		from := max(p.Seal, c.Born-1)
 		if p.untimed {
 			from = p.Through + c.times.firstWait()
 		}

@@ -93,10 +93,7 @@ func (v *review) awaits(i int32) bool {
 			v.complete, v.next = min(v.complete, mark), min(v.next, due+exportWait-v.overdue)
 			return false
 		}
-		if until := v.through - s.usual(v.interval); until > mark { // It missed the exports before that one, too.
-			v.noted.add(s.missing(Overdue, v.through-1), i)
-		}
-	case s.status == overdue && v.abandoned(s):
+	case s.status == overdue && v.abandoned(s) && !v.stillFails(i):
 		// History was never waited for, so it ends by its own time.
 		until := v.now
 		if s.heardAt() > s.last+maxDelay {

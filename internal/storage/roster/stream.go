@@ -90,14 +90,22 @@ func (r *Roster) join(in *Intake) {
 
 // leaveOut marks the series that an OTLP export does not have. They end a moment after they were due,
 // in case this request was only a part of the export.
-func (p *Producer) leaveOut(in *Intake) {
+func (r *Roster) leaveOut(in *Intake) {
+	p := in.Producer
+	for i := 0; p.interval == 0 && i < len(in.Samples); i++ { // This may be the export that shows it.
+		p.interval = p.series[in.Samples[i].Series].usual(0)
+	}
 	if !in.news || !in.stream.exports || in.stream.splits || in.refused > 0 || p.interval == 0 {
 		return
 	}
 	oldest := in.Span(func(*Sample) bool { return true }).From
-	p.eachOf(in.number, func(_ int32, s *series) {
-		if s.last <= oldest && s.status != ended {
-			s.flags |= leftOut
+	p.eachOf(in.number, func(i int32, s *series) {
+		if s.last > oldest || s.status == ended || s.has(leftOut) {
+			return
+		}
+		s.flags |= leftOut
+		if usual := s.usual(p.interval); oldest-s.last > usual*3/2 { // The exports before this one are missing, and may have had it.
+			r.noted.add(s.missing(Overdue, oldest), i)
 		}
 	})
 }

@@ -25,6 +25,7 @@ const (
 	Values      Check = "values"
 	Fresh       Check = "fresh"
 	Named       Check = "named"
+	Produced    Check = "produced"
 	Withheld    Check = "withheld"
 	Cut         Check = "cut"
 	Plans       Check = "plans"
@@ -123,6 +124,10 @@ func (c *checker) events() {
 			c.broke(Recovers, e.At, "%s", e.Detail)
 		case record.Recovered:
 			c.figure("recovered under load in %s", e.Detail)
+		case record.Misjudged:
+			c.broke(Produced, e.At, "%s", e.Detail)
+		case record.Tallied:
+			c.figure("of the troubled producers: %s", e.Detail)
 		case record.Crashed:
 			c.broke(Survives, e.At, "%s: %s", e.Subject, e.Detail)
 		case record.Memory:

@@ -182,10 +182,22 @@ func (c *check) checkNamed() error {
 			continue
 		}
 		if !slices.ContainsFunc(c.matching, func(s *Series) bool { return lacks(s) && c.troubled(s, read) }) {
-			return fmt.Errorf("%w: %+v", ErrBlameless, a)
+			return fmt.Errorf("%w: %+v%s", ErrBlameless, a, c.history(a))
 		}
 	}
 	return nil
+}
+
+// history lists when the first series that an entry names had samples, from when the answer was asked.
+func (c *check) history(a absent) (text string) {
+	if i := slices.IndexFunc(c.matching, a.names); i >= 0 {
+		s := c.matching[i]
+		end, _ := s.search(c.Returned)
+		for _, x := range s.samples[max(0, end-8):end] {
+			text += fmt.Sprint(" ", x.t-c.Asked)
+		}
+	}
+	return text
 }
 
 // checkWithheld requires that, at every step at which a group is withheld, too many of its producers may be missing.
@@ -214,7 +226,11 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		catchingUp := slices.ContainsFunc(s.producer.silences, func(h span) bool {
 			return h.from-overdue < t && t <= h.from+downAfter && (h.to > c.Asked || t < h.to && c.mayBeAbsent(s.producer))
 		})
-		if catchingUp || c.troubled(s, at) && slices.ContainsFunc(c.holes(s), at.overlaps) && t <= max(c.lastBy(s, t).t, s.samples[0].t)+s.Every+downAfter {
+		lacks := func(s *Series) bool {
+			return len(s.samples) > 0 && c.troubled(s, at) && slices.ContainsFunc(c.holes(s), at.overlaps)
+		}
+		// One that is not waited for is complete only as far as its slowest series.
+		if catchingUp || (lacks(s) || c.tooLate(s) && slices.ContainsFunc(s.producer.series, lacks)) && t <= c.downSince(s, t)+s.Every+downAfter {
 			lacking[s.producer] = true
 		} else if i, _ := s.search(t); i > 0 && i < len(s.samples) && c.saved(s.samples[i-1]) && !s.samples[i-1].marker() {
 			sure[s.producer] = true
@@ -225,4 +241,17 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		maps.DeleteFunc(lacking, func(p *producer, _ bool) bool { return p.replaced })
 	}
 	return len(lacking), len(sure)
+}
+
+// downSince is the time from which a series that is missing at a step counts against coverage for 15 minutes:
+// its own last sample or, if its whole producer is silent by then, the producer's.
+func (c *check) downSince(s *Series, t int64) int64 {
+	var through int64
+	for _, other := range s.producer.series {
+		through = max(through, c.lastBy(other, Never).t)
+	}
+	if through+overdue < c.Returned && c.mayBeAbsent(s.producer) && through < t {
+		return max(through, s.samples[0].t)
+	}
+	return max(c.lastBy(s, t).t, s.samples[0].t)
 }

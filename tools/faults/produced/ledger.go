@@ -158,6 +158,9 @@ func (s *Series) Acked(t, now int64, someRefused bool) {
 // noteRefusal lasts until after the next is due, at an interval that may not be known yet.
 func (s *Series) noteRefusal(t int64) {
 	p, every := s.producer, s.Every
+	for _, other := range p.series {
+		every = max(every, other.Every)
+	}
 	if t < s.samples[0].t+2*every {
 		every = max(every, 60_000)
 	}

@@ -119,13 +119,16 @@ func (c *check) wasLate(s *Series, hole span) bool {
 	if hole.from < s.samples[0].t {
 		due = hole.from
 	}
-	// A usual delay takes a few samples to learn, and one that the request cannot bear is not waited for.
-	if s.steady(first) && s.Delay+s.Every < c.MaxStaleness {
+	// A usual delay takes a few samples to learn.
+	if s.steady(first) {
 		due += s.Delay
 	}
-	return c.Returned > due+overdue*8/10 || s.Delay > 0 && s.Delay+s.Every >= c.MaxStaleness ||
+	return c.Returned > due+overdue*8/10 || c.tooLate(s) ||
 		slices.ContainsFunc(s.samples[first:], func(x sample) bool { return x.t < hole.to && c.skipped(s, x) })
 }
+
+// tooLate reports whether a series' usual delay may be more than the request can bear.
+func (c *check) tooLate(s *Series) bool { return s.Delay > 0 && s.Delay+s.Every >= c.MaxStaleness }
 
 // steady reports whether, among the first so many samples, three in a row came with the usual delay.
 func (s *Series) steady(first int) bool {

@@ -64,6 +64,8 @@ const (
 	Dismissed = "dismissed" // clients no longer ask the server with this URL
 	Overload  = "overload"  // one begins
 	Relief    = "relief"    // it is over
+	Misjudged = "misjudged" // an answer about the troubled producers is not borne out by what they produced
+	Tallied   = "tallied"   // all those answers have been checked
 	BackingUp = "backup"    // a backup of the cluster begins
 )
 

@@ -33,7 +33,7 @@ func Seeds(servers []string) []string { return servers[:min(3, len(servers))] }
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
 // AddCluster adds the processes that listen at Addresses(port, founders), without starting them.
-func (r *Rig) AddCluster(port, founders, shards int) {
+func (r *Rig) AddCluster(port, founders, shards int, flags ...string) {
 	r.port = port
 	servers, gateways := Addresses(port, founders)
 	var members []string
@@ -41,7 +41,7 @@ func (r *Rig) AddCluster(port, founders, shards int) {
 		members = append(members, fmt.Sprintf("server-%d=%s", i, loopback(port+i)))
 	}
 	for range servers {
-		r.addServer("--members", strings.Join(members, ","), "--shards", strconv.Itoa(shards), "--exact-slots", "1")
+		r.addServer(append([]string{"--members", strings.Join(members, ","), "--shards", strconv.Itoa(shards), "--exact-slots", "1"}, flags...)...)
 	}
 	for i := range gateways {
 		r.Gateways = append(r.Gateways, r.add(fmt.Sprint("gateway-", i), "collector",
