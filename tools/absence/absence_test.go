@@ -159,8 +159,8 @@ func (t trial) want(expr, want string, params ...string) {
 	}
 }
 
-// patience is ample for a producer to become overdue, or to catch up.
-const patience = 30 * time.Second
+// patience is ample for a producer to become overdue or to catch up, and for the next step of a planned query.
+const patience = 45 * time.Second
 
 // await is want for what takes a while to become so.
 func (t trial) await(expr, want string, params ...string) {

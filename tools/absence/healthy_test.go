@@ -206,7 +206,8 @@ func TestAHealthyFleet(t *testing.T) {
 		}
 		refused += bytes.Count(a.Body, []byte(`"refused"`))
 		if err := ledger.Check(a); err != nil {
-			if wrong++; wrong%40 == 1 {
+			wrong++
+			if wrong&(wrong-1) == 0 { // A few are enough.
 				t.Errorf("%.2500s", err)
 			}
 		}

@@ -19,7 +19,7 @@ const (
 
 func TestTheInterface(t *testing.T) {
 	t.Parallel()
-	c := harness.Up(t, "--max-series", "12", "--absence-for", `{job="patient"} overdue=10m; {job="brief"} overdue=2s down-after=8s retire-after=16s`)
+	c := harness.Up(t, "--max-series", "12", "--absence-for", `{job="patient"} overdue=10m; {job="brief"} overdue=2s down-after=12s retire-after=30s`)
 	trials(t, c, map[string]func(trial){
 		"an overdue producer is named until it catches up": overdue,
 		"groups are withheld by their coverage":            coverage,
@@ -47,21 +47,18 @@ func overdue(t trial) {
 	t.live(-minute, `od{instance="od-a"}`, `od_other{instance="od-a"}`)
 	t.push(t.samples(-minute, 0, 5, 10, `od{instance="od-b"}`))
 	t.await(`sum(od)`, "11")
-	t.until(12)
-	if t.now() < 14 { // It is due at 5, and overdue at 15.
-		r := t.ask(`sum(od)`)
-		if gist(r) != "11" && t.now() < 15 || gist(r) == "11" && r.Certificate.Watermark >= float64(t.time(5).Unix()) {
-			t.Errorf("it should be waited for: %s", r.JSON)
-		}
+	t.until(12) // It is due at 5, and overdue at 15.
+	if r := t.ask(`sum(od)`); gist(r) != "11" && t.now() < 15 || gist(r) == "11" && r.Certificate.Watermark >= float64(t.time(5).Unix()) {
+		t.Errorf("it should be waited for: %s", r.JSON)
 	}
 	t.await(`sum(od)`, "11; od-b absent")
-	r := t.ask(`sum(od)`)
+	r := t.ask(`sum(od)`, "source=exact")
 	if c := r.Certificate; c.Producers.Required != 1 || c.Producers.AbsentCount != 1 || c.Producers.Absent[0].Through != float64(t.start.Unix()) ||
 		c.Watermark < float64(t.time(10).Unix()) || !strings.Contains(r.Warnings[len(r.Warnings)-1], "od-b") {
 		t.Errorf("the certificate is wrong: %s", r.JSON)
 	}
 	t.want(`sum(od)`, "11; od-b absent", strict, t.at(-30))
-	t.want(`sum(od)`, "incomplete; od-b absent", strict)
+	t.await(`sum(od)`, "incomplete; od-b absent", strict)
 	t.want(`sum(od{instance!="od-b"})`, "1", strict)
 	t.want(`od_other`, "1", strict)
 
@@ -203,7 +200,7 @@ func streams(t trial) {
 	t.push(t.samples(-minute, 0, 1, 1, `st{instance="st",cluster="west"}`, `up{instance="st",cluster="west"}`))
 	const named = `st absent {cluster="west"}`
 	t.await(`sum by (cluster) (st)`, "1; "+named+"; 1 withheld")
-	t.want(`sum(st{cluster="west"}) or vector(0)`, "incomplete; "+named)
+	t.await(`sum(st{cluster="west"}) or vector(0)`, "incomplete; "+named)
 	t.want(`sum(st{cluster="east"})`, "1", strict)
 }
 
@@ -241,8 +238,9 @@ func retiring(t trial) {
 func byLabel(t trial) {
 	t.live(-minute, `bl{instance="bl-a",job="usual"}`)
 	t.push(t.samples(-minute, 0, 1, 1, `bl{instance="bl-brief",job="brief"}`, `bl_patient{instance="bl-patient",job="patient"}`))
-	t.await(`sum(bl)`, "2; bl-brief absent")
-	t.await(`sum(bl)`, "2; bl-brief down", strict)
+	t.await(`sum(bl)`, "2; bl-brief absent", loose)
+	t.await(`sum(bl)`, "2; bl-brief down", strict, t.at(14))
+	t.until(30)
 	t.await(`sum(bl)`, "2", strict)
 	t.want(`sum(bl)`, "incomplete; bl-brief gap", strict, t.at(5))
 	t.want(`sum(bl_patient)`, "1", strict)

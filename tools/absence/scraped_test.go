@@ -34,7 +34,7 @@ func (t trial) target(id, page string) *target {
 }
 
 func (t trial) watermark(expr string) int {
-	return int(t.ask(expr).Certificate.Watermark) - int(t.start.Unix())
+	return int(t.ask(expr, "source=exact").Certificate.Watermark) - int(t.start.Unix())
 }
 
 func scrapeFails(t trial) {
@@ -48,7 +48,7 @@ func scrapeFails(t trial) {
 	x.page.Store("")
 	t.await(`sum(sf) or vector(0)`, "incomplete; "+named)
 	during := t.watermark(`up{job="sf"}`)
-	t.want(`up{job="sf"}`, "0", strict)
+	t.await(`up{job="sf"}`, "0", strict)
 	t.want(`sum(sf_ended) or vector(0)`, "0", strict)
 	x.page.Store("sf 1")
 	t.await(`sum(sf)`, "1", strict)

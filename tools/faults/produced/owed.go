@@ -116,8 +116,10 @@ func (c *check) troubled(s *Series, in span) bool {
 func (c *check) wasLate(s *Series, hole span) bool {
 	first, _ := s.search(hole.from + 1)
 	due := hole.from + s.Every
-	if hole.from < s.samples[0].t {
+	if first == 0 {
 		due = hole.from
+	} else if first > 1 { // An export out of turn, as at a shutdown, may be taken for a shorter interval.
+		due = min(due, 2*hole.from-s.samples[first-2].t)
 	}
 	// A usual delay takes a few samples to learn.
 	if s.steady(first) {
