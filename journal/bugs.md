@@ -523,3 +523,12 @@ and its steps were answered clean and low once the sender was back. A lost third
 **Found** in the same run. A refused sample was named for one and a half of its producer's *shortest* interval, so steps between two refusals of a slower stream were clean. A series that had ended for being overdue
 and then came back, as a cluster that was dark for ten minutes does, was not named in later windows over that time. A series that was in only the first OTLP export was named as a gap for good. And a collector that died
 before its first seal had its group withheld back to the beginning of time. All **fixed**, each with a test in `internal/query/hindsight_test.go`.
+
+## A restore lost a sample, and the next one made it good
+
+**Found** by seed 32 of the simulation on the real log. A collector's clock was set back just before a recovery, so it scraped early. That sample was lost, and the following one was near enough to the old schedule to close the gap.
+**Fixed**: if a collector comes back from a restore on another schedule, the whole time since its last saved sample is a gap.
+
+## A gap depended on the order of its samples
+
+**Found** by seed 35 there. Two samples 1.45 intervals apart were no gap if they came in order, but left one if the first came late. **Fixed**: both ways take an interval and a half.

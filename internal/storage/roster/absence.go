@@ -239,7 +239,7 @@ func (n *notes) addRest(e extent, samples []Sample) (touched bool) {
 	}
 	keep := func(to int64) {
 		piece := e
-		if to-e.From > e.interval/2 {
+		if to-e.From >= e.interval/2+jitter(e.interval) { // As in skips, it takes an interval and a half to miss a sample.
 			piece.To = to
 			n.add(piece, samples[0].Series)
 		}

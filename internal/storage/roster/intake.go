@@ -343,6 +343,10 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		if s.status > overdue || s.has(stale|leftOut) || gap > int64(min(s.gaps[0], s.gaps[1]))*3/2 {
 			r.resume(in, sample)
 		}
+		// A collector that has changed its schedule around a restore may have taken the lost samples at any time.
+		if restored := int64(r.epochFloor); s.last < restored && b.Kind != batch.Push && s.status != ended && !s.keepsTime(gap) {
+			r.noted.add(extent{Cause: Gap, Span: batch.Span{From: s.last, To: min(sample.T-1, restored)}}, sample.Series)
+		}
 		switch {
 		case s.replica != b.HAReplica:
 			flags, p.handover = flags|inherited, max(p.handover, sample.T)

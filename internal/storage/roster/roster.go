@@ -46,7 +46,7 @@ type Roster struct {
 	clock        int64
 	pressedUntil [Full + 1]int64 // by pressure
 	listening    int64           // timers count from here at the earliest
-	epochFloor   uint64          // every new epoch is above it
+	epochFloor   uint64          // the time of the last restore. Every new epoch is above it
 	producers    []*Producer
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due

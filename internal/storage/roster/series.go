@@ -104,7 +104,15 @@ func (s *series) usual(otherwise int64) int64 {
 }
 
 // shortOf returns a time just before the sample that follows another, however the sender's timer jitters.
-func shortOf(t, interval int64) int64 { return t + interval - min(interval/10, 1000) }
+func shortOf(t, interval int64) int64 { return t + interval - jitter(interval) }
+
+func jitter(interval int64) int64 { return min(interval/10, 1000) }
+
+// keepsTime reports whether a gap is a whole number of the series' intervals, or those are not known.
+func (s *series) keepsTime(gap int64) bool {
+	interval := s.interval()
+	return interval == 0 || (gap+jitter(interval))%interval <= 2*jitter(interval)
+}
 
 // skips reports whether a gap before the series' next sample means that some are missing. A long one does. A
 // short one does only if it keeps to a schedule, since a sender that merely drifts has left nothing out.
