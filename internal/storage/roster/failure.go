@@ -67,7 +67,7 @@ func (p *Producer) failedUntil(i int32) (recovered int64, failed bool) {
 // stillFails reports whether a series' target is failing. A scraper that starts during a failure has never
 // seen the series, and so gives it no stale marker.
 func (p *Producer) stillFails(i int32) bool {
-	return slices.ContainsFunc(p.failures, func(f failure) bool { return f.to == batch.Forever && scrapes(f.up, p.names.At(int(i))) })
+	return slices.ContainsFunc(p.failures, func(f failure) bool { return f.to == batch.Forever && scrapes(f.up, p.name(i)) })
 }
 
 // targets lists the ups that have not ended.
