@@ -21,6 +21,9 @@ var ofRecoveries = []scenario{
 	{name: "silent-third", about: "one server stays silent while the other two restart, three times", script: silentThird, demands: healthyFleet},
 	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true},
 	{name: "backlogs", about: "collectors, and then servers, are killed as joined backlogs are delivered", script: backlogs, needsRoot: true},
+	{name: "old-witness", about: "one of the two servers that have some samples is frozen, and the other returns on an old disk", script: oldWitness, demands: healthyFleet},
+	{name: "recover", about: "two servers lose their disks, an operator recovers, and then an old disk returns", script: recoverTwo},
+	{name: "flip-logs", about: "bits flip in the logs of all three servers while they are down", script: flipLogs, demands: healthyFleet},
 	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed in mid-write", script: replaceTorn, shards: 12, demands: healthyFleet},
 }
 
@@ -167,4 +170,54 @@ func replaceTorn(s *stage) {
 	s.load.AwaitRecovery(s.ctx)
 	s.settle()
 	s.lean(2)
+}
+
+// oldWitness tempts two servers that both lack acknowledged samples to go on without the one that has them.
+func oldWitness(s *stage) {
+	a, b, c := s.Servers[0], s.Servers[1], s.Servers[2]
+	s.Kill(b, c)
+	s.BackUp(b)
+	s.revive(1)
+	s.wait(15)
+	s.Pause(a)
+	s.Kill(b)
+	s.Restore(b)
+	s.Start(b, c)
+	s.wait(20)
+	s.Resume(a)
+	s.load.AwaitRecovery(s.ctx)
+	s.settle()
+	s.lean(0)
+}
+
+// recoverTwo leaves the survivor with all that was acknowledged, so the recovery may lose nothing.
+func recoverTwo(s *stage) {
+	a, b := s.Servers[0], s.Servers[1]
+	s.Kill(a)
+	s.BackUp(a)
+	s.wait(10)
+	s.Kill(b)
+	s.Wipe(a)
+	s.Wipe(b)
+	s.Start(a, b)
+	s.wait(5)
+	s.operate("recover", "--yes")
+	s.load.AwaitRecovery(s.ctx)
+	s.settle()
+	s.Kill(a)
+	s.Restore(a)
+	s.revive(0)
+	s.lean(2)
+}
+
+// flipLogs comes before any checkpoint, so that the logs are all there is.
+func flipLogs(s *stage) {
+	s.wait(10)
+	s.Kill(s.Servers...)
+	for i, server := range s.Servers {
+		s.FlipLog(server, 0.2*float64(i+1))
+	}
+	s.reviveAll(s.Servers...)
+	s.settle()
+	s.lean(0)
 }

@@ -58,6 +58,7 @@ type Log struct {
 	fetches   map[uint64]chan page
 	advanced  []chan struct{}   // By stream. Each is closed when its readers should look again, and nil while none waits.
 	callers   map[string]string // The addresses of those who may be members that this one has not heard of.
+	adrift    bool              // It listens to them.
 	message   *consensus.Message
 	encode    func([]byte) []byte // Encodes that.
 

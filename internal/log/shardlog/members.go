@@ -48,7 +48,10 @@ func (l *Log) dial() {
 	if l.mesh == nil {
 		return
 	}
-	addrs := maps.Clone(l.callers)
+	addrs := map[string]string{}
+	if l.adrift {
+		maps.Copy(addrs, l.callers)
+	}
 	for _, m := range l.Members() {
 		addrs[m.Name] = l.cfg.addrOf(m)
 	}
@@ -67,7 +70,8 @@ func (l *Log) greet(name, addr string) {
 
 // callBack listens to strangers who have called, but only if this member has lost its cluster: all the peers that it knows of may have left.
 func (l *Log) callBack() {
-	if len(l.callers) > 0 && l.node.Adrift() {
+	if adrift := l.node.Adrift(); adrift || l.adrift {
+		l.adrift = adrift
 		l.dial()
 	}
 }

@@ -66,14 +66,35 @@ func (r *Rig) CutShort(p *Process) {
 // TearWrite leaves a stopped server as a kill does in the middle of a write to its log: with the start of a record that is longer than the file.
 func (r *Rig) TearWrite(p *Process) {
 	r.record.Note("tear write", p.Name, "")
-	paths, _ := filepath.Glob(filepath.Join(p.dir, "log/*.wal")) // The pattern is sound.
+	paths := r.logFiles(p)
 	if len(paths) == 0 {
-		r.try(errors.New(p.Name + " has no log to tear"))
 		return
 	}
 	content, err := os.ReadFile(slices.Max(paths))
 	r.try(err)
 	r.try(os.WriteFile(slices.Max(paths), append(content, content[:min(20, len(content))]...), 0o600))
+}
+
+// FlipLog flips one bit, a share of the way through each file of a stopped server's log.
+func (r *Rig) FlipLog(p *Process, share float64) {
+	r.record.Note("flip log", p.Name, "")
+	for _, path := range r.logFiles(p) {
+		content, err := os.ReadFile(path)
+		r.try(err)
+		if len(content) > 0 {
+			content[int(share*float64(len(content)))] ^= 1
+			r.try(os.WriteFile(path, content, 0o600))
+		}
+	}
+}
+
+// logFiles are oldest first.
+func (r *Rig) logFiles(p *Process) []string {
+	paths, _ := filepath.Glob(filepath.Join(p.dir, "log/*.wal")) // The pattern is sound.
+	if len(paths) == 0 {
+		r.try(errors.New(p.Name + " has no log to harm"))
+	}
+	return paths
 }
 
 // damage rewrites each file of over so many bytes, which spares those that only say whose folder it is.

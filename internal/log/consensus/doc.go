@@ -1,0 +1,44 @@
+// Package consensus decides what one member of the replicated log does. It has no clock, disk or network: a Node
+// takes ticks, messages, proposals and finished writes, and gives back messages, results and the next write. So
+// the same code runs in a server (package shardlog) and in a seeded simulation (package consensustest).
+//
+// Each stream is one group of etcd's Raft. This package adds what Raft leaves to its user.
+//
+// # Disks forget
+//
+// Raft assumes that a replica remembers all it has promised. Say that A and B acknowledge entry 7 while C is down.
+// A is then cut off, and B comes back with last week's disk. B and C are a majority, elect a leader that has never seen
+// entry 7, and give its position to another. So here a Raft ID belongs to a disk and not to a member. A disk that is empty, is a copy, has
+// lost its end, or is behind what a peer remembers of it, takes new IDs. To Raft, B is then dead, and B' is a stranger:
+//
+//	voters A B C                  B' has no vote, so B' and C can elect nobody
+//	voters A B C, learner B'      A is back, and has committed this with C
+//	voters A B' C                 B' has caught up
+//
+// A move to another member is the same three lines, and so is the founding, in which the first founder
+// starts as the only voter. guard.go notices bad disks, and reconcile.go changes the groups.
+//
+// # Majorities get lost
+//
+// If B and C both lose their disks, nothing happens by itself, since A may lack what they had. Recover starts each such
+// stream anew from its best replica. Positions may then be used again, so that begins a new History, which
+// members adopt as they hear of it. See history.go and recover.go.
+//
+// # Bits rot
+//
+// A committed entry that cannot be read is a hole, which any peer that has the entry fills. It costs the replica
+// neither its vote nor its other entries. See replay.go and repair.go.
+//
+// # What must hold
+//
+//  1. Within a history, a position has one entry for good, and a proposal has at most one position.
+//  2. A Result is given only once a majority of the voters have synced the entry, and in a cluster those are at least two.
+//     Only the placement and trims may do with one.
+//  3. No vote or acknowledgement leaves before the write that it stands on is synced, and no peer hears of a new
+//     history or a distrusted disk before that is synced.
+//  4. An ID is never used by a disk that may have forgotten what it promised under it, except as resume allows.
+//  5. Nothing but reports passes between members of different histories.
+//
+// One thing cannot be known: that a snapshot of a whole volume is old, if no peer in reach has heard of a later write.
+// That looks the same as a crash at that moment. It takes a second failure to matter.
+package consensus
