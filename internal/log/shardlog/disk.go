@@ -10,7 +10,7 @@ import (
 const (
 	// syncSpacing is the least time from the start of one write to that of the next. A sync costs more than the
 	// entries in it, and so does each round of messages that it sets off, so under load a short wait saves much.
-	syncSpacing = 4 * time.Millisecond
+	syncSpacing = time.Millisecond
 
 	retryWrite   = 500 * time.Millisecond
 	compactEvery = 2 * time.Second

@@ -57,6 +57,7 @@ func (c *checker) gaps(a *answer) {
 		excused = excused || c.happened(record.Contested, p.ID, c.begin, a.returned) && slices.ContainsFunc(p.writes, func(w *write) bool {
 			return a.asked.After(w.sent.Add(inHand)) && c.stillInHand(w, a.asked) // A frozen twin has what is missing.
 		})
+		excused = excused || c.recoveredAround(a.grid.start-window.Milliseconds()-1, a.grid.end)
 		if a.hasGap(p.ID) && a.grid.start <= a.grid.end && !excused && !p.lacks(a.grid.start-window.Milliseconds()-1, a.grid.end) {
 			c.broke(Named, a.Sent, "%s: %s has a gap, though no scrape that the answer reads is missing", a, p.ID)
 		}
@@ -71,6 +72,12 @@ func (c *checker) gaps(a *answer) {
 			}
 		}
 	}
+}
+
+// recoveredAround reports whether some time from one to another lies between the loss of a majority and its recovery.
+func (c *checker) recoveredAround(from, to int64) bool {
+	return c.happened(record.MajorityLost, "", c.begin, time.UnixMilli(to).Add(inHand+interval)) &&
+		!c.happened(record.Recovered, "", c.begin, time.UnixMilli(from).Add(-inHand))
 }
 
 // failed reports whether scrapes were tried in a hole, so that up has all of its samples.

@@ -69,7 +69,7 @@ func (c *checker) mayLack(a *answer, p *history, t int64) bool {
 	}
 	_, soonAtRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(inHand))
 	_, atRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(-interval))
-	return complete < t+workload.Interval || soonAtRisk || atRisk || p.lacks(t, t)
+	return complete < t+workload.Interval || soonAtRisk || atRisk || p.lacks(t, t) || c.recoveredAround(t, t)
 }
 
 // underCovered applies the rule of min_coverage to a group, given which of the absent are incomplete.

@@ -67,6 +67,9 @@ const (
 	Misjudged = "misjudged" // an answer about the troubled producers is not borne out by what they produced
 	Tallied   = "tallied"   // all those answers have been checked
 	BackingUp = "backup"    // a backup of the cluster begins
+
+	MajorityLost = "majority lost"   // The cluster cannot know that it lost nothing from now,
+	Forced       = "recovery forced" // until this.
 )
 
 // A Scrape is one reply of a target to a collector.
