@@ -203,7 +203,7 @@ func recoverTwo(s *stage) {
 	s.Start(a, b)
 	s.wait(5)
 	s.operate("recover", "--yes")
-	s.record.Note(record.Recovered, "", "")
+	s.record.Note(record.Forced, "", "")
 	s.load.AwaitRecovery(s.ctx)
 	s.settle()
 	s.Kill(a)

@@ -77,7 +77,7 @@ func (c *checker) gaps(a *answer) {
 // recoveredAround reports whether some time from one to another lies between the loss of a majority and its recovery.
 func (c *checker) recoveredAround(from, to int64) bool {
 	return c.happened(record.MajorityLost, "", c.begin, time.UnixMilli(to).Add(inHand+interval)) &&
-		!c.happened(record.Recovered, "", c.begin, time.UnixMilli(from).Add(-inHand))
+		!c.happened(record.Forced, "", c.begin, time.UnixMilli(from).Add(-inHand))
 }
 
 // failed reports whether scrapes were tried in a hole, so that up has all of its samples.
