@@ -532,3 +532,13 @@ before its first seal had its group withheld back to the beginning of time. All 
 ## A gap depended on the order of its samples
 
 **Found** by seed 35 there. Two samples 1.45 intervals apart were no gap if they came in order, but left one if the first came late. **Fixed**: both ways take an interval and a half.
+
+## A recovery's gap did not reach a mirror
+
+**Found** by the simulation on the real log, in 6 of 300 seeds. A replica that replayed the log past a recovery noted the gap before it had published the record before, so the gap went out with that one.
+A mirror that already had that position never got it, and would have answered clean. **Fixed**: the shard publishes first.
+
+## A restore left a series with one sample unwithheld
+
+**Found** by an end-to-end test, once servers started fast enough for a backup to hold a single scrape. Such a series has no known interval, so its gap was named and did not count against coverage.
+**Fixed**: what a restore may have lost always counts.

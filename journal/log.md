@@ -1,5 +1,7 @@
 # The log: JetStream, and the guard that makes it safe
 
+*Since this was written, the log has moved to [etcd's Raft](raft.md).*
+
 Code: `internal/shardlog`, on nats-server 2.15.3. Figures marked "research" come from the spike that chose JetStream.
 
 ## The problem

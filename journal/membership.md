@@ -1,5 +1,7 @@
 # Membership: three copies on N servers, and moving them
 
+*Since this was written, the log has moved to [etcd's Raft](raft.md). The placement and its planner are as described here. What is said of NATS and the guard is history.*
+
 Code: `internal/shardlog` (`layout/` decides; `balance.go` and `place.go` act), `internal/server/members.go`. For operators:
 [docs/operating.md](../docs/operating.md#adding-and-removing-servers).
 
