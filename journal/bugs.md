@@ -535,7 +535,7 @@ before its first seal had its group withheld back to the beginning of time. All 
 
 ## A recovery's gap did not reach a mirror
 
-**Found** by the simulation on the real log, in 6 of 300 seeds. A replica that replayed the log past a recovery noted the gap before it had published the record before, so the gap went out with that one.
+**Found** by the simulation on the real log, in 7 of 300 seeds. A replica that replayed the log past a recovery noted the gap before it had published the record before, so the gap went out with that one.
 A mirror that already had that position never got it, and would have answered clean. **Fixed**: the shard publishes first.
 
 ## A restore left a series with one sample unwithheld

@@ -95,6 +95,7 @@ believed by a member that has no cluster yet or has lost all its peers.
 | a bit flipped in entries that nobody reads | A long record that failed its checksum halfway was returned, half zeros, beside an error that the caller dropped. | The error is heeded, and no data comes with it. |
 | each disk wiped as soon as the last server voted | In the middle of a swap the old ID is still needed. A member then took that over and killed its new one. | A server is not ready until the swap is over. |
 | two disks wiped while the third server ran | It still led one stream for a second, so the recovery passed that by. | A recovery waits until such a leader has stepped down. |
+| seed 2239 | A leader that had swapped itself out was the only one to know it, a third voter had lost its disk, and the other two waited for ever for its vote. | A replica without a leader learns of committed changes from its peers' reports. |
 | recoveries in `tools/sim` | A replica that replayed the log past a recovery published the gap one record early, and its mirrors never got it. | See [bugs.md](bugs.md). |
 
 1,500 seeds of `internal/log/consensus` pass, each with three storms of lost messages, power cuts, bad disks, moves and recoveries. `tools/sim` keeps its instant log for its scripts and

@@ -336,7 +336,11 @@ var scenarios = map[string]struct {
 // TestRandomFaults harms the network and the processes without limit. Only one disk is spoiled at a time,
 // but others may be down meanwhile, so that the spoiled one is at times all that a majority could be made with.
 func TestRandomFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	run := []uint64{2239} // It once failed.
+	for i := range *seeds {
+		run = append(run, *firstSeed+i)
+	}
+	for _, seed := range run {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := started(t, seed, 3+int(seed%3))

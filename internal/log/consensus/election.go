@@ -76,3 +76,17 @@ func (r *replica) tick() {
 	}
 	r.drain()
 }
+
+// learnCommit has a replica without a leader take a change of members from a peer that knows it to be committed.
+// A leader that was swapped out may be the only one who does. It can then no longer stand, and its longer log
+// keeps it from voting for those who think that they still need it.
+func (r *replica) learnCommit() {
+	for _, theirs := range r.node.others(r.stream) {
+		// Of two logs that end in the same term, one begins with the other.
+		if commit := min(theirs.Commit, r.Last.Index); theirs.Conf.Index > r.Conf.Index && theirs.Last.Term == r.Last.Term && commit > r.Commit {
+			r.Commit = commit
+			r.promise()
+			r.start()
+		}
+	}
+}

@@ -262,6 +262,7 @@ func (n *Node) review() {
 		if r.leading() {
 			r.balance()
 		} else if r.leader == 0 {
+			r.learnCommit()
 			r.resume()
 			n.advance(r.stream)
 		}
