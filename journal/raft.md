@@ -8,18 +8,19 @@ Code: `internal/log`, starting with `consensus/doc.go`. The JetStream log is in 
 
 ## Both logs, measured
 
-Each pair ran at the same moment on one 32-core machine with one disk, which other work kept at a load of 60 to 90. CPU and bytes repeat within 6%. Tails do not.
+Each pair ran at the same moment on one 32-core machine with one disk, which other work kept at a load of 60 to 140. CPU and tails follow that load, so compare only within a pair.
+JetStream's first run is the commit before the change, and the others are `50974e4`.
 
 **Whole servers.** The reference workload at an eighth, ingest only: 184,000 samples a second through a gateway, 32 shards, three servers, summed over a minute.
 
 | | JetStream | Raft |
 | --- | --- | --- |
-| cores | 2.01; 1.90 at `50974e4` | **1.04 to 1.11** |
+| cores, in four pairs | 2.01, 1.90, 1.66, 1.35 | **1.11, 1.09, 0.96, 0.75** |
 | resident memory | 3.5 GiB | **2.4 GiB** |
-| written to disk | 16 to 17 MB/s | **7 to 8 MB/s** |
-| garbage | 41 to 43 MB/s | 42 to 45 MB/s |
+| written to disk | 15 to 17 MB/s | **7 to 8 MB/s** |
+| garbage | 39 to 43 MB/s | 41 to 45 MB/s |
 | ack p50 / p99 of pushes on time, ms; syncs 4 ms apart | 29 / 68, and 32 / 219 | 32 / 73, and 34 / 359 |
-| the same, with syncs 1 ms apart, as now | ROWOLD | ROWNEW |
+| the same, with syncs 1 ms apart, as now | 32 / 219, 35 / 95 and 58 / 512 | 32 / 259, 34 / 96 and 51 / 358 |
 | ack p99 over 14 s in which a server is killed | 1,422 ms | **125 ms** |
 | ack p99 over 20 s in which one is frozen | **2,771 ms** | 3,885 ms |
 | longest wait of one steady pusher, frozen | 2.1 s | **0.8 s** |
@@ -59,10 +60,10 @@ In a profile the log is a third of a server that only ingests, and most of that 
 | --- | --- |
 | Pebble, the database | Writes each entry at least twice, and keeps tables in memory for data that is read once and deleted in minutes. |
 | Prometheus's `wlog` | Cannot read one record by its offset, nor go on after damage. |
-| **Pebble's `record` package** | Chosen. It has checksums and can be picked up at any 32 KB block. It brings six modules that we do not otherwise use, and takes long over a wrong checksum, so failed blocks are remembered. |
+| **Pebble's `record` package** | Chosen. It has checksums and can be picked up at any 32 KB block. It brings half a dozen modules that we do not otherwise use, and takes long over a wrong checksum, so failed blocks are remembered. |
 
 All streams share the segments. A segment goes when less than a thirty-second of it is still wanted, and that part is written again. Every write ends with the Raft state of the streams that it
-touched, and several times a second with that of all. So a flipped bit costs one write's entries, which peers supply, and not the vote. Only damage to the last quarter of a second makes the disk a lost one.
+touched, and several times a second with that of all. So a flipped bit costs one write's entries, which peers supply, and not the vote. Only damage to the last few writes makes the disk a lost one.
 
 ## The guard against disks that forget
 
@@ -98,7 +99,7 @@ believed by a member that has no cluster yet or has lost all its peers.
 | seed 2239 | A leader that had swapped itself out was the only one to know it, a third voter had lost its disk, and the other two waited for ever for its vote. | A replica without a leader learns of committed changes from its peers' reports. |
 | recoveries in `tools/sim` | A replica that replayed the log past a recovery published the gap one record early, and its mirrors never got it. | See [bugs.md](bugs.md). |
 
-1,500 seeds of `internal/log/consensus` pass, each with three storms of lost messages, power cuts, bad disks, moves and recoveries. `tools/sim` keeps its instant log for its scripts and
+6,000 seeds of `internal/log/consensus` pass, each with three storms of lost messages, power cuts, bad disks, moves and recoveries. `tools/sim` keeps its instant log for its scripts and
 old seeds, and runs a quarter as many again on the real one (`TestOnRaft`).
 
 **Open.** A leader reads old entries for a lagging peer while it holds the log's one lock, which a cold, slow disk could stretch into an election. Seed 363 of `TestOnRaft` (1 in 400) has a query refused as stale

@@ -185,9 +185,10 @@ func oldWitness(s *stage) {
 	s.Start(b, c)
 	s.wait(20)
 	s.Resume(a)
-	s.load.AwaitRecovery(s.ctx)
-	s.settle()
-	s.lean(0)
+	if s.load.AwaitRecovery(s.ctx) {
+		s.settle()
+		s.lean(0)
+	}
 }
 
 // recoverTwo leaves the survivor with all that was acknowledged, so the recovery may lose nothing.
