@@ -12,6 +12,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [derived-summaries](derived-summaries.md): the first design, in which summaries were updated with each batch and never saved
 - [leases](leases.md): how an acknowledged sample gets into every later answer, on any server
 - [clocks](clocks.md): one time for the cluster, which a wrong wall clock cannot move
+- [readings](readings.md): why a query costs no more when thousands of its producers are absent
 - [mirrors](mirrors.md): shards on three servers, and answers from any
 
 ## Getting samples in

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -37,7 +38,7 @@ func describe(absent []roster.Absentee, complete []*roster.Catalog) (lines []str
 
 // The scopes last, and share cohorts, while they are read at new and old positions with all sorts of demands.
 func FuzzAReadingIsThatOfItsNaiveTwin(f *testing.F) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -52,9 +53,9 @@ func FuzzAReadingIsThatOfItsNaiveTwin(f *testing.F) {
 		for _, q := range queries {
 			scopes = append(scopes, roster.NewScope(q))
 		}
-		for range 300 + 900*(seed%4/3) { // Series are forgotten only after a quarter of an hour.
+		for step := range 300 + 900*(seed%8/7) { // Series are forgotten only after a quarter of an hour.
 			fleet.Step(calm)
-			for range rng.IntN(6) {
+			for i := rng.IntN(6); i > 0 && (step < 300 || step > 800); i-- {
 				q, position := rng.IntN(len(queries)), r.Position()-min(r.Position()-1, []uint64{0, 0, 0, 1, 2, 40}[rng.IntN(6)])
 				compare(t, rng, r, queries[q], scopes[q], position, fleet.Now)
 			}
@@ -92,4 +93,26 @@ func compare(t *testing.T, rng *rand.Rand, r *roster.Roster, q []roster.Selector
 	if got.Watermark >= d.Time && position == r.Position() && !r.Await(scope, position, d.Time, d.Staleness) && !strings.Contains(g, "absent") {
 		t.Fatalf("%v at %d: a rule would wait, though it is complete", q, position)
 	}
+}
+
+func TestAnOldCutDoesNotSeeAMemberWhoseSeriesWereForgottenAndCameAgain(t *testing.T) {
+	r, limits, q := roster.New("instance"), roster.DefaultLimits(), []roster.Selector{selector("__name__", "x")}
+	limits.Late, limits.Retire = time.Minute, time.Minute
+	x, scope, now := []labels.Labels{labels.FromStrings("__name__", "x", "instance", "a")}, roster.NewScope(q), int64(rostertest.Start)
+	for step := range 1400 {
+		now += 2000
+		r.Begin(r.Position()+1, now)
+		r.Tick(limits, false)
+		if step == 0 || step == 1399 {
+			rostertest.Push(r, now, x, rostertest.One)
+		}
+		for _, id := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} { // With fewer, the scope would start afresh.
+			rostertest.Push(r, now, []labels.Labels{labels.FromStrings("__name__", "y", "instance", id)}, rostertest.One)
+		}
+		r.Publish()
+		if step == 0 {
+			scope.Size(r)
+		}
+	}
+	compare(t, rand.New(rand.NewPCG(1, 0)), r, q, scope, r.Position()-1, now)
 }

@@ -93,6 +93,9 @@ func (f *Fleet) newHost(depot string) *host {
 			h.series = append(h.series, labels.FromStrings(append([]string{"instance", id, "depot", depot, "__name__"}, kind...)...))
 		}
 	}
+	for full := f.rng.IntN(4) == 0; full && len(h.series) < f.limits.MaxSeries; {
+		h.series = append(h.series, labels.NewBuilder(h.series[0]).Set("__name__", fmt.Sprint("filler", len(h.series))).Labels())
+	}
 	return h
 }
 
@@ -122,8 +125,10 @@ func (f *Fleet) rosterOf(h *host) *roster.Roster {
 
 func (f *Fleet) harm(i int) {
 	h := f.hosts[i]
-	switch f.rng.IntN(12) {
+	switch f.rng.IntN(16) {
 	case 0:
+		h.trouble, h.troubleUntil = flooding, f.Now+f.rng.Int64N(2)
+		f.send(h)
 		f.rosterOf(h).Check(&batch.Batch{Producer: h.series[0].Get("instance"), Kind: batch.Retire})
 		fallthrough
 	case 1, 2:
@@ -132,6 +137,18 @@ func (f *Fleet) harm(i int) {
 		h.series[1] = labels.NewBuilder(h.series[1]).Set("code", fmt.Sprint(200+f.rng.IntN(3))).Labels()
 	case 4:
 		Push(f.rosterOf(h), h.next-Interval*(2+f.rng.Int64N(5)), h.series, One)
+	case 5: // It is early, which takes its seal back.
+		h.next -= Interval * 9 / 10
+	case 6:
+		for _, other := range f.hosts {
+			if other.trouble == cutOff && other.next < f.Now { // A trickle gets through.
+				Push(f.rosterOf(other), other.next, other.series[:1], One)
+			}
+		}
+	case 7:
+		if all := f.rosterOf(h).Producers(); len(all) > 0 {
+			all[f.rng.IntN(len(all))].SetRepaired(f.rng.IntN(2) == 0)
+		}
 	default:
 		h.trouble, h.troubleUntil = trouble(f.rng.IntN(int(troubles))), f.Now+f.rng.Int64N(120_000)
 	}
