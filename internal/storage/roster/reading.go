@@ -180,9 +180,11 @@ func (g *Reading) RetiredAbsent(yield func(*Absentee) bool) {
 // Complete yields the catalogs of the required producers that are not in Absent.
 func (g *Reading) Complete() iter.Seq[*Catalog] {
 	return func(yield func(*Catalog) bool) {
+		probe := new(Absentee)
 		for _, r := range g.Rolls {
 			for _, c := range r.Catalogs {
-				i, lacks := slices.BinarySearchFunc(r.Lines, &Absentee{Catalog: c, head: headOf(c.ID)}, byID)
+				probe.Catalog, probe.head = c, headOf(c.ID)
+				i, lacks := slices.BinarySearchFunc(r.Lines, probe, byID)
 				if (!lacks || r.Lines[i].State != Retired && !g.window.names(r, i)) && !yield(c) {
 					return
 				}
