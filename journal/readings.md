@@ -2,7 +2,7 @@
 
 Each query looked at every producer that it could match, and copied, sorted and grouped every absent one, which took two thirds of a server when a region went dark.
 Now the roster makes one shared line for a producer when it falls silent, queries with the same producers share one reading that follows those changes, and coverage is kept as counts by group and time.
-With 10,000 of 40,000 hosts dark, a panel about the whole fleet takes @DARK@ µs instead of 20,490, which is what it takes with nobody absent.
+With 10,000 of 40,000 hosts dark, a panel about the whole fleet takes 351 µs instead of 20,490, against 310 with nobody absent.
 
 ## The design
 
@@ -18,18 +18,37 @@ With 10,000 of 40,000 hosts dark, a panel about the whole fleet takes @DARK@ µs
 
 ## Numbers
 
-`BenchmarkAbsent` in `internal/query` refreshes four panels about the whole fleet every 5 s, through the engine and its results cache, with 8 shards. The figures are the median µs for one panel, at `c97ba07` and after.
+`BenchmarkAbsent` in `internal/query` refreshes four panels about the whole fleet every 5 s, through the engine and its results cache, with 8 shards. The figures are the median µs for one panel, at `c97ba07` and at `e277529`, which is the next commit.
 *First* is the first viewer of a refresh, who also pays for the new step and for what has changed. *Again* is every other viewer. The machine was shared and busy, so differences under a factor of two mean little.
 
-@TABLE@
+| hosts | absent | first, before | after | again, before | after | again with a full certificate, before | after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | none | 98 | 70 | 32 | 6 | 27 | 4 |
+| 5,000 | 20 dark | 139 | 73 | 70 | 10 | 57 | 8 |
+| 5,000 | 20 flapping | 360 | 344 | 90 | 15 | 64 | 10 |
+| 5,000 | 1,000 dark | 2,121 | 105 | 1,928 | 18 | 1,804 | 317 |
+| 5,000 | 1,000 gaps | 2,479 | 103 | 1,890 | 18 | 2,464 | 419 |
+| 5,000 | 1,000 flapping | 2,422 | 1,768 | 1,259 | 28 | 1,054 | 182 |
+| 40,000 | none | 367 | 310 | 224 | 6 | 196 | 5 |
+| 40,000 | 20 dark | 410 | 296 | 256 | 10 | 233 | 9 |
+| 40,000 | 20 flapping | 646 | 472 | 278 | 16 | 234 | 10 |
+| 40,000 | 1,000 dark | 3,324 | 381 | 2,592 | 10 | 2,838 | 341 |
+| 40,000 | 1,000 gaps | 3,189 | 419 | 2,634 | 17 | 3,288 | 860 |
+| 40,000 | 1,000 flapping | 3,946 | 1,751 | 2,423 | 22 | 2,504 | 216 |
+| 40,000 | 10,000 dark | 20,490 | 351 | 19,750 | 17 | 20,894 | 7,391 |
+| 40,000 | 10,000 gaps | 34,264 | 288 | 34,807 | 36 | 55,997 | 9,529 |
+| 40,000 | 10,000 flapping | 33,818 | 16,749 | 21,960 | 44 | 21,734 | 7,508 |
 
 *Dark* hosts stay silent. Those with *gaps* lost half a minute and are back. Of *flapping* ones, about half are new at every refresh, and each returns with a revision.
 
+Two things changed later. Lines got the first 16 bytes of their IDs, so that ordering them misses the cache once and not three times: a full certificate of 1,000 dark hosts now takes 111 to 233 µs, one of 10,000 takes 2,106, and one of 10,000 with gaps still 8,914.
+And summaries are now repaired by the query that reads them, which the first viewer of a flapping fleet pays for: 7,400 µs with 1,000 absent, and 27,700 with 10,000.
+
 | | before | after |
 | --- | --- | --- |
-| 50,130 prepared expressions on 40,000 hosts | 434 MiB | @MEM@ MiB, most of it syntax trees |
-| one step of an alerting rule on the whole fleet, with 5,000 dead (`BenchmarkRoster`) | 7.8 ms with shared readings alone | @RULE@ |
-| roster, coverage and naming, in a server's profile of the judge's `incident.yaml` at 0.06 with `--brief 0.9` | not run at this scale | 1.3% |
+| 50,130 prepared expressions on 40,000 hosts | 434 MiB | 189 MiB, most of it syntax trees |
+| one step of an alerting rule on the whole fleet, with 5,000 dead (`BenchmarkRoster`) | 7.8 ms with shared readings alone | 0.9 ms; 2.9 ms in a run on a busier machine |
+| roster, coverage and naming, in a server's profile of the judge's `incident.yaml` at 0.06 with `--brief 0.9` | not run at this scale | 1.2 to 1.3% |
 
 ## What still grows
 
