@@ -7,6 +7,9 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 )
 
 // archiveSoon archives any series that has been idle for twenty minutes.
@@ -97,5 +100,27 @@ func TestADamagedArchiveIsRepairedFromItsOtherCopy(t *testing.T) {
 	f.forget()
 	if _, err := readAll(f.db, math.MinInt64); !errors.Is(err, ErrDamaged) {
 		t.Errorf("with neither copy, reading returned %v", err)
+	}
+}
+
+func TestEndedSeriesLeaveMemoryEarlyWhileItIsTight(t *testing.T) {
+	least := leastArchived
+	leastArchived = 1
+	t.Cleanup(func() { leastArchived = least })
+	f := start(t)
+	f.churn(0, 3)
+	roomy := f.db.Series()
+	f.db.cfg.Tight = func() bool { return true }
+	f.churn(3, 4)
+	if tight := f.db.Series(); roomy != 3*128 || tight != 128 {
+		t.Errorf("%d series were in memory, and then %d", roomy, tight)
+	}
+	f.check()
+}
+
+func TestALapsedReferenceNeedsItsLabels(t *testing.T) {
+	app := start(t).db.Appender(t.Context())
+	if _, err := app.Append(12345, labels.EmptyLabels(), 1, 1); !errors.Is(err, storage.ErrNotFound) || app.Commit() != nil {
+		t.Errorf("got %v", err)
 	}
 }

@@ -14,6 +14,9 @@ import (
 	"vouch/internal/storage/rawstore/catalog"
 )
 
+// archiveAfterIfTight is in place of archiveAfter while memory is tight.
+const archiveAfterIfTight = hour / 4
+
 // These are variables for tests.
 var (
 	archiveAfter  = 25 * hour // beyond the usual limit on late samples, so that few series come back

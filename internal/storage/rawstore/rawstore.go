@@ -55,6 +55,7 @@ type Config struct {
 	RetentionBytes int64         // zero sets no limit
 	Peers          Peers         // nil if there are no other replicas
 	Clock          *clock.Clock  // for retention
+	Tight          func() bool   // reports whether memory is short; may be nil
 }
 
 // State is what the owner keeps in a checkpoint beside the samples.

@@ -27,8 +27,12 @@ func (db *DB) Mark() (*Mark, error) {
 	if err != nil {
 		return nil, err
 	}
+	wait := archiveAfter
+	if db.cfg.Tight != nil && db.cfg.Tight() {
+		wait = archiveAfterIfTight
+	}
 	db.mu.RLock()
-	idle := min(db.newest(), db.cfg.Clock.Now().UnixMilli()) - archiveAfter
+	idle := min(db.newest(), db.cfg.Clock.Now().UnixMilli()) - wait
 	db.mu.RUnlock()
 	before := db.names.Load()
 	names, series := before.next(db.cfg.Dir, dropped, idle)

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 )
@@ -181,6 +182,7 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		Dir:            r.dir,
 		ProducerLabel:  cfg.ProducerLabel,
 		Retention:      cfg.Retention,
+		Tight:          func() bool { return cfg.Pressure != nil && cfg.Pressure() >= roster.Tight },
 		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
 		Peers:          lenders{r},
 		Clock:          cfg.Clock,
