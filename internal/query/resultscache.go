@@ -78,6 +78,14 @@ func (t *track) add(step int, point []byte) {
 	t.ends = append(t.ends, uint32(len(t.text)))
 }
 
+var tracks = sync.Pool{New: func() any { return new(track) }}
+
+// clone leaves room for the few points by which a track grows before it slides.
+func (t *track) clone() track {
+	const points, pointBytes = 3, 40
+	return track{append(make([]byte, 0, len(t.text)+points*pointBytes), t.text...), append(make([]uint32, 0, len(t.ends)+points), t.ends...)}
+}
+
 // keep drops all but the steps from first up to end.
 func (t *track) keep(first, end int) {
 	from, to := t.end(first), t.end(end)
@@ -224,16 +232,24 @@ func (m *resultsCache) extend(g engine.Grid, r result) {
 	m.grid.End = g.End
 	m.bounds, m.annotated = append(m.bounds, r.bounds...), append(m.annotated, r.annotated...)
 	step := func(t int64) int { return int((t - m.grid.Start) / g.Step) }
-	point := make([]byte, 0, 64)
+	point, room := make([]byte, 0, 64), tracks.Get().(*track)
+	defer tracks.Put(room)
 	for _, s := range r.value.(promql.Matrix) {
 		i, ok := slices.BinarySearchFunc(m.series, s.Metric, func(s *cachedSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
 		if !ok {
 			head := promjson.AppendLabels([]byte(`{"metric":`), s.Metric)
 			m.series = slices.Insert(m.series, i, &cachedSeries{labels: s.Metric, head: head})
 		}
+		floats := &m.series[i].floats
+		if !ok { // A whole range is written where there is room, and then copied to just its size.
+			floats, *room = room, track{room.text[:0], room.ends[:0]}
+		}
 		for _, p := range s.Floats {
 			point = promjson.AppendPoint(point[:0], p.T, p.F)
-			m.series[i].floats.add(step(p.T), point)
+			floats.add(step(p.T), point)
+		}
+		if !ok && len(s.Floats) > 0 {
+			m.series[i].floats = room.clone()
 		}
 		for _, p := range s.Histograms {
 			point = promjson.AppendHistogramPoint(point[:0], p.T, p.H)
@@ -254,7 +270,11 @@ func (m *resultsCache) size() (bytes int64) {
 
 // appendData writes the API's `data` for the steps from first up to end, less what is withheld.
 func (m *resultsCache) appendData(dst []byte, first, end int, withheld *withholding) (_ []byte, empty bool) {
-	dst = append(dst, `{"resultType":"matrix","result":[`...)
+	size := 64
+	for _, s := range m.series {
+		size += 32 + len(s.head) + len(s.floats.text) + len(s.histograms.text)
+	}
+	dst = append(slices.Grow(dst, size), `{"resultType":"matrix","result":[`...)
 	start, hasBare, index := len(dst), false, coverage.NewIndex(*withheld)
 	var spans []batch.Span
 	for _, s := range m.series {

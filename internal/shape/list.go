@@ -2,6 +2,7 @@ package shape
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -60,9 +61,12 @@ func (l List) At(i int) labels.Labels {
 	if len(l.common) == 0 {
 		return l.shapes[i]
 	}
-	b := labels.NewScratchBuilder(16)
-	return Join(&b, l.shapes[i], l.common)
+	b := builders.Get().(*labels.ScratchBuilder)
+	defer builders.Put(b)
+	return Join(b, l.shapes[i], l.common)
 }
+
+var builders = sync.Pool{New: func() any { return new(labels.ScratchBuilder) }}
 
 // All returns all the labels of every series.
 func (l List) All() []labels.Labels {

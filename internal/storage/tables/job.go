@@ -101,7 +101,14 @@ func retractable(n need, position uint64) bool {
 
 // plan lists the units of the pieces, with those that can share a read side by side.
 func (j *Job) plan() {
-	j.units, j.next = j.units[:0], 0
+	most := 0
+	for _, p := range j.pieces {
+		most += 2 * len(p.changes)
+		if !p.repairing {
+			most += len(p.feeders)
+		}
+	}
+	j.units, j.next = slices.Grow(j.units[:0], most), 0
 	add := func(p *piece, f *feeder, position uint64, first, last int64) {
 		if g := stepsReading(p.table, p.grid, first, last); g.Start <= g.End {
 			j.units = append(j.units, unit{p, f, position, g})
@@ -122,12 +129,12 @@ func (j *Job) plan() {
 		}
 	}
 	if len(j.pieces) > 1 {
-		j.units = byProducer(j.units)
+		sortByProducer(j.units)
 	}
 }
 
-// byProducer is a counting sort, as a step has a hundred units for each producer.
-func byProducer(units []unit) []unit {
+// sortByProducer is a counting sort, as a step has a hundred units for each producer.
+func sortByProducer(units []unit) {
 	var starts []int
 	for _, u := range units {
 		starts = append(starts, make([]int, max(0, int(u.feeder.index)+2-len(starts)))...)
@@ -136,15 +143,16 @@ func byProducer(units []unit) []unit {
 	for i := 1; i < len(starts); i++ {
 		starts[i] += starts[i-1]
 	}
-	n := len(units)
-	units = slices.Grow(units, n)[:2*n]
-	copy(units[n:], units[:n])
-	for _, u := range units[n:] {
-		units[starts[u.feeder.index]] = u
+	places := make([]int32, len(units))
+	for i, u := range units {
+		places[i] = int32(starts[u.feeder.index])
 		starts[u.feeder.index]++
 	}
-	clear(units[n:])
-	return units[:n]
+	for i := range units {
+		for to := places[i]; int(to) != i; to = places[i] {
+			units[i], units[to], places[i], places[to] = units[to], units[i], places[to], to
+		}
+	}
 }
 
 // Step does one producer's work, or stores the results and reports that there is no more.

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	labelset "vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -18,7 +19,7 @@ func (c *Catalog) Fingerprints() []uint32 {
 	prints := make([]uint32, 0, c.series)
 	for _, p := range c.producers {
 		for _, e := range p.byShape {
-			prints = append(prints, Fingerprint(join(&builder, c.shapes[e.shape], p.Common)))
+			prints = append(prints, Fingerprint(labelset.Join(&builder, c.shapes[e.shape], p.Common)))
 		}
 	}
 	slices.Sort(prints)
@@ -77,7 +78,7 @@ func (c *Catalog) Adopt(from *Catalog, id bundle.ID, since int64) {
 		if s == vacant || old.Spans[slot].Last < since {
 			continue
 		}
-		p, rest := c.prepare(join(new(labels.ScratchBuilder), from.shapes[s], old.owner.Common))
+		p, rest := c.prepare(labelset.Join(new(labels.ScratchBuilder), from.shapes[s], old.owner.Common))
 		if m.owner == nil {
 			m.owner, p.Bundles, c.bundles[id] = p, slices.Insert(p.Bundles, 0, m), m
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	labelset "vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -142,7 +143,7 @@ func (c *Catalog) Labels(ref storage.SeriesRef) (_ labels.Labels, ok bool) {
 	if !m.has(slot) {
 		return labels.EmptyLabels(), false
 	}
-	return join(new(labels.ScratchBuilder), c.shapes[m.Shapes[slot]], m.owner.Common), true
+	return labelset.Join(new(labels.ScratchBuilder), c.shapes[m.Shapes[slot]], m.owner.Common), true
 }
 
 // Bundles lists them all.
@@ -157,8 +158,8 @@ func (c *Catalog) find(b *labels.ScratchBuilder, l labels.Labels) storage.Series
 	if p == nil {
 		return 0
 	}
-	rest, shared := without(b, l, p.Common)
-	if i, found := p.search(c.byLabels[rest]); found && shared == len(p.Common) {
+	hasAll := labelset.Split(b, l, p.Common)
+	if i, found := p.search(c.byLabels[b.Labels()]); found && hasAll {
 		return p.byShape[i].bundle.Ref(int(p.byShape[i].slot))
 	}
 	return 0
@@ -166,34 +167,6 @@ func (c *Catalog) find(b *labels.ScratchBuilder, l labels.Labels) storage.Series
 
 func (p *producer) search(s shape) (int, bool) {
 	return slices.BinarySearchFunc(p.byShape, s, func(e entry, s shape) int { return cmp.Compare(e.shape, s) })
-}
-
-// without returns the labels that are not in common, and counts those that are.
-func without(b *labels.ScratchBuilder, l labels.Labels, common []labels.Label) (rest labels.Labels, shared int) {
-	b.Reset()
-	l.Range(func(label labels.Label) {
-		if slices.Contains(common, label) {
-			shared++
-		} else {
-			b.Add(label.Name, label.Value)
-		}
-	})
-	return b.Labels(), shared
-}
-
-// join is the reverse of without.
-func join(b *labels.ScratchBuilder, rest labels.Labels, common []labels.Label) labels.Labels {
-	b.Reset()
-	rest.Range(func(l labels.Label) {
-		for ; len(common) > 0 && common[0].Name < l.Name; common = common[1:] {
-			b.Add(common[0].Name, common[0].Value)
-		}
-		b.Add(l.Name, l.Value)
-	})
-	for _, l := range common {
-		b.Add(l.Name, l.Value)
-	}
-	return b.Labels()
 }
 
 // Add enters a series that Find does not know. No selection has it until it has a sample.
@@ -221,11 +194,11 @@ func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 		l.Range(func(label labels.Label) { p.Common = append(p.Common, label) })
 		c.producers, c.byID[p.ID], c.indexes = append(c.producers, p), p, nil
 	}
-	rest, shared := without(&c.builder, l, p.Common)
-	if shared < len(p.Common) {
+	if !labelset.Split(&c.builder, l, p.Common) {
 		c.narrow(p, l)
+		labelset.Split(&c.builder, l, p.Common)
 	}
-	return p, rest
+	return p, c.builder.Labels()
 }
 
 func (c *Catalog) place(m *members, slot int, rest labels.Labels) {
@@ -248,7 +221,7 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 		}
 	}
 	for _, e := range p.byShape {
-		c.bundles[e.bundle].Shapes[e.slot] = c.intern(join(&c.builder, c.shapes[e.shape], moved))
+		c.bundles[e.bundle].Shapes[e.slot] = c.intern(labelset.Join(&c.builder, c.shapes[e.shape], moved))
 	}
 	p.Common, c.indexes = kept, nil
 	c.index(p)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	labelset "vouch/internal/shape"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -26,7 +27,7 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 	var builder labels.ScratchBuilder
 	err := c.match(ctx, span, matchers, func(s *selection) {
 		for _, h := range s.hits {
-			all = append(all, Series{join(&builder, s.shapes[h.shape], s.common), h.ref, h.span})
+			all = append(all, Series{labelset.Join(&builder, s.shapes[h.shape], s.common), h.ref, h.span})
 		}
 	})
 	return all, err
