@@ -19,9 +19,9 @@ import (
 // Most of it comes just after each step, when the cores are busiest, and Go would collect it then.
 // So a collection that is due before the next lull is made in this one.
 const (
-	collectEvery   = 20 * time.Second
-	leastSpareHeap = 64 << 20
-	mostSpareShare = 0.4 // of the live heap
+	collectEvery                    = 4 * time.Second
+	leastSpareHeap                  = 64 << 20
+	leastSpareShare, mostSpareShare = 0.2, 0.8 // of the live heap
 	// usableShare of that room is sure to be filled before Go starts a collection.
 	usableShare = 0.75
 
@@ -83,7 +83,7 @@ type pacer struct{ percent int }
 
 // pace is given the garbage of the last step.
 func (p *pacer) pace(h heap, garbage float64, step time.Duration, inLull bool) {
-	spare := max(leastSpareHeap, min(garbage*collectEvery.Seconds()/step.Seconds(), h.live*mostSpareShare))
+	spare := max(leastSpareHeap, h.live*leastSpareShare, min(garbage*collectEvery.Seconds()/step.Seconds(), h.live*mostSpareShare))
 	if percent := int(min(400, 100*spare/h.live)); percent > p.percent+2 || percent < p.percent-2 { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 		p.percent = percent
