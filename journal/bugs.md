@@ -542,3 +542,17 @@ A mirror that already had that position never got it, and would have answered cl
 
 **Found** by an end-to-end test, once servers started fast enough for a backup to hold a single scrape. Such a series has no known interval, so its gap was named and did not count against coverage.
 **Fixed**: what a restore may have lost always counts.
+## A frozen collector's last sample vouched for the freeze
+
+**Found** by seed 2243 of the simulation with restores. A collector that woke up sent one sample from before the freeze, under a seal from after it. The sample was taken to show that its scrapes had resumed,
+so the time between was clean until the next one. After a freeze of over 15 minutes its series were ended meanwhile, and the gap was never named.
+**Fixed**: a sample that is more than an interval behind its batch's seal vouches for nothing after it.
+
+## A refused backlog passed for a replay
+
+**Found** by seed 8193. A sample over `--max-late` was not named if its series had a newer one, since it might have been saved before. **Fixed**: it is named if its collector has never sealed that time, or its series is known to lack it.
+
+## A producer with nothing to wait for held the watermark
+
+**Found** by seed 7153. One sample shortened a producer's interval, which made all its series overdue in the review that had just found it live. No timer was left, so every query that could match it was stale until its next sample.
+**Fixed**: a producer that is waited for always has a timer, or else is absent.

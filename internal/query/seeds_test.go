@@ -2,7 +2,10 @@ package query_test
 
 // Each of these is the core of a failure that the simulation found.
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // restore has the shards take all that came after their present position to be lost.
 func (s *scene) restore() {
@@ -40,4 +43,48 @@ func TestAGapIsTheSameInWhateverOrderItsSamplesCome(t *testing.T) {
 			s.want(`sum(x)`, 140, "1")
 		})
 	}
+}
+
+func TestALastSampleFromBeforeAFreezeDoesNotVouchForIt(t *testing.T) {
+	s := newScene(t)
+	own := &sender{series: `x{instance="a"} 1`, every: 15, scrapes: true, stream: 1}
+	s.senders["own"] = own
+	s.until(60)
+	delete(s.senders, "own")
+	s.until(1100)
+	s.send(own, 75, own.series)
+	s.until(1105)
+	s.send(own, 1105, "")
+	s.want(`sum(x) or vector(0)`, 600, "incomplete; a down")
+	s.senders["own"] = own
+	s.until(1125)
+	s.want(`sum(x) or vector(0)`, 600, "incomplete; a gap")
+}
+
+func TestABacklogThatIsTooOldIsNamedThoughItsSeriesHasGoneOn(t *testing.T) {
+	s := newScene(t)
+	s.Limits.Late = time.Minute
+	own := &sender{series: `x{instance="a"} 1`, scrapes: true, stream: 1}
+	s.until(10)
+	s.send(own, 10, own.series)
+	s.until(100)
+	s.send(&sender{}, 95, own.series)
+	if s.send(own, 25, own.series) != 1 {
+		t.Fatal("it was taken")
+	}
+	s.send(own, 100, own.series)
+	s.want(`count_over_time(x[1m])`, 30, "incomplete; a limited")
+}
+
+func TestAProducerWhoseSeriesAreAllOverdueHoldsNoWatermark(t *testing.T) {
+	s := newScene(t)
+	s.senders["b"] = &sender{series: `x{instance="b"} 1`, every: 5}
+	by := &sender{}
+	s.until(40)
+	s.send(by, 2, `x{instance="a"} 1`)
+	s.send(by, 40, "x{instance='a'} 1\ny{instance='a'} 1")
+	s.until(82)
+	s.send(by, 47, `x{instance="a"} 1`) // Its interval was 38 s, and is now 7 s.
+	s.until(200)
+	s.want(`sum(x)`, 200, "incomplete; a absent")
 }

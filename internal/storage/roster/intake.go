@@ -168,8 +168,7 @@ func (in *Intake) countEnding() (n int) {
 
 // noteLimited notes a sample that a limit has refused, unless it may be a replay of one that is saved.
 func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
-	p := in.Producer
-	if s.T <= batch.Never || s.isMarker() || s.Series >= 0 && s.T <= p.series[s.Series].last {
+	if s.T <= batch.Never || s.isMarker() || in.mayBeSaved(s) {
 		return
 	}
 	// It lasts until after the next is due, so that no step passes for complete between two refusals.
@@ -186,6 +185,18 @@ func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
 	} else {
 		a.unlisted = a.unlisted.include(l)
 	}
+}
+
+// mayBeSaved reports whether a sample's series has gone past it, and nothing shows that it went past without it.
+func (in *Intake) mayBeSaved(s Sample) bool {
+	p := in.Producer
+	if s.Series < 0 || s.T > p.series[s.Series].last || in.batch.Kind == batch.Sequenced && s.T > in.stream.sealed {
+		return false
+	}
+	// Any other absence stays as it is, and goes on naming the sample.
+	return !slices.ContainsFunc(p.absences, func(a *Absence) bool {
+		return a.untimed && a.From < s.T && s.T <= a.To && a.series.has(s.Series)
+	})
 }
 
 // slowest is the interval that a refused series is taken to have: the longest of its producer's, since it may
@@ -370,6 +381,8 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	}
 	if sample.isMarker() {
 		flags |= stale
+	} else if b.Kind == batch.Sequenced && b.Seal > sample.T+s.usual(firstInterval)+p.times.Overdue.Milliseconds() {
+		flags |= unsealed // It may be the last from before a freeze, in which scrapes were missed.
 	}
 	if s.status > overdue {
 		p.setStatus(s, overdue) // It is waited for again once it is on time.

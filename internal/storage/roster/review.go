@@ -78,6 +78,10 @@ func (r *Roster) review(p *Producer, news bool) {
 		r.setState(p, Absent)
 	}
 	v.seal()
+	if p.state == Live && p.due == batch.Forever { // Its new interval has made all overdue, and no timer would ever free its seal.
+		r.setState(p, Absent)
+		v.seal()
+	}
 	r.record(p)
 }
 

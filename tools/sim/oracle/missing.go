@@ -63,16 +63,31 @@ func (v *view) partly() bool {
 	return slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && s.last().t < v.through })
 }
 
-// delay is the most that can be taken for a sender's usual delay: that of two samples in a row.
+// delay is the most that can be taken for a sender's usual delay: that of two samples in a row, or of the oldest
+// new ones in two batches in a row, since a sender may flush less often than it samples.
 func (v *view) delay() (most int64) {
 	for _, s := range v.saved {
-		before := int64(0)
-		for _, x := range s.samples {
-			late := v.log[x.position].clock - x.t
-			most, before = max(most, min(late, before, longestDelay)), late
+		for _, samples := range [][]sample{s.samples, s.firstOfBatches()} {
+			before := int64(0)
+			for _, x := range samples {
+				late := v.log[x.position].clock - x.t
+				most, before = max(most, min(late, before, longestDelay)), late
+			}
 		}
 	}
 	return most
+}
+
+// firstOfBatches returns, newest first, the oldest sample of each batch among those that extended the series.
+func (s series) firstOfBatches() (first []sample) {
+	for _, x := range slices.Backward(s.samples) {
+		if n := len(first); n == 0 || x.position < first[n-1].position {
+			first = append(first, x)
+		} else if x.position == first[n-1].position {
+			first[n-1] = x
+		}
+	}
+	return first
 }
 
 // reach is no less than how far before its steps an expression's windows begin.

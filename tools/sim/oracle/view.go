@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// longestRhythm is the most that a pusher is waited for beyond Limits.Overdue.
+// longestRhythm is the most that a pusher is waited for beyond Limits.Overdue, unless it keeps to a longer interval.
 const longestRhythm = 300_000
 
 // A view is one producer at a cut, as far as one query is concerned.
@@ -56,7 +56,7 @@ func (v *view) add(s *series, selectors [][]*labels.Matcher) {
 			continue
 		}
 		if n := len(at.samples); n > 0 && x.pushed {
-			v.rhythm = max(v.rhythm, min(v.gapBefore(at.samples, x), longestRhythm))
+			v.rhythm = max(v.rhythm, rhythmAt(at.samples, x))
 		}
 		at.samples, v.through = append(at.samples, x), max(v.through, x.t)
 	}
@@ -69,17 +69,21 @@ func (v *view) add(s *series, selectors [][]*labels.Matcher) {
 	}
 }
 
-// gapBefore is the longest of the two gaps that led up to x when it arrived.
-func (v *view) gapBefore(earlier []sample, x sample) (gap int64) {
-	seen := 0
-	for _, e := range slices.Backward(earlier) {
-		if e.position <= x.position {
-			if gap, x, seen = max(gap, x.t-e.t), e, seen+1; seen == 2 {
-				break
-			}
+// rhythmAt is the longest of the two gaps that led up to x when it arrived. Beyond longestRhythm, they are a
+// usual interval only if they are alike.
+func rhythmAt(earlier []sample, x sample) int64 {
+	var gaps []int64
+	for i := len(earlier) - 1; i >= 0 && len(gaps) < 2; i-- {
+		if e := earlier[i]; e.position <= x.position {
+			gaps, x = append(gaps, x.t-e.t), e
 		}
 	}
-	return gap
+	gaps = append(gaps, 0, 0)
+	least, most := min(gaps[0], gaps[1]), max(gaps[0], gaps[1])
+	if most <= least+least/50 {
+		return most
+	}
+	return min(most, longestRhythm)
 }
 
 func selected(selectors [][]*labels.Matcher, l labels.Labels) bool {
