@@ -16,6 +16,8 @@ type NaiveReading struct {
 }
 
 func (r *Roster) NaiveRead(selectors []Selector, position uint64, d Demand) (g NaiveReading) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
 	s := NewScope(selectors)
 	now, _ := r.at(position)
 	g.Watermark = min(now.clock, r.forgottenSeal(position, d.Reads.From))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,4 +116,36 @@ func TestAnOldCutDoesNotSeeAMemberWhoseSeriesWereForgottenAndCameAgain(t *testin
 		}
 	}
 	compare(t, rand.New(rand.NewPCG(1, 0)), r, q, scope, r.Position()-1, now)
+}
+
+func TestReadersShareACohortWhileTheRosterMovesOn(t *testing.T) {
+	fleet := rostertest.New(rand.New(rand.NewPCG(1, 0)), 1, 60)
+	r, d := fleet.Rosters[0], roster.Demand{Reads: batch.Span{From: batch.Never, To: batch.Forever}, Time: batch.Forever, Staleness: 60_000}
+	positions := make(chan uint64, 8)
+	var readers sync.WaitGroup
+	for _, name := range []string{"x", "up"} {
+		q := []roster.Selector{selector("__name__", name)}
+		scope := roster.NewScope(q)
+		for range 2 {
+			readers.Go(func() {
+				for position := range positions {
+					got := roster.Reading{Watermark: batch.Forever}
+					_, err := r.Read(scope, position, d, &got)
+					r.FirstRevised(scope, position)
+					want := r.NaiveRead(q, position, d)
+					if err != nil || got.Watermark != want.Watermark || got.Required != want.Required || len(slices.Collect(got.Absent)) != len(want.Absent) {
+						t.Errorf("%s at %d: %+v, %v, want %+v", name, position, got, err, want)
+					}
+				}
+			})
+		}
+	}
+	for range 300 {
+		fleet.Step(100)
+		for range 4 {
+			positions <- r.Position()
+		}
+	}
+	close(positions)
+	readers.Wait()
 }
