@@ -4,12 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"vouch/tools/faults/produced"
@@ -24,12 +21,7 @@ var (
 )
 
 func runFleet(t *testing.T, seed uint64) (*fleet, error) {
-	dir, err := os.MkdirTemp("", "vouch-sim")
-	if err != nil {
-		t.Error(err)
-	}
-	defer os.RemoveAll(dir)
-	f, all := newFleet(seed, dir), slices.Sorted(maps.Keys(sourceTroubles))
+	f, all := newFleet(seed, t.TempDir()), slices.Sorted(maps.Keys(sourceTroubles))
 	troubles := []string{all[int(seed)%len(all)]}
 	for range seed / uint64(len(all)) % 4 {
 		troubles = append(troubles, pick(f.world, all...))
@@ -45,16 +37,12 @@ func runFleet(t *testing.T, seed uint64) (*fleet, error) {
 
 // TestFleets holds every answer to what was produced, and not only to what was saved.
 func TestFleets(t *testing.T) {
-	var (
-		next    atomic.Uint64
-		workers sync.WaitGroup
-		mu      sync.Mutex
-		reached = produced.Tally{}
-	)
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for n := next.Add(1); n <= *fleets; n = next.Add(1) {
-				seed := *first + n - 1
+	var mu sync.Mutex
+	reached := produced.Tally{}
+	t.Run("seed", func(t *testing.T) {
+		for seed := *first; seed < *first+*fleets; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
 				f, err := runFleet(t, seed)
 				if *fleets == 1 {
 					t.Log("\n" + strings.Join(f.story, "\n"))
@@ -63,16 +51,15 @@ func TestFleets(t *testing.T) {
 					t.Errorf("seed %d %v\nReplay it with: go test ./tools/sim -run Fleets -v -fleets 1 -first %d", seed, err, seed)
 				}
 				mu.Lock()
+				defer mu.Unlock()
 				for _, counts := range []map[string]int{f.reached, f.ledger.Tally()} {
 					for name, n := range counts {
 						reached[name] += n
 					}
 				}
-				mu.Unlock()
-			}
-		})
-	}
-	workers.Wait()
+			})
+		}
+	})
 	t.Log(reached)
 	for _, name := range append(slices.Collect(maps.Keys(sourceTroubles)), produced.Clean, produced.Withheld, produced.Short,
 		"named as absent", "named as failing", "named as limited", "named as gap") {
