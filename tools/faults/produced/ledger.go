@@ -160,6 +160,9 @@ func (s *Series) noteRefusal(t int64) {
 	p, every := s.producer, s.Every
 	for _, other := range p.series {
 		every = max(every, other.Every)
+		if i, _ := other.search(t + 1); i > 1 { // A series that has paused seems slower than it is.
+			every = max(every, min(60_000, other.samples[i-1].t-other.samples[i-2].t))
+		}
 	}
 	if t < s.samples[0].t+2*every {
 		every = max(every, 60_000)

@@ -46,11 +46,13 @@ func (c *check) lapsed(s *Series, last, t int64) bool {
 	})
 }
 
-// endedBy reports whether a series may have lapsed or been left out by a step, or its producer have been retired by marking
+// endedBy reports whether a series may have lapsed, been left out or been signed off by a step, or its producer have been retired by marking
 // all its series stale. What it lacked before is then no longer named at that step.
 func (c *check) endedBy(s *Series, t int64) bool {
 	lapsed := func(s *Series) bool { return c.lapsed(s, c.lastBy(s, t).t, t) }
-	return lapsed(s) || s.ended != nil && s.ended.t <= t || !slices.ContainsFunc(s.producer.series, func(other *Series) bool {
+	i, _ := s.search(t + 1)
+	signedOff := i > 0 && s.samples[i-1].marker() && s.Scraped && s.samples[i-1].sent == Never
+	return lapsed(s) || signedOff || s.ended != nil && s.ended.t <= t || !slices.ContainsFunc(s.producer.series, func(other *Series) bool {
 		i, _ := other.search(t + 1)
 		return i > 0 && !other.samples[i-1].marker() && !lapsed(other)
 	})
