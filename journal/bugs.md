@@ -556,3 +556,8 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 
 **Found** by seed 7153. One sample shortened a producer's interval, which made all its series overdue in the review that had just found it live. No timer was left, so every query that could match it was stale until its next sample.
 **Fixed**: a producer that is waited for always has a timer, or else is absent.
+
+## Series that quick OTLP exports left out were named as gaps
+
+**Found** by the OpenTelemetry SDK on a healthy fleet, where 2.4% of queries were refused. A series that was left out waits 2 s for a second request. If another export came in that time, it seemed to have missed one.
+**Fixed**: only the first export that leaves it out is judged.

@@ -71,9 +71,8 @@ func (c *check) selectSeries() error {
 	})
 	c.window = cmp.Or(c.window, lookback)
 	selectors := parser.ExtractSelectors(expr)
-	for _, key := range slices.Sorted(maps.Keys(c.series)) {
-		s := c.series[key]
-		if len(s.samples) > 0 && slices.ContainsFunc(selectors, func(all []*labels.Matcher) bool { return matches(s.Labels, all) }) {
+	for _, s := range c.all {
+		if len(s.samples) > 0 && s.samples[0].t <= c.Returned && slices.ContainsFunc(selectors, func(all []*labels.Matcher) bool { return matches(s.Labels, all) }) {
 			c.matching = append(c.matching, s)
 		}
 	}

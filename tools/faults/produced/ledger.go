@@ -40,6 +40,7 @@ var Stale = math.Float64frombits(value.StaleNaN)
 type Ledger struct {
 	mu        sync.Mutex // guards the rest, and every Series
 	series    map[string]*Series
+	all       []*Series // in the order that they came
 	producers map[string]*producer
 	tally     Tally
 }
@@ -102,7 +103,7 @@ func (l *Ledger) Series(set labels.Labels, h Habits) *Series {
 	if l.series[key] == nil {
 		p := l.producer(set.Get("instance"))
 		l.series[key] = &Series{Habits: h, Labels: set, ledger: l, producer: p}
-		p.series = append(p.series, l.series[key])
+		p.series, l.all = append(p.series, l.series[key]), append(l.all, l.series[key])
 	}
 	return l.series[key]
 }

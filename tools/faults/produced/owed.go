@@ -186,7 +186,9 @@ var (
 func (c *check) evaluate(hopeful bool, ended string) (result, error) {
 	var all []promql.Series
 	for i, s := range c.matching {
-		all = append(all, promql.Series{Metric: s.Labels, Floats: c.owed(s, hopeful, ended != "" && ended[i] == 1)})
+		if points := c.owed(s, hopeful, ended != "" && ended[i] == 1); points != nil {
+			all = append(all, promql.Series{Metric: s.Labels, Floats: points})
+		}
 	}
 	samples := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
