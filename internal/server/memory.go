@@ -17,6 +17,13 @@ func (s *server) pressure() roster.Pressure {
 	return roster.Roomy
 }
 
+func (s *server) requestBytes() int64 {
+	if b := s.Backend(); b != nil {
+		return b.Engine.RequestBytes()
+	}
+	return 0
+}
+
 // planBudget divides the summaries' share of memory among the shards that one of so many servers holds.
 func (t Tuning) planBudget(servers int) tables.Budget {
 	held := min(t.Shards, (t.Shards*placement.Replicas+servers-1)/servers)

@@ -81,7 +81,8 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Release()
-	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), memory: memory.Keeper{Size: cfg.Memory}, registry: prometheus.NewRegistry()}
+	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), registry: prometheus.NewRegistry()}
+	s.memory.Size, s.memory.Requests = cfg.Memory, s.requestBytes
 	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
 		return err
 	}
@@ -205,7 +206,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })
-	running.Go(func() { s.memory.Run(ctx, plan.BaseStep, b.Engine.RequestBytes) })
+	running.Go(func() { s.memory.Run(ctx, plan.BaseStep) })
 	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { s.reloadOnSignal(ctx, b.Ruler) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })

@@ -33,16 +33,21 @@ const (
 
 // A Keeper sizes the room for garbage, times its collection, and measures what stays.
 type Keeper struct {
-	Size Size
+	Size     Size
+	Requests func() int64 // the memory that they hold now
+
 	kept atomic.Int64
 }
 
-// Kept is the memory of series, summaries and caches: the least live heap of the last step, without that of requests.
-func (k *Keeper) Kept() int64 { return k.kept.Load() }
+// Kept is the memory of series, summaries and caches: the live heap without that of requests. It is the least
+// of the last step, so that a checkpoint or a merge costs no sample. Only a rise too steep for those counts at once.
+func (k *Keeper) Kept() int64 {
+	return max(k.kept.Load(), int64(readHeap().live)-k.Requests()-int64(k.Size)/12)
+}
 
-// Run is for one goroutine of a process, until ctx ends. requests returns what those hold. GOGC and
-// GOMEMLIMIT, if they are set, have the last word.
-func (k *Keeper) Run(ctx context.Context, step time.Duration, requests func() int64) {
+// Run is for one goroutine of a process, until ctx ends. GOGC and GOMEMLIMIT,
+// if they are set, have the last word.
+func (k *Keeper) Run(ctx context.Context, step time.Duration) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(k.Size - programBytes))
 	}
@@ -58,7 +63,7 @@ func (k *Keeper) Run(ctx context.Context, step time.Duration, requests func() in
 			return
 		}
 		h, look := readHeap(), next.Sub(next.Truncate(step))/period
-		kept[look] = max(0, int64(h.live)-requests())
+		kept[look] = max(0, int64(h.live)-k.Requests())
 		k.kept.Store(slices.Min(kept[:]))
 		if os.Getenv("GOGC") == "" {
 			pacer.pace(h, h.allocated-allocated[look], step, look == lull)
