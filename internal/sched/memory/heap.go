@@ -26,9 +26,6 @@ const (
 	usableShare = 0.75
 
 	looksInStep, lull = 6, 3 // the lull is at that look
-
-	// programBytes is about what the program's code takes, which Go's limit does not count.
-	programBytes = 64 << 20
 )
 
 // A Keeper sizes the room for garbage, times its collection, and measures what stays.
@@ -42,14 +39,14 @@ type Keeper struct {
 // Kept is the memory of series, summaries and caches: the live heap without that of requests. It is the least
 // of the last step, so that a checkpoint or a merge costs no sample. Only a rise too steep for those counts at once.
 func (k *Keeper) Kept() int64 {
-	return max(k.kept.Load(), int64(readHeap().live)-k.Requests()-int64(k.Size)/12)
+	return max(k.kept.Load(), int64(readHeap().live)-k.Requests()-k.Size.heap()/12)
 }
 
 // Run is for one goroutine of a process, until ctx ends. GOGC and GOMEMLIMIT,
 // if they are set, have the last word.
 func (k *Keeper) Run(ctx context.Context, step time.Duration) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(k.Size - programBytes))
+		debug.SetMemoryLimit(k.Size.heap())
 	}
 	var (
 		period    = step / looksInStep

@@ -8,7 +8,7 @@
 //     fills, the shards first forget ended series early, and at last refuse new ones, which certificates say.
 //   - Garbage gets room in proportion to the rate at which it comes, and Go's own limit is the last line.
 //
-// Of 4 GiB, series, summaries and caches may thus take 2.4, and requests and replies 1.1. The rest is for
+// Of 4 GiB, series, summaries and caches may thus take 2.3, and requests and replies 1.1. The rest is for
 // garbage and the program itself.
 package memory
 
@@ -38,23 +38,26 @@ func Available() Size {
 	return max(Least, Size(size/10*9))
 }
 
+// heap is what the shares are of. It leaves out the program's code, which Go's limit does not count.
+func (s Size) heap() int64 { return int64(s) - 96<<20 }
+
 // Requests is the share of all queries while they run.
-func (s Size) Requests() int64 { return int64(s) / 5 }
+func (s Size) Requests() int64 { return s.heap() / 5 }
 
 // Replies is the share of those that clients have yet to read, and again of those from other servers.
-func (s Size) Replies() int64 { return int64(s) / 25 }
+func (s Size) Replies() int64 { return s.heap() / 25 }
 
 // Results is the share of prepared queries and their cached points.
-func (s Size) Results() int64 { return int64(s) / 10 }
+func (s Size) Results() int64 { return s.heap() / 10 }
 
 // Summaries is their share, in all shards together.
-func (s Size) Summaries() int64 { return int64(s) / 5 }
+func (s Size) Summaries() int64 { return s.heap() / 5 }
 
 // Tight is how much may be kept before ended series are forgotten early.
-func (s Size) Tight() int64 { return int64(s) / 100 * 45 }
+func (s Size) Tight() int64 { return s.heap() / 100 * 45 }
 
 // Full is how much may be kept before new series are refused.
-func (s Size) Full() int64 { return int64(s) / 100 * 60 }
+func (s Size) Full() int64 { return s.heap() / 100 * 60 }
 
 // Set implements pflag.Value.
 func (s *Size) Set(text string) error {
