@@ -45,6 +45,8 @@ type prepared struct {
 
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
+	draft atomic.Pointer[draft]
+
 	uses, usedAt atomic.Int64
 	ownBytes     int64
 	cached       bool

@@ -194,6 +194,9 @@ func (a *attempt) fromBestSource(ctx context.Context) error {
 		if a.req.Source == certificate.Summary {
 			return failure
 		}
+		if answered, err := a.fromNewSummaries(ctx, failure); answered {
+			return err
+		}
 	}
 	return a.fromRaw(ctx)
 }

@@ -55,9 +55,9 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 	return slices.Compact(notes), deferred, nil
 }
 
-// mayWork shares out, among a query's parts, what it may compute without a turn in the exact budget.
+// mayWork shares out, among a query's parts and shards, what it may compute without a turn in the exact budget.
 func (a *attempt) mayWork() int64 {
-	return tables.SmallWork / int64(max(1, len(a.variant.Placeholders)/2))
+	return tables.SmallWork / int64(max(1, len(a.variant.Placeholders)*a.matchedShards()))
 }
 
 // askUntilFound tries each view's candidates in turn, and stays with the last.

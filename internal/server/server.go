@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/clock"
+	"vouch/internal/log/placement"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
@@ -163,7 +164,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	cores := spare.New(func() bool {
 		return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(apiv1.Ready)) == 0
 	})
-	cfg.Exact.Backfilling = cores.Wanted
+	// Where a server has every shard, a recurring query makes its own summaries, and need not give way to the backfill.
+	cfg.Exact.Backfilling = func() bool { return cores.Wanted() && len(s.members.all()) > placement.Replicas }
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,

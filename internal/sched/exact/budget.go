@@ -5,7 +5,8 @@
 // stream, so they cost time, not memory. Queries that cannot start at once wait in three lanes,
 // served in this order: alerts, people's recurring queries, people's first-time queries. The last
 // lane is nevertheless owed a quarter of the work. Within a lane cheap queries overtake costly
-// ones, but only those that came a few seconds before them.
+// ones, but only those that came a few seconds before them. A query that would wait for more than a few
+// seconds, at the pace of the last ones, is refused as it arrives.
 package exact
 
 import (
@@ -108,7 +109,11 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !t.started {
+	if t.hopeless {
+		return nil, refusal.New(refusal.Overloaded,
+			"too many queries are reading raw samples (%d running, %d waiting) for this one to get a turn soon; "+
+				"retry shortly, narrow it, or declare it in a plan set so that summaries answer it", s.running, s.waiting())
+	} else if !t.started {
 		s.withdraw(t)
 		return nil, refusal.New(refusal.Overloaded,
 			"too many queries are reading raw samples (%d running, %d waiting), and this one got no turn in %s; "+
@@ -123,6 +128,7 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		if giveWay && len(s.lanes[recurring]) > shortQueue {
 			b.rest(min(restFactor*time.Since(began), longestRest))
 		}
+		s.measured(t, time.Since(began))
 		s.finish(t)
 	}), nil
 }

@@ -21,8 +21,9 @@ type ticket struct {
 	cost int64
 	due  time.Time // a lane is served in this order
 
-	decided chan struct{} // closed once it is started, or pushed out of a full lane
-	started bool
+	decided  chan struct{} // closed once it is started, or pushed out of a full lane
+	started  bool
+	hopeless bool // it was refused on arrival
 }
 
 func newTicket(class Class, firstTime bool, samples int64, now time.Time, wait time.Duration) *ticket {
@@ -49,8 +50,9 @@ type scheduler struct {
 	running       int
 	costlyRunning int
 	costlySamples int64
-	owed          int64 // samples that first-timers may read out of turn, for having been passed over
-	resting       int   // while it is not zero, no recurring query starts
+	owed          int64   // samples that first-timers may read out of turn, for having been passed over
+	pace          float64 // how many times its estimate a query has lately taken; 0 until one has
+	resting       int     // while it is not zero, no recurring query starts
 }
 
 func (s *scheduler) arrive(t *ticket) {
@@ -59,11 +61,45 @@ func (s *scheduler) arrive(t *ticket) {
 	s.lanes[t.lane] = slices.Insert(queue, at, t)
 	s.dispatch()
 
-	if queue = s.lanes[t.lane]; len(queue) > s.Queue {
+	if t.hopeless = !t.started && s.waitFor(t) > s.Wait/2; t.hopeless {
+		s.withdraw(t)
+		close(t.decided)
+	} else if queue = s.lanes[t.lane]; len(queue) > s.Queue {
 		last := queue[len(queue)-1]
 		s.remove(last)
 		close(last.decided)
 	}
+}
+
+// waitFor estimates how long a ticket will wait, at the pace of the last queries.
+func (s *scheduler) waitFor(t *ticket) time.Duration {
+	var own, above int64 // in its lane, and in those that go first
+	for l, queue := range s.lanes[:t.lane+1] {
+		for _, o := range queue {
+			switch {
+			case o.costly() != t.costly():
+			case lane(l) < t.lane:
+				above += o.cost
+			case o.due.Before(t.due):
+				own += o.cost
+			}
+		}
+	}
+	if t.lane == firstTimers {
+		above = min(above, 3*(own+t.cost))
+	}
+	slots, ahead := s.Slots, own+above
+	if t.costly() {
+		slots, ahead = max(1, s.Slots-1), ahead+s.costlySamples/2
+	}
+	return time.Duration(s.pace * float64(ahead) * float64(sampleTime) / float64(slots))
+}
+
+// measured takes the time that a query has run. Each counts by its cost.
+func (s *scheduler) measured(t *ticket, took time.Duration) {
+	const memory = 10 * cheapCost
+	share := float64(t.cost) / float64(t.cost+memory)
+	s.pace += share * (min(10, float64(took)/float64(t.cost)/float64(sampleTime)) - s.pace)
 }
 
 // withdraw gives up the place of a ticket that has not started, which may have held others back.

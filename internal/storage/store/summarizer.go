@@ -50,6 +50,7 @@ func (s *summarizer) run(ctx context.Context) {
 			return
 		}
 	}
+	s.tables.SetConsult(s.copyFromAny)
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { s.keepHistory(ctx) })
@@ -108,12 +109,7 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 			s.rest(ctx, len(order) > 1 && order[1] == s.store.cfg.Name)
 			continue
 		}
-		// Any replica may have computed these steps for a query, or have kept them while this one was away.
-		for _, name := range slices.Backward(order) {
-			if name != s.store.cfg.Name && !work.Empty() {
-				s.copyFrom(ctx, name, work)
-			}
-		}
+		s.copyFromAny(ctx, work)
 		if order[0] != s.store.cfg.Name {
 			work.Overdue()
 		}
@@ -160,6 +156,16 @@ func (s *summarizer) order() []string {
 	return names
 }
 
+// copyFromAny asks each replica in turn. Any of them may have computed these steps for a query, or have
+// kept them while this one was away.
+func (s *summarizer) copyFromAny(ctx context.Context, work *tables.Work) {
+	for _, name := range slices.Backward(s.order()) {
+		if name != s.store.cfg.Name && !work.Empty() {
+			s.copyFrom(ctx, name, work)
+		}
+	}
+}
+
 // copyFrom takes what another replica has of the work. If it fails, the work stays as it was.
 func (s *summarizer) copyFrom(ctx context.Context, name string, work *tables.Work) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
@@ -180,9 +186,9 @@ func serveRuns(w http.ResponseWriter, req *http.Request, r *replica) {
 			return nil, errNotHere
 		}
 		return core.Tables().Reply(request, func() bool {
-			waited := now() < deadline && pause.Until(ctx, summarized, deadline-now())
+			pause.Until(ctx, summarized, lookEvery/10) // A query that computes steps raises no signal.
 			summarized = r.summarized.next()
-			return waited
+			return now() < deadline && ctx.Err() == nil
 		})
 	})(w, req)
 }

@@ -25,7 +25,7 @@ import (
 //	record   length, view, shed, runs..., CRC-32C
 //	run      position, block
 //
-//	request  dialect, plan version, in use, then for each need: view, first step, last step
+//	request  dialect, plan version, purpose, then for each need: view, first step, last step
 //	reply    dialect, newest position, busy, a bit for each producer whose partials were enough, records...
 //	file     dialect, history of the log, records...
 
@@ -49,7 +49,7 @@ func (w *Work) Request() []byte {
 	e := encoding.Encbuf{B: make([]byte, 0, 64+32*len(w.needs))}
 	e.PutUvarintStr(dialect)
 	e.PutUvarint64(w.t.Version())
-	e.PutByte(bit(!w.history))
+	e.PutByte(byte(w.purpose))
 	for _, n := range w.needs {
 		e.PutBytes(n.table.view.ID[:])
 		e.PutVarint64(n.grid.Start)
@@ -70,16 +70,16 @@ type wanted struct {
 	from, to int64
 }
 
-// Reply answers a request from what the tables have, and computes nothing. While new steps that were
+// Reply answers a request from what the tables have, and computes nothing. While steps that were
 // asked for are on their way, it calls wait, which may be nil, until that reports false.
 func (t *Tables) Reply(request []byte, wait func() bool) ([]byte, error) {
 	d := codec.NewDecoder(request)
 	if d.Text() != dialect {
 		return nil, errDialect
 	}
-	planVersion, inUse := d.Uvarint64(), d.Byte() == 1
-	all := t.parseWanted(&d, inUse)
-	for inUse && wait != nil && t.awaits(all) && wait() {
+	planVersion, why := d.Uvarint64(), purpose(d.Byte())
+	all := t.parseWanted(&d, why != forHistory)
+	for wait != nil && t.awaits(all, why) && wait() {
 	}
 	var records encoding.Encbuf
 	var joiner block.Joiner
@@ -125,7 +125,10 @@ func (t *Tables) parseWanted(d *codec.Decoder, inUse bool) (all []wanted) {
 }
 
 // awaits reports whether any of the steps is one that this replica is about to compute.
-func (t *Tables) awaits(all []wanted) bool {
+func (t *Tables) awaits(all []wanted, why purpose) bool {
+	if why != forNewSteps {
+		return why == forRead && slices.ContainsFunc(all, func(w wanted) bool { return w.table.supplying.Load() })
+	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	clock := t.clock.Load()
@@ -194,7 +197,7 @@ func (w *Work) Adopt(reply []byte, await func(position uint64)) error {
 	newest, busy, helped := d.Uvarint64(), d.Byte() == 1, d.Bytes()
 	producers, _, _ := w.t.roster.since(-1)
 	for i, p := range producers[:min(len(producers), 8*len(helped))] {
-		if p != nil && !w.history {
+		if p != nil && w.purpose == forNewSteps {
 			p.helped.Store(helped[i/8]>>(i%8)&1 == 1)
 		}
 	}

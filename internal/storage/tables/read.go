@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
@@ -14,7 +15,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// SmallWork is what a read may always do by itself, in samples. It takes some tens of milliseconds.
+// SmallWork is what a query may always have computed, in samples. It takes some tens of milliseconds.
 const SmallWork = 2_000_000
 
 // A ReadRequest is for one view's summaries, at times that are among its steps.
@@ -94,9 +95,55 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 		return ctx.Err()
 	}
 	if r.look(true) {
+		r.askPeers(ctx)
 		r.supply(ctx)
 	}
 	return r.err
+}
+
+// Consult asks the shard's other replicas for what they have of some work, and has it adopt their replies.
+type Consult func(context.Context, *Work)
+
+// SetConsult lets reads copy what a query has had computed on another server.
+func (t *Tables) SetConsult(c Consult) { t.consult.Store(&c) }
+
+// askPeers waits for no longer than it would take to do the work here.
+func (r *reader) askPeers(ctx context.Context) {
+	const sampleTime, least, most = 20 * time.Nanosecond, 10 * time.Millisecond, time.Second
+	consult, needs := r.consult.Load(), r.worthAsking()
+	if consult == nil || needs == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(least+time.Duration(r.work())*sampleTime, most))
+	defer cancel()
+	(*consult)(ctx, &Work{t: r.Tables, now: r.now.Load(), purpose: forRead, needs: needs, reader: r})
+}
+
+// worthAsking returns the needs, unless computing them is quicker than a round trip.
+func (r *reader) worthAsking() []need {
+	const roundTrip = 50_000 // in samples
+	if r.err != nil || r.work() < roundTrip {
+		return nil
+	}
+	return r.needs
+}
+
+func (r *reader) work() (work int64) {
+	for i := range r.needs {
+		work += r.needs[i].work()
+	}
+	return work
+}
+
+// survey sorts the table's runs into those that are sound and what is needed.
+func (r *reader) survey(published uint64) (runs []run) {
+	r.mu.RLock()
+	runs = r.table.runs
+	r.mu.RUnlock()
+	g, s := r.req.Grid, survey{Tables: r.Tables, position: r.position, published: published}
+	r.sound, r.needs, r.err = s.sort(r.table, runs, g.Start, g.End, r.sound[:0], r.needs[:0])
+	r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return !hasStepOf(g, n.grid) })
+	return runs
 }
 
 type reader struct {
@@ -125,7 +172,7 @@ func (r *reader) look(again bool) (work bool) {
 		r.mu.RUnlock()
 		return false
 	}
-	runs, oldest, eager, shed := tb.runs, tb.oldest(now.clock), tb.eager(now.clock), tb.shed
+	oldest, eager, shed := tb.oldest(now.clock), tb.eager(now.clock), tb.shed
 	r.mu.RUnlock()
 	r.table, r.x.Kind = tb, tb.view.Def.Merge.Kind
 	if !again {
@@ -137,11 +184,10 @@ func (r *reader) look(again bool) (work bool) {
 		r.x.Lacking = min(r.x.Lacking, g.Start)
 		return false
 	}
-	s := survey{Tables: r.Tables, position: r.position, published: now.position}
-	if r.sound, r.needs, r.err = s.sort(tb, runs, g.Start, g.End, r.sound[:0], r.needs[:0]); r.err != nil {
+	runs := r.survey(now.position)
+	if r.err != nil {
 		return false
 	}
-	r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return !hasStepOf(g, n.grid) })
 	if len(r.needs) == 0 {
 		r.give(r.sound)
 		return false
@@ -175,10 +221,7 @@ func imminent(n need, runs []run, earliest int64) bool {
 }
 
 func (r *reader) affordable() bool {
-	var work int64
-	for i := range r.needs {
-		work += r.needs[i].work()
-	}
+	work := r.work()
 	if work <= r.req.MayWork {
 		return true
 	}
@@ -195,7 +238,9 @@ func (r *reader) affordable() bool {
 
 // supply computes what is needed, and keeps it for the next reader.
 func (r *reader) supply(ctx context.Context) {
-	r.counts.onDemand.Add(1)
+	r.counts.onDemand.Add(uint64(min(1, len(r.needs))))
+	r.table.supplying.Store(true)
+	defer r.table.supplying.Store(false)
 	for needs := r.needs; len(needs) > 0 && r.err == nil; {
 		var some []need
 		r.mu.RLock()

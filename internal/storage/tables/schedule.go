@@ -92,12 +92,21 @@ func (t *Tables) Tend(copying bool, cores float64) {
 type Work struct {
 	t       *Tables
 	now     *moment
-	history bool
+	purpose purpose
 	tables  []*table
 	needs   []need
 	// peerBusy means that the replica which was asked has yet to finish its own history.
 	peerBusy bool
+	reader   *reader // if it is for one
 }
+
+type purpose byte
+
+const (
+	forHistory purpose = iota
+	forNewSteps
+	forRead
+)
 
 // Empty reports whether there is nothing to do.
 func (w *Work) Empty() bool { return len(w.needs) == 0 }
@@ -113,7 +122,7 @@ func (w *Work) Start() *Job {
 // NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
 // It also does the tables' housekeeping. One goroutine at a time may call it.
 func (t *Tables) NewSteps() *Work {
-	w := &Work{t: t, now: t.now.Load()}
+	w := &Work{t: t, now: t.now.Load(), purpose: forNewSteps}
 	t.review(w.now.clock)
 	limit := t.gathered(w.now.clock)
 	candidates, untidy := t.scan(limit, w.now.clock)
@@ -221,13 +230,18 @@ func (w *Work) survey() *survey {
 
 // refresh works out what the tables need, and notes which of them need nothing.
 func (w *Work) refresh(s *survey) {
+	if w.purpose == forRead {
+		w.reader.survey(s.published)
+		w.needs = w.reader.worthAsking()
+		return
+	}
 	w.needs = w.needs[:0]
 	var sound []run
 	for _, tb := range w.tables {
 		w.t.mu.RLock()
 		runs, from, due, closed := tb.runs, tb.oldest(w.now.clock), tb.due, tb.closed
 		w.t.mu.RUnlock()
-		if !w.history {
+		if w.purpose == forNewSteps {
 			from = max(from, due-recent)
 		}
 		first := len(w.needs)
@@ -249,7 +263,7 @@ func (w *Work) refresh(s *survey) {
 func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 	const mostNew = 4
 	isNew := func(n need) bool { return n.stale == nil && n.grid.End == due && n.grid.Len() <= mostNew }
-	if w.history {
+	if w.purpose == forHistory {
 		if tb.eager(w.now.clock) { // Its new steps and their repairs are seen to anyway.
 			needs = slices.DeleteFunc(needs, func(n need) bool {
 				return isNew(n) && len(tb.runs) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
@@ -276,7 +290,7 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 // History returns what the most valuable tables lack of their older steps. One goroutine at a time may call it.
 func (t *Tables) History() *Work {
 	const mostTables = 512
-	w := &Work{t: t, now: t.now.Load(), history: true}
+	w := &Work{t: t, now: t.now.Load(), purpose: forHistory}
 	var tables []*table
 	t.mu.Lock()
 	if s := &t.schedule; s.unfilled > 0 || w.now.clock >= s.historyAt || !t.tended.Load() {
@@ -304,7 +318,7 @@ func (w *Work) Overdue() {
 	w.t.mu.Lock()
 	defer w.t.mu.Unlock()
 	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
-		if !w.history {
+		if w.purpose == forNewSteps {
 			return n.stale != nil || n.table.shed || w.now.clock < n.table.dueAt+copyFor
 		} else if w.peerBusy {
 			n.table.askAfter = w.now.clock + 300

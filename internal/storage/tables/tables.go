@@ -45,6 +45,7 @@ type Tables struct {
 	lineages atomic.Uint64
 	copying  atomic.Bool // another replica computes the new steps
 	tended   atomic.Bool // somebody is calling Next
+	consult  atomic.Pointer[Consult]
 	counts   counts
 
 	mu       sync.RWMutex // guards the rest, and each table
@@ -66,14 +67,15 @@ type moment struct {
 
 // A table is one view's summaries in this shard.
 type table struct {
-	view   *plan.View
-	input  *input
-	every  int64         // its view's step
-	metric string        // of its first selector
-	busy   chan struct{} // held by a query that repairs it, so that others use the result
-	used   atomic.Int64  // when it was last read
-	reads  atomic.Int32  // since the last review of the budget
-	cost   atomic.Int64  // of one step, in nanoseconds
+	view      *plan.View
+	input     *input
+	every     int64         // its view's step
+	metric    string        // of its first selector
+	busy      chan struct{} // held by a query that repairs it, so that others use the result
+	supplying atomic.Bool   // that query is computing, so other replicas had better wait too
+	used      atomic.Int64  // when it was last read
+	reads     atomic.Int32  // since the last review of the budget
+	cost      atomic.Int64  // of one step, in nanoseconds
 
 	// The rest is guarded by Tables.mu.
 	history int64

@@ -1,0 +1,88 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+const (
+	// worthKeeping is the estimate, in samples, from which a query's work is kept in case it comes again.
+	// Below it, the exact path takes a few milliseconds.
+	worthKeeping = 200_000
+	// longestUnplanned bounds how far back such a query starts, as a shard lists its series for all that time.
+	longestUnplanned = 24 * time.Hour
+)
+
+// A draft is a plan for one query alone, which no other server knows.
+type draft struct {
+	query plan.Query
+	*plan.Plan
+}
+
+// fromNewSummaries answers a range query that the plan lacks, by making its summaries here and now. That
+// reads no more than the exact path would, and the result stays for the dashboard's next refresh, for its
+// other viewers, and for the plan once that has learned the query. It reports false if it has not answered.
+func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) (answered bool, err error) {
+	if failure.Reason != refusal.Unplanned || !a.worthSummarizing() {
+		return false, nil
+	}
+	q, why := a.recurrence()
+	if why != "" || q.Range > longestUnplanned {
+		return false, nil
+	}
+	q.Expr, q.Variant = a.variant.query.Expr, a.variant.query.Variant
+	p := a.draftFor(q)
+	for i, s := range a.shards {
+		for _, e := range p.Entries {
+			if a.scratch.matched[i] && !s.(*shard.Shard).Tables().Propose(e) {
+				return false, nil
+			}
+		}
+	}
+	real, checks := a.plan, a.answer.Certificate.Checks
+	a.plan, a.answer.Certificate.Checks = p, nil
+	failure, err = a.try(ctx)
+	a.plan = real
+	if failure != nil && err == nil {
+		a.answer.Certificate.Checks = checks
+		return false, nil
+	}
+	return true, err
+}
+
+func (a *attempt) worthSummarizing() bool {
+	if a.req.Grid.Step == 0 || a.variant == nil || a.query.lists != nil || a.evidence.Unplannable != nil || a.doubt.reason() != "" {
+		return false
+	}
+	if !slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return !p.OnGrid }) {
+		return false // The plan has it, and has its reasons not to answer.
+	}
+	perSeries := func(h *plan.Placeholder) bool { return h.Op == 0 } // Its summaries would be as large as its samples.
+	if slices.ContainsFunc(a.variant.Placeholders, perSeries) {
+		return false
+	}
+	for i, s := range a.shards {
+		if a.scratch.matched[i] && elsewhere(s) {
+			return false
+		}
+	}
+	reads := a.reads(a.req.Grid)
+	return a.sources(batch.Span{From: reads.From, To: min(reads.To, a.now)}).cost() >= worthKeeping
+}
+
+func (a *attempt) draftFor(q plan.Query) *plan.Plan {
+	if d := a.query.draft.Load(); d != nil && d.query.Step == q.Step && d.query.Variant == q.Variant && d.query.Range >= q.Range {
+		return d.Plan
+	}
+	q.Range += q.Range / 8
+	d := &draft{q, plan.Build(a.plan.Version, []plan.Query{q}, a.cfg.ProducerLabel, nil)}
+	a.query.draft.Store(d)
+	return d.Plan
+}
