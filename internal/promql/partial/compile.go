@@ -99,7 +99,13 @@ func (c *compiler) call(call *parser.Call) kernel {
 	if k.span == 0 || promql.FunctionCalls[call.Func.Name] == nil {
 		return nil
 	}
-	if call.Func.Name == "rate" || call.Func.Name == "increase" {
+	switch call.Func.Name {
+	case "rate":
+		k.per = call.Args[0].(*parser.MatrixSelector).Range.Seconds()
+	case "increase":
+		k.per = 1
+	}
+	if k.per != 0 {
 		c.noteNonCounters(k.series)
 	}
 	k.signature = unique.Make(fmt.Sprint(call.Func.Name, k.scalars, k.span, k.offset))

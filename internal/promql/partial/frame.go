@@ -31,6 +31,7 @@ type Frame struct {
 	grid    engine.Grid
 	cells   []cell
 	call    rangeCall
+	timing  timing
 	buckets promql.Buckets
 	state   summary.State
 	result  Result
@@ -44,7 +45,7 @@ func (f *Frame) Load(names shape.List, series []promql.Series) {
 	f.names, f.series, f.functionCaches, f.shared = names, series, f.functionCaches[:0], f.shared[:0]
 	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
 	clear(f.live)
-	f.far.archive = nil
+	f.far.archive, f.timing = nil, timing{windows: f.timing.windows}
 }
 
 // Evaluate computes the task's partials on g, which is a range grid.

@@ -22,6 +22,7 @@ type rangeKernel struct {
 	call         *parser.Call
 	scalars      []promql.Vector
 	span, offset int64
+	per          float64               // what an increase is divided by, in rate and increase
 	signature    unique.Handle[string] // the same for kernels that differ only in their series
 }
 
@@ -74,6 +75,14 @@ func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 
 // over appends a series' value at each step.
 func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
+	if k.per != 0 {
+		return k.rates(dst, f, series, g)
+	}
+	return k.calls(dst, f, series, g)
+}
+
+// calls is over by way of Prometheus's function.
+func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
 	c, function, points := &f.call, engine.Function(k.call.Func.Name), f.withoutMarkers(series)
 	c.window[0].Metric, c.helper.LookbackDelta = f.names.Shapes()[series], engine.Lookback // Functions read only the metric's name and type.
 	from, to := through(points, g.Start-k.offset-k.span), through(points, g.Start-k.offset)
