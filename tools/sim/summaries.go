@@ -35,7 +35,7 @@ func (r *replica) summarize() {
 		case s.chance(0.2):
 			work := next()
 			if others := r.others(); len(others) > 0 && !work.Empty() && s.chance(0.5) {
-				reply, err := others[s.random.IntN(len(others))].core.Tables().Reply(work.Request(), nil)
+				reply, err := others[s.random.IntN(len(others))].core.Tables().Reply(nil, work.Request(), nil)
 				s.must(err)
 				s.must(work.Adopt(reply, nil))
 			}

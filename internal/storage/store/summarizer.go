@@ -50,7 +50,7 @@ func (s *summarizer) run(ctx context.Context) {
 			return
 		}
 	}
-	s.tables.SetConsult(s.copyFromAny)
+	s.tables.SetHelp(tables.Help{Consult: s.copyFromAny, Turns: s.store.readTurns})
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { s.keepHistory(ctx) })
@@ -82,10 +82,7 @@ func (s *summarizer) addNewSteps(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	s.finish(ctx, work.Start(), func(step func()) {
-		step()
-		runtime.Gosched() // Go has no priorities, and would let this keep a core for 10 ms at a time.
-	})
+	s.finish(ctx, work.Start(), func(step func()) { step() })
 }
 
 // coresForShard divides what a server may spend on new steps among the shards that it computes for.
@@ -179,17 +176,22 @@ func (s *summarizer) copyFrom(ctx context.Context, name string, work *tables.Wor
 	}
 }
 
+var replies = sync.Pool{New: func() any { return new([]byte) }}
+
 func serveRuns(w http.ResponseWriter, req *http.Request, r *replica) {
-	exchanges(func(ctx context.Context, request []byte) ([]byte, error) {
+	buffer := replies.Get().(*[]byte)
+	defer replies.Put(buffer)
+	exchanges(func(ctx context.Context, request []byte) (_ []byte, err error) {
 		core, deadline, summarized := r.core.Load(), now()+copyWait, r.summarized.next()
 		if core == nil {
 			return nil, errNotHere
 		}
-		return core.Tables().Reply(request, func() bool {
+		*buffer, err = core.Tables().Reply((*buffer)[:0], request, func() bool {
 			pause.Until(ctx, summarized, lookEvery/10) // A query that computes steps raises no signal.
 			summarized = r.summarized.next()
 			return now() < deadline && ctx.Err() == nil
 		})
+		return *buffer, err
 	})(w, req)
 }
 

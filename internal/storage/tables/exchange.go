@@ -26,7 +26,7 @@ import (
 //	run      position, block
 //
 //	request  dialect, plan version, purpose, then for each need: view, first step, last step
-//	reply    dialect, newest position, busy, a bit for each producer whose partials were enough, records...
+//	reply    dialect, a bit for each producer whose partials were enough, newest position, busy, records...
 //	file     dialect, history of the log, records...
 
 // format changes with the encoding, and with anything that would change a value in a summary.
@@ -42,7 +42,7 @@ var (
 )
 
 // maxReply is about the most that one reply holds. The rest is asked for again.
-const maxReply = 16 << 20
+const maxReply = 2 << 20
 
 // Request asks another replica for whatever it has of the work.
 func (w *Work) Request() []byte {
@@ -70,9 +70,9 @@ type wanted struct {
 	from, to int64
 }
 
-// Reply answers a request from what the tables have, and computes nothing. While steps that were
+// Reply appends the answer to a request, from what the tables have, and computes nothing. While steps that were
 // asked for are on their way, it calls wait, which may be nil, until that reports false.
-func (t *Tables) Reply(request []byte, wait func() bool) ([]byte, error) {
+func (t *Tables) Reply(dst, request []byte, wait func() bool) ([]byte, error) {
 	d := codec.NewDecoder(request)
 	if d.Text() != dialect {
 		return nil, errDialect
@@ -81,30 +81,31 @@ func (t *Tables) Reply(request []byte, wait func() bool) ([]byte, error) {
 	all := t.parseWanted(&d, why != forHistory)
 	for wait != nil && t.awaits(all, why) && wait() {
 	}
-	var records encoding.Encbuf
-	var joiner block.Joiner
-	var newest uint64
-	busy := t.Version() < planVersion
-	for _, w := range all {
-		t.mu.RLock()
-		runs, shed := overlapping(w.table.runs, w.from, w.to), w.table.shed
-		busy = busy || w.table.behind || records.Len() > maxReply
-		t.mu.RUnlock()
-		if records.Len() <= maxReply && (len(runs) > 0 || shed) {
-			newest = max(newest, putRecord(&records, w, shed, runs, &joiner))
-		}
-	}
-	var e encoding.Encbuf
+	e := encoding.Encbuf{B: dst}
 	e.PutUvarintStr(dialect)
-	e.PutUvarint64(newest)
-	e.PutByte(bit(busy))
 	producers, _, _ := t.roster.since(-1)
 	helped := make([]byte, (len(producers)+7)/8)
 	for i, p := range producers {
 		helped[i/8] |= bit(p != nil && p.helped.Load()) << (i % 8)
 	}
 	e.PutUvarintBytes(helped)
-	return append(e.Get(), records.Get()...), d.End()
+	header := e.Len() // Its rest is known only at the end.
+	e.PutBytes(make([]byte, 9))
+	var joiner block.Joiner
+	var newest uint64
+	busy := t.Version() < planVersion
+	for _, w := range all {
+		t.mu.RLock()
+		runs, shed := overlapping(w.table.runs, w.from, w.to), w.table.shed
+		busy = busy || w.table.behind || e.Len() > maxReply
+		t.mu.RUnlock()
+		if e.Len() <= maxReply && (len(runs) > 0 || shed) {
+			newest = max(newest, putRecord(&e, w, shed, runs, &joiner))
+		}
+	}
+	binary.BigEndian.PutUint64(e.B[header:], newest)
+	e.B[header+8] = bit(busy)
+	return e.Get(), d.End()
 }
 
 func (t *Tables) parseWanted(d *codec.Decoder, inUse bool) (all []wanted) {
@@ -194,7 +195,7 @@ func (w *Work) Adopt(reply []byte, await func(position uint64)) error {
 	if d.Text() != dialect {
 		return errDialect
 	}
-	newest, busy, helped := d.Uvarint64(), d.Byte() == 1, d.Bytes()
+	helped, newest, busy := d.Bytes(), d.Be64(), d.Byte() == 1
 	producers, _, _ := w.t.roster.since(-1)
 	for i, p := range producers[:min(len(producers), 8*len(helped))] {
 		if p != nil && w.purpose == forNewSteps {

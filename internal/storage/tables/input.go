@@ -32,6 +32,7 @@ type feeder struct {
 	*producer
 	list    *seriesList
 	binding atomic.Pointer[partial.Binding] // nil until it is first evaluated
+	index   int32                           // the producer's, here so that a search need not follow the pointer
 	count   int32                           // of the series
 }
 
@@ -90,7 +91,7 @@ func (in *input) feederOf(p *producer, list *seriesList, old *feeder) *feeder {
 	if count == 0 {
 		return nil
 	}
-	f := &feeder{producer: p, list: list, count: count}
+	f := &feeder{producer: p, list: list, index: p.index, count: count}
 	if old != nil && old.list.lineage == list.lineage && old.count == count {
 		f.binding.Store(old.binding.Load())
 	}

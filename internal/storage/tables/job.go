@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +38,7 @@ type Job struct {
 	next     int // unit
 	results  []run
 	err      error
+	yielded  time.Duration
 	discard  bool // they are only for the caller
 }
 
@@ -78,7 +80,7 @@ type offerKey struct {
 var scratches = sync.Pool{New: func() any { return &scratch{offered: map[offerKey]*batch.Partial{}} }}
 
 func (t *Tables) newJob(position uint64, needs []need) *Job {
-	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget()}
+	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), yielded: elapsed()}
 	pieces := make([]piece, len(needs))
 	for i, n := range needs {
 		pieces[i] = piece{need: n, repairing: n.repairable() && retractable(n, position)}
@@ -176,6 +178,10 @@ func (j *Job) Step() (more bool) {
 		p.helped.Store(!slices.ContainsFunc(left, isNew))
 	}
 	j.evaluate(left)
+	if elapsed()-j.yielded > time.Millisecond { // Go has no priorities, and would let a job keep a core for 10 ms at a time.
+		runtime.Gosched()
+		j.yielded = elapsed()
+	}
 	return true
 }
 

@@ -1,8 +1,7 @@
 package tables
 
 import (
-	"cmp"
-	"slices"
+	"math/bits"
 	"sort"
 	"sync"
 
@@ -61,6 +60,8 @@ func (j *journal) between(a, b uint64, through int64) (changes []change, known b
 		return nil, true
 	}
 	after, last := min(a, b), max(a, b)
+	found := tallies.Get().(*tally)
+	defer tallies.Put(found)
 	j.mu.RLock()
 	known = after >= j.start
 	first := sort.Search(len(j.pages), func(i int) bool { return j.pages[i].lines[len(j.pages[i].lines)-1].position > after })
@@ -70,24 +71,49 @@ func (j *journal) between(a, b uint64, through int64) (changes []change, known b
 		}
 		for _, l := range j.pages[i].lines {
 			if l.first <= through && after < l.position && l.position <= last {
-				changes = append(changes, l.change)
+				found.add(l.change)
 			}
 		}
 	}
 	j.mu.RUnlock()
-	return mergeChanges(changes), known
+	return found.take(), known
 }
 
-func mergeChanges(changes []change) []change {
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.producer, b.producer) })
-	merged := changes[:0]
-	for _, c := range changes {
-		if n := len(merged); n > 0 && merged[n-1].producer == c.producer {
-			m := &merged[n-1]
-			m.first, m.last, m.underPartials = min(m.first, c.first), max(m.last, c.last), m.underPartials || c.underPartials
-		} else {
-			merged = append(merged, c)
+// A tally merges changes by producer. A returning backlog is thousands of lines from hundreds of producers,
+// and every read meets them, so it must not sort.
+type tally struct {
+	seen    []uint64 // a bit for each producer
+	changes []change // by producer, where that is set
+	count   int
+}
+
+var tallies = sync.Pool{New: func() any { return new(tally) }}
+
+func (t *tally) add(c change) {
+	word, bit := int(c.producer/64), uint64(1)<<(c.producer%64)
+	for word >= len(t.seen) {
+		t.seen, t.changes = append(t.seen, 0), append(t.changes, make([]change, 64)...)
+	}
+	m := &t.changes[c.producer]
+	if t.seen[word]&bit == 0 {
+		t.seen[word], *m, t.count = t.seen[word]|bit, c, t.count+1
+	} else {
+		m.first, m.last, m.underPartials = min(m.first, c.first), max(m.last, c.last), m.underPartials || c.underPartials
+	}
+}
+
+// take returns the changes in order, and empties the tally.
+func (t *tally) take() []change {
+	if t.count == 0 {
+		return nil
+	}
+	merged := make([]change, 0, t.count)
+	for word, set := range t.seen {
+		for ; set != 0; set &= set - 1 {
+			merged = append(merged, t.changes[64*word+bits.TrailingZeros64(set)])
 		}
 	}
+	clear(t.seen)
+	t.count = 0
 	return merged
 }

@@ -15,8 +15,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// SmallWork is what a query may always have computed, in samples. It takes some tens of milliseconds.
-const SmallWork = 2_000_000
+// SmallWork is what a query may always have computed, in samples. It takes some milliseconds.
+const SmallWork = 500_000
 
 // A ReadRequest is for one view's summaries, at times that are among its steps.
 type ReadRequest struct {
@@ -94,29 +94,46 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if r.look(true) {
-		r.askPeers(ctx)
-		r.supply(ctx)
+	if !r.look(true) {
+		return r.err
 	}
+	if help := t.help.Load(); help != nil {
+		r.askPeers(ctx, help)
+		if req.MayWork <= SmallWork && r.work() > tinyWork {
+			select {
+			case help.Turns <- struct{}{}:
+				defer func() { <-help.Turns }()
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	r.supply(ctx)
 	return r.err
 }
 
-// Consult asks the shard's other replicas for what they have of some work, and has it adopt their replies.
-type Consult func(context.Context, *Work)
+// Help is what a server lends to the reads that find steps missing.
+type Help struct {
+	// Consult asks the shard's other replicas for what they have of some work, and has it adopt their replies.
+	Consult func(context.Context, *Work)
+	// Turns bounds how many reads do small work at once. If the background falls behind, every read has
+	// some, and together they would take the very cores that it needs to catch up.
+	Turns chan struct{}
+}
 
-// SetConsult lets reads copy what a query has had computed on another server.
-func (t *Tables) SetConsult(c Consult) { t.consult.Store(&c) }
+// SetHelp may be called at any time.
+func (t *Tables) SetHelp(h Help) { t.help.Store(&h) }
 
 // askPeers waits for no longer than it would take to do the work here.
-func (r *reader) askPeers(ctx context.Context) {
+func (r *reader) askPeers(ctx context.Context, help *Help) {
 	const sampleTime, least, most = 20 * time.Nanosecond, 10 * time.Millisecond, time.Second
-	consult, needs := r.consult.Load(), r.worthAsking()
-	if consult == nil || needs == nil {
+	needs := r.worthAsking()
+	if needs == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(least+time.Duration(r.work())*sampleTime, most))
 	defer cancel()
-	(*consult)(ctx, &Work{t: r.Tables, now: r.now.Load(), purpose: forRead, needs: needs, reader: r})
+	help.Consult(ctx, &Work{t: r.Tables, now: r.now.Load(), purpose: forRead, needs: needs, reader: r})
 }
 
 // worthAsking returns the needs, unless computing them is quicker than a round trip.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
@@ -213,15 +212,16 @@ func (t *Tables) advanceDue(tb *table, limit, clock int64) bool {
 // metric. The list never changes. The caller holds the lock.
 func (t *Tables) inOrder() []*table {
 	if t.ordered == nil {
-		t.ordered = slices.SortedFunc(maps.Values(t.tables), func(a, b *table) int {
-			if a.class != b.class || a.metric != b.metric {
-				return cmp.Or(cmp.Compare(a.class, b.class), strings.Compare(a.metric, b.metric))
-			}
-			return slices.Compare(a.view.ID[:], b.view.ID[:])
-		})
-		t.schedule.scanAt = 0
+		t.ordered, t.schedule.scanAt = slices.SortedFunc(maps.Values(t.tables), inPriority), 0
 	}
 	return t.ordered
+}
+
+func inPriority(a, b *table) int {
+	if a.class != b.class {
+		return cmp.Compare(a.class, b.class)
+	}
+	return cmp.Compare(a.rank, b.rank)
 }
 
 func (w *Work) survey() *survey {

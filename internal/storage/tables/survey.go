@@ -1,6 +1,9 @@
 package tables
 
 import (
+	"cmp"
+	"iter"
+	"slices"
 	"vouch/internal/promql/engine"
 	"vouch/internal/wire/batch"
 )
@@ -94,11 +97,9 @@ func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs 
 func touched(tb *table, feeders []*feeder, r run, changes []change) need {
 	n := need{table: tb, feeders: feeders}
 	first, last := batch.Forever, batch.Never
-	for _, c := range changes {
+	for c := range changesOf(feeders, changes) {
 		if g := stepsReading(tb, r.Grid, c.first, c.last); g.Start <= g.End {
-			if _, feeds := find(feeders, c.producer); feeds {
-				n.changes, first, last = append(n.changes, c), min(first, g.Start), max(last, g.End)
-			}
+			n.changes, first, last = append(n.changes, c), min(first, g.Start), max(last, g.End)
 		}
 	}
 	if n.changes != nil {
@@ -106,6 +107,23 @@ func touched(tb *table, feeders []*feeder, r run, changes []change) need {
 		n.grid = n.stale.Grid
 	}
 	return n
+}
+
+// changesOf yields the changes that are from feeders. It goes through the shorter list, and searches the other.
+func changesOf(feeders []*feeder, changes []change) iter.Seq[change] {
+	return func(yield func(change) bool) {
+		for i := range min(len(feeders), len(changes)) {
+			found := false
+			if len(feeders) < len(changes) {
+				i, found = slices.BinarySearchFunc(changes, feeders[i].index, func(c change, index int32) int { return cmp.Compare(c.producer, index) })
+			} else {
+				_, found = find(feeders, changes[i].producer)
+			}
+			if found && !yield(changes[i]) {
+				return
+			}
+		}
+	}
 }
 
 // stepsReading returns the steps of g that read samples from one time to another.

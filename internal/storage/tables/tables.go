@@ -2,11 +2,13 @@ package tables
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
@@ -45,7 +47,7 @@ type Tables struct {
 	lineages atomic.Uint64
 	copying  atomic.Bool // another replica computes the new steps
 	tended   atomic.Bool // somebody is calling Next
-	consult  atomic.Pointer[Consult]
+	help     atomic.Pointer[Help]
 	counts   counts
 
 	mu       sync.RWMutex // guards the rest, and each table
@@ -70,7 +72,7 @@ type table struct {
 	view      *plan.View
 	input     *input
 	every     int64         // its view's step
-	metric    string        // of its first selector
+	rank      uint64        // a hash of its first selector's metric, and then of its ID
 	busy      chan struct{} // held by a query that repairs it, so that others use the result
 	supplying atomic.Bool   // that query is computing, so other replicas had better wait too
 	used      atomic.Int64  // when it was last read
@@ -143,6 +145,7 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.ordered = nil
 	t.reachBack(clock - p.Depth)
 	for _, e := range p.Entries {
 		tb := t.tables[e.ID]
@@ -201,10 +204,15 @@ func (t *Tables) create(view *plan.View) *table {
 		t.inputs[view.Input] = in
 	}
 	in.tables++
-	tb := &table{view: view, every: view.Def.Step, input: in, metric: engine.MetricName(view.Def.Selectors[0]), class: unplanned, busy: make(chan struct{}, 1)}
+	tb := &table{view: view, every: view.Def.Step, input: in, class: unplanned, busy: make(chan struct{}, 1)}
+	tb.rank = xxhash.Sum64String(engine.MetricName(view.Def.Selectors[0]))<<48 | binary.BigEndian.Uint64(view.ID[:])>>16
 	tb.used.Store(t.clock.Load())
 	tb.due, tb.tidyAt = batch.Never, t.clock.Load()+tidyEvery*int64(view.ID[0])/256
-	t.tables[view.ID], t.ordered = tb, nil
+	t.tables[view.ID] = tb
+	if t.ordered != nil {
+		at, _ := slices.BinarySearchFunc(t.ordered, tb, inPriority)
+		t.ordered = slices.Concat(t.ordered[:at], []*table{tb}, t.ordered[at:])
+	}
 	t.setRuns(tb, slices.DeleteFunc(t.loaded[view.ID], func(r run) bool { return !tb.onGrid(r.Grid) }))
 	return tb
 }
