@@ -61,7 +61,7 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 	results := make([]result, len(pieces)*len(from))
 	sourceOf := func(i int) source { return from[i%len(from)] }
 	var held atomic.Int64
-	err := spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.cfg.Budget, func(ctx context.Context, i int) (err error) {
+	err := spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.lenderFor(from.cost()), func(ctx context.Context, i int) (err error) {
 		s, p := sourceOf(i), pieces[i/len(from)]
 		most := min(in.MaxSamples, 2*in.MaxSamples/len(results))
 		if p.Condense { // Its operand is gone before the others' results have come.

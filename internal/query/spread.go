@@ -93,3 +93,12 @@ func borrow(lender *exact.Budget, jobs chan int, allTaken <-chan struct{}, worke
 		}
 	}
 }
+
+// lenderFor lends cores only to work that they can finish while somebody is still looking.
+func (a *attempt) lenderFor(work int64) *exact.Budget {
+	const most = 60_000_000
+	if work > most {
+		return nil
+	}
+	return a.cfg.Budget
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
@@ -38,7 +39,7 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 	for i := range s.responses {
 		deferred = min(deferred, s.responses[i].Deferred)
 	}
-	if work := a.workToSupply(); work > 0 && deferred == batch.Forever {
+	if work := a.workToSupply(); work > 0 && deferred == batch.Forever && a.worthSupplying(work) {
 		if err := a.supply(ctx, work); err != nil {
 			return nil, 0, err
 		}
@@ -127,6 +128,20 @@ func (a *attempt) workToSupply() (work int64) {
 	return work
 }
 
+// worthSupplying is false where the exact path is far cheaper, as it is for steps that lie far apart.
+func (a *attempt) worthSupplying(work int64) bool {
+	if work < 20_000_000 {
+		return true
+	}
+	expr, err := engine.Resolve(a.query.expr, a.req.Grid)
+	if err != nil {
+		return true
+	}
+	sources := a.sources(a.reads(a.grid))
+	a.refine(sources, expr)
+	return work < 4*sources.cost()
+}
+
 // supply asks again with no limit, on as many cores as the exact budget can spare.
 func (a *attempt) supply(ctx context.Context, work int64) error {
 	if err := a.metered.Meter.Admit(ctx, work); err != nil {
@@ -138,7 +153,7 @@ func (a *attempt) supply(ctx context.Context, work int64) error {
 		s.responses[i].Reset()
 	}
 	each := make([]tables.ReadResponse, len(a.shards)*len(s.requests))
-	err := spread(ctx, len(each), func(int) bool { return false }, a.cfg.Budget, func(ctx context.Context, i int) error {
+	err := spread(ctx, len(each), func(int) bool { return false }, a.lenderFor(work), func(ctx context.Context, i int) error {
 		each[i].Reset()
 		if index := i % len(a.shards); s.matched[index] {
 			return a.shards[index].(*shard.Shard).Tables().Read(ctx, &s.requests[i/len(a.shards)], a.cut.positions[index], &each[i])

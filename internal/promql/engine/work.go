@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -60,8 +61,37 @@ func Work(expr parser.Expr, g Grid, in Input, census Census, interval int64) (sa
 		if !in.EverySample && v.Timestamp == nil && at.Len() <= maxScanSteps && (bare || call != nil) && aggregatedBy(call, width, at.Step) != nil {
 			read = series + min(read, 2*steps*edgeSamples+read/edgeSamples)/decodedShare
 		}
-		samples, points = samples+read, points+steps
+		samples, points = samples+read, points+steps+series*int64(g.Len())*subqueryWork(path)
 		return nil
 	})
 	return samples, points
+}
+
+// subqueryWork estimates what one series of the selector at the end of a path costs at each step, in
+// functions that go through a subquery's window. After an aggregation, there are too few series to matter.
+func subqueryWork(path []parser.Node) (work int64) {
+	for _, node := range slices.Backward(path) {
+		if _, ok := node.(*parser.AggregateExpr); ok {
+			break
+		} else if sq, ok := node.(*parser.SubqueryExpr); ok {
+			work += int64(sq.Range/max(cmp.Or(sq.Step, SubqueryStep), time.Millisecond)) / 4
+		}
+	}
+	return min(work, 1<<24)
+}
+
+// StepWork estimates what one series costs at each step of an expression, beyond reading its samples.
+func StepWork(expr parser.Expr) (work int64) {
+	const passTime = 80 * time.Second // a function goes through so much of a window in the time of one sample
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if _, ok := node.(*parser.VectorSelector); ok {
+			work = max(work, subqueryWork(path))
+		} else if m, ok := node.(*parser.MatrixSelector); ok && len(path) > 0 && m.Range.Milliseconds() < LongWindow {
+			if c, ok := path[len(path)-1].(*parser.Call); ok && c.Func.Name != "rate" && c.Func.Name != "increase" {
+				work = max(work, int64(m.Range/passTime))
+			}
+		}
+		return nil
+	})
+	return 1 + work
 }

@@ -140,6 +140,7 @@ type Definition struct {
 
 	Step       int64 // it is evaluated at the multiples of this
 	Reach, Lag int64 // at t, it reads samples in (t-Reach, t-Lag]
+	StepWork   int64 // for each series, as engine.StepWork
 	Selectors  [][]*labels.Matcher
 }
 
@@ -177,6 +178,7 @@ func (p *Part) On(step int64, shared map[ID]*Definition) *View {
 		def = &Definition{ID: id, Expr: p.expr, Lifted: p.lifted, Merge: p.Merge, Step: step,
 			Selectors: parser.ExtractSelectors(p.expr)}
 		def.Reach, def.Lag = Window(p.expr)
+		def.StepWork = engine.StepWork(p.expr)
 		shared[id] = def
 	}
 	return &View{ID: hash("%x %d", p.Key, step), Input: hash("%x %q", p.Shape, p.values), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}

@@ -99,7 +99,7 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	}
 	if help := t.help.Load(); help != nil {
 		r.askPeers(ctx, help)
-		if req.MayWork <= SmallWork && r.work() > tinyWork {
+		if req.MayWork <= SmallWork && workOf(r.needs) > tinyWork {
 			select {
 			case help.Turns <- struct{}{}:
 				defer func() { <-help.Turns }()
@@ -131,7 +131,7 @@ func (r *reader) askPeers(ctx context.Context, help *Help) {
 	if needs == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(least+time.Duration(r.work())*sampleTime, most))
+	ctx, cancel := context.WithTimeout(ctx, min(least+time.Duration(workOf(r.needs))*sampleTime, most))
 	defer cancel()
 	help.Consult(ctx, &Work{t: r.Tables, now: r.now.Load(), purpose: forRead, needs: needs, reader: r})
 }
@@ -139,17 +139,10 @@ func (r *reader) askPeers(ctx context.Context, help *Help) {
 // worthAsking returns the needs, unless computing them is quicker than a round trip.
 func (r *reader) worthAsking() []need {
 	const roundTrip = 50_000 // in samples
-	if r.err != nil || r.work() < roundTrip {
+	if r.err != nil || workOf(r.needs) < roundTrip {
 		return nil
 	}
 	return r.needs
-}
-
-func (r *reader) work() (work int64) {
-	for i := range r.needs {
-		work += r.needs[i].work()
-	}
-	return work
 }
 
 // survey sorts the table's runs into those that are sound and what is needed.
@@ -238,7 +231,7 @@ func imminent(n need, runs []run, earliest int64) bool {
 }
 
 func (r *reader) affordable() bool {
-	work := r.work()
+	work := workOf(r.needs)
 	if work <= r.req.MayWork {
 		return true
 	}

@@ -26,6 +26,9 @@ const (
 	idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
 )
 
+// mostLearnedHistory is a few seconds of work in each shard.
+const mostLearnedHistory = 150_000_000
+
 type schedule struct {
 	cores    float64 // for new steps; 0 sets no limit
 	reviewAt int64
@@ -269,7 +272,10 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 				return isNew(n) && len(tb.runs) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
 			})
 		}
-		if len(needs) == 0 {
+		if tb.class >= learned && workOf(needs) > mostLearnedHistory {
+			w.t.close(tb, "filling its history would take too long for a query that nobody has declared")
+			return nil
+		} else if len(needs) == 0 {
 			w.t.markFilled(tb)
 		}
 		return needs

@@ -150,5 +150,12 @@ func (n *need) work() (work int64) {
 		}
 	}
 	def := n.table.view.Def
-	return series * (int64(n.grid.Len()) + (n.grid.End-n.grid.Start+min(def.Reach-def.Lag, longestRead))/assumedInterval)
+	return series * (int64(n.grid.Len())*def.StepWork + (n.grid.End-n.grid.Start+min(def.Reach-def.Lag, longestRead))/assumedInterval)
+}
+
+func workOf(needs []need) (work int64) {
+	for i := range needs {
+		work += needs[i].work()
+	}
+	return work
 }
