@@ -24,6 +24,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 )
 
@@ -250,13 +251,17 @@ func (r *Rig) Retain(retention time.Duration) {
 }
 
 // Restart restores every shard from a checkpoint, and leaves its summaries to Backfill. No query may be running.
-func (r *Rig) Restart() {
+func (r *Rig) Restart() { r.RestartWith(func(*tables.Tables) {}) }
+
+// RestartWith lets load give each shard its saved summaries.
+func (r *Rig) RestartWith(load func(*tables.Tables)) {
 	r.t.Helper()
 	r.Shards = slices.Clone(r.Shards)
 	clear(r.mirrors)
 	for i, old := range r.Shards {
 		s, err := shard.Restore(Label, r.stores[i], old.Checkpoint())
 		r.must(err)
+		load(s.Tables())
 		s.Tables().SetPlan(r.plan.Load())
 		r.Shards[i] = s
 	}

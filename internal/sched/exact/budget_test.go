@@ -130,6 +130,27 @@ func TestRefusals(t *testing.T) {
 	})
 }
 
+func TestAQueryThatWouldWaitInVainIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Config{Slots: 2})
+		for range 5 { // The budget learns its pace.
+			r.send(t, request{name: "first", samples: costly})
+			r.wg.Wait()
+		}
+		for range 20 {
+			r.send(t, request{name: "flood", samples: costly})
+		}
+		r.send(t, request{name: "cheap", samples: small})
+		r.mu.Lock()
+		refused := r.refused["flood"]
+		r.mu.Unlock()
+		r.wg.Wait()
+		if refused < 15 || r.refused["flood"] != refused || r.count("cheap") != 1 {
+			t.Errorf("%d were refused at once, and %v in all", refused, r.refused)
+		}
+	})
+}
+
 func TestCostlyQueryOutlastsAStreamOfCheapOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(Config{Slots: 1})

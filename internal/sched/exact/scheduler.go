@@ -80,7 +80,7 @@ func (s *scheduler) waitFor(t *ticket) time.Duration {
 			case o.costly() != t.costly():
 			case lane(l) < t.lane:
 				above += o.cost
-			case o.due.Before(t.due):
+			case o != t && !o.due.After(t.due):
 				own += o.cost
 			}
 		}

@@ -1,0 +1,156 @@
+package tables_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query/querytest"
+	"vouch/internal/storage/tables"
+)
+
+// These tests are of what summaries cost. That they are right in every order of events is for tools/sim to show.
+
+const epoch, step = querytest.Epoch, 15_000
+
+// A fleet is one shard with ten hosts, which push a sample of each series at every step.
+type fleet struct {
+	*querytest.Rig
+	t *testing.T
+}
+
+func newFleet(t *testing.T, queries ...plan.Query) fleet {
+	t.Parallel()
+	f := fleet{querytest.New(t, 1, epoch), t}
+	f.Declare(queries...)
+	for range 8 {
+		f.scrape()
+		f.Backfill()
+	}
+	return f
+}
+
+func (f fleet) tables() *tables.Tables { return f.Shards[0].Tables() }
+
+func (f fleet) scrape() {
+	f.Advance(12 * time.Second)
+	var text strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&text, "x{instance=\"h%d\",n=\"%d\"} %d\n", i%10, i/10, int64(i)+(f.Now()-epoch)/1000)
+	}
+	f.Push(querytest.Series(f.t, f.Now(), time.Second, text.String())...)
+	f.Advance(3 * time.Second)
+}
+
+// expectRight asks for the last minute, and returns how often a producer had to be evaluated for that.
+func (f fleet) expectRight(expr string) (evaluated int) {
+	f.t.Helper()
+	before, g := f.tables().Counts().Evaluated, engine.Grid{Start: f.Now() - 5*step, End: f.Now() - step, Step: step}
+	var answers []querytest.Numbers
+	for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+		a, err := f.Ask(expr, g, querytest.From(source))
+		if err != nil {
+			f.t.Fatalf("%s from %s: %v", expr, source, err)
+		}
+		answers = append(answers, querytest.Flatten(a.Value))
+	}
+	if len(answers[0]) == 0 || !maps.Equal(answers[0], answers[1]) {
+		f.t.Fatalf("%s is %v from summaries, and %v from samples", expr, answers[0], answers[1])
+	}
+	return int(f.tables().Counts().Evaluated - before)
+}
+
+func panel(expr string) plan.Query {
+	return plan.Query{Expr: expr, Step: step * time.Millisecond, Range: 10 * time.Minute}
+}
+
+func TestApplyingABatchComputesNothing(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`))
+	before := f.tables().Counts()
+	for range 3 {
+		f.scrape()
+	}
+	f.Push(querytest.Series(t, f.Now()-5*step-1000, time.Second, `x{instance="h1",n="1"} 1e6`)...)
+	if after := f.tables().Counts(); after != before {
+		t.Fatalf("the counts went from %+v to %+v", before, after)
+	}
+	if f.expectRight(`sum(x)`) == 0 || f.expectRight(`sum(x)`) != 0 {
+		t.Error("the first query should make up for that, and the second find it done")
+	}
+}
+
+func TestALateSampleCostsOnlyItsProducer(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`), panel(`max(x)`), panel(`sum(x{instance="h2"})`))
+	f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h9",n="9"} 0`)...)
+	// Three steps read it, and each takes its producer out and in. It lowers what was the maximum, which cannot be taken back.
+	for expr, want := range map[string]int{`sum(x)`: 3 * 2, `max(x)`: 3*2 + 10, `sum(x{instance="h2"})`: 0} {
+		if got := f.expectRight(expr); got != want {
+			t.Errorf("%s took %d evaluations, want %d", expr, got, want)
+		}
+	}
+}
+
+func TestWithoutTimeRulesAreKeptUpAndTheRestIsComputedWhenRead(t *testing.T) {
+	rule, learned := panel(`sum(x)`), panel(`count(x)`)
+	rule.Urgent, learned.Learned = true, true
+	f := newFleet(t, rule, panel(`avg by (n) (x)`), learned)
+	f.tables().Tend(false, 1e-12)
+	for range 3 {
+		f.scrape()
+		f.Backfill()
+	}
+	if shed := f.tables().Status().Shed; shed != 2 {
+		t.Errorf("%d views are shed, want 2", shed)
+	}
+	if f.expectRight(rule.Expr) != 0 || f.expectRight(learned.Expr) == 0 {
+		t.Error("only the rule should have been ready")
+	}
+	f.tables().Tend(false, 1)
+	for range 3 {
+		f.scrape()
+		f.Backfill()
+	}
+	if f.tables().Status().Shed != 0 || f.expectRight(learned.Expr) != 0 {
+		t.Error("with time to spare again, every view should be kept up")
+	}
+}
+
+func TestSavedSummariesAreUsedAsFarAsTheyAreSound(t *testing.T) {
+	exprs := []string{`sum(x)`, `max by (n) (x)`, `count(x)`}
+	f := newFleet(t, panel(exprs[0]), panel(exprs[1]), panel(exprs[2]))
+	var file bytes.Buffer
+	if err := f.tables().Save(&file, "one"); err != nil {
+		t.Fatal(err)
+	}
+	restart := func(saved []byte, history string) (evaluated int) {
+		f.RestartWith(func(t *tables.Tables) { _ = t.Load(saved, history) })
+		for _, expr := range exprs {
+			evaluated += f.expectRight(expr)
+		}
+		return evaluated
+	}
+	if n := restart(file.Bytes(), "one"); n != 0 {
+		t.Errorf("a sound file left %d evaluations to do", n)
+	}
+	if n := restart(file.Bytes(), "another"); n != 30 {
+		t.Errorf("a file from another history left %d evaluations, want all 30", n)
+	}
+	for at := 0; at < file.Len(); at += 37 {
+		damaged := slices.Clone(file.Bytes())
+		damaged[at] ^= 4
+		if restart(damaged, "one") == 0 || restart(damaged[:at], "one") == 0 {
+			t.Fatalf("damage at byte %d went unnoticed", at)
+		}
+	}
+	f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h1",n="1"} 1e6`)...)
+	if restart(file.Bytes(), "one") == 0 {
+		t.Error("a file from before a late sample was taken as it is")
+	}
+}
