@@ -133,9 +133,26 @@ func (e *Encoder) AppendOutline(dst []byte, base int64, p *bundle.Points) []byte
 		return appendField(dst, nil)
 	}
 	e.out, e.previous = e.body[:0], base
-	_ = e.nest(h, e.description, func() error { return nil })
+	_ = e.nest(h, e.description, func() error { e.betweenResets(p.Floats); return nil })
 	e.body = e.out
 	return appendField(dst, e.out)
+}
+
+// betweenResets emits an aggregate for each stretch in which a counter rises, if they are few. So a reset
+// in the middle of a long window does not make rate read the samples.
+func (e *Encoder) betweenResets(points []promql.FPoint) {
+	const most = 4
+	if e.whole.Resets == 0 || e.whole.Resets > most || int(e.whole.Count) != len(points) || len(points) == 0 {
+		return
+	}
+	e.collected.Start(window.Rising|window.Steps|window.Extremes, everything)
+	e.collected.AddPoints(points)
+	var description, body [96]byte
+	for _, a := range e.collected.Aggregates {
+		stretch := points[:a.Count]
+		points, e.block.Aggregate = points[a.Count:], a
+		e.emit(header{aggregate, 1, spanOf(stretch)}, appendField(body[:0], e.describe(description[:0], stretch, &e.block, false)))
+	}
 }
 
 // addDescribed gives a series an aggregate, and reports whether that has what it needs.
