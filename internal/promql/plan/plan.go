@@ -128,10 +128,16 @@ func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []
 // Entry returns what a plan must hold for the placeholder, if its query is asked like q.
 func (h *Placeholder) Entry(q Query, shared map[ID]*Definition) Entry {
 	step := max(cmp.Or(q.Step, BaseStep), MinStep)
+	reach := q.Range + step
 	if q.Range == 0 && step%BaseStep == 0 {
-		step = BaseStep // An instant query is answered at the newest complete step, which must not be old.
+		// An instant query is answered at the newest complete step, which must not be old. But a panel
+		// may round its time down to its own step.
+		reach, step = min(step, time.Hour), BaseStep
+		if q.Urgent {
+			reach = step
+		}
 	}
-	history := (q.Range + step + slack).Milliseconds()
+	history := (reach + slack).Milliseconds()
 	for _, sq := range h.subqueries {
 		step = max(cmp.Or(sq.Step, engine.SubqueryStep), MinStep)
 		history += (sq.Range + sq.OriginalOffset + step).Milliseconds()

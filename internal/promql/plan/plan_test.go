@@ -102,3 +102,10 @@ func TestDecodeRefusesWhatIsNoPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInstantPanelIsKeptBackToItsOwnLastStep(t *testing.T) {
+	p := plan.Build(1, []plan.Query{{Expr: "sum(increase(x[13d]))", Step: 20 * time.Minute}}, "instance", nil)
+	if e := p.Entries[0]; e.Def.Step != plan.BaseStep.Milliseconds() || e.History < (20*time.Minute).Milliseconds() {
+		t.Errorf("it is kept for %d ms, every %d", e.History, e.Def.Step)
+	}
+}
