@@ -116,12 +116,13 @@ func (a *attempt) workToSupply() (work int64) {
 	for i := range a.scratch.responses {
 		x := &a.scratch.responses[i]
 		work += x.Work
-		if !x.Whole() && x.Work == 0 {
+		// A client that takes only summaries waits for their repair, but has no scan of history made for it.
+		if !x.Whole() && x.Work == 0 || a.req.Source == certificate.Summary && x.Lacking != batch.Forever {
 			return 0
 		}
 	}
 	for i := 0; work > 0 && i < len(a.shards); i++ {
-		if a.req.Source == certificate.Summary || a.scratch.matched[i] && elsewhere(a.shards[i]) {
+		if a.scratch.matched[i] && elsewhere(a.shards[i]) {
 			return 0
 		}
 	}
