@@ -7,7 +7,10 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/signal"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
 
 	"vouch/tools/scale/check"
@@ -17,6 +20,7 @@ import (
 	"vouch/tools/scale/meter"
 	"vouch/tools/scale/record"
 	"vouch/tools/scale/report"
+	"vouch/tools/scale/world"
 )
 
 func prepareCommand(f *flag.FlagSet) func(context.Context) error {
@@ -57,6 +61,25 @@ func hostsCommand(f *flag.FlagSet) func(context.Context) error {
 			argv = append(argv, "-"+name, f.Lookup(name).Value.String())
 		}
 		return fleet.Machine{Dir: cfg.Dir, Hosts: run.Fleet().Hosts(*share)}.Supervise(ctx, argv, *spread)
+	}
+}
+
+// crowdCommand prints the bytes sent so far at each SIGUSR1, and then turns the partials off, or on again.
+func crowdCommand(f *flag.FlagSet) func(context.Context) error {
+	run, config := hostFlags(f)
+	return func(ctx context.Context) error {
+		crowd, turns := &host.Crowd{Config: config()}, make(chan os.Signal, 1)
+		signal.Notify(turns, syscall.SIGUSR1)
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer close(turns)
+		defer signal.Stop(turns)
+		wg.Go(func() {
+			for range turns {
+				fmt.Printf("%d: %d bytes; partials were on: %t\n", time.Now().Unix(), crowd.Bytes.Load(), !crowd.Bare.Swap(!crowd.Bare.Load()))
+			}
+		})
+		return crowd.Run(ctx, run.Fleet().Hosts(world.All), 15*time.Second)
 	}
 }
 

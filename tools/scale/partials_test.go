@@ -1,0 +1,236 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+	"vouch/tools/scale/world"
+)
+
+// BenchmarkPartials plays one of the eight shards of 5,000 hosts, with their whole plan, once with the
+// collectors' partials and once without. An operation is 15 s. The times are of the processor, for one host
+// and all three replicas, so they leave out only the log, the network and the garbage collector.
+func BenchmarkPartials(b *testing.B) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	r := newRace(b, world.NewFleet(1, 0.125))
+	for b.Loop() {
+		r.step()
+	}
+	each := float64(b.N * len(r.hosts))
+	for _, s := range r.sides {
+		for name, spent := range map[string]time.Duration{"apply": s.applying, "compute": s.computing, "copy": s.copying} {
+			b.ReportMetric(spent.Seconds()*1e6/each, s.name+"-"+name+"-µs")
+		}
+		b.ReportMetric(float64(s.bytes)/each, s.name+"-bytes")
+		b.Logf("%s: %+v", s.name, s.first.Tables().Counts())
+	}
+	b.ReportMetric(r.collecting.Seconds()*1e6/each, "collector-µs")
+	b.ReportMetric(0, "ns/op")
+}
+
+// A race gives the same samples to two pairs of replicas, in turn.
+type race struct {
+	*testing.B
+	now        int64
+	hosts      []*racer
+	sides      [2]*side // without partials, and with
+	collecting time.Duration
+}
+
+type racer struct {
+	world.Host
+	series     []promql.Series
+	evaluator  *partial.Evaluator
+	epoch, seq uint64
+	seal       int64
+}
+
+// A side has the replica that computes, and one that stands for the two that copy.
+type side struct {
+	name                         string
+	first, second                *shard.Shard
+	stores                       []*rawstore.DB
+	applying, computing, copying time.Duration
+	bytes                        int
+}
+
+func newRace(b *testing.B, f *world.Fleet) *race {
+	const history = 30 * 60_000
+	r := &race{B: b, now: 1_800_000_000_000}
+	for i, name := range []string{"samples", "partials"} {
+		s := &side{name: name}
+		s.first, s.second = r.open(s), r.open(s)
+		r.sides[i] = s
+	}
+	for _, h := range f.Hosts(world.All) {
+		if batch.ShardOf(h.Name, 8) == 0 {
+			r.hosts = append(r.hosts, &racer{Host: h, seal: r.now - history, series: make([]promql.Series, len(world.Metrics))})
+		}
+	}
+	r.now -= history
+	for range history / 60_000 {
+		r.send(60_000)
+	}
+	p := planOf(f)
+	for _, s := range r.sides {
+		s.first.Tables().SetPlan(p)
+		s.second.Tables().SetPlan(p)
+		r.check(errors.Join(s.first.Tables().CatchUp(), s.second.Tables().CatchUp()))
+		s.first.Tables().Tend(false, 0)
+		s.second.Tables().Tend(true, 0)
+	}
+	for _, h := range r.hosts {
+		_, views := r.sides[1].first.Views(h.Name)
+		h.evaluator = partial.NewEvaluator(views)
+	}
+	r.step()
+	r.collecting = 0
+	for _, s := range r.sides {
+		s.applying, s.computing, s.copying, s.bytes = 0, 0, 0, 0
+	}
+	return r
+}
+
+func (r *race) check(err error) {
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *race) open(s *side) *shard.Shard {
+	db, _, err := rawstore.Open(rawstore.Config{Dir: r.TempDir(), ProducerLabel: "instance"})
+	r.check(err)
+	r.Cleanup(func() { db.Close() })
+	s.stores = append(s.stores, db)
+	return shard.New("instance", db)
+}
+
+func planOf(f *world.Fleet) *plan.Plan {
+	var queries []plan.Query
+	for _, d := range f.Dashboards() {
+		for _, p := range d.Panels {
+			queries = append(queries, plan.Query{Expr: p.Expr})
+		}
+	}
+	for _, rule := range f.Rules() {
+		queries = append(queries, plan.Query{Expr: rule.Expr, Urgent: true})
+	}
+	return plan.Build(1, queries, "instance", nil)
+}
+
+func (r *race) step() {
+	for range 3 {
+		r.send(5000)
+		for _, s := range r.sides {
+			s.computing += cpuOf(func() { r.compute(s) })
+			s.copying += 2 * cpuOf(func() { r.copy(s) })
+		}
+	}
+}
+
+func (r *race) compute(s *side) {
+	for work := s.first.Tables().NewSteps(); !work.Empty(); work = s.first.Tables().NewSteps() {
+		job := work.Start()
+		for job.Step() {
+		}
+		r.check(job.Err())
+	}
+}
+
+func (r *race) copy(s *side) {
+	if work := s.second.Tables().NewSteps(); !work.Empty() {
+		reply, err := s.first.Tables().Reply(work.Request(), nil)
+		r.check(errors.Join(err, work.Adopt(reply, nil)))
+	}
+}
+
+// send has every host deliver its next milliseconds, in one record.
+func (r *race) send(millis int64) {
+	r.now += millis
+	var records [2][][]byte
+	for _, h := range r.hosts {
+		if h.epoch == 0 {
+			open := (&batch.Batch{Producer: h.Name, Kind: batch.Open, Seq: 1}).AppendTo(nil)
+			records[0], records[1], h.epoch = append(records[0], open), append(records[1], open), 1
+		}
+		b := h.cut(r.now)
+		records[0] = append(records[0], b.AppendTo(nil))
+		if h.evaluator != nil {
+			r.collecting += cpuOf(func() { b.Partials = h.evaluator.Partials(h.series, 0, batch.Never, r.now-millis, r.now) })
+		}
+		records[1] = append(records[1], b.AppendTo(nil))
+	}
+	for i, s := range r.sides {
+		s.applying += cpuOf(func() { r.apply(s.first, records[i]) }) + 2*cpuOf(func() { r.apply(s.second, records[i]) })
+		s.bytes += len(slices.Concat(records[i]...))
+		for _, db := range s.stores {
+			if r.now%120_000 == 0 { // About as often as a server makes a checkpoint.
+				mark, err := db.Mark()
+				r.check(err)
+				r.check(errors.Join(mark.Save(rawstore.State{}), db.Compact(r.Context())))
+			}
+		}
+	}
+}
+
+func (r *race) apply(s *shard.Shard, record [][]byte) {
+	var b batch.Batch
+	var room []byte
+	s.Begin(s.Position()+1, r.now)
+	s.Tick(roster.DefaultLimits(), false)
+	for _, encoded := range record {
+		r.check(b.DecodeIn(&room, encoded))
+		if v, _, err := s.Admit(&b); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
+			r.Fatal(v, err)
+		}
+	}
+	r.check(s.Publish())
+}
+
+// cut returns a batch of the scrapes up to a time. Like a collector's, it names its series only once.
+func (h *racer) cut(now int64) *batch.Batch {
+	h.seq++
+	b := &batch.Batch{Producer: h.Name, Kind: batch.Sequenced, Epoch: h.epoch, Seq: h.seq, Seal: now, Plan: 1, Since: batch.Never}
+	for i := 0; i < len(h.series) && h.ScrapeAt(now) > h.ScrapeAt(h.seal); i++ {
+		s, held := h.Series(&world.Metrics[i]), &h.series[i]
+		if h.seq == 1 {
+			held.Metric = labels.FromStrings(append([]string{"__name__", s.Name, "instance", h.Name,
+				"region", h.Region, "depot", h.Depot, "service", h.Service}, s.Labels(0)...)...)
+		}
+		had := len(held.Floats)
+		for scrape := h.ScrapeAt(h.seal) + 1; scrape <= h.ScrapeAt(now); scrape++ {
+			held.Floats = append(held.Floats, promql.FPoint{T: h.TimeOf(scrape), F: s.Value(scrape)})
+		}
+		b.Samples.Add(held.Metric, held.Floats[had:], nil)
+	}
+	if b.Samples.Digest = b.Samples.SeriesList.Digest(); h.seq > 1 {
+		b.Samples.SeriesList = nil
+	}
+	h.seal = now
+	return b
+}
+
+func cpuOf(do func()) time.Duration {
+	var before, after unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before)
+	do()
+	if err = errors.Join(err, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)); err != nil {
+		panic(fmt.Sprint("cannot read the thread's clock: ", err))
+	}
+	return time.Duration(after.Nano() - before.Nano())
+}
