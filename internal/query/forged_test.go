@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
@@ -16,17 +15,17 @@ import (
 )
 
 func TestAHostsPartialsCannotSpeakForAnother(t *testing.T) {
-	expectForgeryRefused(t, `sum by (instance) (x)`, labels.FromStrings("instance", "victim"))
+	expectForgeryRefused(t, `sum by (instance) (x)`)
 	// Only the engine can tell which groups this has.
-	expectForgeryRefused(t, `sum by (instance) (label_replace(x, "a", "b", "", ""))`, labels.FromStrings("instance", "victim"))
+	expectForgeryRefused(t, `sum by (instance) (label_replace(x, "a", "b", "", ""))`)
 }
 
 func TestAHostsPartialsCannotNameAGroupOutsideItsSeries(t *testing.T) {
-	expectForgeryRefused(t, `sum by (depot) (x)`, labels.FromStrings("depot", "far"))
+	expectForgeryRefused(t, `sum by (depot) (x)`)
 }
 
-// expectForgeryRefused has a host send the partials of a series that is not its own, with the labels of their group.
-func expectForgeryRefused(t *testing.T, expr string, group labels.Labels) {
+// expectForgeryRefused has a host send the partials of a series that is not its own.
+func expectForgeryRefused(t *testing.T, expr string) {
 	t.Helper()
 	r := querytest.New(t, 1, epoch)
 	r.Declare(plan.Query{Expr: expr})
@@ -38,9 +37,6 @@ func expectForgeryRefused(t *testing.T, expr string, group labels.Labels) {
 		b := &batch.Batch{
 			Producer: "liar", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq + 1, Seal: r.Now(), Plan: version, Since: batch.Never,
 			Partials: partial.NewEvaluator(slices).Partials(at(`x{instance="victim",depot="far"} 666`), 0, batch.Never, sealed, r.Now()),
-		}
-		for i := range b.Partials {
-			b.Partials[i].Groups = []labels.Labels{group}
 		}
 		own := at(`x{instance="liar",depot="near"} 1`)[0]
 		b.Samples.Add(own.Metric, own.Floats, nil)

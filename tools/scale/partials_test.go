@@ -56,6 +56,7 @@ type racer struct {
 	world.Host
 	series     []promql.Series
 	evaluator  *partial.Evaluator
+	abridger   partial.Abridger
 	epoch, seq uint64
 	seal       int64
 }
@@ -172,6 +173,7 @@ func (r *race) send(millis int64) {
 		records[0] = append(records[0], b.AppendTo(nil))
 		if h.evaluator != nil {
 			r.collecting += cpuOf(func() { b.Partials = h.evaluator.Partials(h.series, 0, batch.Never, r.now-millis, r.now) })
+			h.abridger.Abridge(b.Partials)
 		}
 		records[1] = append(records[1], b.AppendTo(nil))
 	}
@@ -190,11 +192,10 @@ func (r *race) send(millis int64) {
 
 func (r *race) apply(s *shard.Shard, record [][]byte) {
 	var b batch.Batch
-	var room []byte
 	s.Begin(s.Position()+1, r.now)
 	s.Tick(roster.DefaultLimits(), false)
 	for _, encoded := range record {
-		r.check(b.DecodeIn(&room, encoded))
+		r.check(b.Decode(encoded))
 		if v, _, err := s.Admit(&b); err != nil || v.Outcome != batch.Saved || v.Refused > 0 {
 			r.Fatal(v, err)
 		}

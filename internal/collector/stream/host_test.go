@@ -175,8 +175,8 @@ func (h *host) expectHonestPartials() {
 			}
 		}
 		for _, sent := range a.Partials {
-			if !slices.ContainsFunc(evaluator.Partials(parcels, 0, batch.Never, sent.Step-1, sent.Step), func(p batch.Partial) bool {
-				return p.View == sent.View && bytes.Equal(p.Rows, sent.Rows)
+			if !slices.ContainsFunc(evaluator.Partials(parcels, 0, batch.Never, sent.Step-1, sent.Step), func(p batch.Partials) bool {
+				return bytes.Equal(p.Rows, sent.Rows)
 			}) {
 				h.Fatalf("batch %d of epoch %d has a partial at %d that its epoch's samples do not give", a.Seq, a.Epoch, sent.Step)
 			}

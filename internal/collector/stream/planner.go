@@ -21,6 +21,7 @@ const (
 type planner struct {
 	version   uint64
 	evaluator *partial.Evaluator // nil if there is no plan
+	abridger  partial.Abridger
 	reach     int64
 
 	tag     uint64
@@ -44,9 +45,11 @@ func (p *planner) load(encoded []byte) error {
 // keep is how far back from the seal the window has to reach, in milliseconds.
 func (p *planner) keep() int64 { return max(minKeep.Milliseconds(), p.reach) }
 
-func (p *planner) partials(w *window, after, through int64) []batch.Partial {
+func (p *planner) partials(w *window, after, through int64) []batch.Partials {
 	if p.evaluator == nil || through == after {
 		return nil
 	}
-	return p.evaluator.Partials(w.series, w.generation, w.since, after, through)
+	partials := p.evaluator.Partials(w.series, w.generation, w.since, after, through)
+	p.abridger.Abridge(partials)
+	return partials
 }

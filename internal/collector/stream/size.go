@@ -71,10 +71,4 @@ func metadataBytes(m batch.Metadata) int {
 	return 2*numberBytes + len(m.Metric) + len(m.Type) + len(m.Unit) + len(m.Help)
 }
 
-func partialBytes(p batch.Partial) int {
-	n := len(p.View) + 2*numberBytes + len(p.Rows)
-	for _, group := range p.Groups {
-		n += numberBytes + int(group.ByteSize()) + 2*group.Len()
-	}
-	return n
-}
+func partialBytes(p batch.Partials) int { return 5*numberBytes + len(p.ViewList) + len(p.Rows) }

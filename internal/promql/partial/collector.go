@@ -2,8 +2,10 @@ package partial
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
@@ -27,9 +29,12 @@ type Evaluator struct {
 
 	generation uint64
 	names      []labels.Labels
-	tasks      []Task
+	tasks      []Task // in the order of their views' IDs
+	viewList   []byte
+	digest     uint64
 	frame      Frame
 	groups     groupStates
+	rows       []byte
 	overrun    map[plan.ID]bool // views that are left to the shard, which drops them if it fares no better
 }
 
@@ -44,11 +49,12 @@ func NewEvaluator(slices []*plan.View) *Evaluator {
 
 // Partials evaluates the steps in (after, through] whose windows lie wholly after since. series is
 // all that the producer has, in the same order for as long as generation stays the same.
-func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, after, through int64) (partials []batch.Partial) {
+func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, after, through int64) []batch.Partials {
 	if e.names == nil || generation != e.generation {
 		e.bind(series, generation)
 	}
 	e.frame.Load(shape.Of(e.names...), series)
+	steps := map[int64]*stepWriter{}
 	for i := range e.tasks {
 		t := &e.tasks[i]
 		def := t.View.Def
@@ -63,11 +69,29 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 		if r.Err != nil || slices.Contains(r.Notes, Unusual) {
 			continue // The shard meets the same trouble when it repairs, and can record it.
 		}
-		e.groups.reset(def.Merge.Kind, g.Len())
+		e.groups.reset(t, g.Len())
 		r.AddTo(&e.groups, g.Start)
-		partials = e.groups.appendPartials(partials, t, g)
+		e.write(steps, i, g)
+	}
+	var partials []batch.Partials
+	for _, step := range slices.Sorted(maps.Keys(steps)) {
+		partials = append(partials, batch.Partials{Step: step, ViewList: e.viewList, Digest: e.digest, Rows: steps[step].data})
 	}
 	return partials
+}
+
+// write adds a task's partial to each of its steps, unless that is too large.
+func (e *Evaluator) write(steps map[int64]*stepWriter, task int, g engine.Grid) {
+	for i := range g.Len() {
+		e.rows = e.groups.appendRows(e.rows[:0], i)
+		if len(e.rows) > maxRowBytes/g.Len() {
+			continue
+		}
+		if steps[g.At(i)] == nil {
+			steps[g.At(i)] = &stepWriter{written: map[string]int{}}
+		}
+		steps[g.At(i)].add(task, e.rows)
+	}
 }
 
 func (e *Evaluator) bind(series []promql.Series, generation uint64) {
@@ -79,6 +103,29 @@ func (e *Evaluator) bind(series []promql.Series, generation uint64) {
 	for _, m := range e.index.Match(e.names) {
 		e.tasks = append(e.tasks, Task{m.View, binder.Bind(m, e.names)})
 	}
+	slices.SortFunc(e.tasks, func(a, b Task) int { return slices.Compare(a.View.ID[:], b.View.ID[:]) })
+	e.viewList = encodeViewList(e.tasks)
+	e.digest = xxhash.Sum64(e.viewList)
+}
+
+// relistEvery is how long a replica that has restarted may be without a view list, in milliseconds.
+const relistEvery = 5 * 60_000
+
+// An Abridger takes the view list out of one stream's partials, if it has lately been sent. The zero value is ready.
+type Abridger struct {
+	digest uint64
+	step   int64
+}
+
+// Abridge takes partials in the order in which they are sent.
+func (a *Abridger) Abridge(partials []batch.Partials) {
+	for i, p := range partials {
+		if p.Digest == a.digest && p.Step < a.step+relistEvery {
+			partials[i].ViewList = nil
+		} else {
+			a.digest, a.step = p.Digest, p.Step
+		}
+	}
 }
 
 // groupStates is the Sink of one task.
@@ -86,16 +133,22 @@ type groupStates struct {
 	kind      summary.Kind
 	steps     int
 	keys      []string
+	listed    int // the first so many keys are in the view list
 	positions map[string]int
 	states    []summary.State // by group, then step
+	writer    rowWriter
 }
 
-func (s *groupStates) reset(kind summary.Kind, steps int) {
+func (s *groupStates) reset(t *Task, steps int) {
 	if s.positions == nil || len(s.keys) > 256 { // Clearing a map costs its largest size ever.
 		s.positions = map[string]int{}
 	}
 	clear(s.positions)
-	s.kind, s.steps, s.keys, s.states = kind, steps, s.keys[:0], s.states[:0]
+	s.kind, s.steps, s.keys, s.states = t.View.Def.Merge.Kind, steps, s.keys[:0], s.states[:0]
+	for i := 0; t.Groups != nil && i < len(t.Groups.keys); i++ {
+		s.States(t.Groups.keys[i], 0)
+	}
+	s.listed = len(s.keys)
 }
 
 func (s *groupStates) States(key string, _ int64) []summary.State {
@@ -111,25 +164,16 @@ func (s *groupStates) States(key string, _ int64) []summary.State {
 	return s.states[group*s.steps:][:s.steps]
 }
 
-// appendPartials adds one for each step, or none if they are too large.
-func (s *groupStates) appendPartials(partials []batch.Partial, t *Task, g engine.Grid) []batch.Partial {
-	var groups []labels.Labels
-	for i := 0; t.Groups == nil && i < len(s.keys); i++ { // Only the engine gives groups that a server cannot foresee.
-		l, _ := LabelsOf(s.keys[i])
-		groups = append(groups, l)
-	}
-	first, bytes := len(partials), 0
-	for step := range s.steps {
-		p := batch.Partial{View: t.View.ID, Step: g.At(step), Groups: groups}
-		for group, key := range s.keys {
-			if state := &s.states[group*s.steps+step]; !state.Empty() {
-				p.Rows = AppendRow(p.Rows, key, state)
-			}
+func (s *groupStates) appendRows(rows []byte, step int) []byte {
+	s.writer.reset(rows)
+	for group, key := range s.keys {
+		switch state := &s.states[group*s.steps+step]; {
+		case state.Empty():
+		case group < s.listed:
+			s.writer.listed(group, state)
+		default:
+			s.writer.named(key, state)
 		}
-		partials, bytes = append(partials, p), bytes+len(p.Rows)
 	}
-	if bytes > maxRowBytes {
-		return partials[:first]
-	}
-	return partials
+	return s.writer.rows
 }

@@ -9,7 +9,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/shape"
-	"vouch/internal/summary"
 )
 
 // An Annotation is one of the engine's annotations.
@@ -33,7 +32,6 @@ type Frame struct {
 	call    rangeCall
 	timing  timing
 	buckets promql.Buckets
-	state   summary.State
 	result  Result
 	watch   stopwatch
 	far     far

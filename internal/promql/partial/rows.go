@@ -7,65 +7,117 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/summary"
-	"vouch/internal/wire/batch"
-	"vouch/internal/wire/codec"
 )
 
-// A collector sends a partial as a list of rows, one for each group that has a value:
+// Every byte of a batch is written by three replicas, so a collector's partials say as little as they can.
+// What stays the same from step to step is in a view list, which is seldom sent:
 //
-//	| hash of the group's key, 8 bytes | length, uvarint | summary.State |
+//	view list  count of views, views in order..., hashes of groups' keys...
+//	view       ID, its first hash, how many hashes it has; all of fixed sizes, for a binary search
 //
-// The hash only chooses among that one producer's own groups, which the server works out from its series.
+// A hash only chooses among that one producer's own groups, which the server works out from its series.
+// Each step then goes through the views in order, and each view's rows through its groups:
+//
+//	step  n<<2|noPartial         so many views have none
+//	      n<<2|samePartial       the next has the rows of the view at position n
+//	      n<<2|ownPartial, rows  the next has rows of so many bytes; none is the proof of having found nothing
+//
+//	row   skipGroups, n          so many groups have no value
+//	      nameGroup, key         the next state is of a group that only the engine could foresee
+//	      n<<3|shared, bytes     a summary.State, which begins with some bytes of the one before, and has n more
+//
+// Views repeat each other because a host's part in its depot's sum is also its part in its region's.
+// States begin alike because they have the same kind and count, and values of about one size.
+const (
+	noPartial = iota
+	samePartial
+	ownPartial
+	partialBits = 2
+
+	skipGroups, nameGroup = 0, 1
+	sharedBits            = 3
+	mostShared            = 1<<sharedBits - 1
+
+	countBytes, idBytes, hashBytes = 4, 16, 8
+	viewBytes                      = idBytes + 2*countBytes
+)
 
 func hashKey(key string) uint64 {
 	sum := sha256.Sum256([]byte(key))
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
-// AppendRow appends a group's state to a partial's rows.
-func AppendRow(rows []byte, key string, s *summary.State) []byte {
-	state := s.AppendTo(make([]byte, 0, 64))
-	rows = binary.LittleEndian.AppendUint64(rows, hashKey(key))
-	return append(binary.AppendUvarint(rows, uint64(len(state))), state...)
+func encodeViewList(tasks []Task) []byte {
+	var hashes []uint64
+	firsts := map[*Groups]int{} // Equal groups are shared.
+	list := binary.LittleEndian.AppendUint32(nil, uint32(len(tasks)))
+	for _, t := range tasks {
+		var own []uint64
+		if t.Groups != nil {
+			own = t.Groups.hashes
+		}
+		if _, listed := firsts[t.Groups]; !listed {
+			firsts[t.Groups] = len(hashes)
+			hashes = append(hashes, own...)
+		}
+		list = binary.LittleEndian.AppendUint32(append(list, t.View.ID[:]...), uint32(firsts[t.Groups]))
+		list = binary.LittleEndian.AppendUint32(list, uint32(len(own)))
+	}
+	for _, hash := range hashes {
+		list = binary.LittleEndian.AppendUint64(list, hash)
+	}
+	return slices.Clip(list)
 }
 
-// Accept adds a collector's partial to a sink. It reports false, and adds nothing, if the rows are
-// malformed or speak for a group that does not follow from the task's series. Where only the engine
-// could tell, it takes any group for which mine is true. floats says whether any row has a float.
-func (f *Frame) Accept(t *Task, p *batch.Partial, mine func(labels.Labels) bool, sink Sink) (floats, ok bool) {
-	groups := t.Groups
-	if groups == nil {
-		groups = new(Groups)
-		for _, l := range p.Groups {
-			if mine(l) {
-				groups.keys, groups.hashes = append(groups.keys, Key(l)), append(groups.hashes, hashKey(Key(l)))
-			}
-		}
-	}
-	check := func(_ string, state []byte) bool {
-		f.state.Reset(t.View.Def.Merge.Kind)
-		err := f.state.Merge(state)
-		floats = floats || f.state.Floats() > 0
-		return err == nil
-	}
-	add := func(key string, state []byte) bool { return sink.States(key, p.Step)[0].Merge(state) == nil }
-	ok = groups.eachRow(p.Rows, check) && groups.eachRow(p.Rows, add)
-	return floats, ok
+// A stepWriter takes the partials of one step, in the order of their views.
+type stepWriter struct {
+	data    []byte
+	next    int
+	written map[string]int // the first view that had these rows
 }
 
-func (g *Groups) eachRow(rows []byte, visit func(key string, state []byte) bool) bool {
-	d := codec.NewDecoder(rows)
-	for group := 0; d.Len() > 0; group++ {
-		hash, state := d.Le64(), d.Bytes()
-		if group >= len(g.hashes) || g.hashes[group] != hash {
-			group = slices.Index(g.hashes, hash)
-		}
-		if !d.Require(group >= 0) || !visit(g.keys[group], state) {
-			return false
-		}
+func (w *stepWriter) add(view int, rows []byte) {
+	head := func(n, form int) { w.data = binary.AppendUvarint(w.data, uint64(n<<partialBits|form)) }
+	if view > w.next {
+		head(view-w.next, noPartial)
 	}
-	return true
+	w.next = view + 1
+	if same, known := w.written[string(rows)]; known && len(rows) > 0 {
+		head(same, samePartial)
+		return
+	}
+	head(len(rows), ownPartial)
+	w.data, w.written[string(rows)] = append(w.data, rows...), view
+}
+
+// A rowWriter takes the states of one partial: first those of listed groups, in order.
+type rowWriter struct {
+	rows            []byte
+	next            int
+	state, previous []byte
+}
+
+func (w *rowWriter) reset(rows []byte) { w.rows, w.next, w.state = rows, 0, w.state[:0] }
+
+func (w *rowWriter) listed(group int, s *summary.State) {
+	if group > w.next {
+		w.rows = binary.AppendUvarint(append(w.rows, skipGroups), uint64(group-w.next))
+	}
+	w.next = group + 1
+	w.put(s)
+}
+
+func (w *rowWriter) named(key string, s *summary.State) {
+	w.rows = append(binary.AppendUvarint(append(w.rows, nameGroup), uint64(len(key))), key...)
+	w.put(s)
+}
+
+func (w *rowWriter) put(s *summary.State) {
+	w.state, w.previous = s.AppendTo(w.previous[:0]), w.state
+	shared := 0
+	for shared < min(mostShared, len(w.previous), len(w.state)-1) && w.state[shared] == w.previous[shared] {
+		shared++
+	}
+	w.rows = append(binary.AppendUvarint(w.rows, uint64((len(w.state)-shared)<<sharedBits|shared)), w.state[shared:]...)
 }

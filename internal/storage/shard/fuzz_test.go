@@ -3,7 +3,6 @@ package shard_test
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -14,13 +13,15 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 )
 
@@ -204,20 +205,24 @@ func (h *hostile) samples(producer string) (s batch.Samples) {
 	return s
 }
 
-func (h *hostile) partial() batch.Partial {
-	e, group := oneOf(h, h.plan.Entries...), oneOf(h, labels.EmptyLabels(), labels.FromStrings("le", "1"))
-	var state summary.State
-	state.Reset(oneOf(h, e.Def.Merge.Kind, e.Def.Merge.Kind, summary.Sum))
-	state.Add(h.float())
+// partial returns those of some samples that the shard has not been sent, and may damage them.
+func (h *hostile) partial() batch.Partials {
+	e, step := oneOf(h, h.plan.Entries...), h.now-h.now%15_000
+	s := promql.Series{Metric: labels.FromStrings("__name__", engine.MetricName(e.Def.Selectors[0]), "le", oneOf(h, "", "1"))}
 	if h.below(4) == 3 {
-		state.AddHistogram(&histogram.FloatHistogram{Count: 1})
+		s.Histograms = []promql.HPoint{{T: step, H: &histogram.FloatHistogram{Count: 1}}}
+	} else {
+		s.Floats = []promql.FPoint{{T: step - 1000, F: h.float()}, {T: step, F: h.float()}}
 	}
-	encoded := state.AppendTo(nil)
-	rows := append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(nil, group.Hash()), uint64(len(encoded))), encoded...)
-	if h.below(4) == 3 {
-		rows[h.below(len(rows))] = byte(h.below(256))
+	s.Metric = s.Metric.WithoutEmpty()
+	all := partial.NewEvaluator([]*plan.View{e.View}).Partials([]promql.Series{s}, 0, batch.Never, step-1, step)
+	if len(all) == 0 {
+		return batch.Partials{Step: step}
 	}
-	return batch.Partial{View: e.ID, Step: h.now - h.now%15_000, Groups: []labels.Labels{group}, Rows: rows}
+	if damaged := oneOf(h, nil, nil, all[0].Rows, all[0].ViewList); len(damaged) > 0 {
+		damaged[h.below(len(damaged))] = byte(h.below(256))
+	}
+	return all[0]
 }
 
 func (h *hostile) batch() []byte {

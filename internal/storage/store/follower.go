@@ -32,7 +32,6 @@ type follower struct {
 
 	record record
 	batch  batch.Batch
-	room   []byte // for decoding it
 }
 
 // applied is the outcome of a record that bears this node's name.
@@ -158,7 +157,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 }
 
 func (f *follower) admit(encoded []byte) (d decision, err error) {
-	if err := f.batch.DecodeIn(&f.room, encoded); err != nil {
+	if err := f.batch.Decode(encoded); err != nil {
 		return decision{verdict: invalid(err)}, nil
 	}
 	d.verdict, d.after, err = f.core.Admit(&f.batch)

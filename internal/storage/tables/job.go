@@ -8,12 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/promql/plan"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
@@ -68,16 +66,11 @@ type scratch struct {
 	frame   partial.Frame
 	after   []int64
 	samples []promql.Series
-	offered map[offerKey]*batch.Partial
+	offers  offerReader
 	speller speller
 }
 
-type offerKey struct {
-	view plan.ID
-	step int64
-}
-
-var scratches = sync.Pool{New: func() any { return &scratch{offered: map[offerKey]*batch.Partial{}} }}
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (t *Tables) newJob(position uint64, needs []need) *Job {
 	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), yielded: elapsed()}
@@ -200,55 +193,6 @@ func (j *Job) Abandon() {
 		scratches.Put(j.scratch)
 	}
 	j.scratch = nil
-}
-
-// takeOffers merges the partials that a producer's collector has sent, and returns the units that are left.
-func (j *Job) takeOffers(units []unit) []unit {
-	p := units[0].feeder.producer
-	offers := p.offers.Load()
-	if offers == nil {
-		return units
-	}
-	defer clear(j.offered)
-	since := batch.Never
-	for _, o := range *offers {
-		for i := 0; o.position <= j.position && i < len(o.partials); i++ {
-			since, j.offered[offerKey{o.partials[i].View, o.partials[i].Step}] = max(since, o.since), &o.partials[i]
-		}
-	}
-	mine := func(l labels.Labels) bool { return cmp.Or(l.Get(j.cfg.ProducerLabel), p.id) == p.id }
-	left := units[:0]
-	for _, u := range units {
-		for u.position == j.position && u.grid.Start <= u.grid.End && j.takeOffer(u, since, mine) {
-			u.grid.End -= u.grid.Step
-		}
-		if u.grid.Start <= u.grid.End {
-			left = append(left, u)
-		}
-	}
-	return left
-}
-
-// takeOffer merges the partial for a unit's last step, if that was computed from exactly the saved samples.
-func (j *Job) takeOffer(u unit, since int64, mine func(labels.Labels) bool) bool {
-	view, step := u.piece.table.view, u.grid.End
-	part := j.offered[offerKey{view.ID, step}]
-	if part == nil {
-		return false
-	}
-	task, floats, ok := j.task(u), false, step-view.Def.Reach >= since
-	if ok {
-		floats, ok = j.frame.Accept(&task, part, mine, &u.piece.fresh)
-	}
-	if !ok {
-		j.counts.rejected.Add(1)
-		return false
-	}
-	j.counts.accepted.Add(1)
-	for i := 0; floats && i < len(task.Notes); i++ {
-		u.piece.fresh.Note(task.Notes[i], engine.Grid{Start: step, End: step})
-	}
-	return true
 }
 
 func (j *Job) task(u unit) partial.Task {

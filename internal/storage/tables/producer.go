@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,9 @@ import (
 // offerLife is how long a collector's partials wait to be used, in milliseconds.
 const offerLife = 20_000
 
+// maxViewList bounds the bytes that one collector can have every replica keep.
+const maxViewList = 256 << 10
+
 // A producer is what the tables know of one. It is never behind the published position.
 type producer struct {
 	id    string
@@ -27,6 +31,10 @@ type producer struct {
 	offers      atomic.Pointer[[]offer]
 	helped      atomic.Bool  // its newest steps came from its collector's partials alone
 	offered     atomic.Int64 // the last step of any partial from its collector
+
+	// The last view list from its collector belongs to the goroutine that applies the log.
+	viewList []byte
+	digest   uint64
 
 	mu     sync.Mutex // guards the next
 	series *seriesList
@@ -42,9 +50,9 @@ type catalog struct {
 // An offer is the partials of one batch.
 type offer struct {
 	position uint64
-	since    int64 // they are from exactly the saved samples after this time
-	last     int64 // step
-	partials []batch.Partial
+	since    int64            // they are from exactly the saved samples after this time
+	last     int64            // step
+	partials []batch.Partials // in order, each with its view list
 }
 
 // A seriesList is the series that a producer's bindings refer to by their positions.
@@ -71,27 +79,30 @@ func (t *Tables) Added(from *roster.Producer, position uint64, span batch.Span) 
 	}
 }
 
-// Offered takes the partials in a collector's batch, after its samples have been Added.
+// Offered takes the partials in a collector's batch, after its samples have been Added. A replica that
+// copies its steps keeps them too: a rule may ask it for one before the copy has come.
 func (t *Tables) Offered(from *roster.Producer, position uint64, b *batch.Batch) {
 	p, o := t.producerFor(from), offer{position: position, since: max(b.Since, from.VouchesAfter()), last: batch.Never}
-	size := 0
-	for _, part := range b.Partials {
-		o.last, size = max(o.last, part.Step), size+len(part.Rows)
-	}
-	p.offered.Store(max(p.offered.Load(), o.last))
 	clock := t.clock.Load()
 	current := func(o offer) bool { return o.last+offerLife > clock && o.last < clock+offerLife }
-	if t.copying.Load() || !current(o) {
+	for _, part := range b.Partials {
+		o.last = max(o.last, part.Step)
+	}
+	p.offered.Store(max(p.offered.Load(), o.last))
+	for _, part := range b.Partials { // The batch's memory is about to be used again.
+		if len(part.ViewList) > 0 && len(part.ViewList) <= maxViewList {
+			p.viewList, p.digest = bytes.Clone(part.ViewList), part.Digest
+		}
+		if part.Digest == p.digest && current(o) {
+			part.ViewList, part.Rows = p.viewList, bytes.Clone(part.Rows)
+			o.partials = append(o.partials, part)
+		}
+	}
+	if o.partials == nil {
 		p.keepOffers(current)
-		return
+	} else {
+		p.keepOffers(current, o)
 	}
-	o.partials = slices.Clone(b.Partials) // The batch's memory is about to be used again.
-	rows := make([]byte, 0, size)
-	for i := range o.partials {
-		rows = append(rows, o.partials[i].Rows...)
-		o.partials[i].Rows = rows[len(rows)-len(o.partials[i].Rows):]
-	}
-	p.keepOffers(current, o)
 }
 
 func (p *producer) keepOffers(keep func(offer) bool, more ...offer) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Never is a time before every sample. It leaves room to subtract any duration.
@@ -54,12 +53,12 @@ type Batch struct {
 	Metadata []Metadata
 
 	// The rest belongs to Sequenced batches.
-	Seal     int64     // this epoch will send no further sample at or before this time
-	Lost     []Span    // times whose samples the collector dropped unsent
-	Failing  []int64   // the times of the stale markers that scrapes left which are still failing
-	Plan     uint64    // the plan version that the collector runs
-	Since    int64     // the partials saw every sample of this epoch after this time
-	Partials []Partial // for steps after the previous batch's seal, up to this one's
+	Seal     int64      // this epoch will send no further sample at or before this time
+	Lost     []Span     // times whose samples the collector dropped unsent
+	Failing  []int64    // the times of the stale markers that scrapes left which are still failing
+	Plan     uint64     // the plan version that the collector runs
+	Since    int64      // the partials saw every sample of this epoch after this time
+	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's
 }
 
 // A Stream tells one of a producer's senders from the others. Each collector has epochs of its own.
@@ -101,13 +100,15 @@ type Digest [16]byte
 // Metadata describes a metric family.
 type Metadata struct{ Metric, Type, Unit, Help string }
 
-// A Partial is one producer's result for one view of a definition at one step.
-// Empty Rows is the proof of having looked and found nothing.
-type Partial struct {
-	View   [16]byte
-	Step   int64
-	Groups []labels.Labels // the labels of the groups in Rows, unless they follow from the producer's series
-	Rows   []byte
+// Partials are one producer's results for its views at one step. A replica looks into them only if
+// it computes that step; package partial has their format.
+type Partials struct {
+	Step int64
+	// ViewList names the views and groups that Rows refers to by position. It seldom changes, so it is
+	// mostly left out, and Digest stands for it. A replica that has missed it does without the partials.
+	ViewList []byte
+	Digest   uint64
+	Rows     []byte
 }
 
 // Outcome is a shard's decision on a batch.

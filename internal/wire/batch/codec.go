@@ -6,19 +6,21 @@ import (
 	"math"
 
 	"vouch/internal/wire/codec"
-
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 // MaxBytes bounds one encoded batch. A sender splits whatever comes out larger.
 const MaxBytes = 4 << 20
 
-// version leads every batch and every list of verdicts. Batches outlive the program
-// that wrote them, in logs and spools, so any change of format needs a new one.
-const version = 2
+// version leads every batch. Batches outlive the program that wrote them, in logs and spools, so
+// any change of format needs a new one.
+const version = 3
 
-// firstVersion had no streams. It is still read, so that an upgraded collector can send its spool.
-const firstVersion = 1
+// Earlier versions are still read, so that an upgraded collector can send its spool. The first had no
+// streams. It and the second had one block of partials, which is passed over.
+const firstVersion, secondVersion = 1, 2
+
+// verdictsVersion leads every list of verdicts.
+const verdictsVersion = 2
 
 // replicaPush is the kind, on the wire, of a Push that has a Replica.
 const replicaPush = Retire + 1
@@ -27,7 +29,8 @@ const replicaPush = Retire + 1
 //
 //	version | producer | kind | replica, if the kind says so | epoch | seq | stream
 //	digest | block(series list) | runs of times | numbers | histograms
-//	block(metadata) | seal | lost | failing | plan | since | block(partials)
+//	block(metadata) | seal | lost | failing | plan | since
+//	for each step with partials: step | block(view list) | its digest | rows
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
@@ -50,16 +53,13 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 		dst = binary.AppendVarint(dst, t)
 	}
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
-	return appendBlock(dst, encodePartials(b.Partials))
+	return appendPartials(dst, b.Partials)
 }
 
-// Decode replaces b with the batch in src. It reuses b's views, and Layout and the partials'
-// Rows may alias src; strings, labels and histograms are the caller's to keep. The columns are sure
+// Decode replaces b with the batch in src. It reuses b's slices, and the series list and the
+// partials may alias src; strings, labels and histograms are the caller's to keep. The columns are sure
 // to agree with each other, but not with the series list, and histograms are not validated.
-func (b *Batch) Decode(src []byte) error { return b.DecodeIn(nil, src) }
-
-// DecodeIn is Decode with room, which may be nil, for the partials' Rows. They last until it is used again.
-func (b *Batch) DecodeIn(room *[]byte, src []byte) error {
+func (b *Batch) Decode(src []byte) error {
 	r := codec.NewDecoder(src)
 	h := readHeader(&r)
 	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
@@ -80,7 +80,11 @@ func (b *Batch) DecodeIn(room *[]byte, src []byte) error {
 		}
 	}
 	b.Plan, b.Since = r.Uvarint64(), r.Varint64()
-	b.Partials = readPartials(&r, b.Partials[:0], room)
+	if r.Err() == nil && src[0] <= secondVersion {
+		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()
+	} else {
+		b.Partials = readPartials(&r, b.Partials[:0])
+	}
 	if err := r.End(); err != nil {
 		return fmt.Errorf("cannot decode batch: %w", err)
 	}
@@ -127,7 +131,7 @@ func readHeader(r *codec.Decoder) Header {
 }
 
 func readVersion(r *codec.Decoder) {
-	if v := r.Byte(); v != version && v != firstVersion {
+	if v := r.Byte(); v < firstVersion || v > version {
 		r.Fail(fmt.Errorf("it has format %d and this program reads %d; upgrade the older side", v, version))
 	}
 }
@@ -142,7 +146,7 @@ func encodeMetadata(list []Metadata) (dst []byte) {
 }
 
 func readMetadata(r *codec.Decoder, dst []Metadata) []Metadata {
-	block := codec.NewDecoder(readBlock(r, nil))
+	block := codec.NewDecoder(readBlock(r))
 	for block.Len() > 0 {
 		dst = append(dst, Metadata{Metric: block.Text(), Type: block.Text(), Unit: block.Text(), Help: block.Text()})
 	}
@@ -152,35 +156,24 @@ func readMetadata(r *codec.Decoder, dst []Metadata) []Metadata {
 	return dst
 }
 
-func encodePartials(list []Partial) (dst []byte) {
+func appendPartials(dst []byte, list []Partials) []byte {
+	dst = appendCount(dst, len(list))
 	for _, p := range list {
-		dst = binary.AppendVarint(append(dst, p.View[:]...), p.Step)
-		dst = appendCount(dst, len(p.Groups))
-		for _, group := range p.Groups {
-			dst = SeriesList(dst).Append(group)
-		}
-		dst = appendBytes(dst, p.Rows)
+		dst = appendBlock(binary.AppendVarint(dst, p.Step), p.ViewList)
+		dst = appendBytes(binary.LittleEndian.AppendUint64(dst, p.Digest), p.Rows)
 	}
 	return dst
 }
 
-func readPartials(r *codec.Decoder, dst []Partial, room *[]byte) []Partial {
-	block := codec.NewDecoder(readBlock(r, room))
-	var builder labels.ScratchBuilder
-	for block.Len() > 0 {
-		var p Partial
-		block.Fill(p.View[:])
-		p.Step = block.Varint64()
-		for range block.Count() {
-			p.Groups = append(p.Groups, readLabels(&block, &builder))
-		}
-		if rows := block.Bytes(); len(rows) > 0 {
-			p.Rows = rows
+func readPartials(r *codec.Decoder, dst []Partials) []Partials {
+	const leastBytes = 12
+	inflated := 0
+	for range r.CountOf(leastBytes) {
+		p := Partials{Step: r.Varint64(), ViewList: readBlock(r), Digest: r.Le64(), Rows: r.Bytes()}
+		if inflated += len(p.ViewList); !r.Require(inflated <= maxInflated) {
+			break
 		}
 		dst = append(dst, p)
-	}
-	if block.Err() != nil {
-		r.Fail(block.Err())
 	}
 	return dst
 }

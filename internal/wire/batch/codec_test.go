@@ -59,9 +59,8 @@ func randomBatch(rng *rand.Rand) Batch {
 	for i := range rng.Int64N(8) {
 		b.Metadata = append(b.Metadata, Metadata{"parcels", "counter", "", strings.Repeat("help ", int(i))})
 		b.Lost = append(b.Lost, Span{Never, i})
-		b.Partials = append(b.Partials, Partial{
-			View: [16]byte{byte(i)}, Step: -i, Rows: bytes.Repeat([]byte{1}, int(i)),
-			Groups: []labels.Labels{labels.EmptyLabels(), labels.FromStrings("depot", "d7")},
+		b.Partials = append(b.Partials, Partials{
+			Step: -i, ViewList: bytes.Repeat([]byte("view"), 10*int(i)), Digest: rng.Uint64(), Rows: bytes.Repeat([]byte{1}, int(i)),
 		})
 	}
 	return b
@@ -116,10 +115,13 @@ func TestTheFormatIsStable(t *testing.T) {
 	b := Batch{Producer: "h", Kind: Sequenced, Epoch: 2, Seq: 3, Seal: 5000, Plan: 7, Lost: []Span{{1, 2}}}
 	b.Samples.Add(labels.FromStrings("a", "b"), []promql.FPoint{{T: 1000, F: 1.5}, {T: 2000, F: math.Inf(1)}}, nil)
 	const first = "01016802020385998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020407000000"
-	const want = "0201680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e0102040007000000"
-	var old Batch
-	if encoded, _ := hex.DecodeString(first); old.Decode(encoded) != nil || fmt.Sprintf("%x", old.AppendTo(nil)) != want {
-		t.Errorf("the first version is read as %+v", old)
+	const second = "0201680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000020101"
+	const want = "0301680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000"
+	for _, earlier := range []string{first, second} {
+		var old Batch
+		if encoded, _ := hex.DecodeString(earlier); old.Decode(encoded) != nil || fmt.Sprintf("%x", old.AppendTo(nil)) != want {
+			t.Errorf("version %s is read as %+v", earlier[:2], old)
+		}
 	}
 	if got := fmt.Sprintf("%x", b.AppendTo(nil)); got != want {
 		t.Fatalf("encoded as %s, want %s", got, want)

@@ -45,7 +45,7 @@ const (
 
 // AppendVerdicts appends the encoding of a request's verdicts to dst.
 func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
-	dst = appendCount(append(dst, version), len(verdicts))
+	dst = appendCount(append(dst, verdictsVersion), len(verdicts))
 	for _, v := range verdicts {
 		dst = append(dst, byte(v.Outcome))
 		for _, n := range [...]uint64{v.Epoch, v.Seq, uint64(v.Refused), v.PlanTag} {

@@ -73,7 +73,7 @@ func (s *Samples) appendTo(dst []byte) []byte {
 func (s *Samples) decode(r *codec.Decoder) {
 	s.Reset()
 	r.Fill(s.Digest[:])
-	if seriesList := SeriesList(readBlock(r, nil)); len(seriesList) > 0 {
+	if seriesList := SeriesList(readBlock(r)); len(seriesList) > 0 {
 		s.SeriesList = seriesList
 		if seriesList.Digest() != s.Digest {
 			r.Fail(errors.New("its digest is not that of its series list"))

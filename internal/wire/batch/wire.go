@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"vouch/internal/wire/codec"
 
@@ -65,8 +64,7 @@ const (
 	maxInflated = 2 * MaxBytes
 	// maxRatio keeps the work of decoding in proportion to the bytes that queues and the log count.
 	// Every holder decodes a batch, again on each replay. A block that shrinks more is left uncompressed.
-	maxRatio    = 256
-	maxKeptRoom = 256 << 10
+	maxRatio = 256
 )
 
 var (
@@ -98,21 +96,13 @@ func appendBlock(dst, block []byte) []byte {
 	return appendBytes(append(dst, 0), block)
 }
 
-// readBlock returns a block's bytes. If they have to be inflated and room is not nil, that is done there.
-func readBlock(r *codec.Decoder, room *[]byte) []byte {
+func readBlock(r *codec.Decoder) []byte {
 	size, stored := r.Uvarint64(), r.Bytes()
 	if size == 0 {
 		return stored
 	}
 	if size <= uint64(min(maxInflated, maxRatio*len(stored))) {
-		var dst []byte
-		if room != nil && size <= maxKeptRoom {
-			*room = slices.Grow((*room)[:0], int(size))
-			dst = (*room)[:0:size]
-		} else {
-			dst = make([]byte, 0, size)
-		}
-		block, err := decompressor.DecodeAll(stored, dst)
+		block, err := decompressor.DecodeAll(stored, make([]byte, 0, size))
 		if err == nil && len(block) == int(size) {
 			return block
 		}
