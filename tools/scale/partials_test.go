@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -228,10 +227,8 @@ func (h *racer) cut(now int64) *batch.Batch {
 
 func cpuOf(do func()) time.Duration {
 	var before, after unix.Timespec
-	err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before)
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before) // Every Linux has this clock.
 	do()
-	if err = errors.Join(err, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)); err != nil {
-		panic(fmt.Sprint("cannot read the thread's clock: ", err))
-	}
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)
 	return time.Duration(after.Nano() - before.Nano())
 }

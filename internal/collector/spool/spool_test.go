@@ -163,7 +163,7 @@ func TestASpoolOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 		}
 	}
 	_, err := Open(dir, 8, now, slog.New(slog.DiscardHandler))
-	if err == nil || !strings.Contains(err.Error(), "has format 3 and this program reads 2") || !strings.Contains(err.Error(), "delete "+dir) {
+	if err == nil || !strings.Contains(err.Error(), "has format 4 and this program reads 3") || !strings.Contains(err.Error(), "delete "+dir) {
 		t.Errorf("Open returned %v", err)
 	}
 	for path, content := range want {

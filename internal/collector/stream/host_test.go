@@ -1,9 +1,9 @@
 package stream
 
 import (
-	"bytes"
 	"log/slog"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -160,10 +160,13 @@ func (h *host) expectHonestPartials() {
 		evaluator  = partial.NewEvaluator(planned)
 		parcels    = []promql.Series{{Metric: h.sample("parcels_total", 0, 0).Labels}}
 		epoch, seq uint64
+		viewLists  = map[uint64][]byte{}
+		got, want  partial.Reader
 	)
 	for _, a := range h.taken(batch.Sequenced) {
 		if a.Epoch != epoch {
 			epoch, seq, parcels[0].Floats = a.Epoch, 0, nil
+			clear(viewLists)
 		}
 		if a.Seq <= seq {
 			continue // a replay
@@ -175,10 +178,25 @@ func (h *host) expectHonestPartials() {
 			}
 		}
 		for _, sent := range a.Partials {
-			if !slices.ContainsFunc(evaluator.Partials(parcels, 0, batch.Never, sent.Step-1, sent.Step), func(p batch.Partials) bool {
-				return bytes.Equal(p.Rows, sent.Rows)
-			}) {
-				h.Fatalf("batch %d of epoch %d has a partial at %d that its epoch's samples do not give", a.Seq, a.Epoch, sent.Step)
+			if len(sent.ViewList) > 0 {
+				viewLists[sent.Digest] = sent.ViewList
+			}
+			if sent.ViewList = viewLists[sent.Digest]; sent.ViewList == nil {
+				h.Fatalf("batch %d of epoch %d refers to a view list that its epoch has not sent", a.Seq, a.Epoch)
+			}
+			got.Reset(&sent)
+			want.Reset(&evaluator.Partials(parcels, 0, batch.Never, sent.Step-1, sent.Step)[0])
+			found := 0
+			for _, view := range planned {
+				if g, ok := got.Find(view.ID); ok {
+					found++
+					if w, _ := want.Find(view.ID); !reflect.DeepEqual(g, w) {
+						h.Fatalf("batch %d of epoch %d has a partial at %d that its epoch's samples do not give", a.Seq, a.Epoch, sent.Step)
+					}
+				}
+			}
+			if found == 0 {
+				h.Fatalf("batch %d of epoch %d has partials of no planned view", a.Seq, a.Epoch)
 			}
 		}
 	}

@@ -120,8 +120,7 @@ func (a *Acceptor) read(d *codec.Decoder, head uint64, kind summary.Kind) bool {
 	a.encoded = append(a.encoded[:shared], d.Take(head>>sharedBits)...)
 	a.states = slices.Grow(a.states, 1)[:len(a.states)+1]
 	state := &a.states[len(a.states)-1]
-	state.Reset(kind)
-	return d.Err() == nil && state.Merge(a.encoded) == nil && state.Count() <= maxSamples
+	return d.Err() == nil && state.SetBrief(kind, a.encoded) == nil && state.Count() <= maxSamples
 }
 
 // listed returns the key that has a hash. at is where to look first, and is moved to where it is found.

@@ -109,7 +109,7 @@ func (e *Evaluator) bind(series []promql.Series, generation uint64) {
 }
 
 // relistEvery is how long a replica that has restarted may be without a view list, in milliseconds.
-const relistEvery = 5 * 60_000
+const relistEvery = 10 * 60_000
 
 // An Abridger takes the view list out of one stream's partials, if it has lately been sent. The zero value is ready.
 type Abridger struct {

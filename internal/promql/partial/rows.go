@@ -25,10 +25,10 @@ import (
 //
 //	row   skipGroups, n          so many groups have no value
 //	      nameGroup, key         the next state is of a group that only the engine could foresee
-//	      n<<3|shared, bytes     a summary.State, which begins with some bytes of the one before, and has n more
+//	      n<<3|shared, bytes     a state's brief encoding, which begins with some bytes of the one before, and has n more
 //
 // Views repeat each other because a host's part in its depot's sum is also its part in its region's.
-// States begin alike because they have the same kind and count, and values of about one size.
+// States begin alike because they have the same count, and values of about one size.
 const (
 	noPartial = iota
 	samePartial
@@ -114,7 +114,7 @@ func (w *rowWriter) named(key string, s *summary.State) {
 }
 
 func (w *rowWriter) put(s *summary.State) {
-	w.state, w.previous = s.AppendTo(w.previous[:0]), w.state
+	w.state, w.previous = s.AppendBrief(w.previous[:0]), w.state
 	shared := 0
 	for shared < min(mostShared, len(w.previous), len(w.state)-1) && w.state[shared] == w.previous[shared] {
 		shared++
