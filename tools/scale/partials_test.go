@@ -154,7 +154,7 @@ func (r *race) compute(s *side) {
 
 func (r *race) copy(s *side) {
 	if work := s.second.Tables().NewSteps(); !work.Empty() {
-		reply, err := s.first.Tables().Reply(work.Request(), nil)
+		reply, err := s.first.Tables().Reply(nil, work.Request(), nil)
 		r.check(errors.Join(err, work.Adopt(reply, nil)))
 	}
 }
@@ -218,7 +218,8 @@ func (h *racer) cut(now int64) *batch.Batch {
 		}
 		b.Samples.Add(held.Metric, held.Floats[had:], nil)
 	}
-	if b.Samples.Digest = b.Samples.SeriesList.Digest(); h.seq > 1 {
+	b.Samples.Digest = b.Samples.SeriesList.Digest()
+	if h.seq > 1 {
 		b.Samples.SeriesList = nil
 	}
 	h.seal = now
