@@ -44,9 +44,12 @@ answered from summaries, and every answer says how fresh, complete and accurate 
 	return root
 }
 
+// release is set by the linker, in packaging/release. Any other build goes by its commit.
+var release string
+
 func version() string {
-	name := "unknown"
-	if info, ok := debug.ReadBuildInfo(); ok {
+	name := release
+	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
 		name = info.Main.Version
 	}
 	return fmt.Sprintf("%s, format %d", name, apiv1.Format)

@@ -1,0 +1,48 @@
+image:
+  repository: vouch # where you have pushed it
+  tag: "" # by default the chart's
+
+# Without TLS and tokens, for whoever can reach the pods. Otherwise the Secrets RELEASE-server,
+# RELEASE-gateway and RELEASE-collector must exist: see docs/installing.md.
+open: false
+
+servers:
+  founders: 3 # fixed at the first install
+  added: 0 # that join later. Drain the last of them before you lower this
+  storage: 50Gi
+  storageClass: ""
+  resources: {requests: {cpu: "1", memory: 4Gi}, limits: {memory: 4Gi}} # Its budgets follow the limit.
+  flags: [] # such as --retention=30d or --alertmanager=http://alertmanager:9093
+
+# Prometheus rule files, by name. Servers reload them when they change.
+rules: {}
+
+gateways:
+  replicas: 2
+  resources: {requests: {cpu: 250m, memory: 512Mi}}
+  flags: []
+
+collectors:
+  enabled: true
+  resources: {requests: {cpu: 10m, memory: 64Mi}}
+  tolerations: [{operator: Exists}]
+  flags: []
+  # A prometheus.yml, in which ${NODE} is the collector's own node. Every job must keep to that
+  # node, or each target is scraped by all of them.
+  config:
+    global: {scrape_interval: 15s}
+    scrape_configs:
+      - job_name: pods
+        kubernetes_sd_configs:
+          - role: pod
+            selectors: [{role: pod, field: "spec.nodeName=${NODE},status.phase=Running"}]
+        relabel_configs:
+          - {source_labels: [__meta_kubernetes_pod_annotation_prometheus_io_scrape], regex: "true", action: keep}
+          - {source_labels: [__meta_kubernetes_pod_annotation_prometheus_io_path], regex: (.+), target_label: __metrics_path__}
+          - source_labels: [__address__, __meta_kubernetes_pod_annotation_prometheus_io_port]
+            regex: (\[.+\]|[^:]+)(?::\d+)?;(\d+)
+            replacement: $1:$2
+            target_label: __address__
+          - {source_labels: [__meta_kubernetes_namespace], target_label: namespace}
+          - {source_labels: [__meta_kubernetes_pod_name], target_label: pod}
+          - {source_labels: [__meta_kubernetes_pod_node_name], target_label: node}
