@@ -27,6 +27,8 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [stampedes](stampedes.md): keeping 40,000 collectors out of step
 - [fairness](fairness.md): making a write storm cost only those who make it
 - [recovery](recovery.md): draining a whole fleet's backlog after an outage
+- [collecting](collecting.md): service discovery within the collector's budget, reloading, and why a target is down
+- [import](import.md): a Prometheus's history as marked pushes, and dashboards without their variables
 - [bad-input](bad-input.md): the worst input that fits each limit
 
 ## Keeping them

@@ -38,8 +38,9 @@ func durationVar(f *pflag.FlagSet, d *time.Duration, name, usage string) {
 // remote is the flags of every command that asks a cluster.
 type remote struct {
 	client.Client
-	json    bool
-	connect func() error // once the flags are parsed
+	credentials *access.Credentials
+	json        bool
+	connect     func() error // once the flags are parsed
 }
 
 func newRemote(cmd *cobra.Command) *remote {
@@ -47,11 +48,11 @@ func newRemote(cmd *cobra.Command) *remote {
 	cmd.GroupID = "ask"
 	f := cmd.PersistentFlags()
 	server := f.String("server", cmp.Or(os.Getenv("VOUCH_SERVER"), defaultAddress), "`URL` of any server; also $VOUCH_SERVER")
-	folder := f.String("credentials", os.Getenv("VOUCH_CREDENTIALS"), "the read or admin `folder` from vouch certs; also $VOUCH_CREDENTIALS")
+	folder := f.String("credentials", os.Getenv("VOUCH_CREDENTIALS"), "the `folder` of a token from vouch certs; also $VOUCH_CREDENTIALS")
 	f.BoolVar(&r.json, "json", false, "print JSON")
 	r.connect = func() error {
 		credentials, err := access.Load(*folder)
-		r.Client = client.New(*server, credentials)
+		r.Client, r.credentials = client.New(*server, credentials), credentials
 		return err
 	}
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return r.connect() }

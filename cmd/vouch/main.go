@@ -39,7 +39,7 @@ answered from summaries, and every answer says how fresh, complete and accurate 
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddGroup(&cobra.Group{ID: "run", Title: "Run Vouch:"}, &cobra.Group{ID: "ask", Title: "Ask a cluster:"})
-	root.AddCommand(upCommand(), serverCommand(), collectorCommand(), certsCommand(), queryCommand(), verifyCommand(), statusCommand(), drainCommand(), removeCommand(), recoverCommand(), planCommand(), rulesCommand(), backupCommand())
+	root.AddCommand(upCommand(), serverCommand(), collectorCommand(), certsCommand(), checkCommand(), queryCommand(), verifyCommand(), statusCommand(), drainCommand(), removeCommand(), recoverCommand(), planCommand(), rulesCommand(), backupCommand(), importCommand())
 	completeFlags(root)
 	return root
 }

@@ -99,10 +99,12 @@ func explainCommand(r *remote) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "explain {'PROMQL' | FILE}...", Args: arguments(1, -1),
 		Short: "Say where each query's answers will come from, why, and at what cost",
+		Long:  "A dashboard's variable that has neither a saved value nor a --var gets a stand-in. The cost then counts only the series that match that.",
 		Example: `  vouch plan explain 'quantile(0.9, dispatch_queue_parcels)'
   vouch plan explain examples/tallowmere-dashboard.json`,
 	}
 	in := newReader(cmd)
+	in.options.StandIns = true
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var files []string
 		var set apiv1.Set

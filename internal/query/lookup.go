@@ -21,13 +21,22 @@ const (
 // Lookup returns every acknowledged sample, for listing the series and labels that the selectors
 // match from start to end, once the exact budget has room for that. The context is from Metered, and keeps the turn.
 func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
+	return e.lookup(ctx, selectors, &batch.Span{From: start - 1, To: end})
+}
+
+// Stored is like Lookup, but without the series that rules derive.
+func (e *Engine) Stored(ctx context.Context, selectors [][]*labels.Matcher) (storage.Queryable, error) {
+	return e.lookup(ctx, selectors, nil)
+}
+
+func (e *Engine) lookup(ctx context.Context, selectors [][]*labels.Matcher, derivedIn *batch.Span) (storage.Queryable, error) {
 	shards, err := e.shardsFor(ctx, needOf(selectors, e.cfg.ProducerLabel))
 	if err != nil {
 		return nil, err
 	}
 	var derived union
-	if e.derived != nil { // Its queries take turns of their own, so it comes before this one's.
-		listed, err := e.derived.List(ctx, selectors, start, end)
+	if e.derived != nil && derivedIn != nil { // Its queries take turns of their own, so it comes before this one's.
+		listed, err := e.derived.List(ctx, selectors, derivedIn.From+1, derivedIn.To)
 		if err != nil {
 			return nil, err
 		}

@@ -68,7 +68,7 @@ func (f *Found) addDashboard(d *dashboard, o Options) {
 				if t.Hide || t.Expr == "" || cmp.Or(t.Datasource.kind, p.Datasource.kind) == "loki" {
 					continue
 				}
-				if err := f.addTarget(p, t, vars, cmp.Or(duration(p.TimeFrom), span)); err != nil {
+				if err := f.addTarget(p, t, vars, o.StandIns, cmp.Or(duration(p.TimeFrom), span)); err != nil {
 					f.Skipped = append(f.Skipped, fmt.Sprintf("panel %q: %v", p.Title, err))
 				}
 			}
@@ -78,19 +78,22 @@ func (f *Found) addDashboard(d *dashboard, o Options) {
 	walk(slices.Concat(d.Panels, d.Rows))
 }
 
-func (f *Found) addTarget(p panel, t target, vars variables, span time.Duration) error {
+func (f *Found) addTarget(p panel, t target, vars variables, standIns bool, span time.Duration) error {
 	least := scrapeInterval
-	if texts, err := vars.expand(cmp.Or(t.Interval, p.Interval)); err == nil {
+	if texts, err := vars.expand(cmp.Or(t.Interval, p.Interval), false); err == nil {
 		least = cmp.Or(duration(texts[0]), least)
 	}
 	points, _ := strconv.Atoi(strings.Trim(string(p.MaxDataPoints), `"`))
 	step := max(roundStep(span/time.Duration(cmp.Or(points, panelWidth))), least)
 
-	exprs, err := vars.with(builtins(span, step, least)).expand(t.Expr)
+	exprs, err := vars.with(builtins(span, step, least)).expand(t.Expr, standIns)
 	if err != nil {
 		return err
 	}
 	for _, expr := range exprs {
+		if standIns {
+			expr = withStandIns(expr)
+		}
 		if _, err := engine.Parse(expr); err != nil {
 			return fmt.Errorf("%s: %w", expr, err)
 		}

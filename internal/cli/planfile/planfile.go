@@ -24,6 +24,8 @@ type Options struct {
 	Variables map[string][]string
 	// Range replaces the dashboard's saved time range, unless it is zero.
 	Range time.Duration
+	// StandIns makes up values for the variables that have none. Such queries can be explained, but nobody will ask them.
+	StandIns bool
 }
 
 // Found is what files held.

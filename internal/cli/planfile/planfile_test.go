@@ -77,3 +77,11 @@ func TestRulesAndSets(t *testing.T) {
 	expect(t, lines(t, `{"queries": [{"expr": "up", "step": 15, "range": "1h"}]}`, Options{}), "15s/1h up")
 	expect(t, lines(t, `{"name": "a package.json"}`, Options{}), "error: it has neither")
 }
+
+func TestStandInsFitWhereTheirVariablesStand(t *testing.T) {
+	expect(t, lines(t, `{"panels": [{"targets": [
+		{"expr": "topk($n, rate(a{j=\"$job\", $filter}[$window] offset $shift))"},
+		{"expr": "sum by ($group) (b_${unit}_total{$label=~\"[[host]]:.*\"})"}
+	]}]}`, Options{StandIns: true}),
+		`20s/6h topk(1, rate(a{j="job", filter="filter"}[5m] offset 5m))`, `20s/6h sum by (group) (b_unit_total{label=~"host:.*"})`)
+}

@@ -112,8 +112,8 @@ var reference = regexp.MustCompile(`\$([A-Za-z_]\w*)|\$\{([A-Za-z_]\w*)(?::\w+)?
 func referred(ref string) string { return cmp.Or(reference.FindStringSubmatch(ref)[1:]...) }
 
 // expand returns the text for every combination of the variables in it. A variable's value may
-// refer to others, each of which is expanded once.
-func (vars variables) expand(text string) ([]string, error) {
+// refer to others, each of which is expanded once. One with no value is an error, unless it is to be left open.
+func (vars variables) expand(text string, leaveOpen bool) ([]string, error) {
 	all, done := []string{text}, map[string]bool{}
 	for {
 		name := firstOpen(all, done)
@@ -122,7 +122,9 @@ func (vars variables) expand(text string) ([]string, error) {
 		}
 		done[name] = true
 		values, ok := vars[name]
-		if !ok {
+		if !ok && leaveOpen {
+			continue
+		} else if !ok {
 			return nil, fmt.Errorf("$%s has no saved value; give --var %s=VALUE", name, name)
 		}
 		if len(all)*len(values) > maxExpansions {

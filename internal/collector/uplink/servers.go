@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
@@ -168,6 +169,9 @@ func (u *Uplink) ProducerLabel() string {
 	}
 }
 
+// Retention is how long the cluster keeps samples, once Connected. It is 0 for ever.
+func (u *Uplink) Retention() time.Duration { return time.Duration(u.retention.Load()) }
+
 // Crowd is about how many producers share this collector's server, or 0 if that is not known.
 func (u *Uplink) Crowd() int { return int(u.crowd.Load()) }
 
@@ -211,13 +215,14 @@ func (u *Uplink) hearTurnover(header string) {
 
 func (u *Uplink) learn(reply []byte) error {
 	var cluster struct {
-		ProducerLabel string        `json:"producer_label"`
-		Servers       []string      `json:"servers"`
-		Owners        [][]int       `json:"owners"`
-		Turnover      int64         `json:"turnover"`
-		Serving       bool          `json:"serving"`
-		Producers     int64         `json:"producers"`
-		Clock         clock.Reading `json:"clock"`
+		ProducerLabel string         `json:"producer_label"`
+		Servers       []string       `json:"servers"`
+		Owners        [][]int        `json:"owners"`
+		Turnover      int64          `json:"turnover"`
+		Retention     apiv1.Duration `json:"retention"`
+		Serving       bool           `json:"serving"`
+		Producers     int64          `json:"producers"`
+		Clock         clock.Reading  `json:"clock"`
 	}
 	if err := json.Unmarshal(reply, &cluster); err != nil {
 		return err
@@ -235,6 +240,7 @@ func (u *Uplink) learn(reply []byte) error {
 	}
 	u.servers.learn(cluster.Servers, owners)
 	u.turnover.Store(cluster.Turnover)
+	u.retention.Store(int64(cluster.Retention))
 	if cluster.Clock.Doubt { // Nothing may be sent before its timestamps have been checked.
 		return errors.New("it does not know the time")
 	}

@@ -45,6 +45,7 @@ type Uplink struct {
 	turnover atomic.Int64  // of the cluster, when it listed its servers
 	outdated chan struct{} // it has grown since
 
+	retention atomic.Int64
 	denial    atomic.Pointer[denial]
 	counters  counters
 	crowd     atomic.Int64

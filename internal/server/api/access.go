@@ -31,7 +31,7 @@ func roleFor(pattern string) access.Role {
 	case backupRoute:
 		return access.Admin
 	case "GET /metrics", "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query",
-		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain":
+		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain", "POST /api/v1/read":
 		return access.Read
 	}
 	if strings.HasPrefix(pattern, "GET /api/v1/") {
@@ -75,6 +75,8 @@ func maySubmit(g access.Grant, encoded []byte) error {
 		return fmt.Errorf("cannot decode batch: %w", err)
 	case h.Kind == batch.Retire && h.Epoch == 0 && !g.Has(access.Admin):
 		return errors.New("retiring a producer needs an admin token")
+	case h.Imported && !g.Has(access.Write):
+		return errors.New("importing needs the write token")
 	}
 	return g.MayWrite(h.Producer)
 }

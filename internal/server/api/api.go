@@ -56,6 +56,7 @@ type Config struct {
 	Clock      *clock.Clock
 	Defaults   query.Options
 	Timeout    time.Duration // of any read; a request may ask for less
+	Retention  time.Duration // 0 for ever
 	Registry   *prometheus.Registry
 	Port       access.Port
 	ReplyBytes int64    // that clients have yet to read; zero for the most
@@ -88,6 +89,8 @@ func New(cfg Config) *API {
 		mux.Handle("GET /api/v1/"+path, h)
 		mux.Handle("POST /api/v1/"+path, h)
 	}
+	mux.Handle("POST /api/v1/read", a.anywhere(remoteRead))
+	mux.Handle("GET /api/v1/status/cardinality", a.anywhere(a.cardinality))
 	mux.Handle("GET /api/v1/metadata", a.anywhere(metadata))
 	mux.Handle("GET /api/v1/status/buildinfo", handle(buildInfo))
 

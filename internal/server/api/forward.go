@@ -84,6 +84,10 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) 
 	if after, ok := resp.Header["Retry-After"]; ok {
 		c.w.Header()["Retry-After"] = after
 	}
+	if encoding, ok := resp.Header["Content-Encoding"]; ok { // Remote read has its own.
+		c.w.Header()["Content-Encoding"] = encoding
+		c.r.Header.Del("Accept-Encoding")
+	}
 	a.metrics.forwarded.Inc()
 	c.send(resp.StatusCode, resp.Header["Content-Type"], body.Bytes())
 	return true

@@ -47,7 +47,7 @@ func (a *API) describe() apiv1.Directory {
 			}
 		}
 	}
-	d.Clock = a.Clock.Read()
+	d.Clock, d.Retention = a.Clock.Read(), apiv1.Duration(a.Retention)
 	return d
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -23,17 +24,20 @@ const maxKeys = 200
 // it: so those of a Prometheus that pushes are among them, and one that died with its collector is down.
 func (a *API) targets(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
-	matchers, pool := param(&p, "match", nil, engine.ParseSelector), p.Get("scrapePool")
 	health, state := choice(&p, "health", "", "up", "down"), choice(&p, "state", "any", "any", "active", "dropped")
 	offset, limit := param(&p, "offset", 0, parseLimit), param(&p, "limit", 0, parseLimit)
 	if p.err != nil {
 		return p.err
 	}
+	matchers, err := parseMatch(ctx, cmp.Or(p.Get("match"), "up"))
+	if err != nil {
+		return err
+	}
 	all := apiv1.Targets{Active: []apiv1.Target{}, Dropped: []apiv1.DroppedTarget{}}
 	if state == "dropped" { // Only their collectors know of them.
 		return c.sendData(all)
 	}
-	if pool != "" {
+	if pool := p.Get("scrapePool"); pool != "" {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.JobLabel, pool))
 	}
 	up := parser.VectorSelector{LabelMatchers: append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up"))}

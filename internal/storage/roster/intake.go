@@ -89,7 +89,11 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	}
 	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0], ending: -1}
 	r.join(in)
-	oldest, newest := r.clock-r.limits.Late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
+	late := r.limits.Late
+	if b.Imported {
+		late = cmp.Or(r.limits.Keep, math.MaxInt64)
+	}
+	oldest, newest := r.clock-late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
 	next := 0
 	for i, end := range b.Samples.Ends {
 		for ; next < int(end); next++ {
@@ -100,7 +104,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			why, limited := "", false
 			switch {
 			case s.T < oldest:
-				why, limited = fmt.Sprintf("more than %s old", r.limits.Late), true
+				why, limited = fmt.Sprintf("more than %s old", late), true
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:

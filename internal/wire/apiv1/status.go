@@ -66,11 +66,12 @@ type ServerStatus struct {
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
-	Format   int      `json:"format"`
-	Servers  []string `json:"servers"`          // but for those that are joining or leaving
-	Owners   [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
-	Turnover int      `json:"turnover"`         // see batch.TurnoverHeader
-	State    State    `json:"state"`            // of the server that was asked, like the rest
+	Retention Duration `json:"retention,omitzero"`
+	Format    int      `json:"format"`
+	Servers   []string `json:"servers"`          // but for those that are joining or leaving
+	Owners    [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
+	Turnover  int      `json:"turnover"`         // see batch.TurnoverHeader
+	State     State    `json:"state"`            // of the server that was asked, like the rest
 
 	Serving   bool `json:"serving"`   // collectors may move to it
 	Owned     int  `json:"holding"`   // shards that it keeps a replica of

@@ -48,6 +48,7 @@ type Batch struct {
 
 	Stream    Stream    // the collector or, for a Push that is a whole OTLP export, the resource
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
+	Imported  bool      // Push: it is history from no replica, and may be as old as the retention
 
 	Samples  Samples
 	Metadata []Metadata

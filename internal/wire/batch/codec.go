@@ -25,6 +25,9 @@ const verdictsVersion = 2
 // replicaPush is the kind, on the wire, of a Push that has a Replica.
 const replicaPush = Retire + 1
 
+// importedPush is likewise that of one that is Imported.
+const importedPush = Retire + 2
+
 // AppendTo appends the batch's encoding to dst, with the series list's digest if Digest is zero:
 //
 //	version | producer | kind | replica, if the kind says so | epoch | seq | stream
@@ -35,9 +38,12 @@ const replicaPush = Retire + 1
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
 	dst = appendBytes(append(dst, version), b.Producer)
-	if b.HAReplica == 0 {
+	switch {
+	case b.Imported:
+		dst = append(dst, byte(importedPush))
+	case b.HAReplica == 0:
 		dst = append(dst, byte(b.Kind))
-	} else {
+	default:
 		dst = binary.AppendUvarint(append(dst, byte(replicaPush)), uint64(b.HAReplica))
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
@@ -63,7 +69,7 @@ func (b *Batch) Decode(src []byte) error {
 	r := codec.NewDecoder(src)
 	h := readHeader(&r)
 	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
-	b.Stream, b.Failing = 0, b.Failing[:0]
+	b.Imported, b.Stream, b.Failing = h.Imported, 0, b.Failing[:0]
 	hasStreams := r.Err() == nil && src[0] != firstVersion
 	if hasStreams {
 		b.Stream = Stream(r.UpTo(math.MaxUint32))
@@ -107,6 +113,7 @@ type Header struct {
 	Producer  string
 	Kind      Kind
 	HAReplica HAReplica
+	Imported  bool
 	Epoch     uint64
 }
 
@@ -122,6 +129,8 @@ func readHeader(r *codec.Decoder) Header {
 	h := Header{Producer: r.Text(), Kind: Kind(r.Byte())}
 	if h.Kind == replicaPush {
 		h.Kind, h.HAReplica = Push, HAReplica(r.Uvarint64())
+	} else if h.Kind == importedPush {
+		h.Kind, h.Imported = Push, true
 	}
 	h.Epoch = r.Uvarint64()
 	if h.Kind > Retire {

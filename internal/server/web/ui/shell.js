@@ -8,12 +8,14 @@ import { clusterPage } from './pages/cluster.js';
 import { fleetPage } from './pages/fleet.js';
 import { planPage } from './pages/plan.js';
 import { queryPage } from './pages/query.js';
+import { seriesPage } from './pages/series.js';
 import { signInPage } from './pages/signin.js';
 
 // A page is a function of its route and of a signal that says when it is left. It returns its elements.
 export const pages = {
   query: { title: 'Query', open: queryPage },
   fleet: { title: 'Fleet', open: fleetPage },
+  series: { title: 'Series', open: seriesPage },
   alerts: { title: 'Alerts', open: alertsPage },
   plan: { title: 'Plan', open: planPage },
   cluster: { title: 'Cluster', open: clusterPage },

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/importer"
+	"vouch/internal/cli/render"
+	"vouch/internal/collector/uplink"
+	"vouch/internal/promql/engine"
+	"vouch/internal/wire/apiv1"
+)
+
+const (
+	connectWait = 10 * time.Second
+	// retentionMargin keeps the first samples from growing too old on their way.
+	retentionMargin = 5 * time.Minute
+)
+
+// importing is the flags of `vouch import`.
+type importing struct {
+	from, until, match, bookmark string
+	labels                       map[string]string
+}
+
+func importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "import DIR", Args: arguments(1, 1),
+		Short: "Copy the history in a Prometheus data folder or snapshot into the cluster",
+		Long: `Import sends every sample that is within the cluster's retention, however much older than --max-late, and
+needs the write token. Stop Prometheus first, or take a snapshot. If the import is interrupted, the same command
+carries on, and running it twice saves nothing twice.
+
+If Vouch's collectors scrape the same targets, give --until the time at which they began. Their samples have
+timestamps of their own, so both would be kept. Samples that this Prometheus sent by remote write need no such care.`,
+		Example: `  vouch import /var/lib/prometheus/snapshots/20270105T031500Z-5f1c --credentials certs/write --label site=north`,
+	}
+	r, in, f := newRemote(cmd), importing{}, cmd.Flags()
+	f.StringVar(&in.from, "from", "", "the `time` of the first samples to import, in Unix seconds or RFC 3339")
+	f.StringVar(&in.until, "until", "", "the `time` of the last")
+	f.StringVar(&in.match, "match", "", "import only the series that this `selector` matches")
+	f.StringToStringVar(&in.labels, "label", nil, "`name=value` to add to each series: Prometheus's external_labels, but for the replica label")
+	f.StringVar(&in.bookmark, "bookmark", "vouch-import.json", "`file` that says how far an unfinished import has come")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		source, err := importer.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		job, err := in.job(source)
+		if err != nil {
+			return err
+		}
+		link, stop, err := connect(cmd.Context(), r)
+		if err != nil {
+			return err
+		}
+		defer stop()
+		if oldest := link.Clock().Now().Add(retentionMargin - link.Retention()).UnixMilli(); link.Retention() > 0 && oldest > job.From {
+			cmd.PrintErrf("Leaving out what is from before %s, which is beyond the cluster's --retention.\n", timeText(oldest))
+			job.From = oldest
+		}
+		dir, _ := filepath.Abs(args[0]) // It has been opened.
+		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in)}
+		p, err := mark.run(cmd, in.bookmark, source, link, job)
+		if err == nil {
+			err = show(cmd, r, p, func(w io.Writer, p importer.Progress) {
+				fmt.Fprintf(w, "Imported %s.\n", render.Count(p.Saved, "sample"))
+			})
+		}
+		if err == nil && p.Refused > 0 {
+			return fmt.Errorf("the cluster refused %s, such as %s", render.Count(p.Refused, "sample"), p.Why)
+		}
+		return err
+	}
+	return cmd
+}
+
+func (in importing) job(source *importer.Source) (job importer.Job, err error) {
+	job = importer.Job{From: source.First, To: source.Last, Labels: in.labels}
+	if in.from != "" {
+		if job.From, err = apiv1.ParseTime(in.from); err != nil {
+			return job, fmt.Errorf("--from: %w", err)
+		}
+	}
+	if in.until != "" {
+		if job.To, err = apiv1.ParseTime(in.until); err != nil {
+			return job, fmt.Errorf("--until: %w", err)
+		}
+	}
+	job.From, job.To = max(job.From, source.First), min(job.To, source.Last)
+	if in.match != "" {
+		job.Matchers, err = engine.ParseSelector(in.match)
+	}
+	return job, err
+}
+
+// connect returns a link to the cluster, as a collector has.
+func connect(ctx context.Context, r *remote) (_ *uplink.Uplink, stop func(), err error) {
+	url := r.URL
+	if !strings.Contains(url, "://") {
+		url = r.credentials.Scheme() + url
+	}
+	link, err := uplink.New([]string{url}, r.credentials.Client(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, nil, err
+	}
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	running.Go(func() { link.Run(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	select {
+	case <-link.Connected():
+		return link, stop, nil
+	case <-time.After(connectWait):
+		stop()
+		return nil, nil, errors.Join(fmt.Errorf("cannot write to %s; give --server a server, not a gateway, and --credentials the write token", url), link.Denied())
+	}
+}
+
+// A bookmark is the progress of one job.
+type bookmark struct {
+	Job string `json:"job"`
+	importer.Progress
+}
+
+// run carries on from the bookmark in a file, if that is this job's. One that is torn or lost only costs time.
+func (b bookmark) run(cmd *cobra.Command, file string, source *importer.Source, link *uplink.Uplink, job importer.Job) (importer.Progress, error) {
+	var saved bookmark
+	if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &saved) == nil && saved.Job == b.Job {
+		b = saved
+		cmd.PrintErrf("Carrying on from %s. Delete %s to begin again.\n", timeText(b.Through), file)
+	}
+	var told time.Time
+	p, err := importer.Run(cmd.Context(), source, link, job, b.Progress, func(p importer.Progress) {
+		if time.Since(told) < progressEvery {
+			return
+		}
+		told, b.Progress = time.Now(), p
+		text, _ := json.Marshal(b) // Strings and numbers cannot fail.
+		if err := os.WriteFile(file, text, 0o600); err != nil {
+			cmd.PrintErrln("Cannot keep a bookmark:", err)
+		}
+		cmd.PrintErrf("%d%%: %s, up to %s.\n", 100*(p.Through-job.From)/max(1, job.To-job.From), render.Count(p.Saved, "sample"), timeText(p.Through))
+	})
+	if err != nil {
+		return p, fmt.Errorf("%w; run the same command again to carry on", err)
+	}
+	if b.Through != 0 {
+		os.Remove(file)
+	}
+	return p, nil
+}
+
+func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -1,0 +1,186 @@
+// Package importer copies a Prometheus's history into a cluster.
+//
+// It goes through time in short slices, and sends each producer's samples of a slice as a push that may be as
+// old as the retention. A shard thus sees what it would have seen of remote write, and draws the same
+// conclusions about intervals and gaps. Sending a sample again changes nothing, so any slice may be repeated.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/collector/uplink"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	// slice is in milliseconds. It is less than the 5 minutes by which a series may lag its producer's others
+	// before it ends, as it would when a large producer's slice takes several batches.
+	slice = 4 * 60_000
+	// batchSamples is a few milliseconds of a shard's time.
+	batchSamples    = 50_000
+	producersAtOnce = 32
+	// patience outlasts an election, or a restart.
+	patience = 2 * time.Minute
+)
+
+var (
+	everySeries = labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")
+	// Vouch keeps the state of alerts itself.
+	notAlerts = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, "ALERTS|ALERTS_FOR_STATE")
+)
+
+// A Job says what to import.
+type Job struct {
+	From, To int64 // both included
+	Matchers []*labels.Matcher
+	Labels   map[string]string // for each series that lacks them, like Prometheus's external labels
+}
+
+// Progress is how far a job has come.
+type Progress struct {
+	Through int64  `json:"through"` // every sample up to here has been saved or refused
+	Saved   int    `json:"saved"`   // now or before
+	Refused int    `json:"refused"`
+	Why     string `json:"why,omitempty"` // the first were refused
+}
+
+// Run does what is left of a job after some progress, and reports each further slice. The link must be connected.
+func Run(ctx context.Context, from storage.Queryable, link *uplink.Uplink, job Job, p Progress, report func(Progress)) (Progress, error) {
+	for start := max(job.From, p.Through+1); start <= job.To; start += slice {
+		end := min(start+slice-1, job.To)
+		producers, err := job.read(ctx, from, link.ProducerLabel(), start, end)
+		if err != nil {
+			return p, fmt.Errorf("cannot read Prometheus's samples: %w", err)
+		}
+		next, err := deliver(ctx, link, producers, p)
+		if err != nil {
+			return p, err
+		}
+		next.Through = end
+		p = next
+		report(p)
+	}
+	return p, nil
+}
+
+// read returns the samples of a slice, by producer.
+func (j Job) read(ctx context.Context, from storage.Queryable, producerLabel string, start, end int64) (map[string]*batch.Samples, error) {
+	querier, err := from.Querier(start, end)
+	if err != nil {
+		return nil, err
+	}
+	defer querier.Close()
+	var it chunkenc.Iterator
+	producers := map[string]*batch.Samples{}
+	set := querier.Select(ctx, true, &storage.SelectHints{Start: start, End: end}, append(slices.Clone(j.Matchers), everySeries, notAlerts)...)
+	for set.Next() {
+		it = set.At().Iterator(it)
+		if kind := it.Seek(start); kind != chunkenc.ValNone && it.AtT() <= end {
+			series := j.withLabels(set.At().Labels())
+			producer := series.Get(producerLabel)
+			if producers[producer] == nil {
+				producers[producer] = &batch.Samples{}
+			}
+			appendSeries(producers[producer], series, it, kind, end)
+		}
+		if it.Err() != nil {
+			return nil, it.Err()
+		}
+	}
+	return producers, set.Err()
+}
+
+func (j Job) withLabels(series labels.Labels) labels.Labels {
+	if len(j.Labels) == 0 {
+		return series
+	}
+	builder := labels.NewBuilder(labels.FromMap(j.Labels))
+	series.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
+	return builder.Labels()
+}
+
+// appendSeries takes an iterator that is at the first sample, which is of this kind.
+func appendSeries(to *batch.Samples, series labels.Labels, it chunkenc.Iterator, kind chunkenc.ValueType, end int64) {
+	for ; kind != chunkenc.ValNone && it.AtT() <= end; kind = it.Next() {
+		if kind == chunkenc.ValFloat {
+			t, v := it.At()
+			to.Append(t, v, nil)
+		} else {
+			t, h := it.AtFloatHistogram(nil)
+			to.Append(t, 0, h)
+		}
+	}
+	to.Add(series, nil, nil)
+}
+
+func deliver(ctx context.Context, link *uplink.Uplink, producers map[string]*batch.Samples, p Progress) (Progress, error) {
+	var mu sync.Mutex // guards p
+	sending, ctx := errgroup.WithContext(ctx)
+	sending.SetLimit(producersAtOnce)
+	for _, producer := range slices.Sorted(maps.Keys(producers)) {
+		sending.Go(func() error {
+			return inBatches(batch.Batch{Producer: producer, Kind: batch.Push, Imported: true, Samples: *producers[producer]}, func(encoded []byte, samples int) error {
+				v, err := send(ctx, link, encoded)
+				if v.Outcome == batch.Invalid {
+					v.Refused = samples
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				p.Saved, p.Refused, p.Why = p.Saved+samples-v.Refused, p.Refused+v.Refused, cmp.Or(p.Why, v.Detail)
+				return err
+			})
+		})
+	}
+	err := sending.Wait()
+	return p, err
+}
+
+// inBatches halves b until each part is small enough.
+func inBatches(b batch.Batch, visit func(encoded []byte, samples int) error) error {
+	if n := len(b.Samples.Times); n <= batchSamples {
+		if encoded := b.AppendTo(nil); len(encoded) <= batch.MaxBytes || n == 1 {
+			return visit(encoded, n)
+		}
+	}
+	first, second := b, b
+	first.Samples, second.Samples = b.Samples.Halves()
+	if err := inBatches(first, visit); err != nil {
+		return err
+	}
+	return inBatches(second, visit)
+}
+
+// send waits for as long as the cluster says that it is busy: an import makes way for live samples.
+func send(ctx context.Context, link *uplink.Uplink, encoded []byte) (batch.Verdict, error) {
+	backoff := uplink.Backoff{First: 100 * time.Millisecond, Limit: 4 * time.Second}
+	for heard := time.Now(); ; {
+		verdicts, err := link.Send(ctx, [][]byte{encoded})
+		switch {
+		case err == nil && (verdicts[0].Outcome == batch.Saved || verdicts[0].Outcome == batch.Invalid):
+			return verdicts[0], nil
+		case errors.Is(err, uplink.ErrOverloaded), err == nil && verdicts[0].Outcome == batch.Busy:
+			heard = time.Now()
+		case link.Denied() != nil:
+			return batch.Verdict{}, link.Denied()
+		case time.Since(heard) > patience:
+			return batch.Verdict{}, errors.Join(fmt.Errorf("the cluster has taken nothing for %s", patience), err)
+		}
+		if !pause.For(ctx, backoff.Next()) {
+			return batch.Verdict{}, ctx.Err()
+		}
+	}
+}

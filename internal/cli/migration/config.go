@@ -1,0 +1,92 @@
+package migration
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/discovery"
+	"go.yaml.in/yaml/v3"
+
+	"vouch/internal/collector/scraper"
+	"vouch/internal/ruler"
+)
+
+func (c *Check) addConfig(path string, content []byte) error {
+	if cfg, err := scraper.Load(path, nil, slog.New(slog.DiscardHandler)); err != nil {
+		c.blocks(path, "A collector would not start: "+err.Error())
+	} else {
+		c.checkConfig(path, cfg)
+	}
+	var rules struct { // They are read even if the rest cannot be.
+		Patterns []string `yaml:"rule_files"`
+	}
+	_ = yaml.Unmarshal(content, &rules) // The mistake has been noted.
+	for _, pattern := range rules.Patterns {
+		c.differs(path, "A collector ignores rule_files. Give them to the servers, with --rules or `vouch rules apply`.")
+		if !filepath.IsAbs(pattern) {
+			pattern = filepath.Join(filepath.Dir(path), pattern)
+		}
+		files, _ := filepath.Glob(pattern) // Likewise.
+		for _, file := range files {
+			content, err := os.ReadFile(file)
+			if err != nil {
+				return err
+			}
+			c.addRules(file, content)
+		}
+	}
+	return nil
+}
+
+func (c *Check) checkConfig(path string, cfg *config.Config) {
+	if len(cfg.RemoteWriteConfigs)+len(cfg.RemoteReadConfigs) > 0 {
+		c.differs(path, "remote_write and remote_read are ignored: Vouch sends samples nowhere else, and reads only its own.")
+	}
+	if len(cfg.AlertingConfig.AlertmanagerConfigs) > 0 {
+		c.differs(path, "A collector ignores alerting. Give this file to the servers as --alerting-config.")
+		if err := (ruler.Settings{ConfigFile: path}).Check(); err != nil {
+			c.blocks(path, "A server would not start: "+err.Error())
+		}
+	}
+	if !cfg.GlobalConfig.ExternalLabels.IsEmpty() {
+		c.differs(path, "external_labels become labels of every scraped series, as with remote write. Give the same to `vouch import --label`.")
+	}
+	c.evaluationInterval = cfg.GlobalConfig.EvaluationInterval
+	for _, job := range cfg.ScrapeConfigs {
+		c.report.Jobs++
+		c.checkJob(fmt.Sprintf("%s: job %s", path, job.JobName), job)
+	}
+}
+
+func (c *Check) checkJob(place string, job *config.ScrapeConfig) {
+	for _, source := range job.ServiceDiscoveryConfigs {
+		static, ok := source.(discovery.StaticConfig)
+		if !ok {
+			c.differs(place, "Each collector scrapes all that it discovers, and two that scrape one target save twice the samples. "+
+				"Run these jobs in one collector, or keep each to its own host with --config-var.")
+		}
+		for _, group := range static {
+			if len(job.RelabelConfigs) == 0 && group.Labels[model.LabelName(c.ProducerLabel)] == "" && slices.ContainsFunc(group.Targets, isLoopback) {
+				c.differs(place, "A target on loopback has the same instance on every host, so that hosts with this job would be mixed up. Give it the host's name.")
+			}
+		}
+	}
+	if job.HonorLabels {
+		c.differs(place, "With honor_labels, each value of "+c.ProducerLabel+" in a scrape is a producer. The collector needs the write token, and not a host's.")
+	}
+	if job.ScrapeFailureLogFile != "" {
+		c.differs(place, "scrape_failure_log_file is not written. /api/v1/targets has each target's last error.")
+	}
+}
+
+func isLoopback(target model.LabelSet) bool {
+	host := (&url.URL{Host: string(target[model.AddressLabel])}).Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}

@@ -1,0 +1,89 @@
+// Package migration reads a Prometheus's configuration, rules and dashboards, and says what Vouch would do
+// otherwise with them. It asks no cluster, and uses the code that collectors and servers would.
+package migration
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/ruler/rule"
+)
+
+// A Finding is one difference, with every place that it concerns.
+type Finding struct {
+	// Blocks means that a collector or a server would refuse the file.
+	Blocks bool     `json:"blocks"`
+	What   string   `json:"what"`
+	Places []string `json:"places"`
+}
+
+// A Report is what a Check has looked at, and found.
+type Report struct {
+	Jobs     int       `json:"jobs"`
+	Rules    int       `json:"rules"`
+	Queries  int       `json:"queries"`  // of dashboards
+	Findings []Finding `json:"findings"` // those that block come first
+}
+
+// A Check gathers files, and then reports on them together, since any query may use a recorded name.
+type Check struct {
+	ProducerLabel string
+
+	report             Report
+	evaluationInterval model.Duration
+	ruleFiles          map[string]rule.File
+	queries            []placedQuery
+}
+
+type placedQuery struct{ place, expr string }
+
+func (c *Check) differs(place, what string) { c.note(Finding{What: what}, place) }
+func (c *Check) blocks(place, what string)  { c.note(Finding{What: what, Blocks: true}, place) }
+
+func (c *Check) note(f Finding, place string) {
+	i := slices.IndexFunc(c.report.Findings, func(old Finding) bool { return old.What == f.What })
+	if i < 0 {
+		i, c.report.Findings = len(c.report.Findings), append(c.report.Findings, f)
+	}
+	if places := &c.report.Findings[i].Places; !slices.Contains(*places, place) {
+		*places = append(*places, place)
+	}
+}
+
+// Add reads a prometheus.yml and the rule files that it names, a rule file, or a Grafana dashboard.
+func (c *Check) Add(path string) error {
+	content, err := os.ReadFile(path)
+	switch {
+	case err != nil:
+		return err
+	case filepath.Ext(path) == ".json":
+		c.addDashboard(path, content)
+	case isRuleFile.Match(content):
+		c.addRules(path, content)
+	default:
+		return c.addConfig(path, content)
+	}
+	return nil
+}
+
+var isRuleFile = regexp.MustCompile(`(?m)^"?groups"?:`)
+
+// Report is to be called once, after the last Add.
+func (c *Check) Report() Report {
+	rules := rule.NewSet(c.ruleFiles)
+	c.checkRules(rules)
+	for _, q := range c.queries {
+		c.checkQuery(q, rules.Recordings)
+	}
+	c.report.Rules, c.report.Queries = len(rules.Rules), len(c.queries)
+	found := c.report.Findings
+	c.report.Findings = []Finding{}
+	for _, blocks := range []bool{true, false} {
+		c.report.Findings = append(c.report.Findings, slices.DeleteFunc(slices.Clone(found), func(f Finding) bool { return f.Blocks != blocks })...)
+	}
+	return c.report
+}

@@ -1,0 +1,62 @@
+package migration
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// check takes names and contents in turn, and is given the files whose names do not start with a dot.
+func check(t *testing.T, files ...string) (lines []string) {
+	t.Helper()
+	t.Chdir(t.TempDir())
+	c := Check{ProducerLabel: "instance"}
+	for file := range slices.Chunk(files, 2) {
+		if err := os.WriteFile(filepath.Clean(file[0]), []byte(file[1]), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if file[0][0] == '.' {
+			continue
+		}
+		if err := c.Add(file[0]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, f := range c.Report().Findings {
+		lines = append(lines, fmt.Sprint(f.Blocks, f.Places, " ", f.What))
+	}
+	return lines
+}
+
+func expect(t *testing.T, got []string, want ...string) {
+	t.Helper()
+	if !slices.EqualFunc(got, want, strings.Contains) {
+		t.Errorf("got\n%s\nwant\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+}
+
+func TestWhatIsTheSameIsNotReported(t *testing.T) {
+	expect(t, check(t,
+		"prometheus.yml", "scrape_configs: [{job_name: node, static_configs: [{targets: ['host-1:9100']}, {targets: ['localhost:1'], labels: {instance: a}}]}]",
+		"alerts.yml", "groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'up == 0'}]}]",
+		"board.json", `{"panels": [{"targets": [{"expr": "sum(rate(x{job=\"$job\"}[$__rate_interval]))"}]}]}`))
+}
+
+func TestDifferencesAreFoundThroughRecordedNames(t *testing.T) {
+	expect(t, check(t,
+		"./rules.yml", "groups: [{name: g, rules: [{record: first, expr: 'sum(x @ 1)'}]}]",
+		"prometheus.yml", "rule_files: [rules.*]\nscrape_configs: [{job_name: node, static_configs: [{targets: ['localhost:9100']}]}]",
+		"board.json", `{"panels": [{"targets": [{"expr": "first"}, {"expr": "sum(x) or vector(0)"}, {"expr": "quantile(0.5, x)"}]}]}`),
+		"job node] A target on loopback", "ignores rule_files", "group g] A group without an interval", "Recording rules are views",
+		"board.json: first] These are answered from raw samples", "`or vector(0)`", "quantile() across")
+}
+
+func TestOneRefusalDoesNotHideAnother(t *testing.T) {
+	expect(t, check(t,
+		"./rules.yml", "groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'up =='}]}]",
+		"prometheus.yml", "rule_files: [rules.yml]\nscrape_configs: [{job_name: node, ec2_sd_configs: [{}]}]"),
+		"true [prometheus.yml] A collector would not start", "true [rules.yml: ", "false")
+}

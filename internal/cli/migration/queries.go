@@ -1,0 +1,124 @@
+package migration
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"go.yaml.in/yaml/v3"
+
+	"vouch/internal/cli/planfile"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/ruler/rule"
+)
+
+func (c *Check) addDashboard(path string, content []byte) {
+	var found planfile.Found
+	if err := found.Add(content, planfile.Options{StandIns: true}); err != nil {
+		found.Skipped = []string{err.Error()}
+	}
+	for _, why := range found.Skipped {
+		c.differs(path+": "+oneLine(why), "These could not be read, and so were not checked.")
+	}
+	for _, q := range found.Queries {
+		c.queries = append(c.queries, placedQuery{path + ": " + oneLine(q.Expr), q.Expr})
+	}
+}
+
+func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+func (c *Check) addRules(path string, content []byte) {
+	file, err := rule.Parse(content)
+	if err != nil {
+		c.blocksRules(path+": ", err)
+		return
+	}
+	if c.ruleFiles == nil {
+		c.ruleFiles = map[string]rule.File{}
+	}
+	c.ruleFiles[filepath.Clean(path)] = file
+	var written struct {
+		Groups []struct{ Name, Interval string }
+	}
+	_ = yaml.Unmarshal(content, &written) // It has just been parsed.
+	for _, g := range written.Groups {
+		if g.Interval == "" && time.Duration(c.evaluationInterval) != plan.BaseStep {
+			c.differs(path+": group "+g.Name, "A group without an interval is evaluated every 15s, whatever evaluation_interval says.")
+		}
+	}
+}
+
+func (c *Check) blocksRules(prefix string, err error) {
+	for line := range strings.Lines(err.Error()) {
+		c.blocks(prefix+oneLine(line), "The servers would refuse these rules.")
+	}
+}
+
+func (c *Check) checkRules(rules *rule.Set) {
+	if err := rules.Check(); err != nil {
+		c.blocksRules("", err)
+	}
+	for _, r := range rules.Rules {
+		if r.Records {
+			c.differs(r.File, "Recording rules are views: they have history at once, editing one changes its past, and they hide stored series of their names.")
+		}
+		c.checkQuery(placedQuery{r.Place(), r.Expr}, rules.Recordings)
+	}
+}
+
+func (c *Check) checkQuery(q placedQuery, recordings *rule.Recordings) {
+	written, err := engine.Parse(q.expr)
+	if err != nil { // Reading its file has found that.
+		return
+	}
+	selects := false
+	parser.Inspect(written, func(node parser.Node, _ []parser.Node) error {
+		if what := difference(node); what != "" {
+			c.differs(q.place, what)
+		}
+		if s, ok := node.(*parser.VectorSelector); ok && !strings.HasPrefix(s.Name, "ALERTS") {
+			selects = true
+		}
+		return nil
+	})
+	if text, err := recordings.Expand(q.expr); err == nil && selects {
+		c.checkSource(q.place, text)
+	}
+}
+
+func (c *Check) checkSource(place, text string) {
+	expr, err := engine.Parse(text)
+	if err != nil {
+		return
+	}
+	if split, err := plan.SplitVariant(expr, c.ProducerLabel, plan.Variant{}); err != nil {
+		c.differs(place, fmt.Sprintf("These are answered from raw samples, and so wait their turn under load: %v.", err))
+	} else if split.Sketchable == parser.QUANTILE {
+		c.differs(place, "quantile() across producers comes from a sketch, within 1%. max_error=0 asks for the exact value.")
+	}
+}
+
+// difference says how a part of a query behaves otherwise, if it does. See docs/differences.md.
+func difference(node parser.Node) string {
+	switch n := node.(type) {
+	case *parser.BinaryExpr:
+		if call, ok := n.RHS.(*parser.Call); ok && n.Op == parser.LOR && call.Func.Name == "vector" {
+			return "`or vector(0)` does not fill in for producers that are missing: the result is then withheld."
+		}
+	case *parser.VectorSelector:
+		switch {
+		case n.Name == "ALERTS_FOR_STATE":
+			return "ALERTS_FOR_STATE does not exist, since the state of alerts is in the log."
+		case n.Name == "ALERTS":
+			return "ALERTS goes back 24 hours."
+		case strings.HasPrefix(n.Name, "prometheus_"):
+			return "These read Prometheus's own metrics, which end with it. examples/ has a dashboard and rules for Vouch's."
+		case n.OriginalOffset < 0:
+			return "A negative offset may read beyond the watermark, where nothing is certified."
+		}
+	}
+	return ""
+}

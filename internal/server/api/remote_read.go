@@ -1,0 +1,149 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
+	"vouch/internal/wire/apiv1"
+)
+
+const (
+	// maxReadRequest is inflated. Decoding it can take a hundred times as much.
+	maxReadRequest = 1 << 20
+	// readSampleBytes is what a sample takes as a struct, encoded and compressed, all at once.
+	readSampleBytes = 128
+)
+
+var protobufType = []string{"application/x-protobuf"}
+
+// remoteRead gives every acknowledged sample, stale markers included. The protocol has no room for a certificate.
+func remoteRead(ctx context.Context, c *call, b *Backend) error {
+	request, err := decodeRead(c.body)
+	if err != nil {
+		return badRequest("cannot read the request as remote read: %v", err)
+	}
+	if types := request.AcceptedResponseTypes; len(types) > 0 && !slices.Contains(types, prompb.ReadRequest_SAMPLES) {
+		return badRequest("Vouch does not stream chunks; accept the response type SAMPLES")
+	}
+	var reply prompb.ReadResponse
+	for _, q := range request.Queries {
+		result, err := readSelector(ctx, b, q)
+		if err != nil {
+			return err
+		}
+		reply.Results = append(reply.Results, result)
+	}
+	body, err := reply.Marshal()
+	if err != nil {
+		return err
+	}
+	c.r.Header.Del("Accept-Encoding")
+	c.w.Header().Set("Content-Encoding", "snappy")
+	c.send(http.StatusOK, protobufType, snappy.Encode(nil, body))
+	return nil
+}
+
+func decodeRead(body []byte) (request prompb.ReadRequest, err error) {
+	if size, _ := snappy.DecodedLen(body); size > maxReadRequest {
+		return request, fmt.Errorf("it inflates to over %d bytes", maxReadRequest)
+	}
+	if body, err = snappy.Decode(nil, body); err != nil {
+		return request, err
+	}
+	if err = request.Unmarshal(body); len(request.Queries) > maxSelectors {
+		return request, fmt.Errorf("it has over %d queries", maxSelectors)
+	}
+	return request, err
+}
+
+// matchersOf goes by way of PromQL, so that regular expressions have the same limits as in a query.
+func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error) {
+	operators := map[prompb.LabelMatcher_Type]string{prompb.LabelMatcher_EQ: "=", prompb.LabelMatcher_NEQ: "!=", prompb.LabelMatcher_RE: "=~", prompb.LabelMatcher_NRE: "!~"}
+	var each []string
+	for _, m := range q.Matchers {
+		each = append(each, fmt.Sprintf("%q%s%q", m.Name, operators[m.Type], m.Value))
+	}
+	return parseMatch(ctx, "{"+strings.Join(each, ",")+"}")
+}
+
+func parseMatch(ctx context.Context, text string) ([]*labels.Matcher, error) {
+	if _, err := chargeParse(ctx, "match", text); err != nil {
+		return nil, err
+	}
+	matchers, err := engine.ParseSelector(text)
+	if err != nil {
+		return nil, badRequest("cannot use the selector %s: %v", text, err)
+	}
+	return matchers, nil
+}
+
+func readSelector(ctx context.Context, b *Backend, q *prompb.Query) (*prompb.QueryResult, error) {
+	matchers, err := matchersOf(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	result := &prompb.QueryResult{}
+	span := storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
+	return result, eachSeries(ctx, b, matchers, span, true, func(s storage.Series) error {
+		series, err := readSeries(ctx, s, span)
+		if len(series.Samples)+len(series.Histograms) > 0 {
+			result.Timeseries = append(result.Timeseries, series)
+		}
+		return err
+	})
+}
+
+// eachSeries visits the stored series that match in a span. Their labels last until it returns.
+func eachSeries(ctx context.Context, b *Backend, matchers []*labels.Matcher, span storage.SelectHints, sorted bool, visit func(storage.Series) error) error {
+	raw, err := b.Engine.Stored(ctx, [][]*labels.Matcher{matchers})
+	if err != nil {
+		return err
+	}
+	querier, err := raw.Querier(span.Start, span.End)
+	if err != nil {
+		return err
+	}
+	defer querier.Close()
+	set := querier.Select(ctx, sorted, &span, matchers...)
+	for set.Next() {
+		if err := visit(set.At()); err != nil {
+			return err
+		}
+	}
+	return set.Err()
+}
+
+func readSeries(ctx context.Context, s storage.Series, span storage.SelectHints) (*prompb.TimeSeries, error) {
+	series, it := &prompb.TimeSeries{Labels: prompb.FromLabels(s.Labels().Copy(), nil)}, s.Iterator(nil)
+	cost := meter.Cost{Bytes: listedBytes*int64(s.Labels().ByteSize()) + 64*int64(len(series.Labels))}
+	for kind := it.Seek(span.Start); kind != chunkenc.ValNone && it.AtT() <= span.End; kind = it.Next() {
+		if kind == chunkenc.ValFloat {
+			t, v := it.At()
+			series.Samples = append(series.Samples, prompb.Sample{Timestamp: t, Value: v})
+		} else {
+			t, h := it.AtFloatHistogram(nil)
+			series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(t, h))
+			cost.Bytes += 4 * int64(h.Size())
+		}
+		cost.Bytes, cost.Work = cost.Bytes+readSampleBytes, cost.Work+4
+		if cost.Bytes > 1<<20 { // One long series must not get ahead of the budget.
+			if err := meter.Charge(ctx, cost); err != nil {
+				return series, err
+			}
+			cost = meter.Cost{}
+		}
+	}
+	return series, cmp.Or(it.Err(), meter.Charge(ctx, cost))
+}

@@ -1,0 +1,22 @@
+# Importing a Prometheus's history
+
+Nothing brought history in, and a push is refused after a day. `vouch import` sends it as ordinary pushes that are marked as imported, which
+lifts that one limit to the retention. It took 4.7 million samples of 10,000 series into three servers of one core each in 11 s, with one of them killed on the way, and in 6 s when repeated.
+
+| way | |
+| --- | --- |
+| write segments from Prometheus's blocks | Not built. It would be fastest, but is a second way into the store, around the log, the roster and the summaries |
+| remote write, with `--max-late` raised | Not built. It needs two restarts of every server, and the roster keeps ended series for as long as that limit |
+| **marked pushes** | Replays, gaps, revisions, fairness and replication are the code that was there. The roster changed by four lines |
+
+It goes in slices of four minutes, all series together. With one series at a time, each would lag its producer's others by more than the 5 minutes after which a pushed series ends.
+The price is that a chunk of half an hour is decoded about eight times.
+
+We expected hosts that were gone ten days ago to go unnamed at once. They are named as down until they are retired, because their files end without stale markers, and a shard
+cannot tell that from an outage. Adding markers was rejected: one could land among samples that came another way, and hide a real value.
+
+## Dashboards without their variables
+
+Most published dashboards save no value for their variables, so `plan explain` skipped their queries. It now puts in a stand-in that fits the place: a name in a string,
+`5m` in a range, a matcher in braces, and elsewhere a number or a name. In the 322 dashboards of the monitoring mixins it then reads 6,265 queries, and skips 30:
+most are Loki's, and the rest are not PromQL once filled in. Of a third of those dashboards, `plan explain` failed on 28 of 108 before, and on 7 now. `plan apply` still asks for `--var`, since nobody will send a made-up value.

@@ -1,0 +1,148 @@
+package e2e_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/apiv1"
+	"vouch/tools/harness"
+	"vouch/tools/testkit"
+)
+
+// oldBlocks has promtool write six hours of three hosts from a time on. One has a hole, and one a counter that resets.
+func oldBlocks(t *testing.T, from time.Time) string {
+	var text strings.Builder
+	for _, metric := range []string{"sorted_total", "queue"} {
+		for host := range 3 {
+			for i := range 6 * 120 {
+				if host != 1 || i < 100 || i > 140 {
+					fmt.Fprintf(&text, "%s{instance=\"old-%d\",job=\"sorter\"} %d %d\n", metric, host, i*(host+1)%1000, from.Unix()+int64(30*i+host))
+				}
+			}
+		}
+	}
+	dir := t.TempDir()
+	if output, err := harness.Run(t, harness.Installed(t, "promtool"), "tsdb", "create-blocks-from", "openmetrics", harness.File(t, "old.txt", text.String()+"# EOF\n"), dir); err != nil {
+		t.Fatal(err, output)
+	}
+	return dir
+}
+
+func startPrometheus(t *testing.T, dir, config string) (*harness.Program, string) {
+	address := testkit.Address(testkit.Ports(t))
+	return harness.Start(t, harness.Installed(t, "prometheus"), "--web.listen-address", address, "--storage.tsdb.path", dir,
+		"--config.file", harness.File(t, "prometheus.yml", config)), "http://" + address
+}
+
+// resultOf is the result of a query that has one.
+func resultOf(t *testing.T, base, path string, params url.Values) (result []any) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		reply, err := harness.Do(t.Context(), "GET", base+"/api/v1/"+path+"?"+params.Encode(), nil)
+		var body struct{ Data struct{ Result []any } }
+		if err != nil || json.Unmarshal([]byte(reply.Text), &body) != nil || len(body.Data.Result) == 0 {
+			return fmt.Errorf("%s of %s: %v %.500s", params, base, err, reply.Text)
+		}
+		result = body.Data.Result
+		return nil
+	})
+	return result
+}
+
+func TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead(t *testing.T) {
+	t.Parallel()
+	began := time.Now().Add(-10 * 24 * time.Hour).Truncate(time.Hour)
+	dir := oldBlocks(t, began)
+	source, sourceURL := startPrometheus(t, dir, jobs("recent", exporter(t))) // That is only in its write-ahead log.
+	resultOf(t, sourceURL, "query", url.Values{"query": {"count_over_time(parcels[1m]) > 2"}})
+	answers := func(base string) (all []any) {
+		for _, expr := range []string{"sum by (job) (queue)", "sum(resets(sorted_total[1h]))", `count_over_time(queue{instance="old-1"}[6h])`} {
+			all = append(all, resultOf(t, base, "query_range", url.Values{
+				"query": {expr}, "start": {fmt.Sprint(began.Unix() + 15)}, "end": {fmt.Sprint(began.Unix() + 7*3600)}, "step": {"60"}, "min_coverage": {"0"},
+			}))
+		}
+		return all
+	}
+	want := answers(sourceURL)
+	source.Stop(syscall.SIGTERM)
+
+	// Each shard is on only three of four servers, so every server has to read some from others.
+	c, bookmark := harness.Up(t, "--nodes", "4", "--shards", "4"), filepath.Join(t.TempDir(), "bookmark")
+	command := []string{"import", dir, "--bookmark", bookmark}
+	interrupted := harness.Start(t, append([]string{harness.Vouch(), "--server", c.Query[0]}, command...)...)
+	harness.Eventually(t, func() error { return lacks(interrupted.Output(), "0%: ") })
+	interrupted.Stop(syscall.SIGKILL)
+	succeeds(t, c, command, "Carrying on from", "Imported")
+	if _, err := os.Stat(bookmark); err == nil {
+		t.Error("the bookmark is still there")
+	}
+	succeeds(t, c, append(command, "--match", "queue"), "Imported 2119 samples")
+
+	_, reader := startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read"))
+	for _, base := range append(c.Query, reader) {
+		if got := answers(base); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s answers\n%.1000v\nand Prometheus answered\n%.1000v", base, fmt.Sprint(got), fmt.Sprint(want))
+		}
+	}
+	resultOf(t, reader, "query", url.Values{"query": {"count_over_time(parcels[1h]) > 2"}})
+
+	// Hosts that ended without stale markers are named until they are retired, and the hole even then.
+	if reply, err := harness.Do(t.Context(), "POST", c.Query[0]+"/api/v1/producers/retire?producer=old-0&producer=old-1&producer=old-2", nil); err != nil || reply.StatusCode != 200 {
+		t.Fatal(err, reply.Text)
+	}
+	for after, named := range map[int64]int{3600: 1, 5 * 3600: 0} {
+		if reply, err := c.Ask(0, "sum(queue)", "time", fmt.Sprint(began.Unix()+after)); err != nil || reply.Certificate.Producers.AbsentCount != named {
+			t.Errorf("%d s in, want %d named: %v %s", after, named, err, reply.JSON)
+		}
+	}
+}
+
+func TestSummariesFollowAnImportBeneathLiveSeries(t *testing.T) {
+	t.Parallel()
+	const expr = "sum(queue)"
+	dir, c := oldBlocks(t, time.Now().Add(-7*time.Hour)), harness.Up(t, "--nodes", "1", "--max-late", "10m", "--overdue", "10m", "--max-staleness", "10m")
+	for host := range 3 {
+		series := labels.FromStrings("__name__", "queue", "instance", fmt.Sprint("old-", host), "job", "sorter")
+		harness.Must(t, harness.Write(t.Context(), c.Push[0], harness.Sample{Labels: series, T: time.Now().UnixMilli() - 30_000}, harness.Sample{Labels: series, T: time.Now().UnixMilli()}))
+	}
+	_, err := c.Server(0).PutSet(t.Context(), "queues", apiv1.Set{Queries: []apiv1.Declared{{Expr: expr, Step: apiv1.Duration(time.Minute), Range: apiv1.Duration(8 * time.Hour)}}})
+	harness.Must(t, err)
+	end := time.Now().Add(-2 * time.Minute).Truncate(time.Minute).Unix()
+	points := func(source string) (text string) {
+		harness.Eventually(t, func() error {
+			reply, err := c.Ask(0, expr, "start", fmt.Sprint(end-7*3600), "end", fmt.Sprint(end), "step", "60", "source", source)
+			if err == nil {
+				text = reply.Data.Series.String()
+			}
+			return err
+		})
+		return text
+	}
+	before := points("summary")
+	succeeds(t, c, []string{"import", dir, "--bookmark", filepath.Join(t.TempDir(), "bookmark")}, "Imported 4238 samples")
+	if summary, exact := points("summary"), points("exact"); summary != exact || summary == before {
+		t.Errorf("summaries give\n%.500s\nand raw samples\n%.500s", summary, exact)
+	}
+}
+
+func TestAnImportLeavesOutWhatIsBeyondTheRetentionAndNeedsTheWriteToken(t *testing.T) {
+	t.Parallel()
+	dir, c := oldBlocks(t, time.Now().Add(-51*time.Hour)), harness.Up(t, "--nodes", "1", "--retention", "2d", "--secure")
+	certs(t, c.Credentials, "--hosts", "old-0")
+	command := []string{"import", dir, "--label", "site=north,job=other", "--bookmark", filepath.Join(t.TempDir(), "bookmark"), "--credentials"}
+	if output, err := c.Vouch(append(command, filepath.Join(c.Credentials, "hosts/old-0"))...); err == nil || lacks(output, "needs the write token") != nil {
+		t.Errorf("as a host: %v %s", err, output)
+	}
+	succeeds(t, c, append(command, filepath.Join(c.Credentials, "write")), "beyond the cluster's --retention", "Imported")
+	awaitValue(t, c, 0, 3, `count(queue{site="north",job="sorter"})`, "time", fmt.Sprint(time.Now().Add(-46*time.Hour).Unix()))
+}
