@@ -62,7 +62,8 @@ func decodeRead(body []byte) (request prompb.ReadRequest, err error) {
 	if body, err = snappy.Decode(nil, body); err != nil {
 		return request, err
 	}
-	if err = request.Unmarshal(body); len(request.Queries) > maxSelectors {
+	err = request.Unmarshal(body)
+	if len(request.Queries) > maxSelectors {
 		return request, fmt.Errorf("it has over %d queries", maxSelectors)
 	}
 	return request, err
