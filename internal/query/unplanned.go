@@ -65,13 +65,8 @@ func (a *attempt) worthSummarizing() bool {
 		return false // The plan has it, and has its reasons not to answer.
 	}
 	perSeries := func(h *plan.Placeholder) bool { return h.Op == 0 } // Its summaries would be as large as its samples.
-	if slices.ContainsFunc(a.variant.Placeholders, perSeries) {
+	if slices.ContainsFunc(a.variant.Placeholders, perSeries) || a.anyElsewhere() {
 		return false
-	}
-	for i, s := range a.shards {
-		if a.scratch.matched[i] && elsewhere(s) {
-			return false
-		}
 	}
 	reads := a.reads(a.req.Grid)
 	return a.sources(batch.Span{From: reads.From, To: min(reads.To, a.now)}).cost() >= worthKeeping

@@ -58,6 +58,9 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 
 // mayWork shares out, among a query's parts and shards, what it may compute without a turn in the exact budget.
 func (a *attempt) mayWork() int64 {
+	if !a.maySupply() {
+		return tables.ShardWork / int64(max(1, len(a.variant.Placeholders)/2))
+	}
 	return tables.SmallWork / int64(max(1, len(a.variant.Placeholders)*a.matchedShards()))
 }
 
@@ -116,17 +119,27 @@ func (a *attempt) workToSupply() (work int64) {
 	for i := range a.scratch.responses {
 		x := &a.scratch.responses[i]
 		work += x.Work
-		// A client that takes only summaries waits for their repair, but has no scan of history made for it.
-		if !x.Whole() && x.Work == 0 || a.req.Source == certificate.Summary && x.Lacking != batch.Forever {
+		if !x.Whole() && x.Work == 0 {
 			return 0
 		}
 	}
-	for i := 0; work > 0 && i < len(a.shards); i++ {
-		if a.scratch.matched[i] && elsewhere(a.shards[i]) {
-			return 0
-		}
+	if work > 0 && !a.maySupply() {
+		return 0
 	}
 	return work
+}
+
+// maySupply reports whether the query can have more computed in a turn of the exact budget.
+func (a *attempt) maySupply() bool { return a.req.Source != certificate.Summary && !a.anyElsewhere() }
+
+// anyElsewhere reports whether the query needs a shard that this server has no copy of.
+func (a *attempt) anyElsewhere() bool {
+	for i, s := range a.shards {
+		if a.scratch.matched[i] && elsewhere(s) {
+			return true
+		}
+	}
+	return false
 }
 
 // worthSupplying is false where the exact path is far cheaper, as it is for steps that lie far apart.

@@ -96,7 +96,7 @@ func (h *Responder) respond(ctx context.Context, d codec.Decoder) bool {
 		}
 	}
 	for range d.Count() {
-		req := tables.ReadRequest{MayWork: tables.SmallWork}
+		req := tables.ReadRequest{MayWork: tables.ShardWork}
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		h.response.Reset()

@@ -18,6 +18,9 @@ import (
 // SmallWork is what a query may always have computed, in samples. It takes some milliseconds.
 const SmallWork = 500_000
 
+// ShardWork is what each shard may compute for a query that cannot have more done in a turn of the exact budget.
+const ShardWork = 2_000_000
+
 // A ReadRequest is for one view's summaries, at times that are among its steps.
 type ReadRequest struct {
 	View plan.ID
@@ -99,7 +102,7 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	}
 	if help := t.help.Load(); help != nil {
 		r.askPeers(ctx, help)
-		if req.MayWork <= SmallWork && workOf(r.needs) > tinyWork {
+		if req.MayWork <= ShardWork && workOf(r.needs) > tinyWork {
 			select {
 			case help.Turns <- struct{}{}:
 				defer func() { <-help.Turns }()
