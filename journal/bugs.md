@@ -561,3 +561,7 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 
 **Found** by the OpenTelemetry SDK on a healthy fleet, where 2.4% of queries were refused. A series that was left out waits 2 s for a second request. If another export came in that time, it seemed to have missed one.
 **Fixed**: only the first export that leaves it out is judged.
+## A label that changed took old steps out of a graph
+
+**Found** by seeds 266 and 425 of the fleets. A producer counted as complete only in the groups that it still fed. So once a rollout had ended the series with `version="1"`, old steps at which that group had lacked just one other producer were withheld.
+**Fixed**: a catalog says when each series ended, in the four bytes that had held a flag and padding, and the producer is complete in its group until then.

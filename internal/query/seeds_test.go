@@ -5,6 +5,8 @@ package query_test
 import (
 	"testing"
 	"time"
+
+	"vouch/internal/query/querytest"
 )
 
 // restore has the shards take all that came after their present position to be lost.
@@ -87,4 +89,20 @@ func TestAProducerWhoseSeriesAreAllOverdueHoldsNoWatermark(t *testing.T) {
 	s.send(by, 47, `x{instance="a"} 1`) // Its interval was 38 s, and is now 7 s.
 	s.until(200)
 	s.want(`sum(x)`, 200, "incomplete; a absent")
+}
+
+func TestASeriesThatHasEndedStillCoversTheStepsThatItFed(t *testing.T) {
+	s := newScene(t)
+	b := &sender{series: `x{instance="b",version="1"} 2`, every: 5, stream: 1}
+	s.senders["a"], s.senders["b"] = &sender{series: `x{instance="a",version="1"} 1`, every: 5}, b
+	s.until(60)
+	delete(s.senders, "a")
+	s.until(120)
+	b.series = `x{instance="b",version="2"} 2`
+	s.until(150)
+	for at, withheld := range map[int]int{100: 0, 140: 1} {
+		if a, err := s.Ask(`sum by (version) (x)`, querytest.At(fromStart(at))); err != nil || a.Certificate.WithheldCount != withheld {
+			t.Errorf("at %d: %+v, %v", at, a.Certificate.Withheld, err)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
@@ -117,6 +118,7 @@ func (o *operand) naiveWithhold(r *listing, replacements func() map[string]Repla
 		if d.settled {
 			continue
 		}
+		o.former(r, group, d, g)
 		o.excuse(d, replacements, g)
 		o.retired(r, group, d, g)
 		before := len(withheld)
@@ -240,6 +242,32 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 		w.To, w.Coverage = g.At(edges[i+1]-1), min(w.Coverage, share(complete, missing))
 	}
 	return withheld
+}
+
+// former adds to a doubt the producers whose series in it have all ended, while their others go on.
+func (o *operand) former(r *listing, group uint64, d *doubt, g engine.Grid) {
+	all := slices.Clone(r.Absent)
+	for _, c := range r.Complete {
+		all = append(all, roster.Absentee{Catalog: c})
+	}
+	for _, a := range all {
+		gone := 0
+		for _, s := range o.sources {
+			s.selector.Ended(a.Catalog, batch.Never, func(l labels.Labels, last int64) {
+				if s.groupOf(l, nil).hash() == group {
+					gone = max(gone, o.after(g, last))
+				}
+			})
+		}
+		if gone == 0 || o.vague() || o.owns(d.pattern) || slices.Contains(o.groupsOf(a.Catalog), group) {
+			continue
+		}
+		i := slices.IndexFunc(d.absentees, func(known *absence) bool { return known.of.ID == a.ID })
+		if i < 0 {
+			i, d.absentees = len(d.absentees), append(d.absentees, &absence{of: &a})
+		}
+		d.absentees[i].gone = gone
+	}
 }
 
 // retired adds to a doubt the producers that fed it and have left since.

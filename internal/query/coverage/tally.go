@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -73,8 +75,9 @@ func (t *tally) follow(r *roster.Reading, start int64) {
 	}
 	earlier := start < t.horizon
 	if earlier {
-		for _, s := range t.shards {
+		for i, s := range t.shards {
 			roster.Changes(s.Lines, nil, t.enter)
+			t.shards[i].counted = t.recount(s, &roster.Roll{})
 		}
 		t.horizon = start - 60_000 // Viewers' clocks differ.
 	}
@@ -99,9 +102,9 @@ func (t *tally) recount(old entered, now *roster.Roll) (counted int) {
 			counted++
 			continue
 		}
-		t.find(part{catalog: was}).members--
+		t.count(was, -1)
 		for ; counted < len(now.Catalogs) && now.Producers[counted] <= old.Producers[i]; counted++ {
-			t.find(part{catalog: now.Catalogs[counted]}).members++
+			t.count(now.Catalogs[counted], 1)
 		}
 	}
 	return counted
@@ -112,11 +115,48 @@ func (t *tally) countMore() (more bool) {
 	for i := range t.shards {
 		s := &t.shards[i]
 		for end := min(2*s.counted+1, len(s.Catalogs)); s.counted < end; s.counted++ {
-			t.find(part{catalog: s.Catalogs[s.counted]}).members++
+			t.count(s.Catalogs[s.counted], 1)
 			more = true
 		}
 	}
 	return more
+}
+
+// count adds a member, or with a sign of -1 takes it out again.
+func (t *tally) count(c *roster.Catalog, sign int) {
+	own := t.find(part{catalog: c})
+	own.members += sign
+	t.countFormer(t.former(c, own), sign)
+}
+
+// former returns the steps at which a producer fed the groups in which all its series have ended since. It was
+// complete there, or else a label that changes would take steps out of a graph that had been shown.
+func (t *tally) former(c *roster.Catalog, own *class) (fed map[*group]batch.Span) {
+	for i := 0; i < len(t.sources) && !t.vague(); i++ {
+		s, since := &t.sources[i], t.horizon-t.sources[i].lag
+		if s.pinned {
+			since = batch.Never
+		}
+		s.selector.Ended(c, since, func(l labels.Labels, last int64) {
+			pattern := s.groupOf(l, nil)
+			if t.owns(pattern) {
+				return
+			} else if fed == nil {
+				fed = map[*group]batch.Span{}
+			}
+			g, to := t.group(pattern), t.lastStep(last)
+			if was, known := fed[g]; !own.has(g) && (!known || was.To < to) {
+				fed[g] = batch.Span{From: batch.Never, To: to}
+			}
+		})
+	}
+	return fed
+}
+
+func (t *tally) countFormer(fed map[*group]batch.Span, sign int) {
+	for g, steps := range fed {
+		t.classOf(g).timeline.add(steps, headcount{complete: 1}, sign)
+	}
 }
 
 func (t *tally) find(p part) *class {
@@ -135,16 +175,22 @@ func (t *tally) find(p part) *class {
 }
 
 func (t *tally) classify(p part) *class {
-	hashes, patterns := t.feeds(p)
-	groups := make([]*group, len(hashes))
-	for i, hash := range hashes {
-		if groups[i] = t.byHash[hash]; groups[i] == nil {
-			groups[i] = &group{pattern: patterns[i], hash: hash, own: t.owns(patterns[i])}
-			t.byHash[hash], t.groups = groups[i], append(t.groups, groups[i])
-		}
+	_, patterns := t.feeds(p)
+	groups := make([]*group, len(patterns))
+	for i, pattern := range patterns {
+		groups[i] = t.group(pattern)
 	}
 	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
 	return t.classOf(groups...)
+}
+
+func (t *tally) group(p Pattern) *group {
+	hash := p.hash()
+	if t.byHash[hash] == nil {
+		t.byHash[hash] = &group{pattern: p, hash: hash, own: t.owns(p)}
+		t.groups = append(t.groups, t.byHash[hash])
+	}
+	return t.byHash[hash]
 }
 
 func (t *tally) remember(p part) *class {
@@ -212,6 +258,8 @@ func (t *tally) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	}
 	own := t.remember(part{catalog: a.Base()})
 	own.aside += sign
+	former := t.former(a.Base(), own)
+	t.countFormer(former, -sign)
 	feeds := batch.Span{From: batch.Never, To: t.lastStep(a.Gone)}
 	if a.State != roster.Retired {
 		own.timeline.add(feeds, headcount{present: 1}, sign)
@@ -221,7 +269,7 @@ func (t *tally) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	} else {
 		return
 	}
-	if replaced.By == nil && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+	if replaced.By == nil && len(former) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
 		t.trace(own, lacks, feeds, batch.Forever, sign)
 		return
 	}
@@ -231,6 +279,7 @@ func (t *tally) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 			groups[g] = batch.Span{}
 		}
 	}
+	maps.Copy(groups, former)
 	for _, g := range own.groups {
 		groups[g] = feeds
 	}

@@ -30,8 +30,10 @@ type Catalog struct {
 type catalogEntry struct {
 	added  uint64
 	metric uint32 // a hash of its name, to pass over most series without reading their labels
-	active bool   // more samples are expected
+	ended  uint32 // the time of its last sample, in seconds rounded up; 0 while more are expected
 }
+
+func (e catalogEntry) active() bool { return e.ended == 0 }
 
 func metricHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 
@@ -72,7 +74,10 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 			}
 			c.Common = intersect(c.Common, l)
 		}
-		c.entries[i].active = p.series[i].status != ended
+		c.entries[i].ended = 0
+		if s := &p.series[i]; s.status == ended {
+			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
+		}
 	}
 	return c
 }

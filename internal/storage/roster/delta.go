@@ -18,7 +18,7 @@ import (
 type Delta []byte
 
 const (
-	deltaFormat = 2
+	deltaFormat = 3
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
 	maxDeltaBytes = 16 << 20
@@ -151,16 +151,23 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 		e.putLabels(b.Labels())
 		e.PutUvarint64(c.entries[i].added)
 	}
-	active := make([]byte, (len(c.entries)+7)/8)
-	for i, entry := range c.entries {
-		active[i/8] |= bit(entry.active) << (i % 8)
-	}
-	e.PutUvarintBytes(active)
-	for _, d := range c.times.fields() {
-		e.PutVarint64(d.Milliseconds())
-	}
 	if old == nil || old.renumbered != c.renumbered {
 		old = new(Catalog)
 	}
+	e.putEndings(endings(c.entries, old.entries[:kept]))
+	for _, d := range c.times.fields() {
+		e.PutVarint64(d.Milliseconds())
+	}
 	putAbsences(&e.Encbuf, c.absences, old.absences)
+}
+
+// putEndings gives each as its difference from the one before, since series mostly end together.
+func (e *labelEncoder) putEndings(all []ending) {
+	var before ending
+	e.PutUvarint(len(all))
+	for _, one := range all {
+		e.PutUvarint32(one.series - before.series)
+		e.PutVarint64(int64(one.ended) - int64(before.ended))
+		before = one
+	}
 }

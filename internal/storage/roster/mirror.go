@@ -123,16 +123,24 @@ func (d *labelDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
 		shapes, c.entries = append(shapes, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
 	}
 	c.names = shape.NewList(c.Common, shapes)
-	active := d.Bytes()
-	if len(active) != (len(c.entries)+7)/8 || how != renumberedCatalog && len(c.entries) < len(old.entries) {
+	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
-	}
-	for i := range c.entries {
-		c.entries[i].active = active[i/8]>>(i%8)&1 != 0
 	}
 	for _, field := range c.times.fields() {
 		*field = time.Duration(d.Varint64()) * time.Millisecond
 	}
 	c.absences = readAbsences(&d.Decoder, old.absences, len(c.entries))
 	return c
+}
+
+func (d *labelDecoder) endings(into []catalogEntry) (ok bool) {
+	var e ending
+	for range d.Count() {
+		e = ending{e.series + d.Uvarint32(), e.ended + uint32(d.Varint64())}
+		if int(e.series) >= len(into) {
+			return false
+		}
+		into[e.series].ended = e.ended
+	}
+	return true
 }

@@ -72,7 +72,7 @@ func (s *Scope) touches(c *Catalog, a *Absence) (found bool) {
 // Missing visits the selected series that an absence is about. If it is nil, that is all the active ones.
 func (s Selector) Missing(c *Catalog, a *Absence, visit func(labels.Labels)) {
 	s.each(c, a, func(i int) bool {
-		if a != nil || c.entries[i].active {
+		if a != nil || c.entries[i].active() {
 			visit(c.names.At(i))
 		}
 		return true
@@ -90,7 +90,7 @@ func (s Selector) Values(c *Catalog, a *Absence, names, values []string, visit f
 	}
 	first := true
 	s.each(c, a, func(series int) bool {
-		if a == nil && !c.entries[series].active {
+		if a == nil && !c.entries[series].active() {
 			return true
 		}
 		differs := first
@@ -124,6 +124,20 @@ func (s Selector) Refused(a *Absence) (common labels.Labels, ok bool) {
 // All visits the selected series, ended or not.
 func (s Selector) All(c *Catalog, visit func(labels.Labels)) {
 	s.each(c, nil, func(i int) bool { visit(c.names.At(i)); return true })
+}
+
+// Ended visits the selected series that lasted until a time or longer, and that their producer has carried on without.
+func (s Selector) Ended(c *Catalog, since int64, visit func(l labels.Labels, last int64)) {
+	lately := func(e catalogEntry) bool { return !e.active() && int64(e.ended)*1000 >= since }
+	if !slices.ContainsFunc(c.entries, lately) || !slices.ContainsFunc(c.entries, catalogEntry.active) {
+		return
+	}
+	s.each(c, nil, func(i int) bool {
+		if e := c.entries[i]; lately(e) {
+			visit(c.names.At(i), int64(e.ended)*1000)
+		}
+		return true
+	})
 }
 
 // Active visits the selected series that the producer was still sending when last heard from.

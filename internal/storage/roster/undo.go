@@ -14,23 +14,31 @@ type catalogUndo struct {
 	series   int
 	common   labels.Labels
 	born     int64
-	flipped  []int32 // the series that have become active, or ceased to be
+	endings  []ending // as they were, of the series that have ended or come back
 	absences []*Absence
 	times    times
 	whole    *Catalog // instead of the rest, if series were forgotten
+}
+
+// An ending is a series' catalogEntry.ended.
+type ending struct{ series, ended uint32 }
+
+// endings lists those of some entries that differ in others. An entry that the others lack counts as active there.
+func endings(of, others []catalogEntry) (differ []ending) {
+	for i, e := range of {
+		if i < len(others) && e.ended != others[i].ended || i >= len(others) && !e.active() {
+			differ = append(differ, ending{uint32(i), e.ended})
+		}
+	}
+	return differ
 }
 
 func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 	if old.renumbered != now.renumbered {
 		return catalogUndo{replaced: position, whole: old}
 	}
-	e := catalogUndo{replaced: position, series: len(old.entries), common: old.Common, born: old.Born, absences: old.absences, times: old.times}
-	for i, entry := range old.entries {
-		if entry.active != now.entries[i].active {
-			e.flipped = append(e.flipped, int32(i))
-		}
-	}
-	return e
+	return catalogUndo{replaced: position, series: len(old.entries), common: old.Common, born: old.Born,
+		endings: endings(old.entries, now.entries), absences: old.absences, times: old.times}
 }
 
 // catalogAt returns the producer's catalog as it was at a position. The caller holds the lock.
@@ -50,8 +58,8 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			c, copied = &Catalog{ID: c.ID, names: c.names, entries: slices.Clone(c.entries)}, true
 		}
 		c.names, c.entries, c.absences, c.times, c.Common, c.Born = c.names.Slice(0, e.series), c.entries[:e.series], e.absences, e.times, e.common, e.born
-		for _, i := range e.flipped {
-			c.entries[i].active = !c.entries[i].active
+		for _, was := range e.endings {
+			c.entries[was.series].ended = was.ended
 		}
 	}
 	return c
