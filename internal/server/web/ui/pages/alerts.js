@@ -68,6 +68,9 @@ function whyUnknown(r) {
   return [`${since} some of its groups are withheld, because `, h('a', { href: link('fleet', { state: 'absent' }) }, 'producers are absent'), '.'];
 }
 
+// A template may fill a runbook_url from labels, which any sender chooses. So only a web address is linked.
+const runbook = url => /^https?:\/\//i.test(url) && h('a.runbook', { href: url, target: '_blank', rel: 'noreferrer' }, 'Runbook');
+
 function alerts(r) {
   const own = ({ alertname, ...labels }) => labels;
   const isUnknown = a => a.unknownSince || r.cause === 'stalled';
@@ -75,6 +78,7 @@ function alerts(r) {
     table([
       ['State', a => (isUnknown(a) ? [ruleBadge('unknown'), h('span.muted', ` was ${a.state}`)] : ruleBadge(a.state))],
       ['Alert', a => [a.annotations.summary && h('p', a.annotations.summary), labelChips(own(a.labels))], 'wide'],
+      ['', a => runbook(a.annotations.runbook_url)],
       ['Value', a => number(Number(a.value)), 'number'],
       ['Since', a => `${age(now() - unix(a.unknownSince ?? a.activeAt))} ago`, 'number'],
     ], r.alerts),

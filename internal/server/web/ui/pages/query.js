@@ -1,19 +1,24 @@
-// One query, as a graph or a table, beside its certificate.
+// Some queries, as a graph or a table, beside their certificates.
 import { ask, grid, toNumber } from '../lib/answer.js';
 import { now } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
-import { clock, duration, percent, sentence, seriesName } from '../lib/format.js';
+import { clock, count, duration, percent, sentence, seriesName, whole } from '../lib/format.js';
+import { buckets } from '../lib/heatmap.js';
+import { pastQueries, rememberQuery } from '../lib/history.js';
 import { link } from '../lib/route.js';
 import { certificateFacts, refusals, verdict } from '../parts/certificate.js';
 import { Chart } from '../parts/chart.js';
 import { Editor } from '../parts/editor.js';
+import { metricHelp } from '../parts/help.js';
 import { verification, written } from '../parts/verification.js';
-import { badge, choices, empty, field, notice, table } from '../parts/widgets.js';
+import { badge, choices, empty, field, notice, pager, pageSize, table } from '../parts/widgets.js';
 
 const defaultRange = 3600;
 const ranges = [300, 900, 3600, 3 * 3600, 6 * 3600, 86400, 7 * 86400];
-const mostSeries = 200;
-const mostRows = 2000;
+const steps = [15, 30, 60, 300, 1800, 3600];
+const [mostDrawn, mostListed] = [200, 20_000]; // series
+const slots = ['expr', 'expr2', 'expr3', 'expr4', 'expr5']; // the address's parameter for each query
+const views = { '': 'Graph', stacked: 'Stacked', heatmap: 'Heatmap', table: 'Table' };
 
 // What a query may demand, by the API's name for it. The empty choice is the cluster's default.
 const demands = {
@@ -26,54 +31,106 @@ const demands = {
 const examples = ['count by (job) (up)', 'vouch_producer_absent', 'ALERTS'];
 
 export function queryPage(route, signal) {
-  const editor = new Editor(route.params.expr ?? '', () => change({}));
+  const editors = slots.map(slot => new Editor(route.params[slot] ?? '', () => change({})));
+  const actions = h('div.actions');
+  const rows = editors.map((editor, i) => h('div.ask', { hidden: i > 0 && !editor.value }, editor.element,
+    i === 0 ? [h('button.primary', { onclick: () => change({}) }, 'Run'), actions] : h('button.quiet', { onclick: () => remove(i) }, 'Remove')));
   const chart = new Chart(signal, {
     label: ({ name }) => (name === '{}' ? 'the result' : name),
     onZoom: (from, to) => change({ range: Math.max(60, Math.round(to - from)), end: Math.ceil(to) }),
   });
-  const [toolbar, result, aside] = [h('div.toolbar'), h('section.card.result'), h('aside.card.certificate')];
+  const [toolbar, result, aside, help] = [h('div.toolbar'), h('section.card.result'), h('aside.card.certificate'), h('div.help')];
   const outcome = h('div.split', result, aside);
   let asking = new AbortController();
 
   function change(changes) {
-    route.amend({ expr: editor.value, ...changes }, { undoable: true });
+    route.amend({ ...Object.fromEntries(slots.map((slot, i) => [slot, editors[i].value])), offset: 0, ...changes }, { undoable: true });
     run();
+  }
+
+  function remove(i) {
+    [editors[i].value, rows[i].hidden] = ['', true];
+    change({});
+  }
+
+  function add() {
+    const i = rows.findIndex(row => row.hidden);
+    if (i < 0) return;
+    rows[i].hidden = false;
+    editors[i].focus();
+  }
+
+  function recall(expr) {
+    editors[0].value = expr;
+    change({});
   }
 
   async function run() {
     asking.abort();
     asking = new AbortController();
     const superseded = AbortSignal.any([signal, asking.signal]);
+    const exprs = slots.map(slot => route.params[slot]).filter(Boolean);
+    exprs.forEach(rememberQuery);
     patch(toolbar, controls(route, change));
-    if (!route.params.expr) return show(welcome());
+    patch(actions, shortcuts(route, add, recall));
+    metricHelp(exprs, superseded).then(lines => superseded.aborted || patch(help, lines));
+    if (!exprs.length) return show(welcome());
     const end = Number(route.params.end) || now();
     outcome.ariaBusy = 'true';
-    try {
-      const answer = await ask(request(route.params, end), superseded);
-      show([annotations(answer), values(answer, chart)], certificate(answer, end, superseded));
-      if (answer.params.step) chart.show(answer, answer.params.start, end);
-    } catch (error) {
-      if (!superseded.aborted) show(failure(error, change), error.certificate?.cut && certificate(error, end));
-    }
+    const replies = await Promise.all(exprs.map(expr => ask(request(expr, route.params, end), superseded).catch(error => error)));
+    if (superseded.aborted) return;
+    const numbered = (i, content) => content && [exprs.length > 1 && h('p.muted', `Query ${i + 1}`), content];
+    const all = together(replies);
+    show([
+      replies.map((reply, i) => numbered(i, reply instanceof Error ? failure(reply, change) : annotations(reply))),
+      all && values(all, route, chart, end),
+    ], replies.map((reply, i) => numbered(i, (reply.series || reply.certificate?.cut) && certificate(reply, end, superseded))).filter(Boolean));
   }
 
-  function show(main, beside) {
+  function show(main, beside = []) {
     outcome.ariaBusy = 'false';
     result.replaceChildren(h('div.stack', main));
     aside.replaceChildren(h('div.stack', beside));
-    aside.hidden = !beside;
+    aside.hidden = !beside.length;
   }
 
   run();
-  return [h('div', h('div.ask', editor.element, h('button.primary', { onclick: () => change({}) }, 'Run')), toolbar), outcome];
+  return [h('div', rows, help, toolbar), outcome];
+}
+
+// together joins the answers among some replies, and claims no more for them than the weakest does.
+function together(replies) {
+  const answers = replies.filter(reply => reply.series);
+  if (replies.length === 1 || !answers.length) return answers[0];
+  const certificates = answers.map(answer => answer.certificate);
+  const { params } = answers[0];
+  const watermark = Math.min(...certificates.map(c => c.watermark));
+  const numbered = (reply, i) => (reply.series ?? []).map(({ labels, name, points }) => ({
+    labels: { ...labels, __query__: i },
+    name: `${i + 1}: ${name === '{}' ? reply.params.query : name}`,
+    points: new Map([...points].filter(([time]) => !params.step || time <= watermark)),
+  }));
+  return {
+    params,
+    truncated: answers.length < replies.length || answers.some(answer => answer.truncated),
+    series: replies.flatMap(numbered),
+    certificate: {
+      certified: certificates.every(c => c.certified !== false),
+      watermark,
+      error: certificates.map(c => c.error).reduce((a, b) => (b.bound > a.bound ? b : a)),
+      withheld: certificates.flatMap(c => c.withheld),
+      withheld_count: certificates.reduce((sum, c) => sum + c.withheld_count, 0),
+    },
+  };
 }
 
 const rangeOf = params => (Number(params.range) > 0 ? Number(params.range) : defaultRange);
 
-function request(params, end) {
+function request(expr, params, end) {
   return {
-    query: params.expr, certificate: 'full', limit: mostSeries,
-    ...(params.view === 'table' ? { time: Number(params.end) || null } : grid(end, rangeOf(params))),
+    query: expr, certificate: 'full',
+    ...(params.view === 'table' ? { limit: mostListed, time: Number(params.end) || null }
+      : { limit: mostDrawn, ...grid(end, rangeOf(params), Number(params.step) > 0 ? Number(params.step) : undefined) }),
     ...Object.fromEntries(Object.keys(demands).map(name => [name, params[name]])),
   };
 }
@@ -81,16 +138,25 @@ function request(params, end) {
 function controls(route, change) {
   const { params } = route;
   const select = (name, pairs, chosen) => h('select', { name, key: chosen, onchange: ({ target }) => change({ [name]: target.value }) }, choices(pairs, chosen));
-  const tab = (view, text) => h('button', { 'aria-pressed': String((params.view || '') === view), onclick: () => change({ view }) }, text);
-  const spans = [...new Set([...ranges, rangeOf(params)])].sort((a, b) => a - b);
+  const tab = ([view, text]) => h('button', { 'aria-pressed': String((params.view || '') === view), onclick: () => change({ view }) }, text);
+  const durations = (usual, chosen) => [...new Set([...usual, chosen])].filter(Boolean).sort((a, b) => a - b).map(span => [span, duration(span)]);
   return [
-    h('div.tabs', tab('', 'Graph'), tab('table', 'Table')),
-    params.view !== 'table' && field('Range', select('range', spans.map(span => [span, duration(span)]), rangeOf(params))),
+    h('div.tabs', Object.entries(views).map(tab)),
+    params.view !== 'table' && [
+      field('Range', select('range', durations(ranges, rangeOf(params)), rangeOf(params))),
+      field('Step', select('step', [['', 'Auto'], ...durations(steps, Number(params.step))], Number(params.step) || '')),
+    ],
     field(params.view === 'table' ? 'At' : 'Until', endPicker(Number(params.end), change)),
     Object.entries(demands).map(([name, [label, pairs]]) => field(label, select(name, pairs, params[name] || ''))),
-    h('button.share', { key: location.hash, disabled: !params.expr, onclick: ({ target }) => share(route, target) }, 'Copy link'),
   ];
 }
+
+const shortcuts = (route, add, recall) => [
+  h('select.history', { name: 'history', 'aria-label': 'History', key: location.hash, onchange: ({ target }) => recall(target.value) },
+    choices([['', 'History'], ...pastQueries().map(expr => [expr, expr.slice(0, 120)])], '')),
+  h('button', { onclick: add }, 'Add a query'),
+  h('button', { key: location.hash, disabled: !route.params.expr, onclick: ({ target }) => share(route, target) }, 'Copy link'),
+];
 
 function endPicker(end, change) {
   if (!end) return h('button', { title: 'Choose an earlier time', onclick: () => change({ end: Math.floor(now()) }) }, 'Now');
@@ -111,30 +177,47 @@ async function share(route, button) {
   }
 }
 
-const annotations = answer => [
-  answer.truncated && notice('warn', `Only the first ${mostSeries} series are shown. Aggregate, or add a matcher.`),
+const annotations = answer => (answer.truncated || answer.annotations.length > 0) && [
+  answer.truncated && notice('warn', `Only the first ${whole(answer.params.limit)} series are shown. Aggregate, or add a matcher.`),
   answer.annotations.map((annotation, i) => notice(i === 0 && answer.certificate.certified === false ? 'bad' : 'warn', sentence(annotation.replace(/^Vouch: /, '')))),
 ];
 
-function values({ series, params, certificate }, chart) {
-  if (!series.length) {
-    return certificate.withheld_count
+function values(answer, route, chart, end) {
+  if (!answer.series.length) {
+    return answer.certificate.withheld_count
       ? empty('Nothing to show, but some groups are withheld', 'They might have matched. The certificate names them.')
       : empty('No series match', 'Check the names and matchers, or try another range.');
   }
-  if (params.step) {
-    const undrawn = series.some(s => [...s.points.values()].some(value => !Number.isFinite(toNumber(value))));
-    return [chart.element, undrawn && h('p.muted', 'Some values are NaN, infinite or histograms. They are not drawn, but the table has them.')];
-  }
+  return answer.params.step ? graph(answer, route.params.view, chart, end) : pagedTable(answer, route);
+}
+
+function graph(answer, view, chart, end) {
+  const addsUp = view === 'stacked' || view === 'heatmap';
+  if (addsUp && answer.truncated) return empty('Some series are missing', 'Their total would be too low, so only the plain graph shows the rest.');
+  const series = view === 'heatmap' ? buckets(answer.series) : answer.series;
+  if (!series.length) return empty('These are no histograms', 'A heatmap needs native histograms, or buckets as in ', h('code', 'sum by (le) (rate(NAME_bucket[5m]))'), '.');
+  chart.show({ ...answer, series }, answer.params.start, end, view);
+  const undrawn = series.some(s => [...s.points.values()].some(value => !Number.isFinite(toNumber(value))));
+  return [chart.element, undrawn && h('p.muted', 'Some values are NaN, infinite or histograms. They are not drawn, but the table has them.')];
+}
+
+// pagedTable pages through one answer, so that every page is of the same cut.
+function pagedTable({ series, certificate }, route) {
   const margin = certificate.error.kind === 'relative' && ` ± ${percent(certificate.error.bound)}`;
   const rows = [
-    ...certificate.withheld.slice(0, mostSeries).map(({ labels, to }) => ({ name: seriesName(labels), time: to, value: badge('warn', 'withheld') })),
-    ...series.flatMap(({ name, points }) => [...points].map(([time, value]) => ({ name, time, value: [written(value), h('span.muted', margin)] }))),
+    ...certificate.withheld.map(({ labels, to }) => ({ name: seriesName(labels), time: to })),
+    ...series.flatMap(({ name, points }) => [...points].map(([time, value]) => ({ name, time, value }))),
   ];
-  return [
-    table([['Series', row => h('code', row.name), 'wide'], ['Time', row => clock(row.time)], ['Value', row => row.value, 'number']], rows.slice(0, mostRows)),
-    rows.length > mostRows && notice('warn', `Only the first ${mostRows} samples are listed.`),
-  ];
+  const cell = ({ value }) => (value === undefined ? badge('warn', 'withheld') : [written(value), h('span.muted', margin)]);
+  const element = h('div');
+  function draw() {
+    const offset = Number(route.params.offset) || 0;
+    patch(element,
+      table([[count(series.length, 'series', 'series'), row => h('code', row.name), 'wide'], ['Time', row => clock(row.time)], ['Value', cell, 'number']], rows.slice(offset, offset + pageSize)),
+      pager(route, 'offset', rows.length, draw));
+  }
+  draw();
+  return element;
 }
 
 function certificate(answer, end, signal) {

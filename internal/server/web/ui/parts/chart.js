@@ -36,16 +36,18 @@ export class Chart {
     signal.addEventListener('abort', () => resizing.disconnect());
   }
 
-  show(answer, from, to) {
+  // The style is stacked, heatmap, or anything else for lines.
+  show(answer, from, to, style) {
     const { label, palette } = this.#options;
     if (palette.size > mostRemembered) palette.clear();
-    this.#view = { certificate: answer.certificate, step: answer.params.step, from, to };
+    this.#view = { certificate: answer.certificate, step: answer.params.step, from, to, style };
+    this.#legend.hidden = style === 'heatmap';
     this.#series = answer.series.map(series => {
       const text = label(series);
       if (!palette.has(text)) palette.set(text, `var(--series-${palette.size % colours})`);
       return { ...series, text, colour: palette.get(text) };
     });
-    if (!this.#series.some(s => s.name === this.#alone)) this.#alone = undefined;
+    if (this.#legend.hidden || !this.#series.some(s => s.name === this.#alone)) this.#alone = undefined;
     this.#draw();
   }
 

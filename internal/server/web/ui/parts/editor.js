@@ -36,6 +36,16 @@ export class Editor {
     return this.#input.value.trim();
   }
 
+  set value(text) {
+    this.#input.value = text;
+    this.#colour();
+    patch(this.#mistake);
+  }
+
+  focus() {
+    this.#input.focus();
+  }
+
   #colour(mistakeAt = -1) {
     const tokens = scan(this.#input.value);
     const wrong = mistakeAt >= 0 && tokens.findLast(token => token.from <= mistakeAt && token.kind !== 'space');

@@ -26,6 +26,17 @@ function runs(series, from, step) {
   return all;
 }
 
+// stack puts each point on top of those of the earlier lines, and gives it the height that it starts from.
+function stack(lines) {
+  const totals = new Map();
+  for (const point of lines.flatMap(line => line.runs.flat())) {
+    const [t, value] = point;
+    const base = totals.get(t) ?? 0;
+    point.splice(1, 1, base + value, base);
+    totals.set(t, base + value);
+  }
+}
+
 // withheldSpans joins the spans that touch.
 function withheldSpans(withheld, step) {
   const spans = [];
@@ -39,15 +50,17 @@ function withheldSpans(withheld, step) {
 }
 
 // plot returns the picture, and the frame that maps between its pixels and times.
-export function plot({ series, certificate, step, from, to, format, width, height }) {
+export function plot({ series, certificate, step, from, to, style, format, width, height }) {
   const lines = series.map(s => ({ colour: s.colour, runs: runs(s, from, step) }));
-  let [low, high] = [Infinity, -Infinity];
+  if (style === 'stacked') stack(lines);
+  let [low, high] = style === 'stacked' ? [0, 0] : [Infinity, -Infinity];
   for (const [, value] of lines.flatMap(line => line.runs.flat())) {
     const [least, most] = interval(value, certificate.error);
     [low, high] = [Math.min(low, least), Math.max(high, most)];
   }
-  const { ticks, digits } = valueAxis(low, high, Math.max(4, height / 70));
-  const texts = ticks.map(tick => format(tick, digits));
+  const { ticks, digits } = style === 'heatmap' ? { ticks: [...Array(series.length + 1).keys()] } : valueAxis(low, high, Math.max(4, height / 70));
+  const every = Math.ceil((20 * series.length) / height); // A heatmap names as many of its rows' upper edges as fit.
+  const texts = ticks.map(tick => (style !== 'heatmap' ? format(tick, digits) : tick > 0 && tick % every === 0 ? series[tick - 1].name : ''));
   const frame = {
     left: 12 + charWidth * Math.max(4, ...texts.map(text => text.length)),
     right: width - margin.right, top: margin.top, bottom: height - margin.bottom,
@@ -64,8 +77,11 @@ export function plot({ series, certificate, step, from, to, format, width, heigh
     timeAxis(from, to, width / 100).map(({ t, text }) =>
       frame.x(t) < width - 24 && svg('text.middle', { x: frame.x(t), y: height - 5 }, text)),
     gaps.map(gap => gap.area),
-    certificate.error.kind === 'relative' && lines.map(line => band(frame, line, certificate.error)),
-    lines.map(line => stroke(frame, line)),
+    style === 'heatmap' ? cells(frame, lines, step, high, format) : [
+      style === 'stacked' && lines.map(line => layer(frame, line)),
+      certificate.error.kind === 'relative' && lines.map(line => band(frame, line, certificate.error)),
+      lines.map(line => stroke(frame, line)),
+    ],
     gaps.map(gap => gap.caption),
     certificate.watermark <= to && certificate.watermark >= from && watermark(frame, certificate));
   return { picture, frame };
@@ -82,6 +98,25 @@ const stroke = (frame, { colour, runs }) => [
   svg('path.line', { style: `color: ${colour}`, d: runs.map(run => `M${path(frame, run)}`).join('') }),
   svg('path.dots', { style: `color: ${colour}`, d: runs.filter(run => run.length === 1).map(run => `M${path(frame, run)}h0`).join('') }),
 ];
+
+const layer = (frame, { colour, runs }) =>
+  svg('path.layer', { style: `color: ${colour}`, d: runs.map(run => `M${path(frame, [...run, ...run.map(([t, , base]) => [t, base]).reverse()])}Z`).join('') });
+
+const shades = 16;
+
+// cells draws a row for each line, with one path for each shade. A square root keeps a thin tail in sight.
+function cells(frame, lines, step, most, format) {
+  const paths = Array(shades + 1).fill('');
+  lines.forEach(({ runs }, row) => {
+    for (const [t, value] of runs.flat().filter(([, value]) => value > 0)) {
+      paths[Math.ceil(shades * Math.sqrt(value / most))] += `M${frame.x(t - step).toFixed(1)},${frame.y(row).toFixed(1)}H${frame.x(t).toFixed(1)}V${frame.y(row + 1).toFixed(1)}H${frame.x(t - step).toFixed(1)}Z`;
+    }
+  });
+  return [
+    paths.map((d, shade) => d && svg('path.cells', { d, opacity: shade / shades })),
+    most > 0 && svg('text', { x: frame.left, y: 13 }, `The strongest colour is ${format(most, 3)}`),
+  ];
+}
 
 function band(frame, { colour, runs }, error) {
   const edge = (run, side) => run.map(([t, value]) => [t, interval(value, error)[side]]);
