@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"iter"
 	"math/bits"
 	"sort"
 	"sync"
@@ -20,6 +21,7 @@ type change struct {
 type line struct {
 	change
 	position uint64
+	previous int // the number of the same producer's line before it, or 0
 }
 
 // Nearly all samples are newer than every step that was computed before they came. A page of lines
@@ -29,6 +31,7 @@ const pageLines = 64
 type page struct {
 	lines []line
 	first int64
+	floor int64 // the earliest first of this page and all later ones
 	clock int64 // at its last line
 }
 
@@ -37,42 +40,105 @@ type journal struct {
 	mu    sync.RWMutex
 	pages []page
 	start uint64 // it has every change after this position
+
+	// Lines are numbered from 1.
+	dropped int
+	newest  []int // by producer
 }
 
 func (j *journal) add(l line, clock int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if n := len(j.pages); n == 0 || len(j.pages[n-1].lines) == pageLines {
-		j.pages = append(j.pages, page{lines: make([]line, 0, pageLines), first: batch.Forever})
+		j.pages = append(j.pages, page{lines: make([]line, 0, pageLines), first: batch.Forever, floor: batch.Forever})
 	}
 	p := &j.pages[len(j.pages)-1]
+	j.newest = append(j.newest, make([]int, max(0, int(l.producer)+1-len(j.newest)))...)
+	l.previous, j.newest[l.producer] = j.newest[l.producer], j.dropped+(len(j.pages)-1)*pageLines+len(p.lines)+1
 	p.lines, p.first, p.clock = append(p.lines, l), min(p.first, l.first), clock
+	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.first; i-- {
+		j.pages[i].floor = l.first
+	}
 	for j.pages[0].clock < clock-roster.CutLife.Milliseconds() {
 		j.start = j.pages[0].lines[pageLines-1].position
-		j.pages[0], j.pages = page{}, j.pages[1:]
+		j.pages[0], j.pages, j.dropped = page{}, j.pages[1:], j.dropped+pageLines
 	}
 }
 
-// between returns, by producer, the changes between two positions that reach back to a time. known is
-// false if the journal does not go back so far.
-func (j *journal) between(a, b uint64, through int64) (changes []change, known bool) {
-	if a == b {
-		return nil, true
+// A search is for the changes between two positions that reach back to a time.
+type search struct {
+	after, last uint64
+	through     int64
+}
+
+func (s search) finds(l *line) bool {
+	return l.first <= s.through && s.after < l.position && l.position <= s.last
+}
+
+// firstPage returns the first that can have a line for the search. The caller holds the lock.
+func (j *journal) firstPage(s search) int {
+	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].lines[len(j.pages[i].lines)-1].position > s.after })
+}
+
+// reaching yields the lines of the pages that can have one for the search. The caller holds the lock.
+func (j *journal) reaching(s search) iter.Seq[[]line] {
+	return func(yield func([]line) bool) {
+		for i := j.firstPage(s); i < len(j.pages) && j.pages[i].floor <= s.through; i++ {
+			if p := &j.pages[i]; p.first <= s.through && (p.lines[0].position > s.last || !yield(p.lines)) {
+				return
+			}
+		}
 	}
-	after, last := min(a, b), max(a, b)
+}
+
+// costs says how many lines all would look at, and about how many of would for each producer.
+func (j *journal) costs(s search) (all, each int) {
+	j.mu.RLock()
+	defer j.mu.RUnlock()
+	for lines := range j.reaching(s) {
+		all += len(lines)
+	}
+	if all == 0 {
+		return 0, 0
+	}
+	return all, 1 + (len(j.pages)-j.firstPage(s))*pageLines/len(j.newest)
+}
+
+// all returns the changes by producer. known is false if the journal does not go back so far.
+func (j *journal) all(s search) (changes []change, known bool) {
 	found := tallies.Get().(*tally)
 	defer tallies.Put(found)
 	j.mu.RLock()
-	known = after >= j.start
-	first := sort.Search(len(j.pages), func(i int) bool { return j.pages[i].lines[len(j.pages[i].lines)-1].position > after })
-	for i := first; i < len(j.pages) && j.pages[i].lines[0].position <= last; i++ {
-		if j.pages[i].first > through {
+	known = s.after >= j.start
+	for lines := range j.reaching(s) {
+		for i := range lines {
+			if s.finds(&lines[i]) {
+				found.add(lines[i].change)
+			}
+		}
+	}
+	j.mu.RUnlock()
+	return found.take(), known
+}
+
+// of is all for some producers, so that a depot's tables need not read the backlog of another region.
+func (j *journal) of(feeders []*feeder, s search) (changes []change, known bool) {
+	found := tallies.Get().(*tally)
+	defer tallies.Put(found)
+	j.mu.RLock()
+	known = s.after >= j.start
+	for _, f := range feeders {
+		if int(f.index) >= len(j.newest) {
 			continue
 		}
-		for _, l := range j.pages[i].lines {
-			if l.first <= through && after < l.position && l.position <= last {
+		for n := j.newest[f.index] - j.dropped - 1; n >= 0; {
+			l := &j.pages[n/pageLines].lines[n%pageLines]
+			if l.position <= s.after {
+				break
+			} else if s.finds(l) {
 				found.add(l.change)
 			}
+			n = l.previous - j.dropped - 1
 		}
 	}
 	j.mu.RUnlock()

@@ -34,11 +34,23 @@ type question struct {
 	through  int64
 }
 
-func (s *survey) changesSince(position uint64, through int64) (changes []change, known bool) {
-	if changes, known = s.asked[question{position, through}]; known || position > s.published {
-		return changes, known
+// changesSince returns at least the changes of the feeders. known is false if the journal does not have them all.
+func (s *survey) changesSince(position uint64, through int64, feeders func() []*feeder) (changes []change, known bool) {
+	const few = 4 * pageLines // are read sooner than a table's feeders are brought up to date
+	if position == s.position || position > s.published {
+		return nil, position == s.position
 	}
-	changes, known = s.journal.between(position, s.position, through)
+	q := search{min(position, s.position), max(position, s.position), through}
+	changes, known = s.asked[question{position, through}]
+	if known && len(changes) <= few {
+		return changes, true
+	}
+	if all, each := s.journal.costs(q); all > few && each*len(feeders()) < all {
+		return s.journal.of(feeders(), q)
+	} else if known {
+		return changes, true
+	}
+	changes, known = s.journal.all(q)
 	if known && s.asked != nil {
 		s.asked[question{position, through}] = changes
 	}
@@ -50,12 +62,13 @@ func (s *survey) changesSince(position uint64, through int64) (changes []change,
 func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs []need) ([]run, []need, error) {
 	var feeders []*feeder
 	var err error
-	fed := func() bool { // Most reads find every step sound, and never ask.
+	fedBy := func() []*feeder { // Most reads find every step sound, and never ask.
 		if feeders == nil && err == nil {
 			feeders, err = s.feedersOf(tb.input)
 		}
-		return len(feeders) > 0
+		return feeders
 	}
+	fed := func() bool { return len(fedBy()) > 0 }
 	keep := func(r run, from, to int64) {
 		r.Block, r.position = r.Within(from, to), s.position
 		if r.Grid.Start <= r.Grid.End {
@@ -70,7 +83,7 @@ func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs 
 	next := from
 	for _, r := range overlapping(runs, from, to) {
 		r.Block = r.Within(from, to)
-		changes, known := s.changesSince(r.position, r.Grid.End)
+		changes, known := s.changesSince(r.position, r.Grid.End, fedBy)
 		if !known || r.Grid.Start > r.Grid.End {
 			continue
 		}

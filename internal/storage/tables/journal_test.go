@@ -1,0 +1,48 @@
+package tables
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestBothWaysThroughTheJournalFindWhatAListHas(t *testing.T) {
+	rng, j, found := rand.New(rand.NewPCG(1, 0)), new(journal), 0
+	var list []line
+	for i := range int64(20_000) {
+		clock := i * 200
+		first := clock - rng.Int64N(2000) - rng.Int64N(200)/199*rng.Int64N(600_000)
+		list = append(list, line{change: change{rng.Int32N(40), rng.IntN(9) == 0, first, clock}, position: uint64(1 + i/3)})
+		j.add(list[i], clock)
+		if i%10 != 0 {
+			continue
+		}
+		from := list[max(0, i-rng.Int64N(6000))]
+		s := search{from.position, from.position + rng.Uint64N(2500), from.last - rng.Int64N(60_000)}
+		var feeders []*feeder
+		for index := rng.Int32N(9); index < 45; index += 1 + rng.Int32N(9) {
+			feeders = append(feeders, &feeder{producer: &producer{index: index}})
+		}
+		merged := map[int32]change{}
+		for _, l := range list {
+			if l.first <= s.through && s.after < l.position && l.position <= s.last {
+				c := cmp.Or(merged[l.producer], l.change)
+				merged[l.producer] = change{l.producer, c.underPartials || l.underPartials, min(c.first, l.first), max(c.last, l.last)}
+			}
+		}
+		want := slices.SortedFunc(maps.Values(merged), func(a, b change) int { return cmp.Compare(a.producer, b.producer) })
+		if got, known := j.all(s); known && !slices.Equal(got, want) || !known && from.last > clock-800_000 {
+			t.Fatalf("%+v: %v (known: %t), want %v", s, got, known, want)
+		}
+		want = slices.DeleteFunc(want, func(c change) bool { _, feeds := find(feeders, c.producer); return !feeds })
+		if got, known := j.of(feeders, s); known && !slices.Equal(got, want) {
+			t.Fatalf("%+v of some: %v, want %v", s, got, want)
+		}
+		found += len(want)
+	}
+	if found == 0 || j.dropped == 0 {
+		t.Errorf("%d changes were found, and %d lines dropped", found, j.dropped)
+	}
+}
