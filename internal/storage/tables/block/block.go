@@ -25,6 +25,8 @@ import (
 type Block struct {
 	Grid engine.Grid // the steps that count, which are some or all of those in Data
 	Data []byte
+
+	steps int // in Data
 }
 
 // A Note is an annotation of the engine's, with steps between which it was seen.
@@ -57,7 +59,7 @@ func (b Block) Within(from, to int64) Block {
 
 // Size is the share of the data that the block's steps take.
 func (b Block) Size() int {
-	return len(b.Data) * b.Grid.Len() / max(1, open(b.Data).grid.Len())
+	return len(b.Data) * b.Grid.Len() / max(1, b.steps)
 }
 
 // Notes visits those that concern the steps from one time to another.
@@ -69,7 +71,7 @@ func (b Block) Notes(from, to int64, visit func(Note)) {
 // Parse checks the header of bytes from elsewhere. The rest is checked as it is read.
 func Parse(data []byte) (Block, error) {
 	r := open(data)
-	return Block{r.grid, data}, r.Err()
+	return Block{r.grid, data, r.grid.Len()}, r.Err()
 }
 
 // A reader's methods are called once each, in the order of the format.
@@ -172,7 +174,7 @@ func (w *writer) finish(g engine.Grid, notes []Note, keys []string) Block {
 	for _, group := range w.used {
 		data = appendField(data, keys[group])
 	}
-	b := Block{g, append(data, w.cells...)}
+	b := Block{g, append(data, w.cells...), g.Len()}
 	w.cells, w.cell, w.positions, w.used = w.cells[:0], h[:0], w.positions[:0], w.used[:0]
 	return b
 }
