@@ -187,7 +187,8 @@ func TestAHealthyFleet(t *testing.T) {
 	for _, s := range services {
 		s.add(s.least)
 	}
-	trial{t, c, time.Now()}.await(`count(count by (job) (count_over_time(level[1m]) > 2))`, "4")
+	pace(t.Context(), 3)
+	trial{t, c, time.Now()}.await(`count(count by (job) (count_over_time(level[1h]) > 2))`, "4")
 
 	ctx, stop := context.WithTimeout(t.Context(), *lasting)
 	defer stop()
