@@ -520,7 +520,7 @@ and its steps were answered clean and low once the sender was back. A lost third
 
 ## Two more low answers passed for clean, and two healthy ones did not
 
-**Found** in the same run. A refused sample was named for one and a half of its producer's *shortest* interval, so steps between two refusals of a slower stream were clean. A series that had ended for being overdue
+**Found** in the same run. A refused sample was named for one and a half of its producer's *shortest* interval, so steps between two refusals of a slower stream, or of a whole target, were clean. A series that had ended for being overdue
 and then came back, as a cluster that was dark for ten minutes does, was not named in later windows over that time. A series that was in only the first OTLP export was named as a gap for good. And a collector that died
 before its first seal had its group withheld back to the beginning of time. All **fixed**, each with a test in `internal/query/hindsight_test.go`.
 

@@ -48,7 +48,7 @@ A wrong guess was that history could show the five minutes after which an overdu
 | a gap is forgotten once its host is back | 5 | (caught in `collectors`) |
 | only the down are named | 7 | (likewise) |
 
-Without them, 800 seeds checked 175,931 answers, 74,587 of them clean. Of their points 12.7 million were right, 2.2 million short and named, and 38,216 excused.
+Without them, 1,200 seeds leave only the open bug above. The first 800 checked 175,931 answers, 74,587 of them clean. Of their points 12.7 million were right, 2.2 million short and named, and 38,216 excused.
 
 ## A healthy fleet
 
@@ -59,6 +59,7 @@ The SDK's pods just stop, so they stay named, and answers about them are right b
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 55 s at an interval of 2 s, as in CI | 4 | 134 | 1,487 | all | 0 | 1,102 | 0 |
 | 7 minutes at 2 s | 25 | 513 | 11,105 | all | 0 | 4,712 | 0 |
+| 11 minutes at 15 s | 8 | 144 | 17,674 | all | 0 | 7,780 | 0 |
 
 The first run failed, with 2.4% refused: at an interval of 2 s, series that an export left out were taken for gaps. **The SDK's services have 20 pods or more on purpose.** By the interface, a scale-down without
 stale markers of more than one pod and more than a tenth withholds the service's sum for 15 minutes. That is withholding with cause, but a small service that autoscales would miss the 99.9%, unless `--absence-for` shortens its `down-after`.

@@ -127,3 +127,13 @@ func TestASeriesThatQuickExportsLeaveOutHasNoGap(t *testing.T) {
 	s.until(40)
 	s.want(`sum(count_over_time(x[1m]))`, 22, "20")
 }
+
+func TestNoStepIsCleanBetweenTwoRefusalsOfAWholeTarget(t *testing.T) {
+	s := newScene(t)
+	s.Limits.MaxSeries = 1
+	s.senders["quick"] = &sender{series: `y{instance="a"} 1`, every: 5}
+	s.until(20)
+	s.senders["slow"] = &sender{series: "up{instance='a',job='slow'} 1\nx{instance='a',job='slow'} 1", every: 30}
+	s.until(120)
+	s.want(`sum(x) or vector(0)`, 85, `incomplete; a limited {job="slow"}`)
+}

@@ -175,6 +175,9 @@ func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
 	if s.T <= batch.Never || s.isMarker() || in.mayBeSaved(s) {
 		return
 	}
+	if s.Series < 0 && flagsOf(l)&isUp != 0 { // A whole target is refused, so nothing shows its interval.
+		in.longest = firstInterval
+	}
 	// It lasts until after the next is due, so that no step passes for complete between two refusals.
 	e := extent{Cause: Limited, Span: batch.Span{From: s.T - 1, To: s.T + in.slowest()*3/2}}
 	var a *Absence

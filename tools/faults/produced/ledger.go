@@ -165,7 +165,7 @@ func (s *Series) noteRefusal(t int64) {
 			every = max(every, min(60_000, other.samples[i-1].t-other.samples[i-2].t))
 		}
 	}
-	if t < s.samples[0].t+2*every {
+	if t < s.samples[0].t+2*every || s.samples[0].refused && s.Labels.Get("__name__") == "up" {
 		every = max(every, 60_000)
 	}
 	p.refusedNames[s.Labels.Get("__name__")] = true
