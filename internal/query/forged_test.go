@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,10 +34,10 @@ func expectForgeryRefused(t *testing.T, expr string) {
 	opened, sealed := r.Send(&batch.Batch{Producer: "liar", Kind: batch.Open, Seq: 1}), r.Now()
 	for seq := range uint64(12) {
 		r.Advance(5 * time.Second)
-		version, slices := r.ShardOf("liar").Views("liar")
+		version, views := r.ShardOf("liar").Views("liar")
 		b := &batch.Batch{
 			Producer: "liar", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq + 1, Seal: r.Now(), Plan: version, Since: batch.Never,
-			Partials: partial.NewEvaluator(slices).Partials(at(`x{instance="victim",depot="far"} 666`), 0, batch.Never, sealed, r.Now()),
+			Partials: partial.NewEvaluator(views).Partials(at(`x{instance="victim",depot="far"} 666`), 0, batch.Never, sealed, r.Now()),
 		}
 		own := at(`x{instance="liar",depot="near"} 1`)[0]
 		b.Samples.Add(own.Metric, own.Floats, nil)
@@ -63,5 +64,38 @@ func expectSourcesAgree(t *testing.T, r *querytest.Rig, expr string, at int64) {
 	}
 	if got, want := ask(certificate.Summary), ask(certificate.Exact); len(want) != 1 || !maps.Equal(got, want) {
 		t.Errorf("%s: summaries say %v, and the samples %v", expr, got, want)
+	}
+}
+
+// Both views have one sum, so the rows of either would pass for the other's.
+func TestPartialsAreReadOnlyByTheViewListThatTheyName(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	r.Declare(plan.Query{Expr: `sum(x)`}, plan.Query{Expr: `sum(2 * x)`})
+	opened, sealed := r.Send(&batch.Batch{Producer: "a", Kind: batch.Open, Seq: 1}), r.Now()
+	var seq uint64
+	// send has partials for one of the views, and returns how many have been taken so far.
+	send := func(view int, withList bool) uint64 {
+		r.Advance(15 * time.Second)
+		version, views := r.ShardOf("a").Views("a")
+		seq++
+		own := querytest.Series(t, sealed+1, time.Second, `x{instance="a"} 1`)
+		b := &batch.Batch{Producer: "a", Kind: batch.Sequenced, Epoch: opened.Epoch, Seq: seq, Seal: r.Now(), Plan: version, Since: batch.Never}
+		if len(views) == 2 {
+			b.Partials = partial.NewEvaluator(views[view:view+1]).Partials(own, 0, batch.Never, sealed, r.Now())
+		}
+		if !withList {
+			b.Partials[0].ViewList = nil
+		}
+		b.Samples.Add(own[0].Metric, own[0].Floats, nil)
+		r.Send(b)
+		r.Backfill()
+		sealed = r.Now()
+		expectSourcesAgree(t, r, `sum(x)`, partial.Floor(sealed, 15_000))
+		expectSourcesAgree(t, r, `sum(2 * x)`, partial.Floor(sealed, 15_000))
+		return r.Shards[0].Tables().Counts().Accepted
+	}
+	send(0, true)
+	if got, want := []uint64{send(0, true), send(0, false), send(1, false), send(1, true)}, []uint64{1, 2, 2, 3}; !slices.Equal(got, want) {
+		t.Errorf("the partials taken were %v, want %v", got, want)
 	}
 }
