@@ -33,11 +33,14 @@ type limits struct {
 	queueBytes   int           // beyond it, the last in line are turned away
 	wait         time.Duration // in the queue, after which an order is turned away
 	hedgeDelay   time.Duration // see request
+	prompt       bool          // a request of several orders asks for prompt verdicts, and some may be batch.Held
 }
 
 var (
 	// The usual lane turns nobody away: its callers bound it.
-	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter}
+	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, prompt: true}
+	// What was held waits in a lane of its own, where it keeps nobody waiting who would not wait anyway.
+	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter}
 	// A server may keep over-quota batches waiting for two seconds, and a second request would only add to the load.
 	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 8 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second}
 )
@@ -121,7 +124,7 @@ func (l *lane) withdraw(o *order) bool {
 	return l.queue.Len() < before
 }
 
-type deliverFunc func(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration) ([]batch.Verdict, error)
+type deliverFunc func(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) ([]batch.Verdict, error)
 
 func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 	var wg sync.WaitGroup
@@ -140,7 +143,7 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, crowdedSpacing)
 		earliest = time.Now().Add(gap + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
-			p.finish(deliver(ctx, p.body, p.batches, l.hedgeDelay))
+			p.finish(deliver(ctx, p.body, p.batches, l.hedgeDelay, l.prompt && len(p.orders) > 1))
 			<-slots
 		})
 	}

@@ -13,6 +13,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,9 +54,9 @@ type Uplink struct {
 	failing   atomic.Bool  // the last exchange found no server that answered
 	allowance atomic.Int64 // how long verdicts have lately taken
 
-	usual, overQuota *lane
-	stopped          chan struct{}
-	started          time.Time
+	usual, overQuota, held *lane
+	stopped                chan struct{}
+	started                time.Time
 
 	mu            sync.Mutex // guards the rest
 	meter         share.Meter
@@ -81,7 +83,8 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	return &Uplink{
 		client: client, logger: logger, clock: clock.NewCollector(clock.Machine()), misdated: make(chan struct{}, 1),
 		servers: newServers(seeds), label: &label{known: make(chan struct{})},
-		usual: newLane(usualLimits), overQuota: newLane(overQuotaLimits), outdated: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(),
+		usual: newLane(usualLimits), overQuota: newLane(overQuotaLimits), held: newLane(heldLimits),
+		outdated: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(),
 	}, nil
 }
 
@@ -100,6 +103,9 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 			lane = u.overQuota
 		}
 		got, err := lane.send(ctx, o, rank, u.stopped)
+		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {
+			got, err = u.held.send(ctx, newOrder(o.encoded), rank, u.stopped)
+		}
 		if errors.Is(err, errNoRoom) {
 			u.TurnedAway()
 		}
@@ -149,13 +155,17 @@ func (u *Uplink) TurnedAway() {
 	u.refusingUntil = time.Since(u.started) + crowdedFor
 }
 
-func (u *Uplink) batchesPath() string {
+func (u *Uplink) batchesPath(promptly bool) string {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	var options []string
 	if time.Since(u.started) < u.refusingUntil {
-		return "/internal/v1/batches?refusing"
+		options = append(options, "refusing")
 	}
-	return "/internal/v1/batches"
+	if promptly {
+		options = append(options, "promptly")
+	}
+	return strings.TrimSuffix("/internal/v1/batches?"+strings.Join(options, "&"), "?")
 }
 
 // Run sends what is queued, and keeps up with the cluster's servers, until ctx ends.
@@ -164,7 +174,7 @@ func (u *Uplink) Run(ctx context.Context) {
 	defer u.client.CloseIdleConnections()
 	defer wg.Wait()
 	defer close(u.stopped)
-	for _, l := range []*lane{u.usual, u.overQuota} {
+	for _, l := range []*lane{u.usual, u.overQuota, u.held} {
 		wg.Go(func() { l.run(ctx, u.deliver) })
 	}
 	u.discover(ctx)
@@ -172,9 +182,9 @@ func (u *Uplink) Run(ctx context.Context) {
 
 var errUndecided = errors.New("some batches got no verdict in time")
 
-func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration) (verdicts []batch.Verdict, err error) {
+func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
 	began, allowance := time.Now(), time.Duration(u.allowance.Load())
-	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
+	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(promptly), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err

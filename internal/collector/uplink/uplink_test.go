@@ -37,6 +37,7 @@ type condition struct {
 	largeDelay time.Duration // in its place, for a large request
 	status     int
 	outcome    batch.Outcome
+	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
 }
 
 var (
@@ -93,7 +94,13 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 			if err := b.Decode(e); err != nil {
 				return nil, err
 			}
-			verdicts = append(verdicts, batch.Verdict{Outcome: max(c.outcome, batch.Saved), Seq: b.Seq})
+			outcome := max(c.outcome, batch.Saved)
+			if waits := b.Seq == c.revision && b.Seq > 0; waits && req.URL.Query().Has("promptly") {
+				outcome = batch.Held
+			} else if waits {
+				pause.For(req.Context(), 5*time.Second)
+			}
+			verdicts = append(verdicts, batch.Verdict{Outcome: outcome, Seq: b.Seq})
 		}
 		w.Header().Set(batch.TurnoverHeader, fmt.Sprint(len(servers)))
 		_, _ = w.Write(batch.AppendVerdicts(nil, verdicts))
@@ -255,6 +262,23 @@ func TestASlowAckInAFailoverIsWaitedFor(t *testing.T) {
 		if took := mustSave(t, u, 1); took != 7*time.Second {
 			t.Errorf("the batch took %s", took)
 		}
+	})
+}
+
+func TestARevisionDoesNotHoldUpTheOthersInItsRequest(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		const revision = 5
+		n.set(condition{revision: revision}, "a", "b", "c")
+		var wg sync.WaitGroup
+		for seq := range uint64(30) {
+			wg.Go(func() {
+				if took := mustSave(t, u, seq); (took >= 5*time.Second) != (seq == revision) {
+					t.Errorf("batch %d took %s", seq, took)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		wg.Wait()
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"vouch/internal/storage/store"
@@ -24,10 +25,10 @@ func (a *API) batches(c *call) error {
 		return badRequest("cannot read the batches: %v", err)
 	}
 	// A gateway that has turned senders away says so. One host may not keep the others from being declared absent.
-	if c.r.URL.RawQuery == "refusing" && access.GrantOf(c.r.Context()).Has(access.Write) {
+	if strings.Contains(c.r.URL.RawQuery, "refusing") && access.GrantOf(c.r.Context()).Has(access.Write) {
 		b.Store.TurnedAway()
 	}
-	verdicts, err := submitPermitted(c.r.Context(), b, encoded)
+	verdicts, err := submitPermitted(c.r.Context(), b, encoded, strings.Contains(c.r.URL.RawQuery, "promptly"))
 	if err != nil {
 		return a.explain(err)
 	}
@@ -43,7 +44,7 @@ func (a *API) batches(c *call) error {
 
 // submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
 // with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.
-func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte) ([]batch.Verdict, error) {
+func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte, promptly bool) ([]batch.Verdict, error) {
 	grant, permitted, refused := access.GrantOf(ctx), make([][]byte, 0, len(encoded)), make([]error, len(encoded))
 	for i, one := range encoded {
 		if refused[i] = maySubmit(grant, one); refused[i] == nil {
@@ -53,7 +54,11 @@ func submitPermitted(ctx context.Context, b *Backend, encoded [][]byte) ([]batch
 	if len(permitted) == 0 && len(encoded) > 0 {
 		return nil, denied(http.StatusForbidden, refused[0])
 	}
-	decided, err := b.Store.Submit(ctx, permitted)
+	submit := b.Store.Submit
+	if promptly {
+		submit = b.Store.SubmitPromptly
+	}
+	decided, err := submit(ctx, permitted)
 	if err != nil {
 		return nil, submitFailed(err, b)
 	}

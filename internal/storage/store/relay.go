@@ -14,6 +14,7 @@ import (
 // in many. A batch that reaches two stores does no harm.
 type relay struct {
 	*Store
+	promptly bool
 	encoded  [][]byte
 	verdicts []batch.Verdict
 	shards   []int // of each batch
@@ -55,6 +56,9 @@ func (r *relay) send(ctx context.Context, name string, group []int) bool {
 	path := "batches"
 	if now() < time.Duration(r.refusingUntil.Load()) {
 		path += "/refusing"
+	}
+	if r.promptly {
+		path += "?promptly"
 	}
 	reply, err := r.exchange(ctx, name, http.MethodPost, path, request)
 	if err != nil {

@@ -40,8 +40,8 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/runs", s.ofShard(serveRuns))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
-	mux.HandleFunc("POST "+PathPrefix+"batches", exchanges(s.serveBatches))
-	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", exchanges(s.serveBatchesWhileRefusing))
+	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)
+	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", s.serveBatchesWhileRefusing)
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {
 		if core := s.replicaAt(ctx, shard.Place{Shard: index, Position: position}, rawWait); core != nil {
 			return core, nil
@@ -100,19 +100,21 @@ func (s *Store) serveReads(ctx context.Context, request []byte) ([]byte, error) 
 	return h.Reply(ctx, nil, request)
 }
 
-func (s *Store) serveBatches(ctx context.Context, request []byte) ([]byte, error) {
-	encoded, err := batch.SplitRequest(request)
-	if err != nil {
-		return nil, err
-	}
-	verdicts, err := s.submit(ctx, encoded, false)
-	return batch.AppendVerdicts(nil, verdicts), err
+func (s *Store) serveBatches(w http.ResponseWriter, req *http.Request) {
+	exchanges(func(ctx context.Context, request []byte) ([]byte, error) {
+		encoded, err := batch.SplitRequest(request)
+		if err != nil {
+			return nil, err
+		}
+		verdicts, err := s.submit(ctx, encoded, manner{promptly: req.URL.RawQuery == "promptly"})
+		return batch.AppendVerdicts(nil, verdicts), err
+	})(w, req)
 }
 
 // serveBatchesWhileRefusing takes batches from a store whose gateways are turning senders away.
-func (s *Store) serveBatchesWhileRefusing(ctx context.Context, request []byte) ([]byte, error) {
+func (s *Store) serveBatchesWhileRefusing(w http.ResponseWriter, req *http.Request) {
 	s.pauseAbsence()
-	return s.serveBatches(ctx, request)
+	s.serveBatches(w, req)
 }
 
 func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {

@@ -23,7 +23,7 @@ func (s *Store) Status() apiv1.StoreStatus {
 
 var outcomeNames = [...]string{
 	batch.Saved: "saved", batch.Unknown: "unknown", batch.UnknownSeriesList: "unknown_series_list",
-	batch.Gap: "gap", batch.Fenced: "fenced", batch.Invalid: "invalid", batch.Busy: "busy",
+	batch.Gap: "gap", batch.Fenced: "fenced", batch.Invalid: "invalid", batch.Busy: "busy", batch.Held: "held",
 }
 
 // Verdicts counts those that Submit has given, by their outcome.

@@ -88,6 +88,28 @@ func TestOneNode(t *testing.T) {
 	}
 }
 
+// The first node relays some of them, as it is one of four.
+func TestAPromptVerdictOnARevisionIsHeldAndNeverEarly(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 4, nil)
+	nodes[3].stop()
+	var encoded [][]byte
+	for i := range 20 {
+		encoded = append(encoded, sample{fmt.Sprint("new", i), time.Now().UnixMilli()}.encode())
+	}
+	eventually(t, "all are held while the dead node may have its lease", func() bool {
+		verdicts, err := nodes[0].store.Load().SubmitPromptly(t.Context(), encoded)
+		if slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome == batch.Saved }) {
+			t.Fatalf("the verdicts are %+v", verdicts)
+		}
+		return err == nil && !slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome != batch.Held })
+	})
+	verdicts, err := nodes[0].store.Load().Submit(t.Context(), encoded)
+	if err != nil || slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome != batch.Saved }) {
+		t.Errorf("sent again, they get %+v, %v", verdicts, err)
+	}
+}
+
 func TestAcknowledgedRevisionsAreOnEveryNodeThatAnswers(t *testing.T) {
 	t.Parallel()
 	for name, adjust := range map[string]func(*Config){"leases": nil, "barriers": barrierReads} {

@@ -20,7 +20,22 @@ var ErrOverloaded = errors.New("this server is taking no batches for now; retry 
 // a verdict for each. That is Busy for a batch that had to make way for other producers', and Unknown
 // for one that had none in time, or whose shard took none while others did. Submit does not keep its argument.
 func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
-	verdicts, err := s.submit(ctx, encodedBatches, true)
+	return s.count(ctx, encodedBatches, manner{mayRelay: true})
+}
+
+// SubmitPromptly is Submit for many senders' batches. A verdict that has to wait long for other servers is Held instead.
+func (s *Store) SubmitPromptly(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
+	return s.count(ctx, encodedBatches, manner{mayRelay: true, promptly: true})
+}
+
+// promptWait is how long prompt verdicts wait for a revision among them. While all servers are well, that takes a few milliseconds.
+const promptWait = 200 * time.Millisecond
+
+// A manner says how batches are submitted.
+type manner struct{ mayRelay, promptly bool }
+
+func (s *Store) count(ctx context.Context, encodedBatches [][]byte, how manner) ([]batch.Verdict, error) {
+	verdicts, err := s.submit(ctx, encodedBatches, how)
 	if err != nil {
 		s.verdicts[batch.Busy].Add(uint64(len(encodedBatches)))
 	}
@@ -33,13 +48,13 @@ func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Ve
 }
 
 // submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
-func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bool) ([]batch.Verdict, error) {
+func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how manner) ([]batch.Verdict, error) {
 	if err := s.checkClock(); err != nil {
 		s.pauseAbsence()
 		return nil, err
 	}
 	var (
-		r       = relay{s, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
+		r       = relay{s, how.promptly, encodedBatches, make([]batch.Verdict, len(encodedBatches)), make([]int, len(encodedBatches))}
 		batches = make([]pendingBatch, len(encodedBatches))
 		byShard = make([][]*pendingBatch, len(s.handles))
 		readers = *s.readers.Load()
@@ -78,19 +93,41 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, mayRelay bo
 			t.replica.writer.withdraw(&waiting)
 		}
 	})()
-	if mayRelay && len(distant) > 0 {
+	if how.mayRelay && len(distant) > 0 {
 		taken = r.pass(ctx, distant, nil) || taken
 	}
 	if turnedAway && !taken {
 		return nil, ErrOverloaded
 	}
 	waiting.Wait()
+	r.awaitAll(ctx, batches)
+	return r.verdicts, nil
+}
+
+// awaitAll fills in the verdicts of the batches that were submitted here, once they may be given.
+func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch) {
+	var revisions []int
 	for i := range batches {
 		if k := &batches[i]; k.waiting != nil {
-			r.verdicts[i] = s.handles[r.shards[i]].replica.await(ctx, k)
+			d := awaitDecision(ctx, k)
+			r.verdicts[i] = d.verdict
+			if d.after != 0 {
+				revisions = append(revisions, i)
+			}
 		}
 	}
-	return r.verdicts, nil
+	unreleased := batch.Unknown
+	if r.promptly && len(revisions) > 0 {
+		limited, cancel := context.WithTimeout(ctx, promptWait)
+		defer cancel()
+		ctx, unreleased = limited, batch.Held
+	}
+	for _, i := range revisions {
+		k := &batches[i]
+		if !r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, k.flight.hold, k.flight.decisions[k.slot].after) {
+			r.verdicts[i] = batch.Verdict{Outcome: unreleased}
+		}
+	}
 }
 
 // TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
@@ -131,14 +168,14 @@ func (r *replica) absent(producer string) bool {
 	return core != nil && !core.Roster().IsLive(producer)
 }
 
-// await returns a batch's verdict once it may be given.
-func (r *replica) await(ctx context.Context, k *pendingBatch) batch.Verdict {
-	unknown := batch.Verdict{Outcome: batch.Unknown}
+// awaitDecision returns what the shard made of a batch. Its verdict may not be given yet.
+func awaitDecision(ctx context.Context, k *pendingBatch) decision {
+	unknown := decision{verdict: batch.Verdict{Outcome: batch.Unknown}}
 	switch {
 	case k.granted:
-		return batch.Verdict{Outcome: batch.Saved}
+		return decision{verdict: batch.Verdict{Outcome: batch.Saved}}
 	case k.busy:
-		return batch.Verdict{Outcome: batch.Busy}
+		return decision{verdict: batch.Verdict{Outcome: batch.Busy}}
 	case k.flight == nil:
 		return unknown
 	}
@@ -154,9 +191,5 @@ func (r *replica) await(ctx context.Context, k *pendingBatch) batch.Verdict {
 	if k.flight.decisions == nil {
 		return unknown
 	}
-	d := k.flight.decisions[k.slot]
-	if d.after != 0 && !r.peers.awaitRelease(ctx, k.flight.hold, d.after) {
-		return unknown
-	}
-	return d.verdict
+	return k.flight.decisions[k.slot]
 }

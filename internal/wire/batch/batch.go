@@ -130,6 +130,9 @@ const (
 	Invalid
 	// Busy is a server's word: the batch had to make way for other producers'. Send it again later, and not elsewhere.
 	Busy
+	// Held is a server's word, to a sender that asked for prompt verdicts: this one has to wait, perhaps for a dead
+	// server's lease, and would keep the others of its request waiting. Send the batch again, without asking that.
+	Held
 )
 
 // A Verdict answers one batch.
