@@ -25,8 +25,14 @@ JetStream's first run is the commit before the change, and the others are `50974
 | ack p99 over 20 s in which one is frozen | **2,771 ms** | 3,885 ms |
 | longest wait of one steady pusher, frozen | 2.1 s | **0.8 s** |
 
-The freeze is a miss, and we believe that it is not the log's. A late sample's ack waits about 5 s for the frozen server's lease, with either log. A gateway's request is answered as a
-whole, so its other batches wait too, and the requests after a stall are large. That is read from the code and not confirmed by a run.
+That freeze was a miss, and not the log's. A late sample's ack waits about 5 s for the frozen server's lease, with either log. A gateway's request was answered as a whole, so its other
+batches waited too, and the requests after a stall are large. Now a server says after 200 ms that such a verdict is *held*, and the gateway sends that batch again in a lane of its own.
+The second request waits, so nothing is held twice. In two more pairs, at a load of 160, the revisions themselves still took up to 5.3 s:
+
+| ack p99 of pushes on time | answered as a whole | revisions held |
+| --- | --- | --- |
+| a server is killed | 1,231 and 51 ms | 230 and 59 ms |
+| a server is frozen | 3,754 and 2,651 ms | 841 and 1,136 ms |
 
 **The log alone.** `go test ./internal/log/shardlog -run - -bench Traffic -benchtime 1x`: three processes, ten streams, 400 appends a second of 5 to 50 KB, one run each, syncs 4 ms apart.
 
@@ -102,5 +108,5 @@ believed by a member that has no cluster yet or has lost all its peers.
 6,000 seeds of `internal/log/consensus` pass, each with three storms of lost messages, power cuts, bad disks, moves and recoveries. `tools/sim` keeps its instant log for its scripts and
 old seeds, and runs a quarter as many again on the real one (`TestOnRaft`).
 
-**Open.** A leader reads old entries for a lagging peer while it holds the log's one lock, which a cold, slow disk could stretch into an election. Seed 363 of `TestOnRaft` (1 in 400) has a query refused as stale
-for longer than the oracle allows, after two recoveries in 15 s. Power cuts and partitions have not been repeated on separate machines.
+**Open.** A leader reads old entries for a lagging peer while it holds the log's one lock, which a cold, slow disk could stretch into an election. Seed 363 of `TestOnRaft` once had a query refused as stale
+for longer than the oracle allows, after two recoveries in 15 s. It passes since other changes to the roster, and we did not find the cause. Power cuts and partitions have not been repeated on separate machines.
