@@ -3,8 +3,10 @@ package rawstore
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -122,5 +124,42 @@ func TestALapsedReferenceNeedsItsLabels(t *testing.T) {
 	app := start(t).db.Appender(t.Context())
 	if _, err := app.Append(12345, labels.EmptyLabels(), 1, 1); !errors.Is(err, storage.ErrNotFound) || app.Commit() != nil {
 		t.Errorf("got %v", err)
+	}
+}
+
+// BenchmarkOpenAfterChurn starts on 100 days in each of which 10,000 series came and went.
+func BenchmarkOpenAfterChurn(b *testing.B) {
+	for name, least := range map[string]int{"archived": leastArchived, "in memory": math.MaxInt} {
+		b.Run(name, func(b *testing.B) {
+			defer func(was int) { leastArchived = was }(leastArchived)
+			leastArchived = least
+			f := &fixture{T: new(testing.T), dir: b.TempDir()}
+			f.db, _, _ = Open(configFor(f.dir))
+			for day := range 100 {
+				app := f.db.Appender(b.Context())
+				for i := range 10_000 {
+					pod := fmt.Sprintf("worker-%x", uint32(day*100+i/100)*2654435761)
+					_, _ = app.Append(0, labels.FromStrings("__name__", fmt.Sprint("metric_", i%100), "instance", fmt.Sprint("host-", i/100), "pod", pod), int64(day)*24*hour, 1)
+				}
+				err := app.Commit()
+				mark, unmarked := f.db.Mark()
+				if err = errors.Join(err, unmarked, mark.Save(State{})); err != nil {
+					b.Fatal(err)
+				}
+			}
+			var with, without runtime.MemStats
+			for b.Loop() {
+				_ = f.db.Close()
+				f.db, _, _ = Open(configFor(f.dir))
+			}
+			for _, stats := range []*runtime.MemStats{&with, &without} {
+				runtime.GC()
+				runtime.ReadMemStats(stats)
+				if f.db != nil {
+					_, f.db = f.db.Close(), nil
+				}
+			}
+			b.ReportMetric(float64(with.HeapAlloc-without.HeapAlloc)/1e6, "MB")
+		})
 	}
 }

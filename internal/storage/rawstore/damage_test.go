@@ -58,6 +58,9 @@ func TestDamageIsNeverSilent(t *testing.T) {
 					if _, err := readAll(db, math.MinInt64); !errors.Is(err, ErrLost) {
 						t.Errorf("reading returned %v, want ErrLost", err)
 					}
+					if n, err := countAll(db); !errors.Is(err, ErrLost) && n != len(whole.points) {
+						t.Errorf("aggregates counted %d samples of %d, with %v", n, len(whole.points), err)
+					}
 					_, err = readAll(db, 12*hour)
 					f.must(err)
 					_, err = db.Repair(t.Context())
@@ -135,4 +138,22 @@ func FuzzManifest(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestEveryFlippedBitAmongAggregatesIsNoticed(t *testing.T) {
+	f := start(t)
+	f.scrape(0, 20*hour)
+	f.save()
+	s := f.db.segments[0]
+	sound, err := os.ReadFile(s.path)
+	f.must(err)
+	for at := 0; at < len(sound); at += 1 + at/16 {
+		damaged := bytes.Clone(sound)
+		damaged[at] ^= 1
+		f.must(os.WriteFile(s.path, damaged, 0o666))
+		s.damaged.Store(false)
+		if n, err := countAll(f.db); err == nil && n != len(f.points) || at < 16 && (err != nil || !s.damaged.Load()) {
+			t.Fatalf("with byte %d flipped, %d samples of %d were counted, with %v", at, n, len(f.points), err)
+		}
+	}
 }

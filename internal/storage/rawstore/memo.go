@@ -15,7 +15,7 @@ import (
 const (
 	// A window is remembered if it is at least so long, for up to memoReach of its sliding.
 	leastMemoWindow, memoReach = hour, hour / 2
-	mostMemoBytes              = 32 << 20
+	mostMemoBytes              = 64 << 20
 	memoSeriesBytes            = 320 // besides its samples and aggregates
 	// idleSweeps is how many calls of Compact a memo outlasts unused: a few minutes.
 	idleSweeps = 48

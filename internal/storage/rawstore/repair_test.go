@@ -51,6 +51,16 @@ func readAll(db *DB, from int64) (map[point]bool, error) {
 	return found, set.Err()
 }
 
+// countAll counts the samples by their aggregates.
+func countAll(db *DB) (int, error) {
+	expr, _ := engine.Parse("sum(count_over_time(m[2d]))")
+	v, _, err := engine.Eval(context.Background(), expr, engine.Grid{Start: 24 * hour, End: 24 * hour}, engine.Input{Raw: db})
+	if err != nil {
+		return 0, err
+	}
+	return int(v.(promql.Vector)[0].F), nil
+}
+
 // A replicaSet applies one log to three DBs, each at its own pace and with its own files.
 type replicaSet struct {
 	*testing.T
@@ -128,7 +138,9 @@ func (r *testReplica) save() {
 // check wants just the samples of the replica's own position: none that is missing, and none that a peer had early.
 func (r *testReplica) check(when string) {
 	r.set.Helper()
+	counted, uncounted := countAll(r.db)
 	found, err := readAll(r.db, math.MinInt64)
+	err = errors.Join(err, uncounted)
 	want := 0
 	for p, position := range r.set.came {
 		if position <= r.position && !found[p] {
@@ -137,8 +149,8 @@ func (r *testReplica) check(when string) {
 			want++
 		}
 	}
-	if err != nil || len(found) != want {
-		r.set.Fatalf("%s: %d samples, want %d: %v", when, len(found), want, err)
+	if err != nil || len(found) != want || counted != want {
+		r.set.Fatalf("%s: %d samples, counted as %d, want %d: %v", when, len(found), counted, want, err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// aMonth returns 31 days of one host: 15 counters that reset every 53 hours, and 15 gauges.
+// aMonth returns 31 days of one host: 15 counters that reset every 53 hours, 15 gauges and a native histogram.
 func aMonth(b *testing.B) (*replica, []labels.Labels) {
 	db, _, err := rawstore.Open(rawstore.Config{Dir: b.TempDir(), ProducerLabel: label})
 	if err != nil {
@@ -33,6 +34,7 @@ func aMonth(b *testing.B) (*replica, []labels.Labels) {
 	for i := range names {
 		names[i] = labels.FromStrings("__name__", []string{"c_total", "g"}[i/15], label, "a", "n", fmt.Sprint(i))
 	}
+	native := labels.FromStrings("__name__", "h_total", label, "a")
 	for from, to := int64(start-31*day), int64(0); from < start; from = to {
 		to = from + min(60*minute, max(2*minute, (start-from)/minute/8*minute)) // As checkpoints come, lately.
 		push := batch.Batch{Producer: "a", Kind: batch.Push}
@@ -49,6 +51,11 @@ func aMonth(b *testing.B) (*replica, []labels.Labels) {
 			}
 			push.Samples.Add(l, points, nil)
 		}
+		var histograms []promql.HPoint
+		for t := from + 4000; t < min(to, start); t += 15_000 {
+			histograms = append(histograms, promql.HPoint{T: t, H: histogramOf(float64(t%(53*60*minute)/1000), 10, false, false)})
+		}
+		push.Samples.Add(native, nil, histograms)
 		r.Begin(r.Position()+1, start)
 		r.Tick(limits, false)
 		_, _, err := r.Admit(&push)
@@ -59,12 +66,13 @@ func aMonth(b *testing.B) (*replica, []labels.Labels) {
 			b.Fatal(err)
 		}
 	}
-	return r, names
+	return r, append(names, native)
 }
 
 func BenchmarkWeeks(b *testing.B) {
 	r, names := aMonth(b)
-	for _, call := range []string{"rate(c_total[%s])", "changes(g[%s])", "max_over_time(g[%s])", "avg_over_time(g[%s])", "stdvar_over_time(g[%s])"} {
+	for _, call := range []string{"rate(c_total[%s])", "changes(g[%s])", "max_over_time(g[%s])", "avg_over_time(g[%s])", "stdvar_over_time(g[%s])",
+		"rate(h_total[%s])", "sum_over_time(h_total[%s])"} {
 		for _, window := range []string{"5m", "30m", "6h", "30d"} {
 			b.Run("step/"+fmt.Sprintf(call, window), func(b *testing.B) { benchmarkStep(b, r, names, call, window) })
 		}
@@ -74,6 +82,7 @@ func BenchmarkWeeks(b *testing.B) {
 			b.Run(fmt.Sprint("zoom/", expr, "/every-sample=", everySample), func(b *testing.B) {
 				e := shard.Evaluation{Position: r.Position(), Through: start, Expr: must(engine.Parse("sum(" + expr + ")")), Condense: true,
 					Grid: engine.Grid{Start: start - 13*day, End: start, Step: 30 * minute}, EverySample: everySample}
+				defer reportCPU(b)()
 				for b.Loop() {
 					if _, _, err := r.Evaluate(b.Context(), e); err != nil {
 						b.Fatal(err)
@@ -91,10 +100,13 @@ func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call, window
 	var frame partial.Frame
 	var task partial.Task
 	loaded, refs := make([]promql.Series, len(names)), make([]storage.SeriesRef, len(names))
+	defer reportCPU(b)()
 	for i := int64(0); b.Loop(); i++ {
 		if i%steps == 0 {
 			task = tasksOf("sum("+fmt.Sprintf(call, fmt.Sprint(window, i/steps+1, "ms"))+")", 15_000, names)[0]
-			_ = r.db.Compact(b.Context())
+			for range 50 { // The last lap is forgotten.
+				_ = r.db.Compact(b.Context())
+			}
 		}
 		at := start - (steps-1-i%steps)*15_000
 		archive := must(r.Samples(r.Position(), "a", shape.Of(names...), refs))
@@ -102,4 +114,15 @@ func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call, window
 			b.Fatal(result.Err)
 		}
 	}
+}
+
+// reportCPU adds the processor's time, which a busy machine changes less than the clock's.
+func reportCPU(b *testing.B) (end func()) {
+	used := func() int64 {
+		var u syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // The arguments are sound.
+		return u.Utime.Nano() + u.Stime.Nano()
+	}
+	began := used()
+	return func() { b.ReportMetric(float64(used()-began)/float64(b.N), "cpu-ns/op") }
 }
