@@ -98,6 +98,7 @@ func (f *Frame) slide(k *rangeKernel, function *window.Function, series []int32,
 	c := &f.far.call
 	c.Start(function, g.Start-k.offset, g.End-k.offset, g.Step, k.span)
 	c.Recur(k.offset)
+	c.FloatsOnly = true
 	err := f.far.archive.Aggregate(series, &c.Series, func(s int32, ok bool) {
 		if !ok || len(c.Ends) > 0 || !c.Usable() {
 			f.call.annotated = true

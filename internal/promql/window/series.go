@@ -68,6 +68,7 @@ type Recurring struct{ Width, Offset, Step int64 }
 // keeps its memory from one use to the next.
 type Series struct {
 	Needs      Needs
+	FloatsOnly bool // a source may give up at the first histogram
 	Recurring  Recurring
 	Aggregates []Aggregate
 	Sums       []summary.State // of each aggregate, if they are needed

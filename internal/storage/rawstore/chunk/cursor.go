@@ -120,7 +120,9 @@ func (c *Cursor) takeOrEnter(into *window.Series, pane window.Pane) error {
 }
 
 func (c *Cursor) takeHistograms(into *window.Series, through int64) error {
-	if !c.decoded {
+	if into.FloatsOnly {
+		return ErrMixed
+	} else if !c.decoded {
 		c.points.Reset()
 		if !decodeHistograms(&c.points, c.body, bundle.Always) {
 			return errMalformed
