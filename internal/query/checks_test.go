@@ -127,7 +127,7 @@ func TestRangeCheck(t *testing.T) {
 // manySeries makes computing a few minutes of sum(many) more than a query may do without a turn in the exact budget.
 func manySeries(t *testing.T, r *querytest.Rig, host string, from int64, values string) {
 	var text strings.Builder
-	for i := range 10_000 {
+	for i := range 25_000 {
 		fmt.Fprintf(&text, "many{instance=%q,i=\"%d\"} %s\n", host, i, values)
 	}
 	r.Push(querytest.Series(t, from, 5*time.Minute, text.String())...)

@@ -104,12 +104,21 @@ func (a *attempt) reads(g engine.Grid) batch.Span {
 	return batch.Span{From: from - 1, To: to}
 }
 
+func (a *attempt) positions() []uint64 {
+	positions := make([]uint64, len(a.shards))
+	for i, s := range a.shards {
+		positions[i] = s.Position()
+	}
+	return positions
+}
+
 func (a *attempt) fixCut(ctx context.Context) (err error) {
 	if a.req.Cut == "" {
-		a.cut = cut{history: a.history, positions: make([]uint64, len(a.shards)), taken: a.now, ceiling: batch.Forever}
-		for i, s := range a.shards {
-			a.cut.positions[i] = s.Position()
+		a.cut = cut{history: a.history, positions: a.sharedCut, taken: a.now, ceiling: batch.Forever}
+		if a.sharedCut == nil {
+			a.cut.positions = a.positions()
 		}
+		a.sharedCut = nil
 		return nil
 	}
 	if a.cut, err = parseCut(a.req.Cut, len(a.shards)); err != nil {

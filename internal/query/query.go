@@ -137,10 +137,11 @@ type attempt struct {
 	listsFallShort bool
 
 	cutState
-	grid     engine.Grid // the request's, up to the watermark
-	fresh    engine.Grid // the end of it that no results cache has
-	evidence certificate.Evidence
-	withheld withholding
+	sharedCut []uint64    // the positions that the next cut is to have, if not the newest
+	grid      engine.Grid // the request's, up to the watermark
+	fresh     engine.Grid // the end of it that no results cache has
+	evidence  certificate.Evidence
+	withheld  withholding
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {

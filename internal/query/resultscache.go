@@ -121,6 +121,22 @@ func (a *attempt) resultsCache() *resultsCache {
 	return q.caches[key]
 }
 
+// lock waits for the other viewers of a panel. If one of them has meanwhile fixed a cut that has all that this
+// request must see, the request takes that cut too. So late samples cost a crowd one repair, not one each.
+func (a *attempt) lock(m *resultsCache) {
+	if m.mu.TryLock() {
+		return
+	}
+	arrived := a.positions()
+	m.mu.Lock()
+	for i, now := range a.positions() {
+		if m.positions == nil || m.positions[i] < arrived[i] || m.positions[i] > now {
+			return
+		}
+	}
+	a.sharedCut = m.positions
+}
+
 // trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks.
 func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	g := a.grid

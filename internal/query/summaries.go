@@ -30,7 +30,7 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	m := a.resultsCache()
 	if m != nil {
-		m.mu.Lock() // Before the cut is fixed, so that a results cache's cuts only move forward.
+		a.lock(m) // Before the cut is fixed, so that a results cache's cuts only move forward.
 		defer m.mu.Unlock()
 	}
 	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil

@@ -87,10 +87,12 @@ func (t *Tables) newJob(position uint64, needs []need) *Job {
 // values that went into it. A collector on another kind of processor may have rounded differently.
 func retractable(n need, position uint64) bool {
 	clean := n.table.view.Def.Merge.Kind != summary.Ranks
-	n.stale.Notes(n.grid.Start, n.grid.End, func(note block.Note) { clean = clean && note.Text != block.Failed && note.Text != partial.Unusual })
+	for _, r := range n.stale {
+		r.Notes(n.grid.Start, n.grid.End, func(note block.Note) { clean = clean && note.Text != block.Failed && note.Text != partial.Unusual })
+	}
 	return clean && !slices.ContainsFunc(n.changes, func(c change) bool {
 		at, _ := find(n.feeders, c.producer)
-		return c.underPartials || n.stale.position > position && n.feeders[at].offered.Load() >= n.grid.Start
+		return c.underPartials || n.stale[0].position > position && n.feeders[at].offered.Load() >= n.grid.Start
 	})
 }
 
@@ -115,7 +117,7 @@ func (j *Job) plan() {
 		for i := 0; p.repairing && i < len(p.changes); i++ {
 			c := p.changes[i]
 			at, _ := find(p.feeders, c.producer)
-			add(p, p.feeders[at], p.stale.position, c.first, c.last)
+			add(p, p.feeders[at], p.stale[0].position, c.first, c.last)
 			add(p, p.feeders[at], j.position, c.first, c.last)
 		}
 		for i := 0; !p.repairing && i < len(p.feeders); i++ {
@@ -345,7 +347,7 @@ func (j *Job) blockOf(p *piece) (_ block.Block, ok bool) {
 	j.counts.repairs.Add(1)
 	kind := p.table.view.Def.Merge.Kind
 	b := j.arena.NewBuilder(kind, p.grid)
-	ok = b.Add(p.stale.Block) == nil
+	ok = !slices.ContainsFunc(overlapping(p.stale, p.grid.Start, p.grid.End), func(r run) bool { return b.Add(r.Block) != nil })
 	// A maximum can be taken back once a larger one is in, and a lone value only before another is.
 	if kind == summary.Min || kind == summary.Max {
 		ok = ok && b.Add(fresh) == nil && b.Retract(&p.old)

@@ -21,6 +21,10 @@ const SmallWork = 500_000
 // ShardWork is what each shard may compute for a query that cannot have more done in a turn of the exact budget.
 const ShardWork = 2_000_000
 
+// repairWork is what a shard may do for any query, to put in late samples. Readers cannot cause such
+// work, and it must not queue behind the scans that they do cause.
+const repairWork = 8_000_000
+
 // A ReadRequest is for one view's summaries, at times that are among its steps.
 type ReadRequest struct {
 	View plan.ID
@@ -103,16 +107,40 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	if help := t.help.Load(); help != nil {
 		r.askPeers(ctx, help)
 		if req.MayWork <= ShardWork && workOf(r.needs) > tinyWork {
-			select {
-			case help.Turns <- struct{}{}:
-				defer func() { <-help.Turns }()
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+			r.turn.among = help.Turns
 		}
 	}
+	defer r.turn.end()
 	r.supply(ctx)
 	return r.err
+}
+
+// A turn is a read's hold on a core. It is passed on every moment, so that a long repair does not hold up short ones.
+type turn struct {
+	among chan struct{} // nil if it needs none
+	held  bool
+	since time.Duration
+}
+
+func (t *turn) keep(ctx context.Context) error {
+	const longest = 2 * time.Millisecond
+	if t.among == nil || t.held && elapsed()-t.since < longest {
+		return ctx.Err()
+	}
+	t.end()
+	select {
+	case t.among <- struct{}{}:
+		t.held, t.since = true, elapsed()
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (t *turn) end() {
+	if t.held {
+		<-t.among
+	}
+	t.held = false
 }
 
 // Help is what a server lends to the reads that find steps missing.
@@ -156,6 +184,11 @@ func (r *reader) survey(published uint64) (runs []run) {
 	g, s := r.req.Grid, survey{Tables: r.Tables, position: r.position, published: published}
 	r.sound, r.needs, r.err = s.sort(r.table, runs, g.Start, g.End, r.sound[:0], r.needs[:0])
 	r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return !hasStepOf(g, n.grid) })
+	if len(r.sound) > 1 && len(r.needs) > 0 && r.err == nil {
+		r.mu.Lock()
+		r.table.confirm(runs, r.sound)
+		r.mu.Unlock()
+	}
 	return runs
 }
 
@@ -168,6 +201,7 @@ type reader struct {
 	table *table
 	sound []run
 	needs []need
+	turn  turn
 	ahead bool // the table has runs from a later position, which ours must not replace
 	err   error
 }
@@ -235,7 +269,8 @@ func imminent(n need, runs []run, earliest int64) bool {
 
 func (r *reader) affordable() bool {
 	work := workOf(r.needs)
-	if work <= r.req.MayWork {
+	repairs := !slices.ContainsFunc(r.needs, func(n need) bool { return n.stale == nil && n.grid.Len() > 1 })
+	if work <= r.req.MayWork || repairs && work <= repairWork {
 		return true
 	}
 	r.x.Work += work
@@ -262,7 +297,7 @@ func (r *reader) supply(ctx context.Context) {
 		j := r.newJob(r.position, some)
 		j.discard = r.ahead
 		for more := true; more; {
-			if r.err = ctx.Err(); r.err != nil {
+			if r.err = r.turn.keep(ctx); r.err != nil {
 				j.Abandon()
 				return
 			}

@@ -249,13 +249,15 @@ func (w *Work) refresh(s *survey) {
 		}
 		first := len(w.needs)
 		var err error
+		sound = sound[:0]
 		if !closed {
-			sound, w.needs, err = s.sort(tb, runs, from, min(due, w.now.clock), sound[:0], w.needs)
+			sound, w.needs, err = s.sort(tb, runs, from, min(due, w.now.clock), sound, w.needs)
 		}
 		w.t.mu.Lock()
 		if err != nil {
 			w.needs, tb.restUntil = w.needs[:first], w.now.clock+restAfterError
 		} else {
+			tb.confirm(runs, sound)
 			w.needs = append(w.needs[:first], w.narrow(tb, due, w.needs[first:])...)
 		}
 		w.t.mu.Unlock()
@@ -343,8 +345,8 @@ func (s *survey) tidy(tb *table, clock int64, joiner *block.Joiner) {
 	runs = join(sound, clock, joiner)
 	behind := false
 	for _, n := range needs {
-		if n.stale != nil {
-			runs = replace(runs, *n.stale)
+		for _, r := range n.stale {
+			runs = replace(runs, r)
 		}
 		behind = behind || n.grid.End <= due-recent || n.grid.Start < clock-max(idleCatchUp, 4*tb.step())
 	}

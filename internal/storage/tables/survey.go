@@ -13,9 +13,9 @@ type need struct {
 	table   *table
 	feeders []*feeder
 	grid    engine.Grid
-	// If the table has the steps as of another position, stale is that run, and changes are what
-	// tells the two apart. Only those producers have to be evaluated.
-	stale   *run
+	// If the table has the steps as of another position, stale is those runs, and changes are what
+	// tells the two positions apart. Only those producers have to be evaluated.
+	stale   []run
 	changes []change
 }
 
@@ -69,10 +69,11 @@ func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs 
 		return feeders
 	}
 	fed := func() bool { return len(fedBy()) > 0 }
-	keep := func(r run, from, to int64) {
-		r.Block, r.position = r.Within(from, to), s.position
-		if r.Grid.Start <= r.Grid.End {
-			sound = append(sound, r)
+	keep := func(runs []run, from, to int64) {
+		first := len(sound)
+		sound = appendWithin(sound, runs, from, to)
+		for i := first; i < len(sound); i++ {
+			sound[i].position = s.position
 		}
 	}
 	lack := func(from, to int64) {
@@ -81,43 +82,72 @@ func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs 
 		}
 	}
 	next := from
-	for _, r := range overlapping(runs, from, to) {
-		r.Block = r.Within(from, to)
-		changes, known := s.changesSince(r.position, r.Grid.End, fedBy)
-		if !known || r.Grid.Start > r.Grid.End {
+	for runs := range stretches(overlapping(runs, from, to)) {
+		g := tb.steps(max(from, runs[0].Grid.Start), min(to, runs[len(runs)-1].Grid.End))
+		changes, known := s.changesSince(runs[0].position, g.End, fedBy)
+		if !known || g.Start > g.End {
 			continue
 		}
-		lack(next, r.Grid.Start-1)
-		next = r.Grid.End + 1
-		if len(changes) == 0 || !fed() {
-			keep(r, from, to)
-			continue
+		lack(next, g.Start-1)
+		next = g.End + 1
+		var n need
+		if len(changes) > 0 && fed() {
+			n = touched(tb, feeders, g, changes)
 		}
-		n := touched(tb, feeders, r, changes)
 		if n.changes == nil {
-			keep(r, from, to)
+			keep(runs, from, to)
 			continue
 		}
-		keep(r, from, n.grid.Start-1)
-		keep(r, n.grid.End+1, to)
+		n.stale = appendWithin(nil, runs, n.grid.Start, n.grid.End)
+		keep(runs, from, n.grid.Start-1)
+		keep(runs, n.grid.End+1, to)
 		needs = append(needs, n)
 	}
 	lack(next, to)
 	return sound, needs, err
 }
 
-// touched returns the steps of a run that the changes of the table's own feeders can have altered.
-func touched(tb *table, feeders []*feeder, r run, changes []change) need {
-	n := need{table: tb, feeders: feeders}
-	first, last := batch.Forever, batch.Never
-	for c := range changesOf(feeders, changes) {
-		if g := stepsReading(tb, r.Grid, c.first, c.last); g.Start <= g.End {
-			n.changes, first, last = append(n.changes, c), min(first, g.Start), max(last, g.End)
+// stretches yields the runs that follow one another and have the same position. They are repaired as one, so
+// that a producer's backlog is read once, and not once for each step.
+func stretches(runs []run) iter.Seq[[]run] {
+	return func(yield func([]run) bool) {
+		for first, end := 0, 1; first < len(runs); first, end = end, end+1 {
+			for end < len(runs) && runs[end].position == runs[first].position && runs[end].Grid.Start-runs[end].Grid.Step == runs[end-1].Grid.End {
+				end++
+			}
+			if !yield(runs[first:end]) {
+				return
+			}
 		}
 	}
-	if n.changes != nil {
-		n.stale = &run{r.Within(first, last), r.position}
-		n.grid = n.stale.Grid
+}
+
+// confirm brings a table's runs that a survey has found sound to its position, unless they have been replaced
+// meanwhile. That makes long stretches, and short searches of the journal. The caller holds the lock.
+func (tb *table) confirm(surveyed, sound []run) {
+	if len(surveyed) == 0 || len(surveyed) != len(tb.runs) || &surveyed[0] != &tb.runs[0] {
+		return
+	}
+	for i, r := range surveyed {
+		for len(sound) > 0 && sound[0].Grid.Start < r.Grid.Start {
+			sound = sound[1:]
+		}
+		if len(sound) > 0 && sound[0].Grid == r.Grid && sound[0].position > r.position {
+			if &tb.runs[0] == &surveyed[0] {
+				tb.runs = slices.Clone(surveyed)
+			}
+			tb.runs[i].position = sound[0].position
+		}
+	}
+}
+
+// touched returns the steps of g that the changes of the table's own feeders can have altered.
+func touched(tb *table, feeders []*feeder, g engine.Grid, changes []change) need {
+	n := need{table: tb, feeders: feeders, grid: engine.Grid{Start: batch.Forever, End: batch.Never, Step: g.Step}}
+	for c := range changesOf(feeders, changes) {
+		if read := stepsReading(tb, g, c.first, c.last); read.Start <= read.End {
+			n.changes, n.grid.Start, n.grid.End = append(n.changes, c), min(n.grid.Start, read.Start), max(n.grid.End, read.End)
+		}
 	}
 	return n
 }

@@ -256,21 +256,23 @@ func (t *Tables) store(tb *table, r run) {
 }
 
 func replace(runs []run, r run) []run {
-	kept := make([]run, 0, len(runs)+2)
-	keep := func(old run, from, to int64) {
-		old.Block = old.Within(from, to)
-		if old.Grid.Start <= old.Grid.End {
-			kept = append(kept, old)
+	kept := appendWithin(make([]run, 0, len(runs)+2), runs, batch.Never, r.Grid.Start-1)
+	return appendWithin(append(kept, r), runs, r.Grid.End+1, batch.Forever)
+}
+
+// appendWithin appends the runs' steps from one time to another.
+func appendWithin(dst, runs []run, from, to int64) []run {
+	for _, r := range runs {
+		if r.Grid.End < from || r.Grid.Start > to {
+			continue
+		} else if r.Grid.Start < from || r.Grid.End > to {
+			r.Block = r.Within(from, to)
+		}
+		if r.Grid.Start <= r.Grid.End {
+			dst = append(dst, r)
 		}
 	}
-	for _, old := range runs {
-		keep(old, batch.Never, r.Grid.Start-1)
-	}
-	kept = append(kept, r)
-	for _, old := range runs {
-		keep(old, r.Grid.End+1, batch.Forever)
-	}
-	return kept
+	return dst
 }
 
 // overlapping returns the runs that have steps between two times.

@@ -89,8 +89,8 @@ func TestApplyingABatchComputesNothing(t *testing.T) {
 func TestALateSampleCostsOnlyItsProducer(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`), panel(`max(x)`), panel(`sum(x{instance="h2"})`))
 	f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h9",n="9"} 0`)...)
-	// Three steps read it, and each takes its producer out and in. It lowers what was the maximum, which cannot be taken back.
-	for expr, want := range map[string]int{`sum(x)`: 3 * 2, `max(x)`: 3*2 + 10, `sum(x{instance="h2"})`: 0} {
+	// Its producer is taken out and put in, once for all three steps that read it. It lowers what was the maximum, which cannot be taken back.
+	for expr, want := range map[string]int{`sum(x)`: 2, `max(x)`: 2 + 10, `sum(x{instance="h2"})`: 0} {
 		if got := f.expectRight(expr); got != want {
 			t.Errorf("%s took %d evaluations, want %d", expr, got, want)
 		}
