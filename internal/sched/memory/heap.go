@@ -21,7 +21,7 @@ import (
 const (
 	collectEvery                    = 4 * time.Second
 	leastSpareHeap                  = 64 << 20
-	leastSpareShare, mostSpareShare = 0.2, 0.8 // of the live heap
+	leastSpareShare, mostSpareShare = 0.25, 0.3 // of the live heap
 	// usableShare of that room is sure to be filled before Go starts a collection.
 	usableShare = 0.75
 

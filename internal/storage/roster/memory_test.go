@@ -50,13 +50,17 @@ func minute(r *Roster, pressure Pressure, host, pod string) {
 }
 
 func TestUnderPressureChurnLevelsOff(t *testing.T) {
-	for pressure, want := range map[Pressure][2]int{Roomy: {91, 91}, Tight: {15, 25}} {
+	for pressure, want := range map[Pressure][2]int{Roomy: {91, 91}, Tight: {15, 30}} {
 		r := New("instance")
 		for pod := range 90 {
 			minute(r, pressure, "a", fmt.Sprint(pod))
 		}
 		if n := len(r.producers[0].series); n < want[0] || n > want[1] {
 			t.Errorf("at pressure %d the roster has %d series, want from %d to %d", pressure, n, want[0], want[1])
+		}
+		whole := slices.DeleteFunc(slices.Clone(r.producers[0].undos), func(u catalogUndo) bool { return u.whole == nil })
+		if len(whole) > 4 {
+			t.Errorf("at pressure %d the roster keeps %d old catalogs", pressure, len(whole))
 		}
 	}
 }

@@ -163,7 +163,7 @@ func (r *Roster) tidy(p *Producer) {
 // everybody while memory is tight.
 func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
-	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(Tight)
+	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(Tight) && p.worthForgetting(recent)
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
 	if !slices.ContainsFunc(p.series, old) {
 		return
@@ -188,6 +188,16 @@ func (r *Roster) forget(p *Producer) {
 	r.classify(p, p.names.List)
 	p.generation++
 	p.renumbered++
+}
+
+// worthForgetting reports whether a quarter of the series had ended by a time. Forgetting keeps the whole old
+// catalog for a CutLife, so doing it for a few series every minute would take more memory than it frees.
+func (p *Producer) worthForgetting(by int64) bool {
+	n := 0
+	for i := range p.series {
+		n += int(bit(p.series[i].status == ended && p.series[i].heardAt() < by))
+	}
+	return 4*n >= len(p.series)
 }
 
 // renumber follows the series to their new places, and outlines those that have none.
