@@ -74,7 +74,7 @@ func TestBreakingTheDemo(t *testing.T) {
 	b.expect("main", "server-1 (this one) ready No", "server-0: unreachable")
 	b.screenshot("cluster-degraded")
 	c.Kill("server-1")
-	b.expect(".headline", "2 of 2 shards cannot be read")
+	b.expect(".headline", "A majority is lost", "shard-0, shard-1", "bring back 1 of server-0, server-1")
 	b.expect("main", "nobody unknown")
 	b.screenshot("cluster-down")
 }
@@ -101,7 +101,7 @@ func TestTokens(t *testing.T) {
 	b.expect(".headline", "The server is ready", "one replica")
 
 	t.Log("A server has none of the demo.")
-	b.expectCount("nav a", 5)
+	b.expectCount("nav a", 6)
 	for _, path := range []string{"/ui/demo/dashboard.js", "/demo/hosts"} {
 		admin, err := access.Load(c.FolderOf(access.ForRole(access.Admin)))
 		harness.Must(t, err)

@@ -59,11 +59,11 @@ func (s scraping) awaits(method, path string, status int, parts ...string) {
 
 // jobs takes names and their addresses in turn.
 func jobs(pairs ...string) string {
-	config := "global: {scrape_interval: 1s, external_labels: {site: north}}\nscrape_configs:\n"
+	config := []byte("global: {scrape_interval: 1s, external_labels: {site: north}}\nscrape_configs:\n")
 	for i := 0; i < len(pairs); i += 2 {
-		config += fmt.Sprintf("- {job_name: %s, static_configs: [{targets: [%q]}]}\n", pairs[i], pairs[i+1])
+		config = fmt.Appendf(config, "- {job_name: %s, static_configs: [{targets: [%q]}]}\n", pairs[i], pairs[i+1])
 	}
-	return config
+	return string(config)
 }
 
 func TestACollectorReloadsAndKeepsItsConfigurationIfTheNewOneIsBad(t *testing.T) {

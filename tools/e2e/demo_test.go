@@ -89,7 +89,7 @@ func TestBadCommandsSayWhatToDo(t *testing.T) {
 	harness.Eventually(t, func() error { return lacks(c.Up.Output(), "keeps one replica") })
 	refused("parse error", "query", "sum(", "--server", c.Query[0])
 	refused("not a number from 0 to 1", "query", "up", "--min-coverage", "90%", "--server", c.Query[0])
-	refused("is it a Vouch server", "query", "up", "--server", c.Push[0])
+	refused("is it a Vouch server", "query", "up", "--server", c.Query[0]+"/elsewhere")
 	refused("stop the `vouch up` that runs there", "up", "--dir", c.Dir, "--port", strconv.Itoa(port))
 	refused("stop the server that uses it", c.Process("server-0").Argv[1:]...)
 	c.Up.Stop(syscall.SIGTERM)
