@@ -106,6 +106,21 @@ func (s *Set) Add(series labels.Labels) int32 {
 	return int32(s.Len() - 1)
 }
 
+// Without returns the set that adding all but some of the series would give.
+func (s *Set) Without(drop func(i int) bool) Set {
+	rest, kept := NewSet(s.pool), make([]labels.Labels, 0, s.Len())
+	for i, shape := range s.shapes {
+		if !drop(i) {
+			rest.Add(s.At(i))
+			kept = append(kept, shape)
+		}
+	}
+	if slices.Equal(rest.common, s.common) { // Readers hold the old shapes, of which the pool has made copies.
+		rest.shapes = kept
+	}
+	return rest
+}
+
 // narrow moves the common labels that a new series lacks into the shapes of the others.
 func (s *Set) narrow(series labels.Labels) {
 	has := func(l labels.Label) bool { return series.Get(l.Name) == l.Value }

@@ -38,6 +38,15 @@ func FuzzASetActsLikeASliceOfLabels(f *testing.F) {
 				want, lists = append(want, l), append(lists, set.List)
 			}
 		}
+		odd, anew := set.Without(func(i int) bool { return i%2 == 0 }), shape.NewSet(new(shape.Pool))
+		for i := 1; i < len(want); i += 2 {
+			if got, _ := odd.Find(want[i]); got != anew.Add(want[i]) {
+				t.Fatalf("without the even series, %s is found at %d", want[i], got)
+			}
+		}
+		if !odd.Extends(anew.List) || odd.Len() != anew.Len() {
+			t.Fatalf("without the even series it has %v, want %v", odd.Shapes(), anew.Shapes())
+		}
 		m := labels.MustNewMatcher(labels.MatchEqual, "c", []string{"usual", "x", ""}[seed%3])
 		for n, list := range lists { // Those that were given out before have not changed.
 			if got := list.All(); !slices.EqualFunc(got, want[:n+1], labels.Equal) {

@@ -98,6 +98,12 @@ func (p *Producer) Find(l labels.Labels) (int32, bool) { return p.names.Find(l) 
 func (p *Producer) name(series int32) labels.Labels { return p.names.At(int(series)) }
 
 func (p *Producer) addSeries(l labels.Labels, s series) int32 {
+	p.count(l, s)
+	return p.names.Add(l)
+}
+
+// count takes a series, but for its name.
+func (p *Producer) count(l labels.Labels, s series) {
 	p.series = append(p.series, s)
 	p.bytes += labelBytes(l)
 	if s.status != ended {
@@ -105,7 +111,6 @@ func (p *Producer) addSeries(l labels.Labels, s series) int32 {
 	}
 	p.generation++
 	p.recatalog = true
-	return p.names.Add(l)
 }
 
 func (p *Producer) setStatus(s *series, to status) {
@@ -169,13 +174,14 @@ func (r *Roster) forget(p *Producer) {
 		return
 	}
 	names, all, places := p.names.List, p.series, make([]int32, len(p.series))
-	p.names, p.series, p.lists, p.active, p.bytes = shape.NewSet(&r.shapes), nil, nil, 0, 0
+	p.names, p.series, p.lists, p.active, p.bytes = p.names.Without(func(i int) bool { return old(all[i]) }), nil, nil, 0, 0
 	for i, s := range all {
 		places[i] = -1
 		if old(s) {
 			p.forgotten = max(p.forgotten, s.last)
 		} else {
-			places[i] = p.addSeries(names.At(i), s)
+			places[i] = int32(len(p.series))
+			p.count(names.At(i), s)
 		}
 	}
 	p.renumberHeld(names)
