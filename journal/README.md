@@ -77,7 +77,8 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [memory](memory.md): where it went, with the TSDB
 - [tail](tail.md): the slowest dashboards
 - [bursts](bursts.md): keeping queries quick through each step's burst, and through backfill
-- [memory](memory.md): tens of bytes for a series, and one flag that bounds a server
+- [memory-bound](memory-bound.md): a series in tens of bytes, and one flag that bounds a server
+- [beat](beat.md): a server's shards append to the log together
 - [scale](scale.md): showing the fleet on real machines
 
 ## How we know

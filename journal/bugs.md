@@ -565,3 +565,8 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 
 **Found** by seeds 266 and 425 of the fleets. A producer counted as complete only in the groups that it still fed. So once a rollout had ended the series with `version="1"`, old steps at which that group had lacked just one other producer were withheld.
 **Fixed**: a catalog says when each series ended, in the four bytes that had held a flag and padding, and the producer is complete in its group until then.
+
+## A producer that had left kept its past for good
+
+**Found** by reading, while looking for what grows under churn. A producer's history and old catalogs were dropped only when it sent again.
+**Fixed**: they are dropped for everybody once a minute.

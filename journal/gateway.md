@@ -35,7 +35,7 @@ answer is 429.
 
 ## The uplink
 
-An idle uplink sends at once; a busy one leaves 10 ms between requests, and they fill up meanwhile.
+An idle uplink sends at once; a busy one leaves 10 ms between requests, or [up to 24](beat.md), and they fill up meanwhile.
 
 A paused server accepts connections and says nothing, so a request also goes to the next server after 1 s. Doing that for
 every slow request would double or triple the load of a cluster that is slow *because* of load. So a request is copied

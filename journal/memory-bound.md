@@ -1,0 +1,55 @@
+# A series in tens of bytes, and one flag that bounds a server
+
+Three servers and a gateway took 6.4 GiB for 1.1 million series, and only the machine bounded them. Hosts of one kind now share their
+labels, garbage gets a quarter of the heap and not four fifths, and every budget follows from `--memory`. The same run takes 3.1 GiB.
+
+All figures are from `fleet.yaml` at one eighth, once each, unless they say otherwise. The machine's load was 70 to 190 on 32 cores, so
+**no latency here means anything**, and cores are high by an unknown amount. The first release's run had a quiet machine.
+
+## Where it went
+
+| one server's live heap, MB | first release | now |
+| --- | --- | --- |
+| the roster's labels, and the table that finds them | 144 + about 55 | 36 |
+| the roster's state of each series; its catalogs | about 60; 19 | 59; 25 |
+| producers' histories for cuts | 19 | under 9 |
+| the raw store's catalog; its head | 48; 86 | 35; 65 to 90 |
+| summaries; cached results | 176; 44 | 167; 48 |
+| the log | 83 | under 8 |
+| in all | 990 | 660 |
+
+**Labels** went from about 175 bytes a series to 32. Package `shape` keeps a producer's common labels once, and shares the rest among hosts, as mirrors and the raw store
+already did. Whole labels are now made only to bind a view, to name an absence, and when the raw store does not know a reference. A checkpoint spells
+each shape once. With its state and its place in the raw store, a series still takes about 150 bytes and its samples in the head, so the aim of tens is met only for labels.
+
+- Go's `unique` would share shapes without a table of ours, but by our reading costs more than it saves for each label set that nobody shares, such as a pod's. A pool of two generations costs nothing for those.
+- Most series of a host have the same times and status. Keeping those once would save 50 MB more and shorten each review, but every rule of absence would have to split and join such groups. Not built.
+- The head is eight bytes a sample for about a minute. Spilling sooner makes more segments for each step to read. Not tried.
+
+**A history** had 56 bytes for each batch of the last 15 minutes, and now has the differences, in about ten. It was dropped only when its producer sent again, so one that
+had left kept it for good, with its old catalogs.
+
+## Room for garbage
+
+| room, as a share of the live heap | peak, MiB | cores | collection, of a server's CPU |
+| --- | --- | --- | --- |
+| 20 s of garbage, up to 40% | 3,596 | 1.83 | 10% |
+| 4 s of garbage, from 20% to 80% (`1a68a14`) | 3,539 | 1.91 | 21% |
+| **4 s of garbage, from 25% to 30%** | **3,156** | 1.91 | 15% |
+
+We expected most from the second, which is small when all is quiet and large in a rush. But the backfill is such a rush, and what it allocates to last is scattered over the larger heap:
+afterwards, 723 MB of objects held 943 MB of pages. The last two rows also have less scratch memory for a step's work, 8 MB for 56, and a panel's first answer no longer grows its text an eighth at a time.
+
+This gives up part of [what bursts won](bursts.md): a step's garbage no longer fits until the lull. **Its cost in the p99, and with collectors at full size, is not measured.** `GOGC` overrides it.
+
+## The bound
+
+What readers cause gets fixed shares. Series cannot, as a shard's replicas must agree on what they refuse, whatever each has in memory. So a server's ticks carry its
+*pressure*, and the roster acts on the worst that it has seen in the log in the last five seconds. A limit on the number of series would be simpler, but a series takes from 150 bytes to 32 KiB.
+
+- At first the pressure went by the least live heap of the last 15 s, so that a checkpoint could not cost a sample. A flood of large labels then took a server of 512 MiB to 627. A steep rise now counts at once, and the peak was 460.
+- The shares were of the whole, though the program's own pages are not in Go's limit. A full server of 512 MiB peaked at 541. They are now of what is left, and the flood's peak was 432.
+- **Forgetting ended series early at first made things worse.** With 15,000 new series a minute and 768 MiB, the heap rose by 10 MB a minute until it was tight, then by 50, and the process reached 875 MiB.
+  Each producer forgot a few series every minute, and each time its whole old catalog was kept for cuts, and the labels that the pool had dropped were copied. It now forgets a quarter at a time, and keeps its shapes.
+
+
