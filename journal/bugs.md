@@ -570,3 +570,16 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 
 **Found** by reading, while looking for what grows under churn. A producer's history and old catalogs were dropped only when it sent again.
 **Fixed**: they are dropped for everybody once a minute.
+## A job that was refused whole was clean between its scrapes
+
+**Found** by seed 949 of the fleets. A refusal was named for one and a half of its producer's intervals, but a slower job of which nothing had been taken had no say in those.
+**Fixed**: a producer remembers how often each job is refused, and takes it to be a minute until it knows.
+
+## An absent producer withheld steps that it had sent
+
+**Found** by seeds 1296, 1450 and 1561 of the fleets. An absent producer counted as missing from where its slowest series had stopped, if that was under 10 s behind. And one whose new collector died before its first seal counted as missing from the start of time.
+**Fixed**: a pushed series that lacks a sample which the others have gets an absence of its own, and a collector with no seal is complete as far as its samples.
+
+## An OTLP resource was taken for a collector
+
+**Found** by seed 2151 of the fleets, in which the two had the same stream number. The resource's series were then overdue whenever the collector was. **Fixed**: the two kinds are numbered apart.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 // restore has the shards take all that came after their present position to be lost.
@@ -105,4 +106,58 @@ func TestASeriesThatHasEndedStillCoversTheStepsThatItFed(t *testing.T) {
 			t.Errorf("at %d: %+v, %v", at, a.Certificate.Withheld, err)
 		}
 	}
+}
+
+func TestNoStepIsCleanBetweenTwoRefusalsOfAJobThatWasNeverTaken(t *testing.T) {
+	s := newScene(t)
+	s.Limits.MaxSeries = 1
+	s.senders["quick"] = &sender{series: `x{instance="a",job="quick"} 1`, every: 5}
+	s.until(30)
+	s.senders["slow"] = &sender{series: `x{instance="a",job="slow"} 1`, every: 20}
+	s.until(240)
+	delete(s.senders, "slow")
+	s.until(300)
+	for _, at := range []int{55, 235} {
+		s.want(`sum(x)`, at, `incomplete; a limited {job="slow"}`)
+	}
+	s.want(`sum(x)`, 275, "1")
+}
+
+func TestAnAbsentProducersSeriesAreCompleteEachAsFarAsItCame(t *testing.T) {
+	s := newScene(t)
+	a := &sender{series: "x{instance='a'} 1\ny{instance='a'} 1", every: 5}
+	s.senders["a"] = a
+	s.until(60)
+	a.series = `x{instance="a"} 1`
+	s.until(70)
+	delete(s.senders, "a")
+	s.until(100)
+	s.want(`sum(x)`, 70, "1; a absent")
+	s.want(`sum(y)`, 70, "incomplete; a absent")
+}
+
+func TestACollectorThatNeverSealedWithholdsNoEarlierStep(t *testing.T) {
+	s := newScene(t)
+	s.senders["own"] = &sender{series: `x{instance="a"} 1`, every: 5, scrapes: true, stream: 1}
+	s.until(60)
+	delete(s.senders, "own")
+	s.until(100)
+	spooled := &batch.Batch{Producer: "a", Kind: batch.Resend, Stream: 3}
+	for _, series := range querytest.Series(t, fromStart(90), 0, `x{instance="a"} 1`) {
+		spooled.Samples.Add(series.Metric, series.Floats, nil)
+	}
+	s.Send(spooled)
+	s.until(110)
+	s.want(`sum(x)`, 50, "1; a absent")
+	s.want(`sum(x)`, 80, "incomplete; a absent")
+}
+
+func TestAResourceIsNotTheCollectorThatHasItsNumber(t *testing.T) {
+	s := newScene(t)
+	s.senders["sdk"] = &sender{series: `x{instance="a"} 1`, every: 5, stream: 1}
+	s.senders["own"] = &sender{series: `y{instance="a"} 1`, every: 5, scrapes: true, stream: 1}
+	s.until(60)
+	delete(s.senders, "own")
+	s.until(120)
+	s.want(`sum(x)`, 120, "1")
 }

@@ -27,16 +27,16 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		p.heard, p.arrived = r.clock, r.clock
 	}
 	v.Outcome = batch.Saved
-	number, c := p.findStream(b.Stream)
+	number, c := p.findStream(b)
 	if c == nil && b.Kind == batch.Open {
-		number, c = p.addStream(b.Stream, r.clock)
+		number, c = p.addStream(b, r.clock)
 	} else if c == nil {
 		c = new(stream)
 	}
 	switch {
 	case b.Kind == batch.Open:
 		if c.nonce != b.Seq || c.epoch == 0 {
-			c.epoch, c.seq, c.nonce, c.exports, p.foreign = max(c.epoch, r.epochFloor)+1, 0, b.Seq, false, p.through
+			c.epoch, c.seq, c.nonce, p.foreign = max(c.epoch, r.epochFloor)+1, 0, b.Seq, p.through
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
 		take = p

@@ -14,7 +14,7 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-const checkpointFormat = 5
+const checkpointFormat = 6
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
@@ -92,6 +92,13 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 			e.PutUvarint64(n)
 		}
 		e.B = append(e.B, byte(s.flags), byte(s.status), s.pushes, s.stream)
+	}
+	e.PutUvarint(len(p.refusedJobs))
+	for _, j := range p.refusedJobs {
+		e.PutUvarint32(j.hash)
+		e.PutVarint64(j.last)
+		e.PutUvarint(int(j.gaps[0]))
+		e.PutUvarint(int(j.gaps[1]))
 	}
 	e.PutUvarint(len(p.failures))
 	for _, f := range p.failures {
@@ -178,6 +185,9 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 			flags: seriesFlags(d.Byte()), status: status(d.Byte()), pushes: d.Byte(), stream: d.Byte()}
 		d.Require(s.status <= ended && int(s.stream) <= len(p.streams) && (s.has(unsealed) || p.collectorOf(&s) != nil))
 		p.addSeries(l, s)
+	}
+	for range d.UpTo(maxRefusedJobs) {
+		p.refusedJobs = append(p.refusedJobs, refusedJob{d.Uvarint32(), d.Varint64(), [2]int32{int32(d.UpTo(maxGap)), int32(d.UpTo(maxGap))}})
 	}
 	for range d.Count() {
 		p.failures = append(p.failures, failure{readLabels(d), d.Varint64(), d.Varint64()})

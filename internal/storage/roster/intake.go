@@ -45,6 +45,7 @@ type Intake struct {
 	number   uint8   // of the stream
 	ending   int     // series that the batch ends, or -1 until a limit makes it matter
 	longest  int64   // see slowest; 0 until a limit makes it matter
+	mixed    bool    // it has series that were taken before
 	filled   bool    // a sample has shrunk an absence
 	news     bool    // a sample is the newest of its series
 	revision bool
@@ -82,12 +83,13 @@ func (s Sample) sameValue(o Sample) bool {
 func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	series, names, v := r.resolve(p, &b.Samples)
 	if v.Outcome != 0 {
-		if _, c := p.findStream(b.Stream); c != nil {
+		if _, c := p.findStream(b); c != nil {
 			v.Epoch, v.Seq = c.epoch, c.seq
 		}
 		return v
 	}
 	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0], ending: -1}
+	in.mixed = slices.ContainsFunc(series, func(i int32) bool { return i >= 0 })
 	r.join(in)
 	late := r.limits.Late
 	if b.Imported {
@@ -168,58 +170,6 @@ func (in *Intake) countEnding() (n int) {
 		}
 	}
 	return n
-}
-
-// noteLimited notes a sample that a limit has refused, unless it may be a replay of one that is saved.
-func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
-	if s.T <= batch.Never || s.isMarker() || in.mayBeSaved(s) {
-		return
-	}
-	if s.Series < 0 && flagsOf(l)&isUp != 0 { // A whole target is refused, so nothing shows its interval.
-		in.longest = firstInterval
-	}
-	// It lasts until after the next is due, so that no step passes for complete between two refusals.
-	e := extent{Cause: Limited, Span: batch.Span{From: s.T - 1, To: s.T + in.slowest()*3/2}}
-	var a *Absence
-	if n := len(r.noted); n > 0 && r.noted[n-1].overlaps(e.Span) {
-		a = r.noted[n-1]
-		a.extent = a.hull(e)
-	} else {
-		a = r.noted.find(e)
-	}
-	if s.Series >= 0 {
-		a.series.add(s.Series)
-	} else {
-		a.unlisted = a.unlisted.include(l)
-	}
-}
-
-// mayBeSaved reports whether a sample's series has gone past it, and nothing shows that it went past without it.
-func (in *Intake) mayBeSaved(s Sample) bool {
-	p := in.Producer
-	if s.Series < 0 || s.T > p.series[s.Series].last || in.batch.Kind == batch.Sequenced && s.T > in.stream.sealed {
-		return false
-	}
-	// Any other absence stays as it is, and goes on naming the sample.
-	return !slices.ContainsFunc(p.absences, func(a *Absence) bool {
-		return a.untimed && a.From < s.T && s.T <= a.To && a.series.has(s.Series)
-	})
-}
-
-// slowest is the interval that a refused series is taken to have: the longest of its producer's, since it may
-// belong to any of its streams.
-func (in *Intake) slowest() int64 {
-	p := in.Producer
-	if in.longest == 0 {
-		in.longest = p.interval
-		for i := range p.series {
-			if s := &p.series[i]; s.status != ended {
-				in.longest = max(in.longest, min(s.usual(0), firstInterval))
-			}
-		}
-		in.longest = cmp.Or(in.longest, firstInterval)
-	}
-	return in.longest
 }
 
 // order sorts the samples, and marks the doubtful ones.

@@ -39,6 +39,7 @@ type Producer struct {
 	failures []failure
 	absences []*Absence // the closed ones; replaced, never changed
 	haState
+	refusedJobs []refusedJob
 
 	// The rest follows from the above, or is not in checkpoints.
 	times        times
@@ -157,6 +158,7 @@ func (r *Roster) tidy(p *Producer) {
 	r.forget(p)
 	p.expireMissed(r.clock)
 	p.expireFailures(r.clock)
+	p.refusedJobs = slices.DeleteFunc(p.refusedJobs, func(j refusedJob) bool { return j.last+maxDelay+2*firstInterval < r.clock })
 	expired := func(a *Absence) bool { return a.To < r.clock-r.limits.Keep.Milliseconds()-maxGap }
 	if r.limits.Keep > 0 && slices.ContainsFunc(p.absences, expired) {
 		r.setAbsences(p, slices.DeleteFunc(slices.Clone(p.absences), expired))

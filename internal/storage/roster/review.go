@@ -198,7 +198,10 @@ func (v *review) seal() {
 		mark, due := p.expect(s)
 		_, late := v.standing(s, due, wasLive)
 		if !live {
-			late = p.through > s.last+s.usual(p.interval)+v.overdue
+			late = v.behind(s)
+			if mark == batch.Never { // Its collector died before it had sealed anything, which is no fault of earlier steps.
+				mark = s.last
+			}
 		}
 		switch {
 		case late:
@@ -227,6 +230,16 @@ func (v *review) seal() {
 	// turns out to be quicker than its first gap suggested.
 	p.seal = max(min(p.seal, v.now), p.complete)
 	v.touch(p)
+}
+
+// behind reports whether a series of an absent producer stopped before the rest did. A pushed one is soon taken
+// to have, or the others would be complete only as far as it is.
+func (v *review) behind(s *series) bool {
+	usual := s.usual(v.interval)
+	if usual > 0 && v.collectorOf(s) == nil {
+		return v.through > shortOf(s.last, usual)
+	}
+	return v.through > s.last+usual+v.overdue
 }
 
 // end ends a series. What it has missed so far stays missing.

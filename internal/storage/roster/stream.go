@@ -23,27 +23,27 @@ type stream struct {
 	splits  bool // its requests have proved not to be whole exports
 }
 
-// findStream returns the number by which series refer to a stream, or 0 and nil.
-func (p *Producer) findStream(id batch.Stream) (uint8, *stream) {
+// findStream returns the number by which series refer to a batch's stream, or 0 and nil. A collector draws its
+// ID and a resource's is a hash, so the two may have the same.
+func (p *Producer) findStream(b *batch.Batch) (uint8, *stream) {
 	for i := range p.streams {
-		if p.streams[i].id == id {
+		if p.streams[i].id == b.Stream && p.streams[i].exports == (b.Kind == batch.Push) {
 			return uint8(i + 1), &p.streams[i]
 		}
 	}
 	return 0, nil
 }
 
-func (p *Producer) addStream(id batch.Stream, clock int64) (uint8, *stream) {
+func (p *Producer) addStream(b *batch.Batch, clock int64) (uint8, *stream) {
 	i := len(p.streams)
 	if i < maxStreams {
 		p.streams = append(p.streams, stream{})
 	} else {
 		quietest := slices.MinFunc(p.streams, func(a, b stream) int { return int(a.heard - b.heard) })
-		number, _ := p.findStream(quietest.id)
-		p.eachOf(number, func(_ int32, s *series) { s.stream, s.flags = 0, s.flags|unsealed })
-		i = int(number - 1)
+		i = slices.IndexFunc(p.streams, func(c stream) bool { return c.heard == quietest.heard })
+		p.eachOf(uint8(i+1), func(_ int32, s *series) { s.stream, s.flags = 0, s.flags|unsealed })
 	}
-	p.streams[i] = stream{id: id, heard: clock, sealed: batch.Never}
+	p.streams[i] = stream{id: b.Stream, heard: clock, sealed: batch.Never, exports: b.Kind == batch.Push}
 	return uint8(i + 1), &p.streams[i]
 }
 
@@ -72,9 +72,8 @@ func (r *Roster) join(in *Intake) {
 	if b.Kind == batch.Push && b.Stream == 0 {
 		return
 	}
-	if in.number, in.stream = p.findStream(b.Stream); in.stream == nil && len(b.Samples.Times) > 0 {
-		in.number, in.stream = p.addStream(b.Stream, r.clock)
-		in.stream.exports = b.Kind == batch.Push
+	if in.number, in.stream = p.findStream(b); in.stream == nil && len(b.Samples.Times) > 0 {
+		in.number, in.stream = p.addStream(b, r.clock)
 	}
 	if b.Kind != batch.Sequenced {
 		return

@@ -1,0 +1,97 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// maxRefusedJobs bounds those that a producer remembers.
+const maxRefusedJobs = 8
+
+// A refusedJob is how often a job's series are refused. If all of them are, nothing else shows its interval.
+type refusedJob struct {
+	hash uint32 // of its name
+	last int64
+	gaps [2]int32 // as of a series
+}
+
+// noteLimited notes a sample that a limit has refused, unless it may be a replay of one that is saved.
+func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
+	if s.T <= batch.Never || s.isMarker() || in.mayBeSaved(s) {
+		return
+	}
+	interval := in.slowest()
+	if s.Series < 0 {
+		interval = max(interval, in.refusedEvery(l.Get(model.JobLabel), s.T))
+	}
+	// It lasts until after the next is due, so that no step passes for complete between two refusals.
+	e := extent{Cause: Limited, Span: batch.Span{From: s.T - 1, To: s.T + interval*3/2}}
+	var a *Absence
+	if n := len(r.noted); n > 0 && r.noted[n-1].overlaps(e.Span) {
+		a = r.noted[n-1]
+		a.extent = a.hull(e)
+	} else {
+		a = r.noted.find(e)
+	}
+	if s.Series >= 0 {
+		a.series.add(s.Series)
+	} else {
+		a.unlisted = a.unlisted.include(l)
+	}
+}
+
+// mayBeSaved reports whether a sample's series has gone past it, and nothing shows that it went past without it.
+func (in *Intake) mayBeSaved(s Sample) bool {
+	p := in.Producer
+	if s.Series < 0 || s.T > p.series[s.Series].last || in.batch.Kind == batch.Sequenced && s.T > in.stream.sealed {
+		return false
+	}
+	// Any other absence stays as it is, and goes on naming the sample.
+	return !slices.ContainsFunc(p.absences, func(a *Absence) bool {
+		return a.untimed && a.From < s.T && s.T <= a.To && a.series.has(s.Series)
+	})
+}
+
+// slowest is the least interval that a refused series is taken to have: the longest of its producer's, since it
+// may belong to any of its streams.
+func (in *Intake) slowest() int64 {
+	p := in.Producer
+	if in.longest == 0 {
+		in.longest = p.interval
+		for i := range p.series {
+			if s := &p.series[i]; s.status != ended {
+				in.longest = max(in.longest, min(s.usual(0), firstInterval))
+			}
+		}
+		in.longest = cmp.Or(in.longest, firstInterval)
+	}
+	return in.longest
+}
+
+// refusedEvery notes that a job's new series were refused at a time, and returns the interval that this suggests.
+func (in *Intake) refusedEvery(job string, t int64) int64 {
+	p, hash := in.Producer, metricHash(job)
+	i := slices.IndexFunc(p.refusedJobs, func(j refusedJob) bool { return j.hash == hash })
+	if i < 0 {
+		i = len(p.refusedJobs)
+		if i == maxRefusedJobs {
+			return firstInterval
+		}
+		p.refusedJobs = append(p.refusedJobs, refusedJob{hash: hash, last: t})
+	}
+	j := &p.refusedJobs[i]
+	if gap := t - j.last; gap > firstInterval*3/2 { // It starts anew.
+		j.last, j.gaps = t, [2]int32{}
+	} else if gap >= oneRound {
+		j.last, j.gaps = t, [2]int32{int32(min(gap, firstInterval)), j.gaps[0]}
+	}
+	if j.gaps[0] == 0 && !in.mixed {
+		return firstInterval
+	}
+	return (&series{gaps: j.gaps}).interval()
+}
