@@ -95,7 +95,7 @@ The fault scenarios `flip`, `full-disk`, `old-disk`, `wipe-trimmed`, `second-fai
 
 ## Limits
 
-- The catalog has every series within retention, in memory and in each manifest. Under heavy churn it levels off only when retention begins.
+- The catalog had every series within retention in memory, until [archives](long-windows.md#names-and-indexes-on-disk).
 - A series is listed for any time between its first sample and its last, gaps included.
 - One series is read whole, and over 512 MiB of it, about 33 million floats, fails the query.
 - Damage cost a whole replica, until [scrubbing](scrubbing.md).

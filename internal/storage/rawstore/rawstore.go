@@ -3,7 +3,8 @@
 //
 // The newest samples are in a head, in memory. At a checkpoint, or when it has grown large, the head
 // is written out as a segment, and small segments are merged in the background. The catalog has the
-// series' labels. A shard's folder holds:
+// series' labels. Long windows are answered from the aggregates in segments, with a memo for those that
+// recur, and what is damaged is borrowed from other replicas. A shard's folder holds:
 //
 //	segment-X   samples, or an archive of the labels of series that have ended;
 //	            synced when written, and never changed

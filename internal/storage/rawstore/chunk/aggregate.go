@@ -119,9 +119,9 @@ func appendField(dst, field []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
 }
 
-// AppendOutline appends, after its length, an aggregate without chunks for all that Append was last given.
+// AppendSynopsis appends, after its length, an aggregate without chunks for all that Append was last given.
 // It is empty where it would save nothing.
-func (e *Encoder) AppendOutline(dst []byte, base int64, p *bundle.Points) []byte {
+func (e *Encoder) AppendSynopsis(dst []byte, base int64, p *bundle.Points) []byte {
 	var h header
 	e.description = e.description[:0]
 	if len(p.Floats) > maxSamples && len(p.Histograms) == 0 {

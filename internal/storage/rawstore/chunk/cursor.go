@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	// ErrOutline means that an outline is not enough. Open the cursor on the series itself, and go on.
-	ErrOutline = errors.New("the samples are needed")
+	// ErrSynopsis means that a synopsis is not enough. Open the cursor on the series itself, and go on.
+	ErrSynopsis = errors.New("the samples are needed")
 	// ErrMixed means that a series must be read sample by sample.
 	ErrMixed = errors.New("the series has floats and histograms")
 )
@@ -41,7 +41,7 @@ type Cursor struct {
 	markersLeft bool          // out, being floats among histograms
 }
 
-// Open starts on what Append wrote, or on an outline.
+// Open starts on what Append wrote, or on a synopsis.
 func (c *Cursor) Open(data []byte, base int64) error {
 	c.data, c.end, c.base, c.markersLeft = data, 0, base, false
 	for r, previous := codec.NewDecoder(data), base; r.Len() > 0; {
@@ -113,7 +113,7 @@ func (c *Cursor) takeOrEnter(into *window.Series, pane window.Pane) error {
 		}
 	}
 	if r.Len() == 0 {
-		return ErrOutline
+		return ErrSynopsis
 	}
 	c.end, c.base = c.end-r.Len(), c.span.First
 	return c.skip()

@@ -11,15 +11,15 @@ import (
 )
 
 // A Cursor goes through one series after another of a bundle in a segment, and reads from the file only
-// what their outlines do not tell. It holds memory for reuse. Damage is an error, for Read to look into.
+// what their synopses do not tell. It holds memory for reuse. Damage is an error, for Read to look into.
 type Cursor struct {
 	chunk.Cursor
 
 	base     int64
 	wanted   bundle.Slots
 	slot     int
-	outlines []byte
-	outline  [bundle.Size]struct{ start, end uint32 }
+	synopses []byte
+	synopsis [bundle.Size]struct{ start, end uint32 }
 	extent   extent
 	places   []place // of the wanted series, once one has been needed
 }
@@ -34,22 +34,22 @@ func (s *Segment) Start(c *Cursor, id bundle.ID, wanted bundle.Slots, span bundl
 	if i > 0 {
 		start = s.parts[i-1].End
 	}
-	c.base, c.wanted, c.places, c.outlines = s.base, p.Slots&wanted, c.places[:0], c.outlines[:0]
+	c.base, c.wanted, c.places, c.synopses = s.base, p.Slots&wanted, c.places[:0], c.synopses[:0]
 	c.extent = extent{file: s.file, part: p, data: c.extent.data[:0]}
 	if p.Start-start < crc32.Size {
 		return true, nil
 	}
-	c.outlines = slices.Grow(c.outlines, int(p.Start-start))[:p.Start-start]
-	if _, err := s.file.ReadAt(c.outlines, start); err != nil {
+	c.synopses = slices.Grow(c.synopses, int(p.Start-start))[:p.Start-start]
+	if _, err := s.file.ReadAt(c.synopses, start); err != nil {
 		return false, err
 	}
-	r := codec.NewDecoder(c.outlines)
+	r := codec.NewDecoder(c.synopses)
 	sum := r.Take(crc32.Size)
 	for slot := range p.Slots.All() {
-		size, end := len(r.Bytes()), len(c.outlines)-r.Len()
-		c.outline[slot].start, c.outline[slot].end = uint32(end-size), uint32(end)
+		size, end := len(r.Bytes()), len(c.synopses)-r.Len()
+		c.synopsis[slot].start, c.synopsis[slot].end = uint32(end-size), uint32(end)
 	}
-	return true, check(c.outlines[crc32.Size:], order.Uint32(sum))
+	return true, check(c.synopses[crc32.Size:], order.Uint32(sum))
 }
 
 // Select starts on one of the wanted series.
@@ -58,8 +58,8 @@ func (c *Cursor) Select(slot int) error {
 	if !c.wanted.Has(slot) {
 		c.Next = chunk.Done
 		return nil
-	} else if o := c.outline[slot]; len(c.outlines) > 0 && o.end > o.start {
-		return c.Open(c.outlines[o.start:o.end], c.base)
+	} else if o := c.synopsis[slot]; len(c.synopses) > 0 && o.end > o.start {
+		return c.Open(c.synopses[o.start:o.end], c.base)
 	}
 	return c.load()
 }
@@ -80,7 +80,7 @@ func (c *Cursor) load() (err error) {
 // Advance gives a series the wanted samples up to a time, which is not before Next.
 func (c *Cursor) Advance(into *window.Series, through int64) error {
 	err := c.Cursor.Advance(into, through)
-	if err == chunk.ErrOutline {
+	if err == chunk.ErrSynopsis {
 		if err = c.load(); err == nil {
 			err = c.Cursor.Advance(into, through)
 		}

@@ -1,13 +1,13 @@
 // Package segment writes and reads the immutable files that hold raw samples.
 //
 //	file       | part | part | ... | index | trailer | index | trailer |
-//	part       | outlines | directory | series | series | ... |     one bundle, as package chunk has it
-//	outlines   their checksum, and for each series one aggregate of all its samples; left out if none is long
+//	part       | synopses | directory | series | series | ... |     one bundle, as package chunk has it
+//	synopses   their checksum, and for each series one aggregate of all its samples; left out if none is long
 //	directory  for each series: where it ends in the part, and its checksum
 //	index      for each part: its bundle, slots, times, size, and its directory's checksum
 //	trailer    some totals, the base of times, and the checksum of these and the index
 //
-// The index stays in memory, so some series of a bundle take one pread or two, and all that is read
+// With the index in memory, some series of a bundle take one pread or two, and all that is read
 // is checked. Damage costs the series that it is in, or in a directory the part; the index is there
 // twice, since it would cost the whole file. The format's version is that of the manifest that lists the file.
 package segment
@@ -48,7 +48,7 @@ type part struct {
 	DirectoryCRC uint32
 	Slots        bundle.Slots
 	Span         bundle.Span
-	Start, End   int64 // less the outlines, which begin where the part before ends
+	Start, End   int64 // less the synopses, which begin where the part before ends
 }
 
 type trailer struct {

@@ -44,7 +44,7 @@ type writer struct {
 
 	reading        bundle.Reading
 	encoder        chunk.Encoder
-	data, outlines []byte
+	data, synopses []byte
 }
 
 func (w *writer) gather(id bundle.ID, sources []Source) error {
@@ -76,28 +76,28 @@ func (w *writer) writePart() (err error) {
 	}
 	directory := p.Slots.Len() * entryBytes
 	w.data = slices.Grow(w.data[:0], directory)[:directory]
-	w.outlines = append(w.outlines[:0], make([]byte, crc32.Size)...)
+	w.synopses = append(w.synopses[:0], make([]byte, crc32.Size)...)
 	for slot := range p.Slots.All() {
 		points, start := &w.reading.Points[slot], len(w.data)
 		if w.data, err = w.encoder.Append(w.data, w.trailer.Base, points); err != nil {
 			return err
 		}
-		w.outlines = w.encoder.AppendOutline(w.outlines, w.trailer.Base, points)
+		w.synopses = w.encoder.AppendSynopsis(w.synopses, w.trailer.Base, points)
 		entry := w.data[p.Slots.Rank(slot)*entryBytes:]
 		order.PutUint32(entry, uint32(len(w.data)))
 		order.PutUint32(entry[4:], crc32.Checksum(w.data[start:], castagnoli))
 		p.Span, w.trailer.Samples = p.Span.Union(points.Span()), w.trailer.Samples+int64(points.Len())
 	}
 	w.trailer.Heaviest = max(w.trailer.Heaviest, int64(w.reading.Bytes()))
-	order.PutUint32(w.outlines, crc32.Checksum(w.outlines[crc32.Size:], castagnoli))
-	if len(w.outlines) == crc32.Size+p.Slots.Len() {
-		w.outlines = w.outlines[:0]
+	order.PutUint32(w.synopses, crc32.Checksum(w.synopses[crc32.Size:], castagnoli))
+	if len(w.synopses) == crc32.Size+p.Slots.Len() {
+		w.synopses = w.synopses[:0]
 	}
-	p.Start = w.size + int64(len(w.outlines))
+	p.Start = w.size + int64(len(w.synopses))
 	w.size = p.Start + int64(len(w.data))
 	p.End, p.DirectoryCRC = w.size, crc32.Checksum(w.data[:directory], castagnoli)
 	w.parts = append(w.parts, p)
-	if _, err = w.out.Write(w.outlines); err == nil {
+	if _, err = w.out.Write(w.synopses); err == nil {
 		_, err = w.out.Write(w.data)
 	}
 	return err
