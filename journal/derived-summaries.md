@@ -1,5 +1,7 @@
 # Summaries are derived state
 
+Overtaken by [summaries-as-a-cache](summaries-as-a-cache.md): summaries are no longer updated with each batch, and they are saved. Lifting is as described here.
+
 **Problem.** The starting design made summaries part of each shard's replicated state, with plan switches in the
 log, each producer's partials kept for minutes so that a revision can replace them, and a digest to show that a
 gateway had seen the right samples. Each of those is a way to be wrong, and the partials are large: about 450 rows
