@@ -58,7 +58,7 @@ func (c *Crowd) run(ctx context.Context, h world.Host) error {
 	return nil
 }
 
-// feed waits after the first scrape, since a collector drops its history unless it has a plan that needs it.
+// feed begins with `up` alone, since a collector drops its history until it has a plan that needs it.
 func (c *Crowd) feed(ctx context.Context, h world.Host, set *stream.Set) {
 	const untilPlanned = 20 * time.Second
 	series, names := make([]world.Series, len(world.Metrics)), make([]labels.Labels, len(world.Metrics))
@@ -69,7 +69,7 @@ func (c *Crowd) feed(ctx context.Context, h world.Host, set *stream.Set) {
 	}
 	up := labels.FromStrings(append(common, "__name__", "up")...)
 	next := h.ScrapeAt(time.Now().Add(-c.History).UnixMilli())
-	for wait, most := untilPlanned, int64(1); ctx.Err() == nil; wait, most = world.Interval*time.Millisecond, c.Pace {
+	for wait, most := untilPlanned, int64(0); ctx.Err() == nil; wait, most = world.Interval*time.Millisecond, c.Pace {
 		hold, now := set.Hold([]string{h.Name}), time.Now()
 		scrape := stream.Scrape{Samples: []stream.Sample{{Labels: up, T: now.UnixMilli(), F: 1}}}
 		for last := min(next+most-1, h.ScrapeAt(now.Add(world.Lead).UnixMilli())); next <= last; next++ {
