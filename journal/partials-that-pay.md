@@ -1,0 +1,98 @@
+# Partials that pay
+
+A collector's partials tripled the bytes that its host sent, and saved the servers 7 to 15% of their CPU.
+Now a collector names its views and groups once and then sends only values, and every replica can use them.
+With 1,000 hosts, the servers' CPU for summaries is 0.47 of what it is without partials, for 1.9 times the bytes.
+
+That is a saving on summaries, which are about a quarter of what these servers do. Their whole CPU falls by about a tenth.
+
+## How it is measured
+
+The fleet and its plan are those of [`tools/scale`](../docs/scale.md). A host has 225 series, and feeds about 97 views with 300 rows at each step of 15 s.
+
+- `go test ./tools/scale -run - -bench Partials` plays one shard of 5,000 hosts over 30 minutes of history. It gives the same samples to
+  replicas with partials and without, in turn, and counts the thread's CPU time. It leaves out the log, the network and garbage collection.
+- `tools/scale/partials` runs three real servers with the rules loaded and no dashboards open. Each host has a collector's real stream and
+  its own connection, all in one process and without scraping. Turns with partials alternate with turns in which they are taken out of the batches.
+  *CPU for summaries* is whatever the three profiles show under the summarizer, the tables and the decoding of partials, including reads of the tables.
+
+Bytes are those of encoded batches, without HTTP. The log holds the same bytes, three times. The machine was crowded, with a load of 50 to 190 on 32 cores,
+so only figures from one run should be compared.
+
+## What a step costs
+
+From the benchmark, for one host and 15 s, on all three replicas together. Each row is one run; the figure without partials from that run is in brackets.
+
+| what the collector sends | bytes | applying, µs | computing, µs | copying, µs | CPU for summaries |
+| --- | --- | --- | --- | --- | --- |
+| every partial, with its view's ID and its groups' hashes, compressed (before) | 7,099 (3.38 x) | 265 (226) | 110 (443) | 68 (66) | 0.43 |
+| every partial, by position in a view list | 4,529 (2.16 x) | 269 (269) | 132 (517) | 80 (82) | 0.35 |
+| **the same, with brief states, and the list every ten minutes** | **4,179 (1.99 x)** | 263 (256) | 128 (499) | 75 (78) | **0.36** |
+| only views with two series or more for each row | 3,020 (1.44 x) | 260 (249) | 346 (518) | 67 (68) | 0.72 |
+| only windows of more than five minutes | 2,466 (1.17 x) | 261 (251) | 285 (513) | 66 (64) | 0.62 |
+| views of either of those kinds | 3,210 (1.53 x) | 261 (247) | 233 (501) | 67 (64) | 0.56 |
+
+The last column is computing, copying and what partials add to applying, against computing and copying without them.
+Making the partials takes the collector about 470 µs, or 0.003% of a core.
+
+From the running cluster, in CPU seconds of all three servers for each turn:
+
+| hosts; history; turn | format | for summaries, with / without | ratio | whole servers, with / without | bytes |
+| --- | --- | --- | --- | --- | --- |
+| 1,000; 5 min; 45 s | before | 2.98, 2.89 / 4.31, 3.92 | 0.71 | 19.8, 22.3 / 22.9, 21.7 | 3.20 x |
+| 1,000; 5 min; 45 s | by position, kept by every replica | 1.92, 2.10 / 4.29, 3.88 | 0.49 | 16.4, 17.5 / 20.2, 19.4 | 2.05 x |
+| 1,000; 30 min; 60 s | now | 2.83, 2.83 / 6.10, 5.99 | 0.47 | 28.2, 27.3 / 33.5, 28.7 | 1.91 x |
+
+No view list fell in these turns. Add 0.06 to the second row's bytes for it, and 0.03 to the later ones.
+With real collectors that scrape, a host now sends 275 bytes a second. It sent 452, and 144 without partials.
+
+## What we did
+
+**A view list.** Nearly three fifths of the partials' bytes said which view and which group, and said it again at every step. Now a list has those, and
+a step refers to it by a digest; [`rows.go`](../internal/promql/partial/rows.go) draws the format. A view whose rows equal an earlier one's takes two bytes.
+That is common, since a host's part in its depot's sum is often its part in its service's and its region's too.
+
+The list is sent when it changes, in each new epoch, and every ten minutes. It is not in checkpoints, and no verdict asks for it.
+So **a replica that has restarted computes from raw samples for up to ten minutes**, as it would for a host that pushes. We chose that over a
+second thing that replicas must agree on. Nor can the server work the list out from the plan: then each query that it learned would void all of a host's partials until the collector caught up.
+
+**Brief states.** A state spent four bytes on its kind, count, length and exponent, before seven of value. The [brief form](../internal/summary/brief.go)
+drops what the reader knows, and puts first what neighbours share, so that a row can borrow those bytes from the row before. A step's rows went from 2,294 bytes to 2,005.
+Most of what is left is the digits of exact sums.
+
+**Nothing is decoded until it is used.** Applying a batch copies one slice of bytes. It used to inflate and split a hundred partials on each replica.
+A state is then decoded once, into memory that is used again, where it was decoded twice.
+
+**Every replica keeps the partials.** This mattered most, and the benchmark could not show it. Only the replica that computes a shard's steps had kept them.
+But a rule often asks another replica for a small step before the copy has come, and that one then read raw samples. It was 14% of the partials, and a third of the CPU for summaries.
+Now it is about 1%.
+
+## What we did not do
+
+**Choosing which partials to send.** We expected that views with a row for each series were not worth their bytes. But the server's cost is in reading
+a producer's series, which its views share, so a few views without partials bring most of that back. Even the best choice above misses the aim for CPU.
+It is the better bargain for each byte, though: long windows alone give 60% of the saving for 17% of the extra bytes. It would suit hosts on a metered link.
+
+**Compressing the rows.** Zstandard saves 2% and Huffman coding 6%, and less once the states are brief.
+
+**Keeping partials out of the log.** They would have to reach a replica by a second way, and be tied there to the position of their batch.
+In the profiles, the log's share with partials is no larger than without (5.2 and 5.3 s against 5.8 and 4.7), since its cost is in system calls and not in bytes.
+It would save disk writes and the traffic between servers, both of which partials nearly double.
+
+**Merging in a depot's gateway.** We counted the rows that would be left, and did not build it.
+
+| rows left after merging | 5,000 hosts, 8 shards | 40,000 hosts, 24 shards |
+| --- | --- | --- |
+| by depot and shard, as hosts are placed now | 45% | 65% |
+| by depot, if shards were made of whole depots | 14% | 34% |
+
+A depot's hundred hosts are spread over all shards and many services, so little meets. And taking in partials is now under 4% of the servers' CPU, which bounds what merging could save.
+Against that, a merged partial holds only if every host in it has had exactly its samples saved, so one late host voids it or the gateway must wait.
+A gateway would also speak for all of its hosts, where now a host can lie only about its own groups. It would cut bytes by about a quarter at 5,000 hosts, and less in a larger fleet.
+
+## What is left
+
+With partials, four fifths of the CPU for summaries is no longer computing. It is scheduling, copying, tidying and reading tables, which cost the same either way.
+
+`/metrics` counts, for each shard, `vouch_shard_partials_taken_total`, `vouch_shard_partials_rejected_total` and `vouch_shard_partials_repaired_total`.
+Partials that lack their view list are only counted as repaired.
