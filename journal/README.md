@@ -94,4 +94,5 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [faults-at-scale](faults-at-scale.md): the same on more than three servers, and under overload
 - [real-machines](real-machines.md): power loss and partitions on separate machines
 - [final-check](final-check.md): the checks repeated after the last fixes
+- [seeds](seeds.md): what forty times as many seeds found once the rewritten parts met
 - [bugs](bugs.md): each bug that mattered, how it was found, and its fix

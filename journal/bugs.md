@@ -577,9 +577,17 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 
 ## An absent producer withheld steps that it had sent
 
-**Found** by seeds 1296, 1450 and 1561 of the fleets. An absent producer counted as missing from where its slowest series had stopped, if that was under 10 s behind. And one whose new collector died before its first seal counted as missing from the start of time.
-**Fixed**: a pushed series that lacks a sample which the others have gets an absence of its own, and a collector with no seal is complete as far as its samples.
+**Found** by seeds 1296, 1450 and 1561 of the fleets, and seed 1529 of the simulation. An absent producer counted as missing from where its slowest series had stopped, if that was under 10 s behind. And one whose new collector died before its first seal counted as missing from the start of time.
+**Fixed**: a series that lacks a sample which the others have gets an absence of its own, and a collector with no seal is complete as far as its samples.
 
 ## An OTLP resource was taken for a collector
 
 **Found** by seed 2151 of the fleets, in which the two had the same stream number. The resource's series were then overdue whenever the collector was. **Fixed**: the two kinds are numbered apart.
+
+## A gap after a series' first sample could never be made good
+
+**Found** by seeds 2429 and 2577 of the simulation. It was noted without an interval, so no sample could shrink it, and it stayed named after the whole backlog had come. **Fixed**: it takes the interval that is known by then.
+
+## A selector with thousands of wildcards outlasted its timeout
+
+**Found** by [the hostile queries](request-budget.md). **Fixed** in part: one that could follow more than 1,000 wildcards at once is refused. A list such as `web-1.*|web-2.*` may be of any length, since few of its items fit one value.

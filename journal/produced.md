@@ -31,8 +31,7 @@ a pause without a marker, and a usual delay that has not been shown three times.
 
 The [list of bugs](bugs.md) has each. Low and clean were: a flapping sender's second outage, a new series' lost third sample, an outage before a sign-off, a target that failed across its collector's restart,
 the steps between two refusals of a slower stream, and windows over a series that had ended and come back. Named or withheld without cause were: two kinds of series left out of an OTLP export, all time before a
-collector that never sealed, the steps that a retired producer had fed, and those that a live producer's ended series had fed. **The last is still open** (seeds 266 and 425): such a producer is not counted as complete there,
-so a group that lacked one other producer is withheld in hindsight. The catalog has no times for each series.
+collector that never sealed, the steps that a retired producer had fed, and those that a live producer's ended series had fed. [More seeds](seeds.md) found more.
 
 Most first failures were the oracle's own. Each was settled by the interface's words: the 15 minutes of a producer that is silent as a whole count from *its* last sample, and not from each series'.
 A wrong guess was that history could show the five minutes after which an overdue series ends. They are the cluster's minutes, since in a backlog one queue may be far behind another, so that test needs `-for 6m`.
@@ -48,7 +47,7 @@ A wrong guess was that history could show the five minutes after which an overdu
 | a gap is forgotten once its host is back | 5 | (caught in `collectors`) |
 | only the down are named | 7 | (likewise) |
 
-Without them, 1,200 seeds leave only the open bug above. The first 800 checked 175,931 answers, 74,587 of them clean. Of their points 12.7 million were right, 2.2 million short and named, and 38,216 excused.
+Without them, the first 800 seeds checked 175,931 answers, 74,587 of them clean. Of their points 12.7 million were right, 2.2 million short and named, and 38,216 excused.
 
 ## A healthy fleet
 

@@ -79,5 +79,6 @@ It also found these, which are fixed:
 
 Reading the bound again showed the opposite mistake: it took each point of a `count_values` for a series, and would have refused ordinary panels. It now counts the groups.
 
-**Still open:** a selector's regular expression with thousands of wildcards is tried on each series with no charge and few looks at the context. One outlasted its timeout by 22 s. It cannot be planned, but it can be asked.
+**Still open:** a selector's regular expression is tried on each series with no charge and few looks at the context. One with thousands of wildcards outlasted its timeout by 22 s. More than 1,000 at once are now refused,
+which bounds a match at some 20 µs for each byte of a value, but not the number of values.
 And one query, a `label_replace` with hundreds of captures over a subquery of 30 days, held its request for over two minutes in two runs. After the change to coverage, and with the pushers absent, it took 20 s against a timeout of 10. The cause of that is not known.

@@ -72,4 +72,3 @@ A whole fleet, and one in which everybody has a gap, are not measured.
 - A sender that churns labels without markers all the time is named all the time, and counts against its groups.
 - A merged absence counts against coverage only for its first 15 minutes, and one whose series are forgotten not at all. Both are still named.
 - The raw store keeps a retired producer's labels for as long as its samples. Only the roster's copies are freed, and `--max-label-bytes` bounds what one producer adds in 15 minutes.
-- Of 4,000 seeds of the simulation, two (2772 and 2917) name or withhold a step that the oracle finds complete. In both, a producer was retired while it was cut off, and its backlog did not make all of that absence good. In the first, a clock step had made its interval seem shorter.

@@ -57,24 +57,27 @@ func TestAHostileQueryIsRefusedBeforeItHasCostMuch(t *testing.T) {
 	r := wideHost(t, 2000, 240)
 	hour := engine.Grid{Start: epoch - 3600_000, End: epoch, Step: 15_000}
 	for name, expr := range map[string]string{
-		"joined constant":       joined(padded("vector(1)", 1000), 100, 100, 2000),
-		"joined series":         "count(" + joined(padded("x", 1000), 100, 100) + ")",
-		"repeated capture":      fmt.Sprintf(`label_replace(%s, "b", %q, "a", "(.*)")`, padded("x", 1000), strings.Repeat("$1", 5000)),
-		"copied by a join":      "x * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
-		"beside raw samples":    "x @ end() * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
-		"a series per point":    `count_values("v", x)`,
-		"a long label name":     fmt.Sprintf(`count_values(%q, x)`, strings.Repeat("v", 1<<20)),
-		"constant subquery":     "max_over_time(vector(1)[45000s:1ms])",
-		"wide subquery":         "max_over_time(sum(x)[30y:1s])",
-		"nested subqueries":     "sum(quantile_over_time(0.5, max_over_time(x[1h:1ms])[1h:1ms]))",
-		"windows of windows":    "max_over_time(max_over_time(vector(1)[30m:10ms])[5h:10ms])",
-		"thousands of captures": `label_replace(x, "a", "$1", "instance", "` + strings.Repeat("(.*)", 2000) + `")`,
-		"sorting long labels":   `sort_by_label(` + padded("x", 20_000) + `, "a")`,
-		"counted repeats":       `x{a=~"` + strings.Repeat("[ab]{1000}", 1000) + `"}`,
-		"repeats in a list":     `x{a=~"` + strings.Repeat("a[ab]{1000}|b[bc]{1000}|", 500) + `c"}`,
-		"repeats to replace":    `label_replace(x, "a", "", "b", "` + strings.Repeat("[ab]{1000}", 1000) + `")`,
-		"Unicode classes":       `x{a=~"` + strings.Repeat(`\\pL`, 100_000) + `"}`,
-		"folded ranges":         `x{a=~"(?i)` + strings.Repeat(`[B-\\x{1E942}]`, 10_000) + `"}`,
+		"joined constant":        joined(padded("vector(1)", 1000), 100, 100, 2000),
+		"joined series":          "count(" + joined(padded("x", 1000), 100, 100) + ")",
+		"repeated capture":       fmt.Sprintf(`label_replace(%s, "b", %q, "a", "(.*)")`, padded("x", 1000), strings.Repeat("$1", 5000)),
+		"copied by a join":       "x * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
+		"beside raw samples":     "x @ end() * on () group_left (a) " + joined(padded("vector(1)", 1000), 2000),
+		"a series per point":     `count_values("v", x)`,
+		"a long label name":      fmt.Sprintf(`count_values(%q, x)`, strings.Repeat("v", 1<<20)),
+		"constant subquery":      "max_over_time(vector(1)[45000s:1ms])",
+		"wide subquery":          "max_over_time(sum(x)[30y:1s])",
+		"nested subqueries":      "sum(quantile_over_time(0.5, max_over_time(x[1h:1ms])[1h:1ms]))",
+		"windows of windows":     "max_over_time(max_over_time(vector(1)[30m:10ms])[5h:10ms])",
+		"thousands of captures":  `label_replace(x, "a", "$1", "instance", "` + strings.Repeat("(.*)", 2000) + `")`,
+		"sorting long labels":    `sort_by_label(` + padded("x", 20_000) + `, "a")`,
+		"counted repeats":        `x{a=~"` + strings.Repeat("[ab]{1000}", 1000) + `"}`,
+		"repeats in a list":      `x{a=~"` + strings.Repeat("a[ab]{1000}|b[bc]{1000}|", 500) + `c"}`,
+		"repeats to replace":     `label_replace(x, "a", "", "b", "` + strings.Repeat("[ab]{1000}", 1000) + `")`,
+		"thousands of wildcards": `x{a=~"` + strings.Repeat(".*[ab]", 2000) + `"}`,
+		"wildcards in a list":    `x{a=~"` + strings.Repeat("a.*b.|b.*c.|", 2000) + `c"}`,
+		"repeated wildcards":     `x{a=~"` + strings.Repeat("(.*a){900}", 2) + `"}`,
+		"Unicode classes":        `x{a=~"` + strings.Repeat(`\\pL`, 100_000) + `"}`,
+		"folded ranges":          `x{a=~"(?i)` + strings.Repeat(`[B-\\x{1E942}]`, 10_000) + `"}`,
 	} {
 		before := allocated()
 		r.Declare(plan.Query{Expr: expr})
@@ -98,6 +101,13 @@ func TestLargeQueriesOfRealDashboardsAreAnswered(t *testing.T) {
 	list, renamed := `x{instance=~"(`+hosts.String()+`a)"}`, "x"
 	for i := range 40 {
 		renamed = fmt.Sprintf(`label_replace(%s, "l%d", "$1-$2", "instance", "(.)(.*)")`, renamed, i)
+	}
+	var pods strings.Builder
+	for i := range 3000 {
+		fmt.Fprintf(&pods, `shop-%d-.*|`, i)
+	}
+	if a, err := r.Ask(`x{instance=~"(`+pods.String()+`a.*)"}`, querytest.At(epoch)); err != nil || len(querytest.Flatten(a.Value)) == 0 {
+		t.Errorf("a list of prefixes: %.300v", err)
 	}
 	for _, expr := range []string{
 		"sum(" + list + ") / count(" + list + ")", renamed, `x{i=~"[0-9a-f]{1,64}"}`,

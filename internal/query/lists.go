@@ -87,7 +87,7 @@ func (c *listCache) get(ctx context.Context, key, quoted string) (l *list, bytes
 
 func compileList(quoted string) *labels.Matcher {
 	regex, err := strutil.Unquote(quoted)
-	if err != nil || engine.Inflates(regex) {
+	if err != nil || engine.Costly(regex) {
 		return nil
 	}
 	// Without its parentheses, a list of plain words becomes a map.

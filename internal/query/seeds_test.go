@@ -3,6 +3,7 @@ package query_test
 // Each of these is the core of a failure that the simulation found.
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -160,4 +161,20 @@ func TestAResourceIsNotTheCollectorThatHasItsNumber(t *testing.T) {
 	delete(s.senders, "own")
 	s.until(120)
 	s.want(`sum(x)`, 120, "1")
+}
+
+func TestAGapAfterAFirstSampleIsMadeGood(t *testing.T) {
+	s := newScene(t)
+	s.senders["y"] = &sender{series: `y{instance="a"} 1`, every: 15}
+	x := &sender{series: `x{instance="a"} 1`, every: 15}
+	s.until(45)
+	s.send(x, 45, x.series)
+	s.until(130)
+	s.senders["x"] = x
+	s.until(150)
+	for at := 60; at < 135; at += 15 {
+		s.want(`count_over_time(x[5m])`, 150, fmt.Sprint(at/15-1, "; a gap {__name__=\"x\"}"))
+		s.send(x, at, x.series)
+	}
+	s.want(`count_over_time(x[5m])`, 150, "8")
 }

@@ -81,6 +81,9 @@ func ParseCost(text string) (none meter.Cost, _ error) {
 			if inflation += PatternSize(pattern) - len(pattern); inflation > maxInflation {
 				return none, fmt.Errorf("the expression's regular expressions would compile to more than %d instructions beyond their text; use fewer counted repeats and Unicode classes, or split it", maxInflation)
 			}
+			if inBraces && liveWildcards(pattern) > maxLiveWildcards {
+				return none, fmt.Errorf("a selector's regular expression could follow more than %d wildcards and repeats at once; use fewer, or list literal values", maxLiveWildcards)
+			}
 		case !inBraces && (item.Typ.IsOperator() || item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACKET):
 			if operations++; operations > maxOperations {
 				return none, fmt.Errorf("the expression has more than %d operators, parentheses and ranges; split it, or select with a regular expression", maxOperations)
@@ -99,8 +102,10 @@ func ChargeParse(ctx context.Context, text string) (meter.Cost, error) {
 	return cost, err
 }
 
-// Inflates reports whether a regular expression compiles to more than a plain list of its length would.
-func Inflates(pattern string) bool { return PatternSize(pattern) > len(pattern) }
+// Costly reports whether a regular expression takes more to compile or to match than a plain list of its length would.
+func Costly(pattern string) bool {
+	return PatternSize(pattern) > len(pattern) || liveWildcards(pattern) > maxLiveWildcards
+}
 
 var counted = regexp.MustCompile(`\{[0-9][0-9,]*\}`)
 

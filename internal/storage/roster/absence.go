@@ -204,12 +204,12 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 	var kept []*Absence
 	for _, a := range p.absences {
 		rest := a
-		for first, end := 0, 0; (a.interval > 0 || a.untimed && a.Cause == Overdue) && first < len(samples); first = end {
+		for first, end := 0, 0; (a.interval > 0 || a.untimed && (a.Cause == Overdue || a.Cause == Gap)) && first < len(samples); first = end {
 			i := samples[first].Series
 			for end < len(samples) && samples[end].Series == i {
 				end++
 			}
-			if !a.series.has(i) || !r.noted.addRest(a.extent, samples[first:end]) {
+			if !a.series.has(i) || !r.noted.addRest(p.timed(a.extent, i), samples[first:end]) {
 				continue
 			}
 			if rest == a {
@@ -225,6 +225,19 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 		r.setAbsences(p, kept)
 	}
 	return changed
+}
+
+// timed gives a gap that followed a series' first sample the interval that has since come to be known.
+func (p *Producer) timed(e extent, i int32) extent {
+	if !e.untimed || e.Cause != Gap {
+		return e
+	}
+	e.interval = p.series[i].interval()
+	if p.series[i].gaps[1] == 0 { // Its one gap is this one.
+		e.interval = min(cmp.Or(p.interval, firstInterval), firstInterval)
+	}
+	e.From, e.untimed = shortOf(e.From, e.interval), false
+	return e
 }
 
 // addRest notes what one series' samples leave of an extent, if any of them is in it.

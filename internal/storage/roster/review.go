@@ -232,11 +232,11 @@ func (v *review) seal() {
 	v.touch(p)
 }
 
-// behind reports whether a series of an absent producer stopped before the rest did. A pushed one is soon taken
-// to have, or the others would be complete only as far as it is.
+// behind reports whether a series of an absent producer stopped before the rest did. One that is judged by its
+// interval is soon taken to have, or the others would be complete only as far as it is.
 func (v *review) behind(s *series) bool {
-	usual := s.usual(v.interval)
-	if usual > 0 && v.collectorOf(s) == nil {
+	usual, c := s.usual(v.interval), v.collectorOf(s)
+	if usual > 0 && (c == nil || s.has(unsealed) && c.sealed > s.last+usual) {
 		return v.through > shortOf(s.last, usual)
 	}
 	return v.through > s.last+usual+v.overdue

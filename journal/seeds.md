@@ -1,0 +1,37 @@
+# What more seeds found
+
+Completeness by series, incremental readings, the Raft log and summaries as a cache were written side by side, and each passed the simulation's default seeds.
+We then ran forty times as many on all of them together, and fixed each class of failure, wrong answers first.
+About one seed in 700 failed, in eleven classes, and four of those were low numbers that passed for clean.
+
+| class | first seed | kind |
+| --- | --- | --- |
+| a sample off its schedule made good what a recovery had lost | on Raft, 32 | wrong and clean |
+| a frozen collector's last sample vouched for the freeze | with restores, 2243 | wrong and clean |
+| a backlog over `--max-late` passed for a replay | 8193 | wrong and clean |
+| a job that was refused whole was clean between its scrapes | fleets, 949 | wrong and clean |
+| a producer with nothing to wait for held the watermark | 7153 | stale |
+| a gap depended on the order of its samples | on Raft, 35 | withheld too much |
+| ended series took old steps out of a graph | fleets, 266 | withheld too much |
+| an absent producer was complete only as far as its slowest series | fleets, 1296 | withheld too much |
+| a collector with no seal withheld all of history | fleets, 1561 | withheld too much |
+| a resource was taken for a collector | fleets, 2151 | named too much |
+| a gap after a first sample could not be made good | 2429 | named too much |
+
+[The list of bugs](bugs.md) has each, and `internal/query/seeds_test.go` its core in a few lines. A seed means another run whenever the scenario's draws change, so those tests are what keeps the fixes.
+
+## Where the oracle was wrong
+
+The interface waits for a pusher's *usual interval and usual delay*, and the oracle knew less than that. It capped an interval at 5 minutes even if it had come twice in a row. And it measured a delay
+only between neighbouring samples, so a sender that samples every 15 s and flushes every 30 s seemed to have none. It now knows both.
+
+## What was weighed
+
+- **A refused job's interval.** Taking it to be a minute always needs no state, but withholds its groups for 90 s after a limit is lifted. Doing so only when `up` is refused misses OTLP, which has none, and the other
+  queues of remote write. So a producer remembers when each job was refused. The first try took the last gap for the interval, and so mistook the pause between two episodes for one (fleets, 2484). It takes the shorter of two, as a series does.
+- **When a series ended.** One time for each catalog would have been less code, but a producer that churns would then count as complete in every group that it ever fed, which shows what should be withheld. Each series has its own.
+
+## Left as it is
+
+Prometheus sends a removed target's stale markers 1.1 intervals after they were due. Until then nothing tells the target from a dead one, and the interface has it named 10 s past due. Waiting longer for everybody would delay every answer
+by that much when a host does die. [A healthy fleet](produced.md) at 15 s had all of 17,674 queries answered and none withheld. `--absence-for` can give such a job a longer `overdue`.
