@@ -33,7 +33,7 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds, ofRecoveries, ofProducers)
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{

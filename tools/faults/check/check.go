@@ -78,6 +78,7 @@ func Run(r *record.Record) Report {
 	}
 	slices.SortStableFunc(r.Queries, func(a, b record.Query) int { return a.Sent.Compare(b.Sent) })
 	slices.SortStableFunc(r.Pushes, func(a, b record.Push) int { return a.Sent.Compare(b.Sent) })
+	slices.SortStableFunc(r.BulkPushes, func(a, b record.BulkPush) int { return a.Sent.Compare(b.Sent) })
 	slices.SortFunc(r.Scrapes, func(a, b record.Scrape) int { return cmp.Compare(a.N, b.N) })
 	for _, p := range r.Header.Fleet {
 		c.producers[p.ID] = &history{Producer: p, named: map[int64]time.Time{}}
@@ -93,6 +94,7 @@ func Run(r *record.Record) Report {
 		c.answers()
 		c.restored()
 	}
+	c.bulk()
 	c.plans()
 	c.probes()
 	c.progress()

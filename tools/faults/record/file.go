@@ -40,7 +40,7 @@ func Open(path string) (*Writer, error) {
 	return &Writer{file: file}, nil
 }
 
-// Add writes an Event, Scrape, Push, Query, Plan or Probe under the name of its type.
+// Add writes one of a Record's entries under the name of its type.
 func (w *Writer) Add(entry any) {
 	line, err := json.Marshal(map[string]any{reflect.TypeOf(entry).Name(): entry})
 	w.mu.Lock()
@@ -82,6 +82,9 @@ func Read(path string) (*Record, error) {
 			Query  *Query
 			Plan   *Plan
 			Probe  *Probe
+
+			BulkPush  *BulkPush
+			BulkQuery *BulkQuery
 		}{Header: &r.Header}
 		if err := lines.Decode(&line); errors.Is(err, io.EOF) {
 			return r, nil
@@ -94,6 +97,8 @@ func Read(path string) (*Record, error) {
 		collect(&r.Queries, line.Query)
 		collect(&r.Plans, line.Plan)
 		collect(&r.Probes, line.Probe)
+		collect(&r.BulkPushes, line.BulkPush)
+		collect(&r.BulkQueries, line.BulkQuery)
 	}
 }
 

@@ -18,6 +18,9 @@ type Record struct {
 	Queries []Query
 	Plans   []Plan
 	Probes  []Probe
+
+	BulkPushes  []BulkPush
+	BulkQueries []BulkQuery
 }
 
 // A Header says who took part, and what is demanded besides right answers.
@@ -125,11 +128,25 @@ type Query struct {
 const (
 	Recurring = "recurring"
 	Other     = "other"
-	Burst     = "burst"    // must be answered, or refused explicitly
-	Audit     = "audit"    // after the run: must be answered
-	Dump      = "dump"     // after the run: every raw sample
-	Restored  = "restored" // likewise, of a cluster that began with the backup
+	Unplanned = "unplanned" // nobody has declared it, or asked it before
+	Burst     = "burst"     // must be answered, or refused explicitly
+	Audit     = "audit"     // after the run: must be answered
+	Dump      = "dump"      // after the run: every raw sample
+	Restored  = "restored"  // likewise, of a cluster that began with the backup
 )
+
+// A BulkPush is one remote write of the bulk fleet: a producer's scrapes up to the one before To, or a late sample.
+type BulkPush struct {
+	Exchange
+	Producer workload.BulkProducer
+	Origin   int64
+	To       int     `json:",omitempty"`
+	T        int64   `json:",omitempty"`
+	V        float64 `json:",omitempty"`
+}
+
+// A BulkQuery is about the bulk fleet.
+type BulkQuery struct{ Query }
 
 // A Plan is one change of a set of queries.
 type Plan struct{ Exchange }

@@ -58,6 +58,29 @@ func (r *Rig) RotSamples(p *Process, where float64) {
 	}
 }
 
+// Summaries returns a stopped server's saved summaries, by the path of each file inside its folder.
+func (r *Rig) Summaries(p *Process) map[string][]byte {
+	files := map[string][]byte{}
+	paths, _ := fs.Glob(os.DirFS(p.dir), "store/*/summaries") // The pattern is sound.
+	for _, path := range paths {
+		content, err := os.ReadFile(filepath.Join(p.dir, path))
+		r.try(err)
+		files[path] = content
+	}
+	if len(files) == 0 {
+		r.try(errors.New(p.Name + " has saved no summaries"))
+	}
+	return files
+}
+
+// PutSummaries replaces a stopped server's saved summaries.
+func (r *Rig) PutSummaries(p *Process, files map[string][]byte) {
+	r.record.Note("put summaries", p.Name, "")
+	for path, content := range files {
+		r.try(os.WriteFile(filepath.Join(p.dir, path), content, 0o644))
+	}
+}
+
 // CutShort takes the last third off each of a stopped process's data files.
 func (r *Rig) CutShort(p *Process) {
 	r.damage(p, "cut short", 32, func(content []byte) []byte { return content[:len(content)*2/3] })
