@@ -137,3 +137,24 @@ func TestNoStepIsCleanBetweenTwoRefusalsOfAWholeTarget(t *testing.T) {
 	s.until(120)
 	s.want(`sum(x) or vector(0)`, 85, `incomplete; a limited {job="slow"}`)
 }
+
+// A scraper that thaws scrapes at once, and then again when its schedule says, which may be a moment later.
+func TestAScrapeOutOfTurnIsNoNewInterval(t *testing.T) {
+	f := func(name string, by *sender, times ...int) {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.senders["clock"] = &sender{series: `y{instance="b"} 1`, every: 5}
+			for _, at := range times {
+				s.until(at)
+				s.send(by, at, `x{instance="a"} 1`)
+			}
+			s.want(`sum(x)`, 100, "incomplete; a gap")
+			s.want(`sum(x)`, 230, "1")
+			s.want(`sum(x)`, 260, "1")
+		})
+	}
+	f("frozen", &sender{scrapes: true, stream: 1}, 30, 60, 203, 210, 240, 270)
+	f("all gaps are multiples of the short one", &sender{scrapes: true, stream: 1}, 30, 60, 200, 210, 240, 270)
+	f("frozen twice", &sender{scrapes: true, stream: 1}, 30, 60, 130, 203, 210, 240, 270)
+	f("pushed", &sender{}, 30, 60, 203, 210, 240, 270)
+}

@@ -320,6 +320,8 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 			flags, p.handover = flags|inherited, max(p.handover, sample.T)
 		case b.Kind != batch.Push && s.stream != in.number && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
+		case b.Kind != batch.Push && s.returnsToSchedule(gap):
+			s.gaps = [2]int32{s.gaps[1], s.gaps[0]}
 		case s.status != ended || !s.has(leftOut):
 			s.gaps = [2]int32{int32(min(gap, maxGap)), s.gaps[0]}
 		}
@@ -385,8 +387,8 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 // flaps reports whether a long gap follows another that was noted as one, and so is no measure of what is usual.
 func (r *Roster) flaps(p *Producer, i int32, gap, long int64) bool {
 	s := &p.series[i]
-	recent := func(a *Absence) bool {
-		return a.To >= s.last-int64(s.gaps[0])-1 && a.Cause != Limited && a.series.has(i)
+	recent := func(a *Absence) bool { // Its interval is from before the outage. The series' own may since have had a scrape out of turn.
+		return a.To >= s.last-int64(s.gaps[0])-1 && a.Cause != Limited && a.series.has(i) && gap > a.interval*3/2
 	}
 	return s.interval() > oneRound && gap > s.interval()*3/2+long &&
 		(slices.ContainsFunc(p.absences, recent) || slices.ContainsFunc(r.noted, recent))

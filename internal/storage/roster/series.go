@@ -114,6 +114,12 @@ func (s *series) keepsTime(gap int64) bool {
 	return interval == 0 || (gap+jitter(interval))%interval <= 2*jitter(interval)
 }
 
+// returnsToSchedule reports whether a gap is short only because the sample before it was late. A scraper that has been
+// held up scrapes at once, and then at its usual times.
+func (s *series) returnsToSchedule(gap int64) bool {
+	return s.gaps[0] > s.gaps[1] && gap < int64(s.gaps[1]) && s.keepsTime(int64(s.gaps[0])+gap)
+}
+
 // skips reports whether a gap before the series' next sample means that some are missing. A long one does. A
 // short one does only if it keeps to a schedule, since a sender that merely drifts has left nothing out.
 func (s *series) skips(gap, long int64) bool {
