@@ -16,6 +16,11 @@ type hole struct {
 	plain         bool // two or more are missing, and those before came on schedule
 }
 
+// plainlyHas reports whether a scrape was surely due by t, and is missing.
+func (h hole) plainlyHas(t int64) bool {
+	return h.plain && h.after+workload.Interval < t && t < h.before
+}
+
 // holes are known only once the dumps have been read. Pushers skip nothing.
 func (p *history) holes() (all []hole) {
 	if p.Pushes {
@@ -65,8 +70,8 @@ func (c *checker) gaps(a *answer) {
 			continue
 		}
 		for _, h := range p.gaps {
-			for t := a.grid.start; h.plain && t <= a.grid.end; t += max(a.grid.step, 1) {
-				if h.after+workload.Interval < t && t < h.before && !c.failed(p, h) {
+			for t := a.grid.start; t <= a.grid.end; t += max(a.grid.step, 1) {
+				if h.plainlyHas(t) && !(a.isAboutUp() && c.failed(p, h)) {
 					c.broke(Named, a.Sent, "%s: %s is counted complete at %d, but has no scrape from %d to %d", a, p.ID, t, h.after, h.before)
 				}
 			}

@@ -36,7 +36,9 @@ func (c *checker) withheld(a *answer) {
 	}
 	for key, s := range a.got {
 		for t := range s.points {
-			surelyLacks := func(p *history) bool { return a.through[p.ID] < t-workload.Interval }
+			surelyLacks := func(p *history) bool {
+				return a.through[p.ID] < t-workload.Interval || slices.ContainsFunc(p.gaps, func(h hole) bool { return h.plainlyHas(t) })
+			}
 			if a.underCovered(s.labels, surelyLacks) || a.withholds(s.labels, t) {
 				c.broke(Withheld, a.Sent, "%s: %s is shown at %d, though %v are absent", a, key, t, a.through)
 				return
@@ -85,7 +87,7 @@ func (a *answer) underCovered(group labels.Labels, lacks func(*history) bool) bo
 		}
 	}
 	switch coverage := a.param("min_coverage", 0.9); {
-	case lacking == 0 || coverage == 0 || strings.Contains(a.expr.String(), "(up{"):
+	case lacking == 0 || coverage == 0 || a.isAboutUp():
 		return false
 	case lacking == all || coverage == 1:
 		return true
@@ -93,6 +95,8 @@ func (a *answer) underCovered(group labels.Labels, lacks func(*history) bool) bo
 		return lacking > 1 && (all-lacking)/all < coverage
 	}
 }
+
+func (a *answer) isAboutUp() bool { return strings.Contains(a.expr.String(), "(up{") }
 
 func (a *answer) hasGap(id string) bool {
 	return slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.ID == id && (p.State == record.Gap || p.State == record.Failing) })

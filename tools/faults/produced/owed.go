@@ -120,7 +120,7 @@ func (c *check) wasLate(s *Series, hole span) bool {
 	due := hole.from + s.Every
 	if first == 0 {
 		due = hole.from
-	} else if first > 1 { // An export out of turn, as at a shutdown, may be taken for a shorter interval.
+	} else if first > 1 && !s.Scraped { // An export out of turn, as at a shutdown, may be taken for a shorter interval.
 		due = min(due, 2*hole.from-s.samples[first-2].t)
 	}
 	// A usual delay takes a few samples to learn.
