@@ -95,4 +95,5 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [real-machines](real-machines.md): power loss and partitions on separate machines
 - [final-check](final-check.md): the checks repeated after the last fixes
 - [seeds](seeds.md): what forty times as many seeds found once the rewritten parts met
+- [fault-check-2](fault-check-2.md): the independent check after the log, the roster and the summaries were rewritten
 - [bugs](bugs.md): each bug that mattered, how it was found, and its fix

@@ -591,3 +591,8 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 ## A selector with thousands of wildcards outlasted its timeout
 
 **Found** by [the hostile queries](request-budget.md). **Fixed** in part: one that could follow more than 1,000 wildcards at once is refused. A list such as `web-1.*|web-2.*` may be of any length, since few of its items fit one value.
+## A collector that thawed was given gaps that it did not have
+
+**Found** by the scenario `stragglers`. A scraper that thaws scrapes at once, and then on its schedule, which may be a second later. That second was taken for the interval,
+so the next one or two ordinary scrapes counted as gaps, and their steps were withheld for good.
+**Fixed**: a gap that only brings a collector back to its schedule is not learned, and a second outage is measured by the interval from before the first.

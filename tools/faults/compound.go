@@ -14,6 +14,7 @@ var ofCompounds = []scenario{
 	{name: "storm-kill", about: "a server is killed in write-storm, and catches up in it", script: stormKill, demands: oneServerLost},
 	{name: "many-storm-kill", about: "likewise, on five", script: stormKill, servers: 5, shards: 10, demands: oneOfManyLost},
 	{name: "backup", about: "a server of four is killed during a backup, which five empty ones then restore", script: backUp, servers: 4, demands: oneOfManyLost},
+	{name: "gateway-reads", about: "clients ask the gateways too, while servers are killed, frozen and cut off", script: gatewayReads, demands: oneOfManyLost, needsRoot: true},
 	{name: "pair", about: "a pair of Prometheus servers fails over as a server is killed, and back as one is frozen", script: pair, servers: 4, demands: oneOfManyLost},
 }
 
@@ -74,4 +75,17 @@ func pair(s *stage) {
 		s.Resume(s.Servers[2])
 		s.wait(10)
 	})
+}
+
+// gatewayReads counts the gateways among the servers, of which only one at a time may be silent.
+func gatewayReads(s *stage) {
+	for _, gateway := range s.gateways {
+		s.load.Enlist(gateway)
+	}
+	for server, harm := range []fault{killed, cutOff, frozen} {
+		end := harm(s, server)
+		s.wait(15)
+		end()
+		s.wait(10)
+	}
 }

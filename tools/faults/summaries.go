@@ -32,6 +32,7 @@ func frozen(s *stage, server int) func() {
 	return func() { s.Resume(s.Servers[server]) }
 }
 
+// cutOff takes all traffic from the second server. Any other keeps the log, so it stays current but cannot exchange summaries.
 func cutOff(s *stage, server int) func() {
 	if one := s.Servers[server : server+1]; server == 1 {
 		s.Separate(rig.Everything, one, s.rest(server))
