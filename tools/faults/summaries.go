@@ -34,7 +34,8 @@ func frozen(s *stage, server int) func() {
 
 // cutOff takes all traffic from the second server. Any other keeps the log, so it stays current but cannot exchange summaries.
 func cutOff(s *stage, server int) func() {
-	if one := s.Servers[server : server+1]; server == 1 {
+	one := s.Servers[server : server+1]
+	if server == 1 {
 		s.Separate(rig.Everything, one, s.rest(server))
 	} else {
 		s.Separate(rig.HTTP, one, slices.Concat(s.Servers[:server], s.Servers[server+1:]))
