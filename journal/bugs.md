@@ -596,3 +596,7 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 **Found** by the scenario `stragglers`. A scraper that thaws scrapes at once, and then on its schedule, which may be a second later. That second was taken for the interval,
 so the next one or two ordinary scrapes counted as gaps, and their steps were withheld for good.
 **Fixed**: a gap that only brings a collector back to its schedule is not learned, and a second outage is measured by the interval from before the first.
+## A replica skipped what a later build had written
+
+**Found** by reading, for [upgrades](upgrades.md). A batch or a record of a later version was skipped as if it were damaged, though other replicas applied it, and a collector that sent one was told to drop it.
+**Fixed**: the replica stops, and a server refuses such a request whole.

@@ -9,7 +9,7 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 
 	"github.com/spf13/cobra"
 )
@@ -52,7 +52,7 @@ func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
 		name = info.Main.Version
 	}
-	return fmt.Sprintf("%s, format %d", name, apiv1.Format)
+	return fmt.Sprintf("%s, formats %d and %d", name, format.Oldest(), format.Newest())
 }
 
 // arguments accepts from least to most arguments, or any number from least if most is negative.

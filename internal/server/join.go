@@ -19,7 +19,7 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/server/api"
-	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 )
 
 // joinTimeout is how long a new server tries to reach its cluster.
@@ -36,7 +36,7 @@ func Join(ctx context.Context, cfg Config, addresses []string, log *slog.Logger)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return reply, fmt.Errorf("the other servers cannot reach this one at %s; say where with --advertise", self.Addr)
 	}
-	joiner := api.Joiner{Format: apiv1.Format, Name: self.Name}
+	joiner := api.Joiner{Format: format.Newest(), Name: self.Name}
 	if joiner.LogAddr, err = logAddr(self.Addr); err != nil {
 		return reply, err
 	}

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/server/api"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -84,23 +85,26 @@ func (s *server) peersIn(state apiv1.State) (peers []api.Peer) {
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Stance: s.stance(), Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
 	for _, m := range members {
+		state, stance := s.standingOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
-			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: s.stateOf(m.Name), Joining: m.Joining, Leaving: m.Leaving,
+			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: state, Joining: m.Joining, Leaving: m.Leaving,
+			NewestFormat: stance.Newest, HoldsFormat: stance.Holds,
 		})
 	}
 	return status
 }
 
-func (s *server) stateOf(member string) apiv1.State {
+func (s *server) standingOf(member string) (apiv1.State, format.Stance) {
 	if member == s.cfg.Name {
-		return s.state()
+		return s.state(), s.stance()
 	}
 	if p := s.members.peer(member); p != nil {
-		return p.seen.Load().state
+		seen := p.seen.Load()
+		return seen.state, seen.stance
 	}
-	return apiv1.Unreachable
+	return apiv1.Unreachable, format.Stance{}
 }
 
 // warmUp follows a server that has just started until it is ready for the first time.
@@ -113,6 +117,7 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 		}
 	}
 	s.served.Store(true)
+	s.reviewFormat()
 	s.log.Info("caught up with the log", "took", time.Since(began))
 
 	version := b.Control.Plan().Version

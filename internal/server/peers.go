@@ -12,6 +12,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -34,6 +35,7 @@ type peer struct {
 type sighting struct {
 	state   apiv1.State
 	holding int // shards
+	stance  format.Stance
 	alive   context.Context
 	lose    context.CancelFunc
 }
@@ -46,16 +48,16 @@ func (c Config) newPeer(m Member) *peer {
 
 func unreachable() *sighting {
 	alive, lose := context.WithCancel(context.Background())
-	return &sighting{apiv1.Unreachable, 0, alive, lose}
+	return &sighting{apiv1.Unreachable, 0, format.Stance{}, alive, lose}
 }
 
 // probe asks the peer for its state and its time. The only error is that it disagrees with our settings.
 func (p *peer) probe(ctx context.Context, ours apiv1.Settings, c *clock.Clock) (err error) {
 	last, asked := p.seen.Load(), time.Now()
 	if d, ok := p.directory(ctx); ok {
-		if err = cmp.Or(sameFormat(d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
+		if err = cmp.Or(format.Check(format.Newest(), d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
-			p.seen.Store(&sighting{d.State, d.Owned, last.alive, last.lose})
+			p.seen.Store(&sighting{d.State, d.Owned, d.Stance, last.alive, last.lose})
 			return nil
 		}
 	}
@@ -85,6 +87,7 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 	answered, missed := time.Now(), false
 	for warned := false; pause.For(ctx, probeEvery); {
 		err := p.probe(ctx, s.cfg.Settings, s.clock)
+		s.reviewFormat()
 		if p.seen.Load().state != apiv1.Unreachable {
 			if missed {
 				s.log.Info("a peer answers again", "peer", p.Name, "after", time.Since(answered))

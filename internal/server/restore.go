@@ -11,6 +11,7 @@ import (
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 )
 
 // A restore keeps no state of its own. The log is founded as if it had been trimmed up to the backup,
@@ -34,8 +35,8 @@ func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
 		return nil, nil, fmt.Errorf("cannot --restore: %w; a cluster that has been restored needs the flag no more", err)
 	}
 	whose, theirs := "the backup in "+c.Restore, apiv1.Settings{ProducerLabel: b.ProducerLabel, Shards: b.Shards}
-	if b.Format < oldestBackupFormat || b.Format > apiv1.Format {
-		return nil, nil, sameFormat(b.Format, whose)
+	if b.Format < oldestBackupFormat || b.Format > format.Newest() {
+		return nil, nil, format.Check(format.Newest(), b.Format, whose)
 	}
 	if err := agree(c.Settings, theirs, whose); err != nil {
 		return nil, nil, err

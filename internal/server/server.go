@@ -50,6 +50,7 @@ type server struct {
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
 
+	format     clusterFormat
 	backend    atomic.Pointer[api.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
 	backfilled atomic.Bool
@@ -77,12 +78,13 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	lock, err := cfg.lockFolder()
+	lock, folderFormat, err := cfg.lockFolder()
 	if err != nil {
 		return err
 	}
 	defer lock.Release()
 	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), registry: prometheus.NewRegistry()}
+	s.format.current.Store(int64(folderFormat))
 	s.memory.Size, s.memory.Requests = cfg.Memory, s.requestBytes
 	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
 		return err
@@ -95,7 +97,7 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return fmt.Errorf("%w; stop what uses the address, or choose another --listen", err)
 	}
 	defer listener.Close()
-	if err := cfg.markFolder(); err != nil {
+	if err := cfg.markFolder(folderFormat); err != nil {
 		return fmt.Errorf("cannot write to --dir: %w", err)
 	}
 	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards, "memory", cfg.Memory>>20<<20)

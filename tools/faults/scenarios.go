@@ -20,6 +20,7 @@ type scenario struct {
 	demands         record.Demands
 	servers, shards int      // 3 and 8, if 0
 	flags           []string // for the servers
+	behind          int      // how many formats the build lacks that all processes begin on
 	short           bool
 	needsRoot       bool
 	smallDisks      bool
@@ -33,7 +34,7 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
+var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofUpgrades, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{

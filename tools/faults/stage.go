@@ -31,7 +31,8 @@ type stage struct {
 	record *record.Writer
 
 	vouch, dir        string
-	port              int // of the cluster to start; 0 if it runs elsewhere
+	builds            []string // see buildOlder
+	port              int      // of the cluster to start; 0 if it runs elsewhere
 	long, isolated    bool
 	servers, gateways []string // at the start
 	fleet             []workload.Producer
@@ -44,7 +45,7 @@ func newFleet(hosts, pushers int) []workload.Producer {
 }
 
 func play(ctx context.Context, args []string) error {
-	s := &stage{ctx: ctx, fleet: newFleet(9, 6)}
+	s := &stage{ctx: ctx}
 	flags := flag.NewFlagSet(playCommand, flag.ExitOnError)
 	flags.StringVar(&s.vouch, "vouch", "", "")
 	flags.StringVar(&s.dir, "dir", "", "")
@@ -56,6 +57,13 @@ func play(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	if err := s.buildOlder(chosen[0].behind); err != nil {
+		return err
+	}
+	for _, older := range s.builds[1:] {
+		defer os.Remove(older)
+	}
+	s.vouch, s.fleet = s.builds[chosen[0].behind], newFleet(9, 6)
 	s.servers, s.gateways = rig.Addresses(s.port, cmp.Or(chosen[0].servers, 3))
 	return s.perform(chosen[0])
 }

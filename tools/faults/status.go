@@ -8,6 +8,7 @@ import (
 
 // A status is what a server says of the cluster. Scripts use it to aim their faults, and checks never do.
 type status struct {
+	Format    int
 	Placement placement
 	Log       struct{ Streams []stream }
 }

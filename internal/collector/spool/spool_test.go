@@ -153,7 +153,7 @@ func TestASpoolOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 	paths, _ := segmentFiles(t, dir)
 	newer := (&batch.Batch{Producer: "newer"}).AppendTo(nil)
-	newer[0]++
+	newer[0] = 99
 	// Opening would delete the first file as damaged, and the second as beyond the limit.
 	want := map[string][]byte{paths[0]: []byte("torn"), paths[2]: encodeRecord(newer, batch.Span{To: 10})}
 	want[paths[1]], _ = os.ReadFile(paths[1])
@@ -163,7 +163,7 @@ func TestASpoolOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 		}
 	}
 	_, err := Open(dir, 8, now, slog.New(slog.DiscardHandler))
-	if err == nil || !strings.Contains(err.Error(), "has format 4 and this program reads 3") || !strings.Contains(err.Error(), "delete "+dir) {
+	if err == nil || !strings.Contains(err.Error(), "has version 99 and this program reads") || !strings.Contains(err.Error(), "delete "+dir) {
 		t.Errorf("Open returned %v", err)
 	}
 	for path, content := range want {

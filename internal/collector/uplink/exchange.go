@@ -9,10 +9,12 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -143,6 +145,7 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 	}
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
 	u.tellSkew(req.Header)
+	req.Header[format.Header] = []string{strconv.Itoa(u.writes())}
 	u.counters.requests.Add(1)
 	sent := time.Now()
 	resp, err := u.client.Do(req)
@@ -152,6 +155,7 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
 	u.hearStatus(resp.StatusCode, reply)
+	u.hearFormat(resp.Header)
 	switch {
 	case err != nil:
 		return nil, err

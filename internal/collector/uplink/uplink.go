@@ -47,6 +47,8 @@ type Uplink struct {
 	turnover atomic.Int64  // of the cluster, when it listed its servers
 	outdated chan struct{} // it has grown since
 
+	clusterFormat atomic.Int64 // 0 until it is heard
+
 	retention atomic.Int64
 	denial    atomic.Pointer[denial]
 	counters  counters
@@ -95,6 +97,7 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 		producer, _ := batch.ProducerOf(encoded[0])
 		u.servers.serve(producer)
 	}
+	encoded = u.forCluster(encoded)
 	verdicts := make([]batch.Verdict, 0, len(encoded))
 	for len(encoded) > 0 {
 		o := newOrder(encoded)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -23,6 +25,9 @@ func (a *API) batches(c *call) error {
 	encoded, err := batch.SplitRequest(c.body)
 	if err != nil {
 		return badRequest("cannot read the batches: %v", err)
+	}
+	if err := a.checkFormat(c, encoded); err != nil {
+		return refusal.New(refusal.Unavailable, "%v", err)
 	}
 	// A gateway that has turned senders away says so. One host may not keep the others from being declared absent.
 	if strings.Contains(c.r.URL.RawQuery, "refusing") && access.GrantOf(c.r.Context()).Has(access.Write) {
@@ -41,6 +46,27 @@ func (a *API) batches(c *call) error {
 	a.metrics.batches.Observe(time.Since(began).Seconds())
 	return nil
 }
+
+// checkFormat keeps from the log what a replica might not read. It fails a request whole, so that the collector keeps its samples.
+func (a *API) checkFormat(c *call, encoded [][]byte) error {
+	cluster := a.Node.Format()
+	tellFormat(c, cluster)
+	if written, err := strconv.Atoi(c.r.Header.Get(format.Header)); err == nil {
+		if written < cluster {
+			a.metrics.oldFormat.Inc()
+		}
+		if err := format.CheckWriter(cluster, written); err != nil {
+			return err
+		}
+	}
+	// What is newer than this server too cannot reach the log, and gets a verdict of its own.
+	if slices.ContainsFunc(encoded, func(b []byte) bool { return !batch.Fits(b, cluster) && batch.Fits(b, format.Newest()) }) {
+		return format.CheckWriter(cluster, format.Newest())
+	}
+	return nil
+}
+
+func tellFormat(c *call, cluster int) { c.w.Header()[format.Header] = []string{strconv.Itoa(cluster)} }
 
 // submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
 // with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.

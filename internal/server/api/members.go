@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -15,7 +16,7 @@ const JoinPath = "/internal/v1/join"
 
 // A Joiner is a server that asks to become a member.
 type Joiner struct {
-	Format  int    `json:"format"`
+	Format  int    `json:"format"` // the newest that it knows
 	Name    string `json:"name"`
 	LogAddr string `json:"log_addr"`
 }
@@ -76,8 +77,8 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	if err := c.decode(&j); err != nil {
 		return err
 	}
-	if j.Format != apiv1.Format {
-		return badRequest("the cluster has format %d, and %s has %d; run the cluster's version of Vouch there", apiv1.Format, j.Name, j.Format)
+	if err := format.Check(j.Format, a.Node.Format(), "the cluster"); err != nil {
+		return badRequest("%v", err)
 	}
 	joined, err := b.Log.Join(ctx, placement.Member{Name: j.Name, Addr: j.LogAddr})
 	if err != nil {

@@ -15,6 +15,7 @@ type metrics struct {
 	failures  *prometheus.CounterVec
 	forwarded prometheus.Counter
 	batches   prometheus.Histogram
+	oldFormat prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) metrics {
@@ -28,6 +29,9 @@ func newMetrics(r prometheus.Registerer) metrics {
 		}, []string{"reason"}),
 		forwarded: with.NewCounter(prometheus.CounterOpts{
 			Name: "vouch_forwarded_requests_total", Help: "Requests that a peer answered in this server's place.",
+		}),
+		oldFormat: with.NewCounter(prometheus.CounterOpts{
+			Name: "vouch_old_format_requests_total", Help: "Requests from collectors that write an older format than the cluster's.",
 		}),
 		batches: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "vouch_submit_seconds", Help: "Time from a collector's request to its verdicts.", Buckets: buckets,

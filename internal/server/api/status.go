@@ -11,7 +11,6 @@ import (
 
 func (a *API) status(c *call) error {
 	status := a.Node.Status()
-	status.Format = apiv1.Format
 	if b := a.Node.Backend(); b != nil {
 		status.Placement, status.History = placementOf(b, status), b.Log.History().String()
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
@@ -26,7 +25,7 @@ func (a *API) status(c *call) error {
 
 func (a *API) describe() apiv1.Directory {
 	status := a.Node.Status()
-	d, places := apiv1.Directory{Settings: status.Settings, Format: apiv1.Format, Turnover: status.Turnover}, map[string]int{}
+	d, places := apiv1.Directory{Settings: status.Settings, Stance: status.Stance, Turnover: status.Turnover}, map[string]int{}
 	for _, s := range status.Servers {
 		if !s.Joining && !s.Leaving {
 			places[s.Name], d.Servers = len(d.Servers), append(d.Servers, s.URL)
@@ -57,6 +56,7 @@ func (a *API) directory(c *call) error {
 		d.Clock.Hosts = a.Clock.OwnHosts()
 	}
 	tellTime(c, d.Clock)
+	tellFormat(c, d.Format)
 	return c.sendJSON(d)
 }
 

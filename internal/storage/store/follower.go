@@ -13,6 +13,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const readBackoff = 200 * time.Millisecond
@@ -114,9 +115,13 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 }
 
 // applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
+// What a later build wrote is different: the others apply it, so this replica must stop.
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.decode(e.Data)
+	if errors.Is(err, format.ErrNewer) {
+		return err
+	}
 	if slices.Contains(f.breaks, e.Position-1) {
 		f.core.Restored(r.time)
 	}
@@ -157,7 +162,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 }
 
 func (f *follower) admit(encoded []byte) (d decision, err error) {
-	if err := f.batch.Decode(encoded); err != nil {
+	if err := f.batch.Decode(encoded); errors.Is(err, format.ErrNewer) {
+		return d, err
+	} else if err != nil {
 		return decision{verdict: invalid(err)}, nil
 	}
 	d.verdict, d.after, err = f.core.Admit(&f.batch)

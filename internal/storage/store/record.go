@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/format"
 )
 
 // A record is one entry of a shard's log. A field is a uvarint length and that many bytes.
@@ -65,6 +67,9 @@ func (r *record) appendHeader(dst []byte) []byte {
 // decode reuses r's memory. The batches alias src.
 func (r *record) decode(src []byte) error {
 	*r = record{batches: r.batches[:0]}
+	if len(src) > 0 && src[0] == recordVersion+1 {
+		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
+	}
 	if len(src) < fixedHeader || src[0] != recordVersion {
 		return errBadRecord
 	}

@@ -1,7 +1,10 @@
 // Package apiv1 has the bodies of the HTTP API's requests and replies, so that a client need not import a server.
 package apiv1
 
-import "vouch/internal/clock"
+import (
+	"vouch/internal/clock"
+	"vouch/internal/wire/format"
+)
 
 // Settings are what every server of a cluster must agree on, for as long as it holds data.
 type Settings struct {
@@ -12,11 +15,6 @@ type Settings struct {
 // RefusedHeader gives the reason of a server's own refusal, so that a gateway need not read the reply to see
 // whether another server may do better.
 const RefusedHeader = "Vouch-Refused"
-
-// Format covers all that servers exchange, or keep in their folders, without a version of its own: the
-// log's records, the plan's and the rules' streams, the placement, and the requests between servers.
-// Raise it when one of those changes in a way that the last version would misread.
-const Format = 3
 
 // State is how far a server is from answering well.
 type State string
@@ -34,7 +32,7 @@ const (
 // Status is the cluster as one server sees it: the data of /api/v1/status/cluster.
 type Status struct {
 	Settings
-	Format   int            `json:"format"`
+	format.Stance
 	Replicas int            `json:"replicas"` // of each acknowledged sample in the log
 	Self     string         `json:"self"`
 	Servers  []ServerStatus `json:"servers"`
@@ -59,6 +57,9 @@ type ServerStatus struct {
 	URL   string `json:"url"`
 	State State  `json:"state"`
 
+	NewestFormat int  `json:"newest_format,omitempty"` // if it can be reached
+	HoldsFormat  bool `json:"holds_format,omitempty"`
+
 	Joining bool `json:"joining,omitempty"`
 	Leaving bool `json:"leaving,omitempty"`
 }
@@ -66,8 +67,8 @@ type ServerStatus struct {
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
+	format.Stance
 	Retention Duration `json:"retention,omitzero"`
-	Format    int      `json:"format"`
 	Servers   []string `json:"servers"`          // but for those that are joining or leaving
 	Owners    [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
 	Turnover  int      `json:"turnover"`         // see batch.TurnoverHeader

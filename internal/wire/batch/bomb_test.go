@@ -10,10 +10,12 @@ import (
 
 func TestACompressionBombIsRefusedUninflated(t *testing.T) {
 	f := func(name string, claimed uint64, inflated int) {
-		encoded := new(Batch).AppendTo(nil)
-		encoded = binary.AppendUvarint(encoded[:len(encoded)-2], claimed) // in place of its empty block of partials
+		encoded := (&Batch{Partials: []Partials{{}}}).AppendTo(nil)
+		const block, rest = 2, 9 // the bytes of its empty view list, and of what follows that
+		encoded = binary.AppendUvarint(encoded[:len(encoded)-block-rest], claimed)
 		partial := append(make([]byte, 16), 0, 0, 0)
 		encoded = appendBytes(encoded, compressor.EncodeAll(bytes.Repeat(partial, inflated/len(partial)), nil))
+		encoded = append(encoded, make([]byte, rest)...)
 
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/format"
 )
 
 // MaxBytes bounds one encoded batch. A sender splits whatever comes out larger.
@@ -15,8 +16,8 @@ const MaxBytes = 4 << 20
 // any change of format needs a new one.
 const version = 3
 
-// Earlier versions are still read, so that an upgraded collector can send its spool. The first had no
-// streams. It and the second had one block of partials, which is passed over.
+// Earlier versions are still read, so that an upgraded collector can send its spool, and the second is still
+// written. The first had no streams. Both had one block of partials, which is left empty and passed over.
 const firstVersion, secondVersion = 1, 2
 
 // verdictsVersion leads every list of verdicts.
@@ -36,8 +37,11 @@ const importedPush = Retire + 2
 //	for each step with partials: step | block(view list) | its digest | rows
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
-func (b *Batch) AppendTo(dst []byte) []byte {
-	dst = appendBytes(append(dst, version), b.Producer)
+func (b *Batch) AppendTo(dst []byte) []byte { return b.appendIn(dst, format.Newest()) }
+
+func (b *Batch) appendIn(dst []byte, f int) []byte {
+	v := min(b.oldestVersion(), versionIn(f))
+	dst = appendBytes(append(dst, v), b.Producer)
 	switch {
 	case b.Imported:
 		dst = append(dst, byte(importedPush))
@@ -59,6 +63,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 		dst = binary.AppendVarint(dst, t)
 	}
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
+	if v == secondVersion {
+		return append(dst, 0, 0)
+	}
 	return appendPartials(dst, b.Partials)
 }
 
@@ -140,8 +147,10 @@ func readHeader(r *codec.Decoder) Header {
 }
 
 func readVersion(r *codec.Decoder) {
-	if v := r.Byte(); v < firstVersion || v > version {
-		r.Fail(fmt.Errorf("it has format %d and this program reads %d; upgrade the older side", v, version))
+	if v, known := r.Byte(), versionIn(format.Newest()); v > known {
+		r.Fail(fmt.Errorf("it has version %d and this program reads %d; %w", v, known, format.ErrNewer))
+	} else {
+		r.Require(v >= firstVersion)
 	}
 }
 

@@ -17,7 +17,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"vouch/internal/wire/format"
 )
 
 var awkward = []float64{
@@ -116,8 +118,9 @@ func TestTheFormatIsStable(t *testing.T) {
 	b.Samples.Add(labels.FromStrings("a", "b"), []promql.FPoint{{T: 1000, F: 1.5}, {T: 2000, F: math.Inf(1)}}, nil)
 	const first = "01016802020385998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020407000000"
 	const second = "0201680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000020101"
-	const want = "0301680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000"
-	for _, earlier := range []string{first, second} {
+	const third = "0301680202030085998b0ccb85a58f171c330879dda51a000501016101620102d00fd00f00f10107000000000000f07f000000904e01020400070000"
+	want := "02" + third[2:] + "00" // It has no partials.
+	for _, earlier := range []string{first, second, third} {
 		var old Batch
 		if encoded, _ := hex.DecodeString(earlier); old.Decode(encoded) != nil || fmt.Sprintf("%x", old.AppendTo(nil)) != want {
 			t.Errorf("version %s is read as %+v", earlier[:2], old)
@@ -125,6 +128,20 @@ func TestTheFormatIsStable(t *testing.T) {
 	}
 	if got := fmt.Sprintf("%x", b.AppendTo(nil)); got != want {
 		t.Fatalf("encoded as %s, want %s", got, want)
+	}
+}
+
+func TestABatchLosesOnlyItsPartialsToAnOlderFormat(t *testing.T) {
+	const older = format.Partials - 1
+	for seed := range uint64(100) {
+		b := randomBatch(rand.New(rand.NewPCG(seed, 0)))
+		b.Partials = []Partials{{Step: 15_000, Digest: 1, Rows: []byte{1}}}
+		encoded := b.AppendTo(nil)
+		b.Partials = nil
+		got := Rewrite(encoded, older)
+		if Fits(encoded, older) || !Fits(got, older) || !bytes.Equal(got, b.AppendTo(nil)) || !bytes.Equal(Rewrite(encoded, format.Partials), encoded) {
+			t.Fatalf("seed %d: %x was rewritten as %x", seed, encoded, got)
+		}
 	}
 }
 

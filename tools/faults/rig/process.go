@@ -14,8 +14,9 @@ import (
 
 // A Process is a server or a collector, through all its restarts.
 type Process struct {
-	Name string
-	URL  string // if it listens
+	Name   string
+	URL    string // if it listens
+	Binary string // that it is next started from
 
 	args  []string
 	dir   string
@@ -44,18 +45,27 @@ func (p *Process) Excuse() { p.excused.Store(true) }
 func (r *Rig) Start(processes ...*Process) {
 	for _, p := range processes {
 		if !p.Running() {
-			r.try(r.start(p))
+			r.try(r.start(p, false))
 		}
 	}
 }
 
-func (r *Rig) start(p *Process) error {
+// StartExcused starts a process that is meant to exit with an error.
+func (r *Rig) StartExcused(p *Process) { r.try(r.start(p, true)) }
+
+// Log is all that the process has written, through all its restarts.
+func (p *Process) Log() string {
+	text, _ := os.ReadFile(p.dir + ".log") // There is none before its first start.
+	return string(text)
+}
+
+func (r *Rig) start(p *Process, excused bool) error {
 	log, err := os.OpenFile(p.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(r.vouch, p.args...)
+	cmd := exec.Command(p.Binary, p.args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "GOTRACEBACK=crash")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
@@ -67,7 +77,7 @@ func (r *Rig) start(p *Process) error {
 		return err
 	}
 	p.cmd, p.ended = cmd, make(chan struct{})
-	p.excused.Store(false)
+	p.excused.Store(excused)
 	go r.watch(p, cmd, p.ended)
 	return nil
 }

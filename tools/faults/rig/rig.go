@@ -51,7 +51,7 @@ func (r *Rig) AddCollector(name string, host workload.Producer, targets string, 
 }
 
 func (r *Rig) add(name string, args ...string) *Process {
-	p := &Process{Name: name, dir: filepath.Join(r.dir, name), group: firstGroup + uint32(len(r.all))}
+	p := &Process{Name: name, Binary: r.vouch, dir: filepath.Join(r.dir, name), group: firstGroup + uint32(len(r.all))}
 	p.args = append(args, "--dir", p.dir)
 	r.all = append(r.all, p)
 	return p

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/wire/format"
+)
+
+// A clusterFormat is the format that this server may write. It is in the folder before anyone hears of it.
+type clusterFormat struct {
+	current atomic.Int64
+
+	raising sync.Mutex // guards the rest, and the identity's file
+	warned  bool
+}
+
+// Format implements api.Node.
+func (s *server) Format() int { return int(s.format.current.Load()) }
+
+func (s *server) stance() format.Stance {
+	return format.Stance{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat}
+}
+
+// reviewFormat raises the format if it is time. Until this server has caught up, it may not know of every member.
+func (s *server) reviewFormat() {
+	if s.Format() == format.Newest() || !s.served.Load() {
+		return
+	}
+	s.format.raising.Lock()
+	defer s.format.raising.Unlock()
+	var others []format.Stance
+	for _, p := range s.members.others() {
+		others = append(others, p.seen.Load().stance)
+	}
+	agreed := format.Agree(s.stance(), others)
+	if agreed == s.Format() {
+		return
+	}
+	if err := s.cfg.markFolder(agreed); err == nil {
+		s.format.current.Store(int64(agreed))
+		s.log.Info("every server knows the newest format, and the cluster is now in it", "format", agreed)
+	} else if !s.format.warned {
+		s.format.warned = true
+		s.log.Warn("cannot write down the cluster's new format; still trying", "err", err)
+	}
+}

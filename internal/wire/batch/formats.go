@@ -1,0 +1,36 @@
+package batch
+
+import "vouch/internal/wire/format"
+
+// versionIn is the newest version of a batch that a format has.
+func versionIn(f int) byte {
+	if f < format.Partials {
+		return secondVersion
+	}
+	return version
+}
+
+// oldestVersion is the first that can hold the batch. Writing that one keeps spools, pushes and
+// probes the same bytes for the build before, so that only batches with partials ever need Rewrite.
+func (b *Batch) oldestVersion() byte {
+	if len(b.Partials) == 0 {
+		return secondVersion
+	}
+	return version
+}
+
+// Fits reports whether a cluster in a format can read an encoded batch, if it is a batch at all.
+func Fits(encoded []byte, f int) bool { return len(encoded) == 0 || encoded[0] <= versionIn(f) }
+
+// Rewrite returns an encoded batch as a cluster in a format can read it. It keeps every sample. It may lose
+// the partials, and the servers then compute them. What cannot be decoded is left for the server to refuse.
+func Rewrite(encoded []byte, f int) []byte {
+	if Fits(encoded, f) {
+		return encoded
+	}
+	var b Batch
+	if b.Decode(encoded) != nil {
+		return encoded
+	}
+	return b.appendIn(nil, f)
+}

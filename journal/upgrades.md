@@ -1,0 +1,50 @@
+# Upgrading a fleet one process at a time
+
+40,000 collectors and a dozen servers cannot be upgraded at once, yet servers of two formats refused each other, and a newer collector's samples were thrown away as invalid.
+Now the cluster is in one *format*, each build knows two, and nobody writes the newer until every server has said that it can read it.
+Under load, five servers and eleven collectors went from one build to the next with no wrong answer among 5,587, no lost sample, and no wait for an answer over 26 ms.
+
+## What each encoding did on a mismatch
+
+| encoding | before | now |
+| --- | --- | --- |
+| a batch, at the server's door | a verdict of `Invalid`, so **the collector dropped its samples** | the request is refused whole, the reply names the cluster's format, and the collector writes that |
+| a batch or a record, in a shard's log | **skipped by the replica that could not read it, and applied by the others** | that replica stops, and says why |
+| a probe for room | recognized by its exact bytes, so an older collector's was not | the same bytes in both formats |
+| a spool | an older collector would not start | the same bytes in both formats |
+| a server's folder, its probes, a join | the number had to be equal | either of the build's two |
+| a collector's plan | the collector sends no partials, and servers compute them | the same |
+| summaries, between servers and on disk | computed afresh | the same |
+| verdicts; the mesh; mirrors' reads and roster deltas; the roster's checkpoints; the raw store's manifest | an error | the same: formats 3 and 4 share them |
+| the plan's and the rules' logs | JSON: unknown fields are ignored, and an unreadable record is skipped | the same |
+
+The first two were the surprise. "Every node skips the same records" is true only while all run one build. They would have lost acknowledged samples on some replicas in the first rolling upgrade.
+
+## The choices
+
+None of these was decided by measuring, and only the chosen ones were built.
+
+- **One number, or a negotiation for each encoding.** Negotiating suits a connection, but not a log: a record is written by one server and read later by whichever owns the shard then.
+- **Where the number is kept.** The placement's Raft log is the obvious home. But a server that is alone has none that changes, and a server has to know whether it may open its folder before it opens the log.
+  The number only ever rises, and only after all have consented, so it needs no consensus. Each server keeps it in `server.json` and tells it in the probes that already run four times a second.
+  The price is a race: a server that is taken back to the old build in the instant after it consented. It then stops at its first probe or its first new record, and skips nothing.
+- **Who raises it.** The servers do, as in etcd, so that an upgrade has no last step to forget and a new cluster needs no special case. `--hold-format` gives those who want it the time to go back.
+- **An empty folder** begins in the build's older format, which is always safe to write. My first rule was that every server takes the highest format that it hears.
+  A build that had skipped a format would then have raised a cluster with old servers in it, so only a server that is in its *newest* format is believed.
+- **Where a collector adapts.** In one place, as batches leave, so that queues and spools need not know. A batch is first written in the oldest version that can hold it, which leaves only those with partials to be rewritten.
+
+## How it is tested
+
+Formats 3 and 4 really differ: 4 has version 3 of a batch, which carries partials. A linker flag makes a build of the same source that can neither read nor write it.
+The fault suite's `upgrade` and `upgrade-twice` begin on such builds, under the usual load and checks.
+
+| one run each | answers checked | from summaries | longest wait for an answer | for an ack |
+| --- | --- | --- | --- | --- |
+| `upgrade`: three collectors first; four servers; one goes back; the rest; one is refused on the old build, one wiped and one killed; the other collectors | 5,587 | 100% | 26 ms | 4.7 s |
+| `upgrade-twice`: a server that skips a format is refused; a forgotten collector is refused for over 15 s, is upgraded, and delivers its spool | 3,789 | 100% | 30 ms | 0.16 s |
+
+## What is not shown
+
+- Both builds come from one source, and no release has format 3. A change that forgets to raise the format is in both, and passes. From the next release on, the scenarios should begin on the last release's binary.
+- Only batches exist in two versions. Whoever first changes another encoding has to hand the cluster's format to its writer, and keep its old reader.
+- It was run with 5 servers and 15 producers, on one machine, without TLS.
