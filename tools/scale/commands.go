@@ -34,8 +34,9 @@ func hostFlags(f *flag.FlagSet) (*record.Run, func() host.Config) {
 	f.StringVar(&cfg.Dir, "dir", "hosts", "the `folder` for spools and logs; a host that finds its own there loads no history")
 	f.DurationVar(&cfg.History, "history", 30*time.Minute, "how much history to load; under an hour")
 	f.Int64Var(&cfg.Pace, "pace", 12, "how many `times` the live rate to load it at, if the cluster keeps up")
+	gateways := f.String("gateways", "", "the `URLs` of gateways, separated by commas, to push to in place of running collectors")
 	return run, func() host.Config {
-		cfg.Servers = *servers
+		cfg.Servers, cfg.Gateways = *servers, strings.FieldsFunc(*gateways, func(r rune) bool { return r == ',' })
 		return *cfg
 	}
 }
@@ -57,7 +58,7 @@ func hostsCommand(f *flag.FlagSet) func(context.Context) error {
 		}
 		cfg := config()
 		argv := []string{self, "host", "-servers", strings.Join(cfg.Servers, ",")}
-		for _, name := range []string{"scale", "seed", "history", "pace"} {
+		for _, name := range []string{"scale", "seed", "history", "pace", "gateways"} {
 			argv = append(argv, "-"+name, f.Lookup(name).Value.String())
 		}
 		return fleet.Machine{Dir: cfg.Dir, Hosts: run.Fleet().Hosts(*share)}.Supervise(ctx, argv, *spread)
@@ -110,6 +111,7 @@ func loadCommand(f *flag.FlagSet) func(context.Context) error {
 	cfg := load.Config{Progress: os.Stdout}
 	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start to begin")
 	f.DurationVar(&cfg.Timeout, "patience", 500*time.Millisecond, "how long a panel waits before it asks another server too")
+	f.Float64Var(&cfg.OneOffs, "one-offs", 70, "how many `queries` a second, at scale 1, are asked once and never again")
 	f.IntVar(&cfg.Checks, "checks", 2000, "about how many `answers` all machines draw uniformly; more are drawn near faults")
 	return func(ctx context.Context) error {
 		cfg.Run, cfg.Servers, cfg.Share = *run, *servers, *share

@@ -32,7 +32,22 @@ func TestMain(m *testing.M) {
 // TestASmallFleet runs twelve hosts as if on two machines, through every event, and then spoils
 // the record in each way that the checker should notice.
 func TestASmallFleet(t *testing.T) {
-	c := harness.Up(t, "--nodes", "1", "--gateways", "0")
+	t.Parallel()
+	runSmallFleet(t, harness.Up(t, "--nodes", "1", "--gateways", "0"), "0")
+}
+
+// TestASmallFleetThatPushes does the same through a gateway, with three one-off queries a second.
+func TestASmallFleetThatPushes(t *testing.T) {
+	t.Parallel()
+	r := runSmallFleet(t, harness.Up(t, "--nodes", "1"), "10000")
+	isExact := func(a record.Answer) bool { return a.Certificate.Source == "exact" && strings.Contains(a.Expr, "ms]") }
+	if !r.Ledgers[0].Pushes || !slices.ContainsFunc(r.Answers, isExact) {
+		t.Error("nobody pushed, or no one-off answer was checked")
+	}
+}
+
+// runSmallFleet has the hosts push if the cluster has gateways.
+func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Record {
 	dir, out := t.TempDir(), t.TempDir()
 	start := func(command string, flags ...string) *harness.Program {
 		return harness.Start(t, slices.Concat([]string{os.Args[0], command, "-scale", "0.0003"}, flags)...)
@@ -49,7 +64,7 @@ func TestASmallFleet(t *testing.T) {
 	}
 	shares := []string{"0/2", "1/2"}
 	for _, share := range shares {
-		start("hosts", "-servers", c.Query[0], "-share", share, "-dir", dir, "-history", "2m", "-pace", "30", "-spread", "0")
+		start("hosts", "-servers", c.Query[0], "-share", share, "-dir", dir, "-history", "2m", "-pace", "30", "-spread", "0", "-gateways", strings.Join(c.Push, ","))
 	}
 	finish(start("prepare", "-servers", c.Query[0]))
 
@@ -60,7 +75,7 @@ func TestASmallFleet(t *testing.T) {
 	programs := []*harness.Program{start("meter", append(run, "-server", c.Query[0], "-dir", filepath.Join(c.Dir, "server-0"))...)}
 	for _, share := range shares {
 		programs = append(programs,
-			start("load", append(run, "-servers", c.Query[0], "-share", share, "-checks", "400")...),
+			start("load", append(run, "-servers", c.Query[0], "-share", share, "-checks", "400", "-one-offs", oneOffs)...),
 			start("watch", append(run, "-servers", c.Query[0], "-share", share, "-dir", dir)...))
 	}
 	finish(programs...)
@@ -102,6 +117,7 @@ func TestASmallFleet(t *testing.T) {
 			}
 		}
 	})
+	return rep.Record
 }
 
 // A spoiler makes an answer of the kind that suits it wrong, in a way that one check must find.

@@ -3,11 +3,13 @@ package check
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/big"
 	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
@@ -136,6 +138,10 @@ func (p *producer) appendSeries(all []promql.Series, m *world.Metric, scrapes []
 	s, generation := p.Series(m), int64(-1)
 	for i, scrape := range scrapes {
 		if g := s.Generation(scrape); g != generation {
+			if p.ledger.Pushes && i > 0 {
+				old := &all[len(all)-1]
+				old.Floats = append(old.Floats, promql.FPoint{T: p.TimeOf(scrape), F: math.Float64frombits(value.StaleNaN)})
+			}
 			pairs := []string{"__name__", m.Name, "job", "host", "instance", p.Name, "region", p.Region, "depot", p.Depot, "service", p.Service}
 			generation = g
 			all = append(all, promql.Series{Metric: labels.FromStrings(append(pairs, s.Labels(g)...)...), Floats: make([]promql.FPoint, 0, len(scrapes)-i)})

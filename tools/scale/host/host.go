@@ -31,10 +31,11 @@ const (
 
 // Config says how a host runs.
 type Config struct {
-	Servers []string
-	Dir     string
-	History time.Duration // to be loaded at the first start
-	Pace    int64         // how many scrapes of history go into one
+	Servers  []string
+	Gateways []string // if there are any, the host has an agent that pushes to them, and no collector
+	Dir      string
+	History  time.Duration // to be loaded at the first start
+	Pace     int64         // how many scrapes of history go into one
 }
 
 const scrapeConfig = `global: {scrape_interval: %dms}
@@ -56,21 +57,25 @@ func Run(ctx context.Context, h world.Host, cfg Config) error {
 	if !fresh {
 		cfg.History = 0
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return err
-	}
 	link := newLink(h, log)
-	server := &http.Server{Handler: newExporter(h, cfg, log, link.acked.Load), ReadHeaderTimeout: time.Minute}
-
 	var wg sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer wg.Wait()
 	defer cancel()
-	defer server.Close()
-	wg.Go(func() { server.Serve(listener) }) // If it fails, the ledger shows the scrapes missed.
 	wg.Go(func() { link.replay(ctx) })
 	wg.Go(func() { obey(ctx, link) })
+	if len(cfg.Gateways) > 0 {
+		log.add(Pushes, 0)
+		return link.push(ctx, cfg)
+	}
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: newExporter(h, cfg, log, link.acked.Load), ReadHeaderTimeout: time.Minute}
+	defer server.Close()
+	wg.Go(func() { server.Serve(listener) }) // If it fails, the ledger shows the scrapes missed.
 
 	file := filepath.Join(cfg.Dir, "scrape.yml")
 	if err := os.WriteFile(file, fmt.Appendf(nil, scrapeConfig, world.Interval, listener.Addr(), h.Name, h.Region, h.Depot, h.Service), 0o644); err != nil {

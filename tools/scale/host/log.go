@@ -22,6 +22,7 @@ const (
 	Replied
 	Replayed
 	Started
+	Pushes // the host has an agent, and no collector
 )
 
 // An Entry is one record of a host's log.

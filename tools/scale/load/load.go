@@ -27,6 +27,7 @@ type Config struct {
 	Warmup   time.Duration // before the start; it is not measured
 	Timeout  time.Duration // after which a panel is sent to another server as well
 	Checks   int           // about how many answers the whole run draws uniformly
+	OneOffs  float64       // a second, at scale 1
 	Progress io.Writer
 }
 
@@ -59,6 +60,7 @@ func Run(ctx context.Context, cfg Config) *record.Record {
 	for i := cfg.Share.Index; i < len(l.dashboards); i += cfg.Share.Count {
 		refreshes.Go(func() { l.keepOpen(ctx, i, &refreshes) })
 	}
+	refreshes.Go(func() { l.askOneOffs(ctx, &refreshes) })
 	others.Go(func() { l.rollOut(during) })
 	others.Go(func() { l.probeRules(during) })
 	others.Go(func() { l.narrate(during) })

@@ -36,6 +36,7 @@ const (
 // What it keeps histograms of. Times are in seconds.
 const (
 	Dashboard    = "dashboard"
+	OneOff       = "one-off query"
 	SentLate     = "sent late" // by the load's own machine
 	WatermarkAge = "watermark age"
 	Ack          = "ack"

@@ -90,6 +90,7 @@ func (r *Report) queries(t table) {
 	t.head("p50 / p99 / p99.9", "the whole run", "but for faults and the minute after", "before the first fault")
 	each("dashboard, ms", quantiles(record.Dashboard, 1000))
 	each("of which sent late, ms", quantiles(record.SentLate, 1000))
+	each("one-off query, ms", quantiles(record.OneOff, 1000))
 	each("watermark age, s", quantiles(record.WatermarkAge, 1))
 	each("ack, ms", quantiles(record.Ack, 1000))
 	each("panels answered, of those not really cut off", func(spans ...record.Span) string {
