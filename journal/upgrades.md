@@ -43,6 +43,8 @@ The fault suite's `upgrade` and `upgrade-twice` begin on such builds, under the 
 | `upgrade`: three collectors first; four servers; one goes back; the rest; one is refused on the old build, one wiped and one killed; the other collectors | 5,587 | 100% | 26 ms | 4.7 s |
 | `upgrade-twice`: a server that skips a format is refused; a forgotten collector is refused for over 15 s, is upgraded, and delivers its spool | 3,789 | 100% | 30 ms | 0.16 s |
 
+As a control, the new build was made to send and take version 3 regardless. Old replicas then stopped at the first such record, and `upgrade` could get no further.
+
 ## What is not shown
 
 - Both builds come from one source, and no release has format 3. A change that forgets to raise the format is in both, and passes. From the next release on, the scenarios should begin on the last release's binary.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -193,7 +194,8 @@ func TestABadBackupIsNeverTakenForAWholeOne(t *testing.T) {
 	c := harness.Up(t, "--nodes", "1", "--shards", "1", "--gateways", "0")
 	dir := filepath.Join(t.TempDir(), "backup")
 	var m backup.Manifest
-	harness.Must(t, json.Unmarshal([]byte(succeeds(t, c, []string{"backup", dir, "--json"})), &m))
+	_, manifest, _ := strings.Cut(succeeds(t, c, []string{"backup", dir, "--json"}), "{") // A slow backup first tells its progress.
+	harness.Must(t, json.Unmarshal([]byte("{"+manifest), &m))
 	succeeds(t, c, []string{"backup", dir, "--check"}, "is whole")
 	fails := func(want string, args ...string) {
 		t.Helper()

@@ -254,6 +254,22 @@ func TestACopyThatWasBeingDeletedIsGoneAfterARestart(t *testing.T) {
 	}
 }
 
+func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
+	t.Parallel()
+	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 2 })[0]
+	newerRecord, newerBatch := encodeRecord(record{}), batch.Probe("a")
+	newerRecord[0]++
+	newerBatch[0] = 99
+	for shard, data := range [][]byte{newerRecord, encodeRecord(record{batches: [][]byte{newerBatch}})} {
+		_, err := n.cfg.Log.Append(t.Context(), Streams(2)[shard], data)
+		must(t, err)
+		eventually(t, "the replica says why it has stopped", func() bool {
+			return strings.Contains(n.store.Load().Status().Shards[shard].Error, "upgrade the older side")
+		})
+	}
+	wantUnavailable(t, n)
+}
+
 func TestShardOutlivesItsDiskFailing(t *testing.T) {
 	t.Parallel()
 	// The shard's folder is a link. Pointing it at a device fails every write, even for root.
