@@ -600,3 +600,7 @@ so the next one or two ordinary scrapes counted as gaps, and their steps were wi
 
 **Found** by reading, for [upgrades](upgrades.md). A batch or a record of a later version was skipped as if it were damaged, though other replicas applied it, and a collector that sent one was told to drop it.
 **Fixed**: the replica stops, and a server refuses such a request whole.
+
+## A producer was forgotten as soon as an outage had retired it
+
+**Found** by seeds 7801 and 8025 of the simulation. Its backlog came two minutes later, and could not make good an absence whose series were gone. **Fixed**: series are kept for 15 minutes after a retirement.

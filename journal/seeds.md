@@ -2,7 +2,7 @@
 
 Completeness by series, incremental readings, the Raft log and summaries as a cache were written side by side, and each passed the simulation's default seeds.
 We then ran forty times as many on all of them together, and fixed each class of failure, wrong answers first.
-About one seed in 700 failed, in eleven classes, and four of those were low numbers that passed for clean.
+About one seed in 700 failed, in twelve classes, and four of those were low numbers that passed for clean.
 
 | class | first seed | kind |
 | --- | --- | --- |
@@ -17,6 +17,7 @@ About one seed in 700 failed, in eleven classes, and four of those were low numb
 | a collector with no seal withheld all of history | fleets, 1561 | withheld too much |
 | a resource was taken for a collector | fleets, 2151 | named too much |
 | a gap after a first sample could not be made good | 2429 | named too much |
+| a producer was forgotten as soon as an outage had retired it | 7801 | named too much |
 
 [The list of bugs](bugs.md) has each, and `internal/query/seeds_test.go` its core in a few lines. A seed means another run whenever the scenario's draws change, so those tests are what keeps the fixes.
 
@@ -35,3 +36,6 @@ only between neighbouring samples, so a sender that samples every 15 s and flush
 
 Prometheus sends a removed target's stale markers 1.1 intervals after they were due. Until then nothing tells the target from a dead one, and the interface has it named 10 s past due. Waiting longer for everybody would delay every answer
 by that much when a host does die. [A healthy fleet](produced.md) at 15 s had all of 17,674 queries answered and none withheld. `--absence-for` can give such a job a longer `overdue`.
+
+A producer that is silent for over a day and a quarter of an hour is forgotten but for an outline of what it lacked, and no backlog can fill an outline. So that day stays named even if its samples come after all.
+Keeping the series for as long as their samples could be taken would double the memory of every pod that ends without a marker.

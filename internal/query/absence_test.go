@@ -180,6 +180,8 @@ func TestASeriesThatStopsWithoutAMarkerIsNamedForFiveMinutesAndEnds(t *testing.T
 	s.want(`count(count_over_time(x[1h]))`, 405, "2")
 	s.want(`count(x)`, 120, `incomplete; a gap {pod="old"}`)
 
+	s.Jump(fromStart(86400 + 3600))
+	s.until(86400 + 3620)
 	s.Jump(fromStart(2 * 86400)) // The series is forgotten, and what it missed is not.
 	s.until(2*86400 + 120)
 	s.Restart()

@@ -103,6 +103,8 @@ func TestAListIsHeldAgainstSeriesThatTheRosterHasForgotten(t *testing.T) {
 	const format, then, day = `sum(requests_total{instance=~%s})`, querytest.Epoch, 24 * 3600_000
 	r := querytest.New(t, 2, then)
 	r.Push(requests(t, 0, 40, then, 1)...)
+	r.Jump(then + day + 3600_000)
+	r.Advance(20 * time.Second) // They are retired.
 	r.Jump(then + 2*day)
 	r.Advance(2 * time.Minute)
 	if members, _ := r.Engine.Fleet(t.Context()); len(members) > 0 {

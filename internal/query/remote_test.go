@@ -290,6 +290,8 @@ func TestAShardIsSkippedOnlyIfItsRosterRulesItOut(t *testing.T) {
 	want("old", then+5*60_000-1, 20, many)
 	want("old", then+5*60_000, 0, 0)
 
+	r.Jump(then + day + 3600_000)
+	r.Advance(20 * time.Second) // They are retired.
 	r.Jump(then + 2*day)
 	r.Advance(2 * time.Minute)
 	if members, _ := r.whole.Fleet(t.Context()); len(members) > 0 {

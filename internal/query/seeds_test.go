@@ -178,3 +178,18 @@ func TestAGapAfterAFirstSampleIsMadeGood(t *testing.T) {
 	}
 	s.want(`count_over_time(x[5m])`, 150, "8")
 }
+
+func TestABacklogMakesGoodTheTimeBeforeARetirement(t *testing.T) {
+	s := newScene(t)
+	s.Limits.Down, s.Limits.Retire, s.Limits.Late = time.Minute, 2*time.Minute, 5*time.Minute
+	by := &sender{series: `x{instance="a"} 1`, every: 15}
+	s.senders["a"] = by
+	s.until(60)
+	delete(s.senders, "a")
+	s.Jump(fromStart(1500))
+	s.until(1620)
+	for at := 1455; at <= 1620; at += 15 {
+		s.send(by, at, by.series)
+	}
+	s.want(`sum(x)`, 1490, "1")
+}

@@ -172,7 +172,8 @@ func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
 	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(Tight) && p.worthForgetting(recent)
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
-	if !slices.ContainsFunc(p.series, old) {
+	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an outline.
+	if !heavy && p.state == Retired && p.complete > recent || !slices.ContainsFunc(p.series, old) {
 		return
 	}
 	names, all, places := p.names.List, p.series, make([]int32, len(p.series))
