@@ -14,10 +14,11 @@ import (
 )
 
 // Nearly all of a server's heap is series and summaries, which stay. Go's default would keep as much again
-// free for garbage that a quiet server takes minutes to make. So the room follows the rate at which garbage comes.
+// free for garbage, and we keep a little over a quarter. More room in a rush would not be given back: what the
+// rush allocates to last is scattered over all of it.
 //
-// Most of it comes just after each step, when the cores are busiest, and Go would collect it then.
-// So a collection that is due before the next lull is made in this one.
+// Most garbage comes just after each step, when the cores are busiest, and Go would collect it then.
+// So a collection that is due before the next lull is made in this one, if a step's garbage fits.
 const (
 	collectEvery                    = 4 * time.Second
 	leastSpareHeap                  = 64 << 20

@@ -6,7 +6,7 @@
 //     its share a query is refused or answered exactly, so no reader can cost a sample.
 //   - Series take what they need, and cannot be given back at will. A [Keeper] watches the heap. As it
 //     fills, the shards first forget ended series early, and at last refuse new ones, which certificates say.
-//   - Garbage gets room in proportion to the rate at which it comes, and Go's own limit is the last line.
+//   - Garbage gets room in proportion to the heap, and Go's own limit is the last line.
 //
 // Of 4 GiB, series, summaries and caches may thus take 2.3, and requests and replies 1.1. The rest is for
 // garbage and the program itself.
