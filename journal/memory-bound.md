@@ -1,9 +1,9 @@
 # A series in tens of bytes, and one flag that bounds a server
 
-Three servers and a gateway took 6.4 GiB for 1.1 million series, and only the machine bounded them. Hosts of one kind now share their
-labels, garbage gets a quarter of the heap and not four fifths, and every budget follows from `--memory`. The same run takes 3.1 GiB.
+Three servers and a gateway took 6.3 GiB for 1.1 million series, and only the machine bounded them. Hosts of one kind now share their
+labels, garbage gets a quarter of the heap and not four fifths, and every budget follows from `--memory`. The same run takes 3.1 to 3.2 GiB.
 
-All figures are from `fleet.yaml` at one eighth, once each, unless they say otherwise. The machine's load was 70 to 190 on 32 cores, so
+All figures are from `fleet.yaml` at one eighth, once each but for the last choice, unless they say otherwise. The machine's load was 70 to 220 on 32 cores, so
 **no latency here means anything**, and cores are high by an unknown amount. The first release's run had a quiet machine.
 
 ## Where it went
@@ -35,7 +35,7 @@ had left kept it for good, with its old catalogs.
 | --- | --- | --- | --- |
 | 20 s of garbage, up to 40% | 3,596 | 1.83 | 10% |
 | 4 s of garbage, from 20% to 80% (`1a68a14`) | 3,539 | 1.91 | 21% |
-| **4 s of garbage, from 25% to 30%** | **3,156** | 1.91 | 15% |
+| **4 s of garbage, from 25% to 30%** | **3,156; 3,230** | 1.91; 1.81 | 15% |
 
 We expected most from the second, which is small when all is quiet and large in a rush. But the backfill is such a rush, and what it allocates to last is scattered over the larger heap:
 afterwards, 723 MB of objects held 943 MB of pages. The last two rows also have less scratch memory for a step's work, 8 MB for 56, and a panel's first answer no longer grows its text an eighth at a time.
@@ -52,4 +52,18 @@ What readers cause gets fixed shares. Series cannot, as a shard's replicas must 
 - **Forgetting ended series early at first made things worse.** With 15,000 new series a minute and 768 MiB, the heap rose by 10 MB a minute until it was tight, then by 50, and the process reached 875 MiB.
   Each producer forgot a few series every minute, and each time its whole old catalog was kept for cuts, and the labels that the pool had dropped were copied. It now forgets a quarter at a time, and keeps its shapes.
 
+## Churn: bounded, and not shown to be level
 
+There was no two-hour run. In its place, a build whose cuts live for 2 minutes and not 15 played 1,200 hosts for 12 minutes, with two producers coming and going each second.
+
+| | new series a minute | `--memory` | the highest RSS | new series were refused from |
+| --- | --- | --- | --- | --- |
+| no queries | 73,000 | 600 MiB | 540 | the 6th minute |
+| all dashboards and rules | 37,000 | 640 MiB | **672** | the 8th minute |
+
+Series did leave the roster and the raw store, but that frees memory only once the old catalogs have gone, and tables keep the names of forgotten series for as long as a dashboard
+reaches back. So both runs became full, and stayed near that until the end. Go's limit is soft: with queries, one server passed its flag by 5% for a moment.
+
+**One of the 200 answers that were checked in the second run was wrong, and that is not explained.** A step at which 42 of 218 hosts were missing was not withheld, though all were named.
+Their pods' new series had been refused, and the judge then sends nothing else until that push is taken. From reading, the old series had ended and the new ones were never known, so
+after the refusal's own span nothing counted against the group. Forgetting after 2 minutes may also be to blame.
