@@ -68,6 +68,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [alerts](alerts.md): alerts as decisions in a log
 - [partial-pages](partial-pages.md): paging on part of a group, and knowing a deploy from an outage
 - [recording-rules](recording-rules.md): recording rules as views
+- [rule-archives](rule-archives.md): recording rules that outlive their samples
 - [access](access.md): one authority, signed tokens, and certificates for members
 - [ports](ports.md): strangers' connections, web pages, and private folders
 - [web](web.md): the web page

@@ -23,6 +23,7 @@ recorded names, as one ordinary set.
 **Checked** against what Prometheus's `rules` package really records: 24 queries over 41 steps agree to 1e-9, with
 chains, two rules of one name, offsets, ranges and `absent`. Pushing a matcher through every aggregation, tried as a
 seeded bug, fails that test. The price is in [docs/alerts.md](../docs/alerts.md): above all, an edit changes the past.
+A rule that must outlive its samples can now ask for [an archive](rule-archives.md).
 
 **Why an edit still changes the past.** Someone who knows Prometheus expects old points to stay. We could keep each version and
 expand a name to `(old and on () vector(time()) < T) or (new and on () vector(time()) >= T)`. That was turned down on paper:

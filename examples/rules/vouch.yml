@@ -60,6 +60,14 @@ groups:
           summary: An outage outlasted the retention, so some steps can never be decided.
           runbook_url: "{{ $externalURL }}/runbook/VouchStepsLost"
 
+      - alert: VouchArchiveFailing
+        expr: max(vouch_rule_archives_failing) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A recording rule's steps are not being archived, and will go with their samples.
+          runbook_url: "{{ $externalURL }}/runbook/VouchArchiveFailing"
+
       - alert: VouchQueriesRefused
         expr: sum by (reason) (rate(vouch_query_failures_total{reason=~"stale|unavailable|overloaded"}[5m])) > 1
         for: 10m

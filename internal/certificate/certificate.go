@@ -32,7 +32,8 @@ const (
 type Certificate struct {
 	Source        Source         `json:"source,omitempty"`
 	Refused       refusal.Reason `json:"refused,omitempty"`
-	Certified     *bool          `json:"certified,omitempty"` // false on an unconfirmed answer, and else left out
+	Certified     *bool          `json:"certified,omitempty"`  // false on an unconfirmed answer, and else left out
+	Verifiable    *bool          `json:"verifiable,omitempty"` // false on an answer that reads a rule's archive, and else left out
 	Plan          uint64         `json:"plan"`
 	Cut           string         `json:"cut,omitempty"`
 	Watermark     float64        `json:"watermark"`

@@ -224,8 +224,7 @@ func (a *attempt) listAbsent() []certificate.Absent {
 	}
 	list := make([]certificate.Absent, 0, a.listed(a.evidence.Missing))
 	for p := range a.reading.Absent {
-		state, only := p.Describe()
-		if list = append(list, certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only}); len(list) == cap(list) {
+		if list = append(list, entryOf(p)); len(list) == cap(list) {
 			break
 		}
 	}

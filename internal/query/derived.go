@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/archive"
 	"vouch/internal/wire/refusal"
 )
 
@@ -29,6 +31,8 @@ var errBuiltin = errors.New("it reads the cluster's own state, which no producer
 type Derived interface {
 	// Expand replaces the recorded names in a query.
 	Expand(ctx context.Context, expr string) (string, error)
+	// Archived replaces just the recorded names that have no archive. archives is nil if the query then mentions none that has.
+	Archived(ctx context.Context, expr string) (expanded string, archives archive.Set, err error)
 	// Salvage expands a query that has failed without the recording rules that fail, where others record
 	// the same name, and has a warning for each. try evaluates a query at the same times.
 	Salvage(expr string, try func(expr string) error) (expanded string, warnings []string, err error)
@@ -83,10 +87,10 @@ func (e *Engine) expand(ctx context.Context, expr string) (string, error) {
 	return e.derived.Expand(ctx, expr)
 }
 
-// builtins counts the selectors on the cluster's own metrics.
+// builtins counts the selectors on the cluster's own metrics, and on archives.
 func builtins(expr parser.Expr) (n int) {
 	for _, matchers := range parser.ExtractSelectors(expr) {
-		if IsBuiltin(engine.MetricName(matchers)) {
+		if name := engine.MetricName(matchers); IsBuiltin(name) || strings.HasPrefix(name, aliasPrefix) {
 			n++
 		}
 	}

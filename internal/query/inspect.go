@@ -26,6 +26,9 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	if len(a.silentTargets()) > 0 {
 		e.Unplannable = errors.New("it is a rule on `up`, and some of its targets are silent")
 	}
+	if a.past != nil {
+		e.Unplannable = errArchived
+	}
 	if e.Unplannable != nil {
 		return nil
 	}

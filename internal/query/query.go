@@ -81,7 +81,7 @@ func New(cfg Config) *Engine {
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	answer, err := e.answer(ctx, req)
-	if err != nil && e.derived != nil && Failed(err) {
+	if err != nil && e.derived != nil && Failed(err) && answer.Certificate.Verifiable == nil {
 		return e.salvage(ctx, req, answer, err)
 	}
 	return answer, err
@@ -102,10 +102,13 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		c.Source, a.answer.Value, a.answer.Data = "", nil, nil
 		return a.answer, err
 	}
-	if c.Source == certificate.Exact && c.Certified == nil {
+	if c.Source == certificate.Exact && c.Certified == nil && a.past == nil {
 		a.noteFallback()
 	}
 	a.warnOfRetention()
+	if a.past != nil {
+		a.answer.Warnings = append(a.answer.Warnings, a.past.warnings()...)
+	}
 	if a.alerting == nil {
 		a.answer.Withheld = a.withheld
 	}
@@ -129,6 +132,7 @@ type attempt struct {
 	query   *prepared
 	plan    *plan.Plan
 	doubt   *Doubt // nil unless the answer may be unconfirmed
+	past    *past  // nil unless it reads an archive
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
 	alerting *Options
 
@@ -157,7 +161,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
 	ctx = &a.metered
 	defer a.metered.Meter.Close()
-	if a.req.Expr, err = a.expand(ctx, a.req.Expr); err != nil {
+	if a.req.Expr, err = a.expandOrAlias(ctx); err != nil {
 		return err
 	}
 	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
@@ -180,6 +184,9 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	defer a.release()
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.assess()
+		a.assessPast()
+	} else if err == nil && a.req.record != nil {
+		err = a.record(a.req.record)
 	}
 	return err
 }

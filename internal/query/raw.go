@@ -29,10 +29,16 @@ func (a *attempt) fromRaw(ctx context.Context) error {
 		return err
 	}
 	var err error
-	if a.evidence.Stale() == nil {
+	if a.past != nil {
+		err = a.recall(ctx)
+	}
+	if err == nil && a.evidence.Stale() == nil {
 		err = a.evaluateRaw(ctx)
 	}
 	refused := a.certify()
+	if a.past != nil {
+		a.certifyPast(refused)
+	}
 	c.Checks = append(failed, slices.DeleteFunc(c.Checks, func(check certificate.Check) bool {
 		return slices.ContainsFunc(failed, func(f certificate.Check) bool { return f.Name == check.Name })
 	})...)
@@ -160,6 +166,9 @@ func (a *attempt) rawAtCut(from sources) storage.Queryable {
 	}
 	if a.query.builtins > 0 && a.derived != nil {
 		all = append(all, member{Queryable: a.derived.Builtin()})
+	}
+	if a.past != nil {
+		all = append(all, member{Queryable: a.past})
 	}
 	return all
 }

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/archive"
 	"vouch/internal/query/coverage"
 	"vouch/internal/sched/exact"
 )
@@ -24,6 +25,8 @@ type Request struct {
 	// Alerting asks for what an alerting rule needs. Nothing is left out of the value: Answer.Withheld says what would
 	// be, and Answer.Outlook what can be concluded there. And `up` is 0 for targets that died with their collectors.
 	Alerting bool
+
+	record *archive.Contents // to be filled in for Engine.Record
 }
 
 // Options are what a client may demand of an answer.

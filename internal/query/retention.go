@@ -3,7 +3,6 @@ package query
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"vouch/internal/promql/engine"
 )
@@ -30,11 +29,14 @@ func (a *attempt) warnOfRetention() {
 		a.answer.BeyondRetention = true
 		a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
 			"Vouch: the query reads from before %s, which is beyond the retention, so points that need those samples may be missing or wrong.",
-			time.UnixMilli(horizon).UTC().Format(time.RFC3339)))
+			timeText(horizon)))
 	}
 }
 
 func (a *attempt) readsBefore(t int64) bool {
+	if a.past != nil {
+		return a.readsRawBefore(t)
+	}
 	if a.query.split != nil && a.usualLookback() && !strings.Contains(a.req.Expr, "@") {
 		return a.req.Grid.Start-a.query.reach+1 < t // This spares a summary answer the walk of its expression.
 	}

@@ -95,6 +95,10 @@ func (a *attempt) withhold(value parser.Value) (_ parser.Value, empty bool) {
 // finish withholds from a value, and delivers what is left unless that is a refusal.
 func (a *attempt) finish(value parser.Value) {
 	blank := a.decideCoverage()
+	if a.past != nil && a.alerting == nil {
+		carried := a.withheldByPast()
+		a.withheld, blank = append(a.withheld, carried...), blank || len(carried) > 0
+	}
 	value, empty := a.withhold(value)
 	if a.evidence.Blank = empty && blank || value == nil; !a.evidence.Blank {
 		a.deliver(value)

@@ -75,6 +75,7 @@ func (r *Ruler) report(effects alert.Effects) {
 
 // publish is called with the lock held, after the ledger has moved.
 func (r *Ruler) publish() {
+	r.publishArchives()
 	if r.ledger.Position >= r.barrier.Load() {
 		r.rules.Store(r.ledger.Rules())
 	}

@@ -37,6 +37,9 @@ func keyOf(r *rule.Rule) healthKey { return healthKey{r.Name, r.Expr, r.Labels.S
 func (r *Ruler) Health(recording *rule.Rule) Health {
 	found, _ := r.health.Load(keyOf(recording))
 	h, _ := found.(Health)
+	if why, failing := r.unarchived.Load(recording.Name); failing && h.Error == "" {
+		h.Known, h.Error = true, why.(string)
+	}
 	return h
 }
 

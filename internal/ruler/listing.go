@@ -77,6 +77,9 @@ func (r *Ruler) listRecorded(ctx context.Context, recordings *rule.Recordings, m
 	if err != nil {
 		return nil, err
 	}
+	if a := r.archives()[engine.MetricName(matchers)]; a != nil {
+		earliest = min(earliest, a.Blocks[0].From)
+	}
 	interval := recordings.Interval(engine.MetricName(matchers))
 	last := end - end%interval
 	if last < start {

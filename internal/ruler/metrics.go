@@ -18,6 +18,15 @@ func newMetrics(r *Ruler) metrics {
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rules_owned", Help: "Alerting rules that this server evaluates."},
 		func() float64 { return float64(len(*r.share.Load())) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archive_bytes", Help: "The size of the recording rules' archives."},
+		func() float64 { return float64(r.archives().Bytes()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archives_failing", Help: "Recorded names whose steps this server has failed to archive."},
+		func() (n float64) {
+			for range r.unarchived.Range {
+				n++
+			}
+			return n
+		})
 	return metrics{
 		delay: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "vouch_rule_decision_seconds", Help: "Time from a step being complete until this server's decision on it is committed.",

@@ -8,6 +8,7 @@
 //	speak      on one server, tells Alertmanager what the ledger says
 //	health    evaluates each recording rule now and then, to say whether it fails
 //	recheck    compares recent decisions with late samples
+//	archive    saves the old steps of the recording rules that have a retention of their own
 //
 // While there are no rules, all of them sleep.
 package ruler
@@ -57,6 +58,9 @@ type Config struct {
 	Engine  *query.Engine
 	Options query.Options // the cluster's defaults
 	Overdue time.Duration // of a producer
+	// Late and Retention are --max-late and --retention, and Horizon is as for the engine.
+	Late, Retention time.Duration
+	Horizon         func() int64
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
 	Clock    *clock.Clock
@@ -79,8 +83,10 @@ type Ruler struct {
 	sightless atomic.Bool              // the shards could not be read at the last try
 	share     atomic.Pointer[[]*slot]  // the rules that it owns
 
-	refused atomic.Pointer[alert.Alert] // nil unless samples were refused lately
-	health  sync.Map                    // of recording rules: a Health by healthKey
+	refused    atomic.Pointer[alert.Alert] // nil unless samples were refused lately
+	health     sync.Map                    // of recording rules: a Health by healthKey
+	archived   atomic.Pointer[archived]    // nil while no name has an archive
+	unarchived sync.Map                    // by recorded name, why its steps are not being archived
 
 	fast, slow, late chan *slot
 	decided          chan *slot
@@ -138,7 +144,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.watchRefusals} {
+	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.watchRefusals} {
 		wg.Go(func() { loop(ctx) })
 	}
 }

@@ -99,39 +99,15 @@ func (r *Rule) Withhold(memo *Memo, reading *roster.Reading, least float64, g en
 
 // spread follows what each operand withholds up to the query's results.
 func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
-	var walk func(parser.Expr, engine.Grid) []Withheld
-	walk = func(e parser.Expr, g engine.Grid) (found []Withheld) {
-		if g.End < g.Start {
-			return nil
+	withheld = climb(r.expr, g, func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
+		o := r.operands[e]
+		if o == nil || len(o.sources) == 0 {
+			return nil, o != nil
 		}
-		if o := r.operands[e]; o != nil && len(o.sources) == 0 {
-			return nil
-		} else if o != nil {
-			found, none := judge(o, g)
-			blank = blank || none
-			return found
-		}
-		if sq, ok := e.(*parser.SubqueryExpr); ok {
-			return outOfSubquery(walk(sq.Expr, engine.SubqueryGrid(g, sq)), sq, g)
-		}
-		for _, child := range children(e) {
-			below := walk(child, g)
-			if len(below) == 0 {
-				continue
-			}
-			up, _ := upward(e, child)
-			for _, w := range below {
-				if zeroFills(e, child) {
-					found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true})
-					continue
-				}
-				w.Pattern, w.Bare = up(w.Pattern), w.Bare && keepsBare(e)
-				found = append(found, w)
-			}
-		}
-		return found
-	}
-	withheld = walk(r.expr, g)
+		found, none := judge(o, g)
+		blank = blank || none
+		return found, true
+	})
 	blank = blank || slices.ContainsFunc(withheld, func(w Withheld) bool {
 		return len(w.Pattern) == 0 && !w.Bare && w.From == g.Start && w.To == g.At(g.Len()-1)
 	})
@@ -141,6 +117,35 @@ func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withhe
 	return slices.CompactFunc(withheld, func(a, b Withheld) bool {
 		return a.Pattern.compare(b.Pattern) == 0 && a.From == b.From && a.To == b.To && a.Bare == b.Bare
 	}), blank
+}
+
+// climb returns what is withheld from e's results, given what is from those of the nodes that leaf takes.
+func climb(e parser.Expr, g engine.Grid, leaf func(parser.Expr, engine.Grid) (_ []Withheld, taken bool)) (found []Withheld) {
+	if g.End < g.Start {
+		return nil
+	}
+	if found, taken := leaf(e, g); taken {
+		return found
+	}
+	if sq, ok := e.(*parser.SubqueryExpr); ok {
+		return outOfSubquery(climb(sq.Expr, engine.SubqueryGrid(g, sq), leaf), sq, g)
+	}
+	for _, child := range children(e) {
+		below := climb(child, g, leaf)
+		if len(below) == 0 {
+			continue
+		}
+		up, _ := upward(e, child)
+		for _, w := range below {
+			if zeroFills(e, child) {
+				found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true})
+				continue
+			}
+			w.Pattern, w.Bare = up(w.Pattern), w.Bare && keepsBare(e)
+			found = append(found, w)
+		}
+	}
+	return found
 }
 
 // zeroFills reports whether e is `child or on() vector(...)`, whose other groups must not go

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/query/archive"
 	"vouch/internal/ruler/rule"
 )
 
@@ -28,6 +29,7 @@ type Record struct {
 	Decisions   []Decision   `json:",omitempty"`
 	Corrections []Correction `json:",omitempty"`
 	Mismatch    *Mismatch    `json:",omitempty"`
+	Addition    *Addition    `json:",omitempty"`
 }
 
 // An Edit changes the rule files.
@@ -64,7 +66,8 @@ type Ledger struct {
 	States      map[rule.ID]*State
 	Ended       []*Episode // oldest first, like Corrections
 	Corrections []Correction
-	Mismatch    *Mismatch `json:",omitempty"` // the last
+	Mismatch    *Mismatch   `json:",omitempty"` // the last
+	Archives    archive.Set `json:",omitempty"`
 	Servers     map[string]Server
 	Began       int64 // since when there have been alerting rules, and so heartbeats
 
@@ -117,7 +120,12 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	}
 	if r.Edit != nil && r.Edit.Basis == l.Edited() {
 		l.edit(r.Edit, &e)
+		l.adjustArchives()
 	}
+	if r.Addition != nil {
+		l.add(r.Addition)
+	}
+	l.expireArchives()
 	for i := range r.Decisions {
 		l.decide(&r.Decisions[i], &e)
 	}

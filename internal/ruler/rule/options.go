@@ -48,3 +48,17 @@ func (s *Spec) checkOptions() error {
 	}
 	return nil
 }
+
+// RetentionOption is a label, since Prometheus allows a recording rule no annotations. The rule's series do not get it.
+const RetentionOption = "vouch_retention"
+
+// takeRetention removes the option from a rule's labels. It returns 0 if there is none.
+func takeRetention(labels map[string]string) (int64, error) {
+	text, set := labels[RetentionOption]
+	delete(labels, RetentionOption)
+	d, err := model.ParseDuration(text)
+	if set && (err != nil || d == 0) {
+		return 0, fmt.Errorf("%s must be a duration such as 400d", RetentionOption)
+	}
+	return millis(d), nil
+}

@@ -14,8 +14,9 @@ const maxRemembered = 64 << 20
 
 // Recordings are the recording rules, by name. They are safe for concurrent use.
 type Recordings struct {
-	byName map[string][]*Rule
-	quoted []string // names that are not words
+	byName   map[string][]*Rule
+	quoted   []string // names that are not words
+	retained []string // names that have a retention of their own
 
 	mu         sync.RWMutex // guards the rest
 	expansions map[string]string
@@ -26,6 +27,9 @@ func newRecordings(rules []*Rule) *Recordings {
 	v := &Recordings{byName: map[string][]*Rule{}, expansions: map[string]string{}}
 	for _, r := range rules {
 		if r.Records {
+			if r.Retention > 0 && v.Retention(r.Name) == 0 {
+				v.retained = append(v.retained, r.Name)
+			}
 			v.byName[r.Name] = append(v.byName[r.Name], r)
 			if strings.ContainsFunc(r.Name, endsWord) {
 				v.quoted = append(v.quoted, r.Name)
@@ -43,6 +47,37 @@ func (v *Recordings) Has(name string) bool { return v.byName[name] != nil }
 
 // Interval is the time between the steps of a recorded name.
 func (v *Recordings) Interval(name string) int64 { return v.byName[name][0].Group.Interval }
+
+// Retained returns the names that have a retention of their own. The caller must not change them.
+func (v *Recordings) Retained() []string { return v.retained }
+
+// Retention is the longest that a name's rules ask for, or 0.
+func (v *Recordings) Retention(name string) (longest int64) {
+	for _, r := range v.byName[name] {
+		longest = max(longest, r.Retention)
+	}
+	return longest
+}
+
+// A Remainder expands all recorded names but some.
+type Remainder struct{ others, excepted *Recordings }
+
+// Except returns the recordings without some names, which need not be recorded.
+func (s *Set) Except(names []string) *Remainder {
+	var excepted []*Rule
+	for _, name := range names {
+		excepted = append(excepted, &Rule{Spec: &Spec{Name: name, Records: true}})
+	}
+	m := &Remainder{excepted: newRecordings(excepted)}
+	m.others = newRecordings(slices.DeleteFunc(slices.Clone(s.Rules), func(r *Rule) bool { return m.excepted.Has(r.Name) }))
+	return m
+}
+
+// Expand also reports whether the result may select one of the names that were left.
+func (m *Remainder) Expand(text string) (expanded string, mentions bool, err error) {
+	expanded, err = m.others.Expand(text)
+	return expanded, m.excepted.mentioned(expanded), err
+}
 
 // Own returns the query for the series of one recording rule, without those of its namesakes.
 func (r *Rule) Own() string {

@@ -1,7 +1,8 @@
 // Package rule reads Prometheus rule files, and makes recordings of their recording rules.
 //
-// Nothing is ever recorded. A selector on a recorded name is replaced by the rule's expression
-// before the query is planned, so a new rule has history at once and late samples correct it.
+// A selector on a recorded name is replaced by the rule's expression before the query is planned, so
+// a new rule has history at once and late samples correct it. Nothing is recorded here: the old steps
+// of a rule with a retention of its own are in package archive.
 //
 // All times are milliseconds.
 package rule
@@ -47,6 +48,7 @@ type Spec struct {
 	Line          int           `json:",omitempty"`
 	For           int64         `json:",omitempty"`
 	KeepFiringFor int64         `json:",omitempty"`
+	Retention     int64         `json:",omitempty"` // of a recording rule that outlives the raw samples
 	Labels        labels.Labels `json:",omitzero"`
 	Annotations   labels.Labels `json:",omitzero"`
 }
@@ -71,9 +73,13 @@ func Parse(content []byte) (File, error) {
 			all := map[string]string{}
 			maps.Copy(all, g.Labels)
 			maps.Copy(all, r.Labels)
+			retention, err := takeRetention(all)
+			if err != nil {
+				errs = append(errs, fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err))
+			}
 			group.Rules = append(group.Rules, Spec{
 				Name: cmp.Or(r.Alert, r.Record), Records: r.Record != "", Expr: r.Expr, Line: places[i].has.Rules[j].node.Line,
-				For: millis(r.For), KeepFiringFor: millis(r.KeepFiringFor),
+				For: millis(r.For), KeepFiringFor: millis(r.KeepFiringFor), Retention: retention,
 				Labels: labels.FromMap(all), Annotations: labels.FromMap(r.Annotations),
 			})
 			if err := group.Rules[j].checkOptions(); err != nil {

@@ -15,6 +15,9 @@ func appendCertificate(dst []byte, c *certificate.Certificate) []byte {
 	dst = optionalText(dst, "source", string(c.Source))
 	dst = optionalText(dst, "refused", string(c.Refused))
 	dst = certified(dst, c)
+	if c.Verifiable != nil {
+		dst = strconv.AppendBool(key(dst, "verifiable"), *c.Verifiable)
+	}
 	dst = strconv.AppendUint(key(dst, "plan"), c.Plan, 10)
 	dst = optionalText(dst, "cut", c.Cut)
 	dst = number(dst, "watermark", c.Watermark)

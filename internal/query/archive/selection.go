@@ -1,0 +1,141 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
+	"vouch/internal/sched/meter"
+)
+
+// A Selection gathers what one selector reads of a recorded name.
+type Selection struct {
+	Matchers    []*labels.Matcher
+	MinCoverage float64
+	// Times has the first and last time that is read. A range selector gets the rule's steps between them.
+	// An Instant one gets a point at each time of the grid: that of the rule's last step up to then.
+	Times   engine.Grid
+	Instant bool
+
+	Series   []promql.Series
+	Required int                  // the most in any block
+	Absent   []certificate.Absent // oldest first, and perhaps several times each
+	Withheld []coverage.Withheld  // by the times of the points, gaps included
+	Gaps     []Span
+
+	index map[string]int // of Series, by labels
+}
+
+// A Span is the times from From to To, both included.
+type Span struct{ From, To int64 }
+
+// Read adds what an archive has. It charges the context's meter.
+func (s *Selection) Read(ctx context.Context, a *Archive) error {
+	covered := s.Times.Start
+	for i, b := range a.Blocks {
+		until := a.until(i)
+		s.addGap(covered, b.From-1)
+		covered = max(covered, until)
+		if until <= s.Times.Start || b.From > s.Times.End {
+			continue
+		}
+		c, err := decode(b.Data, func(l labels.Labels) bool { return engine.Matches(s.Matchers, l) })
+		if err != nil {
+			return fmt.Errorf("cannot read a block of the archive: %w", err)
+		}
+		if err := s.Add(ctx, c, b, until); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Selection) addGap(from, to int64) {
+	if to = min(to, s.Times.End); from > to {
+		return
+	}
+	s.Gaps = append(s.Gaps, Span{from, to})
+	if s.MinCoverage > 0 {
+		s.Withheld = append(s.Withheld, coverage.Withheld{From: from, To: to})
+	}
+}
+
+// Add takes the contents of a block that comes after all that it has had, and whose last step stands until a time.
+func (s *Selection) Add(ctx context.Context, c *Contents, b Block, until int64) error {
+	// reach returns the times that are read, and that the steps from one to another bear on.
+	reach := func(from, to int64) (_ Span, read bool) {
+		if s.Instant && to >= b.To {
+			to = until - 1
+		} else if s.Instant {
+			to += b.Step - 1
+		}
+		span := Span{max(from, s.Times.Start), min(to, s.Times.End)}
+		return span, span.From <= span.To
+	}
+	for _, a := range c.Absent {
+		if _, read := reach(a.From, a.To); read {
+			s.Absent = append(s.Absent, a.Absent)
+		}
+	}
+	for _, w := range c.withheld(s.MinCoverage) {
+		if span, read := reach(w.From, w.To); read && s.mayMatch(w.Pattern) {
+			w.From, w.To = span.From, span.To
+			s.Withheld = append(s.Withheld, w)
+		}
+	}
+	s.Required = max(s.Required, c.Required)
+	for _, series := range c.Series {
+		cost := meter.Cost{Work: int64(len(b.Data)/len(c.Series) + len(series.Floats) + len(series.Histograms))}
+		into := s.seriesOf(series.Metric)
+		floats, histograms := len(into.Floats), len(into.Histograms)
+		for _, p := range series.Floats {
+			span, _ := reach(p.T, p.T)
+			s.eachTime(span, func(t int64) { into.Floats = append(into.Floats, promql.FPoint{T: t, F: p.F}) })
+		}
+		for _, p := range series.Histograms {
+			span, _ := reach(p.T, p.T)
+			s.eachTime(span, func(t int64) { into.Histograms = append(into.Histograms, promql.HPoint{T: t, H: p.H}) })
+		}
+		cost.Bytes = engine.Size(promql.Matrix{{Floats: into.Floats[floats:], Histograms: into.Histograms[histograms:]}})
+		if err := meter.Of(ctx).Charge(ctx, cost); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// eachTime visits the times in a span at which the selector wants a point.
+func (s *Selection) eachTime(span Span, visit func(int64)) {
+	step := int64(1)
+	if s.Instant {
+		step = max(1, s.Times.Step)
+	}
+	for t := s.Times.Start + (span.From-s.Times.Start+step-1)/step*step; t <= span.To; t += step {
+		visit(t)
+	}
+}
+
+func (s *Selection) mayMatch(p coverage.Pattern) bool {
+	return !slices.ContainsFunc(p, func(l labels.Label) bool {
+		return slices.ContainsFunc(s.Matchers, func(m *labels.Matcher) bool { return m.Name == l.Name && !m.Matches(l.Value) })
+	})
+}
+
+func (s *Selection) seriesOf(l labels.Labels) *promql.Series {
+	if s.index == nil {
+		s.index = map[string]int{}
+	}
+	key := string(l.Bytes(nil))
+	i, known := s.index[key]
+	if !known {
+		i, s.index[key] = len(s.Series), len(s.Series)
+		s.Series = append(s.Series, promql.Series{Metric: l})
+	}
+	return &s.Series[i]
+}

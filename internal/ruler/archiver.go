@@ -1,0 +1,247 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/archive"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/pause"
+)
+
+const (
+	archiveEvery = time.Second
+	// takeOverAfter is how long a block that is due is left to the server whose turn it is.
+	takeOverAfter = 5 * time.Second
+	// retryBlockAfter keeps a rule that fails from taking the exact path all the time.
+	retryBlockAfter = 10 * time.Second
+	// inFlight is how long a sample that was only just accepted may take to be applied.
+	inFlight = 2000
+
+	blockSteps    = 240
+	maxBlockBytes = 4 << 20
+	// maxArchiveBytes bounds all archives together, since they are in every server's memory and in each snapshot of the ledger.
+	maxArchiveBytes = 128 << 20
+)
+
+// archived is what a query needs to know of the archives.
+type archived struct {
+	archives archive.Set
+	rules    *rule.Set
+	others   *rule.Remainder
+}
+
+// publishArchives is called with the lock held.
+func (r *Ruler) publishArchives() {
+	old, now := r.archived.Load(), r.ledger.Archives
+	sameRules := old != nil && old.rules == r.ledger.Rules()
+	switch {
+	case len(now) == 0:
+		r.archived.Store(nil)
+	case !sameRules || !maps.EqualFunc(old.archives, now, func(_, _ *archive.Archive) bool { return true }):
+		r.archived.Store(&archived{now, r.ledger.Rules(), r.ledger.Rules().Except(slices.Collect(maps.Keys(now)))})
+	case !maps.Equal(old.archives, now):
+		r.archived.Store(&archived{now, old.rules, old.others})
+	}
+}
+
+// Archived implements query.Derived.
+func (r *Ruler) Archived(ctx context.Context, expr string) (string, archive.Set, error) {
+	if r.rulesFor(ctx) == nil {
+		return "", nil, errNotReady
+	}
+	if a := r.archived.Load(); a != nil {
+		if expanded, mentions, err := a.others.Expand(expr); mentions || err != nil {
+			return expanded, a.archives, err
+		}
+	}
+	return "", nil, nil
+}
+
+func (r *Ruler) archives() archive.Set {
+	if a := r.archived.Load(); a != nil {
+		return a.archives
+	}
+	return nil
+}
+
+// An archiving is this server's work on one name's archive.
+type archiving struct {
+	*Ruler
+	name      string
+	steps     int64     // the most in a block; fewer after a failure, which may be for its size
+	through   int64     // as the archive was last seen
+	notBefore time.Time // zero while no block is due
+}
+
+// archive adds the steps that are too old for late samples to the archives, on whichever server comes first.
+func (r *Ruler) archive(ctx context.Context) {
+	all := map[string]*archiving{}
+	wanted := func(l *alert.Ledger) bool { return len(l.Rules().Recordings.Retained())+len(all) > 0 }
+	for busy := false; r.await(ctx, wanted) == nil && (busy || pause.For(ctx, archiveEvery)); {
+		previous := all
+		all, busy = map[string]*archiving{}, false
+		for _, name := range r.rules.Load().Recordings.Retained() {
+			all[name] = cmp.Or(previous[name], &archiving{Ruler: r, name: name, steps: blockSteps})
+			busy = all[name].advance(ctx) || busy
+		}
+		for name := range previous {
+			if all[name] == nil {
+				r.unarchived.Delete(name)
+			}
+		}
+	}
+}
+
+// advance reports whether it has added a block.
+func (a *archiving) advance(ctx context.Context) bool {
+	a.mu.RLock()
+	rules, add := a.ledger.Rules().Recordings, alert.Addition{Name: a.name, After: a.ledger.Archives[a.name].Through(), Basis: a.ledger.Edited()}
+	a.mu.RUnlock()
+	if add.After != a.through {
+		a.through, a.notBefore = add.After, time.Time{}
+		a.unarchived.Delete(a.name)
+	}
+	if rules.Retention(a.name) == 0 || a.cfg.Clock.Doubt() != nil || time.Now().Before(a.notBefore) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
+	defer cancel()
+	due, err := a.due(rules, add.After)
+	if err == nil && (due.Len() == 0 || a.yields()) {
+		return false
+	}
+	if err == nil {
+		add.Block, err = a.block(ctx, rules, due, add.After)
+	}
+	if err == nil {
+		_, err = a.write(ctx, alert.Record{Addition: &add})
+	}
+	a.note(err)
+	return err == nil
+}
+
+// note takes the outcome of an attempt at a block.
+func (a *archiving) note(err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		if _, known := a.unarchived.Swap(a.name, "its steps are not being archived: "+err.Error()); !known {
+			a.cfg.Logger.Warn("cannot archive a recording rule's steps; retrying", "rule", a.name, "err", err)
+		}
+		a.steps, a.notBefore = max(1, a.steps/2), time.Now().Add(retryBlockAfter)
+	} else if err == nil {
+		a.steps = min(2*a.steps, blockSteps)
+	}
+}
+
+// yields gives a name's own server a head start on each block.
+func (a *archiving) yields() bool {
+	if !a.notBefore.IsZero() || alert.Owner(rule.ID(xxhash.Sum64String(a.name)), a.cfg.Members()) == a.cfg.Name {
+		return false
+	}
+	a.notBefore = time.Now().Add(takeOverAfter)
+	return true
+}
+
+func (a *archiving) selector() string { return fmt.Sprintf("{%q}", a.name) }
+
+// final returns the steps that no late sample can change, and of which the samples and absences are all still there.
+func (a *archiving) final(rules *rule.Recordings) (first, last int64, _ error) {
+	retention, raw, now := rules.Retention(a.name), a.cfg.Retention.Milliseconds(), a.cfg.Engine.Now()
+	if retention <= raw {
+		return 0, 0, fmt.Errorf("%s is no longer than the cluster's --retention of %s", rule.RetentionOption, model.Duration(a.cfg.Retention))
+	}
+	text, err := rules.Expand(a.selector())
+	if err != nil {
+		return 0, 0, err
+	}
+	back, ahead, err := reachOf(text, now)
+	first, last = max(now-cmp.Or(raw, retention), a.cfg.Horizon())+back, now-a.cfg.Late.Milliseconds()-inFlight-ahead
+	if err == nil && last-first < 2*rules.Interval(a.name) {
+		err = errors.New("the raw samples do not last for its window, two of its steps and --max-late; archive a rule with a shorter window, and make this one a view of it")
+	}
+	return first, last, err
+}
+
+// reachOf returns how far before and after a step an expression reads.
+func reachOf(text string, now int64) (back, ahead int64, _ error) {
+	expr, err := engine.Parse(text)
+	if err != nil {
+		return 0, 0, err
+	}
+	pinned, builtin := engine.DependsOnGrid(expr), false
+	var slack int64 // A subquery's steps fall differently at each of the rule's.
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			pinned, builtin = pinned || n.Timestamp != nil, builtin || query.IsBuiltin(engine.MetricName(n.LabelMatchers))
+		case *parser.SubqueryExpr:
+			pinned, slack = pinned || n.Timestamp != nil, max(slack, cmp.Or(n.Step, engine.SubqueryStep).Milliseconds())
+		}
+		return nil
+	})
+	if pinned || builtin {
+		return 0, 0, errors.New("it uses @, the query's own times or one of Vouch's own metrics, so an old step cannot be evaluated as it was")
+	}
+	if from, to := engine.Span(expr, engine.Grid{Start: now, End: now}, 0); from <= to {
+		back, ahead = max(0, now-from)+slack, max(0, to-now+slack)
+	}
+	return back, ahead, nil
+}
+
+// due returns the steps of the next block, or none until they are all final. A block takes at most a
+// quarter of the time for which steps are final, which leaves the rest for outages.
+func (a *archiving) due(rules *rule.Recordings, after int64) (engine.Grid, error) {
+	first, last, err := a.final(rules)
+	if err != nil {
+		return engine.Grid{}, err
+	}
+	step := rules.Interval(a.name)
+	start := after - after%step + step
+	if start < first { // The margin keeps it from growing too old while it is evaluated.
+		start = first + min((last-first)/8, time.Hour.Milliseconds())
+		start += step - start%step
+	}
+	g := engine.Grid{Start: start, End: start + (max(1, min(a.steps, (last-first)/4/step))-1)*step, Step: step}
+	if g.End > last {
+		g.End = g.Start - step
+	}
+	return g, nil
+}
+
+func (a *archiving) block(ctx context.Context, rules *rule.Recordings, g engine.Grid, after int64) (b archive.Block, _ error) {
+	c, answer, err := a.cfg.Engine.Record(ctx, query.Request{Expr: a.selector(), Grid: g, Options: a.cfg.Options, Quiet: true})
+	if err != nil {
+		return b, err
+	}
+	if first, _, _ := a.final(rules); g.Start < first || answer.BeyondRetention {
+		return b, errors.New("the retention has overtaken the steps")
+	} else if answer.Certificate.Watermark < certificate.Seconds(g.End) {
+		return b, fmt.Errorf("the step at %s is not complete yet", timeText(g.End))
+	}
+	c.Absent = slices.DeleteFunc(c.Absent, func(p archive.Absence) bool { return p.From > g.End })
+	for i := range c.Absent {
+		if p := &c.Absent[i]; p.State == "absent" || p.State == "down" {
+			p.State = "gap" // Those samples will never come now, and later ones may.
+		}
+	}
+	b = archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step, Data: c.Encode()}
+	if len(b.Data) > maxBlockBytes {
+		return b, errors.New("it has too many series; aggregate further")
+	} else if a.archives().Bytes()+int64(len(b.Data)) > maxArchiveBytes {
+		return b, fmt.Errorf("the archives are at their limit of %d MiB; shorten some rule's %s", maxArchiveBytes>>20, rule.RetentionOption)
+	}
+	return b, nil
+}

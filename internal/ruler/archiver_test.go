@@ -1,0 +1,211 @@
+package ruler
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/wire/promjson"
+	"vouch/internal/wire/refusal"
+)
+
+const archiveMinute = 60_000
+
+func retainedRule(interval, expr string) string {
+	return fmt.Sprintf(`groups: [{name: g, interval: %s, rules: [{record: r, expr: '%s', labels: {vouch_retention: 30d}},
+		{record: h, expr: sum(latency), labels: {vouch_retention: 30d}}, {record: twice, expr: 2 * r}]}]`, interval, expr)
+}
+
+// newArchiveDesk has an hour of three depots. One host of d0 loses ten minutes, and all of d1 five.
+func newArchiveDesk(t *testing.T) *desk {
+	d := newDesk(t, epoch)
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, 3*time.Hour, func() int64 { return 0 }
+	hosts := newHosts(3, 3)
+	for now := int64(epoch); now <= epoch+60*archiveMinute; now += 1000 {
+		d.Jump(now)
+		minute := (now - epoch) / archiveMinute
+		for i, h := range hosts {
+			h.load = float64(i) + float64(now-epoch)/7e3
+			if lost := i == 0 && 10 <= minute && minute < 20 || h.depot == "d1" && 30 <= minute && minute < 35; !lost {
+				d.Push(h.scrape(now, 1, 1)...)
+			}
+		}
+		if now%15_000 == 0 {
+			d.Push(querytest.Series(t, now, time.Second, fmt.Sprintf(`latency{instance="l"} {{schema:0 count:3 sum:%d buckets:[1 2]}}`, minute))...)
+		}
+	}
+	d.load("rules", retainedRule("1m", "sum by (depot) (load)"))
+	return d
+}
+
+// archiveAll adds the blocks that are due, and returns the last.
+func (d *desk) archiveAll() (last alert.Addition) {
+	rules := d.rules.Load().Recordings
+	for _, name := range rules.Retained() {
+		for a := (&archiving{Ruler: d.Ruler, name: name, steps: 7}); ; {
+			add := alert.Addition{Name: name, After: d.ledger.Archives[name].Through(), Basis: d.ledger.Edited()}
+			g := must(a.due(rules, add.After))
+			if g.Len() == 0 {
+				break
+			}
+			add.Block = must(a.block(d.t.Context(), rules, g, add.After))
+			d.record(alert.Record{Addition: &add})
+			last = add
+		}
+	}
+	return last
+}
+
+func minutes(from, to int64, step time.Duration) engine.Grid {
+	return engine.Grid{Start: epoch + from*archiveMinute, End: epoch + to*archiveMinute, Step: step.Milliseconds()}
+}
+
+// outcome is what a client sees of an answer, but for its warnings.
+func outcome(answer *query.Answer, err error) string {
+	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+		return string(refused.Reason)
+	}
+	var absent []string
+	for _, p := range must(answer, err).Certificate.Producers.Absent {
+		absent = append(absent, p.ID)
+	}
+	series := engine.ToMatrix(answer.Value)
+	sort.Sort(series)
+	return fmt.Sprint(string(promjson.AppendData(nil, series)), absent)
+}
+
+func TestAnArchiveAnswersAsTheViewDidWhateverBecomesOfTheRule(t *testing.T) {
+	d := newArchiveDesk(t)
+	type question struct {
+		expr  string
+		grid  engine.Grid
+		least float64
+	}
+	want := map[question]string{}
+	grids := []engine.Grid{minutes(8, 58, time.Minute), minutes(8, 44, 3*time.Minute), minutes(8, 8, 0), minutes(15, 15, 0), minutes(28, 28, 0), minutes(33, 33, 0)}
+	for _, expr := range []string{`r`, `twice`, `h`, `histogram_sum(h)`, `r offset 2m`, `avg_over_time(r[3m])`, `rate(r[3m] offset 1m)`, `absent(r{depot="d9"})`,
+		`max_over_time((r > 9)[3m:1m])`, `r / on (depot) sum by (depot) (load)`, `r{depot="d1"} or on () vector(0)`, fmt.Sprintf(`r @ %d`, epoch/1000+12*60)} {
+		for _, g := range grids {
+			for _, least := range []float64{0, 0.9, 1} {
+				want[question{expr, g, least}] = outcome(d.Ask(expr, g, querytest.MinCoverage(least)))
+			}
+		}
+	}
+	check := func(when string, until int64) {
+		for q, want := range want {
+			if q.grid.End > until {
+				continue
+			}
+			answer, err := d.Ask(q.expr, q.grid, querytest.MinCoverage(q.least))
+			got := outcome(answer, err)
+			if strings.Contains(q.expr, "{") { // An archive names the absent of all its groups.
+				got, want = got[:strings.LastIndex(got, "}")+1], want[:strings.LastIndex(want, "}")+1]
+			}
+			if got != want {
+				t.Fatalf("%s, %+v:\n got %s\nwant %s", when, q, got, want)
+			}
+			if err == nil && (answer.Certificate.Verifiable == nil || !strings.Contains(fmt.Sprint(answer.Warnings), "can no longer be verified")) {
+				t.Fatalf("%s, %+v has the warnings %q", when, q, answer.Warnings)
+			}
+		}
+	}
+	d.archiveAll()
+	through := d.ledger.Archives["r"].Through()
+	if through < epoch+43*archiveMinute || through >= epoch+50*archiveMinute {
+		t.Fatalf("it is archived through minute %d", (through-epoch)/archiveMinute)
+	}
+	check("archived", d.Now())
+	must(0, d.Ruler.load(statelog.EncodeQuickly(d.Ledger())))
+	check("from a snapshot", d.Now())
+	d.load("rules", retainedRule("15s", "-sum by (depot) (load)"))
+	check("edited", through)
+	if v := vectorOf(must(d.Ask(`r`, minutes(55, 55, 0)))); len(v) != 3 || v[0].F >= 0 {
+		t.Errorf("after the edit, a step that was not archived is %v", v)
+	}
+	d.load("rules", `groups: [{name: g, rules: [{record: twice, expr: 2 * r}]}]`)
+	check("deleted", through)
+	if _, err := d.Ask(`r`, minutes(8, 8, 0), querytest.From(certificate.Summary)); err == nil || !strings.Contains(err.Error(), "can no longer be verified") {
+		t.Errorf("summaries answer: %v", err)
+	}
+}
+
+func TestStepsThatWereNeverArchivedAreNotShownAsEmpty(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	d.Jump(epoch + 10*60*archiveMinute) // The cluster was down for longer than its retention.
+	d.Advance(5 * time.Minute)
+	d.archiveAll()
+	for _, g := range []engine.Grid{minutes(120, 120, 0), minutes(120, 130, time.Minute), minutes(-600, -600, 0)} {
+		for _, expr := range []string{`r`, `sum(r) or vector(0)`, `count_over_time(r[2h])`} {
+			if _, err := d.Ask(expr, g); err == nil || !strings.Contains(err.Error(), "lacks steps") {
+				t.Errorf("%s on %v: %v", expr, g, err)
+			}
+			if answer := must(d.Ask(expr, g, querytest.MinCoverage(0))); !strings.Contains(fmt.Sprint(answer.Warnings), "lacks steps") {
+				t.Errorf("%s on %v has the warnings %q", expr, g, answer.Warnings)
+			}
+			alerting := must(d.Ask(expr, g, func(r *query.Request) { r.Alerting = true }))
+			if len(alerting.Withheld) == 0 {
+				t.Errorf("a rule would decide %s on %v", expr, g)
+			}
+		}
+	}
+	if answer := must(d.Ask(`r`, minutes(40, 130, time.Minute))); len(engine.ToMatrix(answer.Value)) != 3 || answer.Certificate.WithheldCount == 0 {
+		t.Errorf("a range into the gap gives %v, %+v", answer.Value, answer.Certificate)
+	}
+	d.Jump(epoch + 31*24*60*archiveMinute)
+	d.record(alert.Record{})
+	if len(d.ledger.Archives) > 0 {
+		t.Error("the archives outlast their retention")
+	}
+}
+
+func TestABlockIsAddedOnceAndOnlyByTheCurrentRule(t *testing.T) {
+	d := newArchiveDesk(t)
+	last := d.archiveAll()
+	blocks := d.ledger.Archives[last.Name].Blocks
+	d.record(alert.Record{Addition: &last})
+	last.After, last.Block.From, last.Block.To = last.Block.To, last.Block.To+archiveMinute, last.Block.To+archiveMinute
+	d.load("rules", retainedRule("5m", "sum by (depot) (load)"))
+	d.record(alert.Record{Addition: &last})
+	if got := d.ledger.Archives[last.Name].Blocks; len(got) != len(blocks) {
+		t.Fatalf("it had %d blocks, and has %d", len(blocks), len(got))
+	}
+	// No time falls between the two intervals.
+	d.cfg.Late = 0
+	d.Advance(5 * time.Second)
+	a := &archiving{Ruler: d.Ruler, name: "r", steps: 1}
+	add := alert.Addition{Name: "r", After: d.ledger.Archives["r"].Through(), Basis: d.ledger.Edited()}
+	add.Block = must(a.block(t.Context(), d.rules.Load().Recordings, must(a.due(d.rules.Load().Recordings, add.After)), add.After))
+	d.record(alert.Record{Addition: &add})
+	g := minutes(40, 58, 10*time.Second)
+	if m := engine.ToMatrix(must(d.Ask(`r`, g)).Value); len(m) != 3 || len(m[0].Floats) != g.Len() {
+		t.Errorf("across the edit it gives %v", m)
+	}
+}
+
+func TestARuleThatCannotBeArchivedSaysWhy(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = time.Hour, 24*time.Hour, func() int64 { return 0 }
+	for expr, why := range map[string]string{`rate(x[1d])`: "shorter window", `x @ 5`: "uses @", `count(ALERTS)`: "own metrics"} {
+		d.load("rules", retainedRule("1m", expr))
+		a := &archiving{Ruler: d.Ruler, name: "r"}
+		_, err := a.due(d.rules.Load().Recordings, 0)
+		a.note(err)
+		if h := d.Health(d.rules.Load().Rules[0]); !strings.Contains(h.Error, why) {
+			t.Errorf("the health of %s is %+v", expr, h)
+		}
+	}
+	if names := d.rules.Load().Recordings.Retained(); !slices.Equal(names, []string{"r", "h"}) {
+		t.Errorf("%q have a retention", names)
+	}
+}
