@@ -50,7 +50,7 @@ type archivedSelector struct {
 
 // expandOrAlias replaces the recorded names in the request. It sets a.past if an archive has some of the steps.
 func (a *attempt) expandOrAlias(ctx context.Context) (string, error) {
-	if a.derived == nil || a.req.record != nil {
+	if a.derived == nil || a.recorded != nil {
 		return a.expand(ctx, a.req.Expr)
 	}
 	text, archives, err := a.derived.Archived(ctx, a.req.Expr)

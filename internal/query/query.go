@@ -15,6 +15,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/archive"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/meter"
@@ -125,14 +126,15 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 // An attempt is one request on its way to an answer.
 type attempt struct {
 	*Engine
-	req     Request
-	now     int64
-	answer  *Answer
-	metered meter.Context
-	query   *prepared
-	plan    *plan.Plan
-	doubt   *Doubt // nil unless the answer may be unconfirmed
-	past    *past  // nil unless it reads an archive
+	req      Request
+	now      int64
+	answer   *Answer
+	metered  meter.Context
+	query    *prepared
+	plan     *plan.Plan
+	doubt    *Doubt            // nil unless the answer may be unconfirmed
+	past     *past             // nil unless it reads an archive
+	recorded *archive.Contents // taken out of req, which the canary may ask again
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
 	alerting *Options
 
@@ -150,6 +152,7 @@ type attempt struct {
 
 func (e *Engine) newAttempt(req Request) *attempt {
 	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
+	a.recorded, a.req.record = req.record, nil
 	if req.Alerting {
 		a.alerting, a.req.Alerting, a.req.MinCoverage = new(req.Options), false, 0
 	}
@@ -185,8 +188,8 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.assess()
 		a.assessPast()
-	} else if err == nil && a.req.record != nil {
-		err = a.record(a.req.record)
+	} else if err == nil && a.recorded != nil {
+		err = a.record(a.recorded)
 	}
 	return err
 }
