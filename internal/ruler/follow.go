@@ -44,7 +44,10 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	effects := r.ledger.Apply(raw.Position, e.Time, &e.Record)
-	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)
+	r.backlog += len(e.Decisions) + recordWeight
+	if e.Addition == nil { // A block would be as large in the snapshot.
+		r.backlog += recordWeight * (len(raw.Data) >> 10)
+	}
 	if e.Part != nil {
 		r.backlog = 0
 	}
