@@ -48,6 +48,9 @@ Steps are archived only while all of their window is within `--retention`, even 
 | reading for a graph of 400 days, one series and all | 0.7 s and 1.0 s |
 | encoding it for a snapshot of the ledger | 0.5 s |
 
+Once, three real servers were filled to the limit by 120 rules at 1s. That took about 25 s, after which they refused further blocks and said why. A server then had 266 MiB resident,
+against 63 with no archive. The backup was 171 MiB, since a snapshot is JSON. It restored in 19 s, and an archived sum had the same bits as before.
+
 One series costs almost as much as all, since a block is decoded whole. Not measured: what writing a snapshot of a full archive to the log does to the delay of alerts, which share its stream.
 
 **Checked** by asking 12 expressions on 6 grids at 3 values of `min_coverage`, first of the view and then of the archive: as it is, from a snapshot, after an edit and after a deletion
