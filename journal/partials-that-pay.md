@@ -2,9 +2,9 @@
 
 A collector's partials tripled the bytes that its host sent, and saved the servers 7 to 15% of their CPU.
 Now a collector names its views and groups once and then sends only values, and every replica can use them.
-With 1,000 hosts, the servers' CPU for summaries is 0.47 of what it is without partials, for 1.9 times the bytes.
+With 5,000 hosts, the servers' CPU for summaries is **0.51 to 0.53** of what it is without partials, for 1.97 times the bytes; the aim was a half, for twice the bytes.
 
-That is a saving on summaries, which are about a quarter of what these servers do. Their whole CPU falls by about a tenth.
+That is a saving on summaries, which are about 30% of what these servers do without partials. Their whole CPU falls by 15%.
 
 ## How it is measured
 
@@ -16,8 +16,8 @@ The fleet and its plan are those of [`tools/scale`](../docs/scale.md). A host ha
   its own connection, all in one process and without scraping. Turns with partials alternate with turns in which they are taken out of the batches.
   *CPU for summaries* is whatever the three profiles show under the summarizer, the tables and the decoding of partials, including reads of the tables.
 
-Bytes are those of encoded batches, without HTTP. The log holds the same bytes, three times. The machine was crowded, with a load of 50 to 190 on 32 cores,
-so only figures from one run should be compared.
+Bytes are those of encoded batches, without HTTP. The log holds the same bytes, three times. The runs of 5,000 hosts had a virtual machine of eight cores each, hosts included.
+All others shared a machine with a load of 50 to 190 on 32 cores. So only figures from one run should be compared.
 
 ## What a step costs
 
@@ -42,8 +42,13 @@ From the running cluster, in CPU seconds of all three servers for each turn:
 | 1,000; 5 min; 45 s | before | 2.98, 2.89 / 4.31, 3.92 | 0.71 | 19.8, 22.3 / 22.9, 21.7 | 3.20 x |
 | 1,000; 5 min; 45 s | by position, kept by every replica | 1.92, 2.10 / 4.29, 3.88 | 0.49 | 16.4, 17.5 / 20.2, 19.4 | 2.05 x |
 | 1,000; 30 min; 60 s | now | 2.83, 2.83 / 6.10, 5.99 | 0.47 | 28.2, 27.3 / 33.5, 28.7 | 1.91 x |
+| 5,000; 10 min; 45 s | now | 10.2, 12.2 / 18.8, 23.6 | **0.53** | 68.9, 73.0 / 79.7, 86.9 | 1.94 x |
+| the same, on a second machine | now | (53.6), 13.3 / 26.3, 26.1 | **0.51** | (133), 83.0 / 103, 97.3 | 1.94 x |
+| the same on two machines, with no partials for windows of 30 min | now | 11.9 / 19.0, and 10.9 / 15.1 | 0.62, 0.72 | 63.8 / 70.2, and 60.2 / 60.1 | 1.80 x |
 
 No view list fell in these turns. Add 0.06 to the second row's bytes for it, and 0.03 to the later ones.
+The turn in brackets is left out of its ratio: that machine was slow, and its servers were still catching up with the new plan. So were those of a run on five crowded cores, which we do not count.
+The last row came from a mistake in our tool, but it shows the first half hour of a fleet whose collectors have all restarted.
 With real collectors that scrape, a host now sends 275 bytes a second. It sent 452, and 144 without partials.
 
 ## What we did
@@ -65,7 +70,7 @@ A state is then decoded once, into memory that is used again, where it was decod
 
 **Every replica keeps the partials.** This mattered most, and the benchmark could not show it. Only the replica that computes a shard's steps had kept them.
 But a rule often asks another replica for a small step before the copy has come, and that one then read raw samples. It was 14% of the partials, and a third of the CPU for summaries.
-Now it is about 1%.
+With 1,000 hosts it is now about 1%.
 
 ## What we did not do
 
@@ -86,13 +91,16 @@ It would save disk writes and the traffic between servers, both of which partial
 | by depot and shard, as hosts are placed now | 45% | 65% |
 | by depot, if shards were made of whole depots | 14% | 34% |
 
-A depot's hundred hosts are spread over all shards and many services, so little meets. And taking in partials is now under 4% of the servers' CPU, which bounds what merging could save.
+A depot's hundred hosts are spread over all shards and many services, so little meets. And taking in partials is now about 4% of the servers' CPU, which bounds what merging could save.
 Against that, a merged partial holds only if every host in it has had exactly its samples saved, so one late host voids it or the gateway must wait.
 A gateway would also speak for all of its hosts, where now a host can lie only about its own groups. It would cut bytes by about a quarter at 5,000 hosts, and less in a larger fleet.
 
 ## What is left
 
-With partials, four fifths of the CPU for summaries is no longer computing. It is scheduling, copying, tidying and reading tables, which cost the same either way.
+**With 5,000 hosts, 12% of the partials are still computed by the servers**, which is 18% of the CPU for summaries and more than the aim is missed by.
+The likely cause is that a large fleet's collectors spread their batches over 2 to 4 s, while a shard starts a step after 2 s, once it has seven eighths of a view's producers.
+
+With partials, three fifths or more of the CPU for summaries is not computing at all. It is scheduling, copying, tidying and reading tables, which cost the same either way.
 
 `/metrics` counts, for each shard, `vouch_shard_partials_taken_total`, `vouch_shard_partials_rejected_total` and `vouch_shard_partials_repaired_total`.
 Partials that lack their view list are only counted as repaired.
