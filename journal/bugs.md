@@ -604,3 +604,8 @@ so the next one or two ordinary scrapes counted as gaps, and their steps were wi
 ## A producer was forgotten as soon as an outage had retired it
 
 **Found** by seeds 7801 and 8025 of the simulation. Its backlog came two minutes later, and could not make good an absence whose series were gone. **Fixed**: series are kept for 15 minutes after a retirement.
+
+## A series that began during an outage of the cluster was named absent
+
+**Found** by the scenario `silent-third`, on a machine so busy that the outage lasted 15 s. A series that first came in a pusher's backlog had to catch up before it counted as on time, though the delay was ours.
+**Fixed**: a live producer's new series gets the same allowance as its others.

@@ -158,3 +158,15 @@ func TestAScrapeOutOfTurnIsNoNewInterval(t *testing.T) {
 	f("frozen twice", &sender{scrapes: true, stream: 1}, 30, 60, 130, 203, 210, 240, 270)
 	f("pushed", &sender{}, 30, 60, 203, 210, 240, 270)
 }
+
+func TestASeriesThatBeganInOurOutageIsNotBlamedForIt(t *testing.T) {
+	s := newScene(t)
+	by := &sender{series: `x{instance="a"} 1`, every: 5}
+	s.senders["a"] = by
+	s.until(60)
+	s.Jump(fromStart(100))
+	for at := 65; at <= 100; at += 5 {
+		s.send(by, at, by.series+"\n"+`y{instance="a"} 2`)
+		s.want(`sum(y)`, at, "2")
+	}
+}

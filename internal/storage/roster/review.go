@@ -163,9 +163,9 @@ func (v *review) readMarker(i int32) bool {
 }
 
 // standing says whether a series that is due at a time is well in time, and whether it is overdue. One
-// that is waited for is not blamed for the time in which we were not listening. Any other must catch up.
+// that is waited for, or new to a live producer, is not blamed for the time in which we were not listening. Any other must catch up.
 func (v *review) standing(s *series, due int64, live bool) (timely, late bool) {
-	if !live || s.status == overdue {
+	if !live || s.status == overdue && s.added != v.position {
 		timely = v.now < due+v.overdue*3/4
 		return timely, !timely
 	}

@@ -175,12 +175,13 @@ func (f *Troubled) Away(producers []workload.Producer, meanwhile func()) {
 // enterScrapes enters what the collectors' targets produced. Only the cluster knows when those were scraped, and
 // the times in between, and after the last, are when they should have been.
 func (f *Troubled) enterScrapes(dump record.Reply, end int64) {
+	const firstBatch = 5500 // Until that has left its collector, no server has seen the series.
 	for _, found := range dump.Data.Result {
 		s := f.Ledger.Series(labels.FromMap(found.Metric), produced.Habits{Every: workload.Interval, Scraped: true})
 		for i, p := range found.Values {
 			s.Add(p.T, p.V)
 			s.Sent(p.T, p.T)
-			acked := p.T + workload.Interval
+			acked := max(p.T+workload.Interval, found.Values[0].T+firstBatch)
 			outages := f.outages[found.Metric["instance"]+found.Metric["job"]]
 			if j := slices.IndexFunc(outages, func(o [2]int64) bool { return o[0]-6000 < p.T && p.T < o[1] }); j >= 0 {
 				acked = outages[j][1] // It may have been in hand, or in the spool.
