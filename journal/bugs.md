@@ -609,3 +609,6 @@ so the next one or two ordinary scrapes counted as gaps, and their steps were wi
 
 **Found** by the scenario `silent-third`, on a machine so busy that the outage lasted 15 s. A series that first came in a pusher's backlog had to catch up before it counted as on time, though the delay was ours.
 **Fixed**: a live producer's new series gets the same allowance as its others.
+## After a pause, an overdue series was named but not withheld
+
+**Found** by seeds 7399 and 8992 of the simulation. A series whose last gap was a pause of 17 minutes was waited for 5, but its absence began only after 17. **Fixed**: it begins where the wait ends.

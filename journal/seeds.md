@@ -2,7 +2,7 @@
 
 Completeness by series, incremental readings, the Raft log and summaries as a cache were written side by side, and each passed the simulation's default seeds.
 We then ran forty times as many on all of them together, and fixed each class of failure, wrong answers first.
-About one seed in 700 failed, in twelve classes, and four of those were low numbers that passed for clean.
+About one seed in 700 failed, in thirteen classes, and four of those were low numbers that passed for clean.
 
 | class | first seed | kind |
 | --- | --- | --- |
@@ -11,6 +11,7 @@ About one seed in 700 failed, in twelve classes, and four of those were low numb
 | a backlog over `--max-late` passed for a replay | 8193 | wrong and clean |
 | a job that was refused whole was clean between its scrapes | fleets, 949 | wrong and clean |
 | a producer with nothing to wait for held the watermark | 7153 | stale |
+| after a pause, an overdue series counted as missing only from the future | 7399 | named, but not withheld |
 | a gap depended on the order of its samples | on Raft, 35 | withheld too much |
 | ended series took old steps out of a graph | fleets, 266 | withheld too much |
 | an absent producer was complete only as far as its slowest series | fleets, 1296 | withheld too much |

@@ -193,3 +193,14 @@ func TestABacklogMakesGoodTheTimeBeforeARetirement(t *testing.T) {
 	}
 	s.want(`sum(x)`, 1490, "1")
 }
+
+func TestASeriesIsMissingFromWhenItIsNoLongerWaitedFor(t *testing.T) {
+	s := newScene(t)
+	s.senders["y"] = &sender{series: `y{instance="a"} 1`, every: 15}
+	for _, at := range []int{10, 700} { // That is a pause, and no interval.
+		s.until(at)
+		s.send(&sender{}, at, `x{instance="a"} 1`)
+	}
+	s.until(1020)
+	s.want(`sum(x) or vector(0)`, 1020, `incomplete; a absent {__name__="x"}`)
+}

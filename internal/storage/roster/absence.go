@@ -119,6 +119,12 @@ func (s *series) missing(cause Cause, to int64) extent {
 	e := extent{Cause: cause, Span: batch.Span{From: shortOf(s.last, s.interval()), To: to}, interval: s.interval()}
 	if s.has(stale) {
 		e.From = s.last - 1
+	} else if usual := s.usual(0); cause == Overdue && usual < e.interval {
+		// Its interval was a pause, and it was not waited for that long. A collector may have stopped at any time.
+		e.From, e.interval = shortOf(s.last, usual), usual
+		if s.stream != 0 {
+			e.From, e.interval = s.last, 0
+		}
 	} else {
 		e.untimed = e.interval == 0
 	}
