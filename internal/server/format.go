@@ -22,9 +22,9 @@ func (s *server) stance() format.Stance {
 	return format.Stance{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat}
 }
 
-// reviewFormat raises the format if it is time. Until this server has caught up, it may not know of every member.
+// reviewFormat raises the format if it is time.
 func (s *server) reviewFormat() {
-	if s.Format() == format.Newest() || !s.served.Load() {
+	if s.Format() == format.Newest() {
 		return
 	}
 	s.format.raising.Lock()
@@ -32,6 +32,9 @@ func (s *server) reviewFormat() {
 	var others []format.Stance
 	for _, p := range s.members.others() {
 		others = append(others, p.seen.Load().stance)
+	}
+	if !s.served.Load() { // There may be a member that it has yet to learn of.
+		others = append(others, format.Stance{})
 	}
 	agreed := format.Agree(s.stance(), others)
 	if agreed == s.Format() {
