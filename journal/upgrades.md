@@ -43,6 +43,9 @@ The fault suite's `upgrade` and `upgrade-twice` begin on such builds, under the 
 | `upgrade`: three collectors first; four servers; one goes back; the rest; one is refused on the old build, one wiped and one killed; the other collectors | 5,587 | 100% | 26 ms | 4.7 s |
 | `upgrade-twice`: a server that skips a format is refused; a forgotten collector is refused for over 15 s, is upgraded, and delivers its spool | 3,789 | 100% | 30 ms | 0.16 s |
 
+A second run of `upgrade` failed, and the test was wrong. It demanded that nobody be named, but one collector was restarted 40 ms before a scrape, missed it, and was rightly named for the gap.
+The checker now allows a restarted collector a gap, if the target's own record shows a missing scrape, and nothing else. That run's record passes it.
+
 As a control, the new build was made to send and take version 3 regardless. Old replicas then stopped at the first such record, and `upgrade` could get no further.
 
 ## What is not shown
