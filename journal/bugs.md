@@ -612,3 +612,8 @@ so the next one or two ordinary scrapes counted as gaps, and their steps were wi
 ## After a pause, an overdue series was named but not withheld
 
 **Found** by seeds 7399 and 8992 of the simulation. A series whose last gap was a pause of 17 minutes was waited for 5, but its absence began only after 17. **Fixed**: it begins where the wait ends.
+
+## Refused series that replaced others counted against no group
+
+**Found** by the judge, under churn with a server's memory full. A pod's series ended and its successor's were refused. Those are taken to feed the groups of the active series that are like them, and there were none, so the hosts were named but nothing was withheld.
+**Fixed**: they are then taken to feed the groups of all that the producer has had. **Still open:** once those are forgotten, or after such a producer has fallen silent, it is only named.

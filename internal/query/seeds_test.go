@@ -204,3 +204,16 @@ func TestASeriesIsMissingFromWhenItIsNoLongerWaitedFor(t *testing.T) {
 	s.until(1020)
 	s.want(`sum(x) or vector(0)`, 1020, `incomplete; a absent {__name__="x"}`)
 }
+
+func TestRefusedSeriesCountAgainstTheGroupsOfThoseThatTheyReplace(t *testing.T) {
+	s := newScene(t)
+	pod := "y{instance='a'} 1\nx{instance='a',pod='%[1]s',container='app'} 1\nx{instance='a',pod='%[1]s',container='proxy'} 1"
+	a := &sender{series: fmt.Sprintf(pod, "old"), every: 5, stream: 1}
+	s.senders["a"], s.senders["b"] = a, &sender{series: `x{instance="b",container="app"} 1`, every: 5}
+	s.until(60)
+	a.series = `y{instance="a"} 1`
+	s.until(80)
+	s.Limits.MaxSeries, a.series = 1, fmt.Sprintf(pod, "new")
+	s.until(120)
+	s.want(`sum by (container) (x)`, 120, `incomplete; a limited {__name__="x", pod="new"}`)
+}

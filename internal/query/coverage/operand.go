@@ -177,12 +177,16 @@ func (o *operand) each(s *source, p part, visit func(labels.Labels)) {
 		visit(common)
 		return
 	}
-	like := patternOf(common)
+	like, found := patternOf(common), false
 	s.selector.Active(p.catalog, func(l labels.Labels) {
 		if !like.contradicts(l) {
 			visit(l)
+			found = true
 		}
 	})
+	if !found { // They may be a new pod's, whose forerunner has ended.
+		s.selector.All(p.catalog, visit)
+	}
 }
 
 // sign appends the values that decide which groups a part feeds, which is far cheaper than making those. It
