@@ -20,10 +20,12 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/format"
 )
 
 const (
 	archiveEvery = time.Second
+	formatWait   = 10 * time.Second
 	// takeOverAfter is how long a block that is due is left to the server whose turn it is.
 	takeOverAfter = 5 * time.Second
 	// retryBlockAfter keeps a rule that fails from taking the exact path all the time.
@@ -76,6 +78,19 @@ func (r *Ruler) archives() archive.Set {
 		return a.archives
 	}
 	return nil
+}
+
+// awaitArchiveFormat reports whether every server knows of archives. One that does not would leave them out
+// of its snapshots. A new cluster takes a moment to find that out.
+func (r *Ruler) awaitArchiveFormat(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, formatWait)
+	defer cancel()
+	for r.cfg.Format() < format.Archives {
+		if !pause.For(ctx, pollEvery) {
+			return false
+		}
+	}
+	return true
 }
 
 // An archiving is this server's work on one name's archive.

@@ -209,3 +209,11 @@ func TestARuleThatCannotBeArchivedSaysWhy(t *testing.T) {
 		t.Errorf("%q have a retention", names)
 	}
 }
+
+func TestARetentionWaitsForTheEndOfAnUpgrade(t *testing.T) {
+	r, _ := start(t, openLog(t), "a") // Its cluster is in the format before.
+	err := r.Put(t.Context(), "f", []byte(retainedRule("1m", "x")))
+	if err == nil || !strings.Contains(err.Error(), "finish the upgrade") || len(r.Ledger().Files) > 0 {
+		t.Errorf("it gives %v, and has %v", err, r.Ledger().Files)
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -96,8 +97,11 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		if len(e.Put)+len(e.Remove) == 0 {
 			return nil
 		}
-		if err := check(before.Rules().With(e.Put, e.Remove)); err != nil {
+		after := before.Rules().With(e.Put, e.Remove)
+		if err := check(after); err != nil {
 			return err
+		} else if len(after.Recordings.Retained()) > 0 && !r.awaitArchiveFormat(ctx) {
+			return fmt.Errorf("the rules were not changed, as %s needs the cluster in format %d; finish the upgrade, and send the change again", rule.RetentionOption, format.Archives)
 		}
 		if size := len(statelog.EncodeQuickly(&entry{Record: alert.Record{Edit: &e}})); size > shardlog.MaxEntry {
 			return Invalid{fmt.Errorf("the change takes %d MiB when compressed, and the limit is %d MiB; split it", size>>20, shardlog.MaxEntry>>20)}

@@ -61,6 +61,7 @@ type Config struct {
 	// Late and Retention are --max-late and --retention, and Horizon is as for the engine.
 	Late, Retention time.Duration
 	Horizon         func() int64
+	Format          func() int // the cluster's
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
 	Clock    *clock.Clock

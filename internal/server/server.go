@@ -196,7 +196,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters,
 		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: cfg.Retention, Horizon: b.Store.Horizon,
-		Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
+		Format: s.Format, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 const (
 	// Partials has version 3 of a batch, which carries a collector's partials.
 	Partials = 4
+	// Archives, which came with it, has the recording rules' own retentions and their blocks in the ledger.
+	Archives = Partials
 
 	newest = Partials
 )
