@@ -609,6 +609,7 @@ so the next one or two ordinary scrapes counted as gaps, and their steps were wi
 
 **Found** by the scenario `silent-third`, on a machine so busy that the outage lasted 15 s. A series that first came in a pusher's backlog had to catch up before it counted as on time, though the delay was ours.
 **Fixed**: a live producer's new series gets the same allowance as its others.
+
 ## After a pause, an overdue series was named but not withheld
 
 **Found** by seeds 7399 and 8992 of the simulation. A series whose last gap was a pause of 17 minutes was waited for 5, but its absence began only after 17. **Fixed**: it begins where the wait ends.
@@ -617,3 +618,19 @@ so the next one or two ordinary scrapes counted as gaps, and their steps were wi
 
 **Found** by the judge, under churn with a server's memory full. A pod's series ended and its successor's were refused. Those are taken to feed the groups of the active series that are like them, and there were none, so the hosts were named but nothing was withheld.
 **Fixed**: they are then taken to feed the groups of all that the producer has had. **Still open:** once those are forgotten, or after such a producer has fallen silent, it is only named.
+
+## Refused series were lost sight of when their producer retired or fell silent
+
+**Found** while reproducing a `sum by (container)` that the judge saw shown without 42 of its 218 hosts. If all of a producer's saved series ended and their successors were refused, it retired, and later answers were low and clean.
+If it fell silent instead, it was named but counted against no group. **Fixed**: refusals are named past a retirement, and what was being refused is missing with the rest of a silent producer.
+**Still open**: once the ended series are forgotten, after 15 minutes under memory pressure, those steps are named but not withheld.
+
+## History beneath a live series had no gaps
+
+**Found** by reading. Gaps were noted only when a series got a newer sample, so the holes of an import, and its part that was still to come, read as clean.
+**Fixed**: a series knows its first sample, at 8 bytes each, and an older one opens a gap up to it, which later samples shrink.
+
+## A slow refused series was unnamed between its samples
+
+**Found** by reading. It was taken to be as quick as the rest of its job. **Fixed**: the interval of refusals is also learned for each metric. The first try took two incidents
+minutes apart for one slow series and withheld the time between them (seed 4 of the simulation), so a saved namesake's interval now comes first.

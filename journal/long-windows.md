@@ -33,6 +33,9 @@ memo spoils it. Memos take at most about 64 MiB a shard; beyond that, steps go w
 resets, gaps, stale markers, hostile floats, changes of schema and late samples at every depth, among checkpoints, merges, restarts and old cuts. About
 200 seeds found no difference. It fails when memos are not spoiled.
 
+Seed 162 failed once under `-fuzz`, at a load of 320 on 32 cores, with no message kept, and passed 151 reruns. The likely cause is Go's fuzzer, which kills a worker without a message when one input takes 10 s: this one takes 0.7 s.
+The test has one other clock, the 500 ms that `partial` gives the engine, twice, and the slowest of this seed's 121 evaluations takes 9 ms. Either gives an error and not a wrong value. Merges run in the test's own goroutine.
+
 ## Measured
 
 **The machine had a load of 60 to 190 on its 32 cores**, so these are rough, and the columns ran at different moments. `weeks.yaml`, once each:

@@ -38,7 +38,9 @@ type Absence struct {
 	series   seriesSet
 	unlisted *outline // of further series, which the catalog has forgotten or never took
 
-	common atomic.Pointer[labels.Labels] // worked out when first asked for
+	// These are worked out when first asked for.
+	common  atomic.Pointer[labels.Labels]
+	endless atomic.Pointer[Absence] // see Catalog.refusedAt
 }
 
 // An extent is all of an absence but its series.

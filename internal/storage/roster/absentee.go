@@ -80,6 +80,7 @@ func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
 	} else if !p.waited {
 		a.State, a.Gone = Absent, p.Through+down
+		a.Missing = append(a.Missing, c.refusedAt(p.Through)...)
 		from := max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
 		if p.untimed {
 			from = p.Through + c.times.firstWait()
@@ -87,6 +88,19 @@ func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 	}
 	return a.line()
+}
+
+// refusedAt is for a producer that fell silent at a time. The series that were being refused then are missing
+// with the others, though they are not in its catalog and no refusal shows it any more.
+func (c *Catalog) refusedAt(silent int64) (missing []Missing) {
+	for _, a := range c.absences {
+		if a.Cause == Limited && a.unlisted != nil && a.To > silent {
+			a.endless.CompareAndSwap(nil, &Absence{extent: extent{Cause: Limited, Span: batch.Span{From: a.From, To: batch.Forever}}, unlisted: a.unlisted})
+			since := a.endless.Load()
+			missing = append(missing, Missing{since.counted(c.times.Down.Milliseconds()), since})
+		}
+	}
+	return missing
 }
 
 // line returns a copy that is fit for a roll.
@@ -119,8 +133,11 @@ func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
 
 // lastConcerned is the latest time at which a query can begin to evaluate, and still be concerned by an absence.
 func (a *Absentee) lastConcerned(m Missing) int64 {
-	if m.Of.Cause == Overdue {
+	switch m.Of.Cause {
+	case Overdue:
 		return min(a.retired, m.Of.To)
+	case Limited: // A producer retires when its saved series have ended, though their successors may go on being refused.
+		return max(a.retired, m.Of.To)
 	}
 	return a.retired
 }

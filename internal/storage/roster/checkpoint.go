@@ -14,7 +14,7 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-const checkpointFormat = 6
+const checkpointFormat = 7
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
@@ -61,7 +61,7 @@ func (r *Roster) Checkpoint() []byte {
 
 // checkpointSize is a little more than most need. Growing to it would leave four times as much garbage.
 func (r *Roster) checkpointSize() (size int) {
-	const perSeries, perProducer = 26, 512
+	const perSeries, perProducer = 28, 512
 	for _, p := range r.producers {
 		size += perProducer + perSeries*len(p.series)
 	}
@@ -86,6 +86,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		}
 	}
 	for _, s := range p.series {
+		e.PutVarint64(s.first - p.earliest)
 		e.PutVarint64(p.through - s.last)
 		e.PutVarint64(p.heard/1000 - int64(s.heard))
 		for _, n := range [...]uint64{s.added, uint64(s.gaps[0]), uint64(s.gaps[1]), uint64(s.delay), uint64(s.lastDelay)} {
@@ -180,7 +181,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.streams = append(p.streams, c)
 	}
 	for _, l := range names {
-		s := series{last: p.through - d.Varint64(), heard: uint32(p.heard/1000 - d.Varint64()), added: d.Uvarint64(),
+		s := series{first: p.earliest + d.Varint64(), last: p.through - d.Varint64(), heard: uint32(p.heard/1000 - d.Varint64()), added: d.Uvarint64(),
 			gaps: [2]int32{int32(d.UpTo(maxGap)), int32(d.UpTo(maxGap))}, delay: centis(d.Uvarint()), lastDelay: centis(d.Uvarint()),
 			flags: seriesFlags(d.Byte()), status: status(d.Byte()), pushes: d.Byte(), stream: d.Byte()}
 		d.Require(s.status <= ended && int(s.stream) <= len(p.streams) && (s.has(unsealed) || p.collectorOf(&s) != nil))
@@ -229,7 +230,7 @@ func (r *Roster) decodeOldProducer(p *Producer, names []labels.Labels, d *codec.
 	}
 	p.complete = p.seal
 	for _, l := range names {
-		s := series{last: p.through - d.Varint64(), added: d.Uvarint64(), gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: flagsOf(l)}
+		s := series{first: p.earliest, last: p.through - d.Varint64(), added: d.Uvarint64(), gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: flagsOf(l)}
 		old := d.Byte()
 		d.Require(min(s.gaps[0], s.gaps[1]) >= 0)
 		if old&(wasStale|wasGone) != 0 || state == Retired {

@@ -157,7 +157,7 @@ func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
 	in.revision = true
 	r.classify(p, shape.Of(l))
 	r.touch(p)
-	return p.addSeries(l, series{last: batch.Never, added: r.position, flags: flagsOf(l), status: overdue}), "" // It is waited for once it is on time.
+	return p.addSeries(l, series{first: batch.Forever, last: batch.Never, added: r.position, flags: flagsOf(l), status: overdue}), "" // It is waited for once it is on time.
 }
 
 // countEnding counts the series to which the batch gives a stale marker. New ones may take their places at once.
@@ -289,6 +289,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	}
 	in.Samples = saved
 	in.filled = r.fill(p, saved)
+	r.noteBeneath(p, saved)
 	last := int32(-1)
 	for i := range saved {
 		if s, state := &saved[i], &p.series[saved[i].Series]; s.T > state.last {

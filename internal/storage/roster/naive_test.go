@@ -75,6 +75,11 @@ func (g *NaiveReading) add(s *Scope, c *Catalog, p *Progress, matches bool, d De
 		}
 		a.Missing = append(a.Missing, Missing{counted, one})
 	}
+	for _, m := range c.refusedAt(p.Through) {
+		if p.State != Retired && !p.waited && s.touches(c, m.Of) {
+			a.Missing = append(a.Missing, m)
+		}
+	}
 	switch {
 	case p.State == Retired:
 		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
@@ -123,7 +128,8 @@ func (g *NaiveReading) Narrow(windows batch.Span, first int64) {
 				return false
 			}
 			// Ending a series, or retiring a producer, frees the later steps whatever their windows.
-			return !m.Of.overlaps(windows) || first > a.retired || m.Of.Cause == Overdue && first > m.Of.To
+			refusedStill := m.Of.Cause == Limited && first <= m.Of.To
+			return !m.Of.overlaps(windows) || first > a.retired && !refusedStill || m.Of.Cause == Overdue && first > m.Of.To
 		})
 		if len(a.Missing) > 0 {
 			kept = append(kept, a)

@@ -85,7 +85,7 @@ func (g *Reading) Narrow(windows batch.Span, first int64) {
 		edit := rollEdit{from: r}
 		for _, a := range r.retired {
 			if a.retired < first && first <= a.reach.To {
-				edit.replace(a, a.keeping(Missing.absent))
+				edit.replace(a, a.keeping(func(m Missing) bool { return m.absent() || first <= a.lastConcerned(m) }))
 			}
 		}
 		g.Rolls[i] = edit.done()

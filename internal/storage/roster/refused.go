@@ -10,12 +10,13 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// maxRefusedJobs bounds those that a producer remembers.
-const maxRefusedJobs = 8
+// maxRefusedJobs bounds those that a producer remembers, and maxRefusedMetrics the part of them that metrics may take.
+const maxRefusedJobs, maxRefusedMetrics = 64, 56
 
-// A refusedJob is how often a job's series are refused. If all of them are, nothing else shows its interval.
+// A refusedJob is how often a job's series are refused, or those of one of its metrics, which may be slower than the
+// rest. If all of them are refused, nothing else shows their interval.
 type refusedJob struct {
-	hash uint32 // of its name
+	hash uint32 // of its name, and the metric's
 	last int64
 	gaps [2]int32 // as of a series
 }
@@ -25,12 +26,17 @@ func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
 	if s.T <= batch.Never || s.isMarker() || in.mayBeSaved(s) {
 		return
 	}
-	interval := in.slowest()
+	interval, from := in.slowest(), s.T-1
 	if s.Series < 0 {
-		interval = max(interval, in.refusedEvery(l.Get(model.JobLabel), s.T))
+		interval = max(interval, in.refusedEvery(metricHash(l.Get(model.JobLabel)), s.T))
+		if slow := in.Producer.slowMetric(l, s.T, interval); slow > 0 { // Its last refusal may have been taken for a quicker series'.
+			interval, from = slow, from-slow
+		}
+	} else {
+		interval = max(interval, in.Producer.series[s.Series].usual(0))
 	}
 	// It lasts until after the next is due, so that no step passes for complete between two refusals.
-	e := extent{Cause: Limited, Span: batch.Span{From: s.T - 1, To: s.T + interval*3/2}}
+	e := extent{Cause: Limited, Span: batch.Span{From: from, To: s.T + interval*3/2}}
 	var a *Absence
 	if n := len(r.noted); n > 0 && r.noted[n-1].overlaps(e.Span) {
 		a = r.noted[n-1]
@@ -74,24 +80,51 @@ func (in *Intake) slowest() int64 {
 }
 
 // refusedEvery notes that a job's new series were refused at a time, and returns the interval that this suggests.
-func (in *Intake) refusedEvery(job string, t int64) int64 {
-	p, hash := in.Producer, metricHash(job)
+func (in *Intake) refusedEvery(job uint32, t int64) int64 {
+	j := in.Producer.noteRefusal(job, t, firstInterval, maxRefusedJobs)
+	if j == nil || j.gaps[0] == 0 && !in.mixed {
+		return firstInterval
+	}
+	return j.interval()
+}
+
+// slowMetric notes that a metric's new series were refused at a time. It returns the interval at which that happens if
+// it is longer than assumed, and else 0.
+func (p *Producer) slowMetric(l labels.Labels, t, assumed int64) int64 {
+	job, name := l.Get(model.JobLabel), l.Get(model.MetricNameLabel)
+	m := p.noteRefusal(31*metricHash(job)+metricHash(name), t, maxInterval, maxRefusedMetrics)
+	if m == nil || m.interval() <= assumed*3/2 {
+		return 0
+	}
+	for i, other := range p.names.Shapes() {
+		if usual := p.series[i].usual(0); usual != 0 && other.Get(model.MetricNameLabel) == name && p.name(int32(i)).Get(model.JobLabel) == job {
+			m.gaps = [2]int32{int32(min(usual, maxInterval))} // A namesake that was taken shows its interval, so these were two incidents.
+			break
+		}
+	}
+	if m.interval() <= assumed*3/2 {
+		return 0
+	}
+	return m.interval()
+}
+
+// noteRefusal learns intervals up to the longest. It returns nil if the hash is new and there is no room for it.
+func (p *Producer) noteRefusal(hash uint32, t, longest int64, room int) *refusedJob {
 	i := slices.IndexFunc(p.refusedJobs, func(j refusedJob) bool { return j.hash == hash })
 	if i < 0 {
 		i = len(p.refusedJobs)
-		if i == maxRefusedJobs {
-			return firstInterval
+		if i >= room {
+			return nil
 		}
 		p.refusedJobs = append(p.refusedJobs, refusedJob{hash: hash, last: t})
 	}
 	j := &p.refusedJobs[i]
-	if gap := t - j.last; gap > firstInterval*3/2 { // It starts anew.
+	if gap := t - j.last; gap > longest*3/2 { // It starts anew.
 		j.last, j.gaps = t, [2]int32{}
 	} else if gap >= oneRound {
-		j.last, j.gaps = t, [2]int32{int32(min(gap, firstInterval)), j.gaps[0]}
+		j.last, j.gaps = t, [2]int32{int32(min(gap, longest)), j.gaps[0]}
 	}
-	if j.gaps[0] == 0 && !in.mixed {
-		return firstInterval
-	}
-	return (&series{gaps: j.gaps}).interval()
+	return j
 }
+
+func (j *refusedJob) interval() int64 { return (&series{gaps: j.gaps}).interval() }

@@ -25,10 +25,11 @@ const (
 	oneRound = 1000
 )
 
-// A series is all that the roster knows of one, in 48 bytes.
+// A series is all that the roster knows of one, in 56 bytes.
 type series struct {
 	ref     storage.SeriesRef
-	last    int64           // its newest sample
+	first   int64           // its oldest sample, or batch.Forever
+	last    int64           // its newest
 	added   uint64          // the position at which it first came
 	gaps    [2]int32        // between its newest three samples; 0 if unknown
 	replica batch.HAReplica // that its newest sample came from

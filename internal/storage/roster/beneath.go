@@ -1,0 +1,44 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// noteBeneath takes a batch's samples, in order, before they extend their series. One that is older than its series'
+// first shows that the series was already there, so the time between the two is a gap, less what the batch has for
+// it. The rest of an import then shrinks that gap as any late samples do, and leaves its holes.
+func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
+	for from := range samples {
+		oldest := &samples[from]
+		s := &p.series[oldest.Series]
+		if oldest.T >= s.first {
+			continue
+		}
+		if s.first != batch.Forever {
+			to := from + 1
+			for to < len(samples) && samples[to].Series == oldest.Series && samples[to].T < s.first {
+				to++
+			}
+			// History may have been scraped at another interval than the series is now.
+			interval := cmp.Or(medianGap(samples[from:to]), s.usual(p.interval), firstInterval)
+			r.noted.addRest(extent{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
+		}
+		s.first = oldest.T
+	}
+}
+
+// medianGap is 0 if there are too few samples to tell an interval from a hole.
+func medianGap(samples []Sample) int64 {
+	if len(samples) < 3 {
+		return 0
+	}
+	gaps := make([]int64, len(samples)-1)
+	for i := range gaps {
+		gaps[i] = samples[i+1].T - samples[i].T
+	}
+	slices.Sort(gaps)
+	return gaps[(len(gaps)-1)/2]
+}
