@@ -81,7 +81,6 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [bursts](bursts.md): keeping queries quick through each step's burst, and through backfill
 - [memory-bound](memory-bound.md): a series in tens of bytes, and one flag that bounds a server
 - [beat](beat.md): a server's shards append to the log together
-- [memory](memory.md): tens of bytes for a series, and one flag that bounds a server
 - [partials-that-pay](partials-that-pay.md): what collectors' partials save, for how many bytes, and why gateways do not merge them
 - [scale](scale.md): showing the fleet on real machines
 

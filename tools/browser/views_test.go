@@ -66,7 +66,8 @@ func pushBuckets(t *testing.T, c *harness.Cluster) {
 	var samples []harness.Sample
 	for ago := range 41 {
 		at := time.Now().Add(-time.Duration(ago) * 15 * time.Second).UnixMilli()
-		for le, count := range map[string]int{"0.1": ago * ago / 40, "0.5": ago, "2.5": min(40, ago+20), "+Inf": 40} {
+		fast := min(40, 4*ago) // All are fast for most of the ten minutes, so some such step is still in view much later.
+		for le, count := range map[string]int{"0.1": fast * fast / 40, "0.5": fast, "2.5": min(40, fast+20), "+Inf": 40} {
 			samples = append(samples, harness.Sample{Labels: labels.FromStrings("__name__", "wait_bucket", "instance", "gate", "le", le), T: at, V: float64(count)})
 		}
 		for i := range 300 {

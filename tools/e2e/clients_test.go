@@ -127,11 +127,14 @@ func TestOpenTelemetryPushesAndClientGolangReads(t *testing.T) {
 	harness.Must(t, provider.ForceFlush(ctx))
 	flushed := model.Now().Add(time.Millisecond)
 
-	// An instant query moves back to its server's watermark, which may still lie before the samples.
+	// An instant query moves back to its server's watermark, which may still lie before the samples. Asking often
+	// has the query learned, and its watermark is then held back to a step, so it is the next step that must be complete.
+	const step = 15_000
+	next := (flushed/step + 1) * step
 	harness.Eventually(t, func() error {
 		reply, err := c.Ask(2, "parcel_weight")
-		if err == nil && reply.Certificate.Watermark*1000 < float64(flushed) {
-			err = fmt.Errorf("the watermark is still before %v: %s", flushed, reply.JSON)
+		if err == nil && reply.Certificate.Watermark*1000 < float64(next) {
+			err = fmt.Errorf("the watermark is still before %v: %s", next, reply.JSON)
 		}
 		return err
 	})

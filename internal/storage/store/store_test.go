@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/clock"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -92,22 +93,48 @@ func TestOneNode(t *testing.T) {
 func TestAPromptVerdictOnARevisionIsHeldAndNeverEarly(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 4, nil)
-	nodes[3].stop()
 	var encoded [][]byte
-	for i := range 20 {
-		encoded = append(encoded, sample{fmt.Sprint("new", i), time.Now().UnixMilli()}.encode())
-	}
+	round := 0
+	// On a busy machine the lease can run out before the batches are through the log. That shows nothing, and is done again.
 	eventually(t, "all are held while the dead node may have its lease", func() bool {
-		verdicts, err := nodes[0].store.Load().SubmitPromptly(t.Context(), encoded)
-		if slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome == batch.Saved }) {
-			t.Fatalf("the verdicts are %+v", verdicts)
+		if round++; round > 1 {
+			nodes[3].start()
+			nodes[3].awaitReady()
 		}
-		return err == nil && !slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome != batch.Held })
+		var leases []time.Duration // each lasts at least until then
+		for _, h := range nodes[3].store.Load().handles {
+			leases = append(leases, time.Duration(h.confirmed.Load())+lease.Term)
+		}
+		nodes[3].stop()
+		var ends []time.Duration
+		encoded = nil
+		for i := range 20 {
+			s := sample{fmt.Sprint("new-", round, "-", i), time.Now().UnixMilli()}
+			encoded, ends = append(encoded, s.encode()), append(ends, leases[batch.ShardOf(s.producer, len(leases))])
+		}
+		return nodes[0].holdsAll(encoded, ends)
 	})
 	verdicts, err := nodes[0].store.Load().Submit(t.Context(), encoded)
 	if err != nil || slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome != batch.Saved }) {
 		t.Errorf("sent again, they get %+v, %v", verdicts, err)
 	}
+}
+
+// holdsAll submits batches promptly until all are held or all leases have ended. None may be saved before its own has.
+func (n *node) holdsAll(encoded [][]byte, leaseEnds []time.Duration) bool {
+	for now() < slices.Max(leaseEnds) {
+		verdicts, err := n.store.Load().SubmitPromptly(n.t.Context(), encoded)
+		for i, v := range verdicts {
+			if left := leaseEnds[i] - now(); v.Outcome == batch.Saved && left > 0 {
+				n.t.Fatalf("batch %d is saved while the lease has %v left: %+v", i, left, verdicts)
+			}
+		}
+		if err == nil && !slices.ContainsFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome != batch.Held }) {
+			return true
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return false
 }
 
 func TestAcknowledgedRevisionsAreOnEveryNodeThatAnswers(t *testing.T) {
