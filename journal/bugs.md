@@ -416,6 +416,7 @@ takes under 200 bytes, and a sample in a hole of its own takes 3. Past 256 MiB i
 
 **Found** from outside. Bodies that were declared on a health check and never sent took all the room for real ones. Silent connections pushed out real clients' and were never pushed out themselves.
 A page in a browser wrote samples, and removed every server through the log's port, which adopted a layout before it looked at the sender. **Fixed** in `wire/access` for every port at once; see [ports](ports.md).
+
 ## A host could pass for another by the hash of its labels
 
 Summaries knew a group by `Labels.Hash`, an unkeyed 64-bit hash that can be inverted, so a host with its own token could choose a `job` whose group had
@@ -432,10 +433,12 @@ Each check looked for a recorded flaw, so evidence that nobody had gathered pass
 values. Now each check needs something to have been counted: the rosters read, the shards that answered, the steps from the cache and the revisions that were
 looked through. A check that does not apply is left out. We changed each comparison, operator, condition and constant of `certificate` in turn, 200 mutants
 in all, and its own tests fail on every one.
+
 ## One flipped bit on each replica stopped the cluster
 
 **Found** from outside. Nothing read old files, a query that met damage failed, and the shard then set all its files aside to fetch a peer's, which had done the same.
 **Fixed** by [borrowing the damaged series and scrubbing](scrubbing.md). `FuzzDamageOnEveryReplicaLosesNothing` and `TestDamageOnEveryReplicaStopsNothing` hold it.
+
 ## A disk, a mirror or a cut from before a restore passed for current
 
 **Found** from outside. A restore or a forced join uses log positions again, and nothing said which use was meant. A server on its old folder resumed its checkpoint, lacked all that had been
@@ -445,6 +448,7 @@ acknowledged under those positions since, and answered clean. So did running mir
 
 **Found** from outside, just after a freeze. The mirror knew its owners' retention from their announcements, and took having heard none for nothing dropped.
 **Fixed**: each reply of a peer carries its horizon, a reply without one is an error, and a server's horizon only rises. There is no unknown left to get wrong.
+
 ## One query could take a server's memory, and again after each restart
 
 **Found** from outside. Nested `label_join`, a subquery with a step of 1 ms, or a regular expression with counted repeats took gigabytes outside every budget. Asked twice, such a query was learned, and then stopped
@@ -486,6 +490,7 @@ it recovers from. On a goroutine that evaluated one shard's piece, nothing recov
 **Found** from outside, six ways: a prober with a dead host's `instance`, two clusters with one pod address, a stalled queue of a real Prometheus, series stamped behind `up`, a host at its series limit,
 and failing, stopped or restarted collectors. Each gave a low number with a clean certificate. Senders that were always 30 s late were always absent, and 24 MiB of long labels took 2 GiB on each server.
 **Fixed** by [judging each series on its own](streams.md). `internal/query/absence_test.go` has a test of each.
+
 ## A flapping sender's second outage passed for complete
 
 **Found** by [the oracle of what was produced](produced.md), in 2 seeds of 400. A gap counted as one only if it was half as long again as the longer of the last two, so after one outage a shorter one looked usual,
@@ -500,6 +505,7 @@ and its steps were answered clean and low once the sender was back. A lost third
 
 **Found** by seed 1809 of the simulation. A producer's series were forgotten and came again between two readings of a scope, which therefore took it to have matched all along.
 **Fixed**: a scope notes when a member's first series came each time that it matches it.
+
 ## Retiring a producer took old steps out of a graph
 
 **Found** by [the oracle of what was produced](produced.md). A retired producer counted as complete at no step, so after a scale-down, old steps at which a group had lacked just one other producer were withheld.
@@ -513,6 +519,7 @@ and its steps were answered clean and low once the sender was back. A lost third
 ## A group that had the producer label was taken for one producer's
 
 **Found** the same way. In `sum by (instance) (label_replace(...))` that strips a port, and in `sum by (instance) (sum by (job) (x))`, the complete producers were not counted, so one absent host withheld the group. **Fixed.**
+
 ## A target that failed while its collector restarted read as a clean 0 after five minutes
 
 **Found** by the same oracle, in 2 seeds of 1,500. The new collector had never seen the series, so it sent only `up == 0` and no stale markers. The series were overdue, their producer carried on, and so they ended.
@@ -542,6 +549,7 @@ A mirror that already had that position never got it, and would have answered cl
 
 **Found** by an end-to-end test, once servers started fast enough for a backup to hold a single scrape. Such a series has no known interval, so its gap was named and did not count against coverage.
 **Fixed**: what a restore may have lost always counts.
+
 ## A frozen collector's last sample vouched for the freeze
 
 **Found** by seed 2243 of the simulation with restores. A collector that woke up sent one sample from before the freeze, under a seal from after it. The sample was taken to show that its scrapes had resumed,
@@ -561,6 +569,7 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 
 **Found** by the OpenTelemetry SDK on a healthy fleet, where 2.4% of queries were refused. A series that was left out waits 2 s for a second request. If another export came in that time, it seemed to have missed one.
 **Fixed**: only the first export that leaves it out is judged.
+
 ## A label that changed took old steps out of a graph
 
 **Found** by seeds 266 and 425 of the fleets. A producer counted as complete only in the groups that it still fed. So once a rollout had ended the series with `version="1"`, old steps at which that group had lacked just one other producer were withheld.
@@ -570,6 +579,7 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 
 **Found** by reading, while looking for what grows under churn. A producer's history and old catalogs were dropped only when it sent again.
 **Fixed**: they are dropped for everybody once a minute.
+
 ## A job that was refused whole was clean between its scrapes
 
 **Found** by seed 949 of the fleets. A refusal was named for one and a half of its producer's intervals, but a slower job of which nothing had been taken had no say in those.
@@ -591,11 +601,13 @@ so the time between was clean until the next one. After a freeze of over 15 minu
 ## A selector with thousands of wildcards outlasted its timeout
 
 **Found** by [the hostile queries](request-budget.md). **Fixed** in part: one that could follow more than 1,000 wildcards at once is refused. A list such as `web-1.*|web-2.*` may be of any length, since few of its items fit one value.
+
 ## A collector that thawed was given gaps that it did not have
 
 **Found** by the scenario `stragglers`. A scraper that thaws scrapes at once, and then on its schedule, which may be a second later. That second was taken for the interval,
 so the next one or two ordinary scrapes counted as gaps, and their steps were withheld for good.
 **Fixed**: a gap that only brings a collector back to its schedule is not learned, and a second outage is measured by the interval from before the first.
+
 ## A replica skipped what a later build had written
 
 **Found** by reading, for [upgrades](upgrades.md). A batch or a record of a later version was skipped as if it were damaged, though other replicas applied it, and a collector that sent one was told to drop it.
@@ -634,3 +646,8 @@ If it fell silent instead, it was named but counted against no group. **Fixed**:
 
 **Found** by reading. It was taken to be as quick as the rest of its job. **Fixed**: the interval of refusals is also learned for each metric. The first try took two incidents
 minutes apart for one slow series and withheld the time between them (seed 4 of the simulation), so a saved namesake's interval now comes first.
+
+## A refused backlog withheld its series for 90 s after they were taken again
+
+**Found** by `TestTheInterface`. Nothing shows the interval of a job that is refused whole, so its first refusal is taken to last a minute and a half. That was done even when the same batch had the series' next sample, a second later.
+**Fixed**: the next sample in the batch gives the interval. A lone refused sample still withholds for 90 s.

@@ -131,7 +131,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 			in.refuse(l, s.T, why)
 			if limited {
-				r.noteLimited(in, s, l)
+				r.noteLimited(in, s, l, b.Samples.Times[next+1:end])
 			}
 		}
 	}

@@ -22,13 +22,14 @@ type refusedJob struct {
 }
 
 // noteLimited notes a sample that a limit has refused, unless it may be a replay of one that is saved.
-func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels) {
+// later has the times that follow it in its series in the batch.
+func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels, later []int64) {
 	if s.T <= batch.Never || s.isMarker() || in.mayBeSaved(s) {
 		return
 	}
 	interval, from := in.slowest(), s.T-1
 	if s.Series < 0 {
-		interval = max(interval, in.refusedEvery(metricHash(l.Get(model.JobLabel)), s.T))
+		interval = max(interval, in.refusedEvery(metricHash(l.Get(model.JobLabel)), s.T, later))
 		if slow := in.Producer.slowMetric(l, s.T, interval); slow > 0 { // Its last refusal may have been taken for a quicker series'.
 			interval, from = slow, from-slow
 		}
@@ -80,12 +81,17 @@ func (in *Intake) slowest() int64 {
 }
 
 // refusedEvery notes that a job's new series were refused at a time, and returns the interval that this suggests.
-func (in *Intake) refusedEvery(job uint32, t int64) int64 {
+func (in *Intake) refusedEvery(job uint32, t int64, later []int64) int64 {
 	j := in.Producer.noteRefusal(job, t, firstInterval, maxRefusedJobs)
-	if j == nil || j.gaps[0] == 0 && !in.mixed {
+	switch {
+	case j == nil:
 		return firstInterval
+	case j.gaps[0] != 0 || in.mixed:
+		return j.interval()
+	case len(later) > 0 && later[0] >= t+oneRound: // The next one will be noted in its turn.
+		return min(later[0]-t, firstInterval)
 	}
-	return j.interval()
+	return firstInterval
 }
 
 // slowMetric notes that a metric's new series were refused at a time. It returns the interval at which that happens if
