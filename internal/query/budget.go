@@ -39,6 +39,14 @@ func (a *attempt) Wait(ctx context.Context, work int64) (release func(), err err
 	return a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), work)
 }
 
+// screen is nil for a request that is looked at whatever the load.
+func (a *attempt) screen() *exact.Budget {
+	if a.req.Class != exact.Person {
+		return nil
+	}
+	return a.cfg.Budget
+}
+
 func (a *attempt) firstTime() bool { return a.query == nil || a.query.uses.Load() < 2 }
 
 // charge comes before the work that it is for.

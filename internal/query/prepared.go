@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
+	"vouch/internal/sched/exact"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
@@ -117,8 +118,8 @@ type cache struct {
 	bytes   atomic.Int64 // at the last sweep, and added since
 }
 
-// get fails with Invalid, or with a refusal from the context's meter.
-func (c *cache) get(ctx context.Context, text, producerLabel string, now int64) (*prepared, error) {
+// get fails with Invalid, or with a refusal from the context's meter, or from screen, which is asked about a new text unless it is nil.
+func (c *cache) get(ctx context.Context, text, producerLabel string, now int64, screen *exact.Budget) (*prepared, error) {
 	key := text
 	if len(text) > longText {
 		key = digest(text)
@@ -126,6 +127,11 @@ func (c *cache) get(ctx context.Context, text, producerLabel string, now int64) 
 	c.mu.RLock()
 	q := c.queries[key]
 	c.mu.RUnlock()
+	if q == nil && screen != nil {
+		if err := screen.Screen(); err != nil {
+			return nil, err
+		}
+	}
 	if q == nil {
 		var err error
 		if q, err = c.prepare(ctx, text, producerLabel); err != nil {

@@ -167,7 +167,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if a.req.Expr, err = a.expandOrAlias(ctx); err != nil {
 		return err
 	}
-	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now); err != nil {
+	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {
 		return err
 	}
 	if t := a.query.expr.Type(); a.req.Grid.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {

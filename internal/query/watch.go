@@ -18,7 +18,7 @@ type Watch struct {
 
 // Watch finds the producers of a query that has no recorded name in it.
 func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
-	q, err := e.cache.get(context.Background(), expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli())
+	q, err := e.cache.get(context.Background(), expr, e.cfg.ProducerLabel, e.cfg.Now().UnixMilli(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,9 @@ type Budget struct {
 	mu        sync.Mutex
 	scheduler scheduler // guarded by mu, except for its Config
 	lent      int       // of the reserve; guarded by mu
+
+	// When a first-timer was last refused, and how far the turns to be looked at are given out. Guarded by mu.
+	floodedAt, screenedUntil time.Time
 }
 
 // NewBudget returns a budget with nothing in flight.
@@ -109,6 +112,9 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !t.started && t.lane == firstTimers && ctx.Err() == nil {
+		b.floodedAt = time.Now()
+	}
 	if t.hopeless {
 		return nil, refusal.New(refusal.Overloaded,
 			"too many queries are reading raw samples (%d running, %d waiting) for this one to get a turn soon; "+
@@ -131,6 +137,26 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		s.measured(t, time.Since(began))
 		s.finish(t)
 	}), nil
+}
+
+// Screen comes before a person's query that has never been seen is parsed. It takes a fraction of a millisecond to find
+// out that such a query must be refused, and a flood of thousands a second would spend the server's cores on that.
+// So while first-timers are being refused, only so many are looked at. Any error is a *refusal.Error.
+func (b *Budget) Screen() error {
+	const perSlot, burst = 250, time.Second // queries a second
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	if now.Sub(b.floodedAt) > burst {
+		return nil
+	} else if b.screenedUntil.After(now) {
+		return refusal.New(refusal.Overloaded, "too many new queries are arriving for this one to be looked at; retry shortly")
+	}
+	if earliest := now.Add(-burst); b.screenedUntil.Before(earliest) {
+		b.screenedUntil = earliest
+	}
+	b.screenedUntil = b.screenedUntil.Add(time.Second / time.Duration(perSlot*b.scheduler.Slots))
+	return nil
 }
 
 // rest holds back the recurring queries for a while. The caller holds mu.

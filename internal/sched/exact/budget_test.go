@@ -151,6 +151,35 @@ func TestAQueryThatWouldWaitInVainIsRefusedAtOnce(t *testing.T) {
 	})
 }
 
+func TestNewQueriesAreScreenedOnlyInAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(Config{Slots: 1, Queue: 1})
+		f := func(least, most int) {
+			t.Helper()
+			passed := 0
+			for range 5000 {
+				if b.Screen() == nil {
+					passed++
+				}
+			}
+			if passed < least || passed > most {
+				t.Errorf("%d of 5,000 passed, want %d to %d", passed, least, most)
+			}
+		}
+		release, _ := b.Acquire(t.Context(), Person, true, small)
+		defer release()
+		f(5000, 5000)
+		if _, err := b.Acquire(t.Context(), Person, true, small); err == nil {
+			t.Fatal("two queries have one slot")
+		}
+		f(250, 251)
+		time.Sleep(100 * time.Millisecond)
+		f(25, 25)
+		time.Sleep(time.Second)
+		f(5000, 5000)
+	})
+}
+
 func TestCostlyQueryOutlastsAStreamOfCheapOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(Config{Slots: 1})
