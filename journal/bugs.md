@@ -651,3 +651,8 @@ minutes apart for one slow series and withheld the time between them (seed 4 of 
 
 **Found** by `TestTheInterface`. Nothing shows the interval of a job that is refused whole, so its first refusal is taken to last a minute and a half. That was done even when the same batch had the series' next sample, a second later.
 **Fixed**: the next sample in the batch gives the interval. A lone refused sample still withholds for 90 s.
+## Refusing a flood of cheap queries took the whole server
+
+**Found** by `query-flood` and `alerts-flood`, which send twenty times what one exact slot can answer. Stored aggregates made their query take 3 ms, so the flood grew to 6,000 a second.
+Each was parsed, planned and estimated before it was refused. Summary answers on that server took over 3 s, and the clients ran out of connections.
+**Fixed**: while first-time queries are being refused, only 250 new expressions a second for each slot are looked at, which gave a p99 of 151 ms. In such a flood the slot also rests as long as it works: 80 and 95 ms, against a limit of 100.

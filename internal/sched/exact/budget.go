@@ -132,7 +132,9 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		if giveWay && len(s.lanes[recurring]) > shortQueue {
-			b.rest(min(restFactor*time.Since(began), longestRest))
+			b.rest(recurring, min(restFactor*time.Since(began), longestRest))
+		} else if t.lane == firstTimers && b.screenedUntil.After(began) { // Refusing the rest of such a flood takes a core too.
+			b.rest(firstTimers, min(time.Since(began), longestRest))
 		}
 		s.measured(t, time.Since(began))
 		s.finish(t)
@@ -159,13 +161,13 @@ func (b *Budget) Screen() error {
 	return nil
 }
 
-// rest holds back the recurring queries for a while. The caller holds mu.
-func (b *Budget) rest(d time.Duration) {
-	b.scheduler.resting++
+// rest holds back a lane for a while. The caller holds mu.
+func (b *Budget) rest(l lane, d time.Duration) {
+	b.scheduler.resting[l]++
 	time.AfterFunc(d, func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.scheduler.resting--
+		b.scheduler.resting[l]--
 		b.scheduler.dispatch()
 	})
 }

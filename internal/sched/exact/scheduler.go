@@ -50,9 +50,9 @@ type scheduler struct {
 	running       int
 	costlyRunning int
 	costlySamples int64
-	owed          int64   // samples that first-timers may read out of turn, for having been passed over
-	pace          float64 // how many times its estimate a query has lately taken; 0 until one has
-	resting       int     // while it is not zero, no recurring query starts
+	owed          int64          // samples that first-timers may read out of turn, for having been passed over
+	pace          float64        // how many times its estimate a query has lately taken; 0 until one has
+	resting       [laneCount]int // while it is not zero, no query of that lane starts
 }
 
 func (s *scheduler) arrive(t *ticket) {
@@ -152,7 +152,7 @@ func (s *scheduler) next() *ticket {
 	// Once a costly query does not fit, no later costly one may take the room that it waits for.
 	reserved := s.costlyRunning >= max(1, s.Slots-1)
 	for _, l := range order {
-		if l == recurring && s.resting > 0 {
+		if s.resting[l] > 0 {
 			continue
 		}
 		for _, t := range s.lanes[l] {
