@@ -183,6 +183,12 @@ func TestFreshCheck(t *testing.T) {
 	question{r, `sum(x)`, epoch, nil}.passes(t, "{} 3")
 	patient := func(r *query.Request) { r.MaxStaleness = 90 * time.Second }
 	question{r, `sum(x)`, epoch + 90*second, []querytest.Option{patient}}.passes(t, "{} 3")
+	// The client's clock is a little ahead of ours, and by that the limit has passed.
+	whole, _ := r.Ask(`sum(x)`, querytest.At(epoch+90*second), patient, querytest.From(certificate.Exact))
+	justEnough := func(req *query.Request) { req.MaxStaleness = millis(r.Now() - int64(whole.Certificate.Watermark*1000)) }
+	if a, _ := r.Ask(`sum(x)`, querytest.At(epoch+90*second+40), justEnough); a.Certificate.Refused != refusal.Stale {
+		t.Errorf("the certificate is %+v", a.Certificate)
+	}
 }
 
 func TestSequenceCheck(t *testing.T) {

@@ -78,6 +78,9 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	}
 	reads.From -= a.req.MaxStaleness.Milliseconds() // An instant may yet move back to the watermark.
 	demand := roster.Demand{Reads: reads, Time: min(a.req.Grid.End, a.cut.taken), Staleness: a.req.MaxStaleness.Milliseconds()}
+	if a.req.Grid.End <= a.cut.taken+clockSkew { // By the client's clock, that time may have come.
+		demand.Time = a.req.Grid.End
+	}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
 		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, a.reading)
 		if err != nil {
@@ -103,6 +106,9 @@ func (a *attempt) reads(g engine.Grid) batch.Span {
 	from, to := engine.Span(a.query.expr, g, a.req.Lookback)
 	return batch.Span{From: from - 1, To: to}
 }
+
+// clockSkew is how far a client's clock may be ahead of ours, in milliseconds, and still find max_staleness kept.
+const clockSkew = 250
 
 func (a *attempt) positions() []uint64 {
 	positions := make([]uint64, len(a.shards))
