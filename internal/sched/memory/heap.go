@@ -14,13 +14,14 @@ import (
 )
 
 // Nearly all of a server's heap is series and summaries, which stay. Go's default would keep as much again
-// free for garbage, and we keep a little over a quarter. More room in a rush would not be given back: what the
-// rush allocates to last is scattered over all of it.
+// free for garbage, and we keep a little over a quarter. Only a rush gets as much as Go would give, since that room is
+// slow to come back: what the rush allocates to last is scattered over all of it.
 //
 // Most garbage comes just after each step, when the cores are busiest, and Go would collect it then.
 // So a collection that is due before the next lull is made in this one, if a step's garbage fits.
 const (
 	collectEvery                    = 4 * time.Second
+	rushShare                       = 0.7 // of the live heap, as garbage in one step
 	leastSpareHeap                  = 64 << 20
 	leastSpareShare, mostSpareShare = 0.25, 0.3 // of the live heap
 	// usableShare of that room is sure to be filled before Go starts a collection.
@@ -87,6 +88,9 @@ type pacer struct{ percent int }
 // pace is given the garbage of the last step.
 func (p *pacer) pace(h heap, garbage float64, step time.Duration, inLull bool) {
 	spare := max(leastSpareHeap, h.live*leastSpareShare, min(garbage*collectEvery.Seconds()/step.Seconds(), h.live*mostSpareShare))
+	if garbage > h.live*rushShare { // Collecting would take the cores just when they are short. The memory limit still holds.
+		spare = max(spare, h.live)
+	}
 	if percent := int(min(400, 100*spare/h.live)); percent > p.percent+2 || percent < p.percent-2 { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 		p.percent = percent
