@@ -19,9 +19,14 @@ import (
 // A request is a format byte and then questions, and its reply an answer to each. Both come behind
 // their lengths. An empty answer means that this owner cannot give one now.
 //
-//	question  places...  requests...
+//	question  patient  places...  requests...
 //	answer    for each request: flags, shards, over budget, lacking, stale, deferred, notes..., blocks...
-const readFormat = 3
+//
+// Questions travel many to a request, and are answered in turn. So one for which an owner has to compute
+// gets askAlone for an answer, and comes again as a patient one, in a request of its own.
+const readFormat = 4
+
+const askAlone = "\xff"
 
 // maxSteps is far more than any table holds.
 const maxSteps = 1 << 22
@@ -34,6 +39,7 @@ const (
 
 func encodeQuestion(places []shard.Place, requests []tables.ReadRequest) []byte {
 	e := encoding.Encbuf{B: make([]byte, 0, 8*len(places)+64*len(requests))}
+	e.PutByte(0)
 	e.PutUvarint(len(places))
 	for _, p := range places {
 		e.PutUvarint(p.Shard)
@@ -87,6 +93,7 @@ func (h *Responder) Reply(ctx context.Context, dst, request []byte) ([]byte, err
 }
 
 func (h *Responder) respond(ctx context.Context, d codec.Decoder) bool {
+	patient := d.Byte() == 1
 	n := d.Count()
 	places, shards := make([]shard.Place, n), make([]*shard.Shard, n)
 	for i := range places {
@@ -96,7 +103,10 @@ func (h *Responder) respond(ctx context.Context, d codec.Decoder) bool {
 		}
 	}
 	for range d.Count() {
-		req := tables.ReadRequest{MayWork: tables.ShardWork}
+		req := tables.ReadRequest{MayWork: tables.QuickWork}
+		if patient {
+			req.MayWork = tables.ShardWork
+		}
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		h.response.Reset()
@@ -105,7 +115,10 @@ func (h *Responder) respond(ctx context.Context, d codec.Decoder) bool {
 				return false
 			}
 		}
-		if h.putResponse(req.Grid) != nil {
+		if h.response.Work > 0 && !patient {
+			h.answer.B = append(h.answer.B[:0], askAlone...)
+			return true
+		} else if h.putResponse(req.Grid) != nil {
 			return false
 		}
 	}

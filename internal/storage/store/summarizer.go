@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	lookEvery = 100 * time.Millisecond
+	lookEvery, longestRest = 100 * time.Millisecond, 2 * time.Second
 	// copyWait is how long a replica keeps another's request for steps that it is about to have.
 	copyWait = 500 * time.Millisecond
 	// copyTimeout covers that, and sending a large reply.
@@ -42,7 +42,9 @@ type summarizer struct {
 }
 
 // newSummaryTurns leaves most cores to queries, since every shard's steps fall due at the same moment.
-func newSummaryTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)) }
+func newSummaryTurns() chan struct{} {
+	return make(chan struct{}, max(min(2, runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0)/4))
+}
 
 func (s *summarizer) run(ctx context.Context) {
 	for s.ticked.Load() == int64(never) || s.store.plan.Load() == nil { // Replaying the log comes first.
@@ -54,35 +56,39 @@ func (s *summarizer) run(ctx context.Context) {
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { s.keepHistory(ctx) })
-	for kept := (*plan.Plan)(nil); ctx.Err() == nil; pause.Until(ctx, s.planChanged, lookEvery) {
+	rest := lookEvery
+	for kept := (*plan.Plan)(nil); ctx.Err() == nil; pause.Until(ctx, s.planChanged, rest) {
 		if p := s.store.plan.Load(); p != kept {
 			s.tables.SetPlan(p)
 			kept = p
 		}
-		s.addNewSteps(ctx)
+		rest = s.addNewSteps(ctx)
 	}
 }
 
-func (s *summarizer) addNewSteps(ctx context.Context) {
+// addNewSteps says how long to rest. Looking through many tables takes time, which must stay a small part of a core.
+func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	order := s.order()
 	copying := order[0] != s.store.cfg.Name
 	s.computing.Store(!copying)
 	s.tables.Tend(copying, s.store.coresForShard())
-	work := s.tables.NewSteps()
+	began, work := now(), s.tables.NewSteps()
+	rest = min(max(lookEvery, 8*(now()-began)), longestRest)
 	if copying && !work.Empty() {
 		s.copyFrom(ctx, order[0], work)
 		work.Overdue()
 	}
 	if work.Empty() {
-		return
+		return rest
 	}
 	select {
 	case s.store.summaryTurns <- struct{}{}:
 		defer func() { <-s.store.summaryTurns }()
 	case <-ctx.Done():
-		return
+		return rest
 	}
 	s.finish(ctx, work.Start(), func(step func()) { step() })
+	return rest
 }
 
 // coresForShard divides what a server may spend on new steps among the shards that it computes for.

@@ -15,6 +15,9 @@ import (
 	"vouch/internal/wire/batch"
 )
 
+// QuickWork takes no longer than sending a reply.
+const QuickWork = 5 * tinyWork
+
 // SmallWork is what a query may always have computed, in samples. It takes some milliseconds.
 const SmallWork = 500_000
 
@@ -106,7 +109,7 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	}
 	if help := t.help.Load(); help != nil {
 		r.askPeers(ctx, help)
-		if req.MayWork <= ShardWork && workOf(r.needs) > tinyWork {
+		if req.MayWork <= ShardWork && workOf(r.needs) > QuickWork {
 			r.turn.among = help.Turns
 		}
 	}
@@ -219,7 +222,7 @@ func (r *reader) look(again bool) (work bool) {
 		r.mu.RUnlock()
 		return false
 	}
-	oldest, eager, shed := tb.oldest(now.clock), tb.eager(now.clock), tb.shed
+	oldest, eager, shed, many := tb.oldest(now.clock), tb.eager(now.clock), tb.shed, len(r.tables) > manyTables
 	r.mu.RUnlock()
 	r.table, r.x.Kind = tb, tb.view.Def.Merge.Kind
 	if !again {
@@ -240,7 +243,7 @@ func (r *reader) look(again bool) (work bool) {
 		return false
 	}
 	last := r.needs[len(r.needs)-1]
-	if eager && r.tended.Load() && imminent(last, runs, max(r.req.MayDefer, now.clock-longestDeferral)) && last.work() > tinyWork {
+	if eager && r.tended.Load() && imminent(last, runs, max(r.req.MayDefer, now.clock-longestDeferral)) && (many || last.work() > tinyWork) {
 		r.x.Deferred = min(r.x.Deferred, last.grid.Start)
 		return false
 	}
@@ -255,8 +258,9 @@ func hasStepOf(g, part engine.Grid) bool {
 	return partial.Floor(part.End-g.Start, step)+g.Start >= part.Start
 }
 
-// tinyWork is less trouble to do than to put off.
-const tinyWork = 2000
+// tinyWork is less trouble to do than to put off, unless there are manyTables. Their steps take the background
+// long enough for thousands of reads to come, each of which would load its own samples.
+const tinyWork, manyTables = 2000, 1000
 
 // longestDeferral bounds how far summaries hold the watermark back, in milliseconds. After that, queries
 // stop waiting for the work in the background.
@@ -270,7 +274,7 @@ func imminent(n need, runs []run, earliest int64) bool {
 func (r *reader) affordable() bool {
 	work := workOf(r.needs)
 	repairs := !slices.ContainsFunc(r.needs, func(n need) bool { return n.stale == nil && n.grid.Len() > 1 })
-	if work <= r.req.MayWork || repairs && work <= repairWork {
+	if work <= r.req.MayWork || repairs && work <= repairWork && r.req.MayWork != QuickWork {
 		return true
 	}
 	r.x.Work += work

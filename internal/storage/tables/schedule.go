@@ -14,7 +14,7 @@ import (
 // These are in milliseconds. They decide what summaries cost, and never what they say.
 const (
 	// A step waits this long at most for the shard's slowest few producers, so that its tables are computed together.
-	gatherFor = 2000
+	gatherFor = 4000
 	// recent is how far back steps are repaired along with each new one.
 	recent = 5 * 60_000
 	// copyFor is how long a step that is due is left to the replica that should compute it.
@@ -25,6 +25,10 @@ const (
 	// A view that nobody has declared is idle once it has not been read for so long. It then catches up only now and then.
 	idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
 )
+
+// mostChanges bounds the repairs that go with a step, counted by table and producer. However late the
+// fleet is, new steps then still come out on time. The other repairs wait for the next step, or for a read.
+const mostChanges = 30_000
 
 // mostLearnedHistory is a few seconds of work in each shard.
 const mostLearnedHistory = 150_000_000
@@ -126,14 +130,14 @@ func (w *Work) Start() *Job {
 func (t *Tables) NewSteps() *Work {
 	w := &Work{t: t, now: t.now.Load(), purpose: forNewSteps}
 	t.review(w.now.clock)
-	limit := t.gathered(w.now.clock)
+	limit, sealed := t.gathered(w.now.clock)
 	candidates, untidy := t.scan(limit, w.now.clock)
 	s, joiner := w.survey(), new(block.Joiner)
 	for _, tb := range untidy {
 		s.tidy(tb, w.now.clock, joiner)
 	}
 	for _, tb := range candidates {
-		if t.advanceDue(tb, limit, w.now.clock) {
+		if t.advanceDue(tb, limit, sealed, w.now.clock) {
 			w.tables = append(w.tables, tb)
 		}
 	}
@@ -167,8 +171,9 @@ func (t *Tables) scan(limit, clock int64) (candidates, untidy []*table) {
 	return candidates, untidy
 }
 
-// gathered returns the time up to which nearly all of the shard's producers are complete, or have had long enough.
-func (t *Tables) gathered(clock int64) int64 {
+// gathered returns the time up to which nearly all of the shard's producers are complete, or have had long enough,
+// and that up to which all are.
+func (t *Tables) gathered(clock int64) (limit, sealed int64) {
 	all, _, _ := t.roster.since(-1)
 	var late []int64
 	for _, p := range all {
@@ -176,7 +181,7 @@ func (t *Tables) gathered(clock int64) int64 {
 			late = append(late, p.seal.Load())
 		}
 	}
-	return max(clock-gatherFor, sealedBut(late, len(all)/32, clock))
+	return max(clock-gatherFor, sealedBut(late, len(all)/32, clock)), sealedBut(late, 0, clock)
 }
 
 // sealedBut returns the time up to which all but so many producers are complete, given the seals before a limit.
@@ -190,12 +195,15 @@ func sealedBut(late []int64, spared int, limit int64) int64 {
 
 // advanceDue reports whether a table has a step to compute. A few of its feeders may still be missing
 // from it, since putting those in afterwards is cheaper than reading all the others a second time.
-func (t *Tables) advanceDue(tb *table, limit, clock int64) bool {
-	feeders, _ := t.feedersOf(tb.input) // The survey meets the same error.
+func (t *Tables) advanceDue(tb *table, limit, sealed, clock int64) bool {
+	var feeders []*feeder
 	var late []int64
-	for _, f := range feeders {
-		if seal := f.seal.Load(); seal < partial.Floor(limit, tb.step()) {
-			late = append(late, seal)
+	if step := partial.Floor(limit, tb.step()); step > sealed && step > tb.due {
+		feeders, _ = t.feedersOf(tb.input) // The survey meets the same error.
+		for _, f := range feeders {
+			if seal := f.seal.Load(); seal < step {
+				late = append(late, seal)
+			}
 		}
 	}
 	due := partial.Floor(sealedBut(late, len(feeders)/8, limit), tb.step())
@@ -240,18 +248,25 @@ func (w *Work) refresh(s *survey) {
 	}
 	w.needs = w.needs[:0]
 	var sound []run
+	changes := 0
 	for _, tb := range w.tables {
 		w.t.mu.RLock()
 		runs, from, due, closed := tb.runs, tb.oldest(w.now.clock), tb.due, tb.closed
 		w.t.mu.RUnlock()
 		if w.purpose == forNewSteps {
 			from = max(from, due-recent)
+			if changes > mostChanges && len(runs) > 0 {
+				from = max(from, runs[len(runs)-1].Grid.End+1)
+			}
 		}
 		first := len(w.needs)
 		var err error
 		sound = sound[:0]
 		if !closed {
 			sound, w.needs, err = s.sort(tb, runs, from, min(due, w.now.clock), sound, w.needs)
+		}
+		for _, n := range w.needs[first:] {
+			changes += len(n.changes)
 		}
 		w.t.mu.Lock()
 		if err != nil {
