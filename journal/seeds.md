@@ -40,3 +40,5 @@ by that much when a host does die. [A healthy fleet](produced.md) at 15 s had al
 
 A producer that is silent for over a day and a quarter of an hour is forgotten but for an outline of what it lacked, and no backlog can fill an outline. So that day stays named even if its samples come after all.
 Keeping the series for as long as their samples could be taken would double the memory of every pod that ends without a marker.
+
+Seed 1059 of the fleets still fails. Two senders write the very same series, each every 10 s and a third of that apart. The samples are those of one sender on 3.3 s that skips every third, and are named as gaps.

@@ -125,7 +125,7 @@ func (s *series) missing(cause Cause, to int64) extent {
 		// Its interval was a pause, and it was not waited for that long. A collector may have stopped at any time.
 		e.From, e.interval = shortOf(s.last, usual), usual
 		if s.stream != 0 {
-			e.From, e.interval = s.last, 0
+			e.From, e.interval = s.last, firstInterval
 		}
 	} else {
 		e.untimed = e.interval == 0
