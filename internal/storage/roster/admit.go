@@ -206,7 +206,7 @@ func (r *Roster) LoseUntil(restored int64) {
 		for i := range p.series {
 			if s := &p.series[i]; s.status != ended {
 				e := s.missing(Gap, restored)
-				if steady := s.gaps[1] != 0 && int64(max(s.gaps[0], s.gaps[1])) < min(e.interval, maxInterval)*3/2; !steady {
+				if !p.steady(s) {
 					// Its interval may be a pause, and says neither when a sample was due nor which makes that good.
 					e.From, e.interval, e.untimed = min(e.From, max(s.last, min(p.seal, r.clock))), 0, false
 				}
@@ -216,4 +216,14 @@ func (r *Roster) LoseUntil(restored int64) {
 		p.foreign = max(p.foreign, restored)
 		r.record(p)
 	}
+}
+
+// steady reports whether a series' last two gaps show its schedule, and not two pauses of about one length.
+func (p *Producer) steady(s *series) bool {
+	interval, longer := s.interval(), int64(max(s.gaps[0], s.gaps[1]))
+	if s.gaps[1] == 0 || longer >= min(interval, maxInterval)*3/2 {
+		return false
+	}
+	paused := p.missingUntil > s.last-interval-longer
+	return s.stream == 0 || !paused && longer-interval <= jitter(interval)
 }
