@@ -656,3 +656,18 @@ minutes apart for one slow series and withheld the time between them (seed 4 of 
 **Found** by `query-flood` and `alerts-flood`, which send twenty times what one exact slot can answer. Stored aggregates made their query take 3 ms, so the flood grew to 6,000 a second.
 Each was parsed, planned and estimated before it was refused. Summary answers on that server took over 3 s, and the clients ran out of connections.
 **Fixed**: while first-time queries are being refused, only 250 new expressions a second for each slot are looked at, which gave a p99 of 151 ms. In such a flood the slot also rests as long as it works: 80 and 95 ms, against a limit of 100.
+
+## A panel could hang for good when its view left the plan and came back
+
+**Found** by `TestAnswersHoldAtTheirCutWhileWritesGoOn`, about once in 200 runs. A read took its table's turn, looked the view up again, found a new table, and waited to release a turn that it did not hold there.
+It held the panel's results cache meanwhile. **Fixed**: it releases the turn that it took.
+
+## Two pauses in a row hid what a restore had lost
+
+**Found** by `TestRestores`, seed 50. An earlier restore and a sign-off had left a collector's series gaps of 40 and 50 s, which passed for its interval. By that, no sample was due in the 36 s that the next restore lost, so it named nobody.
+**Fixed**: a collector's interval counts there only if its two gaps are equal, and no absence lies in them.
+
+## An answer was 38 ms too stale by its client's clock
+
+**Found** by the judge, with the whole fleet on separate machines and the cluster overloaded: 55 answers had a watermark just over 60 s before their end. The server's clock was behind the client's, so the server measured from its own present.
+**Fixed**: an end that is up to 250 ms ahead of the server's clock is taken to have come.

@@ -98,9 +98,10 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	if !r.look(false) {
 		return r.err
 	}
-	select { // Whoever holds it is most likely computing the same steps.
-	case r.table.busy <- struct{}{}:
-		defer func() { <-r.table.busy }()
+	busy := r.table.busy // The next look may find another table, if the view has left the plan and come back.
+	select {             // Whoever holds it is most likely computing the same steps.
+	case busy <- struct{}{}:
+		defer func() { <-busy }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
