@@ -69,7 +69,7 @@ func (s *summarizer) run(ctx context.Context) {
 // addNewSteps says how long to rest. Looking through many tables takes time, which must stay a small part of a core.
 func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	order := s.order()
-	copying := false // Every replica computes every step.
+	copying := order[0] != s.store.cfg.Name
 	s.computing.Store(!copying)
 	s.tables.Tend(copying, s.store.coresForShard())
 	began, work := now(), s.tables.NewSteps()
