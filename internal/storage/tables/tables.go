@@ -38,6 +38,7 @@ type Tables struct {
 	cfg     Config
 	opened  int64
 	journal journal
+	backlog backlog
 	roster  producerList
 	binder  partial.Binder
 
