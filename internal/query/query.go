@@ -141,7 +141,6 @@ type attempt struct {
 	variant        *variant   // the one being tried; nil if the query has none
 	inaccurate     []*variant // those that failed the accuracy check
 	listsFallShort bool
-	waited         bool // for a flood of late samples to end
 
 	cutState
 	sharedCut []uint64    // the positions that the next cut is to have, if not the newest

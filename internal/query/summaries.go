@@ -3,15 +3,11 @@ package query
 import (
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/sched/pause"
-	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
 
@@ -37,25 +33,6 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		a.lock(m) // Before the cut is fixed, so that a results cache's cuts only move forward.
 		defer m.mu.Unlock()
 	}
-	if failure, err = a.tryAtNewCut(ctx, m); err == errFlooded {
-		a.awaitEbb(ctx)
-		return a.tryAtNewCut(ctx, m)
-	}
-	return failure, err
-}
-
-// errFlooded means that a shard would rather take in a flood of late samples before it repairs its summaries.
-var errFlooded = errors.New("late samples are pouring in")
-
-func (a *attempt) awaitEbb(ctx context.Context) {
-	const lookEvery, looks = 20 * time.Millisecond, 200
-	flooded := func(r shard.Reader) bool { return !elsewhere(r) && r.(*shard.Shard).Tables().Flooded() }
-	for i := 0; i < looks && slices.ContainsFunc(a.shards, flooded) && pause.For(ctx, lookEvery); i++ {
-	}
-	a.waited = true
-}
-
-func (a *attempt) tryAtNewCut(ctx context.Context, m *resultsCache) (failure *refusal.Error, err error) {
 	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
 	if err := a.look(ctx, certificate.Summary); err != nil {
 		return nil, err

@@ -30,16 +30,13 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 		if err := a.charge(meter.Cost{Bytes: cells * cellBytes, Work: cells}); err != nil {
 			return nil, 0, err
 		}
-		s.requests = append(s.requests, tables.ReadRequest{View: candidates[i][0].ID, Grid: g, MayWork: a.mayWork(), MayDefer: mayDefer, MayWait: mayDefer != batch.Forever && !a.waited})
+		s.requests = append(s.requests, tables.ReadRequest{View: candidates[i][0].ID, Grid: g, MayWork: a.mayWork(), MayDefer: mayDefer})
 	}
 	if err := a.askUntilFound(ctx, candidates); err != nil {
 		return nil, 0, err
 	}
 	deferred = batch.Forever
 	for i := range s.responses {
-		if s.responses[i].Flooded {
-			return nil, 0, errFlooded
-		}
 		deferred = min(deferred, s.responses[i].Deferred)
 	}
 	if work := a.workToSupply(); work > 0 && deferred == batch.Forever && a.worthSupplying(work) {

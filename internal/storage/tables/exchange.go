@@ -134,9 +134,6 @@ func (t *Tables) awaits(all []wanted, why purpose) bool {
 	defer t.mu.RUnlock()
 	clock := t.clock.Load()
 	return !t.copying.Load() && slices.ContainsFunc(all, func(w wanted) bool {
-		if t.backlog.pending.Load() && w.table.waiting && w.from < w.to {
-			return true
-		}
 		return !w.table.closed && w.table.eager(clock) && len(overlapping(w.table.runs, w.to, w.to)) == 0
 	})
 }

@@ -74,7 +74,6 @@ func (t *Tables) Added(from *roster.Producer, position uint64, span batch.Span) 
 	p := t.producerFor(from)
 	c := change{p.index, span.From < p.offered.Load(), span.From + 1, span.To}
 	t.journal.add(line{change: c, position: position}, t.clock.Load())
-	t.backlog.note(c, t.clock.Load())
 	if c.underPartials {
 		p.keepOffers(func(o offer) bool { return o.last < c.first })
 	}

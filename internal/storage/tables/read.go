@@ -36,8 +36,6 @@ type ReadRequest struct {
 	MayWork int64
 	// MayDefer is the first step that a shard may leave out because it is about to have it anyway.
 	MayDefer int64
-	// MayWait lets it put off a costly repair while it is Flooded.
-	MayWait bool
 }
 
 // A ReadResponse is what some shards say to a request, each at one position.
@@ -50,9 +48,8 @@ type ReadResponse struct {
 	// Each is batch.Forever if there is none.
 	Lacking, Stale, Deferred int64
 	// Work is what they would have to be allowed for the first two, or 0 if that would not help.
-	Work    int64
-	Flooded bool // one of them has put off a repair, and asks to be asked again at a later position
-	Shed    bool // one of them has no time to keep the view up to date
+	Work int64
+	Shed bool // one of them has no time to keep the view up to date
 
 	Failed bool
 	Notes  []partial.Annotation
@@ -68,7 +65,7 @@ func (x *ReadResponse) Reset() {
 
 // Add takes in what other shards say.
 func (x *ReadResponse) Add(o *ReadResponse) {
-	x.Shards, x.Work, x.Flooded = x.Shards+o.Shards, x.Work+o.Work, x.Flooded || o.Flooded
+	x.Shards, x.Work = x.Shards+o.Shards, x.Work+o.Work
 	x.Dropped, x.Failed, x.Shed = x.Dropped || o.Dropped, x.Failed || o.Failed, x.Shed || o.Shed
 	x.Lacking, x.Stale, x.Deferred = min(x.Lacking, o.Lacking), min(x.Stale, o.Stale), min(x.Deferred, o.Deferred)
 	if o.OverBudget != "" {
@@ -253,10 +250,6 @@ func (r *reader) look(again bool) (work bool) {
 	}
 	r.ahead = slices.ContainsFunc(overlapping(runs, g.Start, g.End), func(o run) bool { return o.position > r.position })
 	r.x.Shed = r.x.Shed || shed
-	if r.req.MayWait && r.needs[0].stale != nil && workOf(r.needs) > 10*tinyWork && r.Flooded() {
-		r.x.Flooded, r.x.Stale = true, min(r.x.Stale, r.needs[0].grid.Start)
-		return false
-	}
 	return r.affordable()
 }
 

@@ -103,7 +103,6 @@ type Work struct {
 	needs   []need
 	// peerBusy means that the replica which was asked has yet to finish its own history.
 	peerBusy bool
-	flowing  bool    // a backlog is
 	reader   *reader // if it is for one
 }
 
@@ -132,10 +131,6 @@ func (t *Tables) NewSteps() *Work {
 	w := &Work{t: t, now: t.now.Load(), purpose: forNewSteps}
 	t.review(w.now.clock)
 	limit, sealed := t.gathered(w.now.clock)
-	flowing, ebbed := t.backlog.state(w.now.clock)
-	if ebbed {
-		t.startRound(w.now.clock)
-	}
 	candidates, untidy := t.scan(limit, w.now.clock)
 	s, joiner := w.survey(), new(block.Joiner)
 	for _, tb := range untidy {
@@ -146,21 +141,8 @@ func (t *Tables) NewSteps() *Work {
 			w.tables = append(w.tables, tb)
 		}
 	}
-	w.flowing = flowing
 	w.refresh(s)
-	t.backlog.pending.Store(flowing || t.backlog.pending.Load() && !w.Empty())
 	return w
-}
-
-func (t *Tables) startRound(clock int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, tb := range t.inOrder() {
-		if !tb.waiting && tb.eager(clock) {
-			tb.waiting, tb.dueAt = true, clock
-		}
-	}
-	t.schedule.scanAt = 0
 }
 
 // scan returns the tables that may have a step due by a limit, and those to be tidied. Most calls find
@@ -321,9 +303,8 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 		if n.stale == nil && !isNew(n) {
 			tb.behind, n.grid = true, engine.Grid{Start: max(n.grid.Start, due), End: n.grid.End, Step: n.grid.Step}
 		}
-		if n.grid.Start <= n.grid.End && (n.stale == nil || !w.flowing) {
-			inRound := w.t.backlog.pending.Load() && w.now.clock < tb.dueAt+copyFor && n.grid.Len() > 2
-			kept, tb.waiting = append(kept, n), tb.waiting || n.stale == nil || inRound
+		if n.grid.Start <= n.grid.End {
+			kept, tb.waiting = append(kept, n), tb.waiting || n.stale == nil
 		}
 	}
 	return kept

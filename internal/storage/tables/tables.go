@@ -38,7 +38,6 @@ type Tables struct {
 	cfg     Config
 	opened  int64
 	journal journal
-	backlog backlog
 	roster  producerList
 	binder  partial.Binder
 
