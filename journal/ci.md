@@ -1,0 +1,16 @@
+# Tests that pass on a busy machine
+
+Six tests failed when every package ran at once under the race detector, beside other work, at a load of 600 on 32 cores.
+`./test` now runs the packages that start real processes after the others, with half as many tests at once as there are cores.
+Only one of the six had found a bug, and it failed on a quiet machine too.
+
+| test | cause | what changed |
+| --- | --- | --- |
+| `TestTheInterface`, refused samples | A bug: a refused backlog withheld its series for 90 s. | The roster; see [bugs](bugs.md). |
+| The rest of it, and `TestAHealthyFleet` | Appends stalled for 8 s and senders fell behind, so they were named. | Only when they run. The fleet passes alone on one core. |
+| `TestAPromptVerdictOnARevisionIsHeldAndNeverEarly` | It took any acknowledgement for early, even after the dead server's lease. With the process frozen at times, all 400 that it objected to came at least 586 ms after the lease's end. | It compares with that end, and begins again if it missed the lease. A seeded early acknowledgement fails it. |
+| `TestOpenTelemetryPushesAndClientGolangReads` | Its polling had the query learned, which moved the watermark back to a step before the first sample. | It waits for the next step. |
+| `TestTheWaysToLookAtAnAnswer` | The sample that it looked for left the window after 15 s. | There are 31 such samples. |
+| `TestABadBackupIsNeverTakenForAWholeOne` | It read a slow backup's progress, on standard error, as JSON. | It skips that. |
+
+The wrong guess was that load explained all of `TestTheInterface`. Load hid the bug, by changing the message from `limited` to `absent`.
