@@ -671,3 +671,8 @@ It held the panel's results cache meanwhile. **Fixed**: it releases the turn tha
 
 **Found** by the judge, with the whole fleet on separate machines and the cluster overloaded: 55 answers had a watermark just over 60 s before their end. The server's clock was behind the client's, so the server measured from its own present.
 **Fixed**: an end that is up to 250 ms ahead of the server's clock is taken to have come.
+
+## A scrape was lost if it came within 2 ms of the last
+
+**Found** by `stragglers`. A collector that thaws scrapes twice at once, and evening out timestamps moved the second onto the first, whose values then stayed. It had not been acknowledged, and left no hole.
+**Fixed**: the second is dated a millisecond later, and the roster does not take that millisecond for an interval.

@@ -159,6 +159,25 @@ func TestAScrapeOutOfTurnIsNoNewInterval(t *testing.T) {
 	f("pushed", &sender{}, 30, 60, 203, 210, 240, 270)
 }
 
+func TestTwoScrapesAtOnceAfterAFreezeAreNoInterval(t *testing.T) {
+	s := newScene(t)
+	by := &sender{scrapes: true, stream: 1}
+	s.senders["clock"] = &sender{series: `y{instance="b"} 1`, every: 5}
+	for _, at := range []int{30, 60, 203, 210, 240} {
+		s.until(at)
+		s.send(by, at, `x{instance="a"} 1`)
+		if at == 203 {
+			by.seq++
+			b := &batch.Batch{Producer: "a", Stream: 1, Kind: batch.Sequenced, Epoch: by.epoch, Seq: by.seq, Seal: s.Now() + 1}
+			again := querytest.Series(t, s.Now()+1, 0, `x{instance="a"} 1`)[0]
+			b.Samples.Add(again.Metric, again.Floats, nil)
+			s.Send(b)
+		}
+	}
+	s.want(`sum(x)`, 100, "incomplete; a gap")
+	s.want(`sum(x)`, 230, "1")
+}
+
 func TestASeriesThatBeganInOurOutageIsNotBlamedForIt(t *testing.T) {
 	s := newScene(t)
 	by := &sender{series: `x{instance="a"} 1`, every: 5}

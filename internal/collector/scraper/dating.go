@@ -62,6 +62,9 @@ func (d *dating) follow(r rhythm) rhythm {
 	}
 	if off := (next.last-r.last+jitter)%beat - jitter; r.last != 0 && !next.ownTimestamps && -jitter <= off && off <= jitter {
 		next.last -= off
+		if next.last == r.last { // Two scrapes cannot share a time.
+			next.last++
+		}
 	}
 	return next
 }

@@ -30,6 +30,7 @@ func TestAScrapeIsDatedByTheClusterAndEvenly(t *testing.T) {
 	f(15_001, -600_000, []int64{-584_999}, 15_000)
 	f(20_000, 0, []int64{170_000}, 20_000) // The wall clock was corrected in between.
 	f(25_040, 0, []int64{25_040}, 25_040)  // It was really late.
+	f(25_042, 0, []int64{25_042}, 25_041)  // A loop that thaws scrapes twice at once, and both are kept.
 	f(30_041, 150_000, []int64{29_000, 3600_000, 180_041}, 29_000, 30_041)
 	f(35_042, 0, []int64{35_042, 35_042}, 35_042, 35_042) // The first may be the target's own.
 }

@@ -323,6 +323,8 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
 		case b.Kind != batch.Push && s.returnsToSchedule(gap):
 			s.gaps = [2]int32{s.gaps[1], s.gaps[0]}
+		case b.Kind != batch.Push && s.gaps[0] > s.gaps[1] && s.gaps[1] >= oneRound && gap < oneRound/10: // It may scrape twice as it thaws.
+			s.gaps[0] += int32(gap)
 		case s.status != ended || !s.has(leftOut):
 			s.gaps = [2]int32{int32(min(gap, maxGap)), s.gaps[0]}
 		}
