@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	lookEvery, longestRest = 100 * time.Millisecond, 2 * time.Second
+	lookEvery, longestRest = 100 * time.Millisecond, time.Second
 	// copyWait is how long a replica keeps another's request for steps that it is about to have.
 	copyWait = 500 * time.Millisecond
 	// copyTimeout covers that, and sending a large reply.

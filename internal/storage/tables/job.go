@@ -37,6 +37,7 @@ type Job struct {
 	results  []run
 	err      error
 	yielded  time.Duration
+	urgent   bool
 	discard  bool // they are only for the caller
 }
 
@@ -173,7 +174,7 @@ func (j *Job) Step() (more bool) {
 		p.helped.Store(!slices.ContainsFunc(left, isNew))
 	}
 	j.evaluate(left)
-	if elapsed()-j.yielded > time.Millisecond { // Go has no priorities, and would let a job keep a core for 10 ms at a time.
+	if !j.urgent && elapsed()-j.yielded > time.Millisecond { // Go has no priorities, and would let a job keep a core for 10 ms at a time.
 		runtime.Gosched()
 		j.yielded = elapsed()
 	}

@@ -244,7 +244,11 @@ func (r *reader) look(again bool) (work bool) {
 		return false
 	}
 	last := r.needs[len(r.needs)-1]
-	if eager && r.tended.Load() && imminent(last, runs, max(r.req.MayDefer, now.clock-longestDeferral)) && (many || last.work() > tinyWork) {
+	earliest := r.req.MayDefer
+	if !many {
+		earliest = max(earliest, now.clock-longestDeferral)
+	}
+	if eager && r.tended.Load() && imminent(last, runs, earliest) && (many || last.work() > tinyWork) {
 		r.x.Deferred = min(r.x.Deferred, last.grid.Start)
 		return false
 	}
@@ -264,7 +268,8 @@ func hasStepOf(g, part engine.Grid) bool {
 const tinyWork, manyTables = 2000, 1000
 
 // longestDeferral bounds how far summaries hold the watermark back, in milliseconds. After that, queries
-// stop waiting for the work in the background.
+// stop waiting for the work in the background. With manyTables they wait as long as their max_staleness
+// allows, since each doing its own work would take the cores that the background needs to catch up.
 const longestDeferral = 20_000
 
 // imminent reports whether a need is just for the next steps of a table that has all before them.

@@ -20,8 +20,10 @@ const (
 	// copyFor is how long a step that is due is left to the replica that should compute it.
 	copyFor        = 8000
 	restAfterError = 5000
-	tidyEvery      = 30_000
-	scanEvery      = 1000
+	// A step that is older than lateAfter no longer gives way to queries.
+	lateAfter = 8000
+	tidyEvery = 30_000
+	scanEvery = 1000
 	// A view that nobody has declared is idle once it has not been read for so long. It then catches up only now and then.
 	idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
 )
@@ -121,8 +123,11 @@ func (w *Work) Empty() bool { return len(w.needs) == 0 }
 func (w *Work) Start() *Job {
 	w.t.mu.RLock()
 	some, _ := takeNeeds(w.needs)
+	late := w.purpose == forNewSteps && slices.ContainsFunc(some, func(n need) bool { return n.stale == nil && w.now.clock > n.grid.Start+lateAfter })
 	w.t.mu.RUnlock()
-	return w.t.newJob(w.now.position, some)
+	j := w.t.newJob(w.now.position, some)
+	j.urgent = late && len(some) > manyTables
+	return j
 }
 
 // NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
@@ -281,7 +286,7 @@ func (w *Work) refresh(s *survey) {
 
 // narrow keeps the needs that belong to this kind of work. The caller holds the lock.
 func (w *Work) narrow(tb *table, due int64, needs []need) []need {
-	const mostNew = 4
+	const mostNew = 8
 	isNew := func(n need) bool { return n.stale == nil && n.grid.End == due && n.grid.Len() <= mostNew }
 	if w.purpose == forHistory {
 		if tb.eager(w.now.clock) { // Its new steps and their repairs are seen to anyway.
