@@ -74,3 +74,12 @@ The aimed cuts met five checkpoints, five merges and a server that was installin
 **The bug came again, and the fix met it.** After the third loss of all, two holders of one shard were empty and skipped to their snapshots. The cluster was ready 18 s after its start, against 3 to 7 s
 the other times. The longest waits were 26.5 s for an answer and 28.5 s for an ack, and 186 answers named producers absent; this run demands no progress.
 The false alarm of damage came nine times, and caused one rebuild.
+
+## Again, on Raft
+
+Commit `1c1d4b0`, on three servers of 2 cores and a machine for `faults drive`, without TLS, with 50,000 more samples a second. In 150 s, all three servers lost power three times and one did once more.
+One was cut off from its peers, one could hear and not send, and all three were cut off from one another.
+Of 7,945 answers none broke a promise, and no acknowledged sample was lost. The longest waits were 4.0 s for an answer and 8.7 s for an ack.
+
+The control was the same build without its log's `fdatasync`. One power loss took the logs of all three. One server refused to start, since its samples were of a cluster that its log no longer knew, and the others waited for it.
+So the power losses do drop what is not synced. This control never came back, so it does not show, as the first did, that the checker would count the lost samples. The seeded bug `no-fsync` covers that on one machine.
