@@ -17,6 +17,8 @@ No run gave a wrong answer or lost a sample.
 | 5, on a slow machine | one | 21 s | 4.4 s | 776 ms | 4.0 |
 | 6 | none | **146; 230; 686 ms** | 27; 32; 45 ms | 362; 352; 450 ms | 2.6; 2.6; 2.8 |
 
+On three machines of 3 cores, the last version had a p99 of 2.5 s, with 46 ms for rules and 329 ms for acks, and no failures.
+
 1. **The first answer is the backfill.** A new dashboard was scanned by the exact path at each refresh until it was learned, and then once more. Now it is scanned once.
 2. **A rate's timing is worked out once for a scrape.** Prometheus's `rate` was 23% of a server in the rush. The series of one scrape share their timestamps, so all that is left for each is a subtraction and a product, with the same bits.
 3. **Queries take turns at computing.** When the background fell behind, every query made its own step, on each of three servers and with nothing shared. The background then got 7% of the CPU, and never caught up.

@@ -165,6 +165,9 @@ func TestSentences(t *testing.T) {
 
 	c := Certificate{Source: Summary, Watermark: Seconds(3_599_000), Error: NoError}
 	f(c.Info(), "Vouch: answered from summaries, complete up to the watermark 1970-01-01T00:59:59Z.")
+	c.Certified = new(false)
+	f(c.Info(), "Vouch: answered from summaries, unconfirmed up to the watermark 1970-01-01T00:59:59Z.")
+	c.Certified = new(true)
 	c.Source, c.Error = Exact, Bound{Rank, 0.00994, 0.99}
 	f(c.Info(), "Vouch: answered from exact data with a rank error of at most 0.99% (confidence 0.99), complete up to the watermark 1970-01-01T00:59:59Z.")
 }

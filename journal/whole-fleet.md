@@ -1,0 +1,1 @@
+# The whole fleet through gateways
