@@ -2,7 +2,7 @@
 
 With [summaries out of the log's way](summaries-as-a-cache.md), the cluster kept its samples in the judge's `incident.yaml`, but still failed half of the dashboards and did not recover.
 We followed the profile through six changes, of which the largest were to bound what queries compute for themselves, and to repair a backlog in one pass.
-No dashboard fails now but as `incomplete`, and the p99 of all of them, first loads included, was 146, 230 and 686 ms in three runs.
+No dashboard fails now but as `incomplete`, and the p99 of all of them, first loads included, was 0.12, 0.15, 0.23, 0.69 and 2.7 s in five runs.
 
 Each run is one eighth of the fleet with `--brief 0.9`, on a virtual machine of 8 cores that three servers, the gateway and the judge shared. The machines differ, and so do runs on one.
 No run gave a wrong answer or lost a sample.
@@ -17,7 +17,8 @@ No run gave a wrong answer or lost a sample.
 | 5, on a slow machine | one | 21 s | 4.4 s | 776 ms | 4.0 |
 | 6 | none | **146; 230; 686 ms** | 27; 32; 45 ms | 362; 352; 450 ms | 2.6; 2.6; 2.8 |
 
-On three machines of 3 cores, the last version had a p99 of 2.5 s, with 46 ms for rules and 329 ms for acks, and no failures.
+Two more runs, with reads waiting longer for a late step as in [whole-fleet.md](whole-fleet.md), gave 124 ms and 2.7 s, with 21 and 90 ms for rules and 247 and 694 ms for acks. The second was on a slower machine,
+which other work shared in its last seconds. On three machines of 3 cores, the last version had a p99 of 2.5 s, with 46 ms for rules and 329 ms for acks, and no failures.
 
 1. **The first answer is the backfill.** A new dashboard was scanned by the exact path at each refresh until it was learned, and then once more. Now it is scanned once.
 2. **A rate's timing is worked out once for a scrape.** Prometheus's `rate` was 23% of a server in the rush. The series of one scrape share their timestamps, so all that is left for each is a subtraction and a product, with the same bits.

@@ -22,6 +22,7 @@ import (
 const (
 	collectEvery                    = 4 * time.Second
 	rushShare                       = 0.7 // of the live heap, as garbage in one step
+	rushSpareHeap                   = 1536 << 20
 	leastSpareHeap                  = 64 << 20
 	leastSpareShare, mostSpareShare = 0.25, 0.3 // of the live heap
 	// usableShare of that room is sure to be filled before Go starts a collection.
@@ -89,7 +90,7 @@ type pacer struct{ percent int }
 func (p *pacer) pace(h heap, garbage float64, step time.Duration, inLull bool) {
 	spare := max(leastSpareHeap, h.live*leastSpareShare, min(garbage*collectEvery.Seconds()/step.Seconds(), h.live*mostSpareShare))
 	if garbage > h.live*rushShare { // Collecting would take the cores just when they are short. The memory limit still holds.
-		spare = max(spare, h.live)
+		spare = max(spare, min(h.live, rushSpareHeap))
 	}
 	if percent := int(min(400, 100*spare/h.live)); percent > p.percent+2 || percent < p.percent-2 { // Setting it stops the world.
 		debug.SetGCPercent(percent)
