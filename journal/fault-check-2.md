@@ -54,3 +54,10 @@ and seven new seeded bugs show that. The one in shared cuts needed the load to b
 | The log's scenarios that named JetStream's files. | Each has a counterpart but the stall before a restart that no longer exists. Losing unsynced writes after a trim is left to `power-cut`, which needs root, and to the simulated disks. |
 | A recovery may name the time around it. A restarted collector may be named for a scrape that it missed. A held verdict may be saved once the lease has run out. | Right, and each is tied to the event that excuses it. |
 | The scripts' counts of repaired producers; the tests of the old backfill queue, of counts of rebuilds, and of sketches that shrink with age. | They described what is gone. Values are compared as before. |
+
+## Afterwards
+
+`tools/hostile` also fails on a machine of 8 cores that ran nothing else, so the crowded machine was not the cause. Its ack p99 went from 4.4 ms in peace to 148 ms under attack, and that of refreshes from 3.6 to 90 ms.
+After eight minutes a server passed the bound of 6 GiB, with a `--memory` of 28. The room that a rush gets for its garbage has since been limited to 1.5 GiB, and the test has not been run on that.
+
+The fault suite has not been run in full on the two commits that came after `7d6870c` and `98086ca`: that limit, and reads waiting longer for a late step.

@@ -42,3 +42,7 @@ A producer that is silent for over a day and a quarter of an hour is forgotten b
 Keeping the series for as long as their samples could be taken would double the memory of every pod that ends without a marker.
 
 Seed 1059 of the fleets still fails. Two senders write the very same series, each every 10 s and a third of that apart. The samples are those of one sender on 3.3 s that skips every third, and are named as gaps.
+
+**Eleven of the 10,000 seeds of `TestSeeds` fail again**, since refusals were made to outlast a retirement and the scheduling of summaries changed the seeds' courses. All name or withhold too much, and none shows a wrong value.
+Seeds 2037, 3048, 3837, 7344, 7959, 8370, 9237 and 9948 name a producer that the oracle takes for retired; in those that we read, it is `limited` and has no saved sample. Whether the roster or the oracle is wrong there has yet to be decided.
+Seed 7383 names a limited producer without cause, and 3421 and 7301 withhold a step at which all were complete.
