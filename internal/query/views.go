@@ -22,7 +22,7 @@ const cellBytes = 48
 // steps. If none has, and the client takes exact answers, the shards compute what they lack. That costs
 // what the exact answer would, and leaves the summaries behind for the next refresh.
 func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayDefer int64) (notes []partial.Annotation, deferred int64, err error) {
-	s := a.scratch
+	s, mayWork := a.scratch, a.mayWork()
 	s.requests, s.responses = s.requests[:0], s.responsesFor(len(candidates))
 	for i, h := range a.variant.Placeholders {
 		g := h.Grid(a.fresh)
@@ -30,7 +30,7 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 		if err := a.charge(meter.Cost{Bytes: cells * cellBytes, Work: cells}); err != nil {
 			return nil, 0, err
 		}
-		s.requests = append(s.requests, tables.ReadRequest{View: candidates[i][0].ID, Grid: g, MayWork: a.mayWork(), MayDefer: mayDefer})
+		s.requests = append(s.requests, tables.ReadRequest{View: candidates[i][0].ID, Grid: g, MayWork: mayWork, MayDefer: mayDefer})
 	}
 	if err := a.askUntilFound(ctx, candidates); err != nil {
 		return nil, 0, err

@@ -118,7 +118,7 @@ func (t *Tables) parseWanted(d *codec.Decoder, inUse bool) (all []wanted) {
 		if tb := t.tables[id]; d.Require(batch.Never < from && from < batch.Forever && 0 <= width && width < batch.Forever-from) && tb != nil {
 			all = append(all, wanted{tb, from, from + width})
 			if inUse {
-				tb.use(t.clock.Load())
+				tb.use(t.clock())
 			}
 		}
 	}
@@ -132,7 +132,7 @@ func (t *Tables) awaits(all []wanted, why purpose) bool {
 	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	clock := t.clock.Load()
+	clock := t.clock()
 	return !t.copying.Load() && slices.ContainsFunc(all, func(w wanted) bool {
 		return !w.table.closed && w.table.eager(clock) && len(overlapping(w.table.runs, w.to, w.to)) == 0
 	})

@@ -365,7 +365,7 @@ func (j *Job) keep(p *piece, r run) {
 	case p.overBudget != "":
 		j.close(tb, p.overBudget)
 	case p.err != nil:
-		tb.restUntil = j.clock.Load() + restAfterError
+		tb.restUntil = j.clock() + restAfterError
 	case r.Data == nil:
 	case !j.discard:
 		j.store(tb, r)

@@ -106,8 +106,8 @@ func (j *journal) costs(s search) (all, each int) {
 
 // all returns the changes by producer. known is false if the journal does not go back so far.
 func (j *journal) all(s search) (changes []change, known bool) {
-	found := tallies.Get().(*tally)
-	defer tallies.Put(found)
+	found := changeSets.Get().(*changeSet)
+	defer changeSets.Put(found)
 	j.mu.RLock()
 	known = s.after >= j.start
 	for lines := range j.reaching(s) {
@@ -123,8 +123,8 @@ func (j *journal) all(s search) (changes []change, known bool) {
 
 // of is all for some producers, so that a depot's tables need not read the backlog of another region.
 func (j *journal) of(feeders []*feeder, s search) (changes []change, known bool) {
-	found := tallies.Get().(*tally)
-	defer tallies.Put(found)
+	found := changeSets.Get().(*changeSet)
+	defer changeSets.Put(found)
 	j.mu.RLock()
 	known = s.after >= j.start
 	for _, f := range feeders {
@@ -145,17 +145,17 @@ func (j *journal) of(feeders []*feeder, s search) (changes []change, known bool)
 	return found.take(), known
 }
 
-// A tally merges changes by producer. A returning backlog is thousands of lines from hundreds of producers,
+// A changeSet merges changes by producer. A returning backlog is thousands of lines from hundreds of producers,
 // and every read meets them, so it must not sort.
-type tally struct {
+type changeSet struct {
 	seen    []uint64 // a bit for each producer
 	changes []change // by producer, where that is set
 	count   int
 }
 
-var tallies = sync.Pool{New: func() any { return new(tally) }}
+var changeSets = sync.Pool{New: func() any { return new(changeSet) }}
 
-func (t *tally) add(c change) {
+func (t *changeSet) add(c change) {
 	word, bit := int(c.producer/64), uint64(1)<<(c.producer%64)
 	for word >= len(t.seen) {
 		t.seen, t.changes = append(t.seen, 0), append(t.changes, make([]change, 64)...)
@@ -168,8 +168,8 @@ func (t *tally) add(c change) {
 	}
 }
 
-// take returns the changes in order, and empties the tally.
-func (t *tally) take() []change {
+// take returns the changes in order, and empties the changeSet.
+func (t *changeSet) take() []change {
 	if t.count == 0 {
 		return nil
 	}

@@ -73,7 +73,7 @@ type seriesList struct {
 func (t *Tables) Added(from *roster.Producer, position uint64, span batch.Span) {
 	p := t.producerFor(from)
 	c := change{p.index, span.From < p.offered.Load(), span.From + 1, span.To}
-	t.journal.add(line{change: c, position: position}, t.clock.Load())
+	t.journal.add(line{change: c, position: position}, t.clock())
 	if c.underPartials {
 		p.keepOffers(func(o offer) bool { return o.last < c.first })
 	}
@@ -83,7 +83,7 @@ func (t *Tables) Added(from *roster.Producer, position uint64, span batch.Span) 
 // copies its steps keeps them too: a rule may ask it for one before the copy has come.
 func (t *Tables) Offered(from *roster.Producer, position uint64, b *batch.Batch) {
 	p, o := t.producerFor(from), offer{position: position, since: max(b.Since, from.VouchesAfter()), last: batch.Never}
-	clock := t.clock.Load()
+	clock := t.clock()
 	current := func(o offer) bool { return o.last+offerLife > clock && o.last < clock+offerLife }
 	for _, part := range b.Partials {
 		o.last = max(o.last, part.Step)

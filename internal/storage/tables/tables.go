@@ -42,11 +42,10 @@ type Tables struct {
 	binder  partial.Binder
 
 	now      atomic.Pointer[moment]
-	clock    atomic.Int64
 	version  atomic.Uint64 // of the plan
 	lineages atomic.Uint64
 	copying  atomic.Bool // another replica computes the new steps
-	tended   atomic.Bool // somebody is calling Next
+	tended   atomic.Bool // somebody is calling NewSteps
 	help     atomic.Pointer[Help]
 	counts   counts
 
@@ -129,17 +128,17 @@ func New(cfg Config, position uint64, clock int64) *Tables {
 }
 
 // Publish lets work begin at a position. The raw samples and the roster must be readable there.
-func (t *Tables) Publish(position uint64, clock int64) {
-	t.clock.Store(clock)
-	t.now.Store(&moment{position, clock})
-}
+func (t *Tables) Publish(position uint64, clock int64) { t.now.Store(&moment{position, clock}) }
+
+// clock is the log's time at the published position.
+func (t *Tables) clock() int64 { return t.now.Load().clock }
 
 // Version is that of the plan, or 0.
 func (t *Tables) Version() uint64 { return t.version.Load() }
 
 // SetPlan starts to keep the plan's views, and drops all others. Those that it already keeps are not disturbed.
 func (t *Tables) SetPlan(p *plan.Plan) {
-	clock, planned := t.clock.Load(), make(map[plan.ID]bool, len(p.Entries))
+	clock, planned := t.clock(), make(map[plan.ID]bool, len(p.Entries))
 	for _, e := range p.Entries {
 		planned[e.ID] = true
 	}
@@ -166,7 +165,7 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 			t.remove(tb)
 		}
 	}
-	t.plan, t.loaded, t.ordered = p, nil, nil
+	t.plan, t.loaded = p, nil
 	t.version.Store(p.Version)
 }
 
@@ -192,7 +191,7 @@ func (t *Tables) Propose(e plan.Entry) bool {
 	}
 	if tb != nil && tb.class == unplanned {
 		tb.history = max(tb.history, e.History)
-		t.reachBack(tb.earliestRead(t.clock.Load()))
+		t.reachBack(tb.earliestRead(t.clock()))
 	}
 	return tb != nil && !tb.closed
 }
@@ -206,8 +205,8 @@ func (t *Tables) create(view *plan.View) *table {
 	in.tables++
 	tb := &table{view: view, every: view.Def.Step, input: in, class: unplanned, busy: make(chan struct{}, 1)}
 	tb.rank = xxhash.Sum64String(engine.MetricName(view.Def.Selectors[0]))<<48 | binary.BigEndian.Uint64(view.ID[:])>>16
-	tb.used.Store(t.clock.Load())
-	tb.due, tb.tidyAt = batch.Never, t.clock.Load()+tidyEvery*int64(view.ID[0])/256
+	tb.used.Store(t.clock())
+	tb.due, tb.tidyAt = batch.Never, t.clock()+tidyEvery*int64(view.ID[0])/256
 	t.tables[view.ID] = tb
 	if t.ordered != nil {
 		at, _ := slices.BinarySearchFunc(t.ordered, tb, inPriority)
@@ -231,7 +230,7 @@ func (t *Tables) close(tb *table, why string) {
 	if !tb.closed {
 		t.setRuns(tb, nil)
 		t.markFilled(tb)
-		tb.closed, tb.closedAt, tb.why = true, t.clock.Load(), why
+		tb.closed, tb.closedAt, tb.why = true, t.clock(), why
 	}
 }
 
