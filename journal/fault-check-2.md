@@ -61,3 +61,8 @@ and seven new seeded bugs show that. The one in shared cuts needed the load to b
 After eight minutes a server passed the bound of 6 GiB, with a `--memory` of 28. The room that a rush gets for its garbage has since been limited to 1.5 GiB, and the test has not been run on that.
 
 The fault suite has not been run in full on the two commits that came after `7d6870c` and `98086ca`: that limit, and reads waiting longer for a late step.
+
+A further reader went through the changed tests that had had none.
+- **The correction in 5 was not accepted, and is taken back.** The interface says that `through` is a producer's newest saved sample, live or not. So a live producer that is named for an old gap can fail that check again, when a server has yet to apply its newest acknowledged batch. The system has still to be mended.
+- **`blameless` is too lenient since `639a109`.** One kill of a collector excuses all its later gaps, where it should excuse only those of the restart. Other checks still require each gap to be true.
+- `expectHonestPartials` no longer notices missing or unplanned views, and no browser test now sees the headline "cannot be read".

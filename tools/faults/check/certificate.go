@@ -84,9 +84,6 @@ func (c *checker) named(a *answer) {
 	for _, p := range a.feeders {
 		through, absent := a.through[p.ID]
 		acked, sent := c.newest(p, a.asked, a.returned)
-		if a.hasGap(p.ID) { // It is live, so a cut need not have its newest samples, but only those up to the watermark.
-			acked = min(acked, p.Time(int(max(0, a.watermark-p.Origin)/workload.Interval)))
-		}
 		switch {
 		case absent && (through < acked || through > sent):
 			c.broke(Named, a.Sent, "%s: %s is absent after %d, but had sent up to %d and had acks up to %d", a, p.ID, through, sent, acked)
