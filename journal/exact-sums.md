@@ -32,7 +32,7 @@ The encoding is the sign, an exponent of 256 and the bytes between the zeros. It
 
 ## Measurements
 
-`go test -bench . ./internal/summary` on a shared Xeon VM, single runs of 200 ms, so rough. Partials hold four lognormal values.
+`go test -bench . ./internal/promql/summary` on a shared Xeon VM, single runs of 200 ms, so rough. Partials hold four lognormal values.
 
 | ns | Add | Merge, with decoding | AppendTo | read | encoded bytes |
 | --- | --- | --- | --- | --- | --- |

@@ -161,7 +161,7 @@ By someone who wrote none of these changes, from their diffs since `1f0335d`.
 | `12499f2`: `remoteraw`'s tests read samples with `engine.AppendSamples` | **No.** The handler uses it too, so its mistakes would be on both sides. They have their own loop again. |
 
 The fuzz's oracle is Vouch's engine, which since `e0a9f7a` shares the arithmetic of `min`, `max` and variances with the summaries. So the fuzz cannot see a mistake in that
-arithmetic, as it never could in sums. Prometheus's own suite and the tests of `internal/summary` hold it to Prometheus.
+arithmetic, as it never could in sums. Prometheus's own suite and the tests of `internal/promql/summary` hold it to Prometheus.
 The test of refreshes still left out `topk`, `bottomk` and variances. It takes them now, and passed 40 seeds.
 
 ### A test that asked too soon

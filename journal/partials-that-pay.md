@@ -61,7 +61,7 @@ The list is sent when it changes, in each new epoch, and every ten minutes. It i
 So **a replica that has restarted computes from raw samples for up to ten minutes**, as it would for a host that pushes. We chose that over a
 second thing that replicas must agree on. Nor can the server work the list out from the plan: then each query that it learned would void all of a host's partials until the collector caught up.
 
-**Brief states.** A state spent four bytes on its kind, count, length and exponent, before seven of value. The [brief form](../internal/summary/brief.go)
+**Brief states.** A state spent four bytes on its kind, count, length and exponent, before seven of value. The [brief form](../internal/promql/summary/brief.go)
 drops what the reader knows, and puts first what neighbours share, so that a row can borrow those bytes from the row before. A step's rows went from 2,294 bytes to 2,005.
 Most of what is left is the digits of exact sums.
 

@@ -33,7 +33,7 @@ Bins are a sorted sparse table. A dense array would add faster, but there are ab
 naming two distant ones could claim 2 MB. A test holds `Merge` to 200 bytes of memory for each byte of input. A merge inserts all
 its new bins in one pass, so it is never quadratic.
 
-Measured with `go test -bench Quantile ./internal/summary` on a shared Xeon VM (single runs, rough), for 4,096 lognormal values:
+Measured with `go test -bench Quantile ./internal/promql/summary` on a shared Xeon VM (single runs, rough), for 4,096 lognormal values:
 
 | ns | Add | Merge of 4 values (14 bytes) | Quantile(0.99) |
 | --- | --- | --- | --- |

@@ -93,13 +93,22 @@ func up(cmd *cobra.Command, cfg cluster.Config, browse bool) error {
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
+	var serveDemo func(context.Context) error
+	if cfg.Hosts > 0 {
+		if serveDemo, err = demo.Listen(c.Manifest); err != nil {
+			return fmt.Errorf("cannot serve the dashboard: %w", err)
+		}
+	}
+	if err := c.Announce(); err != nil {
+		return err
+	}
 	welcome(out, c.Manifest, status.Replicas)
 
 	var touring sync.WaitGroup
 	defer touring.Wait()
 	if cfg.Hosts > 0 {
 		touring.Go(func() {
-			if err := demo.Serve(ctx, c.Manifest); err != nil {
+			if err := serveDemo(ctx); err != nil {
 				cmd.PrintErrln("vouch: cannot serve the dashboard:", err)
 			}
 		})

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // A stepBound is what a sketch's error comes to at one step, for any request.

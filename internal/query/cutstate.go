@@ -9,11 +9,11 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/summary"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )

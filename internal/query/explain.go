@@ -11,10 +11,10 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/summary"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/summary"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )

@@ -13,8 +13,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/summary"
 	"vouch/internal/sched/meter"
-	"vouch/internal/summary"
 )
 
 // A result is the value of a query on some steps.

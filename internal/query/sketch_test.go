@@ -17,9 +17,9 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/summary"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/summary"
 	"vouch/internal/wire/refusal"
 )
 

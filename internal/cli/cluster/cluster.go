@@ -81,8 +81,11 @@ func (c *Cluster) start(ctx context.Context, cfg Config) error {
 			}
 		}
 	}
-	return c.Manifest.write(c.dir)
+	return nil
 }
+
+// Announce writes cluster.json. Other programs wait for that file, so every URL in it must be listening by then.
+func (c *Cluster) Announce() error { return c.Manifest.write(c.dir) }
 
 // checkFree gives the processes of a cluster that was just killed a moment to let go. One that was syncing
 // to a busy disk can take seconds.

@@ -28,18 +28,20 @@ const maxBody = 4 << 20
 //go:embed ui
 var overlay embed.FS
 
-// Serve runs the demo of a cluster at m.Demo, until ctx ends.
-func Serve(ctx context.Context, m cluster.Manifest) error {
+// Listen opens the demo's port of a cluster, at m.Demo. It returns the function that serves there until its context ends.
+func Listen(m cluster.Manifest) (func(context.Context) error, error) {
 	credentials, err := access.Load(m.FolderOf(access.ForServer(m.Processes[0].Name)))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	port := access.Port{Credentials: credentials}
 	listener, err := port.Listen(addressOf(m.Demo))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return port.Serve(ctx, handler(m, port), listener, slog.New(slog.DiscardHandler)) // A browser that distrusts the certificate is no news.
+	return func(ctx context.Context) error {
+		return port.Serve(ctx, handler(m, port), listener, slog.New(slog.DiscardHandler)) // A browser that distrusts the certificate is no news.
+	}, nil
 }
 
 func addressOf(url string) string {

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // headcount marks a series whose values are not members of an average, but are added to its divisor.

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // merges gives the summary that an aggregation is computed from, for each whose result in the stock

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/plan"
-	"vouch/internal/shape"
-	"vouch/internal/summary"
+	"vouch/internal/promql/shape"
+	"vouch/internal/promql/summary"
 	"vouch/internal/wire/batch"
 )
 

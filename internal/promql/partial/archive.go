@@ -12,8 +12,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
-	"vouch/internal/shape"
 	"vouch/internal/wire/batch"
 )
 

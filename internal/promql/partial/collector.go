@@ -11,8 +11,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/shape"
-	"vouch/internal/summary"
+	"vouch/internal/promql/shape"
+	"vouch/internal/promql/summary"
 	"vouch/internal/wire/batch"
 )
 

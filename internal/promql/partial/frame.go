@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 )
 
 // An Annotation is one of the engine's annotations.

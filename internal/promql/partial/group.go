@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // groupKernel is an aggregation within the producer.

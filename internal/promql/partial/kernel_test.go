@@ -15,10 +15,10 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
+	"vouch/internal/promql/summary"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shape"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/summary"
 )
 
 // A collector may take one way and repair the other, so they must give the very same rows.

@@ -12,8 +12,8 @@ import (
 
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
 	"vouch/internal/query/querytest"
-	"vouch/internal/shape"
 )
 
 func TestTasksShareRangeResultsOnlyWithinABoundAndOnlyTheirOwn(t *testing.T) {

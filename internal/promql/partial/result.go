@@ -7,7 +7,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // A Result is a task's values on a run of steps. It is valid until the frame's next Evaluate.

@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // Every byte of a batch is written by three replicas, so a collector's partials say as little as they can.

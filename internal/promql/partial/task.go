@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/plan"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 	"vouch/internal/wire/batch"
 )
 

@@ -24,7 +24,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // An ID is a hash of content.

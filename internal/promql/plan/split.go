@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // A Split is a query with a placeholder in place of each part.

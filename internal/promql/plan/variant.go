@@ -12,7 +12,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // maxPieces bounds the views that Variant.Each makes of one part.

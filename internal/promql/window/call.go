@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // A Function is one that aggregates are enough for.

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // Needs are what a function reads of an aggregate, besides its ends and its count.

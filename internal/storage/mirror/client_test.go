@@ -14,11 +14,11 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/summary"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 )
 
 // A Catalog lists a producer's series. It never changes, so its address can key a cache.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 )
 

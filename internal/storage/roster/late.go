@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/wire/codec"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
-	"vouch/internal/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 )

@@ -14,7 +14,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"

@@ -21,11 +21,11 @@ import (
 	"vouch/internal/promql/engine/enginetest"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
+	"vouch/internal/promql/summary"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
-	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 )
 

@@ -13,10 +13,10 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/promql/summary"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/summary"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )

@@ -12,8 +12,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/promql/summary"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 )
 

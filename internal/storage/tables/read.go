@@ -9,9 +9,9 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/summary"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/summary"
 	"vouch/internal/wire/batch"
 )
 

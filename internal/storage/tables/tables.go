@@ -15,7 +15,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )

@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	labelset "vouch/internal/shape"
+	labelset "vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore/bundle"
 )
 

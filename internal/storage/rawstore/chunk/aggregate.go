@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/summary"
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore/bundle"
-	"vouch/internal/summary"
 	"vouch/internal/wire/codec"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 	"vouch/internal/wire/codec"
 )
 

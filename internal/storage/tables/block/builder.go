@@ -5,7 +5,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // An Arena is the memory of builders that are finished together. The zero value is ready.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/summary"
+	"vouch/internal/promql/summary"
 )
 
 // A Merger merges the blocks of several shards one step at a time, so it needs a state for each group

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/shape"
+	"vouch/internal/promql/shape"
 )
 
 func FuzzASetActsLikeASliceOfLabels(f *testing.F) {
