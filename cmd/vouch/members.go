@@ -78,17 +78,17 @@ func leaveCommand(leave func(client.Client, context.Context, string) error, cmd 
 }
 
 // await returns once nothing has been amiss for a while. It tells a person of each change.
-func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, amiss func(apiv1.Status) string) error {
+func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, problem func(apiv1.Status) string) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), limit+steady+waitPoll)
 	defer cancel()
-	told, lastAmiss := "", time.Now()
+	told, lastProblem := "", time.Now()
 	for {
-		why := ask(ctx, r, amiss)
-		if why == "" && time.Since(lastAmiss) >= steady {
+		why := ask(ctx, r, problem)
+		if why == "" && time.Since(lastProblem) >= steady {
 			return nil
 		}
 		if why != "" && ctx.Err() == nil {
-			lastAmiss = time.Now()
+			lastProblem = time.Now()
 			if why != told {
 				cmd.PrintErrf("Waiting: %s.\n", why)
 			}
@@ -100,7 +100,7 @@ func await(cmd *cobra.Command, r *remote, limit, steady time.Duration, amiss fun
 	}
 }
 
-func ask(ctx context.Context, r *remote, amiss func(apiv1.Status) string) string {
+func ask(ctx context.Context, r *remote, problem func(apiv1.Status) string) string {
 	status, err := r.Status(ctx)
 	switch {
 	case err != nil:
@@ -108,7 +108,7 @@ func ask(ctx context.Context, r *remote, amiss func(apiv1.Status) string) string
 	case status.Placement == nil:
 		return status.Self + " is starting"
 	}
-	why := amiss(status)
+	why := problem(status)
 	if due := status.Placement.MovesDue; why != "" && due > 0 {
 		why += ", with " + render.Count(due, "move") + " to go"
 	}

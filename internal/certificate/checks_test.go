@@ -13,11 +13,11 @@ import (
 // very limit of what passes, so that each case below needs to move only one, and by one.
 func sound() *Evidence {
 	part := Part{Defined: true, HasValues: true, OnGrid: true, First: 4000, Last: 4000,
-		Read: true, Shards: Tally{2, 2}, Lacking: 4001, Stale: 4001}
+		Read: true, Shards: ShardCount{2, 2}, Lacking: 4001, Stale: 4001}
 	return &Evidence{
 		Source: Summary, Asked: 64_000, MaxStaleness: time.Minute, Accepted: Bound{Relative, 0.01, 0.9},
-		Rosters: Tally{1, 1}, Watermark: 4000,
-		Steps: 4, ReadSteps: 1, Cached: Cached{Steps: 3, Last: 3000, Revisions: Tally{1, 1}, FirstRevised: 3001},
+		Rosters: ShardCount{1, 1}, Watermark: 4000,
+		Steps: 4, ReadSteps: 1, Cached: Cached{Steps: 3, Last: 3000, Revisions: ShardCount{1, 1}, FirstRevised: 3001},
 		Parts: []Part{part, part}, Bound: Bound{Relative, 0.01, 0.9},
 	}
 }
@@ -79,12 +79,12 @@ func TestEachFlawFailsItsCheck(t *testing.T) {
 	f(func(_ *Evidence, p *Part) { p.Read = false }, but("range", "sequence"), unproven+"every shard has these steps")
 	f(func(_ *Evidence, p *Part) { p.Shards.Consulted-- }, but("range", "sequence"), unproven+"every shard has these steps")
 	f(func(_ *Evidence, p *Part) { p.Shards.Consulted++ }, but("range", "sequence"), unproven+"every shard has these steps")
-	f(func(_ *Evidence, p *Part) { p.Shards = Tally{} }, all, "")                         // No producer can match.
+	f(func(_ *Evidence, p *Part) { p.Shards = ShardCount{} }, all, "")                    // No producer can match.
 	f(func(_ *Evidence, p *Part) { p.Last, p.Lacking, p.Stale = 3999, 0, 0 }, all, "")    // A subquery has no step here.
 	f(func(e *Evidence, p *Part) { e.Steps, e.ReadSteps, p.Read = 3, 0, false }, all, "") // All is cached.
 
 	f(func(e *Evidence, _ *Part) { e.Rosters.Needed++ }, but("complete", "fresh"), unproven+"it knows every producer")
-	f(func(e *Evidence, _ *Part) { e.Rosters = Tally{} }, but("complete", "fresh"), unproven+"it knows every producer")
+	f(func(e *Evidence, _ *Part) { e.Rosters = ShardCount{} }, but("complete", "fresh"), unproven+"it knows every producer")
 	f(func(e *Evidence, _ *Part) { e.Blank = true }, but("complete"), "incomplete: every group is withheld")
 	f(func(_ *Evidence, p *Part) { p.Failed = true }, but("complete"), "incomplete for good: the query fails")
 
@@ -92,7 +92,7 @@ func TestEachFlawFailsItsCheck(t *testing.T) {
 	f(func(e *Evidence, _ *Part) { e.Asked += 1e6 }, but("fresh"), "stale: the data is complete only up to 1970-01-01T00:00:04Z, which is 1060.0s behind")
 
 	f(func(e *Evidence, _ *Part) { e.Cached.FirstRevised-- }, but("sequence"), unproven+"its cached points are unrevised")
-	f(func(e *Evidence, _ *Part) { e.Steps, e.Cached.Steps, e.Cached.Revisions = 2, 1, Tally{} }, but("sequence"), unproven+"its cached points are unrevised")
+	f(func(e *Evidence, _ *Part) { e.Steps, e.Cached.Steps, e.Cached.Revisions = 2, 1, ShardCount{} }, but("sequence"), unproven+"its cached points are unrevised")
 	f(func(e *Evidence, _ *Part) { e.Steps, e.Cached = 1, Cached{} }, all, "")
 	f(func(_ *Evidence, p *Part) { p.Stale-- }, but("sequence"), "unavailable: the summaries are being repaired")
 	f(func(e *Evidence, p *Part) { e.Pinned, p.Stale = true, 4000 }, but("sequence"), "cut_expired for good")

@@ -16,7 +16,7 @@ type Evidence struct {
 	Pinned       bool  // it chose the cut
 
 	// What the rosters say at the cut.
-	Rosters   Tally
+	Rosters   ShardCount
 	Watermark int64
 	Missing   int  // producers that could match, and lack samples
 	Blank     bool // every group is withheld at every step
@@ -34,21 +34,21 @@ type Evidence struct {
 	Inexact string // why merged summaries cannot stand for the engine's own result
 }
 
-// A Tally compares the shards that had to be consulted with those that were.
-type Tally struct{ Needed, Consulted int }
+// A ShardCount compares the shards that had to be consulted with those that were.
+type ShardCount struct{ Needed, Consulted int }
 
-func (t Tally) all() bool { return t.Consulted == t.Needed }
+func (t ShardCount) all() bool { return t.Consulted == t.Needed }
 
 // some is all, for a question that always concerns at least one shard.
-func (t Tally) some() bool { return t.Needed > 0 && t.all() }
+func (t ShardCount) some() bool { return t.Needed > 0 && t.all() }
 
 // Cached is the evidence on the steps that come from the results cache. They passed the checks at
 // an earlier cut, and hold at this one unless a revision has touched them since.
 type Cached struct {
 	Steps        int
-	Last         int64 // the newest of them
-	Revisions    Tally // the shards whose revisions since that cut were looked through
-	FirstRevised int64 // the earliest time that one of those touches, among the query's producers
+	Last         int64      // the newest of them
+	Revisions    ShardCount // the shards whose revisions since that cut were looked through
+	FirstRevised int64      // the earliest time that one of those touches, among the query's producers
 }
 
 // Part is the evidence on one view, over all shards.
@@ -63,10 +63,10 @@ type Part struct {
 	OnGrid      bool  // the plan has it on a grid that includes the steps
 	First, Last int64 // the steps that are read for it
 
-	Read    bool  // the shards were asked, and the rest is what they said
-	Shards  Tally // those in which a producer can match, and those that answered
-	Lacking int64 // the first step that one of them does not have
-	Stale   int64 // the first that one of them has only as of another position than the cut's
-	Shed    bool  // one of them has no time to keep the view up to date
-	Failed  bool  // some producer's partial could not be computed
+	Read    bool       // the shards were asked, and the rest is what they said
+	Shards  ShardCount // those in which a producer can match, and those that answered
+	Lacking int64      // the first step that one of them does not have
+	Stale   int64      // the first that one of them has only as of another position than the cut's
+	Shed    bool       // one of them has no time to keep the view up to date
+	Failed  bool       // some producer's partial could not be computed
 }

@@ -39,17 +39,17 @@ type Clock struct {
 	source Source
 
 	mu     sync.Mutex    // guards the rest
-	origin time.Duration // our course, or 0 while there is none
+	origin time.Duration // our estimate, or 0 while there is none
 	floor  time.Duration // the latest time that has been given out
 	doubt  error
 
 	// A server's.
 	peers    map[string]peer
 	steered  bool          // Steer has been called
-	outvoted bool          // most wall clocks are far from our course,
+	outvoted bool          // most wall clocks are far from our estimate,
 	since    time.Duration // and have been since this monotonic time,
 	proposed time.Duration // at this origin
-	faults   map[Culprit]sighting
+	faults   map[WrongClock]observation
 
 	// A collector's.
 	followed bool
@@ -58,10 +58,10 @@ type Clock struct {
 
 // NewServer returns the clock of a server, which is in doubt until Steer has found the time.
 func NewServer(name string, source Source) *Clock {
-	return &Clock{name: name, source: source, doubt: ErrUnset, peers: map[string]peer{}, faults: map[Culprit]sighting{}}
+	return &Clock{name: name, source: source, doubt: ErrUnset, peers: map[string]peer{}, faults: map[WrongClock]observation{}}
 }
 
-// Now returns the cluster's time. It stands still while the clock has no course.
+// Now returns the cluster's time. It stands still while the clock has no estimate.
 func (c *Clock) Now() time.Time {
 	if c == nil {
 		return time.Now()

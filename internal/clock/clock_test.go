@@ -109,15 +109,15 @@ func TestOneWrongClockIsReportedAndChangesNothing(t *testing.T) {
 		bad.skew = skew
 		c.run(10 * time.Minute)
 		c.want(nil, 0)
-		if got := good.Faults(); len(got) != 1 || got[0] != (Fault{Culprit{Server, bad.name}, skew.Seconds()}) {
+		if got := good.Faults(); len(got) != 1 || got[0] != (Fault{WrongClock{Server, bad.name}, skew.Seconds()}) {
 			t.Errorf("skew %s is reported as %v", skew, got)
 		}
 
-		c.reboot(bad) // It takes the other's course.
+		c.reboot(bad) // It takes the other's estimate.
 		c.run(time.Second)
 		c.want(nil, 0)
 
-		c.stop(good) // Each takes the course that it saved.
+		c.stop(good) // Each takes the estimate that it saved.
 		c.stop(bad)
 		c.run(time.Hour)
 		c.start(good)

@@ -10,8 +10,8 @@
 //
 //	wall clocks of A, B, C     what each of them does
 //	12:00  12:00  13:00        goes by 12:00, which most have, and reports C
-//	12:00  down   11:50        finds no majority, keeps its course, and reports C
-//	  and C restarts           C takes up the course that it saved, or A's
+//	12:00  down   11:50        finds no majority, keeps its estimate, and reports C
+//	  and C restarts           C takes up the estimate that it saved, or A's
 //	  and both reboot          C's clock is before a time that has passed, so A's counts. Had it been
 //	                           ahead, nothing would tell who is right, and both would be in doubt
 //	13:00  13:00  13:00        is in doubt for a minute, in case they all come back, and then follows

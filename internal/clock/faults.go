@@ -23,15 +23,15 @@ const (
 	Host   Role = "host" // a collector's machine, named by one of its producers
 )
 
-// A Culprit is a machine whose wall clock is wrong.
-type Culprit struct {
+// A WrongClock is a machine whose wall clock is wrong.
+type WrongClock struct {
 	Role Role   `json:"role"`
 	Name string `json:"name"`
 }
 
 // A Fault is a wall clock that has lately differed from the cluster's time by more than Tolerance.
 type Fault struct {
-	Culprit
+	WrongClock
 	Skew float64 `json:"skew"` // seconds ahead
 }
 
@@ -44,13 +44,13 @@ func (f Fault) String() string {
 	return "the clock of " + string(f.Role) + " " + f.Name + " was " + by.Abs().String() + " " + way + " the cluster's time within the last minute"
 }
 
-type sighting struct{ skew, at time.Duration }
+type observation struct{ skew, at time.Duration }
 
 func (c *Clock) noteFaults(own, monotonic time.Duration) {
-	maps.DeleteFunc(c.faults, func(_ Culprit, s sighting) bool { return monotonic-s.at > faultLife })
+	maps.DeleteFunc(c.faults, func(_ WrongClock, s observation) bool { return monotonic-s.at > faultLife })
 	note := func(name string, wall time.Duration) {
 		if c.origin != 0 && !agree(wall, c.origin) {
-			c.faults[Culprit{Server, name}] = sighting{wall - c.origin, monotonic}
+			c.faults[WrongClock{Server, name}] = observation{wall - c.origin, monotonic}
 		}
 	}
 	note(c.name, own)
@@ -66,9 +66,9 @@ func (c *Clock) NoteHost(name string, skew time.Duration) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, known := c.faults[Culprit{Host, name}]; known || len(c.faults) < maxHosts {
+	if _, known := c.faults[WrongClock{Host, name}]; known || len(c.faults) < maxHosts {
 		_, monotonic := c.source()
-		c.faults[Culprit{Host, name}] = sighting{skew, monotonic}
+		c.faults[WrongClock{Host, name}] = observation{skew, monotonic}
 	}
 }
 
@@ -94,12 +94,12 @@ func (c *Clock) Faults() []Fault {
 		all = append(all, p.hosts...)
 	}
 	slices.SortFunc(all, func(a, b Fault) int { return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(a.Name, b.Name)) })
-	return slices.CompactFunc(all, func(a, b Fault) bool { return a.Culprit == b.Culprit })
+	return slices.CompactFunc(all, func(a, b Fault) bool { return a.WrongClock == b.WrongClock })
 }
 
 func (c *Clock) seen() (all []Fault) {
-	for culprit, s := range c.faults {
-		all = append(all, Fault{culprit, s.skew.Seconds()})
+	for wrong, s := range c.faults {
+		all = append(all, Fault{wrong, s.skew.Seconds()})
 	}
 	return all
 }

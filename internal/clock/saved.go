@@ -27,7 +27,7 @@ func ReadUptime() Uptime {
 // Saved is what a server keeps of its clock for its next start.
 type Saved struct {
 	Time   time.Duration `json:"time"`   // since 1970
-	Uptime Uptime        `json:"uptime"` // at that time; zero if the clock had no course
+	Uptime Uptime        `json:"uptime"` // at that time; zero if the clock had no estimate
 	// Check guards against damage: a wrong digit could have the server wait for years.
 	Check time.Duration `json:"check"`
 }
@@ -44,7 +44,7 @@ func (c *Clock) Save(now Uptime) Saved {
 	return Saved{at, now, at - now.Elapsed}
 }
 
-// Resume takes up the saved course, unless the machine has rebooted since. Even then, it knows that
+// Resume takes up the saved estimate, unless the machine has rebooted since. Even then, it knows that
 // the saved time has passed. It must precede Steer.
 func (c *Clock) Resume(s Saved, now Uptime) {
 	c.mu.Lock()

@@ -21,7 +21,7 @@ const (
 // A Reading is what a server says of the time, in Unix milliseconds.
 type Reading struct {
 	Wall  int64 `json:"wall"`
-	Time  int64 `json:"time,omitempty"` // the cluster's, if it has a course
+	Time  int64 `json:"time,omitempty"` // the cluster's, if it has an estimate
 	Doubt bool  `json:"doubt,omitempty"`
 	// Hosts is its OwnHosts, for another server only. A collector reports to one server, and all should know.
 	Hosts []Fault `json:"hosts,omitempty"`
@@ -29,10 +29,10 @@ type Reading struct {
 
 // A peer is another server's last reading, as origins.
 type peer struct {
-	wall, course time.Duration
-	doubts       bool
-	heard        time.Duration
-	hosts        []Fault
+	wall, estimate time.Duration
+	doubts         bool
+	heard          time.Duration
+	hosts          []Fault
 }
 
 // Read returns what to tell the others.
@@ -62,12 +62,12 @@ func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
 	taken := monotonic - roundTrip/2
 	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, heard: monotonic, hosts: r.Hosts}
 	if r.Time != 0 {
-		p.course = millis(r.Time) - taken
+		p.estimate = millis(r.Time) - taken
 	}
 	c.peers[server] = p
 }
 
-// Steer corrects the course by what has lately been heard. The cluster has that many servers, up or not.
+// Steer corrects the estimate by what has lately been heard. The cluster has that many servers, up or not.
 func (c *Clock) Steer(servers int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -78,7 +78,7 @@ func (c *Clock) Steer(servers int) {
 		walls = append(walls, p.wall)
 	}
 	if c.origin == 0 {
-		c.origin, c.doubt = c.findCourse(walls, servers, monotonic)
+		c.origin, c.doubt = c.findEstimate(walls, servers, monotonic)
 	} else if voted, ok := vote(walls, servers/2+1); ok {
 		c.doubt = c.approach(voted, servers, monotonic)
 	} else {
@@ -107,8 +107,8 @@ func vote(walls []time.Duration, quorum int) (origin time.Duration, ok bool) {
 	return origin, len(group) >= quorum
 }
 
-// findCourse is for a clock that has none. Those that are up have to do, or half a cluster could not restart.
-func (c *Clock) findCourse(walls []time.Duration, servers int, monotonic time.Duration) (origin time.Duration, doubt error) {
+// findEstimate is for a clock that has none. Those that are up have to do, or half a cluster could not restart.
+func (c *Clock) findEstimate(walls []time.Duration, servers int, monotonic time.Duration) (origin time.Duration, doubt error) {
 	passed := func(origin time.Duration) bool { return origin+monotonic < c.floor-Tolerance }
 	if voted, ok := vote(walls, max(min(2, servers), len(walls)/2+1)); ok && passed(voted) {
 		return 0, errSetBack
@@ -119,8 +119,8 @@ func (c *Clock) findCourse(walls []time.Duration, servers int, monotonic time.Du
 		return 0, ErrUnset
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.peers)) {
-		if p := c.peers[name]; p.course != 0 && !p.doubts && !passed(p.course) {
-			return p.course, nil
+		if p := c.peers[name]; p.estimate != 0 && !p.doubts && !passed(p.estimate) {
+			return p.estimate, nil
 		}
 	}
 	if possible := slices.DeleteFunc(slices.Clone(walls), passed); len(possible) == 1 && len(walls) == 2 {
@@ -153,17 +153,17 @@ func (c *Clock) approach(voted time.Duration, servers int, monotonic time.Durati
 
 func (c *Clock) peerIsAt(origin time.Duration) bool {
 	for _, p := range c.peers {
-		if p.course != 0 && !p.doubts && agree(p.course, origin) {
+		if p.estimate != 0 && !p.doubts && agree(p.estimate, origin) {
 			return true
 		}
 	}
 	return false
 }
 
-// disputed finds whether a course that no majority confirms is contradicted by a peer's.
+// disputed finds whether an estimate that no majority confirms is contradicted by a peer's.
 func (c *Clock) disputed() error {
 	for _, p := range c.peers {
-		if p.course != 0 && (p.course-c.origin).Abs() > dispute {
+		if p.estimate != 0 && (p.estimate-c.origin).Abs() > dispute {
 			return errDisputed
 		}
 	}

@@ -35,8 +35,8 @@ import (
 
 var hosts = flag.Int("hosts", 400, "collectors in TestAFleetDoesNotStampede")
 
-// A census stands in for the servers of a fleet of 40,000 on a fake clock, and counts what they are asked.
-type census struct {
+// A countingServers stands in for the servers of a fleet of 40,000 on a fake clock, and counts what they are asked.
+type countingServers struct {
 	mu      sync.Mutex
 	members []string
 	dead    string
@@ -47,7 +47,7 @@ type census struct {
 	bySecond map[string]map[int64]int // by path
 }
 
-func (c *census) RoundTrip(req *http.Request) (*http.Response, error) {
+func (c *countingServers) RoundTrip(req *http.Request) (*http.Response, error) {
 	c.mu.Lock()
 	server, members, down, tag := "http://"+req.URL.Host, c.members, c.down, c.tag
 	if server == c.dead {
@@ -85,7 +85,7 @@ type load struct {
 }
 
 // watch makes a change, and measures the time that follows.
-func (c *census) watch(t *testing.T, what string, lasting time.Duration, change func()) (l load) {
+func (c *countingServers) watch(t *testing.T, what string, lasting time.Duration, change func()) (l load) {
 	c.mu.Lock()
 	change()
 	c.byServer, c.bySecond = map[string]int{}, map[string]map[int64]int{"batches": {}, "plan": {}, "cluster": {}}
@@ -109,7 +109,7 @@ func (c *census) watch(t *testing.T, what string, lasting time.Duration, change 
 }
 
 // runHost is a collector whose target has one series.
-func runHost(ctx context.Context, t *testing.T, id, dir string, c *census) {
+func runHost(ctx context.Context, t *testing.T, id, dir string, c *countingServers) {
 	logger := slog.New(slog.DiscardHandler)
 	link, err := uplink.New([]string{"http://0", "http://1"}, &http.Client{Transport: c}, logger)
 	sp, spoolErr := spool.Open(filepath.Join(dir, id), DefaultSpoolLimit, 0, logger)
@@ -131,7 +131,7 @@ func runHost(ctx context.Context, t *testing.T, id, dir string, c *census) {
 func TestAFleetDoesNotStampede(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		c := &census{tag: 1}
+		c := &countingServers{tag: 1}
 		ctx, cancel := context.WithCancel(t.Context())
 		var wg sync.WaitGroup
 		defer wg.Wait()

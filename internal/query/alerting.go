@@ -49,17 +49,17 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 	if age := now - f.at; 0 <= age && age < replacementsLife || len(shards) == 0 || slices.Contains(shards, shard.Omitted) {
 		return f.found
 	}
-	var reading roster.Reading
-	reading.Reset()
+	var completeness roster.Completeness
+	completeness.Reset()
 	for i, s := range shards {
 		if i == len(f.scopes) {
 			f.scopes = append(f.scopes, roster.NewScope([]roster.Selector{roster.NewSelector(nil)}))
 		}
-		if _, err := s.Roster().Read(f.scopes[i], s.Position(), roster.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &reading); err != nil {
+		if _, err := s.Roster().Read(f.scopes[i], s.Position(), roster.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &completeness); err != nil {
 			return f.found
 		}
 	}
-	f.at, f.found = now, coverage.Replacements(&reading, e.cfg.ProducerLabel)
+	f.at, f.found = now, coverage.Replacements(&completeness, e.cfg.ProducerLabel)
 	return f.found
 }
 
@@ -70,12 +70,12 @@ func (a *attempt) assess() {
 		return
 	}
 	// Nobody misses a pod that has a successor.
-	rule, reading := a.coverageRule(), coverage.Excuse(a.reading, a.Replacements(a.shards))
+	rule, completeness := a.coverageRule(), coverage.Excuse(a.completeness, a.Replacements(a.shards))
 	if rule == nil {
 		return
 	}
-	if a.answer.Withheld, _ = rule.Withhold(&a.query.audience.coverage, reading, a.alerting.MinCoverage, a.grid); len(a.answer.Withheld) > 0 {
-		a.answer.Outlook = rule.Assess(&a.query.audience.coverage, reading, a.grid)
+	if a.answer.Withheld, _ = rule.Withhold(&a.query.selectorState.coverage, completeness, a.alerting.MinCoverage, a.grid); len(a.answer.Withheld) > 0 {
+		a.answer.Assessment = rule.Assess(&a.query.selectorState.coverage, completeness, a.grid)
 	}
 }
 
@@ -91,7 +91,7 @@ func (a *attempt) silentTargets() (found []promql.Series) {
 		return nil
 	}
 	reads := a.reads(a.grid)
-	for p := range a.reading.Absent {
+	for p := range a.completeness.Absent {
 		for _, m := range p.Missing {
 			silent := a.silentUps(p, m)
 			if len(silent) == 0 {

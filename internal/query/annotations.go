@@ -16,23 +16,23 @@ const maxAnnotations = 10
 // buckets out of order for a moment, and a results cache has to say so for as long as it shows that moment.
 type stepAnnotations struct {
 	step  int64
-	notes annotations.Annotations
+	annos annotations.Annotations
 }
 
 // annotationsByStep finds the steps that notes are about, which the engine gives for all of them at once.
 // It finds none if some note is about the range as a whole.
-func (a *attempt) annotationsByStep(ctx context.Context, in engine.Input, notes annotations.Annotations) (annotated []stepAnnotations, err error) {
+func (a *attempt) annotationsByStep(ctx context.Context, in engine.Input, annos annotations.Annotations) (annotated []stepAnnotations, err error) {
 	g := a.fresh
 	if g.Len() == 1 {
-		return []stepAnnotations{{g.Start, notes}}, nil
+		return []stepAnnotations{{g.Start, annos}}, nil
 	}
 	for t := g.Start; t <= g.End && err == nil; t += g.Step {
 		r := stepAnnotations{step: t}
-		if _, r.notes, err = engine.Eval(ctx, a.variant.Split.Expr, engine.Grid{Start: t, End: t, Step: g.Step}, in); len(r.notes) > 0 {
+		if _, r.annos, err = engine.Eval(ctx, a.variant.Split.Expr, engine.Grid{Start: t, End: t, Step: g.Step}, in); len(r.annos) > 0 {
 			annotated = append(annotated, r)
 		}
 	}
-	if len(annotationsOn(annotated, g)) < len(notes) {
+	if len(annotationsOn(annotated, g)) < len(annos) {
 		return nil, err
 	}
 	return annotated, err
@@ -42,7 +42,7 @@ func (a *attempt) annotationsByStep(ctx context.Context, in engine.Input, notes 
 func annotationsOn(annotated []stepAnnotations, g engine.Grid) (all annotations.Annotations) {
 	for _, r := range annotated {
 		if r.step >= g.Start && r.step <= g.End {
-			for _, note := range r.notes {
+			for _, note := range r.annos {
 				all.Add(copyOf(note))
 			}
 		}

@@ -59,7 +59,7 @@ func (q corpusQuery) planned() plan.Query {
 }
 
 func TestCorpusIsExplainedAsSummary(t *testing.T) {
-	rig, counts := querytest.New(t, 1, epoch), tally{}
+	rig, counts := querytest.New(t, 1, epoch), shardCount{}
 	for _, q := range readCorpus(t) {
 		x, _ := rig.Engine.Explain(t.Context(), q.planned())
 		for _, kind := range []string{q.Kind, "all"} {
@@ -89,7 +89,7 @@ func TestCorpusKeepsItsViewsOnTheWire(t *testing.T) {
 // Explain must be true: on series made for it, each query is answered from summaries, like Prometheus.
 func TestCorpusIsAnsweredFromSummaries(t *testing.T) {
 	var mu sync.Mutex
-	counts, corpus := tally{}, readCorpus(t)
+	counts, corpus := shardCount{}, readCorpus(t)
 	t.Run("from", func(t *testing.T) {
 		for first := 0; first < len(corpus); first += 100 {
 			t.Run(fmt.Sprint(first), func(t *testing.T) {
@@ -123,8 +123,8 @@ func checkCorpusQuery(t *testing.T, stock enginetest.Func, q corpusQuery) (outco
 	var series, valid []promql.Series
 	for attempt := range 60 {
 		series = seriesFor(expr, grids[0], uint64(attempt))
-		if v, notes, err := stock(t.Context(), engine.Memory(series), q.Expr, grids[0]); err == nil {
-			if warnings, _ := notes.CountWarningsAndInfo(); warnings == 0 {
+		if v, annos, err := stock(t.Context(), engine.Memory(series), q.Expr, grids[0]); err == nil {
+			if warnings, _ := annos.CountWarningsAndInfo(); warnings == 0 {
 				valid = series
 				if hasNumber(querytest.Flatten(v)) {
 					break

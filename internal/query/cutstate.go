@@ -27,20 +27,20 @@ const (
 
 // A cutState is the shards at a cut, as far as one query is concerned.
 type cutState struct {
-	shards   []shard.Reader
-	cut      cut
-	reading  *roster.Reading
-	scratch  *scratch
-	narrowed bool // the reading is for the attempt's grid
+	shards       []shard.Reader
+	cut          cut
+	completeness *roster.Completeness
+	scratch      *scratch
+	narrowed     bool // the completeness report is for the attempt's grid
 }
 
 // scratch is the memory that a view borrows.
 type scratch struct {
-	reading   roster.Reading
-	matched   []bool // by shard: some producer there may have samples for the query
-	requests  []tables.ReadRequest
-	responses []tables.ReadResponse // by placeholder
-	merger    block.Merger
+	completeness roster.Completeness
+	matched      []bool // by shard: some producer there may have samples for the query
+	requests     []tables.ReadRequest
+	responses    []tables.ReadResponse // by placeholder
+	merger       block.Merger
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -52,7 +52,7 @@ func (s *scratch) responsesFor(placeholders int) []tables.ReadResponse {
 
 func (v *cutState) release() {
 	if s := v.scratch; s != nil {
-		s.reading.Reset()
+		s.completeness.Reset()
 		for i := range s.responses {
 			s.responses[i].Reset()
 		}
@@ -68,9 +68,9 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	}
 	if a.scratch == nil {
 		a.scratch = scratches.Get().(*scratch)
-		a.reading = &a.scratch.reading
+		a.completeness = &a.scratch.completeness
 	}
-	a.reading.Reset()
+	a.completeness.Reset()
 	a.scratch.matched = a.scratch.matched[:0]
 	reads := a.reads(a.req.Grid)
 	if a.req.Grid.Step == 0 && a.req.Grid.End > a.cut.taken {
@@ -82,19 +82,19 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		demand.Time = a.req.Grid.End
 	}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
-		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, a.reading)
+		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, a.completeness)
 		if err != nil {
 			return a.expired(err)
 		}
 		a.scratch.matched = append(a.scratch.matched, matched)
 	}
 	a.evidence = certificate.Evidence{
-		Source: source, Rosters: certificate.Tally{Needed: len(a.shards), Consulted: len(a.scratch.matched)},
+		Source: source, Rosters: certificate.ShardCount{Needed: len(a.shards), Consulted: len(a.scratch.matched)},
 		Asked: demand.Time, MaxStaleness: a.req.MaxStaleness, Pinned: a.req.Cut != "",
 		Bound:    certificate.NoError,
 		Accepted: a.req.accepted(),
 	}
-	a.setWatermark(min(a.reading.Watermark, a.cut.ceiling))
+	a.setWatermark(min(a.completeness.Watermark, a.cut.ceiling))
 	return nil
 }
 
@@ -189,22 +189,22 @@ func (a *attempt) setWatermark(t int64) {
 	a.grid, a.evidence.Watermark, a.narrowed = g, t, false
 }
 
-// narrow leaves in the reading only what the answer's own steps touch, and counts that.
+// narrow leaves in the completeness report only what the answer's own steps touch, and counts that.
 func (a *attempt) narrow() {
 	if a.narrowed {
 		return
 	}
-	if a.grid.Len() > 0 && a.reading.Partial() {
+	if a.grid.Len() > 0 && a.completeness.Partial() {
 		if rule := a.coverageRule(); rule != nil {
-			a.reading.Narrow(rule.Windows(a.grid))
+			a.completeness.Narrow(rule.Windows(a.grid))
 		}
 	}
-	a.narrowed, a.evidence.Missing = true, a.reading.Count()
+	a.narrowed, a.evidence.Missing = true, a.completeness.Count()
 }
 
 // certify fills in the certificate from the evidence, and returns the first check that failed.
 func (a *attempt) certify() *refusal.Error {
-	c, r, source := &a.answer.Certificate, a.reading, a.evidence.Source
+	c, r, source := &a.answer.Certificate, a.completeness, a.evidence.Source
 	a.narrow()
 	given := a.cut
 	given.ceiling = a.evidence.Watermark
@@ -229,7 +229,7 @@ func (a *attempt) listAbsent() []certificate.Absent {
 		return nil
 	}
 	list := make([]certificate.Absent, 0, a.listed(a.evidence.Missing))
-	for p := range a.reading.Absent {
+	for p := range a.completeness.Absent {
 		if list = append(list, entryOf(p)); len(list) == cap(list) {
 			break
 		}

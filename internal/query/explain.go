@@ -92,13 +92,13 @@ func estimate(s shard.Reader, entry plan.Entry) (c cost) {
 	for _, matchers := range entry.Selectors() {
 		selectors = append(selectors, roster.NewSelector(matchers))
 	}
-	var reading roster.Reading
-	reading.Reset()
-	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), roster.Demand{Staleness: math.MaxInt32}, &reading); err != nil {
+	var completeness roster.Completeness
+	completeness.Reset()
+	if _, err := s.Roster().Read(roster.NewScope(selectors), s.Position(), roster.Demand{Staleness: math.MaxInt32}, &completeness); err != nil {
 		return c
 	}
 	groups := map[uint64]bool{}
-	for _, catalog := range reading.Rolls[0].Catalogs {
+	for _, catalog := range completeness.Lists[0].Catalogs {
 		series := 0
 		for i, sel := range selectors {
 			sel.Active(catalog, func(l labels.Labels) {

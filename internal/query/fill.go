@@ -20,13 +20,13 @@ import (
 // A result is the value of a query on some steps.
 type result struct {
 	value     parser.Value
-	notes     annotations.Annotations
+	annos     annotations.Annotations
 	annotated []stepAnnotations // the same by step, for a results cache, if they can be told apart
 	bounds    []stepBound       // by step, if a sketch went into it
 }
 
-// A filling is the value of a placeholder.
-type filling struct {
+// A placeholderValue is the value of a placeholder.
+type placeholderValue struct {
 	name        string
 	values      promql.Matrix
 	lows, highs promql.Matrix // of a sketch
@@ -36,9 +36,9 @@ type filling struct {
 const pointBytes = 16
 
 // fill merges the blocks of a placeholder and its siblings, step by step.
-func (a *attempt) fill(first, end int) (filling, error) {
+func (a *attempt) fill(first, end int) (placeholderValue, error) {
 	h, part, g := a.variant.Placeholders[first], &a.evidence.Parts[first], a.scratch.requests[first].Grid
-	f, m, n := filling{name: h.Name}, &a.scratch.merger, g.Len()
+	f, m, n := placeholderValue{name: h.Name}, &a.scratch.merger, g.Len()
 	if kind := h.Part.Merge.Kind; kind == summary.Quantile || kind == summary.Ranks || kind == summary.Distinct {
 		f.bounds = make([]stepBound, n)
 	}
@@ -138,21 +138,21 @@ func losers(h *plan.Placeholder, states []summary.State) func(*summary.State) bo
 	return func(s *summary.State) bool { return score(s) <= best[0] }
 }
 
-func (f *filling) addSeries(l labels.Labels, steps int) {
+func (f *placeholderValue) addSeries(l labels.Labels, steps int) {
 	f.values = append(f.values, promql.Series{Metric: l, Floats: make([]promql.FPoint, 0, min(steps, 256))})
 	if f.bounds != nil {
 		f.lows, f.highs = append(f.lows, promql.Series{Metric: l}), append(f.highs, promql.Series{Metric: l})
 	}
 }
 
-func (f *filling) addEnds(series int, t int64, lo, hi float64) {
+func (f *placeholderValue) addEnds(series int, t int64, lo, hi float64) {
 	f.lows[series].Floats = append(f.lows[series].Floats, promql.FPoint{T: t, F: lo})
 	f.highs[series].Floats = append(f.highs[series].Floats, promql.FPoint{T: t, F: hi})
 }
 
 // addPoint finishes a group's aggregation. It reports false where the engine would warn, or
 // would give a result that depends on the order of series.
-func (f *filling) addPoint(h *plan.Placeholder, series int, t int64, s *summary.State) bool {
+func (f *placeholderValue) addPoint(h *plan.Placeholder, series int, t int64, s *summary.State) bool {
 	var v float64
 	var hist *histogram.FloatHistogram
 	ok := s.Floats() == s.Count()

@@ -31,14 +31,14 @@ var (
 const exprsPerSeed = 100
 
 // eachSeed runs a test for each seed, and then logs what they have counted.
-func eachSeed(t *testing.T, test func(*testing.T, *rand.Rand, tally)) tally {
+func eachSeed(t *testing.T, test func(*testing.T, *rand.Rand, shardCount)) shardCount {
 	var mu sync.Mutex
-	total := tally{}
+	total := shardCount{}
 	t.Run("seed", func(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				counts := tally{}
+				counts := shardCount{}
 				test(t, rand.New(rand.NewPCG(seed, 0)), counts)
 				mu.Lock()
 				defer mu.Unlock()
@@ -52,9 +52,9 @@ func eachSeed(t *testing.T, test func(*testing.T, *rand.Rand, tally)) tally {
 	return total
 }
 
-type tally map[string]int
+type shardCount map[string]int
 
-func (c tally) log(t *testing.T) {
+func (c shardCount) log(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(c)) {
 		t.Logf("%7d %s", c[what], what)
 	}
@@ -64,7 +64,7 @@ func (c tally) log(t *testing.T) {
 // that were backfilled, steps that were added as they came, and steps that late samples revised.
 func TestRandomQueriesAgreeWithTheEngine(t *testing.T) {
 	t.Parallel()
-	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts tally) {
+	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts shardCount) {
 		w := newWorld(t, rng, 2*time.Minute)
 		queries := randomQueries(w)
 		first, rest := queries[:len(queries)/2], queries[len(queries)/2:]

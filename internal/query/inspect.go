@@ -64,20 +64,20 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 		e.Steps, e.ReadSteps, e.Cached = 0, 0, certificate.Cached{} // It has failed, so no step is answered.
 		return batch.Forever, nil
 	}
-	var notes []partial.Annotation
+	var annos []partial.Annotation
 	if e.ReadSteps > 0 {
 		mayDefer := e.Asked - e.MaxStaleness.Milliseconds() + grain
 		if a.req.Cut != "" || a.doubt.reason() != "" {
 			mayDefer = batch.Forever
 		}
-		if notes, deferred, err = a.readViews(ctx, candidates, mayDefer); deferred != batch.Forever || err != nil {
+		if annos, deferred, err = a.readViews(ctx, candidates, mayDefer); deferred != batch.Forever || err != nil {
 			return deferred, err
 		}
 	}
-	if m != nil && !slices.Contains(notes, partial.Unusual) {
-		notes = m.remember(notes, a.fresh.End, a.grid.Start)
+	if m != nil && !slices.Contains(annos, partial.Unusual) {
+		annos = m.remember(annos, a.fresh.End, a.grid.Start)
 	}
-	a.heed(notes)
+	a.heed(annos)
 	return batch.Forever, nil
 }
 
@@ -98,8 +98,8 @@ func (a *attempt) candidates() [][]plan.Entry {
 	return all
 }
 
-func (a *attempt) heed(notes []partial.Annotation) {
-	for _, n := range notes {
+func (a *attempt) heed(annos []partial.Annotation) {
+	for _, n := range annos {
 		if n == partial.Unusual {
 			a.evidence.Inexact = "the engine has annotations on some producer's samples"
 		} else {

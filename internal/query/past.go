@@ -257,7 +257,7 @@ func (a *attempt) assessPast() {
 	}
 	if carried := a.withheldByPast(); len(carried) > 0 {
 		a.answer.Withheld = append(a.answer.Withheld, carried...)
-		a.answer.Outlook = coverage.Outlook{Missing: a.answer.Outlook.Missing, True: coverage.Unsure, False: coverage.Unsure}
+		a.answer.Assessment = coverage.Assessment{Missing: a.answer.Assessment.Missing, True: coverage.Unsure, False: coverage.Unsure}
 	}
 }
 
@@ -280,7 +280,7 @@ func (a *attempt) certifyPast(refused *refusal.Error) {
 			name(p)
 		}
 	}
-	for p := range a.reading.Absent {
+	for p := range a.completeness.Absent {
 		name(entryOf(p))
 	}
 	c.Cut, c.Producers.AbsentCount, c.Producers.Absent = "", len(named), nil

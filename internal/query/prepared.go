@@ -32,21 +32,21 @@ const (
 
 // prepared is all that is worth keeping about an expression from one request to the next.
 type prepared struct {
-	expr        parser.Expr
-	selectors   []roster.Selector
-	audience    *audience
-	up          [][]*labels.Matcher // those of them that name `up`
-	need        shard.Need
-	builtins    int         // of the selectors
-	split       *plan.Split // nil if unplannable says why
-	unplannable error
-	variantSets []*variantSet // in the order to try
-	lists       *lists        // nil if it has no long ones
-	reach, lag  int64         // as of a definition, if split is not nil
+	expr          parser.Expr
+	selectors     []roster.Selector
+	selectorState *selectorState
+	up            [][]*labels.Matcher // those of them that name `up`
+	need          shard.Need
+	builtins      int         // of the selectors
+	split         *plan.Split // nil if unplannable says why
+	unplannable   error
+	variantSets   []*variantSet // in the order to try
+	lists         *lists        // nil if it has no long ones
+	reach, lag    int64         // as of a definition, if split is not nil
 
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
-	draft atomic.Pointer[draft]
+	adHocPlan atomic.Pointer[adHocPlan]
 
 	uses, usedAt atomic.Int64
 	ownBytes     int64
@@ -78,8 +78,8 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 		}
 		return nil
 	})
-	q.audience = c.audiences.of(q.selectors)
-	q.selectors = q.audience.selectors
+	q.selectorState = c.selectorStates.of(q.selectors)
+	q.selectors = q.selectorState.selectors
 	if q.builtins = builtins(expr); q.builtins > 0 {
 		q.unplannable = errBuiltin
 	} else if lists != nil {
@@ -105,13 +105,13 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	return q, nil
 }
 
-func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.audience.scopesFor(shards) }
+func (q *prepared) scopesFor(shards int) []*roster.Scope { return q.selectorState.scopesFor(shards) }
 
 // A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {
-	limit     int64 // in bytes
-	lists     listCache
-	audiences audiences
+	limit          int64 // in bytes
+	lists          listCache
+	selectorStates selectorStates
 
 	mu      sync.RWMutex
 	queries map[string]*prepared
@@ -182,7 +182,7 @@ func (a *attempt) countScopes() {
 
 // sweep drops idle queries, and then the least used until there is room for new ones.
 func (c *cache) sweep(now int64) {
-	c.audiences.sweep()
+	c.selectorStates.sweep()
 	c.mu.RLock()
 	queries := maps.Clone(c.queries)
 	c.mu.RUnlock()

@@ -61,7 +61,7 @@ type Engine struct {
 	cache   cache
 	derived Derived // nil if there are none
 
-	fallbacks    exact.Tally
+	fallbacks    exact.FallbackTracker
 	replacements fleetReplacements
 
 	scatterCost int64
@@ -221,12 +221,12 @@ func (a *attempt) constant(ctx context.Context) error {
 	c.Watermark = certificate.Seconds(max(a.now, a.req.Grid.End))
 	a.evidence = certificate.Evidence{Constant: true, Bound: certificate.NoError}
 	c.Checks, _ = a.evidence.Verify(nil)
-	value, notes, err := engine.Eval(ctx, a.query.expr, a.req.Grid, engine.Input{})
+	value, annos, err := engine.Eval(ctx, a.query.expr, a.req.Grid, engine.Input{})
 	if err == nil {
 		err = a.chargeReply(value)
 	}
 	if err == nil {
-		a.annotate(notes)
+		a.annotate(annos)
 		a.deliver(value)
 	}
 	return err

@@ -64,15 +64,15 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 				return err
 			}
 		}
-		var notes annotations.Annotations
+		var annos annotations.Annotations
 		ctx = exact.WithClaim(ctx, a.claim(sources.cost()/int64(max(1, len(sources)))))
-		if value, notes, err = a.evaluateOn(ctx, expr, sources); err != nil {
+		if value, annos, err = a.evaluateOn(ctx, expr, sources); err != nil {
 			return err
 		}
 		if err := a.chargeReply(value); err != nil {
 			return err
 		}
-		a.annotate(notes)
+		a.annotate(annos)
 		if to > a.evidence.Watermark {
 			a.answer.Warnings = append(a.answer.Warnings, "Vouch: the query reads past the watermark, where it sees no samples, so its newest points may change.")
 		}
@@ -134,10 +134,10 @@ func (a *attempt) refine(all sources, expr parser.Expr) {
 	var before, after float64
 	for i := range all {
 		s := &all[i]
-		if here, ok := s.Reader.(*shard.Shard); ok && here.Census() != nil {
+		if here, ok := s.Reader.(*shard.Shard); ok && here.CountSeries() != nil {
 			before += float64(s.samples + s.points)
 			in := engine.Input{Lookback: a.req.Lookback, EverySample: a.req.EverySample}
-			s.samples, s.points = engine.Work(expr, a.grid, in, here.Census(), s.interval)
+			s.samples, s.points = engine.Work(expr, a.grid, in, here.CountSeries(), s.interval)
 			after += float64(s.samples + s.points)
 		}
 	}

@@ -34,11 +34,11 @@ func (a *attempt) record(c *archive.Contents) error {
 	if rule == nil {
 		return errors.New("its coverage cannot be judged")
 	}
-	c.Usual, _ = rule.Withhold(&a.query.audience.coverage, a.reading, c.Least, g)
-	c.Strict, _ = rule.Withhold(&a.query.audience.coverage, a.reading, 1, g)
+	c.Usual, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, c.Least, g)
+	c.Strict, _ = rule.Withhold(&a.query.selectorState.coverage, a.completeness, 1, g)
 	// An absence bears on the steps whose windows overlap it. The last step's say how far those reach.
 	window, _ := rule.Windows(engine.Grid{Start: g.End, End: g.End})
-	for p := range a.reading.Absent {
+	for p := range a.completeness.Absent {
 		for _, m := range p.Missing {
 			span := batch.Span{From: m.From, To: batch.Forever}
 			if m.Of != nil {
@@ -51,7 +51,7 @@ func (a *attempt) record(c *archive.Contents) error {
 			})
 		}
 	}
-	return a.expired(a.reading.Err)
+	return a.expired(a.completeness.Err)
 }
 
 func entryOf(p roster.Absentee) certificate.Absent {

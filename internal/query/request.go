@@ -23,7 +23,7 @@ type Request struct {
 	// Quiet marks a request that is no client's, so that nothing is learned from it.
 	Quiet bool
 	// Alerting asks for what an alerting rule needs. Nothing is left out of the value: Answer.Withheld says what would
-	// be, and Answer.Outlook what can be concluded there. And `up` is 0 for targets that died with their collectors.
+	// be, and Answer.Assessment what can be concluded there. And `up` is 0 for targets that died with their collectors.
 	Alerting bool
 
 	record *archive.Contents // to be filled in for Engine.Record
@@ -62,7 +62,7 @@ type Answer struct {
 	Certificate     certificate.Certificate
 	BeyondRetention bool                // summaries may then have what the raw samples have lost
 	Withheld        []coverage.Withheld // all of it, however brief the certificate
-	Outlook         coverage.Outlook
+	Assessment      coverage.Assessment
 }
 
 // Invalid is the error for a request that is wrong in itself, such as bad PromQL.

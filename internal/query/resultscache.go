@@ -31,7 +31,7 @@ type resultsCache struct {
 	mu        sync.Mutex
 	positions []uint64                     // the cut at which its points were last known to hold; nil if they are not to be kept
 	taken     int64                        // when that cut was
-	notes     map[partial.Annotation]int64 // on the views that they came from, with the last step that had each
+	annos     map[partial.Annotation]int64 // on the views that they came from, with the last step that had each
 
 	grid      engine.Grid
 	series    []*cachedSeries // sorted by labels
@@ -145,7 +145,7 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m, proof)
 	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
 		m.grid, m.series, m.bounds, m.annotated = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil, nil
-		m.notes = nil
+		m.annos = nil
 	} else {
 		m.keep(first, end)
 	}
@@ -156,18 +156,18 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 }
 
 // remember takes the notes on the steps up to last, and returns all those on the steps from first on.
-func (m *resultsCache) remember(notes []partial.Annotation, last, first int64) []partial.Annotation {
-	if m.notes == nil && len(notes) > 0 {
-		m.notes = map[partial.Annotation]int64{}
+func (m *resultsCache) remember(annos []partial.Annotation, last, first int64) []partial.Annotation {
+	if m.annos == nil && len(annos) > 0 {
+		m.annos = map[partial.Annotation]int64{}
 	}
-	for _, n := range notes {
-		m.notes[n] = last
+	for _, n := range annos {
+		m.annos[n] = last
 	}
-	if len(m.notes) == 0 {
+	if len(m.annos) == 0 {
 		return nil
 	}
-	maps.DeleteFunc(m.notes, func(_ partial.Annotation, seen int64) bool { return seen < first })
-	return slices.Sorted(maps.Keys(m.notes))
+	maps.DeleteFunc(m.annos, func(_ partial.Annotation, seen int64) bool { return seen < first })
+	return slices.Sorted(maps.Keys(m.annos))
 }
 
 // refresh adds the fresh steps to a results cache, and answers from it.
@@ -180,8 +180,8 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 			return err
 		}
 		m.extend(a.fresh, r)
-		if len(r.notes) > 0 && r.annotated == nil {
-			m.positions, unkept = nil, r.notes
+		if len(r.annos) > 0 && r.annotated == nil {
+			m.positions, unkept = nil, r.annos
 		}
 		bytes := m.size()
 		// In a full cache, those that only slide along keep their points, and newcomers wait for the sweep.
@@ -276,7 +276,7 @@ func (m *resultsCache) extend(g engine.Grid, r result) {
 
 func (m *resultsCache) size() (bytes int64) {
 	for _, r := range m.annotated {
-		bytes += int64(512 * len(r.notes))
+		bytes += int64(512 * len(r.annos))
 	}
 	for _, s := range m.series {
 		bytes += int64(256 + 2*len(s.head) + cap(s.floats.text) + cap(s.histograms.text) + 4*cap(s.floats.ends))

@@ -24,7 +24,7 @@ import (
 // give the bytes and the certificate of a request that starts afresh.
 func TestRefreshesEqualFreshAnswers(t *testing.T) {
 	t.Parallel()
-	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts tally) {
+	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts shardCount) {
 		const refreshes = 12
 		w := newWorld(t, rng, refreshes*15*time.Second)
 		var queries []plan.Query

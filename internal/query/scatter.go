@@ -29,9 +29,9 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {
-			value, notes, err := a.scatter(ctx, pieces, rest, from, in)
+			value, annos, err := a.scatter(ctx, pieces, rest, from, in)
 			if _, uneven := errors.AsType[promql.ErrTooManySamples](err); !uneven {
-				return value, notes, err
+				return value, annos, err
 			}
 		}
 	}
@@ -56,19 +56,19 @@ func shipsLess(pieces []plan.Piece, from sources) bool {
 func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.Expr, from sources, in engine.Input) (parser.Value, annotations.Annotations, error) {
 	type result struct {
 		matrix promql.Matrix
-		notes  annotations.Annotations
+		annos  annotations.Annotations
 	}
 	results := make([]result, len(pieces)*len(from))
 	sourceOf := func(i int) source { return from[i%len(from)] }
 	var held atomic.Int64
-	err := spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.lenderFor(from.cost()), func(ctx context.Context, i int) (err error) {
+	err := spread(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.helperFor(from.cost()), func(ctx context.Context, i int) (err error) {
 		s, p := sourceOf(i), pieces[i/len(from)]
 		most := min(in.MaxSamples, 2*in.MaxSamples/len(results))
 		if p.Condense { // Its operand is gone before the others' results have come.
 			most = max(most, in.MaxSamples/8)
 		}
 		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
-		results[i].matrix, results[i].notes, err = s.Evaluate(ctx, shard.Evaluation{
+		results[i].matrix, results[i].annos, err = s.Evaluate(ctx, shard.Evaluation{
 			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
 			Grid: a.grid, Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
 		})
@@ -80,16 +80,16 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 	if err != nil {
 		return nil, nil, err
 	}
-	var notes annotations.Annotations
+	var annos annotations.Annotations
 	in.Placeholders = map[string]promql.Matrix{}
 	for i := range pieces {
 		var all promql.Matrix
 		for _, r := range results[i*len(from):][:len(from)] {
 			all = append(all, r.matrix...)
-			notes.Merge(r.notes)
+			annos.Merge(r.annos)
 		}
 		in.Placeholders[strconv.Itoa(i)] = all
 	}
 	value, more, err := engine.Eval(ctx, rest, a.grid, in)
-	return value, notes.Merge(more), err
+	return value, annos.Merge(more), err
 }

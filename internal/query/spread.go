@@ -19,8 +19,8 @@ const (
 
 // spread does n jobs, and returns the first error, at which it cancels the rest. Those that other
 // servers do run side by side. This server's run one after another on the caller's own slot, and
-// beside that on what the lender, which may be nil, can spare.
-func spread(ctx context.Context, n int, elsewhere func(int) bool, lender *exact.Budget, job func(context.Context, int) error) error {
+// beside that on what the helper, which may be nil, can spare.
+func spread(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budget, job func(context.Context, int) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	here, there := make(chan int, n), make(chan int, n)
@@ -57,8 +57,8 @@ func spread(ctx context.Context, n int, elsewhere func(int) bool, lender *exact.
 		})
 	}
 	allTaken := make(chan struct{})
-	if lender != nil && len(here) > 1 {
-		workers.Go(func() { borrow(lender, here, allTaken, &workers, take) })
+	if helper != nil && len(here) > 1 {
+		workers.Go(func() { borrow(helper, here, allTaken, &workers, take) })
 	}
 	for take(here) {
 	}
@@ -68,10 +68,10 @@ func spread(ctx context.Context, n int, elsewhere func(int) bool, lender *exact.
 }
 
 // borrow starts a worker on each core that it can borrow. A worker gives its core back between jobs.
-func borrow(lender *exact.Budget, jobs chan int, allTaken <-chan struct{}, workers *sync.WaitGroup, take func(chan int) bool) {
+func borrow(helper *exact.Budget, jobs chan int, allTaken <-chan struct{}, workers *sync.WaitGroup, take func(chan int) bool) {
 	for {
 		for range len(jobs) {
-			release, ok := lender.Borrow()
+			release, ok := helper.Borrow()
 			if !ok {
 				break
 			}
@@ -82,7 +82,7 @@ func borrow(lender *exact.Budget, jobs chan int, allTaken <-chan struct{}, worke
 					if !more {
 						return
 					}
-					release, ok = lender.Borrow()
+					release, ok = helper.Borrow()
 				}
 			})
 		}
@@ -94,8 +94,8 @@ func borrow(lender *exact.Budget, jobs chan int, allTaken <-chan struct{}, worke
 	}
 }
 
-// lenderFor lends cores only to work that they can finish while somebody is still looking.
-func (a *attempt) lenderFor(work int64) *exact.Budget {
+// helperFor lends cores only to work that they can finish while somebody is still looking.
+func (a *attempt) helperFor(work int64) *exact.Budget {
 	const most = 60_000_000
 	if work > most {
 		return nil

@@ -78,15 +78,15 @@ func (s *suiteRig) answer(ctx context.Context, raw storage.Queryable, expr strin
 		exact, _ := s.rig.Ask(expr, g, querytest.From(certificate.Exact), querytest.MinCoverage(0))
 		a.Infos = exact.Infos
 	}
-	var notes annotations.Annotations
+	var annos annotations.Annotations
 	for kind, texts := range map[error][]string{annotations.PromQLWarning: a.Warnings, annotations.PromQLInfo: a.Infos} {
 		for _, text := range texts {
 			if !strings.HasPrefix(text, "Vouch: ") {
-				notes.Add(&note{kind: kind, text: text})
+				annos.Add(&note{kind: kind, text: text})
 			}
 		}
 	}
-	return a.Value, notes, err
+	return a.Value, annos, err
 }
 
 func (s *suiteRig) load(ctx context.Context, raw storage.Queryable) {

@@ -37,7 +37,7 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	if err := a.look(ctx, certificate.Summary); err != nil {
 		return nil, err
 	}
-	if a.reading.Unsummarized {
+	if a.completeness.Unsummarized {
 		m = nil // A producer that is not waited for can change these points, and that is no revision.
 	}
 	if err := a.inspect(ctx, m); err != nil {
@@ -65,7 +65,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	}
 	r, err := a.evaluate(ctx, false)
 	if err == nil {
-		a.annotate(r.notes)
+		a.annotate(r.annos)
 		a.bound(r.bounds)
 		a.finish(r.value)
 	}
@@ -75,7 +75,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 // evaluate fills the placeholders from the read responses, and runs the rest of the query on the fresh steps.
 func (a *attempt) evaluate(ctx context.Context, forCache bool) (r result, err error) {
 	split, g := a.variant.Split, a.fresh
-	var sketch *filling
+	var sketch *placeholderValue
 	in := engine.Input{Placeholders: make(map[string]promql.Matrix, len(split.Placeholders))}
 	for first, end := 0, 1; first < len(split.Placeholders); first, end = end, end+1 {
 		for end < len(split.Placeholders) && split.Placeholders[end].Sibling {
@@ -90,8 +90,8 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool) (r result, err er
 			sketch = &f
 		}
 	}
-	if r.value, r.notes, err = engine.Eval(ctx, split.Expr, g, in); err == nil && forCache && len(r.notes) > 0 && len(r.notes) <= maxAnnotations {
-		r.annotated, err = a.annotationsByStep(ctx, in, r.notes)
+	if r.value, r.annos, err = engine.Eval(ctx, split.Expr, g, in); err == nil && forCache && len(r.annos) > 0 && len(r.annos) <= maxAnnotations {
+		r.annotated, err = a.annotationsByStep(ctx, in, r.annos)
 	}
 	if err == nil {
 		err = a.chargeReply(r.value)

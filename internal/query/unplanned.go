@@ -20,8 +20,8 @@ const (
 	longestUnplanned = 24 * time.Hour
 )
 
-// A draft is a plan for one query alone, which no other server knows.
-type draft struct {
+// An adHocPlan is a plan for one query alone, which no other server knows.
+type adHocPlan struct {
 	query plan.Query
 	*plan.Plan
 }
@@ -38,7 +38,7 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 		return false, nil
 	}
 	q.Expr, q.Variant = a.variant.query.Expr, a.variant.query.Variant
-	p := a.draftFor(q)
+	p := a.adHocPlanFor(q)
 	for i, s := range a.shards {
 		for _, e := range p.Entries {
 			if a.scratch.matched[i] && !s.(*shard.Shard).Tables().Propose(e) {
@@ -72,12 +72,12 @@ func (a *attempt) worthSummarizing() bool {
 	return a.sources(batch.Span{From: reads.From, To: min(reads.To, a.now)}).cost() >= worthKeeping
 }
 
-func (a *attempt) draftFor(q plan.Query) *plan.Plan {
-	if d := a.query.draft.Load(); d != nil && d.query.Step == q.Step && d.query.Variant == q.Variant && d.query.Range >= q.Range {
+func (a *attempt) adHocPlanFor(q plan.Query) *plan.Plan {
+	if d := a.query.adHocPlan.Load(); d != nil && d.query.Step == q.Step && d.query.Variant == q.Variant && d.query.Range >= q.Range {
 		return d.Plan
 	}
 	q.Range += q.Range / 8
-	d := &draft{q, plan.Build(a.plan.Version, []plan.Query{q}, a.cfg.ProducerLabel, nil)}
-	a.query.draft.Store(d)
+	d := &adHocPlan{q, plan.Build(a.plan.Version, []plan.Query{q}, a.cfg.ProducerLabel, nil)}
+	a.query.adHocPlan.Store(d)
 	return d.Plan
 }

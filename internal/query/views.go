@@ -21,7 +21,7 @@ const cellBytes = 48
 // readViews fills a read response for each placeholder, from the first of its candidates that has the fresh
 // steps. If none has, and the client takes exact answers, the shards compute what they lack. That costs
 // what the exact answer would, and leaves the summaries behind for the next refresh.
-func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayDefer int64) (notes []partial.Annotation, deferred int64, err error) {
+func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayDefer int64) (annos []partial.Annotation, deferred int64, err error) {
 	s, mayWork := a.scratch, a.mayWork()
 	s.requests, s.responses = s.requests[:0], s.responsesFor(len(candidates))
 	for i, h := range a.variant.Placeholders {
@@ -47,13 +47,13 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 	needed := a.matchedShards()
 	for i := range s.responses {
 		x, p, g := &s.responses[i], &a.evidence.Parts[i], s.requests[i].Grid
-		p.Read, p.Shards, p.First, p.Last = true, certificate.Tally{Needed: needed, Consulted: x.Shards}, g.Start, g.End
+		p.Read, p.Shards, p.First, p.Last = true, certificate.ShardCount{Needed: needed, Consulted: x.Shards}, g.Start, g.End
 		p.Dropped, p.OverBudget, p.Failed, p.Shed = x.Dropped, x.OverBudget, x.Failed, x.Shed
 		p.Lacking, p.Stale = min(x.Lacking, x.Deferred), x.Stale
-		notes = append(notes, x.Notes...)
+		annos = append(annos, x.Annotations...)
 	}
-	slices.Sort(notes)
-	return slices.Compact(notes), deferred, nil
+	slices.Sort(annos)
+	return slices.Compact(annos), deferred, nil
 }
 
 // mayWork shares out, among a query's parts and shards, what it may compute without a turn in the exact budget.
@@ -167,7 +167,7 @@ func (a *attempt) supply(ctx context.Context, work int64) error {
 		s.responses[i].Reset()
 	}
 	each := make([]tables.ReadResponse, len(a.shards)*len(s.requests))
-	err := spread(ctx, len(each), func(int) bool { return false }, a.lenderFor(work), func(ctx context.Context, i int) error {
+	err := spread(ctx, len(each), func(int) bool { return false }, a.helperFor(work), func(ctx context.Context, i int) error {
 		each[i].Reset()
 		if index := i % len(a.shards); s.matched[index] {
 			return a.shards[index].(*shard.Shard).Tables().Read(ctx, &s.requests[i/len(a.shards)], a.cut.positions[index], &each[i])

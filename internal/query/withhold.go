@@ -27,7 +27,7 @@ func (a *attempt) decideCoverage() (blank bool) {
 		return false
 	}
 	if rule := a.coverageRule(); rule != nil {
-		a.withheld, blank = rule.Withhold(&a.query.audience.coverage, a.reading, a.req.MinCoverage, a.grid)
+		a.withheld, blank = rule.Withhold(&a.query.selectorState.coverage, a.completeness, a.req.MinCoverage, a.grid)
 	}
 	return blank
 }
@@ -125,9 +125,9 @@ func (a *attempt) deliver(value parser.Value) {
 	}
 }
 
-func (a *attempt) annotate(notes annotations.Annotations) {
-	if len(notes) > 0 {
-		warnings, infos := notes.AsStrings(a.req.Expr, maxAnnotations, maxAnnotations)
+func (a *attempt) annotate(annos annotations.Annotations) {
+	if len(annos) > 0 {
+		warnings, infos := annos.AsStrings(a.req.Expr, maxAnnotations, maxAnnotations)
 		a.answer.Warnings, a.answer.Infos = append(a.answer.Warnings, warnings...), append(a.answer.Infos, infos...)
 	}
 }

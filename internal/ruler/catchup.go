@@ -30,7 +30,7 @@ const (
 var errTooFar = errors.New("the steps cannot be decided together")
 
 func behind(r *rule.Rule, s *alert.State, now int64) bool {
-	return now-r.Group.Offset-s.Patience-r.Next(s.Last) > behindAfter
+	return now-r.Group.Offset-s.StalenessBound-r.Next(s.Last) > behindAfter
 }
 
 // advance decides a rule's next step or, if it is behind, as many as it can. Its errors are those of decide.
@@ -129,7 +129,7 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= maxRecord {
 			break
 		}
-		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took, Patience: e.patience(answer)}
+		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took, StalenessBound: e.stalenessBound(answer)}
 		if err := e.observe(ctx, r, s, at, &d); err != nil {
 			d.Refused, d.True = err.Error(), nil
 		}
@@ -140,7 +140,7 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 			found = append(found, d)
 		}
 	}
-	if found == nil && e.patience(answer) != s.Patience {
+	if found == nil && e.stalenessBound(answer) != s.StalenessBound {
 		return nil, errTooFar
 	} else if found == nil {
 		return nil, errNotYet

@@ -53,8 +53,8 @@ func (e *evaluator) ask(ctx context.Context, expr string, g engine.Grid, source 
 	return e.engine.Query(ctx, req)
 }
 
-// patience returns an answer's bound on staleness if that is beyond the cluster's, and else 0.
-func (e *evaluator) patience(answer *query.Answer) int64 {
+// stalenessBound returns an answer's bound on staleness if that is beyond the cluster's, and else 0.
+func (e *evaluator) stalenessBound(answer *query.Answer) int64 {
 	if bound := int64(answer.Certificate.MaxStaleness * 1000); bound > e.options.MaxStaleness.Milliseconds() {
 		return bound
 	}
@@ -70,9 +70,9 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	refused, isRefusal := errors.AsType[*refusal.Error](err)
 	// An instant query that is too early is answered for an earlier time.
 	early := err == nil && answer.Certificate.Watermark < certificate.Seconds(d.Step) || isRefusal && refused.Reason == refusal.Stale
-	d.Patience = e.patience(answer)
+	d.StalenessBound = e.stalenessBound(answer)
 	switch {
-	case early && d.Patience != s.Patience: // Every server must know that the wait is no stall.
+	case early && d.StalenessBound != s.StalenessBound: // Every server must know that the wait is no stall.
 		d.Step = d.After
 		return d, nil
 	case early, errors.Is(err, context.Canceled):
@@ -93,7 +93,7 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 }
 
 // observe fills in a decision.
-func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, at sight, d *alert.Decision) error {
+func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, at observation, d *alert.Decision) error {
 	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(at.results) > limit {
 		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.results), limit)
 	}
@@ -119,13 +119,13 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 			}
 		}
 		slices.Sort(d.Unknown)
-		if missing := alert.SomeOf(at.outlook.Missing.First, at.outlook.Missing.Count); missing != s.Missing {
+		if missing := alert.SomeOf(at.assessment.Missing.First, at.assessment.Missing.Count); missing != s.Missing {
 			d.Missing = missing
 		}
 	}
 	c := at.certificate
 	if len(d.True)+len(s.Alerts) > 0 {
-		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount, Patience: d.Patience}
+		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount, StalenessBound: d.StalenessBound}
 		for _, p := range c.Producers.Absent {
 			d.Evidence.Absent = append(d.Evidence.Absent, p.ID)
 		}

@@ -63,7 +63,7 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 func (r *Ruler) listBuiltin(ctx context.Context, matchers []*labels.Matcher, start, end int64) (found []labels.Labels, _ error) {
 	all, err := r.timelines(ctx, matchers, start, nil)
 	for _, t := range all {
-		if slices.ContainsFunc(t.spells, func(s spell) bool { return s.from <= end && s.until > start }) {
+		if slices.ContainsFunc(t.valueSpans, func(s valueSpan) bool { return s.from <= end && s.until > start }) {
 			found = append(found, t.labels)
 		}
 	}

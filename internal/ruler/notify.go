@@ -76,14 +76,14 @@ func (r *Ruler) notify(ctx context.Context) {
 func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	current, notifying := s.confirmedLately(), s.notifying()
 	s.mu.Lock()
-	episodes := s.outbox
+	occurrences := s.outbox
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
 	notifying, s.outbox = notifying || len(s.ledger.States) == 0, nil
 	switch since := now.Sub(s.resentAt); {
 	case notifying && since > retryEvery && s.sender.failed.Swap(false):
-		episodes, s.resentAt = append(episodes, activeEpisodes(s.ledger, now.Add(-validFor))...), now
+		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-validFor))...), now
 	case notifying && since > resendEvery:
-		episodes, s.resentAt = append(episodes, activeEpisodes(s.ledger, now.Add(-resendEnded))...), now
+		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-resendEnded))...), now
 	}
 	unknownRules, mismatch := s.ledger.UnknownRules(now.UnixMilli()), s.ledger.Mismatch
 	s.mu.Unlock()
@@ -102,7 +102,7 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	}
 	// Alertmanager orders an alert's updates by when they arrive, so a batch must have only the last.
 	newest := map[string]*notifier.Alert{}
-	for _, e := range episodes {
+	for _, e := range occurrences {
 		newest[e.Key()] = s.notification(e, now)
 	}
 	batch := make([]*notifier.Alert, 0, len(newest))
@@ -130,8 +130,8 @@ func (s *notifyLoop) othersDecide(ctx context.Context, now time.Time) bool {
 	return recent()
 }
 
-// activeEpisodes returns the alerts that have resolved since a time, and then all that fire.
-func activeEpisodes(l *alert.Ledger, since time.Time) (all []*alert.Episode) {
+// activeOccurrences returns the alerts that have resolved since a time, and then all that fire.
+func activeOccurrences(l *alert.Ledger, since time.Time) (all []*alert.Occurrence) {
 	for _, e := range l.Ended {
 		if e.Pages() && e.EndedAt > since.UnixMilli() {
 			all = append(all, e)
@@ -140,14 +140,14 @@ func activeEpisodes(l *alert.Ledger, since time.Time) (all []*alert.Episode) {
 	for id, s := range l.States {
 		for _, a := range s.Alerts {
 			if a.Pages() {
-				all = append(all, alert.EpisodeOf(l.Rules().Alerting[id], a))
+				all = append(all, alert.OccurrenceOf(l.Rules().Alerting[id], a))
 			}
 		}
 	}
 	return all
 }
 
-func (s *notifyLoop) notification(e *alert.Episode, now time.Time) *notifier.Alert {
+func (s *notifyLoop) notification(e *alert.Occurrence, now time.Time) *notifier.Alert {
 	v, notes := e.Evidence, labels.NewBuilder(e.Annotations)
 	absent := strings.Join(v.Absent, ", ")
 	if more := v.AbsentCount - len(v.Absent); more > 0 {
@@ -156,8 +156,8 @@ func (s *notifyLoop) notification(e *alert.Episode, now time.Time) *notifier.Ale
 	ask := url.Values{"query": {e.Expr}, "time": {strconv.FormatFloat(certificate.Seconds(v.Step), 'f', -1, 64)}}
 	link := s.link("query?" + ask.Encode())
 	answer := link + "&cut=" + v.Cut
-	if v.Patience != 0 {
-		bound := model.Duration(millis(v.Patience)).String()
+	if v.StalenessBound != 0 {
+		bound := model.Duration(millis(v.StalenessBound)).String()
 		notes.Set(rule.MaxStalenessOption, bound)
 		answer += "&max_staleness=" + bound
 	}

@@ -21,40 +21,40 @@ import (
 // longestDelay is how much later than others a rule's producers may all be, and still be waited for.
 const longestDelay = 5 * time.Minute
 
-// A sight is what a rule sees at one step.
-type sight struct {
+// An observation is what a rule sees at one step.
+type observation struct {
 	results     promql.Vector       // over all saved samples, the withheld groups too
 	withheld    []coverage.Withheld // the groups that lack too many producers
-	outlook     coverage.Outlook
-	present     promql.Vector // the results of outlook.Present, if they were needed
+	assessment  coverage.Assessment
+	present     promql.Vector // the results of assessment.Present, if they were needed
 	certificate *certificate.Certificate
 }
 
 // see evaluates a rule on the steps of g. The answer has its certificate even beside an error.
-func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, []sight, error) {
+func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, []observation, error) {
 	answer, err := e.askPatiently(ctx, r, s, g, source)
 	if err != nil {
 		return answer, nil, err
 	}
-	all := sights(answer, g)
+	all := observations(answer, g)
 	for i := range all {
 		if r.WhenPartial() == rule.Hold {
-			all[i].outlook = coverage.Outlook{Missing: answer.Outlook.Missing, True: coverage.Unsure, False: coverage.Unsure}
+			all[i].assessment = coverage.Assessment{Missing: answer.Assessment.Missing, True: coverage.Unsure, False: coverage.Unsure}
 		} else if r.WhenPartial() == rule.Fire {
-			all[i].outlook = coverage.Outlook{Missing: answer.Outlook.Missing}
+			all[i].assessment = coverage.Assessment{Missing: answer.Assessment.Missing}
 		}
 	}
 	// The second query is seldom in the plan, so it is asked only for a result that could page.
-	if !slices.ContainsFunc(all, sight.needsPresent) {
+	if !slices.ContainsFunc(all, observation.needsPresent) {
 		return answer, all, nil
 	}
-	second, err := e.ask(ctx, answer.Outlook.Present(), g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
+	second, err := e.ask(ctx, answer.Assessment.Present(), g, source, millis(int64(answer.Certificate.MaxStaleness*1000)))
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && (source == certificate.Summary || !refused.Final) {
 		return answer, nil, err
 	} else if err == nil && second.Certificate.Watermark < min(answer.Certificate.Watermark, certificate.Seconds(g.End)) {
 		return answer, nil, refusal.New(refusal.Stale, "the producers that are present are not complete yet")
 	} else if err == nil { // Otherwise those results are held back.
-		for i, at := range sights(second, g) {
+		for i, at := range observations(second, g) {
 			all[i].present = at.results
 		}
 	}
@@ -68,7 +68,7 @@ func (e *evaluator) askPatiently(ctx context.Context, r *rule.Rule, s *alert.Sta
 	}
 	var usual *query.Answer
 	var err error
-	if s.Patience == 0 {
+	if s.StalenessBound == 0 {
 		usual, err = e.ask(ctx, r.Expr, g, source, e.options.MaxStaleness)
 		if !waitsForNobody(usual) {
 			return usual, err
@@ -90,11 +90,11 @@ func waitsForNobody(a *query.Answer) bool {
 	return a.Certificate.Producers.Required == 0 && a.Certificate.Producers.AbsentCount > 0
 }
 
-// sights takes an answer apart into its steps.
-func sights(answer *query.Answer, g engine.Grid) []sight {
-	all := make([]sight, g.Len())
+// observations takes an answer apart into its steps.
+func observations(answer *query.Answer, g engine.Grid) []observation {
+	all := make([]observation, g.Len())
 	for i := range all {
-		all[i].certificate, all[i].outlook = &answer.Certificate, answer.Outlook
+		all[i].certificate, all[i].assessment = &answer.Certificate, answer.Assessment
 		for _, w := range answer.Withheld {
 			if w.From <= g.At(i) && g.At(i) <= w.To {
 				all[i].withheld = append(all[i].withheld, w)
@@ -121,7 +121,7 @@ func sights(answer *query.Answer, g engine.Grid) []sight {
 }
 
 // coverageOf returns the least coverage among the withheld groups that a series is in.
-func (at sight) coverageOf(series labels.Labels) (share float64, withheld bool) {
+func (at observation) coverageOf(series labels.Labels) (share float64, withheld bool) {
 	share = 1
 	for _, w := range at.withheld {
 		if w.Covers(series) {
@@ -131,22 +131,22 @@ func (at sight) coverageOf(series labels.Labels) (share float64, withheld bool) 
 	return share, withheld
 }
 
-func (at sight) needsPresent() bool {
-	return at.outlook.Present != nil && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
+func (at observation) needsPresent() bool {
+	return at.assessment.Present != nil && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
 		share, withheld := at.coverageOf(result.Metric)
 		return withheld && share > 0
 	})
 }
 
 // weigh says whether a result is taken for true, with which value, and how it is partial if it is.
-func (at sight) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Partial, taken bool) {
+func (at observation) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Partial, taken bool) {
 	share, withheld := at.coverageOf(result.Metric)
 	if !withheld {
 		return result, nil, true
 	}
-	trust := at.outlook.True
+	trust := at.assessment.True
 	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && share > 0 {
-		result, trust = at.present[i], at.outlook.PresentTrue
+		result, trust = at.present[i], at.assessment.PresentTrue
 	}
 	taken = trust == coverage.Sure || trust == coverage.Estimated && share > 0
 	return result, &alert.Partial{Coverage: share, Estimate: trust == coverage.Estimated}, taken
@@ -154,11 +154,11 @@ func (at sight) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Partial, 
 
 // unknown reports whether an alert that is not taken for true must keep its state. It must unless the missing
 // producers cannot have made it false, or it was raised without them: then it ends without them too.
-func (at sight) unknown(r *rule.Rule, a *alert.Alert) bool {
+func (at observation) unknown(r *rule.Rule, a *alert.Alert) bool {
 	share, withheld := at.coverageOf(a.Series)
 	if !withheld || r.WhenPartial() == rule.Fire {
 		return false
 	}
 	stillThere := slices.ContainsFunc(at.results, func(s promql.Sample) bool { return labels.Equal(s.Metric, a.Series) })
-	return share == 0 || !a.RaisedPartial && (stillThere || at.outlook.False != coverage.Sure)
+	return share == 0 || !a.RaisedPartial && (stillThere || at.assessment.False != coverage.Sure)
 }

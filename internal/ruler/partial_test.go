@@ -101,7 +101,7 @@ func TestThoseWhoAreLeftPageForWhatTheMissingCannotExplain(t *testing.T) {
 	wantTold(t, told, "firing Errors at 30", "firing Load at 45", "firing Ratio at 60")
 	_, s := d.named("Ratio")
 	r, _ := d.named("Ratio")
-	notes := (&notifyLoop{Ruler: d.Ruler}).notification(alert.EpisodeOf(r, s.Alerts[0]), time.Now()).Annotations
+	notes := (&notifyLoop{Ruler: d.Ruler}).notification(alert.OccurrenceOf(r, s.Alerts[0]), time.Now()).Annotations
 	if !strings.Contains(notes.Get("vouch_partial"), "50%") || notes.Get("vouch_absent") != "p0, p1, p2" {
 		t.Errorf("the page says %s", notes)
 	}
@@ -228,7 +228,7 @@ func TestARuleWaitsForProducersThatAreAllLate(t *testing.T) {
 			t.Errorf("%d s late: told %q", delay, told)
 		}
 		r, s := d.named("Late")
-		notes := (&notifyLoop{Ruler: d.Ruler}).notification(alert.EpisodeOf(r, s.Alerts[0]), time.Now()).Annotations
+		notes := (&notifyLoop{Ruler: d.Ruler}).notification(alert.OccurrenceOf(r, s.Alerts[0]), time.Now()).Annotations
 		if declared := notes.Get("vouch_max_staleness") == "6m"; declared != (delay > 60) || notes.Get("vouch_absent") != "none" {
 			t.Errorf("%d s late: the page says %s", delay, notes)
 		}

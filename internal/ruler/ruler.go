@@ -98,7 +98,7 @@ type Ruler struct {
 	ledger  *alert.Ledger
 	applied chan struct{} // closed and replaced whenever the ledger moves
 	backlog int           // decisions and records since the last snapshot
-	outbox  []*alert.Episode
+	outbox  []*alert.Occurrence
 }
 
 // New shows the engine the ruler's series. Nothing else happens until Run.

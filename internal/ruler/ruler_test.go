@@ -81,7 +81,7 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 	}
 	up := serverTimelines(b.Ledger(), b.cfg.Members())
 	graceOver := b.Ledger().Began + alert.Silence + 1 // Until then, every member counts as up.
-	if at := b.Ledger().Now + 1; up[0].points(max(at, graceOver), max(at, graceOver)+presenceEvery)[0].F != 0 || !slices.ContainsFunc(up[1].spells, func(s spell) bool { return s.value == 1 && s.until > at }) {
+	if at := b.Ledger().Now + 1; up[0].points(max(at, graceOver), max(at, graceOver)+presenceEvery)[0].F != 0 || !slices.ContainsFunc(up[1].valueSpans, func(s valueSpan) bool { return s.value == 1 && s.until > at }) {
 		t.Errorf("servers: %+v", up)
 	}
 }

@@ -136,7 +136,7 @@ func (r *Ruler) ready(s *slot, shards []shard.Reader, now int64) bool {
 // complete reports whether all whom a rule waits for have reached its next step.
 func (r *Ruler) complete(s *slot, state *alert.State, shards []shard.Reader) bool {
 	watch := s.watch.Load()
-	watch.MaxStaleness = cmp.Or(millis(state.Patience), r.cfg.Options.MaxStaleness) // A step that needs more patience finds that out.
+	watch.MaxStaleness = cmp.Or(millis(state.StalenessBound), r.cfg.Options.MaxStaleness) // A step that needs a longer bound finds that out.
 	return watch.Complete(shards, s.rule.Next(state.Last))
 }
 

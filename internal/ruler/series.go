@@ -27,38 +27,38 @@ const (
 
 // A timeline is a series whose samples are made up when they are read.
 type timeline struct {
-	labels labels.Labels
-	spells []spell // in order, and not overlapping
+	labels     labels.Labels
+	valueSpans []valueSpan // in order, and not overlapping
 }
 
-// A spell is one value from a time until before another, sampled at its start and at multiples of every.
-type spell struct {
+// A valueSpan is one value from a time until before another, sampled at its start and at multiples of every.
+type valueSpan struct {
 	from, until, every int64
 	value              float64
 }
 
 // points returns the samples from mint to maxt, with a stale marker wherever the series stops.
 func (t timeline) points(mint, maxt int64) (points []promql.FPoint) {
-	for i, s := range t.spells {
+	for i, s := range t.valueSpans {
 		for at := max(s.from, (mint+s.every-1)/s.every*s.every); at < s.until && at <= maxt; at += s.every - at%s.every {
 			if at >= mint {
 				points = append(points, promql.FPoint{T: at, F: s.value})
 			}
 		}
-		if stops := i+1 == len(t.spells) || t.spells[i+1].from > s.until; stops && mint <= s.until && s.until <= maxt {
+		if stops := i+1 == len(t.valueSpans) || t.valueSpans[i+1].from > s.until; stops && mint <= s.until && s.until <= maxt {
 			points = append(points, promql.FPoint{T: s.until, F: math.Float64frombits(value.StaleNaN)})
 		}
 	}
 	return points
 }
 
-// add drops what an earlier spell already covers, such as a twin rule's alert.
-func (t *timeline) add(s spell) {
-	if len(t.spells) > 0 {
-		s.from = max(s.from, t.spells[len(t.spells)-1].until)
+// add drops what an earlier span already covers, such as a twin rule's alert.
+func (t *timeline) add(s valueSpan) {
+	if len(t.valueSpans) > 0 {
+		s.from = max(s.from, t.valueSpans[len(t.valueSpans)-1].until)
 	}
 	if s.from < s.until {
-		t.spells = append(t.spells, s)
+		t.valueSpans = append(t.valueSpans, s)
 	}
 }
 
@@ -108,7 +108,7 @@ func (r *Ruler) presenceTimelines(ctx context.Context, matchers []*labels.Matche
 			changes = untilReplaced(changes, by.From)
 		}
 		t := presenceTimeline(name, changes)
-		if len(t.spells) == 0 {
+		if len(t.valueSpans) == 0 {
 			return
 		}
 		if t.labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels(); !engine.Matches(matchers, t.labels) {
@@ -136,7 +136,7 @@ func untilReplaced(changes []roster.Change, at int64) []roster.Change {
 
 func presenceTimeline(name string, changes []roster.Change) (t timeline) {
 	for i, c := range changes {
-		s := spell{from: c.At, until: ongoing, every: presenceEvery}
+		s := valueSpan{from: c.At, until: ongoing, every: presenceEvery}
 		if i+1 < len(changes) {
 			s.until = changes[i+1].At
 		}
@@ -161,7 +161,7 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 		if s.First > began+alert.Silence {
 			began = s.First // It may have been added only then.
 		}
-		until := func(end int64, up float64) { t.add(spell{began, end, presenceEvery, up}) }
+		until := func(end int64, up float64) { t.add(valueSpan{began, end, presenceEvery, up}) }
 		until(l.Began+alert.Silence, 1)
 		if heard {
 			for _, gap := range s.Gaps {
@@ -178,11 +178,11 @@ func serverTimelines(l *alert.Ledger, members []string) (all []timeline) {
 
 func alertTimelines(l *alert.Ledger, mint int64) []timeline {
 	var phases []phase
-	add := func(e *alert.Episode, name string, from, until int64) {
+	add := func(e *alert.Occurrence, name string, from, until int64) {
 		b := labels.NewBuilder(e.Labels).Set(model.MetricNameLabel, query.Alerts).Set("alertstate", name)
-		phases = append(phases, phase{b.Labels(), spell{from, until, e.Interval, 1}})
+		phases = append(phases, phase{b.Labels(), valueSpan{from, until, e.Interval, 1}})
 	}
-	episode := func(e *alert.Episode, until int64) {
+	occurrence := func(e *alert.Occurrence, until int64) {
 		if e.FiredAt != 0 {
 			add(e, "firing", e.FiredAt, until)
 			until = e.FiredAt
@@ -193,12 +193,12 @@ func alertTimelines(l *alert.Ledger, mint int64) []timeline {
 	}
 	for _, e := range l.Ended {
 		if e.EndedAt >= mint {
-			episode(e, e.EndedAt)
+			occurrence(e, e.EndedAt)
 		}
 	}
 	for id, s := range l.States {
 		for _, a := range s.Alerts {
-			episode(alert.EpisodeOf(l.Rules().Alerting[id], a), ongoing)
+			occurrence(alert.OccurrenceOf(l.Rules().Alerting[id], a), ongoing)
 		}
 	}
 	return timelinesOf(phases)
@@ -215,16 +215,16 @@ func incompleteTimelines(shards []shard.Reader, mint int64) []timeline {
 	for _, s := range shards {
 		s.Roster().Absences(mint, func(c *roster.Catalog, a *roster.Absence) {
 			b := labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, query.ProducerIncomplete).Set("state", states[a.Cause])
-			phases = append(phases, phase{b.Labels(), spell{max(a.From+1, 0), a.To + 1, presenceEvery, 1}})
+			phases = append(phases, phase{b.Labels(), valueSpan{max(a.From+1, 0), a.To + 1, presenceEvery, 1}})
 		})
 	}
 	return timelinesOf(phases)
 }
 
-// A phase is a spell of some series.
+// A phase is a span of some series.
 type phase struct {
 	labels labels.Labels
-	spell
+	valueSpan
 }
 
 func timelinesOf(phases []phase) []timeline {
@@ -236,7 +236,7 @@ func timelinesOf(phases []phase) []timeline {
 		if len(all) == 0 || !labels.Equal(all[len(all)-1].labels, p.labels) {
 			all = append(all, timeline{labels: p.labels})
 		}
-		all[len(all)-1].add(p.spell)
+		all[len(all)-1].add(p.valueSpan)
 	}
 	return all
 }

@@ -18,8 +18,8 @@ type clusterFormat struct {
 // Format implements api.Node.
 func (s *server) Format() int { return int(s.format.current.Load()) }
 
-func (s *server) stance() format.Stance {
-	return format.Stance{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat}
+func (s *server) support() format.Support {
+	return format.Support{Format: s.Format(), Newest: format.Newest(), Holds: s.cfg.HoldFormat}
 }
 
 // reviewFormat raises the format if it is time.
@@ -29,14 +29,14 @@ func (s *server) reviewFormat() {
 	}
 	s.format.raising.Lock()
 	defer s.format.raising.Unlock()
-	var others []format.Stance
+	var others []format.Support
 	for _, p := range s.members.others() {
-		others = append(others, p.seen.Load().stance)
+		others = append(others, p.seen.Load().support)
 	}
 	if !s.served.Load() { // There may be a member that it has yet to learn of.
-		others = append(others, format.Stance{})
+		others = append(others, format.Support{})
 	}
-	agreed := format.Agree(s.stance(), others)
+	agreed := format.Agree(s.support(), others)
 	if agreed == s.Format() {
 		return
 	}

@@ -141,21 +141,21 @@ func (s *server) watchMembers(ctx context.Context) error {
 	}
 }
 
-// keepers tells the log's rebalancer how far the stores are.
-type keepers struct {
+// stateMachines tells the log's rebalancer how far the stores are.
+type stateMachines struct {
 	members *members
 	store   *store.Store
 	shards  []string // their streams
 }
 
-// Ready implements shardlog.Keepers. Every server follows the streams that are no shard's.
-func (k keepers) Ready(stream, member string) bool {
+// Ready implements shardlog.StateMachines. Every server follows the streams that are no shard's.
+func (k stateMachines) Ready(stream, member string) bool {
 	shard := slices.Index(k.shards, stream)
 	return shard < 0 || slices.Contains(k.store.Replicas(shard), member)
 }
 
-// Busy implements shardlog.Keepers.
-func (k keepers) Busy(member string) bool {
+// Busy implements shardlog.StateMachines.
+func (k stateMachines) Busy(member string) bool {
 	if member == k.members.cfg.Name {
 		return k.store.Owned() > 0
 	}

@@ -9,12 +9,12 @@ import (
 // pressure is what this server's ticks tell its shards.
 func (s *server) pressure() roster.Pressure {
 	switch kept := s.memory.Kept(); {
-	case kept > s.cfg.Memory.Full():
-		return roster.Full
-	case kept > s.cfg.Memory.Tight():
-		return roster.Tight
+	case kept > s.cfg.Memory.HardLimit():
+		return roster.PressureCritical
+	case kept > s.cfg.Memory.SoftLimit():
+		return roster.PressureHigh
 	}
-	return roster.Roomy
+	return roster.PressureNone
 }
 
 func (s *server) requestBytes() int64 {

@@ -85,26 +85,26 @@ func (s *server) peersIn(state apiv1.State) (peers []api.Peer) {
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Stance: s.stance(), Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Support: s.support(), Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name, Outages: s.outages()}
 	for _, m := range members {
-		state, stance := s.standingOf(m.Name)
+		state, support := s.stateOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.cfg.urlOf(s.cfg.memberOf(m)), State: state, Joining: m.Joining, Leaving: m.Leaving,
-			NewestFormat: stance.Newest, HoldsFormat: stance.Holds,
+			NewestFormat: support.Newest, HoldsFormat: support.Holds,
 		})
 	}
 	return status
 }
 
-func (s *server) standingOf(member string) (apiv1.State, format.Stance) {
+func (s *server) stateOf(member string) (apiv1.State, format.Support) {
 	if member == s.cfg.Name {
-		return s.state(), s.stance()
+		return s.state(), s.support()
 	}
 	if p := s.members.peer(member); p != nil {
 		seen := p.seen.Load()
-		return seen.state, seen.stance
+		return seen.state, seen.support
 	}
-	return apiv1.Unreachable, format.Stance{}
+	return apiv1.Unreachable, format.Support{}
 }
 
 // warmUp follows a server that has just started until it is ready for the first time.

@@ -28,14 +28,14 @@ type peer struct {
 	Member
 	url    string
 	client *http.Client
-	seen   atomic.Pointer[sighting]
+	seen   atomic.Pointer[probeResult]
 }
 
-// A sighting's alive ends when the peer next fails to respond.
-type sighting struct {
+// A probeResult's alive ends when the peer next fails to respond.
+type probeResult struct {
 	state   apiv1.State
 	holding int // shards
-	stance  format.Stance
+	support format.Support
 	alive   context.Context
 	lose    context.CancelFunc
 }
@@ -46,9 +46,9 @@ func (c Config) newPeer(m Member) *peer {
 	return p
 }
 
-func unreachable() *sighting {
+func unreachable() *probeResult {
 	alive, lose := context.WithCancel(context.Background())
-	return &sighting{apiv1.Unreachable, 0, format.Stance{}, alive, lose}
+	return &probeResult{apiv1.Unreachable, 0, format.Support{}, alive, lose}
 }
 
 // probe asks the peer for its state and its time. The only error is that it disagrees with our settings.
@@ -57,7 +57,7 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, c *clock.Clock) (
 	if d, ok := p.directory(ctx); ok {
 		if err = cmp.Or(format.Check(format.Newest(), d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
-			p.seen.Store(&sighting{d.State, d.Owned, d.Stance, last.alive, last.lose})
+			p.seen.Store(&probeResult{d.State, d.Owned, d.Support, last.alive, last.lose})
 			return nil
 		}
 	}

@@ -45,7 +45,7 @@ type server struct {
 	log      *slog.Logger
 	members  *members
 	clock    *clock.Clock
-	memory   memory.Keeper
+	memory   memory.HeapMonitor
 	registry *prometheus.Registry
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
@@ -201,7 +201,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	b.Keepers = keepers{s.members, b.Store, store.Streams(cfg.Shards)}
+	b.Keepers = stateMachines{s.members, b.Store, store.Streams(cfg.Shards)}
 	s.backend.Store(b)
 
 	var running sync.WaitGroup

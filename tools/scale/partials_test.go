@@ -53,11 +53,11 @@ type race struct {
 
 type racer struct {
 	world.Host
-	series     []promql.Series
-	evaluator  *partial.Evaluator
-	abridger   partial.Abridger
-	epoch, seq uint64
-	seal       int64
+	series         []promql.Series
+	evaluator      *partial.Evaluator
+	viewListFilter partial.ViewListFilter
+	epoch, seq     uint64
+	seal           int64
 }
 
 // A side has the replica that computes, and one that stands for the two that copy.
@@ -172,7 +172,7 @@ func (r *race) send(millis int64) {
 		records[0] = append(records[0], b.AppendTo(nil))
 		if h.evaluator != nil {
 			r.collecting += cpuOf(func() { b.Partials = h.evaluator.Partials(h.series, 0, batch.Never, r.now-millis, r.now) })
-			h.abridger.Abridge(b.Partials)
+			h.viewListFilter.Abridge(b.Partials)
 		}
 		records[1] = append(records[1], b.AppendTo(nil))
 	}

@@ -56,7 +56,7 @@ func handler(m cluster.Manifest, port access.Port) http.Handler {
 	mux.Handle(web.FilesRoute, page)
 	mux.Handle("/", proxy(m, port.Credentials))
 	mux.Handle("GET /demo/panels", serve(func(*http.Request) (any, error) { return Panels() }))
-	mux.Handle("GET /demo/hosts", serve(func(r *http.Request) (any, error) { return hosts.survey(r.Context()), nil }))
+	mux.Handle("GET /demo/hosts", serve(func(r *http.Request) (any, error) { return hosts.running(r.Context()), nil }))
 	mux.Handle("POST /demo/cut", serve(hosts.cut))
 	mux.Handle("POST /demo/mend", serve(hosts.mend))
 	mux.Handle("POST /demo/replay", serve(hosts.replay))

@@ -14,8 +14,8 @@ import (
 	"vouch/internal/cli/demo/line"
 )
 
-// A host that has been paused is left out after surveyTimeout.
-const surveyTimeout, surveyedAtOnce = time.Second, 32
+// A host that has been paused is left out after statusTimeout.
+const statusTimeout, askedAtOnce = time.Second, 32
 
 type host struct {
 	Name string `json:"name"`
@@ -34,14 +34,14 @@ func hostsOf(m cluster.Manifest) (all hosts) {
 	return all
 }
 
-// survey returns the hosts that are running. They keep their own state, as anyone may restart them.
-func (all hosts) survey(ctx context.Context) hosts {
+// running returns the hosts that are running. They keep their own state, as anyone may restart them.
+func (all hosts) running(ctx context.Context) hosts {
 	found := slices.Clone(all)
 	var asking errgroup.Group
-	asking.SetLimit(surveyedAtOnce)
+	asking.SetLimit(askedAtOnce)
 	for i := range found {
 		asking.Go(func() (err error) {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
 			found[i].Status, err = found[i].remote.Status(ctx)
 			return err
@@ -56,7 +56,7 @@ func (all hosts) mend(r *http.Request) (any, error) { return nil, all.inDepot(r,
 
 func (all hosts) inDepot(r *http.Request, do func(line.Remote, context.Context) error) (err error) {
 	depot := r.FormValue("depot")
-	members := slices.DeleteFunc(all.survey(r.Context()), func(h host) bool { return h.Depot != depot })
+	members := slices.DeleteFunc(all.running(r.Context()), func(h host) bool { return h.Depot != depot })
 	if len(members) == 0 {
 		return fmt.Errorf("no running host is in the depot %q", depot)
 	}

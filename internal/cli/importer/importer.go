@@ -33,8 +33,8 @@ const (
 	// batchSamples is a few milliseconds of a shard's time.
 	batchSamples    = 50_000
 	producersAtOnce = 32
-	// patience outlasts an election, or a restart.
-	patience = 2 * time.Minute
+	// timeout outlasts an election, or a restart.
+	timeout = 2 * time.Minute
 )
 
 var (
@@ -176,8 +176,8 @@ func send(ctx context.Context, link *uplink.Uplink, encoded []byte) (batch.Verdi
 			heard = time.Now()
 		case link.Denied() != nil:
 			return batch.Verdict{}, link.Denied()
-		case time.Since(heard) > patience:
-			return batch.Verdict{}, errors.Join(fmt.Errorf("the cluster has taken nothing for %s", patience), err)
+		case time.Since(heard) > timeout:
+			return batch.Verdict{}, errors.Join(fmt.Errorf("the cluster has taken nothing for %s", timeout), err)
 		}
 		if !pause.For(ctx, backoff.Next()) {
 			return batch.Verdict{}, ctx.Err()

@@ -100,11 +100,11 @@ func (h *health) endProbe(now time.Time, ready bool) {
 
 // judge returns the server's state.
 func (h *health) judge(now time.Time) state {
-	patience := probeWait + 2*h.roundTrip
+	timeout := probeWait + 2*h.roundTrip
 	switch {
 	case h.owes() && !h.failedSince.IsZero() && now.Sub(h.quiet) >= goneAfter:
 		return gone
-	case h.probing && now.Sub(h.probed) >= patience && now.Sub(h.quiet) >= patience:
+	case h.probing && now.Sub(h.probed) >= timeout && now.Sub(h.quiet) >= timeout:
 		h.failed(now)
 		return silent
 	case !h.failedSince.IsZero() || now.Before(h.usableFrom):

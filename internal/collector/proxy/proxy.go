@@ -105,8 +105,8 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// A passage is one request's progress among the servers.
-type passage struct {
+// A routing is one request's progress among the servers.
+type routing struct {
 	*request
 	key     uint64
 	asked   []*server
@@ -118,7 +118,7 @@ type passage struct {
 func (p *Proxy) pass(ctx context.Context, q *request) (last *reply) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	a := &passage{request: q, key: q.key(), replies: make(chan *reply)}
+	a := &routing{request: q, key: q.key(), replies: make(chan *reply)}
 	for {
 		changed := p.advance(ctx, a)
 		if changed == nil {
@@ -149,7 +149,7 @@ func neverSent(err error) bool {
 
 // advance asks one more server, if the request waits for none or may do better with another.
 // It returns what to wait for beside the replies, or nil if there is no hope.
-func (p *Proxy) advance(ctx context.Context, a *passage) (changed <-chan struct{}) {
+func (p *Proxy) advance(ctx context.Context, a *routing) (changed <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -181,7 +181,7 @@ func (p *Proxy) advance(ctx context.Context, a *passage) (changed <-chan struct{
 }
 
 // start returns the server's state. The attempt ends soon after ctx.
-func (p *Proxy) start(ctx context.Context, a *passage, s *server, count prometheus.Counter) state {
+func (p *Proxy) start(ctx context.Context, a *routing, s *server, count prometheus.Counter) state {
 	count.Inc()
 	s.asked(time.Now())
 	a.asked, a.pending = append(a.asked, s), append(a.pending, s)

@@ -73,7 +73,7 @@ func TestBadSeriesAreNamedAndGoodOnesSaved(t *testing.T) {
 	}
 }
 
-func TestALayoutIsSentOnceAndAgainWhenAskedFor(t *testing.T) {
+func TestASeriesListIsSentOnceAndAgainWhenAskedFor(t *testing.T) {
 	g := newGateway(t)
 	push := func(n int64, metric string) {
 		g.write(http.StatusNoContent, "", sample(g.now+n, float64(n), "__name__", metric, "instance", "a"))

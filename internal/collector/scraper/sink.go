@@ -29,19 +29,19 @@ type sink struct {
 	label    string
 	external labels.Labels
 
-	mu      sync.Mutex // guards the rest
-	fed     map[*scrape.Target]feeding
-	rhythms map[*scrape.Target]rhythm
+	mu         sync.Mutex // guards the rest
+	fed        map[*scrape.Target]targetProducers
+	alignments map[*scrape.Target]alignment
 }
 
-// A feeding is what a target's scrapes have gone to. With honor_labels or relabeling, there may be any number of producers.
-type feeding struct {
+// A targetProducers is what a target's scrapes have gone to. With honor_labels or relabeling, there may be any number of producers.
+type targetProducers struct {
 	producers []string // of its last scrape that succeeded
 	failedAt  int64    // when it began to fail, or 0
 }
 
 func newSink(streams *stream.Set, producerLabel string, external labels.Labels) *sink {
-	return &sink{streams: streams, label: producerLabel, external: external, fed: map[*scrape.Target]feeding{}, rhythms: map[*scrape.Target]rhythm{}}
+	return &sink{streams: streams, label: producerLabel, external: external, fed: map[*scrape.Target]targetProducers{}, alignments: map[*scrape.Target]alignment{}}
 }
 
 func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
@@ -54,7 +54,7 @@ func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
 		fed.producers = []string{s.withExternal(target.Labels(builder), builder).Get(s.label)}
 	}
 	return &appender{
-		sink: s, target: target, hold: s.streams.Hold(fed.producers), dating: newDating(s.streams.Clock()), builder: builder,
+		sink: s, target: target, hold: s.streams.Hold(fed.producers), timestamper: newTimestamper(s.streams.Clock()), builder: builder,
 		before: fed, scrapes: map[string]*stream.Scrape{},
 	}
 }
@@ -75,19 +75,19 @@ func (s *sink) withExternal(set labels.Labels, builder *labels.Builder) labels.L
 
 type appender struct {
 	*sink
-	target  *scrape.Target
-	hold    *stream.Hold
-	dating  dating
-	builder *labels.Builder
-	scrapes map[string]*stream.Scrape
-	before  feeding
-	up      *stream.Sample // the last, which is the scrape loop's own
+	target      *scrape.Target
+	hold        *stream.Hold
+	timestamper timestamper
+	builder     *labels.Builder
+	scrapes     map[string]*stream.Scrape
+	before      targetProducers
+	up          *stream.Sample // the last, which is the scrape loop's own
 }
 
 func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
-	a.dating.see(t)
+	a.timestamper.see(t)
 	sample := stream.Sample{Labels: a.withExternal(set, a.builder), T: t, F: v}
 	if fh != nil {
 		fh = fh.Copy() // the parser may reuse it
@@ -133,16 +133,16 @@ func (a *appender) add(sample stream.Sample, options storage.AOptions) {
 func (a *appender) date() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.rhythms[a.target] = a.dating.follow(a.rhythms[a.target])
-	return a.rhythms[a.target].last
+	a.alignments[a.target] = a.timestamper.follow(a.alignments[a.target])
+	return a.alignments[a.target].last
 }
 
 func (a *appender) Commit() error {
 	date := a.date()
-	a.dating.apply(a.scrapes, date)
-	fed := feeding{producers: slices.Collect(maps.Keys(a.scrapes))}
+	a.timestamper.apply(a.scrapes, date)
+	fed := targetProducers{producers: slices.Collect(maps.Keys(a.scrapes))}
 	if a.up != nil && a.up.F == 0 {
-		fed = feeding{a.before.producers, cmp.Or(a.before.failedAt, date)}
+		fed = targetProducers{a.before.producers, cmp.Or(a.before.failedAt, date)}
 	}
 	if fed.failedAt != a.before.failedAt && a.up != nil {
 		for _, producer := range a.before.producers {
@@ -157,7 +157,7 @@ func (a *appender) Commit() error {
 	defer a.mu.Unlock()
 	if a.up != nil && value.IsStaleNaN(a.up.F) { // The target has been removed.
 		delete(a.fed, a.target)
-		delete(a.rhythms, a.target)
+		delete(a.alignments, a.target)
 	} else if a.up != nil {
 		a.fed[a.target] = fed
 	}

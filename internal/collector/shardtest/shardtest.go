@@ -113,8 +113,8 @@ func (c *Cluster) ProducerLabel() string { return c.label }
 // TurnedAway is as for uplink.Uplink. This cluster never refuses.
 func (c *Cluster) TurnedAway() {}
 
-// Crowd is as for uplink.Uplink.
-func (c *Cluster) Crowd() int { return 0 }
+// ProducersPerServer is as for uplink.Uplink.
+func (c *Cluster) ProducersPerServer() int { return 0 }
 
 // Clock is the machine's.
 func (c *Cluster) Clock() *clock.Clock { return nil }
@@ -242,10 +242,10 @@ func (c *Cluster) Member(producer string) roster.Member {
 // Repaired reports whether the shard, and not a collector, computed the latest partials of any live producer.
 func (c *Cluster) Repaired() bool { return c.read().Repaired > 0 }
 
-func (c *Cluster) read() roster.Reading {
+func (c *Cluster) read() roster.Completeness {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var reading roster.Reading
+	var reading roster.Completeness
 	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{everything})})
 	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{Reads: batch.Span{From: batch.Never, To: batch.Forever}}, &reading)
 	c.check(err)

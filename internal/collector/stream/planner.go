@@ -19,10 +19,10 @@ const (
 
 // A planner keeps a stream's part of the plan. Being behind costs the shard work, never correctness.
 type planner struct {
-	version   uint64
-	evaluator *partial.Evaluator // nil if there is no plan
-	abridger  partial.Abridger
-	reach     int64
+	version        uint64
+	evaluator      *partial.Evaluator // nil if there is no plan
+	viewListFilter partial.ViewListFilter
+	reach          int64
 
 	tag     uint64
 	expires time.Time
@@ -50,6 +50,6 @@ func (p *planner) partials(w *window, after, through int64) []batch.Partials {
 		return nil
 	}
 	partials := p.evaluator.Partials(w.series, w.generation, w.since, after, through)
-	p.abridger.Abridge(partials)
+	p.viewListFilter.Abridge(partials)
 	return partials
 }

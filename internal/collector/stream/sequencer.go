@@ -99,7 +99,7 @@ func (s *Sequencer) cut(now time.Time, seal int64) {
 	if s.era != s.outbox.era {
 		s.era = s.outbox.era
 		s.window.forget()
-		s.planner.abridger = partial.Abridger{} // Its view list may have been in a batch that was abandoned.
+		s.planner.viewListFilter = partial.ViewListFilter{} // Its view list may have been in a batch that was abandoned.
 	}
 	previous := s.seal
 	s.seal = max(s.seal, seal) // the clock may have been set back

@@ -26,7 +26,7 @@ import (
 type Cluster interface {
 	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
 	Plan(ctx context.Context, producer string) ([]byte, error)
-	Crowd() int
+	ProducersPerServer() int
 	Clock() *clock.Clock
 }
 

@@ -16,13 +16,13 @@ var retries = uplink.Backoff{First: time.Second, Limit: 4 * time.Second}
 // cutDelay is how long after each boundary a collector cuts its batches, given its place from 0 to 1.
 // Three servers apply each batch, so each applies about 2,500 a second, which takes two cores. For that,
 // a large fleet's watermark is up to 4 s older.
-func cutDelay(place float64, crowd int) time.Duration {
-	spread := min(max(300*time.Millisecond, time.Duration(crowd)*1200*time.Microsecond), 4*time.Second)
+func cutDelay(place float64, producersPerServer int) time.Duration {
+	spread := min(max(300*time.Millisecond, time.Duration(producersPerServer)*1200*time.Microsecond), 4*time.Second)
 	return 50*time.Millisecond + time.Duration(place*float64(spread))
 }
 
 // fetchDelay is about how long a collector waits to ask for a new plan. A server gets some 250 requests
 // a second, and summarizes meanwhile for those that have not switched.
-func fetchDelay(crowd int) time.Duration {
-	return min(max(2*time.Second, time.Duration(crowd)*4*time.Millisecond), time.Minute)
+func fetchDelay(producersPerServer int) time.Duration {
+	return min(max(2*time.Second, time.Duration(producersPerServer)*4*time.Millisecond), time.Minute)
 }

@@ -39,7 +39,7 @@ type fetchedPlan struct {
 
 func newStream(set *Set, producer string, in *inbox) *stream {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	sequencer := NewSequencer(producer, set.spool.Queue(producer), cutDelay(set.place, set.cluster.Crowd()), set.Clock().Now(), random, set.logger.With("producer", producer))
+	sequencer := NewSequencer(producer, set.spool.Queue(producer), cutDelay(set.place, set.cluster.ProducersPerServer()), set.Clock().Now(), random, set.logger.With("producer", producer))
 	return &stream{
 		Sequencer: sequencer, set: set, inbox: in,
 		replies: make(chan reply, 1), plans: make(chan fetchedPlan, 1), backoff: retries,
@@ -60,7 +60,7 @@ func (s *stream) run() {
 	for {
 		now, last := s.set.Clock().Now(), s.set.stopped()
 		s.SignOff = last && s.set.SignOff
-		s.delay = cutDelay(s.set.place, s.set.cluster.Crowd())
+		s.delay = cutDelay(s.set.place, s.set.cluster.ProducersPerServer())
 		scrapes, limit := s.set.collect(s.inbox)
 		lower := stalled.limit(now, limit)
 		if s.outbox.scraping { // A limit would set an idle stream sealing.
@@ -131,7 +131,7 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 }
 
 func (s *stream) fetchPlan(ctx context.Context, tag uint64) {
-	pause.For(ctx, uplink.Jitter(fetchDelay(s.set.cluster.Crowd())))
+	pause.For(ctx, uplink.Jitter(fetchDelay(s.set.cluster.ProducersPerServer())))
 	encoded, err := s.set.cluster.Plan(ctx, s.producer)
 	s.plans <- fetchedPlan{tag, encoded, err}
 }

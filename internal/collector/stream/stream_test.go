@@ -273,7 +273,7 @@ func TestAShardThatKnowsNothingGetsANewEpoch(t *testing.T) {
 	})
 }
 
-func TestAForgottenLayoutIsSentAgain(t *testing.T) {
+func TestAForgottenSeriesListIsSentAgain(t *testing.T) {
 	withHost(t, func(h *host) {
 		h.run(15 * time.Second)
 		for i := range knownSeriesLists {

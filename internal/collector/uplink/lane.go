@@ -16,7 +16,7 @@ const (
 	// once, and a busy one lets each request, and so each fsync of the log, carry many batches.
 	spacing = 10 * time.Millisecond
 	// spacingPerOrder is added for each caller of the last request, up to crowdedSpacing. That is longer than a
-	// server's beat, so the batches of a busy gateway wait here once, and not there again.
+	// server's group commit, so the batches of a busy gateway wait here once, and not there again.
 	spacingPerOrder, crowdedSpacing = 3 * time.Millisecond, 24 * time.Millisecond
 	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
 	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.

@@ -172,8 +172,8 @@ func (u *Uplink) ProducerLabel() string {
 // Retention is how long the cluster keeps samples, once Connected. It is 0 for ever.
 func (u *Uplink) Retention() time.Duration { return time.Duration(u.retention.Load()) }
 
-// Crowd is about how many producers share this collector's server, or 0 if that is not known.
-func (u *Uplink) Crowd() int { return int(u.crowd.Load()) }
+// ProducersPerServer is about how many producers share this collector's server, or 0 if that is not known.
+func (u *Uplink) ProducersPerServer() int { return int(u.producersPerServer.Load()) }
 
 // discover asks this process's own server first. That takes each collector back to it after a
 // failover, at a moment of its own; otherwise a rolling restart would leave them all on the same one.
@@ -251,6 +251,6 @@ func (u *Uplink) learn(reply []byte) error {
 		return errors.New("it is not taking batches")
 	}
 	// A server that has just come back has seen few producers, and is about to get its share.
-	u.crowd.Store(max(cluster.Producers, u.crowd.Load()*3/4))
+	u.producersPerServer.Store(max(cluster.Producers, u.producersPerServer.Load()*3/4))
 	return nil
 }

@@ -49,12 +49,12 @@ type Uplink struct {
 
 	clusterFormat atomic.Int64 // 0 until it is heard
 
-	retention atomic.Int64
-	denial    atomic.Pointer[denial]
-	counters  counters
-	crowd     atomic.Int64
-	failing   atomic.Bool  // the last exchange found no server that answered
-	allowance atomic.Int64 // how long verdicts have lately taken
+	retention          atomic.Int64
+	authFailure        atomic.Pointer[authFailure]
+	counters           counters
+	producersPerServer atomic.Int64
+	failing            atomic.Bool  // the last exchange found no server that answered
+	allowance          atomic.Int64 // how long verdicts have lately taken
 
 	usual, overQuota, held *lane
 	stopped                chan struct{}

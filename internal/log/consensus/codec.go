@@ -118,15 +118,15 @@ func (r *Record) code(c *coder) {
 	c.bytes(&r.Data)
 }
 
-func (r *run) code(c *coder) { c.numbers(&r.Member, &r.Disk, &r.Boot, &r.Count) }
+func (r *diskProgress) code(c *coder) { c.numbers(&r.Member, &r.Disk, &r.Boot, &r.Count) }
 
 func (r *report) code(c *coder) {
-	r.run.code(c)
+	r.diskProgress.code(c)
 	c.numbers(&r.BootCount, &r.Version)
 	c.flags(&r.Stalled, &r.Consents)
-	list(c, &r.Seen, (*run).code)
+	list(c, &r.Seen, (*diskProgress).code)
 	list(c, &r.Replicas, (*Replica).code)
-	c.bytes(&r.Charter)
+	c.bytes(&r.ClusterMetadata)
 }
 
 // AppendTo appends the message's encoding to dst.

@@ -6,17 +6,17 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// The disk holds writes one after another. Each is its entries' records, and then a seal that makes them count:
+// The disk holds writes one after another. Each is its entries' records, and then a trailer that makes them count:
 //
 //	entry   1  stream index term position type data
-//	seal    2  count entries  [stream State]...  whole  [disk seen charter]
+//	trailer    2  count entries  [stream State]...  whole  [disk seen cluster metadata]
 //
-// A whole seal restates everything but the entries, so that damage to earlier ones takes nothing else.
+// A whole trailer restates everything but the entries, so that damage to earlier ones takes nothing else.
 const (
-	entryRecord = 1
-	sealRecord  = 2
+	entryRecord   = 1
+	trailerRecord = 2
 
-	restateBytes = 256 << 10 // A whole seal follows after so many bytes,
+	restateBytes = 256 << 10 // A whole trailer follows after so many bytes,
 	restateTicks = 5         // or this much time.
 	idleTicks    = 20        // A commit index that no other write has carried gets its own after this.
 	stallTicks   = 20        // A write that takes this long means that the disk has stopped.
@@ -27,7 +27,7 @@ type disk struct {
 	bootCount, synced uint64
 	writing           *Write
 	wanted            bool
-	hushedUntil       uint64 // The member reports nothing before this write is synced.
+	quietUntil        uint64 // The member reports nothing before this write is synced.
 	queued            []queued
 	backlog           int // The bytes of those, and of the write under way.
 	wholeDue          bool
@@ -50,7 +50,7 @@ type Write struct {
 	Release uint32
 
 	entries []queued
-	seal    []byte
+	trailer []byte
 }
 
 // Len is the number of records.
@@ -59,7 +59,7 @@ func (w *Write) Len() int { return len(w.entries) + 1 }
 // AppendRecord appends one of them to dst. It may be called while the node is in use.
 func (w *Write) AppendRecord(dst []byte, i int) []byte {
 	if i == len(w.entries) {
-		return append(dst, w.seal...)
+		return append(dst, w.trailer...)
 	}
 	c := coder{buf: append(dst, entryRecord)}
 	w.entries[i].record.code(&c)
@@ -75,14 +75,14 @@ func decodeRecord(data []byte) (r Record, err error) {
 	return r, c.err()
 }
 
-type seal struct {
-	count   uint64
-	entries int
-	states  []streamState
-	whole   bool
-	disk    uint64
-	seen    []run
-	charter []byte
+type trailer struct {
+	count           uint64
+	entries         int
+	states          []streamState
+	whole           bool
+	disk            uint64
+	seen            []diskProgress
+	clusterMetadata []byte
 }
 
 type streamState struct {
@@ -90,7 +90,7 @@ type streamState struct {
 	State
 }
 
-func (s *seal) code(c *coder) {
+func (s *trailer) code(c *coder) {
 	c.numbers(&s.count)
 	small(c, &s.entries)
 	list(c, &s.states, func(s *streamState, c *coder) {
@@ -100,8 +100,8 @@ func (s *seal) code(c *coder) {
 	c.flags(&s.whole)
 	if s.whole {
 		c.numbers(&s.disk)
-		list(c, &s.seen, (*run).code)
-		c.bytes(&s.charter)
+		list(c, &s.seen, (*diskProgress).code)
+		c.bytes(&s.clusterMetadata)
 	}
 }
 
@@ -119,10 +119,10 @@ func (n *Node) restate() uint64 {
 	return n.wantWrite()
 }
 
-// restateAndHush is for changes that no peer may hear of while a crash could still undo them.
-func (n *Node) restateAndHush() { n.hushedUntil, n.reportDue = n.restate(), true }
+// restateAndQuiet is for changes that no peer may hear of while a crash could still undo them.
+func (n *Node) restateAndQuiet() { n.quietUntil, n.reportDue = n.restate(), true }
 
-func (n *Node) maySpeak() bool { return n.synced >= n.hushedUntil }
+func (n *Node) maySpeak() bool { return n.synced >= n.quietUntil }
 func (n *Node) stalled() bool  { return n.writing != nil && n.ticksSinceWrite >= stallTicks }
 
 func (n *Node) tickDisk() {
@@ -144,7 +144,7 @@ func (n *Node) NextWrite() *Write {
 	if !n.WantsWrite() {
 		return nil
 	}
-	s := seal{count: n.synced + 1, entries: len(n.queued), disk: n.run.Disk, seen: n.seen, charter: n.encoded}
+	s := trailer{count: n.synced + 1, entries: len(n.queued), disk: n.run.Disk, seen: n.seen, clusterMetadata: n.encoded}
 	n.bytesSinceWhole += n.backlog
 	s.whole = n.wholeDue || n.bytesSinceWhole >= restateBytes || n.ticksSinceWhole >= restateTicks
 	if s.whole {
@@ -157,9 +157,9 @@ func (n *Node) NextWrite() *Write {
 			s.states = append(s.states, streamState{stream: stream})
 		}
 	}
-	c := coder{buf: append(n.scratch[:0], sealRecord)}
+	c := coder{buf: append(n.scratch[:0], trailerRecord)}
 	s.code(&c)
-	n.writing, n.scratch = &Write{Count: s.count, Release: n.release, entries: n.queued, seal: slices.Clone(c.buf)}, c.buf
+	n.writing, n.scratch = &Write{Count: s.count, Release: n.release, entries: n.queued, trailer: slices.Clone(c.buf)}, c.buf
 	n.queued, n.wanted, n.wholeDue, n.release, n.ticksSinceWrite = nil, false, false, 0, 0
 	return n.writing
 }

@@ -26,7 +26,7 @@
 //
 // # Bits rot
 //
-// A committed entry that cannot be read is a hole, which any peer that has the entry fills. It costs the replica
+// A committed entry that cannot be read is damaged, and any peer that has the entry replaces it. It costs the replica
 // neither its vote nor its other entries. See replay.go and repair.go.
 //
 // # What must hold

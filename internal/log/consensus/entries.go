@@ -56,7 +56,7 @@ func headerOf(e *pb.Entry) header {
 // A Location says where on disk a record is. Zero is nowhere.
 type Location struct{ Segment, Offset, Size uint32 }
 
-// A slot stands for one entry of a replica. It is a hole if it has neither entry nor location.
+// A slot stands for one entry of a replica. It is damaged if it has neither entry nor location.
 type slot struct {
 	term     uint64 // Zero if damage has taken even this.
 	position uint64 // That of the last user's entry up to here; at least that, where the term is unknown.
@@ -73,7 +73,7 @@ func slotOf(e *pb.Entry, previous uint64) slot {
 	return s
 }
 
-func (s *slot) isHole() bool { return s.entry == nil && s.at == Location{} }
+func (s *slot) isDamaged() bool { return s.entry == nil && s.at == Location{} }
 
 // maxCached bounds the applied entries that a replica keeps in memory for its readers and slower peers.
 const maxCached = 2 << 20
@@ -81,9 +81,9 @@ const maxCached = 2 << 20
 // entries is a replica's Raft log, and its raft.Storage. It runs ahead of the disk: Raft hears separately what is synced.
 type entries struct {
 	State
-	slots []slot // Those after Base.
-	holes int    // They lie at or before Applied, so any replica that has applied them can fill them.
-	read  func(Location) (Record, error)
+	slots          []slot // Those after Base.
+	damagedEntries int    // They lie at or before Applied, so any replica that has applied them can fill them.
+	read           func(Location) (Record, error)
 
 	evicted uint64 // Entries up to this index have left memory, or will as soon as they are written.
 	cached  int    // The bytes of those after it that are applied.
@@ -119,7 +119,7 @@ func (l *entries) put(e *pb.Entry) {
 
 // reset leaves nothing but the point to carry on from.
 func (l *entries) reset(base Point) {
-	l.slots, l.holes, l.evicted, l.cached = nil, 0, base.Index, 0
+	l.slots, l.damagedEntries, l.evicted, l.cached = nil, 0, base.Index, 0
 	l.Base, l.Last, l.Commit, l.Applied = base, base, base.Index, base.Index
 }
 
@@ -130,30 +130,30 @@ func (l *entries) trim(base Point) {
 	}
 	l.evict(base.Index)
 	l.slots, l.Base = slices.Clone(l.slots[base.Index-l.Base.Index:]), base
-	l.survey()
+	l.countDamaged()
 }
 
-// survey counts the holes, and has positions rise through them.
-func (l *entries) survey() {
-	l.holes = 0
+// countDamaged counts the damaged entries, and has positions rise through them.
+func (l *entries) countDamaged() {
+	l.damagedEntries = 0
 	position := l.Base.Position
 	for i := range l.slots {
 		s := &l.slots[i]
 		position = max(position, s.position)
 		s.position = position
-		if s.isHole() {
-			l.holes++
+		if s.isDamaged() {
+			l.damagedEntries++
 		}
 	}
 }
 
-// firstHole returns the indexes of the first run of holes, or zeros.
-func (l *entries) firstHole() (from, through uint64) {
-	if l.holes == 0 {
+// firstDamaged returns the indexes of the first run of damaged entries, or zeros.
+func (l *entries) firstDamaged() (from, through uint64) {
+	if l.damagedEntries == 0 {
 		return 0, 0
 	}
-	from = l.Base.Index + 1 + uint64(slices.IndexFunc(l.slots, func(s slot) bool { return s.isHole() }))
-	for through = from; through < l.Last.Index && l.slot(through+1).isHole(); {
+	from = l.Base.Index + 1 + uint64(slices.IndexFunc(l.slots, func(s slot) bool { return s.isDamaged() }))
+	for through = from; through < l.Last.Index && l.slot(through+1).isDamaged(); {
 		through++
 	}
 	return from, through
@@ -170,16 +170,16 @@ func (l *entries) evict(through uint64) {
 	}
 }
 
-// load returns nil for a hole, which a failed read makes of the slot.
+// load returns nil for a damaged entry, which a failed read leaves in the slot.
 func (l *entries) load(index uint64) *pb.Entry {
 	s := l.slot(index)
-	if s.entry != nil || s.isHole() {
+	if s.entry != nil || s.isDamaged() {
 		return s.entry
 	}
 	record, err := l.read(s.at)
 	if err != nil || record.Index != index || record.Term != s.term {
 		s.at = Location{}
-		l.holes++
+		l.damagedEntries++
 		return nil
 	}
 	return record.entry()
@@ -190,7 +190,7 @@ func (l *entries) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: new(l.State.Term), Vote: new(l.Vote), Commit: new(l.Commit)}, l.Conf.raft(), nil
 }
 
-// Entries stops short at a hole. Raft then asks for a snapshot, and is told to come back later.
+// Entries stops short at a damaged entry. Raft then asks for a snapshot, and is told to come back later.
 func (l *entries) Entries(lo, hi, maxSize uint64) (found []*pb.Entry, err error) {
 	for size := uint64(0); lo < hi && lo > l.Base.Index; lo++ {
 		e := l.load(lo)
@@ -232,7 +232,7 @@ func (l *entries) FirstIndex() (uint64, error) { return l.Base.Index + 1, nil }
 // those of that time, who would not include a new learner. That is safe, since a majority of them has the
 // entry that made them members, and will elect nobody who lacks it.
 func (l *entries) Snapshot() (*pb.Snapshot, error) {
-	if l.holes > 0 {
+	if l.damagedEntries > 0 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	var c coder

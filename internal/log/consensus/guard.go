@@ -11,19 +11,19 @@ func (n *Node) compareRuns(p *peer) {
 	if n.cfg.Trusting {
 		return
 	}
-	rolledBack := func(seen, now run, bootCount uint64) bool {
+	rolledBack := func(seen, now diskProgress, bootCount uint64) bool {
 		return seen.Disk == now.Disk && seen.Boot != now.Boot && seen.Count > bootCount
 	}
-	if slices.ContainsFunc(p.Seen, func(seen run) bool { return rolledBack(seen, n.run, n.bootCount) }) {
+	if slices.ContainsFunc(p.Seen, func(seen diskProgress) bool { return rolledBack(seen, n.run, n.bootCount) }) {
 		n.distrustDisk(p.name + " has seen later writes than it has")
 	}
-	i := slices.IndexFunc(n.seen, func(seen run) bool { return seen.Member == p.Member })
+	i := slices.IndexFunc(n.seen, func(seen diskProgress) bool { return seen.Member == p.Member })
 	if i < 0 {
-		i, n.seen = len(n.seen), append(n.seen, p.run)
+		i, n.seen = len(n.seen), append(n.seen, p.diskProgress)
 	}
-	p.old = rolledBack(n.seen[i], p.run, p.BootCount)
+	p.old = rolledBack(n.seen[i], p.diskProgress, p.BootCount)
 	if !p.old {
-		n.seen[i] = p.run
+		n.seen[i] = p.diskProgress
 	}
 }
 
@@ -36,7 +36,7 @@ func (n *Node) distrustDisk(why string) {
 			r.rename(n.newID(), 0)
 		}
 	}
-	n.restateAndHush()
+	n.restateAndQuiet()
 }
 
 // doubtDisk is for files that are a copy. They may be all that they were, or may be old.
@@ -49,7 +49,7 @@ func (n *Node) doubtDisk() {
 			r.rename(n.newID(), r.Former)
 		}
 	}
-	n.restateAndHush()
+	n.restateAndQuiet()
 }
 
 // rename makes a new replica of this one. It keeps its entries, which were some leader's and so can mislead none.

@@ -18,8 +18,8 @@ type History struct {
 
 func (h History) String() string { return h.Cluster + "/" + h.ID }
 
-// A charter says which cluster a member belongs to, and in which history. Members pass theirs on.
-type charter struct {
+// A clusterMetadata says which cluster a member belongs to, and in which history. Members pass theirs on.
+type clusterMetadata struct {
 	Member    string
 	Cluster   string            `json:",omitempty"`
 	Born      int64             `json:",omitempty"` // Unix ms.
@@ -42,19 +42,19 @@ type fork struct {
 	Last   uint64 // Up to this one, it is so as far as Member ever knew.
 }
 
-func (c *charter) id() uint64 {
+func (c *clusterMetadata) id() uint64 {
 	if len(c.Steps) == 0 {
 		return 0
 	}
 	return c.Steps[len(c.Steps)-1].ID
 }
 
-func (c *charter) history(step int) History {
+func (c *clusterMetadata) history(step int) History {
 	return History{c.Cluster, fmt.Sprintf("%016x", c.Steps[step].ID)}
 }
 
 // generation numbers the last step that began a stream's group, from 1.
-func (c *charter) generation(stream string) uint64 {
+func (c *clusterMetadata) generation(stream string) uint64 {
 	for i := len(c.Steps); i > 1; i-- {
 		if _, forked := c.Steps[i-1].Forks[stream]; forked {
 			return uint64(i)
@@ -63,16 +63,16 @@ func (c *charter) generation(stream string) uint64 {
 	return 1
 }
 
-func (c *charter) descendsFrom(id uint64) bool {
+func (c *clusterMetadata) descendsFrom(id uint64) bool {
 	return id != c.id() && slices.ContainsFunc(c.Steps, func(s step) bool { return s.ID == id })
 }
 
 // History is zero until the member has one.
 func (n *Node) History() History {
-	if n.charter.id() == 0 {
+	if n.clusterMetadata.id() == 0 {
 		return History{}
 	}
-	return n.charter.history(len(n.charter.Steps) - 1)
+	return n.clusterMetadata.history(len(n.clusterMetadata.Steps) - 1)
 }
 
 // Adoptions counts the times that the member has gone over to another history.
@@ -80,8 +80,8 @@ func (n *Node) Adoptions() int { return n.adoptions }
 
 // Inherits reports whether what this member built from a stream of history h, up to a position, holds in the present one.
 func (n *Node) Inherits(h History, stream string, position uint64) bool {
-	for i, s := range slices.Backward(n.charter.Steps) {
-		if n.charter.history(i) == h {
+	for i, s := range slices.Backward(n.clusterMetadata.Steps) {
+		if n.clusterMetadata.history(i) == h {
 			return true
 		}
 		if f, forked := s.Forks[stream]; forked && position > f.Sure && (f.Member != n.cfg.Name || position > f.Last) {
@@ -93,10 +93,10 @@ func (n *Node) Inherits(h History, stream string, position uint64) bool {
 
 // Breaks returns the positions of a stream after which a restore or a recovery may have lost entries, oldest first.
 func (n *Node) Breaks(stream string) (positions []uint64) {
-	if base := n.charter.Bases[stream]; base > 0 {
+	if base := n.clusterMetadata.Bases[stream]; base > 0 {
 		positions = append(positions, base)
 	}
-	for _, s := range n.charter.Steps {
+	for _, s := range n.clusterMetadata.Steps {
 		if f, forked := s.Forks[stream]; forked {
 			positions = append(slices.DeleteFunc(positions, func(p uint64) bool { return p >= f.Last }), f.Last)
 		}
@@ -121,12 +121,12 @@ func (n *Node) settleHistory() {
 	if n.err != nil || unheard && n.ticks < joinTicks {
 		return
 	}
-	if better := n.betterCharter(); better != nil {
+	if better := n.betterClusterMetadata(); better != nil {
 		n.adopt(*better)
 	} else if n.mayFound() {
 		n.found()
 	}
-	if n.charter.id() == 0 {
+	if n.clusterMetadata.id() == 0 {
 		if n.ticks%complainTicks == 2*joinTicks {
 			n.cfg.Logger.Warn("held back from the log: its folder is empty, and a new cluster needs all its founders; start the others, with the same members")
 		}
@@ -135,12 +135,12 @@ func (n *Node) settleHistory() {
 	if n.Placement().HasRemoved(n.cfg.Name) {
 		n.err = ErrRemoved
 	} else if !n.joined {
-		n.err, n.joined = n.checkBases(&n.charter), true
+		n.err, n.joined = n.checkBases(&n.clusterMetadata), true
 		n.place()
 	}
 }
 
-func (n *Node) checkBases(c *charter) error {
+func (n *Node) checkBases(c *clusterMetadata) error {
 	for _, stream := range slices.Sorted(maps.Keys(n.cfg.Bases)) {
 		if want := n.cfg.Bases[stream]; c.Bases[stream] != want {
 			return fmt.Errorf("this cluster did not begin with that backup (%s follows on from %d, not %d); "+
@@ -150,14 +150,14 @@ func (n *Node) checkBases(c *charter) error {
 	return nil
 }
 
-// betterCharter returns the best that should replace this member's, or nil.
-func (n *Node) betterCharter() (best *charter) {
+// betterClusterMetadata returns the best that should replace this member's, or nil.
+func (n *Node) betterClusterMetadata() (best *clusterMetadata) {
 	for _, p := range n.peers {
-		theirs := p.charter
-		if !p.fresh() || theirs == nil || theirs.id() == 0 || theirs.id() == n.charter.id() || !theirs.Placement.Knows(n.cfg.Name) {
+		theirs := p.clusterMetadata
+		if !p.fresh() || theirs == nil || theirs.id() == 0 || theirs.id() == n.clusterMetadata.id() || !theirs.Placement.Knows(n.cfg.Name) {
 			continue
 		}
-		if n.charter.id() != 0 && !theirs.descendsFrom(n.charter.id()) && !n.isOutvoted(theirs) {
+		if n.clusterMetadata.id() != 0 && !theirs.descendsFrom(n.clusterMetadata.id()) && !n.isOutvoted(theirs) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(theirs.Born, best.Born), len(theirs.Steps)-len(best.Steps)) > 0 {
@@ -169,8 +169,8 @@ func (n *Node) betterCharter() (best *charter) {
 
 // isOutvoted reports whether most of this member's peers have gone over to a later history that is not descended from
 // its own, as after a restore. Neither sign would do alone: clocks can be wrong, and so can two disks.
-func (n *Node) isOutvoted(theirs *charter) bool {
-	if n.charter.descendsFrom(theirs.id()) {
+func (n *Node) isOutvoted(theirs *clusterMetadata) bool {
+	if n.clusterMetadata.descendsFrom(theirs.id()) {
 		return false
 	}
 	others, gone := len(n.Placement().Members)-1, 0
@@ -179,7 +179,7 @@ func (n *Node) isOutvoted(theirs *charter) bool {
 			gone++
 		}
 	}
-	later := cmp.Or(cmp.Compare(theirs.Born, n.charter.Born), len(theirs.Steps)-len(n.charter.Steps), cmp.Compare(theirs.id(), n.charter.id())) > 0
+	later := cmp.Or(cmp.Compare(theirs.Born, n.clusterMetadata.Born), len(theirs.Steps)-len(n.clusterMetadata.Steps), cmp.Compare(theirs.id(), n.clusterMetadata.id())) > 0
 	if !later && n.ticks%complainTicks == 2*joinTicks {
 		n.cfg.Logger.Error("a peer belongs to another history, and is ignored; empty the folders of those on the wrong one", "peer", theirs.Member)
 	}
@@ -189,12 +189,12 @@ func (n *Node) isOutvoted(theirs *charter) bool {
 // mayFound reports whether this member is the first of the founders, and all are here with nothing.
 func (n *Node) mayFound() bool {
 	own := n.Placement()
-	if n.charter.id() != 0 || own.Version != 0 || own.Members[0].Name != n.cfg.Name || n.ticks < foundTicks && !n.alone() {
+	if n.clusterMetadata.id() != 0 || own.Version != 0 || own.Members[0].Name != n.cfg.Name || n.ticks < foundTicks && !n.alone() {
 		return false
 	}
 	for _, m := range own.Members[1:] {
 		p := n.peer(m.Name)
-		if p == nil || !p.fresh() || p.charter == nil || !slices.Equal(p.charter.Placement.Names(), own.Names()) {
+		if p == nil || !p.fresh() || p.clusterMetadata == nil || !slices.Equal(p.clusterMetadata.Placement.Names(), own.Names()) {
 			return false
 		}
 	}
@@ -203,24 +203,24 @@ func (n *Node) mayFound() bool {
 
 // found makes this member the only voter of every stream, in one write. The owners are then added as any replica is.
 func (n *Node) found() {
-	c := n.charter
+	c := n.clusterMetadata
 	c.Born, c.Steps = n.now, []step{{ID: n.cfg.Rand() | 1}}
 	for _, p := range n.peers {
-		if len(c.Bases) == 0 && p.charter != nil {
-			c.Cluster, c.Bases = p.charter.Cluster, p.charter.Bases
+		if len(c.Bases) == 0 && p.clusterMetadata != nil {
+			c.Cluster, c.Bases = p.clusterMetadata.Cluster, p.clusterMetadata.Bases
 		}
 	}
 	c.Cluster = cmp.Or(c.Cluster, fmt.Sprintf("%016x", n.cfg.Rand()))
-	n.setCharter(c)
+	n.setClusterMetadata(c)
 	for stream, name := range n.streams {
 		n.newReplica(stream, State{ID: n.newID()}).seed(c.Bases[name])
 	}
-	n.restateAndHush()
+	n.restateAndQuiet()
 }
 
 // adopt takes another history, with the replicas that still hold in it.
-func (n *Node) adopt(next charter) {
-	was := n.charter
+func (n *Node) adopt(next clusterMetadata) {
+	was := n.clusterMetadata
 	if was.id() == 0 {
 		n.err = n.checkBases(&next)
 	} else if was.Cluster != next.Cluster {
@@ -233,7 +233,7 @@ func (n *Node) adopt(next charter) {
 	if related && next.generation(PlacementStream) == was.generation(PlacementStream) && was.Placement.Version > next.Placement.Version {
 		next.Placement = was.Placement
 	}
-	n.setCharter(next)
+	n.setClusterMetadata(next)
 	n.adoptions++
 	if was.id() != 0 {
 		n.cfg.Logger.Warn("the cluster has a new history", "was", was.history(len(was.Steps)-1), "is", n.History())
@@ -247,7 +247,7 @@ func (n *Node) adopt(next charter) {
 			n.fork(stream, r, next.Steps[generation-1].Forks[name])
 		}
 	}
-	n.restateAndHush()
+	n.restateAndQuiet()
 	if n.joined {
 		n.place()
 	}
@@ -273,16 +273,16 @@ func (r *replica) seed(base uint64) {
 	if r.Last.Index == 0 {
 		r.reset(Point{Index: 1, Term: 1, Position: base})
 	}
-	r.blankHoles()
-	r.Generation, r.Former, r.Floor = r.node.charter.generation(r.node.streams[r.stream]), 0, Point{}
+	r.blankDamaged()
+	r.Generation, r.Former, r.Floor = r.node.clusterMetadata.generation(r.node.streams[r.stream]), 0, Point{}
 	r.State.Term, r.Vote, r.Commit = max(r.State.Term, r.Last.Term)+1, 0, r.Last.Index
 	r.Conf = Conf{Index: r.Last.Index, Voters: []ID{r.ID}}
 	r.promise()
 }
 
-func (n *Node) setCharter(c charter) {
+func (n *Node) setClusterMetadata(c clusterMetadata) {
 	c.Member = n.cfg.Name
-	n.charter, n.members = c, map[uint64]string{}
+	n.clusterMetadata, n.members = c, map[uint64]string{}
 	n.encoded, _ = json.Marshal(c) // Plain values cannot fail.
 	for _, m := range c.Placement.Members {
 		n.members[tagOf(m.Name)] = m.Name
@@ -298,10 +298,10 @@ func (n *Node) adoptEncodedPlacement(data []byte) {
 
 // adoptPlacement takes a committed placement, if it is newer.
 func (n *Node) adoptPlacement(next placement.Map) {
-	if c := n.charter; next.Version > c.Placement.Version {
+	if c := n.clusterMetadata; next.Version > c.Placement.Version {
 		c.Placement = next
-		n.setCharter(c)
+		n.setClusterMetadata(c)
 		n.restate()
-		n.reportDue, n.charterDue = true, true
+		n.reportDue, n.clusterMetadataDue = true, true
 	}
 }

@@ -88,25 +88,25 @@ func (e *Effects) Reset() {
 type Node struct {
 	Out Effects
 
-	cfg     Config
-	streams []string
-	charter charter
-	encoded []byte            // The charter, as it is written and sent.
-	members map[uint64]string // By the upper half of their replicas' IDs.
-	run     run
-	err     error
+	cfg             Config
+	streams         []string
+	clusterMetadata clusterMetadata
+	encoded         []byte            // The cluster metadata, as it is written and sent.
+	members         map[uint64]string // By the upper half of their replicas' IDs.
+	run             diskProgress
+	err             error
 
 	now       int64
 	adoptions int
 	ticks     int
 	joined    bool // It has heard what its peers know of its disk and its history, or has waited long enough.
 	peers     []*peer
-	seen      []run      // The last that was heard of each peer.
-	replicas  []*replica // By stream, nil where it has none.
+	seen      []diskProgress // The last that was heard of each peer.
+	replicas  []*replica     // By stream, nil where it has none.
 	pending   []*pending
 
 	reportDue, resendDue bool
-	charterDue           bool // Somebody may lack it.
+	clusterMetadataDue   bool // Somebody may lack it.
 	scratch              []byte
 	disk
 }
@@ -132,17 +132,17 @@ func (n *Node) Err() error { return n.err }
 func (n *Node) Joined() bool { return n.joined && n.err == nil && n.maySpeak() }
 
 // Placement returns the newest that this member has heard of. The caller must not change it.
-func (n *Node) Placement() placement.Map { return n.charter.Placement }
+func (n *Node) Placement() placement.Map { return n.clusterMetadata.Placement }
 
-func (n *Node) owners(stream int) []string { return n.charter.Placement.Streams[stream].Owners }
+func (n *Node) owners(stream int) []string { return n.clusterMetadata.Placement.Streams[stream].Owners }
 func (n *Node) memberOf(id ID) string      { return n.members[id>>32] }
-func (n *Node) alone() bool                { return len(n.charter.Placement.Members) == 1 }
+func (n *Node) alone() bool                { return len(n.clusterMetadata.Placement.Members) == 1 }
 func (n *Node) draw(below int) int         { return int(n.cfg.Rand() % uint64(below)) }
 func (n *Node) newID() ID                  { return tagOf(n.cfg.Name)<<32 | n.cfg.Rand()>>32 }
 
 func (n *Node) send(to string, m Message) {
 	if to != "" && to != n.cfg.Name {
-		m.To, m.history = to, n.charter.id()
+		m.To, m.history = to, n.clusterMetadata.id()
 		n.Out.Messages = append(n.Out.Messages, m)
 	}
 }
@@ -170,7 +170,7 @@ func (n *Node) Receive(from string, m *Message) {
 		return
 	}
 	// A peer is believed only after its report, which is what shows either of the two that its disk is old.
-	if p := n.peer(from); p == nil || p.old || m.history != n.charter.id() || m.stream >= len(n.replicas) || n.err != nil {
+	if p := n.peer(from); p == nil || p.old || m.history != n.clusterMetadata.id() || m.stream >= len(n.replicas) || n.err != nil {
 		return
 	}
 	switch r := n.replicas[m.stream]; {
@@ -203,7 +203,7 @@ func (n *Node) Unreachable(name string) {
 
 // Greet has a whole report sent, for a peer that has just begun to listen.
 func (n *Node) Greet() {
-	n.reportDue, n.charterDue = true, true
+	n.reportDue, n.clusterMetadataDue = true, true
 	n.settle()
 }
 
@@ -220,7 +220,7 @@ func (n *Node) Tick(now int64) {
 		p.silence = min(p.silence+1, reportLife)
 	}
 	for _, p := range n.pending {
-		p.patience--
+		p.retryIn--
 	}
 	n.tickDisk()
 	n.settleHistory()
@@ -273,7 +273,7 @@ func (n *Node) review() {
 // place keeps a replica of each stream that this member owns, and drops the others once their groups can spare them.
 func (n *Node) place() {
 	for stream, r := range n.replicas {
-		owned, generation := slices.Contains(n.owners(stream), n.cfg.Name), n.charter.generation(n.streams[stream])
+		owned, generation := slices.Contains(n.owners(stream), n.cfg.Name), n.clusterMetadata.generation(n.streams[stream])
 		if r != nil && (!owned || r.Generation != generation) && n.hasGoneOnWithout(r) {
 			r, n.replicas[stream] = nil, nil
 			n.restate()

@@ -52,10 +52,10 @@ const (
 // A pending proposal is one of this member's own.
 type pending struct {
 	Proposal
-	stream   int
-	sent     bool
-	to       leadership
-	patience int // Ticks until it is sent again.
+	stream  int
+	sent    bool
+	to      leadership
+	retryIn int // Ticks until it is sent again.
 }
 
 // A leadership is one member's lead in one term.
@@ -91,17 +91,17 @@ func (n *Node) Cancel(id uint64) bool {
 
 func (n *Node) dispatch(p *pending) {
 	to := n.leadership(p.stream)
-	if to.member == "" || to == p.to && p.patience > 0 {
+	if to.member == "" || to == p.to && p.retryIn > 0 {
 		return
 	}
 	if !p.sent {
 		p.sent, p.after = true, n.Committed(p.stream)
 	}
-	p.to, p.patience = to, resendTicks+len(p.Data)/resendBytes
+	p.to, p.retryIn = to, resendTicks+len(p.Data)/resendBytes
 	if to.member != n.cfg.Name {
 		n.send(to.member, Message{kind: proposalMessage, stream: p.stream, proposal: p.Proposal})
 	} else if !n.replicas[p.stream].take(to.member, p.Proposal) {
-		p.patience = 1
+		p.retryIn = 1
 	}
 }
 
@@ -177,7 +177,7 @@ func (r *replica) find(p Proposal) (index uint64, sure bool) {
 			return r.Base.Index + 1 + uint64(i), true
 		case most <= p.after:
 			return 0, true
-		case s.id == 0 && s.isHole():
+		case s.id == 0 && s.isDamaged():
 			return 0, false
 		}
 	}

@@ -53,10 +53,10 @@ func (r *replica) refs(from uint64) (refs []Ref) {
 	size := 0
 	for index := r.indexOf(from); index <= r.Applied && size < maxReadBytes && len(refs) < maxReadEntries; index++ {
 		s := r.slot(index)
-		if s.id == 0 && !s.isHole() && s.position < from {
+		if s.id == 0 && !s.isDamaged() && s.position < from {
 			continue
 		}
-		if s.isHole() || s.id == 0 || s.position != from {
+		if s.isDamaged() || s.id == 0 || s.position != from {
 			break
 		}
 		ref := Ref{Position: from, At: s.at, index: index}
@@ -156,9 +156,9 @@ func (n *Node) Health() placement.Health {
 	return h
 }
 
-// Adrift reports whether the member has no cluster yet, or can reach none of the peers that it knows of.
-func (n *Node) Adrift() bool {
-	return n.charter.id() == 0 || n.ticks >= joinTicks && !slices.ContainsFunc(n.peers, (*peer).fresh)
+// Isolated reports whether the member has no cluster yet, or can reach none of the peers that it knows of.
+func (n *Node) Isolated() bool {
+	return n.clusterMetadata.id() == 0 || n.ticks >= joinTicks && !slices.ContainsFunc(n.peers, (*peer).fresh)
 }
 
 // Counts reports whether any stream's group may still count on a member.

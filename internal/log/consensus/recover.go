@@ -26,7 +26,7 @@ type Loss struct {
 func (n *Node) PlanRecovery(without []string) (losses []Loss, err error) {
 	var awaited []string
 	for _, p := range n.peers {
-		if p.fresh() && n.charter.descendsFrom(p.history) { // The last recovery may be about to take effect there.
+		if p.fresh() && n.clusterMetadata.descendsFrom(p.history) { // The last recovery may be about to take effect there.
 			awaited = append(awaited, p.name)
 		}
 	}
@@ -80,7 +80,7 @@ func (n *Node) lossOf(stream int, g group) Loss {
 // Recover begins a new history, in which each lost stream goes on from its survivor. The other members follow as
 // they hear of it, in any order. losses must be what PlanRecovery has just returned.
 func (n *Node) Recover(losses []Loss) {
-	next, forks := n.charter, map[string]fork{}
+	next, forks := n.clusterMetadata, map[string]fork{}
 	for _, loss := range losses {
 		forks[loss.Stream] = loss.fork
 		n.cfg.Logger.Warn("recovering a log by force", "stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "lost", loss.Lost)

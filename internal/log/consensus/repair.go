@@ -11,9 +11,9 @@ const (
 	scrubBytes  = 128 << 10 // In one call of Scrub.
 )
 
-// seekRepair asks all peers for the entries of the first hole. They are committed, so any replica's will do.
+// seekRepair asks all peers for the entries of the first damaged entry. They are committed, so any replica's will do.
 func (r *replica) seekRepair() {
-	from, through := r.firstHole()
+	from, through := r.firstDamaged()
 	if from == 0 {
 		return
 	}
@@ -41,29 +41,29 @@ func (r *replica) supply(member string, from, through uint64) {
 }
 
 func (r *replica) repair(records []Record) {
-	before := r.holes
+	before := r.damagedEntries
 	for _, record := range records {
 		r.fill(record)
 	}
-	r.survey()
-	if r.holes < before {
-		r.node.cfg.Logger.Info("repaired entries of the log from a peer", "stream", r.node.streams[r.stream], "entries", before-r.holes, "left", r.holes)
+	r.countDamaged()
+	if r.damagedEntries < before {
+		r.node.cfg.Logger.Info("repaired entries of the log from a peer", "stream", r.node.streams[r.stream], "entries", before-r.damagedEntries, "left", r.damagedEntries)
 		r.node.advance(r.stream)
 		r.seekRepair()
 	}
 }
 
 func (r *replica) fill(record Record) {
-	if s := r.slot(record.Index); s != nil && s.isHole() {
+	if s := r.slot(record.Index); s != nil && s.isDamaged() {
 		*s = slotOf(record.entry(), record.Position)
 		r.write(s.entry)
 	}
 }
 
-// blankHoles gives up what no peer can repair. Empty entries keep the positions.
-func (r *replica) blankHoles() {
-	for r.holes > 0 {
-		from, through := r.firstHole()
+// blankDamaged gives up what no peer can repair. Empty entries keep the positions.
+func (r *replica) blankDamaged() {
+	for r.damagedEntries > 0 {
+		from, through := r.firstDamaged()
 		at, last := r.point(from-1), r.Last.Position
 		if next := r.slot(through + 1); next != nil {
 			last = next.position - min(next.id, 1)
@@ -76,7 +76,7 @@ func (r *replica) blankHoles() {
 			}
 			r.fill(record)
 		}
-		r.survey()
+		r.countDamaged()
 		r.Last = r.point(r.Last.Index)
 	}
 }

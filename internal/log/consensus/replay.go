@@ -13,9 +13,9 @@ type Replay struct {
 	// Count is a write that is known to have been synced, if any is.
 	Count uint64
 
-	last     seal // The last whole one.
+	last     trailer // The last whole one.
 	count    uint64
-	broken   bool // Writes are missing since the last whole seal.
+	broken   bool // Writes are missing since the last whole trailer.
 	unsealed []placed
 	streams  map[int]*replayed
 }
@@ -43,11 +43,11 @@ func (p *Replay) Add(at Location, data []byte) {
 		p.unsealed = append(p.unsealed, placed{r.Stream, r.Index, s})
 		return
 	}
-	var s seal
+	var s trailer
 	c := coder{buf: data[min(1, len(data)):], decoding: true}
 	s.code(&c)
 	// A write that is not all there was either torn by a crash, and so never counted, or leaves a gap in the counts.
-	if c.err() == nil && data[0] == sealRecord && s.entries == len(p.unsealed) {
+	if c.err() == nil && data[0] == trailerRecord && s.entries == len(p.unsealed) {
 		p.commit(s)
 	}
 	p.Break()
@@ -63,7 +63,7 @@ func (p *Replay) stream(stream int) *replayed {
 	return p.streams[stream]
 }
 
-func (p *Replay) commit(s seal) {
+func (p *Replay) commit(s trailer) {
 	if s.count > p.count+1 {
 		p.broken = true
 		for _, r := range p.streams { // The missing writes may have replaced any entry that was not committed.
@@ -89,7 +89,7 @@ func (p *Replay) commit(s seal) {
 	p.count = s.count
 	if s.whole {
 		p.last, p.broken = s, false
-		p.last.charter = slices.Clone(s.charter)
+		p.last.clusterMetadata = slices.Clone(s.clusterMetadata)
 	}
 }
 
@@ -109,44 +109,44 @@ func (r *replayed) drop(from, through uint64) {
 
 // load takes what the disk holds, and judges the disk.
 func (n *Node) load(saved *Replay) error {
-	c := charter{Cluster: n.cfg.Cluster, Bases: n.cfg.Bases, Placement: n.cfg.Placement}
-	if was := new(charter); json.Unmarshal(saved.last.charter, was) == nil && was.id() != 0 {
+	c := clusterMetadata{Cluster: n.cfg.Cluster, Bases: n.cfg.Bases, Placement: n.cfg.Placement}
+	if was := new(clusterMetadata); json.Unmarshal(saved.last.clusterMetadata, was) == nil && was.id() != 0 {
 		if err := n.checkOwn(was); err != nil {
 			return err
 		}
 		c = *was
 	}
-	n.setCharter(c)
-	n.run = run{Member: tagOf(n.cfg.Name), Disk: saved.last.disk, Boot: n.cfg.Rand() | 1}
+	n.setClusterMetadata(c)
+	n.run = diskProgress{Member: tagOf(n.cfg.Name), Disk: saved.last.disk, Boot: n.cfg.Rand() | 1}
 	n.bootCount, n.synced, n.seen = saved.count, saved.count, saved.last.seen
-	lost, holes := saved.broken || saved.count < saved.Count, 0
+	lost, damagedEntries := saved.broken || saved.count < saved.Count, 0
 	for stream := range n.streams {
 		if was := saved.streams[stream]; was != nil && was.ID != 0 && c.id() != 0 {
 			r := n.newReplica(stream, was.State)
 			lost = !r.restore(was) || lost
-			holes += r.holes
+			damagedEntries += r.damagedEntries
 		}
 	}
-	if holes > 0 {
-		n.cfg.Logger.Error("entries of the log are damaged; fetching them from peers", "entries", holes)
+	if damagedEntries > 0 {
+		n.cfg.Logger.Error("entries of the log are damaged; fetching them from peers", "entries", damagedEntries)
 	}
 	switch {
 	case n.cfg.Trusting:
-	case n.alone() && (lost || holes > 0) && !n.cfg.Consent:
+	case n.alone() && (lost || damagedEntries > 0) && !n.cfg.Consent:
 		return fmt.Errorf("the log of %s is damaged and has no other replica; restore a backup, or start it with --force-join and lose the damaged part", n.cfg.Name)
 	case c.id() == 0:
 		n.run.Disk = n.cfg.Rand()
-	case lost || n.alone() && holes > 0:
+	case lost || n.alone() && damagedEntries > 0:
 		n.distrustDisk("its last writes are damaged or missing")
 	case saved.Copied:
 		n.doubtDisk()
 	}
-	n.restateAndHush()
+	n.restateAndQuiet()
 	return nil
 }
 
 // checkOwn refuses a disk that is another member's. Once a cluster has changed, the members that are given are only a way to find it.
-func (n *Node) checkOwn(was *charter) error {
+func (n *Node) checkOwn(was *clusterMetadata) error {
 	given := n.cfg.Placement
 	changed := max(was.Placement.Version, given.Version) > 0 && len(given.Members) > 1
 	if was.Member != n.cfg.Name || !changed && !slices.Equal(was.Placement.Names(), given.Names()) || len(was.Placement.Streams) != len(given.Streams) {
@@ -163,7 +163,7 @@ func (r *replica) restore(was *replayed) (complete bool) {
 	for i := range r.slots {
 		r.slots[i] = was.slots[r.Base.Index+1+uint64(i)]
 	}
-	if s := r.slot(r.Last.Index); s != nil && s.isHole() && !was.gap {
+	if s := r.slot(r.Last.Index); s != nil && s.isDamaged() && !was.gap {
 		s.term, s.position = r.Last.Term, r.Last.Position
 	}
 	end := r.Applied
@@ -179,6 +179,6 @@ func (r *replica) restore(was *replayed) (complete bool) {
 	}
 	r.Last, r.slots = r.point(end), r.slots[:end-r.Base.Index]
 	r.Commit, r.Applied, r.evicted = min(r.Commit, end), min(r.Applied, end), min(r.Applied, end)
-	r.survey()
+	r.countDamaged()
 	return complete
 }

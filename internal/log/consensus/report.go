@@ -11,18 +11,18 @@ const reportLife = 30
 
 // A report is all that a member says of itself, to all the others, several times a second.
 type report struct {
-	run
-	BootCount uint64 // Count, when the process started.
-	Version   uint64 // Of its placement.
-	Stalled   bool   // Its disk takes no writes.
-	Consents  bool   // See Config.Consent.
-	Seen      []run
-	Replicas  []Replica // By stream.
-	Charter   []byte    // Only if somebody may lack it.
+	diskProgress
+	BootCount       uint64 // Count, when the process started.
+	Version         uint64 // Of its placement.
+	Stalled         bool   // Its disk takes no writes.
+	Consents        bool   // See Config.Consent.
+	Seen            []diskProgress
+	Replicas        []Replica // By stream.
+	ClusterMetadata []byte    // Only if somebody may lack it.
 }
 
-// A run is how far one process has written one member's disk.
-type run struct {
+// A diskProgress is how far one process has written one member's disk.
+type diskProgress struct {
 	Member uint64 // The upper half of its IDs.
 	Disk   uint64 // Random, and new whenever the disk is known to have lost something.
 	Boot   uint64 // Random, and new with each process.
@@ -33,10 +33,10 @@ type run struct {
 type peer struct {
 	name string
 	report
-	history uint64
-	charter *charter // Its own, if that differs from ours and has come.
-	silence int      // Ticks since, up to reportLife.
-	old     bool     // It has started on a disk that lacks writes that we had heard of.
+	history         uint64
+	clusterMetadata *clusterMetadata // Its own, if that differs from ours and has come.
+	silence         int              // Ticks since, up to reportLife.
+	old             bool             // It has started on a disk that lacks writes that we had heard of.
 }
 
 func (p *peer) fresh() bool { return p.silence < reportLife }
@@ -61,22 +61,22 @@ func (n *Node) peerOrNew(name string) *peer {
 
 // inTouch reports whether a peer has lately reported from this history.
 func (n *Node) inTouch(p *peer) bool {
-	return p != nil && p.fresh() && !p.old && p.history == n.charter.id() && len(p.Replicas) == len(n.replicas)
+	return p != nil && p.fresh() && !p.old && p.history == n.clusterMetadata.id() && len(p.Replicas) == len(n.replicas)
 }
 
 func (n *Node) report() {
-	r := &report{run: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Seen: slices.Clone(n.seen)}
+	r := &report{diskProgress: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Seen: slices.Clone(n.seen)}
 	r.Count = n.synced
 	r.Replicas = make([]Replica, len(n.replicas))
 	for stream, own := range n.replicas {
 		r.Replicas[stream] = own.describe()
 	}
-	differs := func(p *peer) bool { return p.fresh() && (p.history != n.charter.id() || p.Version < r.Version) }
-	if n.charterDue || !n.joined || n.ticks%(10*reportTicks) == 0 || slices.ContainsFunc(n.peers, differs) {
-		r.Charter = n.encoded
+	differs := func(p *peer) bool { return p.fresh() && (p.history != n.clusterMetadata.id() || p.Version < r.Version) }
+	if n.clusterMetadataDue || !n.joined || n.ticks%(10*reportTicks) == 0 || slices.ContainsFunc(n.peers, differs) {
+		r.ClusterMetadata = n.encoded
 	}
-	n.reportDue, n.charterDue = false, false
-	n.Out.Messages = append(n.Out.Messages, Message{kind: reportMessage, history: n.charter.id(), report: r})
+	n.reportDue, n.clusterMetadataDue = false, false
+	n.Out.Messages = append(n.Out.Messages, Message{kind: reportMessage, history: n.clusterMetadata.id(), report: r})
 }
 
 func (r *replica) describe() Replica {
@@ -84,7 +84,7 @@ func (r *replica) describe() Replica {
 		return Replica{}
 	}
 	d := Replica{State: r.State, Position: r.position(), Sure: r.position(), Leading: r.leading(), Whole: r.whole}
-	if from, _ := r.firstHole(); from != 0 {
+	if from, _ := r.firstDamaged(); from != 0 {
 		d.Sure, d.Whole = r.point(from-1).Position, false
 	}
 	return d
@@ -93,17 +93,17 @@ func (r *replica) describe() Replica {
 func (n *Node) hear(name string, r *report, history uint64) {
 	p := n.peerOrNew(name)
 	if history != p.history || r.Boot != p.Boot {
-		p.charter, n.reportDue = nil, true
+		p.clusterMetadata, n.reportDue = nil, true
 	}
 	p.report, p.history, p.silence = *r, history, 0
 	n.compareRuns(p)
-	news := history != n.charter.id() || history == 0 || r.Version > n.Placement().Version
-	if theirs := new(charter); news && json.Unmarshal(r.Charter, theirs) == nil && len(theirs.Placement.Streams) == len(n.streams) {
-		p.charter = theirs
+	news := history != n.clusterMetadata.id() || history == 0 || r.Version > n.Placement().Version
+	if theirs := new(clusterMetadata); news && json.Unmarshal(r.ClusterMetadata, theirs) == nil && len(theirs.Placement.Streams) == len(n.streams) {
+		p.clusterMetadata = theirs
 	}
-	if p.charter != nil && history != 0 && history == n.charter.id() {
-		n.adoptPlacement(p.charter.Placement)
-		p.charter = nil
+	if p.clusterMetadata != nil && history != 0 && history == n.clusterMetadata.id() {
+		n.adoptPlacement(p.clusterMetadata.Placement)
+		p.clusterMetadata = nil
 	}
 	n.resendDue = true
 }
@@ -111,7 +111,7 @@ func (n *Node) hear(name string, r *report, history uint64) {
 // replicaOn returns a member's replica of a stream, if it has lately reported one of the group that now is.
 func (n *Node) replicaOn(name string, stream int) (Replica, bool) {
 	r := n.reported(name, stream)
-	if r.ID == 0 || r.Generation != n.charter.generation(n.streams[stream]) {
+	if r.ID == 0 || r.Generation != n.clusterMetadata.generation(n.streams[stream]) {
 		return Replica{}, false
 	}
 	return r, true
@@ -131,7 +131,7 @@ func (n *Node) reported(name string, stream int) Replica {
 // others visits the peers' replicas of a stream, as replicaOn gives them.
 func (n *Node) others(stream int) iter.Seq2[string, *Replica] {
 	return func(yield func(string, *Replica) bool) {
-		generation := n.charter.generation(n.streams[stream])
+		generation := n.clusterMetadata.generation(n.streams[stream])
 		for _, p := range n.peers {
 			if !n.inTouch(p) {
 				continue

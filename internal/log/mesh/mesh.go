@@ -148,7 +148,7 @@ func (m *Mesh) receive(ctx context.Context, name, addr string) error {
 	if _, err := fmt.Fprintf(conn, "%s%s\n", greeting, line); err != nil {
 		return err
 	}
-	r := bufio.NewReaderSize(&impatient{Conn: conn}, 64<<10)
+	r := bufio.NewReaderSize(&deadlineReader{Conn: conn}, 64<<10)
 	if err := expectGreeting(r); err != nil {
 		return err
 	}
@@ -186,13 +186,13 @@ func abort(conn net.Conn) {
 	conn.Close()
 }
 
-// impatient fails a read after a silence. It moves the deadline only now and then, as that is not free.
-type impatient struct {
+// deadlineReader fails a read after a silence. It moves the deadline only now and then, as that is not free.
+type deadlineReader struct {
 	net.Conn
 	moved time.Time
 }
 
-func (c *impatient) Read(p []byte) (int, error) {
+func (c *deadlineReader) Read(p []byte) (int, error) {
 	if time.Since(c.moved) > silence/8 {
 		c.moved = time.Now()
 		_ = c.SetReadDeadline(c.moved.Add(silence)) // It fails only once the read would.

@@ -16,8 +16,8 @@ import (
 
 const (
 	// Anybody can connect, so there are only so many who have not said hello, and so many listeners who are no peers.
-	maxUnknown, maxStrangers = 256, 32
-	helloTimeout             = 5 * time.Second
+	maxUnknown, maxUnidentified = 256, 32
+	helloTimeout                = 5 * time.Second
 
 	// Frames are dropped while this much waits for a listener.
 	maxUrgent, maxBulky = 4 << 20, 64 << 20
@@ -114,7 +114,7 @@ func (m *Mesh) admit(h hello, l *listener) bool {
 	defer m.mu.Unlock()
 	m.unknown = slices.DeleteFunc(m.unknown, func(c net.Conn) bool { return c == l.conn })
 	p := m.peers[h.From]
-	if h.To != m.cfg.Name || h.From == "" || p == nil && len(m.listeners) >= len(m.peers)+maxStrangers {
+	if h.To != m.cfg.Name || h.From == "" || p == nil && len(m.listeners) >= len(m.peers)+maxUnidentified {
 		return false
 	}
 	if p != nil {

@@ -68,7 +68,7 @@ func (l *Map) settle() (moves int) {
 	return moves
 }
 
-func TestTheFirstLayoutIsEven(t *testing.T) {
+func TestTheFirstPlacementIsEven(t *testing.T) {
 	for members := 3; members <= MaxMembers; members++ {
 		for streams := 8; streams <= 48; streams++ {
 			l := founded(members, streams)

@@ -94,7 +94,7 @@ func start(processes ...*process) {
 }
 
 func (p *process) call(method string, req Request, reply any) error {
-	req.Timeout = cmp.Or(req.Timeout, patience)
+	req.Timeout = cmp.Or(req.Timeout, timeout)
 	return p.invoke(method, req, reply)
 }
 
@@ -114,7 +114,7 @@ func (p *process) awaitVote() {
 	eventually(p.t, p.cfg.Name+" votes", p.votes)
 }
 
-var eventually = testkit.Within(patience)
+var eventually = testkit.Within(timeout)
 
 // cluster is a set of members, and the record of all that they acknowledged.
 type cluster struct {

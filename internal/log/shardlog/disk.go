@@ -12,15 +12,15 @@ const (
 	// entries in it, and so does each round of messages that it sets off, so under load a short wait saves much.
 	syncSpacing = time.Millisecond
 
-	retryWrite   = 500 * time.Millisecond
-	compactEvery = 2 * time.Second
-	stampEvery   = time.Second
-	scrubEvery   = 250 * time.Millisecond
+	retryWrite    = 500 * time.Millisecond
+	compactEvery  = 2 * time.Second
+	sentinelEvery = time.Second
+	scrubEvery    = 250 * time.Millisecond
 )
 
 // write puts the node's writes on the disk, one at a time, and a last one at Close.
 func (l *Log) write() {
-	for compacted, stamped := time.Now(), false; l.life.Err() == nil; {
+	for compacted, renewed := time.Now(), false; l.life.Err() == nil; {
 		select {
 		case <-l.writable:
 		case <-l.life.Done():
@@ -30,10 +30,10 @@ func (l *Log) write() {
 			l.do(func() { l.node.Compact(l.wal.Segments()) })
 			compacted = began
 		}
-		if !l.writeNext(!stamped) {
+		if !l.writeNext(!renewed) {
 			return
 		}
-		stamped = true
+		renewed = true
 		time.Sleep(syncSpacing - time.Since(began))
 	}
 	l.do(l.node.Flush)
@@ -41,13 +41,13 @@ func (l *Log) write() {
 }
 
 // writeNext outlasts a disk that is full or failing, and reports false if the log closes first.
-func (l *Log) writeNext(stamp bool) bool {
+func (l *Log) writeNext(sentinel bool) bool {
 	var w *consensus.Write
 	l.do(func() { w = l.node.NextWrite() })
 	for failing := false; w != nil; failing = true {
 		at, err := l.wal.Write(w)
-		if err == nil && stamp { // Or a crash just now would leave files that look like a copy.
-			err = l.wal.Stamp()
+		if err == nil && sentinel { // Or a crash just now would leave files that look like a copy.
+			err = l.wal.RenewSentinel()
 		}
 		if err == nil {
 			if failing {
@@ -66,14 +66,14 @@ func (l *Log) writeNext(stamp bool) bool {
 	return true
 }
 
-// tend keeps the stamp fresh, and reads the entries over and over, so that damage is found while the peers can repair it.
+// tend keeps the sentinel file fresh, and reads the entries over and over, so that damage is found while the peers can repair it.
 func (l *Log) tend() {
 	if _, err := await(l.life, l, l.joined); err != nil {
 		return
 	}
 	for round := 1; pause.For(l.life, scrubEvery); round++ {
-		if round%int(stampEvery/scrubEvery) == 0 {
-			_ = l.wal.Stamp() // The next write complains of the disk.
+		if round%int(sentinelEvery/scrubEvery) == 0 {
+			_ = l.wal.RenewSentinel() // The next write complains of the disk.
 		}
 		var stream int
 		var refs []consensus.Ref

@@ -88,7 +88,7 @@ func secondFailure(prepare func(b *process) (spoil func())) func(cl *cluster, a,
 // fill writes enough that damage to the middle of a file is far from its end.
 func (c *cluster) fill(through *process) {
 	for range 10 {
-		must(c.t, c.append(through, "x", 100_000, patience))
+		must(c.t, c.append(through, "x", 100_000, timeout))
 	}
 }
 
@@ -99,7 +99,7 @@ func flipAt(share float64) func(*os.File, int64) error {
 
 const (
 	segments = "*.wal"
-	stamp    = "stamp"
+	sentinel = "stamp"
 )
 
 var scenarios = map[string]func(cl *cluster, a, b, c *process){
@@ -223,7 +223,7 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 	},
 
 	"bits flip in every file, then in the stamp": func(cl *cluster, a, b, c *process) {
-		for _, files := range []string{segments, stamp} {
+		for _, files := range []string{segments, sentinel} {
 			kill(b)
 			b.damage(files, flipBit)
 			b.start()
@@ -264,7 +264,7 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		eventually(cl.t, "b finds and repairs them", func() bool { return strings.Contains(cl.output.String(), "repaired entries") })
 	},
 	"a bit flips in a long entry that is then read": func(cl *cluster, a, b, c *process) {
-		must(cl.t, cl.append(a, "x", 3<<20, patience)) // Too long to stay in memory.
+		must(cl.t, cl.append(a, "x", 3<<20, timeout)) // Too long to stay in memory.
 		cl.progress(3, b)
 		b.damage(segments, flipBit)
 		cl.check("Read", b)
@@ -306,7 +306,7 @@ func (p *process) tearWrite() {
 func (p *process) wipe() { must(p.t, os.RemoveAll(p.cfg.Dir)) }
 
 // backUp copies the member's directory, and returns what puts the copy in its
-// place. A copy asVolume keeps the stamp's inode, like a snapshot of a device.
+// place. A copy asVolume keeps the sentinel file's inode, like a snapshot of a device.
 func (p *process) backUp(asVolume bool) (restore func()) {
 	if p.cmd != nil {
 		p.pause()
@@ -316,8 +316,8 @@ func (p *process) backUp(asVolume bool) (restore func()) {
 	backup := p.cfg.Dir + ".backup"
 	must(p.t, os.CopyFS(backup, os.DirFS(p.cfg.Dir)))
 	if asVolume {
-		must(p.t, os.Remove(filepath.Join(backup, stamp)))
-		must(p.t, os.Link(filepath.Join(p.cfg.Dir, stamp), filepath.Join(backup, stamp)))
+		must(p.t, os.Remove(filepath.Join(backup, sentinel)))
+		must(p.t, os.Link(filepath.Join(p.cfg.Dir, sentinel), filepath.Join(backup, sentinel)))
 	}
 	return func() {
 		p.wipe()

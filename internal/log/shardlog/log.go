@@ -58,7 +58,7 @@ type Log struct {
 	fetches   map[uint64]chan page
 	advanced  []chan struct{}   // By stream. Each is closed when its readers should look again, and nil while none waits.
 	callers   map[string]string // The addresses of those who may be members that this one has not heard of.
-	adrift    bool              // It listens to them.
+	isolated  bool              // It listens to them.
 	message   *consensus.Message
 	encode    func([]byte) []byte // Encodes that.
 
@@ -154,7 +154,7 @@ func (l *Log) close() error {
 	}
 	l.gossip.close()
 	l.workers.Wait()
-	return errors.Join(l.wal.Stamp(), l.wal.Close())
+	return errors.Join(l.wal.RenewSentinel(), l.wal.Close())
 }
 
 // do gives the node an input.

@@ -16,11 +16,11 @@ import (
 	"vouch/tools/testkit"
 )
 
-// patience bounds every wait in these tests. It detects a hang, not slowness.
-const patience = 90 * time.Second
+// timeout bounds every wait in these tests. It detects a hang, not slowness.
+const timeout = 90 * time.Second
 
 func testContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	return ctx
 }

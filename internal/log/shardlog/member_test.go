@@ -56,7 +56,7 @@ func serveOneHistory(cfg Config) error {
 	}
 	defer l.Close()
 	cfg.Logger.Info("open")
-	go l.Balance(context.Background(), noKeepers{})
+	go l.Balance(context.Background(), noStateMachines{})
 	ln, err := net.Listen("unix", socketPath(cfg))
 	if err != nil {
 		return err
@@ -71,11 +71,11 @@ func serveOneHistory(cfg Config) error {
 	return nil
 }
 
-// noKeepers is for a log from which nothing is built.
-type noKeepers struct{}
+// noStateMachines is for a log from which nothing is built.
+type noStateMachines struct{}
 
-func (noKeepers) Ready(_, _ string) bool { return true }
-func (noKeepers) Busy(string) bool       { return false }
+func (noStateMachines) Ready(_, _ string) bool { return true }
+func (noStateMachines) Busy(string) bool       { return false }
 
 // Remote is a member's Log, as net/rpc wants it.
 type Remote struct{ log *Log }
@@ -154,14 +154,14 @@ func (r *Remote) Leave(req Request, _ *bool) error {
 	return r.log.Leave(ctx, req.Member.Name)
 }
 
-// Survey is a member's view of where the replicas should be, and where they are.
-type Survey struct {
+// Overview is a member's view of where the replicas should be, and where they are.
+type Overview struct {
 	Placement placement.Map
 	Replicas  map[string]map[string]consensus.Replica // By stream and member.
 }
 
-func (r *Remote) Survey(_ Request, s *Survey) error {
-	*s = Survey{r.log.Placement(), map[string]map[string]consensus.Replica{}}
+func (r *Remote) Overview(_ Request, s *Overview) error {
+	*s = Overview{r.log.Placement(), map[string]map[string]consensus.Replica{}}
 	for name := range r.log.streams {
 		s.Replicas[name] = r.log.Stream(name).Replicas
 	}

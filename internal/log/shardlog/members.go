@@ -49,7 +49,7 @@ func (l *Log) dial() {
 		return
 	}
 	addrs := map[string]string{}
-	if l.adrift {
+	if l.isolated {
 		maps.Copy(addrs, l.callers)
 	}
 	for _, m := range l.Members() {
@@ -70,8 +70,8 @@ func (l *Log) greet(name, addr string) {
 
 // callBack listens to strangers who have called, but only if this member has lost its cluster: all the peers that it knows of may have left.
 func (l *Log) callBack() {
-	if adrift := l.node.Adrift(); adrift || l.adrift {
-		l.adrift = adrift
+	if isolated := l.node.Isolated(); isolated || l.isolated {
+		l.isolated = isolated
 		l.dial()
 	}
 }
@@ -118,8 +118,8 @@ func (l *Log) change(ctx context.Context, edit func(*placement.Map) error) (plac
 	}
 }
 
-// Keepers are those who keep state that is built from the streams, on their owners.
-type Keepers interface {
+// StateMachines are those who keep state that is built from the streams, on their owners.
+type StateMachines interface {
 	// Ready says whether a member's state for a stream lacks nothing.
 	Ready(stream, member string) bool
 	// Busy says whether a member is running and still keeps any.
@@ -128,7 +128,7 @@ type Keepers interface {
 
 // Balance moves replicas to new members and off leaving ones, and removes those that are empty, until ctx ends.
 // Every member runs it, and the leader of the placement's stream acts. It only changes the placement, which each stream's leader follows.
-func (l *Log) Balance(ctx context.Context, keepers Keepers) {
+func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
 	for !l.cfg.alone() && l.pause(ctx, balanceEvery) == nil {
 		if l.Stream(consensus.PlacementStream).Leader != l.cfg.Name {
 			continue
@@ -136,9 +136,9 @@ func (l *Log) Balance(ctx context.Context, keepers Keepers) {
 		base := l.Placement()
 		limited, cancel := context.WithTimeout(ctx, balanceTimeout)
 		next, err := l.change(limited, func(next *placement.Map) error {
-			next.Advance(l.Health(keepers), func(member string) (spare bool) {
+			next.Advance(l.Health(stateMachines), func(member string) (spare bool) {
 				l.do(func() { spare = !l.node.Counts(member) })
-				return spare && !keepers.Busy(member)
+				return spare && !stateMachines.Busy(member)
 			})
 			return nil
 		})
@@ -151,11 +151,11 @@ func (l *Log) Balance(ctx context.Context, keepers Keepers) {
 	}
 }
 
-// Health says who is in touch with this member, and whose replicas are whole both in the log and with the keepers.
-func (l *Log) Health(keepers Keepers) (h placement.Health) {
+// Health says who is in touch with this member, and whose replicas are whole both in the log and with the state machines.
+func (l *Log) Health(stateMachines StateMachines) (h placement.Health) {
 	l.do(func() { h = l.node.Health() })
 	for stream, members := range h.Whole {
-		h.Whole[stream] = slices.DeleteFunc(members, func(member string) bool { return !keepers.Ready(stream, member) })
+		h.Whole[stream] = slices.DeleteFunc(members, func(member string) bool { return !stateMachines.Ready(stream, member) })
 	}
 	return h
 }

@@ -111,10 +111,10 @@ var changes = map[string]struct {
 	"a owner that was to stay is lost for good as a move begins": {3, func(cl *cluster, m []*process) []*process {
 		d := cl.enrol(m[0], "d")
 		d.start()
-		var s Survey
+		var s Overview
 		eventually(cl.t, "a move is decided", func() bool {
-			s = Survey{}
-			return m[0].call("Survey", Request{}, &s) == nil && s.Placement.Uses("d")
+			s = Overview{}
+			return m[0].call("Overview", Request{}, &s) == nil && s.Placement.Uses("d")
 		})
 		kill(cl.members...)
 		moving := s.Placement.Streams[slices.IndexFunc(s.Placement.Streams, placement.Stream.Moving)]
@@ -282,8 +282,8 @@ func (c *cluster) named(names ...string) []*process {
 func (c *cluster) awaitMove(observer *process) {
 	c.t.Helper()
 	eventually(c.t, "a replica is on its way", func() bool {
-		var s Survey
-		return observer.call("Survey", Request{}, &s) == nil && slices.ContainsFunc(s.Placement.Streams, func(stream placement.Stream) bool {
+		var s Overview
+		return observer.call("Overview", Request{}, &s) == nil && slices.ContainsFunc(s.Placement.Streams, func(stream placement.Stream) bool {
 			return stream.Moving() && s.Replicas[stream.Name][stream.To].ID != 0
 		})
 	})
@@ -293,7 +293,7 @@ func (c *cluster) awaitMove(observer *process) {
 // each stream has whole replicas on its owners alone, of which the first leads.
 func (c *cluster) awaitSettled(members ...*process) placement.Map {
 	c.t.Helper()
-	var s Survey
+	var s Overview
 	defer func() {
 		if c.t.Failed() {
 			c.t.Logf("the last survey: %+v", s)
@@ -301,8 +301,8 @@ func (c *cluster) awaitSettled(members ...*process) placement.Map {
 	}()
 	for _, p := range members {
 		eventually(c.t, p.cfg.Name+" sees the cluster settled", func() bool {
-			s = Survey{}
-			if p.call("Survey", Request{}, &s) != nil || s.Placement.Due() > 0 || !slices.Equal(c.named(s.Placement.Voters()...), members) {
+			s = Overview{}
+			if p.call("Overview", Request{}, &s) != nil || s.Placement.Due() > 0 || !slices.Equal(c.named(s.Placement.Voters()...), members) {
 				return false
 			}
 			return !slices.ContainsFunc(s.Placement.Streams, func(stream placement.Stream) bool {

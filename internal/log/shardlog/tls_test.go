@@ -72,7 +72,7 @@ func greet(addr string, settings *tls.Config) error {
 		return err
 	}
 	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(timeout))
 	if _, err := fmt.Fprint(conn, "\x00vouch log 1\n", `{"From":"z","To":"a"}`, "\n"); err != nil {
 		return err
 	}

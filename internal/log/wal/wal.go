@@ -2,7 +2,7 @@
 //
 // The files are segments in the record format of Pebble's write-ahead log, which has checksums and can be
 // picked up again after damage. Package consensus decides what the records hold and which segments can go.
-// Beside them lies a stamp, which shows whether the files are a copy or have lost their end.
+// Beside them lies a sentinel file, which shows whether the files are a copy or have lost their end.
 package wal
 
 import (
@@ -30,11 +30,11 @@ const (
 	blockBytes = 32 << 10
 )
 
-// A Log is the files of one folder. Read and Stamp may be called at any time, and the other methods one at a time.
+// A Log is the files of one folder. Read and RenewSentinel may be called at any time, and the other methods one at a time.
 type Log struct {
-	dir    string
-	noSync bool
-	stamp  stamp
+	dir      string
+	noSync   bool
+	sentinel sentinel
 
 	writer  *record.Writer // nil until the first write, and after a failed one.
 	buffer  *bufio.Writer
@@ -54,7 +54,7 @@ type segment struct {
 // Open reads all that is in dir. noSync is the control of the power-loss tests, and loses data.
 func Open(dir string, noSync bool) (*Log, *consensus.Replay, error) {
 	l := &Log{dir: dir, noSync: noSync, buffer: bufio.NewWriterSize(nil, 256<<10)}
-	l.stamp.path = filepath.Join(dir, "stamp")
+	l.sentinel.path = filepath.Join(dir, "stamp")
 	replay, err := l.replay()
 	if err != nil {
 		l.Close()
@@ -72,7 +72,7 @@ func (l *Log) replay() (*consensus.Replay, error) {
 		return nil, err
 	}
 	replay := new(consensus.Replay)
-	if replay.Count, replay.Copied, err = l.stamp.read(); err != nil {
+	if replay.Count, replay.Copied, err = l.sentinel.read(); err != nil {
 		return nil, err
 	}
 	var content bytes.Buffer
@@ -135,7 +135,7 @@ func (l *Log) Write(w *consensus.Write) (at []consensus.Location, err error) {
 		return nil, err
 	}
 	s.Size = uint32(l.writer.Size())
-	l.stamp.raise(w.Count)
+	l.sentinel.raise(w.Count)
 	l.release(w.Release)
 	return at, nil
 }
@@ -250,7 +250,7 @@ func (s *segment) read(at consensus.Location) ([]byte, error) {
 
 // Close leaves what is written as it is.
 func (l *Log) Close() error {
-	errs := []error{l.stamp.close()}
+	errs := []error{l.sentinel.close()}
 	for _, s := range l.segments {
 		errs = append(errs, s.file.Close())
 	}

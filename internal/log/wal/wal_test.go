@@ -45,7 +45,7 @@ func fill(t *testing.T, dir string) map[consensus.Location][]byte {
 			n.Written(at)
 		}
 	}
-	must(t, l.Stamp())
+	must(t, l.RenewSentinel())
 	return records
 }
 
@@ -78,7 +78,7 @@ func TestAFlippedBitIsNeverReadAndCostsOnlyItsNeighbours(t *testing.T) {
 	}
 }
 
-func TestTheStampKnowsACopy(t *testing.T) {
+func TestTheSentinelKnowsACopy(t *testing.T) {
 	dir, other := filepath.Join(t.TempDir(), "log"), filepath.Join(t.TempDir(), "copy")
 	copied := func(dir string) bool {
 		l, replay, err := Open(dir, false)

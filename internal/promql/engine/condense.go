@@ -13,9 +13,9 @@ import (
 	"vouch/internal/promql/summary"
 )
 
-// headcount marks a series whose values are not members of an average, but are added to its divisor.
+// seriesCount marks a series whose values are not members of an average, but are added to its divisor.
 // No other series has this label, since its name is not UTF-8.
-const headcount = "\xffheadcount"
+const seriesCount = "\xffheadcount"
 
 // Condensable reports whether Condense takes an aggregation. The others need every member, or
 // depend on their order.
@@ -30,8 +30,8 @@ func Condensable(agg *parser.AggregateExpr) bool {
 // A sum cannot be rounded twice, so it comes as a few series that add up to it exactly.
 func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) (promql.Matrix, annotations.Annotations, error) {
 	if agg.Op != parser.SUM && agg.Op != parser.AVG {
-		v, notes, err := Eval(ctx, agg, g, in)
-		return ToMatrix(v), notes, err
+		v, annos, err := Eval(ctx, agg, g, in)
+		return ToMatrix(v), annos, err
 	}
 	operand, err := prepare(agg.Expr, g)
 	if err != nil {
@@ -54,7 +54,7 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 		addUp(summary.Sum, group.members, g, block, e.add)
 		condensed = append(condensed, e.terms...)
 		if agg.Op == parser.AVG {
-			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(headcount, "1").Labels(), Floats: e.others})
+			condensed = append(condensed, promql.Series{Metric: labels.NewBuilder(group.labels).Set(seriesCount, "1").Labels(), Floats: e.others})
 		}
 	}
 	return condensed, ev.annotations, ev.handOver(condensed)

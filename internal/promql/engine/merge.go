@@ -66,7 +66,7 @@ func (ev *evaluation) merge(agg *parser.AggregateExpr, g Grid) (promql.Matrix, e
 		}
 	}
 	if hasHistograms(operand) {
-		members := slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(headcount) })
+		members := slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(seriesCount) })
 		agg.Expr = standIn(filled(members, g), position)
 		if results, err = ev.withHistograms(agg, results, groups, g); err != nil {
 			return nil, err
@@ -87,14 +87,14 @@ const blockSteps = 1024
 func addFloats(op parser.ItemType, group group, g Grid, block []summary.State) []promql.FPoint {
 	points := make([]promql.FPoint, 0, min(len(group.members[0]), len(block)))
 	addUp(merges[op], group.members, g, block, func(t int64, state *summary.State) {
-		if len(group.headcounts) == 0 {
+		if len(group.seriesCounts) == 0 {
 			points = append(points, promql.FPoint{T: t, F: Finish(op, state)})
 			return
 		}
 		members := int64(state.Count())
-		for i, others := range group.headcounts {
+		for i, others := range group.seriesCounts {
 			if len(others) > 0 && others[0].T == t {
-				members, group.headcounts[i] = members+int64(others[0].F), others[1:]
+				members, group.seriesCounts[i] = members+int64(others[0].F), others[1:]
 			}
 		}
 		points = append(points, promql.FPoint{T: t, F: state.SumOver(uint64(members))})
@@ -181,17 +181,17 @@ func addHistograms(op parser.ItemType, members [][]promql.HPoint, results []prom
 }
 
 type group struct {
-	labels     labels.Labels
-	members    [][]promql.FPoint
-	histograms [][]promql.HPoint
-	headcounts [][]promql.FPoint
+	labels       labels.Labels
+	members      [][]promql.FPoint
+	histograms   [][]promql.HPoint
+	seriesCounts [][]promql.FPoint
 }
 
 // groupsOf returns an aggregation's groups in the order of their first members.
 func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
 	names := slices.Clone(agg.Grouping)
 	if agg.Without {
-		names = append(names, "__name__", "__type__", "__unit__", headcount)
+		names = append(names, "__name__", "__type__", "__unit__", seriesCount)
 	}
 	slices.Sort(names)
 
@@ -219,8 +219,8 @@ func groupsOf(agg *parser.AggregateExpr, operand promql.Matrix) []group {
 			}
 			groups = append(groups, group{labels: builder.Labels()})
 		}
-		if agg.Op == parser.AVG && s.Metric.Has(headcount) {
-			groups[i].headcounts = append(groups[i].headcounts, s.Floats)
+		if agg.Op == parser.AVG && s.Metric.Has(seriesCount) {
+			groups[i].seriesCounts = append(groups[i].seriesCounts, s.Floats)
 			continue
 		}
 		groups[i].members = append(groups[i].members, s.Floats)

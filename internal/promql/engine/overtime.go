@@ -25,7 +25,7 @@ func roundedOnce(f *window.Function, stock promql.FunctionCall) promql.FunctionC
 		if len(m) > 0 && len(m[0].Floats) > 0 && len(m[0].Histograms) == 0 {
 			return append(h.Out, promql.Sample{F: f.OfSamples(m[0].Floats)}), nil
 		}
-		result, notes := stock(scalars, m, args, h)
+		result, annos := stock(scalars, m, args, h)
 		if len(result) > 0 && result[0].H == nil { // It has passed over the histograms.
 			result[0].F = f.OfSamples(m[0].Floats)
 		} else if len(result) > 0 {
@@ -33,7 +33,7 @@ func roundedOnce(f *window.Function, stock promql.FunctionCall) promql.FunctionC
 				exact.CounterResetHint, result[0].H = result[0].H.CounterResetHint, exact
 			}
 		}
-		return result, notes
+		return result, annos
 	}
 }
 

@@ -44,7 +44,7 @@ type scan struct {
 	scalars  []promql.Vector
 	helper   promql.EvalNodeHelper
 	input    [1]promql.Series
-	notes    annotations.Annotations
+	annos    annotations.Annotations
 	windowed int64 // samples that functions were given, and that are not charged yet
 
 	windows    *window.Call
@@ -137,7 +137,7 @@ func (ev *evaluation) scan(expr parser.Expr, g Grid) (m promql.Matrix, recycle f
 		s.recycle()
 		return nil, nil, err
 	}
-	ev.annotations.Merge(s.notes)
+	ev.annotations.Merge(s.annos)
 	return m, s.recycle, nil
 }
 
@@ -181,7 +181,7 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	if s.call != nil && m.ContainsSameLabelset() { // The stock engine knows when that is an error.
 		return nil, nil
 	}
-	s.notes.Merge(set.Warnings())
+	s.annos.Merge(set.Warnings())
 	return m, nil
 }
 
@@ -258,8 +258,8 @@ func (s *scan) rise(points []promql.HPoint, counter bool, end int64) *histogram.
 		function = promql.FunctionCalls["increase"]
 	}
 	s.helper.Ts = end + s.selector.Offset.Milliseconds()
-	result, notes := function(nil, promql.Matrix{{Metric: s.input[0].Metric, Histograms: points}}, s.call.Args, &s.helper)
-	s.notes.Merge(notes)
+	result, annos := function(nil, promql.Matrix{{Metric: s.input[0].Metric, Histograms: points}}, s.call.Args, &s.helper)
+	s.annos.Merge(annos)
 	if len(result) == 0 {
 		return nil
 	}
@@ -270,12 +270,12 @@ func isMarker(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
 
 func (s *scan) apply(t int64, points []promql.FPoint) {
 	s.input[0].Floats, s.helper.Ts = points, t
-	result, notes := s.function(s.scalars, s.input[:], s.call.Args, &s.helper)
+	result, annos := s.function(s.scalars, s.input[:], s.call.Args, &s.helper)
 	if len(result) > 0 {
 		s.points = append(s.points, promql.FPoint{T: t, F: result[0].F})
 	}
-	if len(notes) > 0 {
-		s.notes.Merge(notes)
+	if len(annos) > 0 {
+		s.annos.Merge(annos)
 	}
 }
 
@@ -289,7 +289,7 @@ func (s *scan) name(result promql.Series) promql.Series {
 		return result
 	case "rate", "increase":
 		if name := result.Metric.Get(model.MetricNameLabel); DoubtfulCounter(name) && len(result.Floats) > 0 {
-			s.notes.Add(annotations.NewPossibleNonCounterInfo(name, s.call.Args[0].PositionRange()))
+			s.annos.Add(annotations.NewPossibleNonCounterInfo(name, s.call.Args[0].PositionRange()))
 		}
 	}
 	result.Metric, result.DropName = DropName(result.Metric), true

@@ -30,13 +30,13 @@ func aggregatedBy(call *parser.Call, width, step int64) *window.Function {
 	return nil
 }
 
-// A Census counts the series that match a selector, and adds up for how many of the milliseconds
+// A SeriesCounter counts the series that match a selector, and adds up for how many of the milliseconds
 // from one time to another each was alive.
-type Census func(selector []*labels.Matcher, from, to int64) (series, alive int64)
+type SeriesCounter func(selector []*labels.Matcher, from, to int64) (series, alive int64)
 
 // Work estimates how many samples a resolved expression reads, if they are an interval apart, and how
 // many points its selectors give.
-func Work(expr parser.Expr, g Grid, in Input, census Census, interval int64) (samples, points int64) {
+func Work(expr parser.Expr, g Grid, in Input, countSeries SeriesCounter, interval int64) (samples, points int64) {
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		v, ok := node.(*parser.VectorSelector)
 		if !ok || isPlaceholder(v.LabelMatchers) {
@@ -55,7 +55,7 @@ func Work(expr parser.Expr, g Grid, in Input, census Census, interval int64) (sa
 			at = Grid{Start: *v.Timestamp, End: *v.Timestamp}
 		}
 		from, to := at.Start-v.OriginalOffset.Milliseconds()-width, at.End-v.OriginalOffset.Milliseconds()
-		series, alive := census(v.LabelMatchers, from+1, to)
+		series, alive := countSeries(v.LabelMatchers, from+1, to)
 		read, steps := series+alive/interval, min(series*int64(at.Len()), series+(alive+series*width)/max(1, at.Step))
 		bare := !slices.ContainsFunc(path, func(n parser.Node) bool { _, ok := n.(*parser.MatrixSelector); return ok })
 		if !in.EverySample && v.Timestamp == nil && at.Len() <= maxScanSteps && (bare || call != nil) && aggregatedBy(call, width, at.Step) != nil {

@@ -42,15 +42,17 @@ func someSeries(rng *rand.Rand) (all []promql.Series) {
 	return all
 }
 
-// A tally is a Sink for one step.
-type tally struct {
+// A counting is a Sink for one step.
+type counting struct {
 	kind   summary.Kind
 	states map[string][]summary.State
 }
 
-func newTally(t *Task) *tally { return &tally{t.View.Def.Merge.Kind, map[string][]summary.State{}} }
+func newCounting(t *Task) *counting {
+	return &counting{t.View.Def.Merge.Kind, map[string][]summary.State{}}
+}
 
-func (s *tally) States(key string, _ int64) []summary.State {
+func (s *counting) States(key string, _ int64) []summary.State {
 	if s.states[key] == nil {
 		s.states[key] = make([]summary.State, 1)
 		s.states[key][0].Reset(s.kind)
@@ -58,7 +60,7 @@ func (s *tally) States(key string, _ int64) []summary.State {
 	return s.states[key]
 }
 
-func (s *tally) equal(o *tally) bool {
+func (s *counting) equal(o *counting) bool {
 	return maps.EqualFunc(s.states, o.states, func(a, b []summary.State) bool { return slices.Equal(a[0].AppendTo(nil), b[0].AppendTo(nil)) })
 }
 
@@ -96,7 +98,7 @@ func FuzzAPartialAddsWhatItsSamplesWould(f *testing.F) {
 				} else if !due {
 					continue
 				}
-				got, want := newTally(&task), newTally(&task)
+				got, want := newCounting(&task), newCounting(&task)
 				frame.Evaluate(&task, Steps(p.Step-1, p.Step, task.View.Def.Step)).AddTo(want, p.Step)
 				if _, ok := acceptor.Accept(&task, one, anyGroup, got); !ok || !got.equal(want) {
 					t.Fatalf("seed %d: %s at %d: taken is %v, with %d groups for %d", seed, task.View.Text, p.Step, ok, len(got.states), len(want.states))
@@ -120,7 +122,7 @@ func TestADamagedPartialAddsNothingOrOnlyToItsOwnGroups(t *testing.T) {
 		reader.Reset(&p)
 		for _, task := range tasks {
 			one, _ := reader.Find(task.View.ID)
-			got := newTally(&task)
+			got := newCounting(&task)
 			_, ok := acceptor.Accept(&task, one, anyGroup, got)
 			for key := range got.states {
 				if !ok || task.Groups != nil && !slices.Contains(task.Groups.keys, key) {
@@ -139,14 +141,14 @@ func TestAGroupThatIsSpelledOutMustStillFollowFromTheSeries(t *testing.T) {
 		var state summary.State
 		state.Add(666)
 		w.named(Key(labels.FromStrings("depot", depot)), &state)
-		if _, ok := new(Acceptor).Accept(&tasks[0], Sent{rows: w.rows}, anyGroup, newTally(&tasks[0])); ok != want {
+		if _, ok := new(Acceptor).Accept(&tasks[0], Sent{rows: w.rows}, anyGroup, newCounting(&tasks[0])); ok != want {
 			t.Errorf("depot %s: taken is %v", depot, ok)
 		}
 	}
 }
 
 func TestAViewListIsSentWhenItChangesAndNowAndThen(t *testing.T) {
-	var a Abridger
+	var a ViewListFilter
 	for i, c := range []struct {
 		step   int64
 		digest uint64

@@ -66,7 +66,7 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 		if errors.Is(r.Err, ErrOverrun) {
 			e.overrun[t.View.ID] = true
 		}
-		if r.Err != nil || slices.Contains(r.Notes, Unusual) {
+		if r.Err != nil || slices.Contains(r.Annotations, Unusual) {
 			continue // The shard meets the same trouble when it repairs, and can record it.
 		}
 		e.groups.reset(t, g.Len())
@@ -111,14 +111,14 @@ func (e *Evaluator) bind(series []promql.Series, generation uint64) {
 // relistEvery is how long a replica that has restarted may be without a view list, in milliseconds.
 const relistEvery = 10 * 60_000
 
-// An Abridger takes the view list out of one stream's partials, if it has lately been sent. The zero value is ready.
-type Abridger struct {
+// A ViewListFilter takes the view list out of one stream's partials, if it has lately been sent. The zero value is ready.
+type ViewListFilter struct {
 	digest uint64
 	step   int64
 }
 
 // Abridge takes partials in the order in which they are sent.
-func (a *Abridger) Abridge(partials []batch.Partials) {
+func (a *ViewListFilter) Abridge(partials []batch.Partials) {
 	for i, p := range partials {
 		if p.Digest == a.digest && p.Step < a.step+relistEvery {
 			partials[i].ViewList = nil

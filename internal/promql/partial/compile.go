@@ -23,7 +23,7 @@ type compiler struct {
 	all   []labels.Labels
 	fed   []int32
 	nodes int
-	notes []Annotation
+	annos []Annotation
 }
 
 // maxKernels leaves large expressions to the engine, which can be interrupted. Compiling cannot, and
@@ -163,8 +163,8 @@ func (c *compiler) noteNonCounters(series []int32) {
 		if !engine.DoubtfulCounter(name) {
 			continue
 		}
-		if note := Annotation(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()); !slices.Contains(c.notes, note) {
-			c.notes = append(c.notes, note)
+		if note := Annotation(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{}).Error()); !slices.Contains(c.annos, note) {
+			c.annos = append(c.annos, note)
 		}
 	}
 }

@@ -34,7 +34,7 @@ type Frame struct {
 	buckets promql.Buckets
 	result  Result
 	watch   stopwatch
-	far     far
+	far     rawAccess
 }
 
 // Load points the frame at samples, which are in time order and include stale markers.
@@ -43,7 +43,7 @@ func (f *Frame) Load(names shape.List, series []promql.Series) {
 	f.names, f.series, f.functionCaches, f.shared = names, series, f.functionCaches[:0], f.shared[:0]
 	f.live = slices.Grow(f.live[:0], len(series))[:len(series)]
 	clear(f.live)
-	f.far.archive, f.timing = nil, timing{windows: f.timing.windows}
+	f.far.rawStore, f.timing = nil, timing{windows: f.timing.windows}
 }
 
 // Evaluate computes the task's partials on g, which is a range grid.
@@ -55,7 +55,7 @@ func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
 		}
 	}()
 	f.resetResult(t)
-	f.far.in = f.far.archive != nil && isLong(t.View.Def)
+	f.far.in = f.far.rawStore != nil && isLong(t.View.Def)
 	floats := f.far.in || !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
 	if t.kernel == nil || !floats || !f.runKernel(t, g) {
 		f.resetResult(t)
@@ -84,24 +84,24 @@ func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 			return true
 		}
 	}
-	if len(t.Notes) > 0 && (f.far.in && slices.ContainsFunc(r.cells, func(c cell) bool { return c.ok }) ||
+	if len(t.Annotations) > 0 && (f.far.in && slices.ContainsFunc(r.cells, func(c cell) bool { return c.ok }) ||
 		slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Floats) > 1 })) {
-		r.Notes = t.Notes
+		r.Annotations = t.Annotations
 	}
 	return true
 }
 
 func (f *Frame) runEngine(t *Task, g engine.Grid) error {
 	r := &f.result
-	value, notes, err := f.evalWithin(t, g, f.queryable(t))
+	value, annos, err := f.evalWithin(t, g, f.queryable(t))
 	if err != nil {
 		return err
 	}
-	for _, note := range notes {
+	for _, note := range annos {
 		if errors.Is(note, annotations.PossibleNonCounterInfo) || errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
-			r.Notes = append(r.Notes, Annotation(note.Error()))
+			r.Annotations = append(r.Annotations, Annotation(note.Error()))
 		} else {
-			r.Notes = append(r.Notes, Unusual)
+			r.Annotations = append(r.Annotations, Unusual)
 		}
 	}
 	return r.take(value.(promql.Matrix), g)

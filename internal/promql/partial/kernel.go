@@ -60,7 +60,7 @@ func (k *instantKernel) labels(i int, series []labels.Labels) labels.Labels {
 func (k *instantKernel) eval(f *Frame, t int64) []cell {
 	if f.far.in {
 		last := rangeKernel{series: k.series, span: engine.Lookback.Milliseconds(), offset: k.offset, signature: unique.Make(strconv.FormatInt(k.offset, 10))}
-		return f.fromArchive(&last, window.Functions[""], t)
+		return f.fromRawStore(&last, window.Functions[""], t)
 	}
 	out, t := f.take(len(k.series)), t-k.offset
 	for i, s := range k.series {

@@ -48,8 +48,8 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 			compared++
 			g := partial.Steps(epoch, epoch+16*60_000, m.View.Def.Step)
 			got, want := kernels.Evaluate(&task, g), stock.Evaluate(&plain, g)
-			if (got.Err == nil) != (want.Err == nil) || slices.Contains(got.Notes, partial.Unusual) != slices.Contains(want.Notes, partial.Unusual) {
-				t.Fatalf("seed %d: %s: got %v and %q, want %v and %q", seed, m.View.Text, got.Err, got.Notes, want.Err, want.Notes)
+			if (got.Err == nil) != (want.Err == nil) || slices.Contains(got.Annotations, partial.Unusual) != slices.Contains(want.Annotations, partial.Unusual) {
+				t.Fatalf("seed %d: %s: got %v and %q, want %v and %q", seed, m.View.Text, got.Err, got.Annotations, want.Err, want.Annotations)
 			}
 			gotStates, wantStates := states(m.View, got, g), states(m.View, want, g)
 			for i := range g.Len() {

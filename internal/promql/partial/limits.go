@@ -34,8 +34,8 @@ const (
 // since the next step would cost as much.
 var ErrOverrun = errors.New("evaluating it for one producer was given up")
 
-// ErrArchive is in the error of an evaluation whose archive could not be read. It says nothing of the view.
-var ErrArchive = errors.New("the samples cannot be read")
+// ErrRawStore is in the error of an evaluation whose raw store could not be read. It says nothing of the view.
+var ErrRawStore = errors.New("the samples cannot be read")
 
 func overrun(why any) error { return fmt.Errorf("%w: %v", ErrOverrun, why) }
 
@@ -75,18 +75,18 @@ func (f *Frame) checkTime() {
 }
 
 // evalWithin runs the engine inside the limits. It tries twice, in case the process was paused.
-func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v parser.Value, notes annotations.Annotations, err error) {
+func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v parser.Value, annos annotations.Annotations, err error) {
 	allowed := f.allowance(t, g)
 	for range 2 {
 		limit := meter.Cost{Bytes: maxBytes, Work: 2 * allowed.Nanoseconds() / 30}
 		ctx, cancel := context.WithTimeout(&meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit}}, allowed)
-		v, notes, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples})
+		v, annos, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples})
 		late := err != nil && ctx.Err() != nil
 		cancel()
 		if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany || errors.Is(err, meter.ErrLimit) {
 			return nil, nil, overrun(err)
 		} else if !late {
-			return v, notes, err
+			return v, annos, err
 		}
 	}
 	return nil, nil, overrun(fmt.Sprintf("it took more than %s", allowed))

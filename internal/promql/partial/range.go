@@ -53,7 +53,7 @@ func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
 
 func (k *rangeKernel) eval(f *Frame, t int64) []cell {
 	if f.far.in {
-		return f.fromArchive(k, window.Functions[k.call.Func.Name], t)
+		return f.fromRawStore(k, window.Functions[k.call.Func.Name], t)
 	}
 	out, g := f.take(len(k.series)), f.grid
 	ends, steps, left := f.functionCache(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
@@ -96,8 +96,8 @@ func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, g engine.Grid) [
 		var v cell
 		if from < to && f.spend(to-from) {
 			c.window[0].Floats, c.helper.Ts, c.helper.Out = points[from:to], t, c.out[:0]
-			result, notes := function(k.scalars, c.window[:], k.call.Args, &c.helper)
-			c.annotated = c.annotated || len(notes) > 0
+			result, annos := function(k.scalars, c.window[:], k.call.Args, &c.helper)
+			c.annotated = c.annotated || len(annos) > 0
 			if len(result) > 0 {
 				v = cell{result[0].F, true}
 			}

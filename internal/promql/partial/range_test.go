@@ -68,8 +68,8 @@ func TestEachTaskMeetsAnAnnotationOnACallThatTheyShare(t *testing.T) {
 	frame.Load(shape.Of(names...), series)
 	for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(names) {
 		task := bind(m, names)
-		if r := frame.Evaluate(&task, partial.Steps(epoch, epoch+30_000, 15_000)); !slices.Contains(r.Notes, partial.Unusual) {
-			t.Errorf("%s: the notes are %q", m.View.Text, r.Notes)
+		if r := frame.Evaluate(&task, partial.Steps(epoch, epoch+30_000, 15_000)); !slices.Contains(r.Annotations, partial.Unusual) {
+			t.Errorf("%s: the notes are %q", m.View.Text, r.Annotations)
 		}
 	}
 }

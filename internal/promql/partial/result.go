@@ -12,8 +12,8 @@ import (
 
 // A Result is a task's values on a run of steps. It is valid until the frame's next Evaluate.
 type Result struct {
-	Notes []Annotation
-	Err   error // ErrOverrun, or the expression fails on these samples and only the exact path can say how
+	Annotations []Annotation
+	Err         error // ErrOverrun, or the expression fails on these samples and only the exact path can say how
 	// Fragile means that evaluating again might give other bytes, so these cannot be retracted:
 	// a raw histogram's reset hint depends on where storage began its chunk.
 	Fragile bool

@@ -29,8 +29,8 @@ type Binding struct {
 // A Program is the part of a binding that hosts of one kind have in common.
 type Program struct {
 	Series []int32 // as in plan.Match
-	// Notes are the annotations that follow from the labels alone, if the samples are floats.
-	Notes []Annotation
+	// Annotations are the annotations that follow from the labels alone, if the samples are floats.
+	Annotations []Annotation
 
 	kernel  kernel
 	groupOf []int32 // for each of the kernel's outputs
@@ -81,7 +81,7 @@ func (b *Binder) Bind(m plan.Match, series []labels.Labels) Binding {
 	if k == nil {
 		return Binding{Program: p}
 	}
-	p.kernel, p.Notes = k, c.notes
+	p.kernel, p.Annotations = k, c.annos
 	outputs := make([]labels.Labels, k.width())
 	for i := range outputs {
 		outputs[i] = k.labels(i, series)

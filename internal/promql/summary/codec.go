@@ -25,7 +25,7 @@ func (s *State) AppendTo(dst []byte) []byte {
 		dst = s.appendFloats(dst)
 	}
 	if s.histograms > 0 && s.keepsHistograms() {
-		dst = s.bulk.layouts.appendTo(dst)
+		dst = s.extras.layouts.appendTo(dst)
 	}
 	return dst
 }
@@ -39,19 +39,19 @@ func (s *State) appendFloats(dst []byte) []byte {
 	case Value:
 		return binary.LittleEndian.AppendUint64(dst, s.word)
 	case Moments:
-		return s.bulk.squares.appendTo(s.sum.appendTo(dst))
+		return s.extras.squares.appendTo(s.sum.appendTo(dst))
 	case Quantile:
-		return appendBins(dst, s.bulk.bins)
+		return appendBins(dst, s.extras.bins)
 	case Ranks:
-		return binary.AppendUvarint(appendBins(dst, s.bulk.bins), s.word)
+		return binary.AppendUvarint(appendBins(dst, s.extras.bins), s.word)
 	case Distinct:
-		return s.bulk.appendDistinct(dst)
+		return s.extras.appendDistinct(dst)
 	default:
 		return dst
 	}
 }
 
-// decode fills an empty state. The caller must call returnBulk, even after an error.
+// decode fills an empty state. The caller must call returnExtras, even after an error.
 func (s *State) decode(encoded []byte) error {
 	if len(encoded) == 0 {
 		return errMalformed
@@ -68,8 +68,8 @@ func (s *State) decode(encoded []byte) error {
 		s.readFloats(&r)
 	}
 	if s.histograms > 0 && s.keepsHistograms() {
-		s.bulk = borrowBulk()
-		s.bulk.layouts.read(&r, s.histograms)
+		s.extras = borrowExtras()
+		s.extras.layouts.read(&r, s.histograms)
 	}
 	if r.Err() != nil || r.Len() > 0 {
 		return errMalformed
@@ -86,18 +86,18 @@ func (s *State) readFloats(r *codec.Decoder) {
 	case Value:
 		s.word = r.Le64()
 	case Moments:
-		s.bulk = borrowBulk()
+		s.extras = borrowExtras()
 		s.sum.read(r, s.floats)
-		s.bulk.squares.read(r, 0)
+		s.extras.squares.read(r, 0)
 	case Quantile:
-		s.bulk = borrowBulk()
-		s.bulk.bins = readBins(s.bulk.bins, r, maxBin, s.floats)
+		s.extras = borrowExtras()
+		s.extras.bins = readBins(s.extras.bins, r, maxBin, s.floats)
 	case Ranks:
-		s.bulk = borrowBulk()
-		s.bulk.bins = readBins(s.bulk.bins, r, math.MaxUint64, s.floats)
+		s.extras = borrowExtras()
+		s.extras.bins = readBins(s.extras.bins, r, math.MaxUint64, s.floats)
 		s.word = r.UpTo(s.floats / thinness)
 	case Distinct:
-		s.bulk = borrowBulk()
-		s.bulk.readDistinct(r, s.floats)
+		s.extras = borrowExtras()
+		s.extras.readDistinct(r, s.floats)
 	}
 }

@@ -27,14 +27,14 @@ const (
 // AddItem adds to a Distinct a sample that stands for the item with this hash.
 func (s *State) AddItem(hash uint64) {
 	s.floats++
-	b := s.needBulk()
+	b := s.needExtras()
 	b.bins.at(max(hash, 1)).count++
 	b.foldItems()
 }
 
 // foldItems turns the items into a HyperLogLog once they are too many. Whether they are depends
 // only on the set, and a register only on the largest level, so the order of merges cannot show.
-func (b *bulk) foldItems() {
+func (b *extras) foldItems() {
 	if len(b.registers) == 0 && len(b.bins) <= maxItems {
 		return
 	}
@@ -46,7 +46,7 @@ func (b *bulk) foldItems() {
 	b.bins = b.bins[:0]
 }
 
-func (b *bulk) needRegisters() {
+func (b *extras) needRegisters() {
 	if len(b.registers) == 0 {
 		b.registers = slices.Grow(b.registers, registerCount)[:registerCount]
 		clear(b.registers)
@@ -54,7 +54,7 @@ func (b *bulk) needRegisters() {
 }
 
 // mergeRegisters follows the merge of in's items.
-func (b *bulk) mergeRegisters(in *bulk) {
+func (b *extras) mergeRegisters(in *extras) {
 	if len(in.registers) > 0 {
 		b.needRegisters()
 		for i, level := range in.registers {
@@ -65,7 +65,7 @@ func (b *bulk) mergeRegisters(in *bulk) {
 }
 
 // Estimated reports whether a Distinct has too many items to count them exactly.
-func (s *State) Estimated() bool { return s.bulk != nil && len(s.bulk.registers) > 0 }
+func (s *State) Estimated() bool { return s.extras != nil && len(s.extras.registers) > 0 }
 
 // Distinct counts the different items in a Distinct. If lo and hi differ, the count is an
 // estimate, and the truth is between them but for a chance of DistinctRisk.
@@ -74,13 +74,13 @@ func (s *State) Distinct() (v, lo, hi float64) {
 		return 0, 0, 0
 	}
 	if !s.Estimated() {
-		v = float64(len(s.bulk.bins))
+		v = float64(len(s.extras.bins))
 		return v, v, v
 	}
 	// Ertl's estimator (arXiv 1702.01284) needs no table of biases, and no logarithm, whose last
 	// bit differs between CPUs. The conversions forbid fused operations, for the same reason.
 	var counts [maxLevel + 1]int
-	for _, level := range s.bulk.registers {
+	for _, level := range s.extras.registers {
 		counts[level]++
 	}
 	var sum float64
@@ -97,7 +97,7 @@ func (s *State) Distinct() (v, lo, hi float64) {
 	return v, v / (1 + DistinctError), v / (1 - DistinctError)
 }
 
-func (b *bulk) appendDistinct(dst []byte) []byte {
+func (b *extras) appendDistinct(dst []byte) []byte {
 	dst = appendBins(dst, b.bins)
 	if len(b.bins) > 0 {
 		return dst
@@ -111,7 +111,7 @@ func (b *bulk) appendDistinct(dst []byte) []byte {
 	return append(dst, 0)
 }
 
-func (b *bulk) readDistinct(r *codec.Decoder, floats uint64) {
+func (b *extras) readDistinct(r *codec.Decoder, floats uint64) {
 	if r.Len() == 0 || r.Rest()[0] != 0 {
 		b.bins = readBins(b.bins, r, math.MaxUint64, floats)
 		r.Require(len(b.bins) <= maxItems)

@@ -26,10 +26,10 @@ func (s *State) HistogramSum() (h *histogram.FloatHistogram, plain bool) {
 		return nil, false
 	}
 	var seen hints
-	terms := make([]*histogram.FloatHistogram, len(s.bulk.layouts))
+	terms := make([]*histogram.FloatHistogram, len(s.extras.layouts))
 	for i := range terms {
-		seen |= s.bulk.layouts[i].hints()
-		terms[i] = s.bulk.layouts[i].histogram()
+		seen |= s.extras.layouts[i].hints()
+		terms[i] = s.extras.layouts[i].histogram()
 	}
 	if seen.has(histogram.CounterReset) && seen.has(histogram.NotCounterReset) || len(terms) > 1 && !addUpInAnyOrder(terms) {
 		return nil, false

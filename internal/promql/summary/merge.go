@@ -10,18 +10,18 @@ const maxCount = 1 << 53
 
 var errTooMany = errors.New("cannot merge summary: more than 2^53 samples")
 
-// bulks lends scratch memory, so that a state need not carry any of its own.
-var bulks = sync.Pool{New: func() any { return new(bulk) }}
+// extrasPool lends scratch memory, so that a state need not carry any of its own.
+var extrasPool = sync.Pool{New: func() any { return new(extras) }}
 
-func borrowBulk() *bulk {
-	b := bulks.Get().(*bulk)
+func borrowExtras() *extras {
+	b := extrasPool.Get().(*extras)
 	b.reset()
 	return b
 }
 
-func (s *State) returnBulk() {
-	if s.bulk != nil {
-		bulks.Put(s.bulk)
+func (s *State) returnExtras() {
+	if s.extras != nil {
+		extrasPool.Put(s.extras)
 	}
 }
 
@@ -36,7 +36,7 @@ func (s *State) Merge(encoded []byte) error {
 	if err == nil {
 		s.merge(&in)
 	}
-	in.returnBulk()
+	in.returnExtras()
 	return err
 }
 
@@ -50,7 +50,7 @@ func (s *State) Retract(encoded []byte) (ok bool) {
 	if ok {
 		s.retract(&in)
 	}
-	in.returnBulk()
+	in.returnExtras()
 	return ok
 }
 
@@ -65,13 +65,13 @@ func (s *State) merge(in *State) {
 	case Value, Ranks:
 		s.word += in.word
 	}
-	if in.bulk != nil {
-		b := s.needBulk()
-		b.squares.merge(&in.bulk.squares, false)
-		b.bins.merge(in.bulk.bins, nil)
-		b.layouts.merge(in.bulk.layouts)
+	if in.extras != nil {
+		b := s.needExtras()
+		b.squares.merge(&in.extras.squares, false)
+		b.bins.merge(in.extras.bins, nil)
+		b.layouts.merge(in.extras.layouts)
 		if s.kind == Distinct {
-			b.mergeRegisters(in.bulk)
+			b.mergeRegisters(in.extras)
 		}
 	}
 }
@@ -84,11 +84,11 @@ func (s *State) canRetract(in *State) bool {
 		return s.keepsExtremeWithout(in)
 	case s.lossy() || in.lossy():
 		return false
-	case in.bulk == nil:
+	case in.extras == nil:
 		return s.sum.contains(&in.sum)
 	default:
-		return s.sum.contains(&in.sum) && s.bulk != nil &&
-			s.bulk.bins.contains(in.bulk.bins) && s.bulk.layouts.contains(in.bulk.layouts)
+		return s.sum.contains(&in.sum) && s.extras != nil &&
+			s.extras.bins.contains(in.extras.bins) && s.extras.layouts.contains(in.extras.layouts)
 	}
 }
 
@@ -107,10 +107,10 @@ func (s *State) retract(in *State) {
 	case Value:
 		s.word -= in.word
 	}
-	if in.bulk != nil {
-		s.bulk.squares.merge(&in.bulk.squares, true)
-		s.bulk.bins.retract(in.bulk.bins, nil)
-		s.bulk.layouts.retract(in.bulk.layouts)
+	if in.extras != nil {
+		s.extras.squares.merge(&in.extras.squares, true)
+		s.extras.bins.retract(in.extras.bins, nil)
+		s.extras.layouts.retract(in.extras.layouts)
 	}
 }
 
@@ -123,7 +123,7 @@ func (s *State) Exclude(in *State) { s.retract(in) }
 // MergeMoments is Merge of an encoded Moments, into a Moments or a Sum.
 func (s *State) MergeMoments(encoded []byte) error {
 	in := State{kind: Moments}
-	defer in.returnBulk()
+	defer in.returnExtras()
 	err := in.decode(encoded)
 	if err == nil {
 		s.merge(&in)

@@ -16,7 +16,7 @@ func (s *State) Variance() (v float64, ok bool) {
 		return math.NaN(), true
 	}
 	var bufs [2]scratch
-	sum, squares := s.sum.finite(&bufs[0]), s.bulk.squares.finite(&bufs[1])
+	sum, squares := s.sum.finite(&bufs[0]), s.extras.squares.finite(&bufs[1])
 
 	// (n*Σx² - (Σx)²) / n². The cancellation does no harm, as nothing is rounded before it.
 	place := min(sum.place, squares.place>>1)

@@ -133,7 +133,7 @@ func (s *State) valueAt(index uint64) (v, lo, hi float64) {
 
 // binAt returns the bin of the float at an index, and the indexes of the bin's first and last.
 func (s *State) binAt(index uint64) (key, first, last uint64) {
-	bins := s.bulk.bins
+	bins := s.extras.bins
 	for index >= first+bins[0].count {
 		first, bins = first+bins[0].count, bins[1:]
 	}

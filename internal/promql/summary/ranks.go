@@ -22,10 +22,10 @@ func keyValue(key uint64) float64 { return (&State{kind: Max, word: key}).Extrem
 // The result depends on which floats are thinned together. For replicas to agree, they must thin
 // the same multisets, and merge nothing into them first that is already thinned.
 func (s *State) Thin() (lost bool) {
-	if s.kind != Ranks || s.lossy() || s.floats <= thinness || len(s.bulk.bins) <= fewFloats {
+	if s.kind != Ranks || s.lossy() || s.floats <= thinness || len(s.extras.bins) <= fewFloats {
 		return s.lossy()
 	}
-	thinned, rest, passed := borrowBulk(), s.bulk.bins, uint64(0)
+	thinned, rest, passed := borrowExtras(), s.extras.bins, uint64(0)
 	keep := func(index, copies uint64) {
 		for index >= passed+rest[0].count {
 			passed, rest = passed+rest[0].count, rest[1:]
@@ -40,8 +40,8 @@ func (s *State) Thin() (lost bool) {
 		keep(first+run/2, run)
 	}
 	keep(last, 1)
-	s.bulk.bins = append(s.bulk.bins[:0], thinned.bins...)
-	bulks.Put(thinned)
+	s.extras.bins = append(s.extras.bins[:0], thinned.bins...)
+	extrasPool.Put(thinned)
 	return true
 }
 

@@ -45,8 +45,8 @@ func FuzzRankBoundsHold(f *testing.F) {
 		for shard := range slices.Chunk(floats, 1+len(floats)/pick(rng, 1, 3, 8)) {
 			s := floatState(Ranks, shard...)
 			lost, encoded := s.Thin(), s.AppendTo(nil)
-			if s.Thin() != lost || !bytes.Equal(s.AppendTo(nil), encoded) || len(s.bulk.bins) > thinness+2 {
-				t.Fatalf("thinning %d floats left %d, or is not final", len(shard), len(s.bulk.bins))
+			if s.Thin() != lost || !bytes.Equal(s.AppendTo(nil), encoded) || len(s.extras.bins) > thinness+2 {
+				t.Fatalf("thinning %d floats left %d, or is not final", len(shard), len(s.extras.bins))
 			}
 			mustMerge(t, ranks, encoded)
 		}
@@ -106,7 +106,7 @@ func TestDistinctDependsOnlyOnItsItems(t *testing.T) {
 		} else if !bytes.Equal(got, want) {
 			t.Fatalf("the order %v changes the encoding", parts)
 		}
-		if !slices.Equal(s.bulk.registers, distinctOf(0, 0, 20_000).bulk.registers) || s.Retract(distinctOf(0, 7, 8).AppendTo(nil)) {
+		if !slices.Equal(s.extras.registers, distinctOf(0, 0, 20_000).extras.registers) || s.Retract(distinctOf(0, 7, 8).AppendTo(nil)) {
 			t.Fatal("repeated items show in the registers, or one was retracted from them")
 		}
 		parts = append(parts[1:], parts[0])

@@ -52,40 +52,40 @@ type State struct {
 	kind       Kind
 	floats     uint64
 	histograms uint64
-	sum        total  // Sum and Moments.
-	word       uint64 // Min and Max: the extreme's rank. Value: the wrapping sum of the floats' bits. Ranks: the slack.
-	copies     uint64 // Min and Max: how many floats equal the extreme.
-	bulk       *bulk  // Nil until needed.
+	sum        total   // Sum and Moments.
+	word       uint64  // Min and Max: the extreme's rank. Value: the wrapping sum of the floats' bits. Ranks: the slack.
+	copies     uint64  // Min and Max: how many floats equal the extreme.
+	extras     *extras // Nil until needed.
 }
 
-// bulk holds what most states do without, to keep them small.
-type bulk struct {
+// extras holds what most states do without, to keep them small.
+type extras struct {
 	squares   total
 	bins      cells[struct{}]
 	layouts   layouts
 	registers []uint8
 }
 
-func (b *bulk) reset() {
+func (b *extras) reset() {
 	b.squares.reset()
 	b.bins = b.bins[:0]
 	b.layouts = b.layouts[:0]
 	b.registers = b.registers[:0]
 }
 
-func (s *State) needBulk() *bulk {
-	if s.bulk == nil {
-		s.bulk = new(bulk)
+func (s *State) needExtras() *extras {
+	if s.extras == nil {
+		s.extras = new(extras)
 	}
-	return s.bulk
+	return s.extras
 }
 
 // Reset empties s and gives it a kind. It keeps the memory.
 func (s *State) Reset(kind Kind) {
 	s.kind, s.floats, s.histograms, s.word, s.copies = kind, 0, 0, 0, 0
 	s.sum.reset()
-	if s.bulk != nil {
-		s.bulk.reset()
+	if s.extras != nil {
+		s.extras.reset()
 	}
 }
 
@@ -101,11 +101,11 @@ func (s *State) Add(f float64) {
 		s.word += math.Float64bits(f)
 	case Moments:
 		s.sum.add(f)
-		s.needBulk().squares.addSquare(f)
+		s.needExtras().squares.addSquare(f)
 	case Quantile:
-		s.needBulk().bins.at(binOf(f)).count++
+		s.needExtras().bins.at(binOf(f)).count++
 	case Ranks:
-		s.needBulk().bins.at(valueKey(f)).count++
+		s.needExtras().bins.at(valueKey(f)).count++
 	}
 }
 
@@ -116,10 +116,10 @@ func (s *State) AddHistogram(h *histogram.FloatHistogram) {
 	if !s.keepsHistograms() {
 		return
 	}
-	in := borrowBulk()
+	in := borrowExtras()
 	in.layouts.next().set(h)
-	s.needBulk().layouts.merge(in.layouts)
-	bulks.Put(in)
+	s.needExtras().layouts.merge(in.layouts)
+	extrasPool.Put(in)
 }
 
 func (s *State) keepsHistograms() bool { return s.kind == Sum || s.kind == Value }
@@ -157,6 +157,6 @@ func (s *State) Value() (float64, *histogram.FloatHistogram) {
 	case s.floats == 1:
 		return math.Float64frombits(s.word), nil
 	default:
-		return 0, s.bulk.layouts[0].histogram()
+		return 0, s.extras.layouts[0].histogram()
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// A Block is a run of one name's steps.
+// A Block is a range of one name's steps.
 type Block struct {
 	From, To, Step int64 // its first and last step, and the time between two
 	// Follows is set if no step was skipped since the block before.

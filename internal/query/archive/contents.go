@@ -27,7 +27,7 @@ type Absence struct {
 	From, To int64
 }
 
-// withheld errs on the safe side for a min_coverage that is neither Least nor 1: a run of steps goes by
+// withheld errs on the safe side for a min_coverage that is neither Least nor 1: a range of steps goes by
 // its worst, and above Least a group may no longer lack one producer.
 func (c *Contents) withheld(least float64) (found []coverage.Withheld) {
 	from := c.Usual

@@ -42,12 +42,12 @@ type stripe struct {
 	mu sync.Mutex // guards the rest
 	// When young is full, it replaces old. So a flood costs a fixed amount of memory, and pushes out
 	// only keys that it outruns.
-	young, old   map[keyID]sighting
+	young, old   map[keyID]occurrences
 	offered      map[keyID]plan.Query
 	offeredBytes int
 }
 
-type sighting struct {
+type occurrences struct {
 	last    time.Duration
 	due     time.Duration // when it is next offered
 	longest time.Duration // Range
@@ -66,7 +66,7 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 	}
 	if !ok || now-s.last > min(max(2*q.Step, minWindow), maxWindow) {
 		daily := ok && now-s.last > minDailyGap
-		s = sighting{due: now + minGap}
+		s = occurrences{due: now + minGap}
 		if known := w.known.Load(); daily || known != nil && (*known)[id] {
 			s.due = now
 		}
@@ -85,7 +85,7 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 		st.young, st.old = st.old, st.young
 	}
 	if st.young == nil {
-		st.young = map[keyID]sighting{}
+		st.young = map[keyID]occurrences{}
 	}
 	st.young[id] = s
 }

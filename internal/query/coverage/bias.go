@@ -8,23 +8,23 @@ import (
 	"vouch/internal/promql/engine"
 )
 
-// A lean is the directions in which a value may be off for lack of some producers.
-type lean uint8
+// A direction is the directions in which a value may be off for lack of some producers.
+type direction uint8
 
 const (
-	low lean = 1 << iota
+	low direction = 1 << iota
 	high
 	either = low | high
 )
 
-func (l lean) flipped() lean { return l&low<<1 | l&high>>1 }
+func (l direction) flipped() direction { return l&low<<1 | l&high>>1 }
 
-// blurred is the lean after an operation that does not keep the order of values.
-func (l lean) blurred() lean { return l | l.flipped() }
+// blurred is the direction after an operation that does not keep the order of values.
+func (l direction) blurred() direction { return l | l.flipped() }
 
 // A bias is what missing producers can do to the results of an expression. Values are taken not to be negative.
 type bias struct {
-	lean lean
+	direction direction
 	// there is the trust in a result's being there, and lacking in a comparison's having dropped one.
 	there, lacking Trust
 	merged         bool // a result is of several producers
@@ -71,7 +71,7 @@ func (a *assessor) bias(e parser.Expr) bias {
 	case *parser.UnaryExpr:
 		b := a.bias(n.Expr)
 		if n.Op == parser.SUB {
-			b.lean = b.lean.flipped()
+			b.direction = b.direction.flipped()
 		}
 		return b
 	case *parser.AggregateExpr:
@@ -84,14 +84,14 @@ func (a *assessor) bias(e parser.Expr) bias {
 	return bias{}
 }
 
-// selected is the bias of a selector, if an absentee's own value leans so for as long as its last samples are read.
-func (a *assessor) selected(s *parser.VectorSelector, stale lean) bias {
+// selected is the bias of a selector, if an absentee's own value is off in that direction for as long as its last samples are read.
+func (a *assessor) selected(s *parser.VectorSelector, stale direction) bias {
 	u := a.uses[s]
 	b := bias{uses: []*use{u}, affected: len(u.lacks) > 0}
 	if engine.MetricName(s.LabelMatchers) == "up" && !a.onlyPresent {
 		b.affected = false // A rule sees it as 0.
 	} else if u.stale && !a.onlyPresent {
-		b.lean = stale
+		b.direction = stale
 	}
 	return b
 }
@@ -106,24 +106,24 @@ func (a *assessor) called(c *parser.Call) (b bias) {
 		switch main := arg.Type() != parser.ValueTypeScalar || name == "vector"; {
 		case main && slices.Contains(rising, name):
 			b.total = of.total
-		case main && slices.Contains(proportional, name) && of.lean&high == 0:
-			of.lean = 0
+		case main && slices.Contains(proportional, name) && of.direction&high == 0:
+			of.direction = 0
 			of.estimate()
 		case of.there == Unsure:
-			of.lean = either
+			of.direction = either
 		default:
-			of.lean = of.lean.blurred()
+			of.direction = of.direction.blurred()
 		}
 		b = b.with(of)
-		b.lean |= of.lean
+		b.direction |= of.direction
 	}
 	return b
 }
 
 func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
 	b := a.bias(n.Expr)
-	if n.Param != nil && a.bias(n.Param).lean != 0 || b.there == Unsure {
-		b.lean = either
+	if n.Param != nil && a.bias(n.Param).direction != 0 || b.there == Unsure {
+		b.direction = either
 	}
 	if _, own := project(!n.Without, n.Grouping...)(Pattern{{Name: a.producerLabel}}).find(a.producerLabel); own && !b.merged {
 		return b // Each result is one producer's.
@@ -134,14 +134,14 @@ func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
 	}
 	switch n.Op {
 	case parser.SUM, parser.MAX:
-		b.lean |= low
+		b.direction |= low
 	case parser.MIN:
-		b.lean |= high
+		b.direction |= high
 	case parser.COUNT, parser.COUNT_VALUES: // An absentee's stale series may be counted when it should not.
-		b.lean = low | b.lean&high
+		b.direction = low | b.direction&high
 	case parser.GROUP:
 	case parser.STDDEV, parser.STDVAR:
-		b.lean = b.lean.blurred()
+		b.direction = b.direction.blurred()
 		b.estimate()
 	default:
 		b.estimate()
@@ -157,39 +157,39 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 	}
 	// Two totals that lack the same producers keep their proportion.
 	cancel := func() bool {
-		return l.total && r.total && b.affected && (l.lean|r.lean)&high == 0 && a.alike(l.uses, r.uses)
+		return l.total && r.total && b.affected && (l.direction|r.direction)&high == 0 && a.alike(l.uses, r.uses)
 	}
-	switch gap := l.lean | r.lean.flipped(); {
+	switch gap := l.direction | r.direction.flipped(); {
 	case n.Op.IsComparisonOperator():
 		if cancel() {
 			gap = 0
 			b.estimate()
 		}
 		if n.LHS.Type() == parser.ValueTypeScalar {
-			b.lean, b.total = r.lean, r.total
+			b.direction, b.total = r.direction, r.total
 		}
 		return compared(n, b, gap)
 	case n.Op == parser.DIV && cancel():
-		b.lean, b.total = 0, false
+		b.direction, b.total = 0, false
 		b.estimate()
 	case n.Op == parser.SUB && cancel(): // What is left is a total of its own.
-		b.lean = low
+		b.direction = low
 		b.estimate()
 	case n.Op == parser.DIV, n.Op == parser.SUB:
-		b.lean, b.total = gap, l.total && (!r.total || n.Op == parser.SUB)
+		b.direction, b.total = gap, l.total && (!r.total || n.Op == parser.SUB)
 	case n.Op == parser.ADD, n.Op == parser.MUL:
-		b.lean, b.total = l.lean|r.lean, l.total || r.total
+		b.direction, b.total = l.direction|r.direction, l.total || r.total
 	default:
-		b.lean, b.total = gap.blurred(), false
+		b.direction, b.total = gap.blurred(), false
 	}
 	if (n.Op == parser.MUL || n.Op == parser.DIV) && (isNumber(n.LHS, negative) || isNumber(n.RHS, negative)) {
-		b.lean = b.lean.flipped()
+		b.direction = b.direction.flipped()
 	}
 	return b
 }
 
-// compared is the bias of a comparison whose left side, less its right, leans so.
-func compared(n *parser.BinaryExpr, b bias, gap lean) bias {
+// compared is the bias of a comparison whose left side, less its right, is off in that direction.
+func compared(n *parser.BinaryExpr, b bias, gap direction) bias {
 	switch {
 	case n.Op == parser.GTR, n.Op == parser.GTE, n.Op == parser.NEQ && isNumber(n.RHS, zero):
 	case n.Op == parser.LSS, n.Op == parser.LTE, n.Op == parser.EQLC && isNumber(n.RHS, zero):
@@ -198,7 +198,7 @@ func compared(n *parser.BinaryExpr, b bias, gap lean) bias {
 		gap = gap.blurred()
 	}
 	if n.ReturnBool { // Now high means that it may be wrongly true.
-		b.lean, b.total = gap, false
+		b.direction, b.total = gap, false
 		return b
 	}
 	if gap&high != 0 {
@@ -220,11 +220,11 @@ func setOperation(n *parser.BinaryExpr, l, r bias) bias {
 		r.there, r.lacking = r.lacking, r.there
 		r.estimate()
 	case n.Op == parser.LOR && l.affected && isZeroFill(n.RHS):
-		l.lean |= low
+		l.direction |= low
 	case n.Op == parser.LOR && l.affected && len(r.uses) == 0: // A constant stands in for what is missing.
-		l.lean = either
+		l.direction = either
 	case n.Op == parser.LOR:
-		l.lean |= r.lean
+		l.direction |= r.direction
 	}
 	return l.with(r)
 }

@@ -86,14 +86,14 @@ func children(e parser.Expr) (all []parser.Expr) {
 
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
 // says that some operand has no group left at any step.
-func (r *Rule) Withhold(memo *Memo, reading *roster.Reading, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	if least == 0 {
 		return nil, false
 	}
 	// Pairing takes a pass over all the producers, and is needed only once a group falls short.
-	replacements := sync.OnceValue(func() *pairing { return memo.pairing(reading, r.producerLabel) })
+	replacements := sync.OnceValue(func() *pairing { return cache.pairing(completeness, r.producerLabel) })
 	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
-		return memo.tally(o).withhold(reading, replacements, least, g)
+		return cache.producerCount(o).withhold(completeness, replacements, least, g)
 	})
 }
 

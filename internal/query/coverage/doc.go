@@ -20,16 +20,16 @@
 //	sum(errors) / sum(all)     both totals lack the same pods, so it is an estimate from the others
 //	... > 0.1                  a result is as good as that estimate
 //
-// None of this is worked out anew for each request. A [Memo] keeps a tally for each operand: for each class of
+// None of this is worked out anew for each request. A [Cache] keeps a producer count for each operand: for each class of
 // producers that feed the same groups, a timeline of how many are missing and how many complete. The five pods
-// are entered once, and taken out when their lines in the roster are replaced. Any grid is then judged
+// are entered once, and taken out when their absentees in the roster are replaced. Any grid is then judged
 // by looking up its steps, whether five are missing or five thousand.
 //
 // What must hold:
 //
-//   - Every answer is a pure function of the expression, the grid and a reading of the roster. No
+//   - Every answer is a pure function of the expression, the grid and a completeness report of the roster. No
 //     value is looked at, so summary and exact answers are held to one rule by one piece of code.
-//   - A memo changes no answer. naive_test.go has the same rule without one, and a fuzz test holds them together.
+//   - A cache changes no answer. naive_test.go has the same rule without one, and a fuzz test holds them together.
 //   - Knowing less is safe. A label that cannot be followed withholds more, a label that is not known to
 //     change in a deploy excuses nobody, and a function whose direction is not known holds an alert back.
 package coverage

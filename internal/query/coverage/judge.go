@@ -16,7 +16,7 @@ func covered(complete, missing int, least float64) bool {
 func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }
 
 // withhold returns the operand's groups that fall short. blank says that none is left at any step.
-func (t *tally) withhold(r *roster.Reading, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.follow(r, g.Start)
@@ -36,7 +36,7 @@ func (t *tally) withhold(r *roster.Reading, replacements func() *pairing, least 
 }
 
 // doubts returns the groups that would fall short if all their absentees were missing at once. Their members are all counted.
-func (t *tally) doubts(least float64) (doubts []*group) {
+func (t *producerCount) doubts(least float64) (doubts []*group) {
 	safe := func(g *group) bool {
 		steady, lacking := 0, 0
 		for _, c := range g.classes {
@@ -79,7 +79,7 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []W
 }
 
 // lit reports whether some producer that is not gone by the first step feeds a group that is not dark.
-func (t *tally) lit(r *roster.Reading, dark map[*group]bool, start int64) bool {
+func (t *producerCount) lit(r *roster.Completeness, dark map[*group]bool, start int64) bool {
 	shown := func(g *group) bool { return !dark[g] }
 	fed := func(c *class) bool {
 		h, _ := c.timeline.at(start)

@@ -13,16 +13,16 @@ import (
 )
 
 // NaiveWithhold is the twin of Withhold. It works everything out anew, from just what the certificate names.
-func (r *Rule) NaiveWithhold(reading *roster.Reading, least float64, g engine.Grid) ([]Withheld, bool) {
-	l := &listing{slices.Collect(reading.Absent), slices.Collect(reading.Complete()), nil}
-	for _, roll := range reading.Rolls {
-		for _, a := range roll.Lines {
-			if a.State == roster.Retired && !reading.Names(a) {
+func (r *Rule) NaiveWithhold(completeness *roster.Completeness, least float64, g engine.Grid) ([]Withheld, bool) {
+	l := &listing{slices.Collect(completeness.Absent), slices.Collect(completeness.Complete()), nil}
+	for _, list := range completeness.Lists {
+		for _, a := range list.Absentees {
+			if a.State == roster.Retired && !completeness.Names(a) {
 				l.Retired = append(l.Retired, *a)
 			}
 		}
 	}
-	found := Replacements(reading, r.producerLabel)
+	found := Replacements(completeness, r.producerLabel)
 	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
 		return o.naiveWithhold(l, func() map[string]Replacement { return found }, least, g)
 	})
@@ -287,10 +287,10 @@ func (o *operand) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 }
 
 // Lacks says who is missing from each selector, as Assess finds that and as its twin does.
-func (r *Rule) Lacks(memo *Memo, reading *roster.Reading, g engine.Grid) (got, want string) {
-	a := assessor{reading: reading, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
-	a.survey(r.expr, use{})
-	few := a.findAbsentees(memo)
+func (r *Rule) Lacks(cache *Cache, completeness *roster.Completeness, g engine.Grid) (got, want string) {
+	a := assessor{completeness: completeness, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
+	a.inspect(r.expr, use{})
+	few := a.findAbsentees(cache)
 	var all []string
 	for _, u := range a.uses {
 		var found, ids []string
@@ -298,7 +298,7 @@ func (r *Rule) Lacks(memo *Memo, reading *roster.Reading, g engine.Grid) (got, w
 			found = append(found, p.ID)
 		}
 		reads, stale := u.reads(g), false
-		for p := range reading.Absent {
+		for p := range completeness.Absent {
 			if slices.ContainsFunc(p.Missing, func(m roster.Missing) bool {
 				return m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
 			}) {

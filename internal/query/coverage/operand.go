@@ -139,7 +139,7 @@ func (o *operand) owns(p Pattern) bool {
 	return named && p[i].Value != "" && !o.relabels
 }
 
-// identity is the same for operands that differ only in their functions and ranges, and so can share a tally.
+// identity is the same for operands that differ only in their functions and ranges, and so can share a producer count.
 func (o *operand) identity() string {
 	if key := o.key.Load(); key != nil {
 		return *key

@@ -25,8 +25,8 @@ const (
 	Unsure                 // they can explain it
 )
 
-// An Outlook says what an alerting rule may conclude from the groups that would be withheld.
-type Outlook struct {
+// An Assessment says what an alerting rule may conclude from the groups that would be withheld.
+type Assessment struct {
 	Missing Few // producers
 	// True is the trust in a result that is there, and False in the lack of one.
 	True, False Trust
@@ -52,12 +52,12 @@ func (f *Few) add(id string) {
 	}
 }
 
-// Assess works out the outlook for the steps of g.
-func (r *Rule) Assess(memo *Memo, reading *roster.Reading, g engine.Grid) Outlook {
-	a := assessor{reading: reading, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
+// Assess works out the assessment for the steps of g.
+func (r *Rule) Assess(cache *Cache, completeness *roster.Completeness, g engine.Grid) Assessment {
+	a := assessor{completeness: completeness, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
 	expr := engine.Clone(r.expr)
-	a.survey(expr, use{})
-	o := Outlook{Missing: a.findAbsentees(memo)}
+	a.inspect(expr, use{})
+	o := Assessment{Missing: a.findAbsentees(cache)}
 	asItIs := a.bias(expr)
 	o.True, o.False = asItIs.there, asItIs.lacking
 	if o.True != Unsure {
@@ -72,7 +72,7 @@ func (r *Rule) Assess(memo *Memo, reading *roster.Reading, g engine.Grid) Outloo
 
 // An assessor follows the effect of missing producers up through one expression.
 type assessor struct {
-	reading       *roster.Reading
+	completeness  *roster.Completeness
 	grid          engine.Grid
 	producerLabel string
 	uses          map[*parser.VectorSelector]*use
@@ -88,7 +88,7 @@ type use struct {
 	stale    bool               // it still reads samples of theirs
 }
 
-func (a *assessor) survey(e parser.Expr, u use) {
+func (a *assessor) inspect(e parser.Expr, u use) {
 	switch n := e.(type) {
 	case *parser.SubqueryExpr:
 		u.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
@@ -101,7 +101,7 @@ func (a *assessor) survey(e parser.Expr, u use) {
 		a.uses[n] = &u
 	}
 	for _, child := range children(e) {
-		a.survey(child, u)
+		a.inspect(child, u)
 	}
 }
 
@@ -113,22 +113,22 @@ func (u *use) reads(g engine.Grid) batch.Span {
 }
 
 // findAbsentees fills in who is missing from each use, and returns who is from any.
-func (a *assessor) findAbsentees(memo *Memo) (missing Few) {
+func (a *assessor) findAbsentees(cache *Cache) (missing Few) {
 	uses := slices.Collect(maps.Values(a.uses))
 	doubtful := make([]map[*roster.Absentee]bool, len(uses))
 	for i, u := range uses {
-		doubtful[i] = memo.doubtful(u, a.reading)
+		doubtful[i] = cache.doubtful(u, a.completeness)
 	}
-	for shard, roll := range a.reading.Rolls {
+	for shard, list := range a.completeness.Lists {
 		listed := 0
-		for _, p := range roll.Lines {
+		for _, p := range list.Absentees {
 			lacked := false
 			for i, u := range uses {
 				lacked = a.meet(u, shard, p, doubtful[i][p]) || lacked
 			}
 			if !lacked {
 				continue
-			} else if listed++; listed <= fewKept { // A roll is by ID.
+			} else if listed++; listed <= fewKept { // A producer list is by ID.
 				missing.add(p.ID)
 			} else {
 				missing.Count++
@@ -138,17 +138,17 @@ func (a *assessor) findAbsentees(memo *Memo) (missing Few) {
 	return missing
 }
 
-// meet adds a line to a use if it is missing from it. Unless it is doubtful, the use selects all that it lacks.
+// meet adds an absentee to a use if it is missing from it. Unless it is doubtful, the use selects all that it lacks.
 func (a *assessor) meet(u *use, shard int, p *roster.Absentee, doubtful bool) bool {
 	reads := u.reads(a.grid)
 	bears := func(m roster.Missing) bool {
-		return m.From < m.To && m.From < reads.To && m.To > reads.From && a.reading.Concerns(p, m) && (!doubtful || u.selects(p.Catalog, m.Of))
+		return m.From < m.To && m.From < reads.To && m.To > reads.From && a.completeness.Concerns(p, m) && (!doubtful || u.selects(p.Catalog, m.Of))
 	}
 	if !slices.ContainsFunc(p.Missing, bears) {
 		return false
 	}
 	u.lacks = append(u.lacks, p)
-	u.stale = u.stale || p.Through > reads.From || p.State == roster.Live && a.reading.Absentee(shard, p).Through > reads.From
+	u.stale = u.stale || p.Through > reads.From || p.State == roster.Live && a.completeness.Absentee(shard, p).Through > reads.From
 	return true
 }
 
@@ -222,7 +222,7 @@ func (a *assessor) alike(left, right []*use) bool {
 		return slices.ContainsFunc(side, func(u *use) bool { return u.selects(c, nil) })
 	}
 	var host *roster.Catalog
-	for c := range a.reading.Complete() {
+	for c := range a.completeness.Complete() {
 		if feeds(left, c) && feeds(right, c) {
 			host = c
 			break
@@ -232,19 +232,19 @@ func (a *assessor) alike(left, right []*use) bool {
 		return false
 	}
 	hostLabels := engine.DropName(host.Common)
-	var picky []*labels.Matcher // about the labels of hosts
+	var selective []*labels.Matcher // about the labels of hosts
 	for _, u := range all {
-		picky = append(picky, slices.DeleteFunc(slices.Clone(u.matchers), func(m *labels.Matcher) bool { return !hostLabels.Has(m.Name) })...)
+		selective = append(selective, slices.DeleteFunc(slices.Clone(u.matchers), func(m *labels.Matcher) bool { return !hostLabels.Has(m.Name) })...)
 	}
 	// One whose own series a use selects has passed its matchers, so those that all the uses have rule out nobody.
-	unshared := slices.DeleteFunc(slices.Clone(picky), func(m *labels.Matcher) bool {
+	unshared := slices.DeleteFunc(slices.Clone(selective), func(m *labels.Matcher) bool {
 		same := func(o *labels.Matcher) bool { return o.Type == m.Type && o.Name == m.Name && o.Value == m.Value }
 		return !slices.ContainsFunc(all, func(u *use) bool { return !slices.ContainsFunc(u.matchers, same) })
 	})
 	rulesOut := func(p *roster.Absentee) bool {
 		matchers := unshared
 		if p.Missing[0].Of != nil {
-			matchers = picky
+			matchers = selective
 		}
 		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return p.Common.Has(m.Name) && !m.Matches(p.Common.Get(m.Name)) })
 	}

@@ -91,7 +91,7 @@ func TestWhatMissingProducersCanExplain(t *testing.T) {
 		`queue unless on () load`:                   "unsure, unsure",
 	} {
 		a, err := r.Ask(expr, querytest.At(r.Now()), func(r *query.Request) { r.Alerting = true })
-		o, words := a.Outlook, []string{"sure", "estimated", "unsure"}
+		o, words := a.Assessment, []string{"sure", "estimated", "unsure"}
 		got := words[o.True] + ", " + words[o.False]
 		if o.Present != nil {
 			got = words[o.PresentTrue] + " of those present, " + words[o.False]
@@ -158,13 +158,13 @@ func TestWhatIsSureIsFinal(t *testing.T) {
 			a, results := ask(expr)
 			_, candidates := ask(value)
 			var present promql.Vector
-			if a.Outlook.Present != nil && a.Outlook.PresentTrue == coverage.Sure {
-				_, present = ask(a.Outlook.Present())
+			if a.Assessment.Present != nil && a.Assessment.PresentTrue == coverage.Sure {
+				_, present = ask(a.Assessment.Present())
 			}
 			for _, s := range candidates {
 				dark := slices.ContainsFunc(a.Withheld, func(w coverage.Withheld) bool { return w.Coverage == 0 && w.Covers(s.Metric) })
-				if holds := has(results, s.Metric); holds && (a.Outlook.True == coverage.Sure || !dark && has(present, s.Metric)) ||
-					!holds && !dark && a.Outlook.False == coverage.Sure {
+				if holds := has(results, s.Metric); holds && (a.Assessment.True == coverage.Sure || !dark && has(present, s.Metric)) ||
+					!holds && !dark && a.Assessment.False == coverage.Sure {
 					claims = append(claims, claim{expr, s.Metric, holds})
 				}
 			}

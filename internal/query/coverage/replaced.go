@@ -46,8 +46,8 @@ func (r Replacement) excuse(a roster.Absentee) roster.Absentee {
 	return a
 }
 
-// Excuse returns a reading in which those who have been replaced count against no group.
-func Excuse(r *roster.Reading, replacements map[string]Replacement) *roster.Reading {
+// Excuse returns a completeness report in which those who have been replaced count against no group.
+func Excuse(r *roster.Completeness, replacements map[string]Replacement) *roster.Completeness {
 	if len(replacements) == 0 {
 		return r
 	}
@@ -62,10 +62,10 @@ func Excuse(r *roster.Reading, replacements map[string]Replacement) *roster.Read
 }
 
 // mayBeReplaced is false if nobody is new enough, as in most outages.
-func mayBeReplaced(r *roster.Reading) bool {
+func mayBeReplaced(r *roster.Completeness) bool {
 	newest, silent := batch.Never, batch.Forever
-	for _, roll := range r.Rolls {
-		newest, silent = max(newest, roll.Newest), min(silent, roll.FirstSilent)
+	for _, list := range r.Lists {
+		newest, silent = max(newest, list.Newest), min(silent, list.FirstSilent)
 	}
 	return newest >= silent-handover
 }
@@ -73,17 +73,17 @@ func mayBeReplaced(r *roster.Reading) bool {
 // Replacements pairs silent producers, by ID, with the newcomers that replaced them. Each newcomer
 // stands for one, and only for one of its own kind and of an older generation. So growth in another
 // service excuses nobody, and neither do the hosts that a dead one started beside.
-func Replacements(r *roster.Reading, producerLabel string) map[string]Replacement {
+func Replacements(r *roster.Completeness, producerLabel string) map[string]Replacement {
 	if !mayBeReplaced(r) {
 		return nil
 	}
 	var leavers []*roster.Absentee
 	since := batch.Forever
-	for _, roll := range r.Rolls {
-		for _, a := range roll.Lines {
+	for _, list := range r.Lists {
+		for _, a := range list.Absentees {
 			if a.Gone != batch.Forever && r.Names(a) {
 				leavers, since = append(leavers, a), min(since, firstSuccessor(a))
-			} else if a.State == roster.Retired && !a.Outlined { // A pod that signed off has used up its successor too.
+			} else if a.State == roster.Retired && !a.OnlyUnlisted { // A pod that signed off has used up its successor too.
 				leavers = append(leavers, a)
 			}
 		}
@@ -135,10 +135,10 @@ func byBirth(a, b *roster.Catalog) int {
 	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.ID, b.ID))
 }
 
-func newPool(r *roster.Reading, since int64, producerLabel string) *pool {
+func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
 	var newcomers []*roster.Catalog
-	for _, roll := range r.Rolls {
-		for _, c := range roll.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
+	for _, list := range r.Lists {
+		for _, c := range list.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
 			if c.Born >= since {
 				newcomers = append(newcomers, c)
 			}

@@ -8,30 +8,30 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A headcount is of some absentees, at one step.
-type headcount struct {
+// A stepCount is of some absentees, at one step.
+type stepCount struct {
 	missing, complete int32
 	present           int32 // not yet gone, whatever they lack
 }
 
-func (h headcount) plus(o headcount, sign int) headcount {
+func (h stepCount) plus(o stepCount, sign int) stepCount {
 	n := int32(sign)
-	return headcount{h.missing + n*o.missing, h.complete + n*o.complete, h.present + n*o.present}
+	return stepCount{h.missing + n*o.missing, h.complete + n*o.complete, h.present + n*o.present}
 }
 
-// A timeline is a headcount for every time that a step can have, and so serves any grid.
+// A timeline is a count for every time that a step can have, and so serves any grid.
 type timeline struct {
-	levels  []edge // in order, each with the headcount after it
+	levels  []edge // in order, each with the count after it
 	pending []edge // each with the change at it
 }
 
 type edge struct {
 	after int64
-	headcount
+	stepCount
 }
 
 // add counts somebody in, or with a sign of -1 out again, at the steps in a span.
-func (l *timeline) add(span batch.Span, h headcount, sign int) {
+func (l *timeline) add(span batch.Span, h stepCount, sign int) {
 	if span.From >= span.To {
 		return
 	}
@@ -43,29 +43,29 @@ func (l *timeline) add(span batch.Span, h headcount, sign int) {
 }
 
 // change merges what it can at once, since one span mostly begins where the last began or ended.
-func (l *timeline) change(after int64, h headcount, sign int) {
+func (l *timeline) change(after int64, h stepCount, sign int) {
 	for i := len(l.pending) - 1; i >= max(0, len(l.pending)-8); i-- {
 		if e := &l.pending[i]; e.after == after {
-			e.headcount = e.plus(h, sign)
+			e.stepCount = e.plus(h, sign)
 			return
 		}
 	}
-	l.pending = append(l.pending, edge{after, headcount{}.plus(h, sign)})
+	l.pending = append(l.pending, edge{after, stepCount{}.plus(h, sign)})
 }
 
 func (l *timeline) settle() {
 	slices.SortFunc(l.pending, func(a, b edge) int { return cmp.Compare(a.after, b.after) })
 	levels, old, pending := make([]edge, 0, len(l.levels)+len(l.pending)/2), l.levels, l.pending
-	var was, change, last headcount
+	var was, change, last stepCount
 	for len(old)+len(pending) > 0 {
 		var at int64
 		if len(pending) == 0 || len(old) > 0 && old[0].after <= pending[0].after {
-			at, was, old = old[0].after, old[0].headcount, old[1:]
+			at, was, old = old[0].after, old[0].stepCount, old[1:]
 		} else {
 			at = pending[0].after
 		}
 		for ; len(pending) > 0 && pending[0].after == at; pending = pending[1:] {
-			change = change.plus(pending[0].headcount, 1)
+			change = change.plus(pending[0].stepCount, 1)
 		}
 		if now := was.plus(change, 1); now != last {
 			levels, last = append(levels, edge{at, now}), now
@@ -74,8 +74,8 @@ func (l *timeline) settle() {
 	l.levels, l.pending = levels, nil
 }
 
-// at returns the headcount at a step, and the last time at which it is sure to be the same.
-func (l *timeline) at(step int64) (h headcount, through int64) {
+// at returns the count at a step, and the last time at which it is sure to be the same.
+func (l *timeline) at(step int64) (h stepCount, through int64) {
 	if len(l.pending) > 0 {
 		l.settle()
 	}
@@ -85,7 +85,7 @@ func (l *timeline) at(step int64) (h headcount, through int64) {
 		through = l.levels[i].after
 	}
 	if i > 0 {
-		h = l.levels[i-1].headcount
+		h = l.levels[i-1].stepCount
 	}
 	return h, through
 }

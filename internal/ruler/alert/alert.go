@@ -34,7 +34,7 @@ const (
 
 // A Decision is what a server saw when it evaluated a rule. It holds for all the steps after After
 // up to Step, which are several only if they cannot be known any more, or nothing happened at them.
-// One whose Step is its After says only that the rule is waiting, and with what Patience.
+// One whose Step is its After says only that the rule is waiting, and with what StalenessBound.
 type Decision struct {
 	Rule rule.ID `json:"r"`
 	// After is the step that it follows. It is void unless that is the rule's last.
@@ -49,8 +49,8 @@ type Decision struct {
 	HeldBack bool `json:",omitempty"`
 	// Missing names some of those producers, unless they are the same as at the last step.
 	Missing string `json:",omitempty"`
-	// Patience is the bound on staleness, if the rule's producers need more than the cluster's.
-	Patience int64 `json:",omitempty"`
+	// StalenessBound is the bound on staleness, if the rule's producers need more than the cluster's.
+	StalenessBound int64 `json:"Patience,omitempty"`
 	// Lost is set if it was refused because the samples are no longer retained.
 	Lost bool `json:",omitempty"`
 
@@ -90,13 +90,13 @@ func (i *Instance) Key() string { return i.Labels.String() }
 
 // Evidence is the part of an answer's certificate that goes out with a notification.
 type Evidence struct {
-	Step        int64
-	Source      certificate.Source
-	Watermark   float64
-	Cut         string
-	Patience    int64    `json:",omitempty"`
-	AbsentCount int      `json:",omitempty"`
-	Absent      []string `json:",omitempty"` // the first few
+	Step           int64
+	Source         certificate.Source
+	Watermark      float64
+	Cut            string
+	StalenessBound int64    `json:"Patience,omitempty"`
+	AbsentCount    int      `json:",omitempty"`
+	Absent         []string `json:",omitempty"` // the first few
 }
 
 // An Alert is an instance from the step at which it became true until it ends.
@@ -133,8 +133,8 @@ type Span struct{ From, To int64 }
 
 func (s Span) has(t int64) bool { return s.From <= t && t <= s.To }
 
-// A Run is steps at which a series was decided to be true.
-type Run struct {
+// A TrueSpan is steps at which a series was decided to be true.
+type TrueSpan struct {
 	Series labels.Labels
 	Span
 }
@@ -144,23 +144,23 @@ type State struct {
 	Last  int64 // until Decided, the step before its first
 	Since int64 // its expression is the same for all steps after this
 	Took  int64 `json:",omitempty"`
-	// Hurried is when an edit last shortened its interval or offset, or its Patience fell. No step is overdue from before then.
+	// Hurried is when an edit last shortened its interval or offset, or its StalenessBound fell. No step is overdue from before then.
 	Hurried int64 `json:",omitempty"`
 
-	Decided       bool    `json:",omitempty"`
-	Refused       string  `json:",omitempty"`
-	Withheld      bool    `json:",omitempty"`
-	UnknownSince  int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
-	HeldBackSince int64   `json:",omitempty"` // likewise, of those at which a result was held back
-	HeldBack      bool    `json:",omitempty"` // that has lasted for long enough to page, since UnknownSince
-	Missing       string  `json:",omitempty"`
-	Patience      int64   `json:",omitempty"`
-	Alerts        []Alert `json:",omitempty"`
-	Lost          Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
+	Decided        bool    `json:",omitempty"`
+	Refused        string  `json:",omitempty"`
+	Withheld       bool    `json:",omitempty"`
+	UnknownSince   int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
+	HeldBackSince  int64   `json:",omitempty"` // likewise, of those at which a result was held back
+	HeldBack       bool    `json:",omitempty"` // that has lasted for long enough to page, since UnknownSince
+	Missing        string  `json:",omitempty"`
+	StalenessBound int64   `json:"Patience,omitempty"`
+	Alerts         []Alert `json:",omitempty"`
+	Lost           Span    `json:",omitzero"` // the last steps that were never decided, for lack of their samples
 
 	// What was decided in the last RecheckFor, beyond what the alerts say.
-	Runs   []Run  `json:",omitempty"`
-	Unsure []Span `json:",omitempty"`
+	Runs   []TrueSpan `json:",omitempty"`
+	Unsure []Span     `json:",omitempty"`
 }
 
 // After returns the state that a decision would lead to, from which to decide the following step.
@@ -171,7 +171,7 @@ func (s *State) After(r *rule.Rule, d *Decision) *State {
 
 // next returns the state after a decision that is committed now, and the alerts that it made page and end.
 func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, ended []Alert) {
-	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost, Patience: d.Patience}
+	n := &State{Last: d.Step, Since: s.Since, Hurried: s.Hurried, Took: d.Took, Decided: true, Refused: d.Refused, Withheld: d.Withheld, Lost: s.Lost, StalenessBound: d.StalenessBound}
 	if d.Withheld {
 		n.HeldBack, n.Missing = s.HeldBack, cmp.Or(d.Missing, s.Missing)
 	}
@@ -204,7 +204,7 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, end
 		instance := holds[key]
 		delete(holds, key)
 		if a.TrueSince != 0 && (instance == nil || !labels.Equal(instance.Series, a.Series)) {
-			n.Runs, a.TrueSince = append(n.Runs, Run{a.Series, Span{a.TrueSince, s.Last}}), 0
+			n.Runs, a.TrueSince = append(n.Runs, TrueSpan{a.Series, Span{a.TrueSince, s.Last}}), 0
 		}
 		_, unknown := slices.BinarySearch(d.Unknown, key)
 		switch {

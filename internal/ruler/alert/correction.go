@@ -83,11 +83,11 @@ func (s *State) Review(r *rule.Rule, g engine.Grid, answer promql.Matrix, withhe
 	return found
 }
 
-func (s *State) runs() []Run {
+func (s *State) runs() []TrueSpan {
 	runs := slices.Clip(s.Runs)
 	for _, a := range s.Alerts {
 		if a.TrueSince != 0 {
-			runs = append(runs, Run{a.Series, Span{a.TrueSince, s.Last}})
+			runs = append(runs, TrueSpan{a.Series, Span{a.TrueSince, s.Last}})
 		}
 	}
 	return runs

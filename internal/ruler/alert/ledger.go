@@ -41,8 +41,8 @@ type Edit struct {
 	Remove []string             `json:",omitempty"`
 }
 
-// An Episode is an alert with its rule's particulars, which may outlast the rule.
-type Episode struct {
+// An Occurrence is an alert with its rule's particulars, which may outlast the rule.
+type Occurrence struct {
 	Alert
 	Rule     rule.ID
 	Expr     string
@@ -50,9 +50,9 @@ type Episode struct {
 	EndedAt  int64 `json:",omitempty"`
 }
 
-// EpisodeOf describes an alert that has not ended.
-func EpisodeOf(r *rule.Rule, a Alert) *Episode {
-	return &Episode{Alert: a, Rule: r.ID, Expr: r.Expr, Interval: r.Group.Interval}
+// OccurrenceOf describes an alert that has not ended.
+func OccurrenceOf(r *rule.Rule, a Alert) *Occurrence {
+	return &Occurrence{Alert: a, Rule: r.ID, Expr: r.Expr, Interval: r.Group.Interval}
 }
 
 // A Ledger is the stream, applied. Its exported fields are a snapshot. What they point to is
@@ -64,7 +64,7 @@ type Ledger struct {
 
 	Files       map[string]rule.File
 	States      map[rule.ID]*State
-	Ended       []*Episode // oldest first, like Corrections
+	Ended       []*Occurrence // oldest first, like Corrections
 	Corrections []Correction
 	Mismatch    *Mismatch   `json:",omitempty"` // the last
 	Archives    archive.Set `json:",omitempty"`
@@ -103,10 +103,10 @@ func (l *Ledger) Rules() *rule.Set { return l.rules }
 
 // Effects are what a record did.
 type Effects struct {
-	Decided   int          // steps
-	Lost      int          // steps
-	Notify    []*Episode   // alerts that fired, and firing ones that ended
-	Corrected []Correction // that were not known before
+	Decided   int           // steps
+	Lost      int           // steps
+	Notify    []*Occurrence // alerts that fired, and firing ones that ended
+	Corrected []Correction  // that were not known before
 }
 
 // Apply takes in the next record.
@@ -143,13 +143,13 @@ func (l *Ledger) decide(d *Decision, e *Effects) {
 	if r == nil || d.After != s.Last || d.Step < s.Last {
 		return
 	}
-	if d.Patience < s.Patience { // Its next steps are old through no fault of anybody's.
+	if d.StalenessBound < s.StalenessBound { // Its next steps are old through no fault of anybody's.
 		s = new(*s)
 		s.Hurried = l.Now
 	}
 	if d.Step == s.Last {
 		waiting := *s
-		waiting.Patience = d.Patience
+		waiting.StalenessBound = d.StalenessBound
 		l.States[d.Rule] = &waiting
 		return
 	}
@@ -162,18 +162,18 @@ func (l *Ledger) decide(d *Decision, e *Effects) {
 		e.Decided += steps
 	}
 	for _, a := range fired {
-		e.Notify = append(e.Notify, EpisodeOf(r, a))
+		e.Notify = append(e.Notify, OccurrenceOf(r, a))
 	}
 	l.end(r, ended, d.Step, e)
 }
 
 func (l *Ledger) end(r *rule.Rule, alerts []Alert, at int64, e *Effects) {
 	for _, a := range alerts {
-		episode := EpisodeOf(r, a)
-		episode.EndedAt = at
-		l.Ended = append(l.Ended, episode)
+		occurrence := OccurrenceOf(r, a)
+		occurrence.EndedAt = at
+		l.Ended = append(l.Ended, occurrence)
 		if a.Pages() {
-			e.Notify = append(e.Notify, episode)
+			e.Notify = append(e.Notify, occurrence)
 		}
 	}
 }

@@ -29,14 +29,14 @@ func (l *Ledger) hear(r *Record) {
 	if !known {
 		maps.DeleteFunc(l.Servers, func(_ string, s Server) bool { return s.Heard < l.Now-forgetAfter })
 	}
-	s = s.beat(l.Now, r.Able)
+	s = s.heartbeat(l.Now, r.Able)
 	if r.Leaving {
 		s.Heard -= Silence + 1 // The others need not wait for it.
 	}
 	l.Servers[r.Server] = s
 }
 
-func (s Server) beat(now int64, able bool) Server {
+func (s Server) heartbeat(now int64, able bool) Server {
 	if s.First == 0 {
 		s.First = now
 	} else if now > s.Heard+Silence {

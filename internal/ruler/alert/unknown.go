@@ -79,7 +79,7 @@ func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 }
 
 func (s *State) longUnknown(r *rule.Rule, now int64) (_ Cause, since int64) {
-	switch due := max(r.Next(s.Last)+r.Group.Offset+s.Patience, s.Hurried); {
+	switch due := max(r.Next(s.Last)+r.Group.Offset+s.StalenessBound, s.Hurried); {
 	case now-due >= UnknownAfter:
 		return Stalled, due
 	case s.HeldBack && s.Last-s.UnknownSince >= heldBackAfter:

@@ -18,19 +18,19 @@ import (
 // maxMistakes is as many as are reported for one file, or for the rules together.
 const maxMistakes = 20
 
-// An outline is where things are in a rule file. Prometheus reports many mistakes without a line.
-type outline struct {
-	Groups []placed[groupOutline]
+// A fileLocations is where things are in a rule file. Prometheus reports many mistakes without a line.
+type fileLocations struct {
+	Groups []placed[groupLocations]
 }
 
-type groupOutline struct {
+type groupLocations struct {
 	Name, Interval yaml.Node
 	Offset         yaml.Node `yaml:"query_offset"`
 	Labels         map[string]yaml.Node
-	Rules          []placed[ruleOutline]
+	Rules          []placed[ruleLocations]
 }
 
-type ruleOutline struct {
+type ruleLocations struct {
 	For  yaml.Node
 	Keep yaml.Node `yaml:"keep_firing_for"`
 }
@@ -46,9 +46,9 @@ func (p *placed[T]) UnmarshalYAML(n *yaml.Node) error {
 	return n.Decode(&p.has)
 }
 
-func outlineOf(content []byte) (o outline) {
+func locationsOf(content []byte) (o fileLocations) {
 	if yaml.Unmarshal(content, &o) != nil {
-		return outline{} // Prometheus cannot read it either, and says why.
+		return fileLocations{} // Prometheus cannot read it either, and says why.
 	}
 	return o
 }
@@ -59,7 +59,7 @@ var positioned = regexp.MustCompile(`^[1-9]\d*:\d+: |^yaml: line \d|^yaml: unmar
 
 // locate makes one error of a file's mistakes, in which each starts with where it is.
 func locate(content []byte, errs []error) error {
-	o := outlineOf(content)
+	o := locationsOf(content)
 	if own := o.mistakes(); len(own) > 0 {
 		errs = own
 	}
@@ -73,7 +73,7 @@ func locate(content []byte, errs []error) error {
 	return errors.Join(errs...)
 }
 
-func (o outline) place(content []byte, err error) string {
+func (o fileLocations) place(content []byte, err error) string {
 	if in, ok := errors.AsType[*rulefmt.Error](err); ok {
 		for _, g := range o.Groups {
 			if g.has.Name.Value == in.Group && in.Rule <= len(g.has.Rules) {
@@ -95,7 +95,7 @@ func firstLineWith(content []byte, mistake error) int {
 }
 
 // mistakes finds again those whose errors do not even name their rule.
-func (o outline) mistakes() (errs []error) {
+func (o fileLocations) mistakes() (errs []error) {
 	report := func(n *yaml.Node, format string, args ...any) {
 		errs = append(errs, errors.New(at(n)+fmt.Sprintf(format, args...)))
 	}

@@ -60,7 +60,7 @@ func Parse(content []byte) (File, error) {
 		return File{}, locate(content, errs)
 	}
 	var f File
-	places := outlineOf(content).Groups
+	places := locationsOf(content).Groups
 	for i, g := range parsed.Groups {
 		group := Group{Name: g.Name, Interval: cmp.Or(millis(g.Interval), plan.BaseStep.Milliseconds()), Limit: g.Limit}
 		if g.QueryOffset != nil {

@@ -96,7 +96,7 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 		return b.acquireSpare(samples)
 	}
 	arrived := time.Now()
-	t := newTicket(class, firstTime, samples, arrived, s.Wait)
+	t := newWaiter(class, firstTime, samples, arrived, s.Wait)
 
 	b.mu.Lock()
 	s.arrive(t)
@@ -208,7 +208,7 @@ func (b *Budget) takeIdle() (release func(), ok bool) {
 	if s.waiting() > 0 || s.running >= s.Slots-1 {
 		return nil, false
 	}
-	t := &ticket{lane: firstTimers, cost: cheapCost + 1, decided: make(chan struct{})}
+	t := &waiter{lane: firstTimers, cost: cheapCost + 1, decided: make(chan struct{})}
 	s.start(t)
 	return func() {
 		b.mu.Lock()

@@ -242,11 +242,11 @@ func FuzzSchedulerKeepsItsLimits(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		s := scheduler{Config: Config{Slots: 1 + rng.IntN(6), Samples: 3 * costly, Queue: 5, Wait: time.Second}}
-		var open []*ticket
+		var open []*waiter
 		for step := range 2000 {
 			if len(open) == 0 || rng.IntN(5) < 3 {
 				samples := rng.Int64N(s.Samples) >> rng.IntN(8)
-				open = append(open, newTicket(Class(rng.IntN(2)), rng.IntN(2) == 0, samples, time.UnixMilli(int64(step)), s.Wait))
+				open = append(open, newWaiter(Class(rng.IntN(2)), rng.IntN(2) == 0, samples, time.UnixMilli(int64(step)), s.Wait))
 				s.arrive(open[len(open)-1])
 			} else if i := rng.IntN(len(open)); open[i].started {
 				s.finish(open[i])
@@ -256,12 +256,12 @@ func FuzzSchedulerKeepsItsLimits(f *testing.F) {
 				open = slices.Delete(open, i, i+1)
 			}
 			running, samples := 0, int64(0)
-			for _, ticket := range open {
-				if ticket.started {
+			for _, waiter := range open {
+				if waiter.started {
 					running++
 				}
-				if ticket.started && ticket.costly() {
-					samples += ticket.cost
+				if waiter.started && waiter.costly() {
+					samples += waiter.cost
 				}
 			}
 			if running > s.Slots || samples > s.Samples || s.waiting() > 3*s.Queue || running == 0 && s.waiting() > 0 {

@@ -15,8 +15,8 @@ const (
 	laneCount
 )
 
-// A ticket is one query's place in the budget.
-type ticket struct {
+// A waiter is one query's place in the budget.
+type waiter struct {
 	lane lane
 	cost int64
 	due  time.Time // a lane is served in this order
@@ -26,8 +26,8 @@ type ticket struct {
 	hopeless bool // it was refused on arrival
 }
 
-func newTicket(class Class, firstTime bool, samples int64, now time.Time, wait time.Duration) *ticket {
-	t := &ticket{lane: recurring, cost: max(samples, leastCost), decided: make(chan struct{})}
+func newWaiter(class Class, firstTime bool, samples int64, now time.Time, wait time.Duration) *waiter {
+	t := &waiter{lane: recurring, cost: max(samples, leastCost), decided: make(chan struct{})}
 	switch {
 	case class == Alert:
 		t.lane = alerts
@@ -40,12 +40,12 @@ func newTicket(class Class, firstTime bool, samples int64, now time.Time, wait t
 	return t
 }
 
-func (t *ticket) costly() bool { return t.cost > cheapCost }
+func (t *waiter) costly() bool { return t.cost > cheapCost }
 
 // scheduler is the budget's policy, without its lock and clock.
 type scheduler struct {
 	Config
-	lanes [laneCount][]*ticket
+	lanes [laneCount][]*waiter
 
 	running       int
 	costlyRunning int
@@ -55,7 +55,7 @@ type scheduler struct {
 	resting       [laneCount]int // while it is not zero, no query of that lane starts
 }
 
-func (s *scheduler) arrive(t *ticket) {
+func (s *scheduler) arrive(t *waiter) {
 	queue := s.lanes[t.lane]
 	at := sort.Search(len(queue), func(i int) bool { return queue[i].due.After(t.due) })
 	s.lanes[t.lane] = slices.Insert(queue, at, t)
@@ -71,8 +71,8 @@ func (s *scheduler) arrive(t *ticket) {
 	}
 }
 
-// waitFor estimates how long a ticket will wait, at the pace of the last queries.
-func (s *scheduler) waitFor(t *ticket) time.Duration {
+// waitFor estimates how long a waiter will wait, at the pace of the last queries.
+func (s *scheduler) waitFor(t *waiter) time.Duration {
 	var own, above int64 // in its lane, and in those that go first
 	for l, queue := range s.lanes[:t.lane+1] {
 		for _, o := range queue {
@@ -96,19 +96,19 @@ func (s *scheduler) waitFor(t *ticket) time.Duration {
 }
 
 // measured takes the time that a query has run. Each counts by its cost.
-func (s *scheduler) measured(t *ticket, took time.Duration) {
+func (s *scheduler) measured(t *waiter, took time.Duration) {
 	const memory = 10 * cheapCost
 	share := float64(t.cost) / float64(t.cost+memory)
 	s.pace += share * (min(10, float64(took)/float64(t.cost)/float64(sampleTime)) - s.pace)
 }
 
-// withdraw gives up the place of a ticket that has not started, which may have held others back.
-func (s *scheduler) withdraw(t *ticket) {
+// withdraw gives up the place of a waiter that has not started, which may have held others back.
+func (s *scheduler) withdraw(t *waiter) {
 	s.remove(t)
 	s.dispatch()
 }
 
-func (s *scheduler) finish(t *ticket) {
+func (s *scheduler) finish(t *waiter) {
 	s.running--
 	if t.costly() {
 		s.costlyRunning--
@@ -124,7 +124,7 @@ func (s *scheduler) waiting() (n int) {
 	return n
 }
 
-func (s *scheduler) remove(t *ticket) {
+func (s *scheduler) remove(t *waiter) {
 	if i := slices.Index(s.lanes[t.lane], t); i >= 0 {
 		s.lanes[t.lane] = slices.Delete(s.lanes[t.lane], i, i+1)
 	}
@@ -144,7 +144,7 @@ func (s *scheduler) dispatch() {
 }
 
 // next chooses who gets a free slot, if anyone.
-func (s *scheduler) next() *ticket {
+func (s *scheduler) next() *waiter {
 	order := [...]lane{alerts, recurring, firstTimers}
 	if first := s.lanes[firstTimers]; len(first) > 0 && s.owed >= first[0].cost {
 		order = [...]lane{firstTimers, alerts, recurring}
@@ -165,7 +165,7 @@ func (s *scheduler) next() *ticket {
 	return nil
 }
 
-func (s *scheduler) start(t *ticket) {
+func (s *scheduler) start(t *waiter) {
 	if t.lane == firstTimers {
 		s.owed = max(0, s.owed-t.cost)
 	} else {

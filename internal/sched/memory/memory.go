@@ -4,7 +4,7 @@
 //
 //   - What readers cause has a fixed share each: requests, replies, cached results and summaries. Beyond
 //     its share a query is refused or answered exactly, so no reader can cost a sample.
-//   - Series take what they need, and cannot be given back at will. A [Keeper] watches the heap. As it
+//   - Series take what they need, and cannot be given back at will. A [HeapMonitor] watches the heap. As it
 //     fills, the shards first forget ended series early, and at last refuse new ones, which certificates say.
 //   - Garbage gets room in proportion to the heap, and Go's own limit is the last line.
 //
@@ -53,11 +53,11 @@ func (s Size) Results() int64 { return s.heap() / 10 }
 // Summaries is their share, in all shards together.
 func (s Size) Summaries() int64 { return s.heap() / 5 }
 
-// Tight is how much may be kept before ended series are forgotten early.
-func (s Size) Tight() int64 { return s.heap() / 100 * 45 }
+// SoftLimit is how much may be kept before ended series are forgotten early.
+func (s Size) SoftLimit() int64 { return s.heap() / 100 * 45 }
 
-// Full is how much may be kept before new series are refused.
-func (s Size) Full() int64 { return s.heap() / 100 * 60 }
+// HardLimit is how much may be kept before new series are refused.
+func (s Size) HardLimit() int64 { return s.heap() / 100 * 60 }
 
 // Set implements pflag.Value.
 func (s *Size) Set(text string) error {

@@ -47,7 +47,7 @@ type Backend struct {
 	Control *control.Control
 	Store   *store.Store
 	Log     *shardlog.Log
-	Keepers shardlog.Keepers
+	Keepers shardlog.StateMachines
 	Ruler   *ruler.Ruler
 	Clock   *clock.Clock
 }

@@ -38,14 +38,14 @@ type Counted struct {
 	Before int    `json:"before"`
 }
 
-// A census counts the series of one moment by each value of each label.
-type census struct {
+// A labelCounts counts the series of one moment by each value of each label.
+type labelCounts struct {
 	series int
 	values map[string]map[string]*int
 }
 
-func takeCensus(ctx context.Context, b *Backend, matchers []*labels.Matcher, at time.Time) (census, error) {
-	c := census{values: map[string]map[string]*int{}}
+func countLabels(ctx context.Context, b *Backend, matchers []*labels.Matcher, at time.Time) (labelCounts, error) {
+	c := labelCounts{values: map[string]map[string]*int{}}
 	span := storage.SelectHints{Start: at.Add(-activeFor).UnixMilli(), End: at.UnixMilli(), Func: "series"}
 	err := eachSeries(ctx, b, matchers, span, false, func(s storage.Series) error {
 		if added := c.add(s.Labels()); added > 0 {
@@ -57,7 +57,7 @@ func takeCensus(ctx context.Context, b *Backend, matchers []*labels.Matcher, at 
 }
 
 // add returns how much memory it has taken.
-func (c *census) add(series labels.Labels) (bytes int64) {
+func (c *labelCounts) add(series labels.Labels) (bytes int64) {
 	c.series++
 	series.Range(func(l labels.Label) {
 		if c.values[l.Name] == nil {
@@ -94,11 +94,11 @@ func (a *API) cardinality(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return err
 	}
-	now, err := takeCensus(ctx, b, matchers, a.Clock.Now())
+	now, err := countLabels(ctx, b, matchers, a.Clock.Now())
 	if err != nil {
 		return err
 	}
-	before, err := takeCensus(ctx, b, matchers, a.Clock.Now().Add(-since))
+	before, err := countLabels(ctx, b, matchers, a.Clock.Now().Add(-since))
 	if err != nil {
 		return err
 	}

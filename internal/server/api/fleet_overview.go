@@ -74,19 +74,19 @@ type FleetGroup struct {
 	Watermark float64        `json:"watermark"` // the lowest seal of the live and the late, or 0 if there are none
 }
 
-type fleetTally struct {
+type fleetCounts struct {
 	counts    [len(fleetStateNames)]int
 	watermark int64
 }
 
-func (t *fleetTally) add(m *roster.Member, s fleetState) {
+func (t *fleetCounts) add(m *roster.Member, s fleetState) {
 	if m.State == roster.Live && (t.counts[live]+t.counts[late] == 0 || m.Seal < t.watermark) {
 		t.watermark = m.Seal
 	}
 	t.counts[s]++
 }
 
-func (t *fleetTally) group(value string) FleetGroup {
+func (t *fleetCounts) group(value string) FleetGroup {
 	g := FleetGroup{Value: value, States: map[string]int{}, Watermark: certificate.Seconds(max(t.watermark, 0))}
 	for s, n := range t.counts {
 		g.States[fleetStateNames[s]] = n
@@ -115,8 +115,8 @@ type memberState struct {
 // overview takes members in the order of their IDs.
 func (v fleetFilter) overview(members []roster.Member, now int64) FleetOverview {
 	var (
-		whole            fleetTally
-		groups           = map[string]*fleetTally{}
+		whole            fleetCounts
+		groups           = map[string]*fleetCounts{}
 		names            = map[string]bool{}
 		listed, laggards []memberState
 	)
@@ -130,7 +130,7 @@ func (v fleetFilter) overview(members []roster.Member, now int64) FleetOverview 
 		if v.by != "" {
 			value := m.Labels.Get(v.by)
 			if groups[value] == nil {
-				groups[value] = &fleetTally{}
+				groups[value] = &fleetCounts{}
 			}
 			groups[value].add(m.Member, m.fleetState)
 		}
@@ -165,10 +165,10 @@ func gravestProducers(all []memberState, offset, limit int) []apiv1.Producer {
 	return shown
 }
 
-func gravestGroups(groups map[string]*fleetTally, offset, limit int) []FleetGroup {
+func gravestGroups(groups map[string]*fleetCounts, offset, limit int) []FleetGroup {
 	type named struct {
 		value string
-		*fleetTally
+		*fleetCounts
 	}
 	all := make([]named, 0, len(groups))
 	for value, t := range groups {

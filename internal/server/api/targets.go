@@ -80,7 +80,7 @@ func (a *API) explainDown(ctx context.Context, targets []apiv1.Target) (warnings
 	} else if len(down) > maxKeys {
 		clear(asked)
 	}
-	for _, r := range survey[map[string]scrapeError](ctx, a, ownScrapeErrorsPath+"?"+asked.Encode()) {
+	for _, r := range askAll[map[string]scrapeError](ctx, a, ownScrapeErrorsPath+"?"+asked.Encode()) {
 		if r.Error != "" {
 			warnings = append(warnings, fmt.Sprintf("The errors that %s was told of are missing: %s", r.Server, r.Error))
 		}

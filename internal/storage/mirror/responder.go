@@ -139,8 +139,8 @@ func (h *Responder) putResponse(g engine.Grid) error {
 	for _, step := range []int64{x.Lacking, x.Stale, x.Deferred} {
 		e.PutVarint64(batch.Forever - step)
 	}
-	e.PutUvarint(len(x.Notes))
-	for _, n := range x.Notes {
+	e.PutUvarint(len(x.Annotations))
+	for _, n := range x.Annotations {
 		e.PutUvarintStr(string(n))
 	}
 	if !x.Whole() || len(x.Blocks) == 0 {
@@ -169,7 +169,7 @@ func addAnswer(answer []byte, responses []tables.ReadResponse) error {
 			*step = batch.Forever - d.Varint64()
 		}
 		for range d.Count() {
-			x.Notes = append(x.Notes, partial.Annotation(d.Text()))
+			x.Annotations = append(x.Annotations, partial.Annotation(d.Text()))
 		}
 		if data := d.Bytes(); len(data) > 0 {
 			b, err := block.Parse(data)

@@ -16,14 +16,14 @@ import (
 	"vouch/internal/storage/rawstore/segment"
 )
 
-// A Hider says which of a series' samples so far came after some position of the log, and so are hidden.
-type Hider func() (through int64, spans []window.Pane, _ error)
+// A SeriesMask says which of a series' samples so far came after some position of the log, and so are hidden.
+type SeriesMask func() (through int64, spans []window.Pane, _ error)
 
 // A Series is what a querier selects.
 type Series interface {
 	storage.Series
 	// AggregateBehind is engine.Aggregator's method, less what a hider hides.
-	AggregateBehind(Hider, *window.Series) (ok bool, _ error)
+	AggregateBehind(SeriesMask, *window.Series) (ok bool, _ error)
 }
 
 // An aggregator fills window.Series for some series of one bundle, from the samples that it had at open.
@@ -35,16 +35,16 @@ type aggregator struct {
 
 	held    []*stored // for each cursor in use
 	cursors []*segment.Cursor
-	heads   bundle.Reading
-	queue   []lane
+	heads   bundle.ReadBuffer
+	queue   []mergeInput
 
-	encoder   chunk.Encoder // these are for memos
+	encoder   chunk.Encoder // these are for window caches
 	encoded   []byte
 	replaying chunk.Cursor
 }
 
-// A lane is a cursor, or the heads.
-type lane struct {
+// A mergeInput is a cursor, or the heads.
+type mergeInput struct {
 	next   int64
 	cursor int // or one of these
 }
@@ -60,14 +60,14 @@ func (a *aggregator) close() {
 
 // aggregate fills a series, and reports false if it has to be read sample by sample: it has both floats
 // and histograms, or there is damage. ahead returns the slots that will be asked for next, this one included.
-func (a *aggregator) aggregate(db *DB, ref storage.SeriesRef, ahead func() bundle.Slots, into *window.Series, hider Hider) (ok bool, _ error) {
+func (a *aggregator) aggregate(db *DB, ref storage.SeriesRef, ahead func() bundle.Slots, into *window.Series, mask SeriesMask) (ok bool, _ error) {
 	id, slot := bundle.Of(ref)
 	if span := bundle.Span(into.Span()); id != a.id || !a.wanted.Has(slot) || span != a.span {
 		a.open(db, id, ahead(), span)
 	}
 	into.Rewind()
-	if hider != nil {
-		through, spans, err := hider()
+	if mask != nil {
+		through, spans, err := mask()
 		if err != nil {
 			return false, err
 		}
@@ -129,21 +129,21 @@ func (a *aggregator) note(s *stored, err error) {
 }
 
 func (s *stored) lacks(id bundle.ID) bool {
-	return slices.ContainsFunc(s.Lost, func(h bundle.Hole) bool { return h.Ref/bundle.Size == storage.SeriesRef(id) })
+	return slices.ContainsFunc(s.Lost, func(h bundle.LostSpan) bool { return h.Ref/bundle.Size == storage.SeriesRef(id) })
 }
 
-// merge lets the lane with the oldest sample go on until another's comes. So where a late sample
+// merge lets the input with the oldest sample go on until another's comes. So where a late sample
 // lies in the time of a stored aggregate, that is taken apart, and only as far as need be.
 func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
 	floats, histograms, queue := a.heads.Points[slot].Floats, a.heads.Points[slot].Histograms, a.queue[:0]
-	queue = requeue(append(queue, lane{nextOf(floats, floatTime), headFloats}))
-	queue = requeue(append(queue, lane{nextOf(histograms, histogramTime), headHistograms}))
+	queue = requeue(append(queue, mergeInput{nextOf(floats, floatTime), headFloats}))
+	queue = requeue(append(queue, mergeInput{nextOf(histograms, histogramTime), headHistograms}))
 	for i := range slices.Backward(a.held) {
 		if err := a.cursors[i].Select(slot); err != nil {
 			a.note(a.held[i], err)
 			return false
 		}
-		queue = requeue(append(queue, lane{a.cursors[i].Next, i}))
+		queue = requeue(append(queue, mergeInput{a.cursors[i].Next, i}))
 	}
 	for a.queue = queue; len(queue) > 0; queue = requeue(queue) {
 		s, through := &queue[len(queue)-1], int64(chunk.Done-1)
@@ -164,8 +164,8 @@ func (a *aggregator) merge(slot int, into *window.Series) (ok bool) {
 	return true
 }
 
-// requeue puts the last lane in its place among the others, of which the oldest is last.
-func requeue(queue []lane) []lane {
+// requeue puts the last input in its place among the others, of which the oldest is last.
+func requeue(queue []mergeInput) []mergeInput {
 	i := len(queue) - 1
 	if queue[i].next == chunk.Done {
 		return queue[:i]
@@ -241,7 +241,7 @@ func (a *aggregator) aggregateBundle(db *DB, from *Selection, chosen []int32, sl
 		hidden, err := from.Hidden(chosen[n])
 		if err != nil {
 			return err
-		} else if m != nil && len(hidden) > 0 { // A memo hides nothing, so do without.
+		} else if m != nil && len(hidden) > 0 { // A window cache hides nothing, so do without.
 			m, n = nil, n-1
 			a.open(db, id, slots, all)
 			continue

@@ -75,7 +75,7 @@ func (a *appender) Commit() error {
 		return err
 	}
 	db.names.Load().live.Note(a.pending)
-	defer db.memos.spoil(a.pending)
+	defer db.windowCaches.spoil(a.pending)
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	db.heads[len(db.heads)-1].Add(a.pending)

@@ -38,21 +38,21 @@ func (alone) Position() uint64 { return math.MaxUint64 - 1 }
 
 func (alone) Ask(context.Context, uint64, []byte, func([]byte) (bool, error)) error { return nil }
 
-// A want is one element of a request, and a loan that of the reply.
+// A want is one element of a request, and a repairReply that of the reply.
 type (
 	want struct {
 		Labels map[string]string
 		Span   bundle.Span
 	}
-	loan struct {
+	repairReply struct {
 		Chunks []byte
-		Holes  []bundle.Span // where the lender's own copy is damaged, or past retention
+		Holes  []bundle.Span // where the peer's own copy is damaged, or past retention
 	}
 )
 
-// borrow fills the holes of a reading from other replicas. Each may have holes of its own, so a time is
-// filled once any one of them has none there. After ErrLost, the holes are those that all have.
-func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) error {
+// borrow fills the lost spans of a read buffer from other replicas. Each may have lost spans of its own, so a time is
+// filled once any one of them has none there. After ErrLost, the lost spans are those that all have.
+func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) error {
 	position := db.cfg.Peers.Position()
 	if position < through {
 		return fmt.Errorf("%w in %s, in samples so new that the other replicas may not have them", ErrDamaged, db.cfg.Dir)
@@ -60,7 +60,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) err
 	var unnamed error
 	var wants []want
 	var open [][]bundle.Span // for each want
-	asked := slices.DeleteFunc(r.Holes, func(h bundle.Hole) bool {
+	asked := slices.DeleteFunc(r.LostSpans, func(h bundle.LostSpan) bool {
 		_, slot := bundle.Of(h.Ref)
 		l, known, err := db.names.Load().labels(h.Ref, h.Span)
 		unnamed = cmp.Or(unnamed, err)
@@ -71,12 +71,12 @@ func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) err
 		wants, open = append(wants, want{l.Map(), span}), append(open, []bundle.Span{span})
 		return false
 	})
-	r.Holes = nil
+	r.LostSpans = nil
 	if len(asked) == 0 || unnamed != nil {
 		return unnamed
 	}
 	err := db.cfg.Peers.Ask(ctx, position, pack(wants), func(reply []byte) (bool, error) {
-		err := takeLoans(r, asked, open, reply)
+		err := takeReplies(r, asked, open, reply)
 		return len(slices.Concat(open...)) == 0, err
 	})
 	if err != nil {
@@ -84,7 +84,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) err
 	}
 	for i, spans := range open {
 		for _, span := range spans {
-			r.Holes = append(r.Holes, bundle.Hole{Ref: asked[i].Ref, Span: span})
+			r.LostSpans = append(r.LostSpans, bundle.LostSpan{Ref: asked[i].Ref, Span: span})
 			err = fmt.Errorf("%w: those of %s from %s to %s", ErrLost, labels.FromMap(wants[i].Labels), timeOf(span.First), timeOf(span.Last))
 		}
 	}
@@ -93,23 +93,23 @@ func (db *DB) borrow(ctx context.Context, r *bundle.Reading, through uint64) err
 
 func timeOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 
-// takeLoans adds a reply's samples to a reading, and narrows what is open to the lender's holes.
-func takeLoans(r *bundle.Reading, asked []bundle.Hole, open [][]bundle.Span, reply []byte) error {
-	var loans []loan
-	if err := unpack(reply, &loans); err != nil {
+// takeReplies adds a reply's samples to a read buffer, and narrows what is open to the peer's lost spans.
+func takeReplies(r *bundle.ReadBuffer, asked []bundle.LostSpan, open [][]bundle.Span, reply []byte) error {
+	var replies []repairReply
+	if err := unpack(reply, &replies); err != nil {
 		return err
-	} else if len(loans) != len(asked) {
-		return fmt.Errorf("it answered for %d series of %d", len(loans), len(asked))
+	} else if len(replies) != len(asked) {
+		return fmt.Errorf("it answered for %d series of %d", len(replies), len(asked))
 	}
 	var decoder chunk.Decoder
-	for i, loan := range loans {
+	for i, repairReply := range replies {
 		_, slot := bundle.Of(asked[i].Ref)
-		if err := decoder.Decode(&r.Points[slot], loan.Chunks, 0, asked[i].Span); err != nil {
+		if err := decoder.Decode(&r.Points[slot], repairReply.Chunks, 0, asked[i].Span); err != nil {
 			return err
 		}
 		var left []bundle.Span
 		for _, ours := range open[i] {
-			for _, theirs := range loan.Holes {
+			for _, theirs := range repairReply.Holes {
 				if ours.Overlaps(theirs) {
 					left = append(left, ours.Within(theirs))
 				}
@@ -123,9 +123,9 @@ func takeLoans(r *bundle.Reading, asked []bundle.Hole, open [][]bundle.Span, rep
 // A Mask says which samples of a series had come by some position of the log.
 type Mask func(series labels.Labels) (shown func(t int64) bool, _ error)
 
-// Lend answers the request of another replica's Peers.Ask, with the samples that a mask shows. It asks
+// ServeRepair answers the request of another replica's Peers.Ask, with the samples that a mask shows. It asks
 // nobody else in turn.
-func (db *DB) Lend(request []byte, mask Mask) (reply []byte, _ error) {
+func (db *DB) ServeRepair(request []byte, mask Mask) (reply []byte, _ error) {
 	if !db.enter() {
 		return nil, ErrClosed
 	}
@@ -134,16 +134,16 @@ func (db *DB) Lend(request []byte, mask Mask) (reply []byte, _ error) {
 	if err := unpack(request, &wants); err != nil {
 		return nil, err
 	}
-	r, loans := new(bundle.Reading), make([]loan, len(wants))
+	r, replies := new(bundle.ReadBuffer), make([]repairReply, len(wants))
 	for i, w := range wants {
-		if err := db.lend(&loans[i], r, w, mask); err != nil {
+		if err := db.serveRepair(&replies[i], r, w, mask); err != nil {
 			return nil, err
 		}
 	}
-	return pack(loans), nil
+	return pack(replies), nil
 }
 
-func (db *DB) lend(into *loan, r *bundle.Reading, w want, mask Mask) error {
+func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask Mask) error {
 	l, ref := labels.FromMap(w.Labels), make([]storage.SeriesRef, 1)
 	if err := db.names.Load().resolve(ref, shape.Of(l), slices.Values([]int{0}), w.Span.First); err != nil {
 		return err
@@ -162,7 +162,7 @@ func (db *DB) lend(into *loan, r *bundle.Reading, w want, mask Mask) error {
 	if horizon := db.Horizon(); horizon > w.Span.First {
 		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: horizon - 1})
 	}
-	for _, h := range r.Holes {
+	for _, h := range r.LostSpans {
 		into.Holes = append(into.Holes, h.Span)
 	}
 	p := &r.Points[slot]

@@ -89,7 +89,7 @@ func (db *DB) dueForMerge() []*stored {
 			samples, largest = samples+s.Samples, max(largest, s.Samples)
 			// A series is read whole, so the last hour, which is read most, is kept apart from older ones.
 			tooLong := until-from > mostTime || until-from > hour && until > newest-hour
-			if s.doomed() || s.damaged.Load() || len(s.Lost) > 0 || tooLong || bytes > mostBytes || memory > mostMergedMemory {
+			if s.obsolete() || s.damaged.Load() || len(s.Lost) > 0 || tooLong || bytes > mostBytes || memory > mostMergedMemory {
 				break
 			}
 			if n+1 >= leastMerged && samples >= leastGrowth*largest {
@@ -114,8 +114,8 @@ func (s source) Bundles() []bundle.ID { return s.bundles }
 
 // sweep frees what no read has needed for a while.
 func (db *DB) sweep() {
-	db.memos.sweep()
-	for _, a := range db.names.Load().archives {
+	db.windowCaches.sweep()
+	for _, a := range db.names.Load().coldIndexes {
 		a.sweep()
 	}
 	db.mu.RLock()

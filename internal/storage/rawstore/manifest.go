@@ -40,17 +40,17 @@ type manifest struct {
 	catalog []byte // set only by decoding
 }
 
-// A file holds a segment or an archive. Its ID is random, so the same name on a peer means the same contents.
+// A file holds a segment or a cold index. Its ID is random, so the same name on a peer means the same contents.
 type file struct {
 	ID   uint64
 	Size int64
 	CRC  uint32
 
-	Names             bool          // it is an archive
-	Samples, Heaviest int64         // as in its index; zero in files from before they were here
-	SpareIndex        int64         // where it ends; zero in files from before there was one
-	Span              bundle.Span   // of its samples, and of those that are lost; set if SpareIndex is
-	Lost              []bundle.Hole // what was damaged on every replica, in a file that this one replaced
+	Names             bool              // it is a cold index
+	Samples, Heaviest int64             // as in its index; zero in files from before they were here
+	SpareIndex        int64             // where it ends; zero in files from before there was one
+	Span              bundle.Span       // of its samples, and of those that are lost; set if SpareIndex is
+	Lost              []bundle.LostSpan // what was damaged on every replica, in a file that this one replaced
 }
 
 func (f file) in(dir string) string {

@@ -14,31 +14,31 @@ import (
 	"vouch/internal/storage/rawstore/catalog"
 )
 
-// archiveAfterIfTight is in place of archiveAfter while memory is tight.
-const archiveAfterIfTight = hour / 4
+// coldAfterUnderPressure is in place of coldAfter while memory is short.
+const coldAfterUnderPressure = hour / 4
 
 // These are variables for tests.
 var (
-	archiveAfter  = 25 * hour // beyond the usual limit on late samples, so that few series come back
-	leastArchived = 20_000    // series make an archive
+	coldAfter = 25 * hour // beyond the usual limit on late samples, so that few series come back
+	leastCold = 20_000    // series make a cold index
 )
 
-// names are the labels of all series: those that have lately had samples, and archives of the rest.
+// names are the labels of all series: those that have lately had samples, and cold indexes of the rest.
 //
-// A series has one reference for life. When an archived one gets a sample, its bundle is copied back to the
-// live catalog, and may later be archived again. So of the copies of a bundle the first counts, and a
+// A series has one reference for life. When a cold one gets a sample, its bundle is copied back to the
+// live catalog, and may later go cold again. So of the copies of a bundle the first counts, and a
 // selection that finds a series in an older copy finds it in every newer one.
 type names struct {
-	live     *catalog.Catalog
-	archives []*archive // newest first
-	dropped  int64      // a series with no sample from this time on is gone, though an archive may have it
+	live        *catalog.Catalog
+	coldIndexes []*coldIndex // newest first
+	dropped     int64        // a series with no sample from this time on is gone, though a cold index may have it
 }
 
 // during visits the catalogs that may have series with samples in a span, with the part of it that counts.
 func (n *names) during(span bundle.Span, visit func(*catalog.Catalog, bundle.Span) error) error {
 	err := visit(n.live, span)
 	span.First = max(span.First, n.dropped)
-	for _, a := range n.archives {
+	for _, a := range n.coldIndexes {
 		if err == nil && a.Span.Overlaps(span) {
 			var c *catalog.Catalog
 			if c, err = a.load(); err == nil {
@@ -108,21 +108,21 @@ func (n *names) bundles(span bundle.Span) (all []bundle.ID, _ error) {
 // resolve is catalog.Resolve, but may leave zero for a series that has no samples from a time on.
 func (n *names) resolve(refs []storage.SeriesRef, series shape.List, wanted iter.Seq[int], from int64) (err error) {
 	n.live.Resolve(refs, series.At, wanted)
-	if len(n.archives) == 0 {
+	if len(n.coldIndexes) == 0 {
 		return nil
 	}
 	for i := range wanted {
 		if refs[i] == 0 && err == nil {
-			_, refs[i], err = n.archived(series.At(i), from)
+			_, refs[i], err = n.findCold(series.At(i), from)
 		}
 	}
 	return err
 }
 
-// archived finds a series in the newest archive that has it, if it has samples from a time on.
-func (n *names) archived(l labels.Labels, from int64) (*catalog.Catalog, storage.SeriesRef, error) {
+// findCold finds a series in the newest cold index that has it, if it has samples from a time on.
+func (n *names) findCold(l labels.Labels, from int64) (*catalog.Catalog, storage.SeriesRef, error) {
 	span, print := bundle.Span{First: max(from, n.dropped), Last: math.MaxInt64}, catalog.Fingerprint(l)
-	for _, a := range n.archives {
+	for _, a := range n.coldIndexes {
 		if !a.Span.Overlaps(span) || !a.mayHave(print) {
 			continue
 		}
@@ -142,7 +142,7 @@ func (n *names) enter(l labels.Labels) (storage.SeriesRef, error) {
 	if ref := n.live.Find(l); ref != 0 {
 		return ref, nil
 	}
-	from, ref, err := n.archived(l, math.MinInt64)
+	from, ref, err := n.findCold(l, math.MinInt64)
 	if err != nil {
 		return 0, err
 	} else if ref == 0 {
@@ -154,13 +154,13 @@ func (n *names) enter(l labels.Labels) (storage.SeriesRef, error) {
 }
 
 // next returns the names for a checkpoint, and a snapshot of their live catalog. It drops the series with
-// no sample since one time, and archives the bundles with none since another, once there are enough.
+// no sample since one time, and moves to a cold index the bundles with none since another, once there are enough.
 func (n *names) next(dir string, dropped, idle int64) (*names, *catalog.Snapshot) {
-	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.archives), func(a *archive) bool { return a.Span.Last < dropped }), dropped}
+	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.coldIndexes), func(a *coldIndex) bool { return a.Span.Last < dropped }), dropped}
 	lasts := bundle.Always
-	if n.live.Idle(idle) >= max(leastArchived, n.live.Len()/4) {
+	if n.live.Idle(idle) >= max(leastCold, n.live.Len()/4) {
 		old, _ := n.live.Snapshot(dropped, bundle.Span{First: math.MinInt64, Last: idle - 1})
-		next.archives, lasts.First = slices.Insert(next.archives, 0, newArchive(dir, old.Catalog())), idle
+		next.coldIndexes, lasts.First = slices.Insert(next.coldIndexes, 0, newColdIndex(dir, old.Catalog())), idle
 	}
 	series, whole := n.live.Snapshot(dropped, lasts)
 	if !whole {

@@ -270,7 +270,7 @@ func FuzzSameAsPrometheus(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		p := &pair{fixture: start(t), fleet: fleet{rand.New(rand.NewPCG(seed, 0)), 30 * hour}}
 		if seed%2 == 1 {
-			archiveSoon(t)
+			coldSoon(t)
 		}
 		p.restartPrometheus()
 		for range 25 {

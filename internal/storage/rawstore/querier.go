@@ -26,33 +26,33 @@ const (
 
 var errSeriesTooLong = errors.New("one series has too many samples in the query's range to read at once; narrow the range")
 
-var readings = sync.Pool{New: func() any { return new(bundle.Reading) }}
+var readBuffers = sync.Pool{New: func() any { return new(bundle.ReadBuffer) }}
 
 // Querier implements storage.Queryable. The DB stays open until the querier is closed.
 func (db *DB) Querier(mint, maxt int64) (storage.Querier, error) {
 	if !db.enter() {
 		return nil, ErrClosed
 	}
-	return &querier{db: db, span: bundle.Span{First: mint, Last: maxt}, reading: readings.Get().(*bundle.Reading)}, nil
+	return &querier{db: db, span: bundle.Span{First: mint, Last: maxt}, readBuffer: readBuffers.Get().(*bundle.ReadBuffer)}, nil
 }
 
 type querier struct {
 	db   *DB
 	span bundle.Span
 
-	mu         sync.Mutex      // guards the rest
-	reading    *bundle.Reading // nil once closed
-	ahead      *seriesSet      // for which the reading was made
-	unused     bundle.Slots    // of the reading
-	aggregator *aggregator     // nil until it is needed
+	mu         sync.Mutex         // guards the rest
+	readBuffer *bundle.ReadBuffer // nil once closed
+	ahead      *seriesSet         // for which the read buffer was made
+	unused     bundle.Slots       // of the read buffer
+	aggregator *aggregator        // nil until it is needed
 }
 
 func (q *querier) Close() error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.reading != nil {
-		readings.Put(q.reading)
-		q.reading = nil
+	if q.readBuffer != nil {
+		readBuffers.Put(q.readBuffer)
+		q.readBuffer = nil
 		if q.aggregator != nil {
 			q.aggregator.close()
 			aggregators.Put(q.aggregator)
@@ -97,7 +97,7 @@ func (q *querier) LabelValues(ctx context.Context, name string, _ *storage.Label
 func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	r := q.reading
+	r := q.readBuffer
 	if r == nil {
 		return ErrClosed
 	}
@@ -116,7 +116,7 @@ func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 
 // readAhead reads the first of some series, and as many as fit of those that follow in its bundle.
 func (q *querier) readAhead(series []catalog.Series) error {
-	r := q.reading
+	r := q.readBuffer
 	id, first := bundle.Of(series[0].Ref)
 	r.Start(id)
 	for _, s := range series {
@@ -182,11 +182,11 @@ func (s *series) Aggregate(into *window.Series) (ok bool, _ error) {
 	return s.AggregateBehind(nil, into)
 }
 
-func (s *series) AggregateBehind(hider Hider, into *window.Series) (ok bool, _ error) {
+func (s *series) AggregateBehind(mask SeriesMask, into *window.Series) (ok bool, _ error) {
 	q, rest := s.set.querier, s.set.found[s.i:]
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.reading == nil {
+	if q.readBuffer == nil {
 		return false, ErrClosed
 	} else if q.aggregator == nil {
 		q.aggregator = aggregators.Get().(*aggregator)
@@ -194,5 +194,5 @@ func (s *series) AggregateBehind(hider Hider, into *window.Series) (ok bool, _ e
 	return q.aggregator.aggregate(q.db, rest[0].Ref, func() bundle.Slots {
 		slots, _ := slotsOf(rest, func(s catalog.Series) storage.SeriesRef { return s.Ref })
 		return slots
-	}, into, hider)
+	}, into, mask)
 }

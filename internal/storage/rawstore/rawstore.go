@@ -3,10 +3,10 @@
 //
 // The newest samples are in a head, in memory. At a checkpoint, or when it has grown large, the head
 // is written out as a segment, and small segments are merged in the background. The catalog has the
-// series' labels. Long windows are answered from the aggregates in segments, with a memo for those that
+// series' labels. Long windows are answered from the aggregates in segments, with a window cache for those that
 // recur, and what is damaged is borrowed from other replicas. A shard's folder holds:
 //
-//	segment-X   samples, or an archive of the labels of series that have ended;
+//	segment-X   samples, or a cold index of the labels of series that have ended;
 //	            synced when written, and never changed
 //	manifest    the checkpoint: its segments' sizes and checksums, the catalog, the owner's state
 //	damaged/    files whose damage could not be repaired, for a person to look at
@@ -56,7 +56,7 @@ type Config struct {
 	RetentionBytes int64         // zero sets no limit
 	Peers          Peers         // nil if there are no other replicas
 	Clock          *clock.Clock  // for retention
-	Tight          func() bool   // reports whether memory is short; may be nil
+	LowMemory      func() bool   // reports whether memory is short; may be nil
 }
 
 // State is what the owner keeps in a checkpoint beside the samples.
@@ -67,11 +67,11 @@ type State struct {
 
 // A DB is one shard's raw samples. One goroutine appends; any may query.
 type DB struct {
-	cfg      Config
-	names    atomic.Pointer[names]
-	horizon  atomic.Int64
-	appender appender
-	memos    memos
+	cfg          Config
+	names        atomic.Pointer[names]
+	horizon      atomic.Int64
+	appender     appender
+	windowCaches windowCaches
 
 	closing context.Context // ends at Close
 	stop    context.CancelFunc
@@ -129,9 +129,9 @@ func (db *DB) restore() (State, error) {
 	n := &names{live: series, dropped: db.dropped}
 	for _, f := range m.Files {
 		if f.Names {
-			var a *archive
-			a, err = openArchive(dir, db.cfg.ProducerLabel, f)
-			n.archives = append(n.archives, a)
+			var a *coldIndex
+			a, err = openColdIndex(dir, db.cfg.ProducerLabel, f)
+			n.coldIndexes = append(n.coldIndexes, a)
 		} else if s, unopened := openStored(dir, f); unopened == nil {
 			db.segments = append(db.segments, s)
 		} else {
@@ -160,11 +160,11 @@ func (db *DB) enter() bool {
 // Series counts the series in memory. Those that ended days ago may be on disk instead.
 func (db *DB) Series() uint64 { return uint64(db.names.Load().live.Len()) }
 
-// Census is an engine.Census.
-func (db *DB) Census(selector []*labels.Matcher, from, to int64) (series, alive int64) {
+// CountSeries is an engine.SeriesCounter.
+func (db *DB) CountSeries(selector []*labels.Matcher, from, to int64) (series, alive int64) {
 	// An error is for the query to meet.
 	_ = db.names.Load().during(bundle.Span{First: from, Last: to}, func(c *catalog.Catalog, span bundle.Span) error {
-		n, time := c.Census(span, selector)
+		n, time := c.CountSeries(span, selector)
 		series, alive = series+n, alive+time
 		return nil
 	})

@@ -206,7 +206,7 @@ func TestALongQueryHoldsLittleAtATime(t *testing.T) {
 	found := 0
 	for set := q.Select(t.Context(), false, nil); set.Next(); {
 		it, name := set.At().Iterator(nil), set.At().Labels().Get("n")
-		if bytes := q.(*querier).reading.Bytes(); bytes > readAheadBytes {
+		if bytes := q.(*querier).readBuffer.Bytes(); bytes > readAheadBytes {
 			t.Fatalf("%d bytes are read ahead", bytes)
 		}
 		for ; it.Next() != chunkenc.ValNone; found++ {

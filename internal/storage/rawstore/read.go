@@ -33,8 +33,8 @@ func (db *DB) Read(into []promql.Series, names shape.List, refs []storage.Series
 	if err != nil {
 		return err
 	}
-	r := readings.Get().(*bundle.Reading)
-	defer readings.Put(r)
+	r := readBuffers.Get().(*bundle.ReadBuffer)
+	defer readBuffers.Put(r)
 	var owners [bundle.Size]*promql.Series
 	finish := func() error {
 		err := db.read(db.closing, r, func() error { return nil })
@@ -68,11 +68,11 @@ func (db *DB) Read(into []promql.Series, names shape.List, refs []storage.Series
 	return lost
 }
 
-// read fills a reading with every sample committed so far, and takes what is damaged from other
+// read fills a read buffer with every sample committed so far, and takes what is damaged from other
 // replicas. It calls check after each segment.
-func (db *DB) read(ctx context.Context, r *bundle.Reading, check func() error) error {
+func (db *DB) read(ctx context.Context, r *bundle.ReadBuffer, check func() error) error {
 	through, err := db.readLocal(r, check)
-	if err == nil && len(r.Holes) > 0 {
+	if err == nil && len(r.LostSpans) > 0 {
 		err = db.borrow(ctx, r, through)
 	}
 	r.Finish()
@@ -80,8 +80,8 @@ func (db *DB) read(ctx context.Context, r *bundle.Reading, check func() error) e
 	return err
 }
 
-// readLocal leaves holes in the reading. through is the last log record that they may lack samples of.
-func (db *DB) readLocal(r *bundle.Reading, check func() error) (through uint64, _ error) {
+// readLocal leaves lost spans in the read buffer. through is the last log record that they may lack samples of.
+func (db *DB) readLocal(r *bundle.ReadBuffer, check func() error) (through uint64, _ error) {
 	span := bundle.Never
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])
@@ -90,12 +90,12 @@ func (db *DB) readLocal(r *bundle.Reading, check func() error) (through uint64, 
 	defer release(segments)
 
 	for _, s := range segments {
-		holes := len(r.Holes)
+		lostSpans := len(r.LostSpans)
 		if err := s.Read(r); err != nil {
 			return 0, err
 		} else if err := check(); err != nil {
 			return 0, err
-		} else if len(r.Holes) > holes {
+		} else if len(r.LostSpans) > lostSpans {
 			through = max(through, s.through)
 		}
 	}

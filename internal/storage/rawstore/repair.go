@@ -13,10 +13,10 @@ import (
 	"vouch/internal/storage/rawstore/bundle"
 )
 
-// files returns the segments, and the archives that have been written. The caller holds the lock.
+// files returns the segments, and the cold indexes that have been written. The caller holds the lock.
 func (db *DB) files() []*stored {
 	all := slices.Clone(db.segments)
-	for _, a := range db.names.Load().archives {
+	for _, a := range db.names.Load().coldIndexes {
 		if a.written() {
 			all = append(all, a.stored)
 		}
@@ -53,7 +53,7 @@ func (db *DB) Suspect(sendError error) {
 // the rest. That lasts from the next checkpoint on. If it fails, nothing is lost and it may be tried again.
 func (db *DB) Repair(ctx context.Context) (repaired int, _ error) {
 	err := db.maintain(ctx, func(ctx context.Context) (failures error) {
-		repaired, failures = db.repairArchives()
+		repaired, failures = db.repairColdIndexes()
 		db.mu.RLock()
 		damaged := slices.DeleteFunc(slices.Clone(db.segments), func(s *stored) bool { return !s.damaged.Load() })
 		db.mu.RUnlock()
@@ -108,21 +108,21 @@ func (db *DB) swap(old, repaired *stored) bool {
 	return !db.marked
 }
 
-// patched is a damaged segment as a source, with its holes filled from other replicas.
+// patched is a damaged segment as a source, with its lost spans filled from other replicas.
 type patched struct {
 	source
 	db   *DB
 	ctx  context.Context
-	lost []bundle.Hole
+	lost []bundle.LostSpan
 }
 
-func (p *patched) Read(r *bundle.Reading) error {
+func (p *patched) Read(r *bundle.ReadBuffer) error {
 	err := p.stored.Read(r)
-	if err == nil && len(r.Holes) > 0 {
+	if err == nil && len(r.LostSpans) > 0 {
 		err = p.db.borrow(p.ctx, r, p.through)
 	}
 	if errors.Is(err, ErrLost) {
-		p.lost, r.Holes, err = append(p.lost, r.Holes...), nil, nil
+		p.lost, r.LostSpans, err = append(p.lost, r.LostSpans...), nil, nil
 	}
 	return err
 }

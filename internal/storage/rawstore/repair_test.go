@@ -93,7 +93,7 @@ func (r *testReplica) Ask(_ context.Context, position uint64, request []byte, ta
 		for peer.position < position {
 			peer.apply()
 		}
-		reply, err := peer.db.Lend(request, func(l labels.Labels) (func(int64) bool, error) {
+		reply, err := peer.db.ServeRepair(request, func(l labels.Labels) (func(int64) bool, error) {
 			n, _ := strconv.Atoi(l.Get("n"))
 			return func(t int64) bool { return r.set.came[point{n, t}] <= position }, nil
 		})
@@ -184,31 +184,31 @@ func newReplicaSet(t *testing.T, rng *rand.Rand) *replicaSet {
 	return s
 }
 
-// holes returns the points that a replica cannot read by itself.
-func (r *testReplica) holes() map[point]bool {
-	holes := map[point]bool{}
+// lostSpans returns the points that a replica cannot read by itself.
+func (r *testReplica) lostSpans() map[point]bool {
+	lostSpans := map[point]bool{}
 	for _, id := range r.db.names.Load().live.Bundles() {
-		var reading bundle.Reading
-		reading.Start(id)
+		var readBuffer bundle.ReadBuffer
+		readBuffer.Start(id)
 		for slot := range bundle.Size {
-			reading.Want(slot, bundle.Always)
+			readBuffer.Want(slot, bundle.Always)
 		}
 		for _, s := range r.db.segments {
 			if index, err := s.load(); err != nil {
-				reading.Miss(reading.Wanted, s.Span)
+				readBuffer.Miss(readBuffer.Wanted, s.Span)
 			} else {
-				r.must(index.Read(&reading))
+				r.must(index.Read(&readBuffer))
 			}
 		}
-		for _, h := range reading.Holes {
+		for _, h := range readBuffer.LostSpans {
 			l, _ := r.db.names.Load().live.Labels(h.Ref)
 			n, err := strconv.Atoi(l.Get("n"))
 			for t := h.Span.First; t <= h.Span.Last && err == nil; t += 60_000 {
-				holes[point{n, t}] = true
+				lostSpans[point{n, t}] = true
 			}
 		}
 	}
-	return holes
+	return lostSpans
 }
 
 // harm flips a bit anywhere in most files, and now and then loses a segment.
@@ -243,9 +243,9 @@ func FuzzDamageOnEveryReplicaLosesNothing(f *testing.F) {
 				r.must(r.db.Close())
 				r.open()
 			}
-			holes := r.holes()
-			maps.DeleteFunc(holes, func(p point, _ bool) bool { return i > 0 && !everywhere[p] })
-			everywhere = holes
+			lostSpans := r.lostSpans()
+			maps.DeleteFunc(lostSpans, func(p point, _ bool) bool { return i > 0 && !everywhere[p] })
+			everywhere = lostSpans
 		}
 		if len(everywhere) > 0 {
 			if _, err := readAll(set.replicas[0].db, math.MinInt64); !errors.Is(err, ErrLost) {

@@ -29,7 +29,7 @@ func (db *DB) newest() int64 {
 	return newest
 }
 
-func (s *stored) doomed() bool { return !s.goesAt.IsZero() }
+func (s *stored) obsolete() bool { return !s.goesAt.IsZero() }
 
 // expire drops the segments whose notice has run out. Their series leave the catalog at the next Mark.
 func (db *DB) expire(now time.Time) {
@@ -37,7 +37,7 @@ func (db *DB) expire(now time.Time) {
 	db.mu.Lock()
 	db.doom(now)
 	db.segments = slices.DeleteFunc(db.segments, func(s *stored) bool {
-		goes := s.doomed() && !now.Before(s.goesAt)
+		goes := s.obsolete() && !now.Before(s.goesAt)
 		if goes {
 			dropped, db.dropped = append(dropped, s), max(db.dropped, s.Span.Last+1)
 		}
@@ -52,14 +52,14 @@ func (db *DB) doom(now time.Time) {
 	// Another machine's clock may have dated a sample far ahead.
 	newest, excess := min(db.newest(), now.UnixMilli()), -db.cfg.RetentionBytes
 	for _, s := range db.segments {
-		if !s.doomed() {
+		if !s.obsolete() {
 			excess += s.Size
 		}
 	}
 	for _, s := range db.segments {
 		old := db.cfg.Retention > 0 && s.Span.Last < newest-db.cfg.Retention.Milliseconds()
 		over := db.cfg.RetentionBytes > 0 && excess > 0 && s.Span.Last < newest-alwaysKept
-		if (old || over) && !s.doomed() {
+		if (old || over) && !s.obsolete() {
 			db.horizon.Store(max(db.Horizon(), s.Span.Last+1))
 			s.goesAt, excess = now.Add(notice), excess-s.Size
 		}

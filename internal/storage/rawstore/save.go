@@ -27,9 +27,9 @@ func (db *DB) Mark() (*Mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	wait := archiveAfter
-	if db.cfg.Tight != nil && db.cfg.Tight() {
-		wait = archiveAfterIfTight
+	wait := coldAfter
+	if db.cfg.LowMemory != nil && db.cfg.LowMemory() {
+		wait = coldAfterUnderPressure
 	}
 	db.mu.RLock()
 	idle := min(db.newest(), db.cfg.Clock.Now().UnixMilli()) - wait
@@ -37,8 +37,8 @@ func (db *DB) Mark() (*Mark, error) {
 	before := db.names.Load()
 	names, series := before.next(db.cfg.Dir, dropped, idle)
 	db.names.Store(names)
-	for _, a := range before.archives {
-		if !slices.Contains(names.archives, a) {
+	for _, a := range before.coldIndexes {
+		if !slices.Contains(names.coldIndexes, a) {
 			release([]*stored{a.stored}) // The last checkpoint holds it, so this does not touch the disk.
 		}
 	}
@@ -77,7 +77,7 @@ func (m *Mark) save(state State) error {
 	if err := db.spillThrough(db.closing, m.head); err != nil {
 		return err
 	}
-	for _, a := range m.names.archives {
+	for _, a := range m.names.coldIndexes {
 		if err := a.write(); err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ func (s *stored) close() error {
 	return s.open.Close()
 }
 
-// load returns the index. After ErrDamaged, all of the segment is a hole.
+// load returns the index. After ErrDamaged, all of the segment is a lost span.
 func (s *stored) load() (index *segment.Segment, err error) {
 	if s.idle.Load() != 0 {
 		s.idle.Store(0)
@@ -119,9 +119,9 @@ func (s *stored) sweep() {
 	}
 }
 
-// Read adds the wanted samples to a reading, or holes in their place. It notes any new damage.
-func (s *stored) Read(r *bundle.Reading) error {
-	holes := len(r.Holes)
+// Read adds the wanted samples to a read buffer, or lost spans in their place. It notes any new damage.
+func (s *stored) Read(r *bundle.ReadBuffer) error {
+	lostSpans := len(r.LostSpans)
 	index, err := s.load()
 	if errors.Is(err, ErrDamaged) {
 		r.Miss(r.Wanted, s.Span)
@@ -130,7 +130,7 @@ func (s *stored) Read(r *bundle.Reading) error {
 	} else if err := index.Read(r); err != nil {
 		return fmt.Errorf("cannot read %s: %w", s.path, err)
 	}
-	if len(r.Holes) > holes {
+	if len(r.LostSpans) > lostSpans {
 		s.damaged.Store(true)
 	}
 	for _, h := range s.Lost {
@@ -149,7 +149,7 @@ func writeStored(ctx context.Context, dir string, base int64, sources ...segment
 	if err != nil {
 		return nil, err
 	}
-	w := bufio.NewWriterSize(&tally{ctx, out, &f}, 256<<10)
+	w := bufio.NewWriterSize(&checksumWriter{ctx, out, &f}, 256<<10)
 	spare, err := segment.Write(w, base, sources...)
 	if err == nil {
 		err = errors.Join(w.Flush(), out.Sync())
@@ -164,14 +164,14 @@ func writeStored(ctx context.Context, dir string, base int64, sources ...segment
 	return s, nil
 }
 
-// A tally keeps a file's size and checksum as it is written, until ctx ends.
-type tally struct {
+// A checksumWriter keeps a file's size and checksum as it is written, until ctx ends.
+type checksumWriter struct {
 	ctx  context.Context
 	out  io.Writer
 	file *file
 }
 
-func (t *tally) Write(p []byte) (int, error) {
+func (t *checksumWriter) Write(p []byte) (int, error) {
 	if err := t.ctx.Err(); err != nil {
 		return 0, err
 	}

@@ -57,12 +57,12 @@ func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (p
 			return nil, nil, err
 		}
 	}
-	var notes annotations.Annotations
-	for _, n := range r.notes {
+	var annos annotations.Annotations
+	for _, n := range r.annos {
 		n.place(e.Expr, text)
-		notes.Add(n)
+		annos.Add(n)
 	}
-	return m, notes, nil
+	return m, annos, nil
 }
 
 func (c *Client) queryable(req request) storage.Queryable {

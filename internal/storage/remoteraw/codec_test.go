@@ -76,10 +76,10 @@ func sampleReply() []byte {
 	w, rng := httptest.NewRecorder(), rand.New(rand.NewPCG(1, 0))
 	out := startReply(w, asked)
 	out.sendSeries(oddSeries(rng, 40))
-	out.sendBeat()
+	out.sendHeartbeat()
 	out.sendSeries(oddSeries(rng, 3))
 	out.send(kindText, []byte("job"))
-	out.sendJSON(kindNote, note{Text: "mind"})
+	out.sendJSON(kindAnnotation, annotation{Text: "mind"})
 	out.send(kindEnd, nil)
 	out.stop()
 	return w.Body.Bytes()
@@ -91,7 +91,7 @@ func parse(data, request []byte) (*reply, error) {
 
 func TestOnlyAWholeReplyToThisRequestCounts(t *testing.T) {
 	whole := sampleReply()
-	if r, err := parse(whole, asked); err != nil || len(r.series) != 2 || len(r.texts) != 1 || len(r.notes) != 1 {
+	if r, err := parse(whole, asked); err != nil || len(r.series) != 2 || len(r.texts) != 1 || len(r.annos) != 1 {
 		t.Fatalf("got %+v, %v", r, err)
 	}
 	refused := func(what string, data, request []byte) {
@@ -140,9 +140,9 @@ func TestRepliesAreBoundedEachAndTogether(t *testing.T) {
 
 // The checksum would keep the fuzzer from the decoders, so its input is framed properly too.
 func FuzzReply(f *testing.F) {
-	f.Add(byte(kindBeat), sampleReply())
+	f.Add(byte(kindHeartbeat), sampleReply())
 	f.Add(byte(kindSeries), appendSeries(nil, oddSeries(rand.New(rand.NewPCG(2, 0)), 60)))
-	f.Add(byte(kindNote), []byte(`{"Text":"a","Detail":"b","Start":99}`))
+	f.Add(byte(kindAnnotation), []byte(`{"Text":"a","Detail":"b","Start":99}`))
 	f.Add(byte(kindFailure), []byte(`{"Refusal":{"Reason":"overloaded"}}`))
 	f.Fuzz(func(t *testing.T, k byte, payload []byte) {
 		_, _ = parse(payload, asked)
@@ -151,7 +151,7 @@ func FuzzReply(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, n := range r.notes {
+		for _, n := range r.annos {
 			n.SetQuery("up")
 			_ = n.Error()
 		}

@@ -6,7 +6,7 @@
 //
 // The checksum is the CRC-32C of the request and of every kind, length and payload so far. So a
 // frame that is damaged, missing, or meant for another request fails it. Only a reply that reaches
-// its end frame counts. While an owner queues or computes it sends beats, which is how the client
+// its end frame counts. While an owner queues or computes it sends heartbeats, which is how the client
 // tells a busy owner from a frozen one.
 //
 // The client takes a whole reply in, still compressed, before anyone reads from it. So it can turn to
@@ -24,12 +24,12 @@ import (
 type kind byte
 
 const (
-	kindBeat    kind = iota // no payload
-	kindSeries              // see appendSeries
-	kindText                // a label name or value
-	kindNote                // a note, as JSON
-	kindEnd                 // no payload
-	kindFailure             // a failure, as JSON; it also ends the reply
+	kindHeartbeat  kind = iota // no payload
+	kindSeries                 // see appendSeries
+	kindText                   // a label name or value
+	kindAnnotation             // a note, as JSON
+	kindEnd                    // no payload
+	kindFailure                // a failure, as JSON; it also ends the reply
 )
 
 const (

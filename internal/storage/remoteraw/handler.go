@@ -74,16 +74,16 @@ func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWrite
 	if err != nil {
 		return err
 	}
-	m, notes, err := s.Evaluate(ctx, shard.Evaluation{
+	m, annos, err := s.Evaluate(ctx, shard.Evaluation{
 		Position: req.Position, Through: req.Through, Expr: expr, Condense: req.Condense, EverySample: req.EverySample,
 		Grid: req.Grid, Lookback: req.Lookback, MaxSamples: req.MaxSamples,
 	})
 	for i := 0; i < len(m) && err == nil; i++ {
 		err = out.sendSeries(m[i])
 	}
-	for _, annotation := range notes {
+	for _, anno := range annos {
 		if err == nil {
-			err = out.sendJSON(kindNote, newNote(annotation, text))
+			err = out.sendJSON(kindAnnotation, newAnnotation(anno, text))
 		}
 	}
 	return err

@@ -166,8 +166,8 @@ func TestARemoteEvaluationIsTheLocalOne(t *testing.T) {
 		if i%2 == 0 {
 			e.Position, e.Lookback, e.Grid = earlier, time.Minute, querytest.At(start+100_000)
 		}
-		want, wantNotes, wantErr := s.Evaluate(t.Context(), e)
-		got, notes, err := c.Evaluate(t.Context(), 0, e)
+		want, wantAnnotations, wantErr := s.Evaluate(t.Context(), e)
+		got, annos, err := c.Evaluate(t.Context(), 0, e)
 		if (err == nil) != (wantErr == nil) {
 			t.Fatalf("%s: %v, want %v", text, err, wantErr)
 		}
@@ -175,12 +175,12 @@ func TestARemoteEvaluationIsTheLocalOne(t *testing.T) {
 		if wrong := n.Differences(wanted, 0); len(wrong) > 0 {
 			t.Fatalf("%s: %s", text, n.Describe(wanted, wrong[0]))
 		}
-		warnings, infos := notes.AsStrings(text, 0, 0)
-		wantWarnings, wantInfos := wantNotes.AsStrings(text, 0, 0)
+		warnings, infos := annos.AsStrings(text, 0, 0)
+		wantWarnings, wantInfos := wantAnnotations.AsStrings(text, 0, 0)
 		if !sameSet(warnings, wantWarnings) || !sameSet(infos, wantInfos) {
 			t.Fatalf("%s: annotations %q %q, want %q %q", text, warnings, infos, wantWarnings, wantInfos)
 		}
-		answered, remarked = answered+min(1, len(want)), remarked+min(1, len(wantNotes))
+		answered, remarked = answered+min(1, len(want)), remarked+min(1, len(wantAnnotations))
 	}
 	if answered < 200 || remarked < 20 {
 		t.Errorf("only %d had a result, and %d an annotation", answered, remarked)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	beatEvery = 100 * time.Millisecond
+	heartbeatEvery = 100 * time.Millisecond
 	// writeSize is how much an owner gathers before it writes.
 	writeSize = 64 << 10
 	// writeTimeout is how long a frozen client can keep an owner's slot.
@@ -23,17 +23,17 @@ const (
 	frameOverhead = 64
 )
 
-// A replyWriter sends frames, and beats in between.
+// A replyWriter sends frames, and heartbeats in between.
 type replyWriter struct {
 	series []byte // scratch space
 
-	mu      sync.Mutex // guards the rest
-	w       http.ResponseWriter
-	sum     checksum
-	pending []byte
-	err     error // of the first write that failed
-	beat    *time.Timer
-	stopped bool
+	mu        sync.Mutex // guards the rest
+	w         http.ResponseWriter
+	sum       checksum
+	pending   []byte
+	err       error // of the first write that failed
+	heartbeat *time.Timer
+	stopped   bool
 }
 
 func startReply(w http.ResponseWriter, request []byte) *replyWriter {
@@ -42,21 +42,21 @@ func startReply(w http.ResponseWriter, request []byte) *replyWriter {
 	out.sum.add(request)
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	out.beat = time.AfterFunc(beatEvery, out.sendBeat)
+	out.heartbeat = time.AfterFunc(heartbeatEvery, out.sendHeartbeat)
 	return out
 }
 
-func (out *replyWriter) sendBeat() {
+func (out *replyWriter) sendHeartbeat() {
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	if out.stopped {
 		return
 	}
-	out.pending = out.sum.appendFrame(out.pending, kindBeat, nil)
+	out.pending = out.sum.appendFrame(out.pending, kindHeartbeat, nil)
 	out.write()
 	if out.err == nil {
 		out.err = http.NewResponseController(out.w).Flush()
-		out.beat.Reset(beatEvery)
+		out.heartbeat.Reset(heartbeatEvery)
 	}
 }
 
@@ -65,7 +65,7 @@ func (out *replyWriter) stop() {
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	out.stopped = true
-	out.beat.Stop()
+	out.heartbeat.Stop()
 	out.write()
 }
 
@@ -103,7 +103,7 @@ func (out *replyWriter) sendJSON(k kind, v any) error {
 type reply struct {
 	series []*packedSeries
 	texts  []string
-	notes  []*note
+	annos  []*annotation
 }
 
 // readReply returns a whole reply, or the owner's error, or its own.
@@ -118,7 +118,7 @@ func readReply(body io.Reader, request []byte, room *room) (*reply, error) {
 		k, payload, err := sum.readFrame(buffered)
 		if err == nil && k == kindEnd {
 			return &r, nil
-		} else if err == nil && k != kindBeat {
+		} else if err == nil && k != kindHeartbeat {
 			err = cmp.Or(r.add(k, payload, &builder), room.take(len(payload)+frameOverhead))
 		}
 		if err != nil {
@@ -136,9 +136,9 @@ func (r *reply) add(k kind, payload []byte, builder *labels.ScratchBuilder) erro
 	case kindText:
 		r.texts = append(r.texts, string(payload))
 		return nil
-	case kindNote:
-		n := new(note)
-		r.notes = append(r.notes, n)
+	case kindAnnotation:
+		n := new(annotation)
+		r.annos = append(r.annos, n)
 		return json.Unmarshal(payload, n)
 	case kindFailure:
 		if f := new(failure); json.Unmarshal(payload, f) == nil {

@@ -17,7 +17,7 @@ const (
 	// maxAbsences bounds a producer's closed absences, and maxNoted those that are open, or that one
 	// batch adds. Beyond them the most alike are merged, which names more and never less.
 	maxAbsences, maxNoted = 128, 32
-	maxOutlinedMetrics    = 1024
+	maxUnlistedMetrics    = 1024
 )
 
 // A Cause says why samples are missing. Of several, a certificate gives the first in this order.
@@ -34,17 +34,17 @@ const (
 
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.
 type Absence struct {
-	extent
+	absenceSpan
 	series   seriesSet
-	unlisted *outline // of further series, which the catalog has forgotten or never took
+	unlisted *unlistedSeries // of further series, which the catalog has forgotten or never took
 
 	// These are worked out when first asked for.
 	common  atomic.Pointer[labels.Labels]
 	endless atomic.Pointer[Absence] // see Catalog.refusedAt
 }
 
-// An extent is all of an absence but its series.
-type extent struct {
+// An absenceSpan is all of an absence but its series.
+type absenceSpan struct {
 	Cause      Cause
 	batch.Span       // the steps at which a sample is missing. To is batch.Forever while it is open
 	interval   int64 // how far one sample that turns up makes it good; 0 if none can
@@ -52,10 +52,10 @@ type extent struct {
 }
 
 // Open reports whether the series are still missing.
-func (e extent) Open() bool { return e.To == batch.Forever }
+func (e absenceSpan) Open() bool { return e.To == batch.Forever }
 
 // counted returns the times at which it counts against coverage.
-func (e extent) counted(down int64) batch.Span {
+func (e absenceSpan) counted(down int64) batch.Span {
 	since := e.From
 	if e.Cause == Overdue { // Being down is counted from the last sample.
 		since -= shortOf(0, e.interval)
@@ -67,14 +67,14 @@ func (e extent) counted(down int64) batch.Span {
 	return batch.Span{From: e.From, To: to}
 }
 
-func (e extent) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
+func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
-func (e extent) hull(o extent) extent {
-	return extent{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed}
+func (e absenceSpan) hull(o absenceSpan) absenceSpan {
+	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.
-func (e extent) distance(o extent, clock int64) float64 {
+func (e absenceSpan) distance(o absenceSpan, clock int64) float64 {
 	if e.Cause != o.Cause {
 		return math.MaxFloat64
 	}
@@ -83,42 +83,42 @@ func (e extent) distance(o extent, clock int64) float64 {
 }
 
 func (a *Absence) merge(o *Absence) *Absence {
-	return &Absence{extent: a.hull(o.extent), series: a.series.union(o.series), unlisted: a.unlisted.union(o.unlisted)}
+	return &Absence{absenceSpan: a.hull(o.absenceSpan), series: a.series.union(o.series), unlisted: a.unlisted.union(o.unlisted)}
 }
 
 func (a *Absence) equal(o *Absence) bool {
-	return a == o || a.extent == o.extent && slices.Equal(a.series, o.series) && a.unlisted.equal(o.unlisted)
+	return a == o || a.absenceSpan == o.absenceSpan && slices.Equal(a.series, o.series) && a.unlisted.equal(o.unlisted)
 }
 
-// notes gathers series into absences that nobody else has seen yet.
-type notes []*Absence
+// absenceBuilder gathers series into absences that nobody else has seen yet.
+type absenceBuilder []*Absence
 
-func (n *notes) add(e extent, series int32) {
+func (n *absenceBuilder) add(e absenceSpan, series int32) {
 	if e.From < e.To {
 		n.find(e).series.add(series)
 	}
 }
 
-func (n *notes) find(e extent) *Absence {
+func (n *absenceBuilder) find(e absenceSpan) *Absence {
 	var nearest *Absence
 	for _, a := range slices.Backward(*n) {
-		if a.extent == e {
+		if a.absenceSpan == e {
 			return a
 		} else if a.Cause == e.Cause && (nearest == nil || a.distance(e, 0) < nearest.distance(e, 0)) {
 			nearest = a
 		}
 	}
 	if nearest == nil || len(*n) < maxNoted {
-		*n = append(*n, &Absence{extent: e})
+		*n = append(*n, &Absence{absenceSpan: e})
 		return (*n)[len(*n)-1]
 	}
-	nearest.extent = nearest.hull(e)
+	nearest.absenceSpan = nearest.hull(e)
 	return nearest
 }
 
 // missing is the extent that starts where a series' samples stop.
-func (s *series) missing(cause Cause, to int64) extent {
-	e := extent{Cause: cause, Span: batch.Span{From: shortOf(s.last, s.interval()), To: to}, interval: s.interval()}
+func (s *series) missing(cause Cause, to int64) absenceSpan {
+	e := absenceSpan{Cause: cause, Span: batch.Span{From: shortOf(s.last, s.interval()), To: to}, interval: s.interval()}
 	if s.has(stale) {
 		e.From = s.last - 1
 	} else if usual := s.usual(0); cause == Overdue && usual < e.interval {
@@ -140,11 +140,11 @@ func (s *series) missing(cause Cause, to int64) extent {
 func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds() }
 
 // openAbsences are not kept, since they follow from the series.
-func (p *Producer) openAbsences() (open notes) {
+func (p *Producer) openAbsences() (open absenceBuilder) {
 	for i := range p.series {
 		switch s := &p.series[i]; s.status {
 		case delayed: // Progress says how far they have come, so that this need not change with each sample.
-			open.add(extent{Cause: Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, int32(i))
+			open.add(absenceSpan{Cause: Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, int32(i))
 		case overdue:
 			open.add(s.missing(Overdue, batch.Forever), int32(i))
 		case failing:
@@ -162,7 +162,7 @@ func (r *Roster) record(p *Producer) {
 	all := slices.Clone(p.absences) // Readers hold the old list.
 	for _, a := range r.noted {
 		i := slices.IndexFunc(all, func(o *Absence) bool {
-			return o.extent == a.extent || o.Cause == Limited && a.Cause == Limited && o.overlaps(a.Span)
+			return o.absenceSpan == a.absenceSpan || o.Cause == Limited && a.Cause == Limited && o.overlaps(a.Span)
 		})
 		if i >= 0 {
 			all[i] = all[i].merge(a)
@@ -183,7 +183,7 @@ func mostAlike(all []*Absence, clock int64) (first, second int) {
 	least := math.Inf(1)
 	for i, a := range all {
 		for j := i + 1; j < len(all); j++ {
-			if d := a.distance(all[j].extent, clock); d < least {
+			if d := a.distance(all[j].absenceSpan, clock); d < least {
 				least, first, second = d, i, j
 			}
 		}
@@ -217,11 +217,11 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 			for end < len(samples) && samples[end].Series == i {
 				end++
 			}
-			if !a.series.has(i) || !r.noted.addRest(p.timed(a.extent, i), samples[first:end]) {
+			if !a.series.has(i) || !r.noted.addRest(p.timed(a.absenceSpan, i), samples[first:end]) {
 				continue
 			}
 			if rest == a {
-				rest, changed = &Absence{extent: a.extent, series: slices.Clone(a.series), unlisted: a.unlisted}, true
+				rest, changed = &Absence{absenceSpan: a.absenceSpan, series: slices.Clone(a.series), unlisted: a.unlisted}, true
 			}
 			rest.series.remove(i)
 		}
@@ -236,7 +236,7 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 }
 
 // timed gives a gap that followed a series' first sample the interval that has since come to be known.
-func (p *Producer) timed(e extent, i int32) extent {
+func (p *Producer) timed(e absenceSpan, i int32) absenceSpan {
 	if !e.untimed || e.Cause != Gap {
 		return e
 	}
@@ -249,7 +249,7 @@ func (p *Producer) timed(e extent, i int32) extent {
 }
 
 // addRest notes what one series' samples leave of an extent, if any of them is in it.
-func (n *notes) addRest(e extent, samples []Sample) (touched bool) {
+func (n *absenceBuilder) addRest(e absenceSpan, samples []Sample) (touched bool) {
 	if e.untimed { // The sample may simply be the second.
 		i := slices.IndexFunc(samples, func(s Sample) bool { return s.T > e.From && s.T <= e.To })
 		if i >= 0 && samples[i].T-e.From > firstInterval*3/2 {
@@ -319,14 +319,14 @@ func (s seriesSet) all(yield func(int32) bool) {
 	}
 }
 
-// An outline stands for series that are not listed one by one. Any selector that it does not rule out may match them.
-type outline struct {
+// An unlistedSeries stands for series that are not listed one by one. Any selector that it does not rule out may match them.
+type unlistedSeries struct {
 	common  labels.Labels
 	metrics []uint32 // hashes of their names, in order; nil if there are too many
 }
 
-// include widens an outline that nobody else has seen yet. It may be nil.
-func (o *outline) include(l labels.Labels) *outline {
+// include widens unlisted series that nobody else has seen yet. It may be nil.
+func (o *unlistedSeries) include(l labels.Labels) *unlistedSeries {
 	metric := metricHash(l.Get(model.MetricNameLabel))
 	if o == nil { // A series may have been refused for the very size of a label.
 		b := labels.NewBuilder(l)
@@ -335,10 +335,10 @@ func (o *outline) include(l labels.Labels) *outline {
 				b.Del(one.Name)
 			}
 		})
-		return &outline{b.Labels(), []uint32{metric}}
+		return &unlistedSeries{b.Labels(), []uint32{metric}}
 	}
 	o.common = intersect(o.common, l)
-	if i, known := slices.BinarySearch(o.metrics, metric); len(o.metrics) == maxOutlinedMetrics && !known {
+	if i, known := slices.BinarySearch(o.metrics, metric); len(o.metrics) == maxUnlistedMetrics && !known {
 		o.metrics = nil
 	} else if o.metrics != nil && !known {
 		o.metrics = slices.Insert(o.metrics, i, metric)
@@ -346,18 +346,18 @@ func (o *outline) include(l labels.Labels) *outline {
 	return o
 }
 
-func (o *outline) union(other *outline) *outline {
+func (o *unlistedSeries) union(other *unlistedSeries) *unlistedSeries {
 	if o == nil || other == nil {
 		return cmp.Or(o, other)
 	}
 	metrics := slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.metrics, other.metrics))))
-	if o.metrics == nil || other.metrics == nil || len(metrics) > maxOutlinedMetrics {
+	if o.metrics == nil || other.metrics == nil || len(metrics) > maxUnlistedMetrics {
 		metrics = nil
 	}
-	return &outline{intersect(o.common, other.common), metrics}
+	return &unlistedSeries{intersect(o.common, other.common), metrics}
 }
 
-func (o *outline) equal(other *outline) bool {
+func (o *unlistedSeries) equal(other *unlistedSeries) bool {
 	return o == other || o != nil && other != nil && labels.Equal(o.common, other.common) && slices.Equal(o.metrics, other.metrics)
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // An Absentee is a producer that could match a query but is not complete for it. One that is shared by
-// many readings is called its line, and never changes.
+// many completeness reports never changes.
 type Absentee struct {
 	*Catalog
 	head    idHead
@@ -24,15 +24,15 @@ type Absentee struct {
 	// Gone is the time after which it counts neither for nor against. It is batch.Forever unless the whole producer is silent.
 	Gone int64
 
-	// Outlined says that no series in its catalog is selected, but only some that it lacks. It is then no member of its roll.
-	Outlined bool
+	// OnlyUnlisted says that no series in its catalog is selected, but only some that it lacks. It is then no member of its producer list.
+	OnlyUnlisted bool
 
 	producer         int32
 	clock, retired   int64
 	waited, repaired bool
 
 	// What follows from Missing.
-	reach   reach
+	latest  latestAbsence
 	always  bool // every answer names it
 	partial bool // it has an Absence
 	delayed bool
@@ -59,14 +59,14 @@ func byID(a, b *Absentee) int {
 	return strings.Compare(a.ID, b.ID)
 }
 
-// A reach is the one of a line's absences that ends last, which mostly settles whether a query is concerned.
-type reach struct {
+// A latestAbsence is the one of an absentee's absences that ends last, which mostly settles whether a query is concerned.
+type latestAbsence struct {
 	batch.Span
 	last int64 // see lastConcerned
 }
 
-// lineOf returns nil for a producer that is waited for and has never lacked anything.
-func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
+// absenteeOf returns nil for a producer that is waited for and has never lacked anything.
+func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 	if p.waited && len(c.absences) == 0 {
 		return nil
 	}
@@ -87,7 +87,7 @@ func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
 		}
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 	}
-	return a.line()
+	return a.shared()
 }
 
 // refusedAt is for a producer that fell silent at a time. The series that were being refused then are missing
@@ -95,7 +95,7 @@ func lineOf(producer int, c *Catalog, p *Progress) *Absentee {
 func (c *Catalog) refusedAt(silent int64) (missing []Missing) {
 	for _, a := range c.absences {
 		if a.Cause == Limited && a.unlisted != nil && a.To > silent {
-			a.endless.CompareAndSwap(nil, &Absence{extent: extent{Cause: Limited, Span: batch.Span{From: a.From, To: batch.Forever}}, unlisted: a.unlisted})
+			a.endless.CompareAndSwap(nil, &Absence{absenceSpan: absenceSpan{Cause: Limited, Span: batch.Span{From: a.From, To: batch.Forever}}, unlisted: a.unlisted})
 			since := a.endless.Load()
 			missing = append(missing, Missing{since.counted(c.times.Down.Milliseconds()), since})
 		}
@@ -103,22 +103,22 @@ func (c *Catalog) refusedAt(silent int64) (missing []Missing) {
 	return missing
 }
 
-// line returns a copy that is fit for a roll.
-func (a Absentee) line() *Absentee {
-	a.head, a.reach = headOf(a.ID), reach{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}
+// shared returns a copy that is fit for a producer list.
+func (a Absentee) shared() *Absentee {
+	a.head, a.latest = headOf(a.ID), latestAbsence{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}
 	a.always, a.partial, a.delayed = false, false, false
 	for _, m := range a.Missing {
 		a.partial, a.delayed = a.partial || m.Of != nil, a.delayed || m.Of != nil && m.Of.Cause == Delayed
 		if m.absent() {
-			a.always, a.reach = true, reach{batch.Span{From: math.MinInt64, To: math.MaxInt64}, math.MaxInt64}
-		} else if m.Of.To > a.reach.To {
-			a.reach = reach{m.Of.Span, a.lastConcerned(m)}
+			a.always, a.latest = true, latestAbsence{batch.Span{From: math.MinInt64, To: math.MaxInt64}, math.MaxInt64}
+		} else if m.Of.To > a.latest.To {
+			a.latest = latestAbsence{m.Of.Span, a.lastConcerned(m)}
 		}
 	}
 	return &a
 }
 
-// keeping returns the line itself if it loses nothing, and nil if nothing is left to say.
+// keeping returns the absentee itself if it loses nothing, and nil if nothing is left to say.
 func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
 	drop := func(m Missing) bool { return !keep(m) }
 	if !slices.ContainsFunc(a.Missing, drop) {
@@ -128,7 +128,7 @@ func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
 	if less.Missing = slices.DeleteFunc(slices.Clone(a.Missing), drop); len(less.Missing) == 0 && a.State != Retired {
 		return nil
 	}
-	return less.line()
+	return less.shared()
 }
 
 // lastConcerned is the latest time at which a query can begin to evaluate, and still be concerned by an absence.

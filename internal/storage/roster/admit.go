@@ -187,7 +187,7 @@ func (r *Roster) advance(in *Intake) {
 		p.foreign = max(p.foreign, lost.To)
 		p.eachOf(in.number, func(i int32, s *series) {
 			if s.status != ended || s.last > lost.From {
-				r.noted.add(extent{Cause: Gap, Span: lost}, i)
+				r.noted.add(absenceSpan{Cause: Gap, Span: lost}, i)
 			}
 		})
 	}

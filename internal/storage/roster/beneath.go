@@ -24,7 +24,7 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 			}
 			// History may have been scraped at another interval than the series is now.
 			interval := cmp.Or(medianGap(samples[from:to]), s.usual(p.interval), firstInterval)
-			r.noted.addRest(extent{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
+			r.noted.addRest(absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
 		}
 		s.first = oldest.T
 	}

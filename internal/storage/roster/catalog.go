@@ -47,8 +47,8 @@ func (c *Catalog) follow(old *Catalog) bool {
 		return false
 	}
 	c.base, c.names, c.entries = old.Base(), old.names, old.entries
-	outlines := func(a *Absence) bool { return a.unlisted != nil }
-	return !slices.ContainsFunc(c.absences, outlines) && !slices.ContainsFunc(old.absences, outlines)
+	allUnlisted := func(a *Absence) bool { return a.unlisted != nil }
+	return !slices.ContainsFunc(c.absences, allUnlisted) && !slices.ContainsFunc(old.absences, allUnlisted)
 }
 
 // Names returns the labels of all the series.

@@ -42,8 +42,8 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(int64(r.limits.Wait))
 	e.PutVarint64(int64(r.limits.Keep))
 	e.PutUvarintStr(r.limits.ByLabel)
-	e.PutVarint64(r.pressedUntil[Tight])
-	e.PutVarint64(r.pressedUntil[Full])
+	e.PutVarint64(r.pressedUntil[PressureHigh])
+	e.PutVarint64(r.pressedUntil[PressureCritical])
 	e.PutUvarint64(r.epochFloor)
 	e.PutUvarint(len(r.metadata))
 	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
@@ -139,7 +139,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	limits.MaxSeries = d.Uvarint()
 	if format == checkpointFormat {
 		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
-		r.pressedUntil[Tight], r.pressedUntil[Full] = d.Varint64(), d.Varint64()
+		r.pressedUntil[PressureHigh], r.pressedUntil[PressureCritical] = d.Varint64(), d.Varint64()
 		r.epochFloor, readNames, decode = d.Uvarint64(), d.names, r.decodeProducer
 	}
 	r.setLimits(limits)
@@ -241,7 +241,7 @@ func (r *Roster) decodeOldProducer(p *Producer, names []labels.Labels, d *codec.
 		p.addSeries(l, s)
 	}
 	for range d.Count() {
-		gap := extent{Cause: Gap, Span: batch.Span{From: d.Varint64(), To: d.Varint64()}}
+		gap := absenceSpan{Cause: Gap, Span: batch.Span{From: d.Varint64(), To: d.Varint64()}}
 		for i := range names {
 			r.noted.add(gap, int32(i))
 		}

@@ -26,7 +26,7 @@ func exercise(r *Roster, now int64) {
 		r.Publish()
 	}
 	scope := NewScope([]Selector{NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")})})
-	_, _ = r.Read(scope, r.Position()-1, Demand{Reads: batch.Span{From: 0, To: now}}, new(Reading)) // It may have expired.
+	_, _ = r.Read(scope, r.Position()-1, Demand{Reads: batch.Span{From: 0, To: now}}, new(Completeness)) // It may have expired.
 	scope.Size(r)
 	for _, m := range r.Members(nil) {
 		_ = m.State.String()

@@ -137,12 +137,12 @@ func readAbsences(d *codec.Decoder, known []*Absence, series int) (all []*Absenc
 
 func readAbsence(d *codec.Decoder) *Absence {
 	head := d.Byte()
-	a := &Absence{extent: extent{Cause(head >> 2), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0}}
+	a := &Absence{absenceSpan: absenceSpan{Cause(head >> 2), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0}}
 	for range d.Count() {
 		a.series = append(a.series, d.Uvarint64())
 	}
 	if head&1 != 0 {
-		a.unlisted = &outline{common: readLabels(d)}
+		a.unlisted = &unlistedSeries{common: readLabels(d)}
 		for range d.Count() {
 			a.unlisted.metrics = append(a.unlisted.metrics, d.Uvarint32())
 		}

@@ -68,7 +68,7 @@ func (r *Roster) elect(in *Intake) {
 		return s.T <= p.handover // It may be from another replica's time.
 	})
 	crowded := len(p.held) > leastHeld+heldPerSeries*len(p.series)
-	e := election{Producer: p, rhythms: p.heldRhythms()}
+	e := election{Producer: p, intervals: p.heldIntervals()}
 	if p.leader == 0 || slices.ContainsFunc(p.held, func(h heldSample) bool {
 		due, needed := e.weigh(h)
 		return h.replica == replica && (needed == neededNow || needed == neededWhenLate && (crowded || r.late(p, due)))
@@ -94,14 +94,14 @@ func (r *Roster) elect(in *Intake) {
 // An election weighs a producer's held samples.
 type election struct {
 	*Producer
-	rhythms map[replicaSeries]rhythm
+	intervals map[replicaSeries]intervalEstimate
 }
 
 type need uint8
 
 const (
-	notNeeded      need = iota // its series has a sample for its turn
-	undecided                  // its series' interval is not known, so it may be the same turn's
+	notNeeded      need = iota // its series has a sample for its scrape
+	undecided                  // its series' interval is not known, so it may be the same scrape's
 	neededWhenLate             // it would be the series' next
 	neededNow                  // the series has ended for its replica, and goes on for this one
 )
@@ -109,17 +109,17 @@ const (
 // weigh also says from when to count the sample's series as late.
 func (e election) weigh(h heldSample) (due int64, _ need) {
 	s := &e.series[h.Series]
-	own, shown := s.ownInterval(), e.rhythms[replicaSeries{h.replica, h.Series}].gap
+	own, shown := s.ownInterval(), e.intervals[replicaSeries{h.replica, h.Series}].gap
 	interval := min(cmp.Or(own, shown), cmp.Or(shown, own))
-	sameTurn := h.T <= s.last+interval/2
+	sameScrape := h.T <= s.last+interval/2
 	switch {
 	case h.T <= s.last, s.flags&stale != 0 && h.isMarker():
 		return 0, notNeeded
 	case s.flags&stale != 0:
 		return s.last, neededNow
-	case interval == 0, sameTurn && shown == 0 && own > maxInterval: // That may have been a pause.
+	case interval == 0, sameScrape && shown == 0 && own > maxInterval: // That may have been a pause.
 		return h.T + maxGap, undecided
-	case sameTurn:
+	case sameScrape:
 		return 0, notNeeded
 	}
 	return s.last + interval + s.delay.millis(), neededWhenLate
@@ -139,25 +139,25 @@ type replicaSeries struct {
 	series  int32
 }
 
-type rhythm struct{ last, gap int64 }
+type intervalEstimate struct{ last, gap int64 }
 
-// heldRhythms finds the intervals that the held samples show, for the series that cannot be sure of their own.
-func (p *Producer) heldRhythms() (rhythms map[replicaSeries]rhythm) {
+// heldIntervals finds the intervals that the held samples show, for the series that cannot be sure of their own.
+func (p *Producer) heldIntervals() (intervals map[replicaSeries]intervalEstimate) {
 	for _, h := range p.held {
 		if own := p.series[h.Series].ownInterval(); own != 0 && own <= maxInterval {
 			continue
 		}
-		if rhythms == nil {
-			rhythms = map[replicaSeries]rhythm{}
+		if intervals == nil {
+			intervals = map[replicaSeries]intervalEstimate{}
 		}
 		key := replicaSeries{h.replica, h.Series}
-		if before, ok := rhythms[key]; !ok {
-			rhythms[key] = rhythm{last: h.T}
+		if before, ok := intervals[key]; !ok {
+			intervals[key] = intervalEstimate{last: h.T}
 		} else if h.T > before.last {
-			rhythms[key] = rhythm{last: h.T, gap: min(h.T-before.last, cmp.Or(before.gap, maxGap))}
+			intervals[key] = intervalEstimate{last: h.T, gap: min(h.T-before.last, cmp.Or(before.gap, maxGap))}
 		}
 	}
-	return rhythms
+	return intervals
 }
 
 // renumberHeld follows the series from their old positions in names to their present ones.

@@ -314,7 +314,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		}
 		// A collector that has changed its schedule around a restore may have taken the lost samples at any time.
 		if restored := int64(r.epochFloor); s.last < restored && b.Kind != batch.Push && s.status != ended && !s.keepsTime(gap) {
-			r.noted.add(extent{Cause: Gap, Span: batch.Span{From: s.last, To: min(sample.T-1, restored)}}, sample.Series)
+			r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.last, To: min(sample.T-1, restored)}}, sample.Series)
 		}
 		switch {
 		case s.replica != b.HAReplica:
@@ -375,7 +375,7 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 	case s.status == ended:
 		for _, a := range p.absences { // It had not ended after all, so later steps' windows lack that time too.
 			if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {
-				r.noted.add(extent{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)
+				r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)
 			}
 		}
 	case s.has(stale):

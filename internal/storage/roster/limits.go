@@ -45,9 +45,9 @@ type Pressure uint8
 
 // The pressures.
 const (
-	Roomy Pressure = iota
-	Tight          // ended series are forgotten early
-	Full           // and new ones are refused
+	PressureNone     Pressure = iota
+	PressureHigh              // ended series are forgotten early
+	PressureCritical          // and new ones are refused
 )
 
 // pressureLife is how long one tick's pressure lasts.
@@ -151,7 +151,7 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 	switch {
 	case l.ByteSize() > maxSeriesBytes:
 		return fmt.Sprintf("its labels take more than %d KiB", maxSeriesBytes>>10)
-	case r.under(Full):
+	case r.under(PressureCritical):
 		return "a server's memory is full, so no new series are taken; raise --memory, add servers or drop series"
 	case p.active-ending >= r.limits.MaxSeries:
 		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)

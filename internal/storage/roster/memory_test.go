@@ -50,7 +50,7 @@ func minute(r *Roster, pressure Pressure, host, pod string) {
 }
 
 func TestUnderPressureChurnLevelsOff(t *testing.T) {
-	for pressure, want := range map[Pressure][2]int{Roomy: {91, 91}, Tight: {15, 30}} {
+	for pressure, want := range map[Pressure][2]int{PressureNone: {91, 91}, PressureHigh: {15, 30}} {
 		r := New("instance")
 		for pod := range 90 {
 			minute(r, pressure, "a", fmt.Sprint(pod))
@@ -67,17 +67,17 @@ func TestUnderPressureChurnLevelsOff(t *testing.T) {
 
 func TestAFullServerRefusesOnlyNewSeriesAndSaysSo(t *testing.T) {
 	r := New("instance")
-	minute(r, Roomy, "a", "old")
-	minute(r, Full, "a", "new")
+	minute(r, PressureNone, "a", "old")
+	minute(r, PressureCritical, "a", "new")
 	restored, err := Restore("instance", r.Checkpoint())
-	if err != nil || !restored.under(Full) {
+	if err != nil || !restored.under(PressureCritical) {
 		t.Errorf("a replica that restarts forgets the pressure: %v", err)
 	}
 	p := r.producers[0]
 	if limited := func(a *Absence) bool { return a.Cause == Limited }; len(p.series) != 2 || p.through != r.clock || !slices.ContainsFunc(p.absences, limited) {
 		t.Errorf("it has %d series, samples until %d ms ago, and absences %v", len(p.series), r.clock-p.through, p.absences)
 	}
-	minute(r, Roomy, "a", "new")
+	minute(r, PressureNone, "a", "new")
 	if len(p.series) != 3 {
 		t.Error("the new series is still refused")
 	}
@@ -112,7 +112,7 @@ func TestASampleIsSavedByItsLabelsOnceItsReferenceHasLapsed(t *testing.T) {
 func TestAProducerThatHasLeftKeepsNoPast(t *testing.T) {
 	r := New("instance")
 	for host := range 40 {
-		minute(r, Roomy, fmt.Sprint(host), "p")
+		minute(r, PressureNone, fmt.Sprint(host), "p")
 	}
 	if p := r.producers[0]; p.history.entries != nil || len(p.undos) > 0 {
 		t.Errorf("it has %d bytes of history and %d old catalogs", len(p.history.entries), len(p.undos))

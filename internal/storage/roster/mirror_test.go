@@ -55,7 +55,7 @@ func randomMatchers(rng *rand.Rand) (matchers []*labels.Matcher) {
 
 // describe gives all that a query can learn from a roster at a position.
 func describe(r *Roster, s Selector, position uint64) (lines []string) {
-	var g Reading
+	var g Completeness
 	g.Reset()
 	scope := NewScope([]Selector{s})
 	matched, err := r.Read(scope, position, Demand{Reads: batch.Span{From: start, To: 2 * start}}, &g)

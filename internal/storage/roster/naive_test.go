@@ -6,8 +6,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A NaiveReading is the twin of a Reading. It looks at every producer each time, and keeps nothing.
-type NaiveReading struct {
+// A NaiveCompleteness is the twin of a Completeness. It looks at every producer each time, and keeps nothing.
+type NaiveCompleteness struct {
 	Watermark          int64
 	Required, Repaired int
 	Unsummarized       bool
@@ -15,7 +15,7 @@ type NaiveReading struct {
 	Complete           []*Catalog
 }
 
-func (r *Roster) NaiveRead(selectors []Selector, position uint64, d Demand) (g NaiveReading) {
+func (r *Roster) NaiveRead(selectors []Selector, position uint64, d Demand) (g NaiveCompleteness) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	s := NewScope(selectors)
@@ -25,7 +25,7 @@ func (r *Roster) NaiveRead(selectors []Selector, position uint64, d Demand) (g N
 		p := &r.published[i]
 		if progress, ok := p.at(position); ok {
 			c := p.catalogAt(position)
-			if series, _, outlined := s.match(c); series > 0 || outlined {
+			if series, _, onlyUnlisted := s.match(c); series > 0 || onlyUnlisted {
 				g.add(s, c, &progress, series > 0, d, now.clock)
 			}
 		}
@@ -36,7 +36,7 @@ func (r *Roster) NaiveRead(selectors []Selector, position uint64, d Demand) (g N
 func (r *Roster) NaiveFirstRevised(selectors []Selector, after uint64) int64 {
 	first := unrevised
 	for i, p := range r.published {
-		if series, _, outlined := NewScope(selectors).match(p.catalog); series == 0 && !outlined {
+		if series, _, onlyUnlisted := NewScope(selectors).match(p.catalog); series == 0 && !onlyUnlisted {
 			continue
 		} else if after < r.unlisted {
 			return batch.Never
@@ -50,7 +50,7 @@ func (r *Roster) NaiveFirstRevised(selectors []Selector, after uint64) int64 {
 	return first
 }
 
-func (g *NaiveReading) require(p *Progress) {
+func (g *NaiveCompleteness) require(p *Progress) {
 	g.Watermark = min(g.Watermark, p.Seal)
 	g.Required++
 	if p.repaired {
@@ -59,7 +59,7 @@ func (g *NaiveReading) require(p *Progress) {
 }
 
 // add takes a producer that may lack something. matches is false if the scope has none of its catalog's series.
-func (g *NaiveReading) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand, clock int64) {
+func (g *NaiveCompleteness) add(s *Scope, c *Catalog, p *Progress, matches bool, d Demand, clock int64) {
 	a := Absentee{Catalog: c, State: Live, Through: p.Through, Delay: p.longestDelay(), Gone: batch.Forever, clock: clock, retired: batch.Forever}
 	down := c.times.Down.Milliseconds()
 	for _, one := range c.absences {
@@ -101,7 +101,7 @@ func (g *NaiveReading) add(s *Scope, c *Catalog, p *Progress, matches bool, d De
 	default:
 		g.require(p)
 	}
-	a.Outlined = !matches
+	a.OnlyUnlisted = !matches
 	if a.Missing != nil {
 		g.Absent = append(g.Absent, a)
 	} else {
@@ -110,17 +110,17 @@ func (g *NaiveReading) add(s *Scope, c *Catalog, p *Progress, matches bool, d De
 }
 
 // acquit takes a producer that lacks nothing.
-func (g *NaiveReading) acquit(a Absentee) {
-	if !a.Outlined && a.State == Retired {
+func (g *NaiveCompleteness) acquit(a Absentee) {
+	if !a.OnlyUnlisted && a.State == Retired {
 		g.Retired = append(g.Retired, a)
-	} else if !a.Outlined {
+	} else if !a.OnlyUnlisted {
 		g.Complete = append(g.Complete, a.Catalog)
 	}
 }
 
 // Narrow drops what does not concern the query after all, now that its steps are known. windows is the span
 // that its selectors' ranges cover, with no lookback, and first is the earliest time at which it evaluates one.
-func (g *NaiveReading) Narrow(windows batch.Span, first int64) {
+func (g *NaiveCompleteness) Narrow(windows batch.Span, first int64) {
 	kept := g.Absent[:0]
 	for _, a := range g.Absent {
 		a.Missing = slices.DeleteFunc(a.Missing, func(m Missing) bool {

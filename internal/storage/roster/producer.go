@@ -21,14 +21,14 @@ type Producer struct {
 	seal     int64 // summaries may hold it up to here, and answers may have covered as much
 	complete int64 // what readers see as its seal: less, while a series that was not waited for catches up
 	due      int64 // when more was to be expected
-	pace
+	arrivalStats
 	through   int64 // its newest saved sample
 	earliest  int64 // its oldest
 	heard     int64 // the log time of its last news
 	arrived   int64 // the same until it is first live, and from then on just before that
 	returned  int64 // when it last became live
 	interval  int64 // the shortest usual interval among its series
-	foreign   int64 // the newest sample that the speaker's epoch and the shard may disagree on
+	foreign   int64 // the newest sample that the collector's epoch and the shard may disagree on
 	forgotten int64 // the newest sample of any series that the roster has dropped
 
 	streams  []stream
@@ -54,14 +54,14 @@ type Producer struct {
 	recatalog    bool
 	repaired     bool
 
-	history history // published, guarded by the roster's lock, like the next three
-	turned  uint64  // the position at which its state last changed
-	undos   []catalogUndo
-	late    lateLog
+	history        history // published, guarded by the roster's lock, like the next three
+	lastTransition uint64  // the position at which its state last changed
+	undos          []catalogUndo
+	late           lateLog
 }
 
-// A pace is what a producer's last review found out about how its series arrive.
-type pace struct {
+// An arrivalStats is what a producer's last review found out about how its series arrive.
+type arrivalStats struct {
 	delay     centis // the longest usual delay of those that hold its seal
 	lateDelay centis // the same of those that are delayed,
 	lateSeal  int64  // and how far they are complete
@@ -77,7 +77,7 @@ type seriesList struct {
 
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 	return &Producer{ID: id, Index: index, names: shape.NewSet(shapes), recatalog: true, repaired: true,
-		seal: batch.Never, complete: batch.Never, due: batch.Never, missingUntil: batch.Never, pace: pace{lateSeal: batch.Forever},
+		seal: batch.Never, complete: batch.Never, due: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever},
 		through: batch.Never, earliest: batch.Forever,
 		foreign: batch.Never, forgotten: batch.Never, haState: haState{handover: batch.Never}}
 }
@@ -167,12 +167,12 @@ func (r *Roster) tidy(p *Producer) {
 
 // forget drops the series that have ended and are too old to get another sample without our noticing. A
 // producer with many labels loses them as soon as no cut or cached point can depend on them, and so does
-// everybody while memory is tight.
+// everybody while memory is short.
 func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
-	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(Tight) && p.worthForgetting(recent)
+	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(PressureHigh) && p.worthForgetting(recent)
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
-	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an outline.
+	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an absence of unlisted series.
 	if !heavy && p.state == Retired && p.complete > recent || !slices.ContainsFunc(p.series, old) {
 		return
 	}
@@ -209,9 +209,9 @@ func (p *Producer) worthForgetting(by int64) bool {
 	return 4*n >= len(p.series)
 }
 
-// renumber follows the series to their new places, and outlines those that have none.
+// renumber follows the series to their new places, and keeps those that have none as unlisted series.
 func (a *Absence) renumber(places []int32, names shape.List) *Absence {
-	moved := &Absence{extent: a.extent}
+	moved := &Absence{absenceSpan: a.absenceSpan}
 	for i := range a.series.all {
 		if places[i] >= 0 {
 			moved.series.add(places[i])

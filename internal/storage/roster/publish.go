@@ -48,14 +48,14 @@ type published struct {
 type derived struct {
 	missingUntil int64 // the end of the last of its absences
 	base         *Catalog
-	line         *Absentee
-	turnedAt     uint64 // the position of its last turn
+	absentee     *Absentee
+	transitionAt uint64 // the position of its last transition
 	revisedAt    uint64
 }
 
-// turns reports whether a producer has done anything but carry on. While it does, its seal rises, and no
-// cohort need hear of that.
-func (p *published) turns(to *published) bool {
+// transitioned reports whether a producer has done anything but carry on. While it does, its seal rises, and no
+// shared scope need hear of that.
+func (p *published) transitioned(to *published) bool {
 	if p.catalog != to.catalog || p.waited != to.waited || p.repaired != to.repaired {
 		return true
 	} else if !p.waited {
@@ -128,7 +128,7 @@ func (r *Roster) show(b *update) {
 		r.publications = r.publications[1:]
 	}
 	r.oldest = max(r.oldest, r.publications[0].position)
-	r.noteTurns(b)
+	r.noteStateChanges(b)
 	for _, item := range b.items {
 		p := item.producer
 		if p.Index == len(r.published) {
@@ -146,16 +146,16 @@ func (r *Roster) show(b *update) {
 		}
 	}
 	r.listRevisions(b.revisions)
-	r.publications[len(r.publications)-1].turns = r.turns.end()
+	r.publications[len(r.publications)-1].transitions = r.transitions.end()
 	r.changes.trim(len(r.published))
-	r.turns.trim(len(r.published))
+	r.transitions.trim(len(r.published))
 }
 
 // derive notes what has changed about a producer, for the readers that have to catch up with it.
 func (r *Roster) derive(was, now *published, position uint64) {
 	p, old := now.producer, was.catalog
 	now.derived = was.derived
-	if !was.turns(now) {
+	if !was.transitioned(now) {
 		return
 	}
 	if old != now.catalog {
@@ -170,8 +170,8 @@ func (r *Roster) derive(was, now *published, position uint64) {
 		}
 		now.missingUntil, now.base = lastMissing(now.catalog.absences), now.catalog.Base()
 	}
-	now.line, now.turnedAt = lineOf(p.Index, now.catalog, &now.Progress), position
-	r.turns.producers = append(r.turns.producers, int32(p.Index))
+	now.absentee, now.transitionAt = absenteeOf(p.Index, now.catalog, &now.Progress), position
+	r.transitions.producers = append(r.transitions.producers, int32(p.Index))
 }
 
 // expire drops what only positions before oldest would need.

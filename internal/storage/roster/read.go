@@ -24,7 +24,7 @@ const leastDelay = 5000
 
 // leaves reports whether the query does not wait for series that have a usual delay and are complete up to a time.
 func (d Demand) leaves(delay centis, seal int64) bool {
-	return seal < d.Time && delay.millis() > d.patience()
+	return seal < d.Time && delay.millis() > d.maxDelay()
 }
 
 // leavesDelayed is for series that summaries do not wait for either, and so need never make a query stale.
@@ -36,51 +36,51 @@ func (g *Progress) lateSeal() int64 { return g.Seal - int64(g.lateLag) }
 
 func (g *Progress) longestDelay() int64 { return max(g.delay, g.lateDelay).millis() }
 
-// patience is the longest usual delay that the request always waits for.
-func (d Demand) patience() int64 { return max(d.Staleness, leastDelay) }
+// maxDelay is the longest usual delay that the request always waits for.
+func (d Demand) maxDelay() int64 { return max(d.Staleness, leastDelay) }
 
-// Read adds the scope's producers, as they were at a position, to a reading. matched is false if no
+// Read adds the scope's producers, as they were at a position, to a completeness report. matched is false if no
 // saved sample that the query reads can be selected.
-func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Reading) (matched bool, err error) {
+func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (matched bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	members := s.membersAt(r, position)
-	all, clock, err := members.cohort.attend(r, position, d.patience())
+	all, clock, err := members.sharedScope.read(r, position, d.maxDelay())
 	if err != nil {
 		return false, err
 	}
-	roll := s.sift(all.roll)
+	list := s.filtered(all.list)
 	g.Watermark, g.window = min(g.Watermark, clock, all.seal), window{Span: d.Reads, first: batch.Never}
-	g.Required, g.Repaired = g.Required+all.required-roll.waived, g.Repaired+all.repaired-roll.waivedFixed
+	g.Required, g.Repaired = g.Required+all.required-list.waived, g.Repaired+all.repaired-list.waivedFixed
 
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if position < r.oldest {
 		return false, ErrExpired
 	}
-	edit := rollEdit{from: roll}
+	edit := listEdit{from: list}
 	for _, producer := range all.slow {
 		edit.replace(nil, g.judge(s, &r.published[producer], position, true, d))
 	}
-	for _, producer := range members.outlined {
+	for _, producer := range members.onlyUnlisted {
 		edit.replace(nil, g.judge(s, &r.published[producer], position, false, d))
 	}
-	g.Rolls, g.sources = append(g.Rolls, edit.done()), append(g.sources, source{r, publication{position: position, clock: clock}})
+	g.Lists, g.sources = append(g.Lists, edit.done()), append(g.sources, source{r, publication{position: position, clock: clock}})
 	g.Watermark = min(g.Watermark, r.forgottenSeal(position, d.Reads.From))
-	return s.cohort != nil || members.cohort != nil || r.forgotten > d.Reads.From, nil
+	return s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From, nil
 }
 
-// judge takes a producer whose line depends on the request, and returns that or nil. matches is false if
+// judge takes a producer whose absentee depends on the request, and returns that or nil. matches is false if
 // the scope has none of its catalog's series.
-func (g *Reading) judge(s *Scope, p *published, position uint64, matches bool, d Demand) *Absentee {
-	progress, catalog, line := p.lineAt(position)
+func (g *Completeness) judge(s *Scope, p *published, position uint64, matches bool, d Demand) *Absentee {
+	progress, catalog, absentee := p.absenteeAt(position)
 	a := Absentee{Catalog: catalog, State: Live, Gone: batch.Forever, producer: int32(p.producer.Index), retired: batch.Forever}
 	var known []Missing
-	if line != nil {
-		line = s.selected(line)
+	if absentee != nil {
+		absentee = s.selected(absentee)
 	}
-	if line != nil {
-		a, known = *line, line.Missing
+	if absentee != nil {
+		a, known = *absentee, absentee.Missing
 		a.Missing = nil
 	}
 	for _, m := range known {
@@ -107,8 +107,8 @@ func (g *Reading) judge(s *Scope, p *published, position uint64, matches bool, d
 	if len(a.Missing) == 0 && (a.State != Retired || !matches) {
 		return nil
 	}
-	a.Outlined = !matches
-	return a.line()
+	a.OnlyUnlisted = !matches
+	return a.shared()
 }
 
 // Overlaps reports whether, at a position, a producer in the scope had samples in a span, retired
@@ -164,7 +164,7 @@ func (r *Roster) IsLive(id string) bool {
 	return p != nil && p.Index < len(r.published) && r.published[p.Index].waited
 }
 
-// A Member is one line of the roster, for people.
+// A Member is one row of the roster, for people.
 type Member struct {
 	ID            string
 	Labels        labels.Labels

@@ -37,8 +37,8 @@ func describe(absent []roster.Absentee, complete []*roster.Catalog) (lines []str
 	return append(lines, ids...)
 }
 
-// The scopes last, and share cohorts, while they are read at new and old positions with all sorts of demands.
-func FuzzAReadingIsThatOfItsNaiveTwin(f *testing.F) {
+// The scopes last, and share shared scopes, while they are read at new and old positions with all sorts of demands.
+func FuzzACompletenessIsThatOfItsNaiveTwin(f *testing.F) {
 	for seed := range uint64(24) {
 		f.Add(seed)
 	}
@@ -70,7 +70,7 @@ func compare(t *testing.T, rng *rand.Rand, r *roster.Roster, q []roster.Selector
 	if position > 150 && rng.IntN(10) == 0 {
 		d.Staleness = rng.Int64N(30_000)
 	}
-	var got roster.Reading
+	var got roster.Completeness
 	got.Reset()
 	if _, err := r.Read(scope, position, d, &got); err != nil {
 		t.Fatal(err)
@@ -118,7 +118,7 @@ func TestAnOldCutDoesNotSeeAMemberWhoseSeriesWereForgottenAndCameAgain(t *testin
 	compare(t, rand.New(rand.NewPCG(1, 0)), r, q, scope, r.Position()-1, now)
 }
 
-func TestReadersShareACohortWhileTheRosterMovesOn(t *testing.T) {
+func TestReadersShareASharedScopeWhileTheRosterMovesOn(t *testing.T) {
 	fleet := rostertest.New(rand.New(rand.NewPCG(1, 0)), 1, 60)
 	r, d := fleet.Rosters[0], roster.Demand{Reads: batch.Span{From: batch.Never, To: batch.Forever}, Time: batch.Forever, Staleness: 60_000}
 	positions := make(chan uint64, 8)
@@ -129,7 +129,7 @@ func TestReadersShareACohortWhileTheRosterMovesOn(t *testing.T) {
 		for range 2 {
 			readers.Go(func() {
 				for position := range positions {
-					got := roster.Reading{Watermark: batch.Forever}
+					got := roster.Completeness{Watermark: batch.Forever}
 					_, err := r.Read(scope, position, d, &got)
 					r.FirstRevised(scope, position)
 					want := r.NaiveRead(q, position, d)

@@ -37,11 +37,11 @@ func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels, later []int6
 		interval = max(interval, in.Producer.series[s.Series].usual(0))
 	}
 	// It lasts until after the next is due, so that no step passes for complete between two refusals.
-	e := extent{Cause: Limited, Span: batch.Span{From: from, To: s.T + interval*3/2}}
+	e := absenceSpan{Cause: Limited, Span: batch.Span{From: from, To: s.T + interval*3/2}}
 	var a *Absence
 	if n := len(r.noted); n > 0 && r.noted[n-1].overlaps(e.Span) {
 		a = r.noted[n-1]
-		a.extent = a.hull(e)
+		a.absenceSpan = a.hull(e)
 	} else {
 		a = r.noted.find(e)
 	}

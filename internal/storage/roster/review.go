@@ -188,8 +188,8 @@ func (v *review) weigh(s *series) {
 // no absence of its own for the series that stopped with it, so that its catalog stays as it is.
 func (v *review) seal() {
 	p, live := v.Producer, v.state == Live
-	wasLive, patience := live && v.returned != v.now, v.limits.Wait.Milliseconds()
-	p.pace = pace{lateSeal: batch.Forever, untimed: !live}
+	wasLive, maxDelay := live && v.returned != v.now, v.limits.Wait.Milliseconds()
+	p.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: !live}
 	for i := range p.series {
 		s := &p.series[i]
 		if s.status > overdue || s.has(leftOut) {
@@ -208,7 +208,7 @@ func (v *review) seal() {
 			p.setStatus(s, overdue)
 			p.partly = p.partly || s.has(isUp)
 			continue
-		case live && s.delay.millis() > patience: // Summaries go on without it, and take its samples as revisions.
+		case live && s.delay.millis() > maxDelay: // Summaries go on without it, and take its samples as revisions.
 			p.setStatus(s, delayed)
 			p.lateSeal, p.lateDelay = min(p.lateSeal, mark), max(p.lateDelay, s.delay)
 			mark += s.delay.millis()
@@ -260,7 +260,7 @@ func (r *Roster) retire(p *Producer, at int64) {
 	for i := range p.series {
 		r.end(p, int32(i), at)
 	}
-	p.seal, p.complete, p.pace = max(p.seal, p.through), at, pace{lateSeal: batch.Forever}
+	p.seal, p.complete, p.arrivalStats = max(p.seal, p.through), at, arrivalStats{lateSeal: batch.Forever}
 	r.setState(p, Retired)
 	r.record(p)
 }

@@ -63,21 +63,21 @@ func (r *Roster) FirstRevised(s *Scope, after uint64) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refresh(r)
-	if len(s.outlined) == 0 {
-		return s.cohort.firstRevised(r, after)
+	if len(s.onlyUnlisted) == 0 {
+		return s.sharedScope.firstRevised(r, after)
 	}
-	return min(s.cohort.firstRevised(r, after), (&cohort{producers: s.outlined}).firstRevised(r, after))
+	return min(s.sharedScope.firstRevised(r, after), (&sharedScope{producers: s.onlyUnlisted}).firstRevised(r, after))
 }
 
-// revisedSince is a cohort's revisions between two positions, less each that a later one reaches back as far
+// revisedSince is a shared scope's revisions between two positions, less each that a later one reaches back as far
 // as. So the first after a position is also the earliest.
 type revisedSince struct {
 	after, through uint64
 	revisions      []Revision
 }
 
-// firstRevised is for a cohort that may be nil.
-func (c *cohort) firstRevised(r *Roster, after uint64) int64 {
+// firstRevised is for a shared scope that may be nil.
+func (c *sharedScope) firstRevised(r *Roster, after uint64) int64 {
 	if c == nil {
 		return unrevised
 	}
@@ -99,7 +99,7 @@ func (c *cohort) firstRevised(r *Roster, after uint64) int64 {
 	return unrevised
 }
 
-func (c *cohort) listRevisions(r *Roster) {
+func (c *sharedScope) listRevisions(r *Roster) {
 	known := &c.revised
 	more := r.revisionsAfter(known.through)
 	if len(more) == 0 {

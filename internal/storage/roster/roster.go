@@ -40,13 +40,13 @@ func (s State) String() string { return [...]string{"absent", "live", "retired",
 type Roster struct {
 	label        string
 	limits       Limits
-	overrides    []override // of the limits
-	noted        notes      // absences of the producer in hand
+	overrides    []override     // of the limits
+	noted        absenceBuilder // absences of the producer in hand
 	position     uint64
 	clock        int64
-	pressedUntil [Full + 1]int64 // by pressure
-	listening    int64           // timers count from here at the earliest
-	epochFloor   uint64          // the time of the last restore. Every new epoch is above it
+	pressedUntil [PressureCritical + 1]int64 // by pressure
+	listening    int64                       // timers count from here at the earliest
+	epochFloor   uint64                      // the time of the last restore. Every new epoch is above it
 	producers    []*Producer
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
@@ -64,8 +64,8 @@ type Roster struct {
 	metadata     map[string]batch.Metadata
 	published    []published // by producer
 	changes      changeLog   // of those that other selectors may now match
-	turns        changeLog   // of those that did anything but carry on
-	cohorts      cohorts
+	transitions  changeLog   // of those that did anything but carry on
+	sharedScopes sharedScopes
 	forgotten    int64 // the newest sample of any series that is in no catalog any more
 	publications []publication
 	oldest       uint64     // the first position that can still be read
@@ -80,9 +80,9 @@ type Roster struct {
 
 // A publication is the shard at a published position.
 type publication struct {
-	position uint64
-	clock    int64
-	turns    int // the end of the log of turns
+	position    uint64
+	clock       int64
+	transitions int // the end of the log of transitions
 }
 
 // New returns an empty roster. label is the producer label's name.
@@ -117,10 +117,10 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 
 // Tick adopts a server's limits. A refusing server has turned producers away, which is not their silence.
 func (r *Roster) Tick(limits Limits, refusing bool) {
-	for level := Tight; level <= min(limits.Pressure, Full); level++ {
+	for level := PressureHigh; level <= min(limits.Pressure, PressureCritical); level++ {
 		r.pressedUntil[level] = r.clock + pressureLife
 	}
-	limits.Pressure = Roomy
+	limits.Pressure = PressureNone
 	r.setLimits(limits)
 	if refusing {
 		r.listening = r.clock

@@ -47,8 +47,8 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 	}
 }
 
-// mayMatch reports whether the selector may select one of the series of an outline, which may be nil.
-func (s Selector) mayMatch(o *outline) bool {
+// mayMatch reports whether the selector may select one of some unlisted series, which may be nil.
+func (s Selector) mayMatch(o *unlistedSeries) bool {
 	if o == nil {
 		return false
 	}
@@ -148,27 +148,27 @@ func (s Selector) Active(c *Catalog, visit func(labels.Labels)) { s.Missing(c, n
 type Scope struct {
 	selectors []Selector
 
-	mu     sync.Mutex // taken before a cohort's lock
+	mu     sync.Mutex // taken before a shared scope's lock
 	roster *Roster
 	seen   int // of the roster's change log
 	members
-	series []int32 // how many of each of the cohort's are selected
-	joined uint64  // from this position on, all the members could match
-	forgot uint64  // the roster's forgotAt
-	sieve  *sieve  // nil while nobody lacks only some of its series
+	series []int32        // how many of each of the shared scope's are selected
+	joined uint64         // from this position on, all the members could match
+	forgot uint64         // the roster's forgotAt
+	filter *absenceFilter // nil while nobody lacks only some of its series
 }
 
 // members are the producers that can match.
 type members struct {
-	cohort   *cohort // those that have a series that does; nil if there are none
-	outlined []int32 // those of which only the outline of an absence can
+	sharedScope  *sharedScope // those that have a series that does; nil if there are none
+	onlyUnlisted []int32      // those of which only the unlisted series of an absence can
 }
 
 func (m members) producers() []int32 {
-	if m.cohort == nil {
+	if m.sharedScope == nil {
 		return nil
 	}
-	return m.cohort.producers
+	return m.sharedScope.producers
 }
 
 // NewScope returns a scope that is filled in when it is first read.
@@ -201,11 +201,11 @@ func (s *Scope) refresh(r *Roster) {
 func (s *Scope) rematch(r *Roster, candidates []candidate) {
 	producers, shared := s.producers(), true
 	for _, c := range candidates {
-		series, since, outlined := s.match(c.catalog)
-		if i, was := slices.BinarySearch(s.outlined, c.producer); was && !outlined {
-			s.outlined = slices.Delete(s.outlined, i, i+1)
-		} else if outlined && !was {
-			s.outlined = slices.Insert(s.outlined, i, c.producer)
+		series, since, onlyUnlisted := s.match(c.catalog)
+		if i, was := slices.BinarySearch(s.onlyUnlisted, c.producer); was && !onlyUnlisted {
+			s.onlyUnlisted = slices.Delete(s.onlyUnlisted, i, i+1)
+		} else if onlyUnlisted && !was {
+			s.onlyUnlisted = slices.Insert(s.onlyUnlisted, i, c.producer)
 		}
 		i, was := slices.BinarySearch(producers, c.producer)
 		if shared && was != (series > 0) {
@@ -222,21 +222,21 @@ func (s *Scope) rematch(r *Roster, candidates []candidate) {
 		}
 	}
 	if !shared {
-		s.cohort = r.cohorts.of(producers)
+		s.sharedScope = r.sharedScopes.of(producers)
 	}
 }
 
 // match counts the selected series, and finds the position at which the first of them came.
-func (s *Scope) match(c *Catalog) (series int32, since uint64, outlined bool) {
+func (s *Scope) match(c *Catalog) (series int32, since uint64, onlyUnlisted bool) {
 	since = math.MaxUint64
 	for _, sel := range s.selectors {
 		sel.each(c, nil, func(i int) bool {
 			series, since = series+1, min(since, c.entries[i].added)
 			return true
 		})
-		outlined = outlined || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.unlisted) })
+		onlyUnlisted = onlyUnlisted || slices.ContainsFunc(c.absences, func(a *Absence) bool { return sel.mayMatch(a.unlisted) })
 	}
-	return series, since, outlined && series == 0
+	return series, since, onlyUnlisted && series == 0
 }
 
 // A Size is how much a scope's selectors can match.

@@ -76,7 +76,7 @@ func (s *Scope) membersAt(r *Roster, position uint64) members {
 	var earlier []candidate
 	since := func(producer int32, forgot bool) {
 		p := &r.published[producer]
-		if p.turnedAt <= position {
+		if p.transitionAt <= position {
 			return
 		} else if _, known := p.at(position); !known {
 			earlier = append(earlier, candidate{producer, &Catalog{}})
@@ -92,21 +92,21 @@ func (s *Scope) membersAt(r *Roster, position uint64) members {
 		since(int32(i), true)
 	}
 	r.mu.RUnlock()
-	then := Scope{selectors: s.selectors, members: members{s.cohort, slices.Clone(s.outlined)}, series: slices.Clone(s.series)}
+	then := Scope{selectors: s.selectors, members: members{s.sharedScope, slices.Clone(s.onlyUnlisted)}, series: slices.Clone(s.series)}
 	then.rematch(r, earlier)
 	return then.members
 }
 
-// lineAt returns the producer as it was at a position: its progress, its catalog's base, and its line or
+// absenteeAt returns the producer as it was at a position: its progress, its catalog's base, and its absentee or
 // nil. The caller holds the lock.
-func (p *published) lineAt(position uint64) (Progress, *Catalog, *Absentee) {
+func (p *published) absenteeAt(position uint64) (Progress, *Catalog, *Absentee) {
 	progress, known := p.at(position)
 	switch {
 	case !known:
 		return progress, &Catalog{ID: p.producer.ID}, nil
-	case p.turnedAt <= position:
-		return progress, p.base, p.line
+	case p.transitionAt <= position:
+		return progress, p.base, p.absentee
 	}
 	c := p.catalogAt(position)
-	return progress, c.Base(), lineOf(p.producer.Index, c, &progress)
+	return progress, c.Base(), absenteeOf(p.producer.Index, c, &progress)
 }

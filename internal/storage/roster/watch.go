@@ -17,7 +17,7 @@ func (r *Roster) Await(s *Scope, position uint64, t, staleness int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := Demand{Time: t, Staleness: staleness}
-	all, clock, err := s.membersAt(r, position).cohort.attend(r, position, d.patience())
+	all, clock, err := s.membersAt(r, position).sharedScope.read(r, position, d.maxDelay())
 	if err != nil || min(clock, all.seal) < t {
 		return false
 	}
@@ -40,12 +40,12 @@ type Change struct {
 	State State
 }
 
-// noteTurns keeps the cost of asking who was absent from growing with the roster. It comes before
+// noteStateChanges keeps the cost of asking who was absent from growing with the roster. It comes before
 // the update's items are shown.
-func (r *Roster) noteTurns(b *update) {
+func (r *Roster) noteStateChanges(b *update) {
 	if n := len(r.publications); n > 1 && r.publications[n-2].clock/tidyEvery != b.clock/tidyEvery {
 		maps.DeleteFunc(r.unsteady, func(p *Producer, _ struct{}) bool {
-			return p.turned <= r.oldest && r.published[p.Index].State != Absent
+			return p.lastTransition <= r.oldest && r.published[p.Index].State != Absent
 		})
 	}
 	for _, item := range b.items {
@@ -55,7 +55,7 @@ func (r *Roster) noteTurns(b *update) {
 				continue
 			}
 		}
-		p.turned = b.position
+		p.lastTransition = b.position
 		if was.State == Absent || item.State == Absent {
 			r.unsteady[p] = struct{}{}
 		}
@@ -94,7 +94,7 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 	first := r.publications[max(0, sort.Search(len(r.publications), func(i int) bool { return r.publications[i].clock > since })-1)]
 	var changes []Change
 	trace := func(p *published) {
-		if p.State != Absent && p.producer.turned <= first.position {
+		if p.State != Absent && p.producer.lastTransition <= first.position {
 			changes = append(changes[:0], Change{first.clock, p.State})
 		} else {
 			changes = r.appendChanges(changes[:0], p, first.position, overdue)
@@ -117,7 +117,7 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 
 // appendChanges goes back from the newest to the one that held at a position.
 func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64) []Change {
-	first, last := p.Progress, p.Progress // of the spell in one state that is being traced back
+	first, last := p.Progress, p.Progress // of the time in one state that is being traced back
 	for s := range p.earlier {
 		if s.Through == batch.Never || first.position <= position && first.State != Absent {
 			break

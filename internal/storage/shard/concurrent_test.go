@@ -88,7 +88,7 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 	}
 }
 
-// askTwice asks by way of the memo, and then for exact data at the same cut.
+// askTwice asks by way of the results cache, and then for exact data at the same cut.
 func askTwice(t *testing.T, e *query.Engine, i int, now int64) certificate.Source {
 	end := now - now%15_000
 	req := query.Request{Expr: concurrentQueries[i%3], Grid: engine.Grid{Start: end - 120_000, End: end, Step: 15_000}, Options: query.Defaults(), Encode: []byte{}}

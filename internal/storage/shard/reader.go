@@ -54,9 +54,9 @@ func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, anno
 	if agg, ok := e.Expr.(*parser.AggregateExpr); ok && e.Condense {
 		return engine.Condense(ctx, agg, e.Grid, in)
 	}
-	value, notes, err := engine.Eval(ctx, e.Expr, e.Grid, in)
+	value, annos, err := engine.Eval(ctx, e.Expr, e.Grid, in)
 	if err != nil {
 		return nil, nil, err
 	}
-	return engine.ToMatrix(value), notes, nil
+	return engine.ToMatrix(value), annos, nil
 }

@@ -66,7 +66,7 @@ func (s *Samples) Read(into []promql.Series, after []int64, through int64) error
 	return nil
 }
 
-// Aggregate implements partial.Archive.
+// Aggregate implements partial.RawStore.
 func (s *Samples) Aggregate(series []int32, into *window.Series, visit func(series int32, ok bool)) error {
 	db, stored := s.raw.(*rawstore.DB)
 	if !stored {
@@ -89,10 +89,10 @@ func hideHistograms(points []promql.HPoint, hidden roster.Hidden) []promql.HPoin
 	return slices.DeleteFunc(points, func(p promql.HPoint) bool { return hidden.Has(p.T) })
 }
 
-// Census returns that of the raw store, or nil if it keeps none.
-func (s *Shard) Census() engine.Census {
+// CountSeries returns that of the raw store, or nil if it keeps none.
+func (s *Shard) CountSeries() engine.SeriesCounter {
 	if db, ok := s.raw.store.(*rawstore.DB); ok {
-		return db.Census
+		return db.CountSeries
 	}
 	return nil
 }

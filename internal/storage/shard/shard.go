@@ -71,7 +71,7 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}}
 	s.collectors.plans = map[*roster.Producer]uint64{}
 	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf,
-		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.Archive, error) {
+		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error) {
 			return s.Samples(position, producer, names, refs)
 		}}, r.Position(), r.Clock())
 	s.show()

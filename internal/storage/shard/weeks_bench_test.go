@@ -109,8 +109,8 @@ func benchmarkStep(b *testing.B, r *replica, names []labels.Labels, call, window
 			}
 		}
 		at := start - (steps-1-i%steps)*15_000
-		archive := must(r.Samples(r.Position(), "a", shape.Of(names...), refs))
-		if result := evaluate(&frame, &task, engine.Grid{Start: at, End: at, Step: 15_000}, archive, names, loaded); result.Err != nil {
+		rawStore := must(r.Samples(r.Position(), "a", shape.Of(names...), refs))
+		if result := evaluate(&frame, &task, engine.Grid{Start: at, End: at, Step: 15_000}, rawStore, names, loaded); result.Err != nil {
 			b.Fatal(result.Err)
 		}
 	}

@@ -303,7 +303,7 @@ func FuzzLongWindowsAreAsFromSamples(f *testing.F) {
 }
 
 func checkExactPath(t *testing.T, r *replica, q question, series []promql.Series) {
-	v, wantNotes, err := enginetest.Stock(t)(t.Context(), engine.Memory(series), q.text, q.grid)
+	v, wantAnnotations, err := enginetest.Stock(t)(t.Context(), engine.Memory(series), q.text, q.grid)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -316,7 +316,7 @@ func checkExactPath(t *testing.T, r *replica, q question, series []promql.Series
 		}
 	}
 	e := shard.Evaluation{Position: q.position, Through: start, Expr: must(engine.Parse(q.text)), Grid: q.grid}
-	got, notes, err := r.Evaluate(t.Context(), e)
+	got, annos, err := r.Evaluate(t.Context(), e)
 	e.EverySample = true
 	plain, _, plainErr := r.Evaluate(t.Context(), e)
 	if err = errors.Join(err, plainErr); err != nil {
@@ -327,9 +327,9 @@ func checkExactPath(t *testing.T, r *replica, q question, series []promql.Series
 		roundSums(got, want)
 	}
 	wantSame(t, fmt.Sprintf("%+v", q), describe(got), describe(want))
-	warnings, _ := notes.CountWarningsAndInfo()
-	if wanted, _ := wantNotes.CountWarningsAndInfo(); (warnings > 0) != (wanted > 0) && exactly[q.function] == nil {
-		t.Fatalf("%+v: the annotations are %v, want %v", q, notes, wantNotes)
+	warnings, _ := annos.CountWarningsAndInfo()
+	if wanted, _ := wantAnnotations.CountWarningsAndInfo(); (warnings > 0) != (wanted > 0) && exactly[q.function] == nil {
+		t.Fatalf("%+v: the annotations are %v, want %v", q, annos, wantAnnotations)
 	}
 }
 
@@ -342,12 +342,12 @@ func tasksOf(expr string, step int64, names []labels.Labels) (tasks []partial.Ta
 }
 
 // evaluate runs a task as a server does.
-func evaluate(frame *partial.Frame, task *partial.Task, g engine.Grid, archive *shard.Samples, names []labels.Labels, loaded []promql.Series) *partial.Result {
+func evaluate(frame *partial.Frame, task *partial.Task, g engine.Grid, rawStore *shard.Samples, names []labels.Labels, loaded []promql.Series) *partial.Result {
 	after := slices.Repeat([]int64{batch.Forever}, len(names))
-	if err := archive.Read(loaded, after, task.Want(after, g)); err != nil {
+	if err := rawStore.Read(loaded, after, task.Want(after, g)); err != nil {
 		return &partial.Result{Err: err}
 	}
-	frame.LoadFrom(shape.Of(names...), loaded, archive)
+	frame.LoadFrom(shape.Of(names...), loaded, rawStore)
 	return frame.Evaluate(task, g)
 }
 

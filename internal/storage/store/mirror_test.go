@@ -115,15 +115,15 @@ func TestAMirrorOutlivesAllButOneOfItsOwners(t *testing.T) {
 	}
 }
 
-// keepers lets the log move shards as a server does.
-type keepers []*node
+// stateMachines lets the log move shards as a server does.
+type stateMachines []*node
 
-func (k keepers) Ready(stream, member string) bool {
+func (k stateMachines) Ready(stream, member string) bool {
 	index := slices.Index(Streams(k[0].cfg.Shards), stream)
 	return index < 0 || slices.Contains(k[0].store.Load().Replicas(index), member)
 }
 
-func (k keepers) Busy(member string) bool {
+func (k stateMachines) Busy(member string) bool {
 	return slices.ContainsFunc(k, func(n *node) bool { return n.cfg.Name == member && n.store.Load().Owned() > 0 })
 }
 
@@ -147,7 +147,7 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 	defer balancing.Wait()
 	defer cancel()
 	for _, n := range nodes {
-		balancing.Go(func() { n.cfg.Log.Balance(ctx, keepers(nodes)) })
+		balancing.Go(func() { n.cfg.Log.Balance(ctx, stateMachines(nodes)) })
 	}
 	must(t, nodes[0].cfg.Log.Leave(ctx, leaving.cfg.Name))
 	staying := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n == leaving })
@@ -218,11 +218,11 @@ func TestAPeersReplyBringsItsHorizonAndNeedsItsHistory(t *testing.T) {
 		t.Errorf("after a reply, the horizon is %d (%v)", asking.Horizon(), err)
 	}
 
-	stranger := &Store{cfg: asking.cfg, history: "another/history"}
-	stranger.routes.Store(asking.routes.Load())
-	stranger.connect()
+	unknown := &Store{cfg: asking.cfg, history: "another/history"}
+	unknown.routes.Store(asking.routes.Load())
+	unknown.connect()
 	for _, path := range []string{path, "shards/0/feed?after=0", "shards/0/snapshot?first=1", "shards/0/backup"} {
-		if _, err := stranger.open(t.Context(), "b", http.MethodGet, path, nil); err == nil || !strings.Contains(err.Error(), "another/history") {
+		if _, err := unknown.open(t.Context(), "b", http.MethodGet, path, nil); err == nil || !strings.Contains(err.Error(), "another/history") {
 			t.Errorf("%s from another history: %v", path, err)
 		}
 	}

@@ -27,7 +27,7 @@ const (
 // for the whole way through the log is no guide: when something else makes that long, less over-quota data does not help.
 type overQuotaWindow struct {
 	bytes   int
-	out     []*flight // oldest first
+	out     []*recordInFlight // oldest first
 	cleared time.Duration
 }
 
@@ -50,7 +50,7 @@ func (b *overQuotaWindow) resize(applied int, took time.Duration) {
 
 // clear takes off the records in flight that every replica has applied.
 func (b *overQuotaWindow) clear(t time.Duration, everywhere func(uint64) bool) {
-	b.out = slices.DeleteFunc(b.out, func(p *flight) bool {
+	b.out = slices.DeleteFunc(b.out, func(p *recordInFlight) bool {
 		if p.position == 0 || t-p.appended < overQuotaTimeout && !everywhere(p.position) {
 			return false
 		}

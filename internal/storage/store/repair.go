@@ -67,17 +67,17 @@ func (r *replica) send(snapshot *rawstore.Snapshot, w http.ResponseWriter, has .
 	return err
 }
 
-// lenders are a replica's rawstore.Peers.
-type lenders struct{ *replica }
+// repairPeers are a replica's rawstore.Peers.
+type repairPeers struct{ *replica }
 
-func (l lenders) Position() uint64 {
+func (l repairPeers) Position() uint64 {
 	if core := l.core.Load(); core != nil {
 		return core.Position()
 	}
 	return 0
 }
 
-func (l lenders) Ask(ctx context.Context, position uint64, request []byte, take func([]byte) (bool, error)) error {
+func (l repairPeers) Ask(ctx context.Context, position uint64, request []byte, take func([]byte) (bool, error)) error {
 	s, deadline := l.store, now()+borrowWait
 	if len(s.cfg.Log.Owners(l.stream)) == 0 {
 		return errors.New("it is not known yet who has one")
@@ -111,7 +111,7 @@ func (l lenders) Ask(ctx context.Context, position uint64, request []byte, take 
 	}
 }
 
-func serveLoan(w http.ResponseWriter, req *http.Request, r *replica) {
+func serveRepair(w http.ResponseWriter, req *http.Request, r *replica) {
 	exchanges(func(ctx context.Context, request []byte) ([]byte, error) {
 		position, err := strconv.ParseUint(req.URL.Query().Get("position"), 10, 64)
 		if err != nil {
@@ -121,6 +121,6 @@ func serveLoan(w http.ResponseWriter, req *http.Request, r *replica) {
 		if core == nil || db == nil || r.core.Load() != core { // Were it reopened meanwhile, db might be behind.
 			return nil, errNotHere
 		}
-		return db.Lend(request, core.MaskAt(position))
+		return db.ServeRepair(request, core.MaskAt(position))
 	})(w, req)
 }

@@ -71,7 +71,7 @@ func newReplica(t *handle) *replica {
 		handle: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
 		planChanged: make(chan struct{}, 1), state: apiv1.ShardLoading,
 	}
-	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, &r.store.beat, r.absent, r.logger)
+	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, &r.store.groupCommit, r.absent, r.logger)
 	r.ticked.Store(int64(never))
 	return r
 }
@@ -182,9 +182,9 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		Dir:            r.dir,
 		ProducerLabel:  cfg.ProducerLabel,
 		Retention:      cfg.Retention,
-		Tight:          func() bool { return cfg.Pressure != nil && cfg.Pressure() >= roster.Tight },
+		LowMemory:      func() bool { return cfg.Pressure != nil && cfg.Pressure() >= roster.PressureHigh },
 		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
-		Peers:          lenders{r},
+		Peers:          repairPeers{r},
 		Clock:          cfg.Clock,
 	})
 	r.resetCheckpoints(saved.Position)

@@ -35,9 +35,9 @@ func (s *Store) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/snapshot", s.ofShard(serveSnapshot))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/backup", s.ofShard(serveBackup))
-	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/lend", s.ofShard(serveLoan))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/lend", s.ofShard(serveRepair))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
-	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/runs", s.ofShard(serveRuns))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/extents", s.ofShard(serveExtents))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
 	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)
@@ -106,7 +106,7 @@ func (s *Store) serveBatches(w http.ResponseWriter, req *http.Request) {
 		if err != nil {
 			return nil, err
 		}
-		verdicts, err := s.submit(ctx, encoded, manner{promptly: req.URL.RawQuery == "promptly"})
+		verdicts, err := s.submit(ctx, encoded, submitOptions{promptly: req.URL.RawQuery == "promptly"})
 		return batch.AppendVerdicts(nil, verdicts), err
 	})(w, req)
 }

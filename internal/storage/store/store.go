@@ -106,12 +106,12 @@ type Store struct {
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
 
-	directory directory
-	routes    atomic.Pointer[routes]
-	client    *http.Client
-	responses *mirror.Client
-	raw       *remoteraw.Client
-	beat      beat
+	directory   directory
+	routes      atomic.Pointer[routes]
+	client      *http.Client
+	responses   *mirror.Client
+	raw         *remoteraw.Client
+	groupCommit groupCommit
 
 	closing context.Context
 	stop    context.CancelFunc

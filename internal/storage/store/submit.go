@@ -20,21 +20,21 @@ var ErrOverloaded = errors.New("this server is taking no batches for now; retry 
 // a verdict for each. That is Busy for a batch that had to make way for other producers', and Unknown
 // for one that had none in time, or whose shard took none while others did. Submit does not keep its argument.
 func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
-	return s.count(ctx, encodedBatches, manner{mayRelay: true})
+	return s.count(ctx, encodedBatches, submitOptions{mayRelay: true})
 }
 
 // SubmitPromptly is Submit for many senders' batches. A verdict that has to wait long for other servers is Held instead.
 func (s *Store) SubmitPromptly(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
-	return s.count(ctx, encodedBatches, manner{mayRelay: true, promptly: true})
+	return s.count(ctx, encodedBatches, submitOptions{mayRelay: true, promptly: true})
 }
 
 // promptWait is how long prompt verdicts wait for a revision among them. While all servers are well, that takes a few milliseconds.
 const promptWait = 200 * time.Millisecond
 
-// A manner says how batches are submitted.
-type manner struct{ mayRelay, promptly bool }
+// A submitOptions says how batches are submitted.
+type submitOptions struct{ mayRelay, promptly bool }
 
-func (s *Store) count(ctx context.Context, encodedBatches [][]byte, how manner) ([]batch.Verdict, error) {
+func (s *Store) count(ctx context.Context, encodedBatches [][]byte, how submitOptions) ([]batch.Verdict, error) {
 	verdicts, err := s.submit(ctx, encodedBatches, how)
 	if err != nil {
 		s.verdicts[batch.Busy].Add(uint64(len(encodedBatches)))
@@ -48,7 +48,7 @@ func (s *Store) count(ctx context.Context, encodedBatches [][]byte, how manner) 
 }
 
 // submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
-func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how manner) ([]batch.Verdict, error) {
+func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitOptions) ([]batch.Verdict, error) {
 	if err := s.checkClock(); err != nil {
 		s.pauseAbsence()
 		return nil, err
@@ -124,7 +124,7 @@ func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch) {
 	}
 	for _, i := range revisions {
 		k := &batches[i]
-		if !r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, k.flight.hold, k.flight.decisions[k.slot].after) {
+		if !r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, k.recordInFlight.hold, k.recordInFlight.decisions[k.slot].after) {
 			r.verdicts[i] = batch.Verdict{Outcome: unreleased}
 		}
 	}
@@ -176,20 +176,20 @@ func awaitDecision(ctx context.Context, k *pendingBatch) decision {
 		return decision{verdict: batch.Verdict{Outcome: batch.Saved}}
 	case k.busy:
 		return decision{verdict: batch.Verdict{Outcome: batch.Busy}}
-	case k.flight == nil:
+	case k.recordInFlight == nil:
 		return unknown
 	}
 	select {
-	case <-k.flight.done:
+	case <-k.recordInFlight.done:
 	case <-ctx.Done():
 	}
 	select {
-	case <-k.flight.done:
+	case <-k.recordInFlight.done:
 	default:
 		return unknown
 	}
-	if k.flight.decisions == nil {
+	if k.recordInFlight.decisions == nil {
 		return unknown
 	}
-	return k.flight.decisions[k.slot]
+	return k.recordInFlight.decisions[k.slot]
 }

@@ -173,7 +173,7 @@ func (s *summarizer) copyFromAny(ctx context.Context, work *tables.Work) {
 func (s *summarizer) copyFrom(ctx context.Context, name string, work *tables.Work) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	reply, err := s.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/runs", s.handle.index), work.Request())
+	reply, err := s.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/extents", s.handle.index), work.Request())
 	if err == nil {
 		err = work.Adopt(reply, func(position uint64) { awaitPosition(ctx, s.core, &s.advanced, position, copyWait) })
 	}
@@ -184,7 +184,7 @@ func (s *summarizer) copyFrom(ctx context.Context, name string, work *tables.Wor
 
 var replies = sync.Pool{New: func() any { return new([]byte) }}
 
-func serveRuns(w http.ResponseWriter, req *http.Request, r *replica) {
+func serveExtents(w http.ResponseWriter, req *http.Request, r *replica) {
 	buffer := replies.Get().(*[]byte)
 	defer replies.Put(buffer)
 	exchanges(func(ctx context.Context, request []byte) (_ []byte, err error) {

@@ -34,10 +34,10 @@ type pendingBatch struct {
 	overQuota bool
 	last      bool // of its producer's in the call
 
-	flight  *flight // nil if it was never sent
-	slot    int
-	busy    bool // it had to make way for others
-	granted bool // it is a probe, and there is room
+	recordInFlight *recordInFlight // nil if it was never sent
+	slot           int
+	busy           bool // it had to make way for others
+	granted        bool // it is a probe, and there is room
 }
 
 // A writeQueue is the batches that wait for a shard's log: those within their producers' usual shares
@@ -153,13 +153,13 @@ func (l *writeQueue) dismiss(k *pendingBatch) {
 
 func (l *writeQueue) release(k *pendingBatch) {
 	if k.last {
-		l.backlogAdmission.leave(k.producer, k.flight != nil)
+		l.backlogAdmission.leave(k.producer, k.recordInFlight != nil)
 	}
 	k.waiting.Done()
 }
 
 // fill moves batches into a record in flight, until it is full or has taken about overQuotaRoom bytes of over-quota data.
-func (l *writeQueue) fill(p *flight, overQuotaRoom int) {
+func (l *writeQueue) fill(p *recordInFlight, overQuotaRoom int) {
 	p.body = make([]byte, 0, min(l.queue.Bytes()+binary.MaxVarintLen32*l.queue.Len(), recordBytes))
 	for l.queue.Len() > 0 {
 		k := l.queue.First()
@@ -170,7 +170,7 @@ func (l *writeQueue) fill(p *flight, overQuotaRoom int) {
 		if k.overQuota {
 			p.overQuota += len(k.encoded)
 		}
-		k.flight, k.slot = p, p.batches
+		k.recordInFlight, k.slot = p, p.batches
 		delete(l.refused, k.producer)
 		p.body = appendField(p.body, k.encoded)
 		p.batches++

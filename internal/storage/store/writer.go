@@ -28,8 +28,8 @@ const (
 	refusingFor = 3 * time.Second // after turning a producer away
 )
 
-// A flight is one of our own records, from its first batch to its verdicts.
-type flight struct {
+// A recordInFlight is one of our own records, from its first batch to its verdicts.
+type recordInFlight struct {
 	body      []byte // the batches, until they are sent
 	size      int
 	overQuota int // bytes of it
@@ -53,28 +53,28 @@ type decision struct {
 
 // A writer appends this node's records to one shard's log, one at a time.
 type writer struct {
-	cfg    *Config
-	stream string
-	logger *slog.Logger
-	peers  *peers
-	beat   *beat
-	wake   chan struct{}
+	cfg         *Config
+	stream      string
+	logger      *slog.Logger
+	peers       *peers
+	groupCommit *groupCommit
+	wake        chan struct{}
 
-	mu         sync.Mutex // guards the rest
-	active     bool       // a follower is there to apply what we append
-	base       uint64     // the position at which it was opened
-	writeQueue writeQueue // not yet sent
-	flights    []*flight  // sent and not yet applied, oldest first
-	window     overQuotaWindow
+	mu              sync.Mutex        // guards the rest
+	active          bool              // a follower is there to apply what we append
+	base            uint64            // the position at which it was opened
+	writeQueue      writeQueue        // not yet sent
+	recordsInFlight []*recordInFlight // sent and not yet applied, oldest first
+	window          overQuotaWindow
 
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
 	waitingSince                 time.Duration // when the write queue was last found empty
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 }
 
-func newWriter(cfg *Config, stream string, peers *peers, beat *beat, absent func(string) bool, logger *slog.Logger) *writer {
+func newWriter(cfg *Config, stream string, peers *peers, groupCommit *groupCommit, absent func(string) bool, logger *slog.Logger) *writer {
 	return &writer{
-		cfg: cfg, stream: stream, peers: peers, beat: beat, logger: logger, wake: make(chan struct{}, 1),
+		cfg: cfg, stream: stream, peers: peers, groupCommit: groupCommit, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
 		writeQueue: writeQueue{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
 	}
@@ -109,7 +109,7 @@ func (w *writer) withdraw(waiting *sync.WaitGroup) {
 }
 
 func (w *writer) lagging() bool {
-	return len(w.flights) > 0 && w.flights[0].appended != 0 && now()-w.flights[0].appended > maxLag
+	return len(w.recordsInFlight) > 0 && w.recordsInFlight[0].appended != 0 && now()-w.recordsInFlight[0].appended > maxLag
 }
 
 // pressed reports whether enough is waiting to fill a record, which then need not keep its distance.
@@ -122,7 +122,7 @@ func (w *writer) pressed() bool {
 // to be applied. A backlog must wait here, since in the log it would hold up the ticks that every lease needs.
 func (w *writer) sendable(t time.Duration) bool {
 	unapplied := 0
-	for _, p := range w.flights {
+	for _, p := range w.recordsInFlight {
 		unapplied += p.size
 	}
 	q := &w.writeQueue.queue
@@ -181,7 +181,7 @@ func (w *writer) run(ctx context.Context) {
 }
 
 // next puts a record in flight if one is due, and otherwise says when to look again.
-func (w *writer) next() (p *flight, wait time.Duration) {
+func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := now()
@@ -190,11 +190,11 @@ func (w *writer) next() (p *flight, wait time.Duration) {
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	p = &flight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
+	p = &recordInFlight{done: make(chan struct{}), header: record{nonce: rand.Uint64(), time: w.cfg.Clock.Now().UnixMilli(), writer: w.cfg.Name, limits: w.cfg.Limits}}
 	if w.sendable(t) {
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
-		w.beat.strike(t)
+		w.groupCommit.begin(t)
 	}
 	if p.overQuota > 0 {
 		p.header.flags, w.window.out = hasOverQuota, append(w.window.out, p)
@@ -206,7 +206,7 @@ func (w *writer) next() (p *flight, wait time.Duration) {
 		}
 	}
 	p.sent, w.lastSent = t, t
-	w.flights = append(w.flights, p)
+	w.recordsInFlight = append(w.recordsInFlight, p)
 	return p, 0
 }
 
@@ -218,7 +218,7 @@ func (w *writer) due(t time.Duration) time.Duration {
 	case sendable && w.pressed(), w.barrierAfter >= w.lastSent && !w.lagging():
 		return t
 	case sendable:
-		due = w.beat.due(w.waitingSince, w.lastData)
+		due = w.groupCommit.due(w.waitingSince, w.lastData)
 	case w.writeQueue.queue.Len() > 0:
 		due = t + peerPoll
 	}
@@ -233,7 +233,7 @@ func (w *writer) due(t time.Duration) time.Duration {
 }
 
 func (w *writer) tickInFlight() bool {
-	return slices.ContainsFunc(w.flights, func(p *flight) bool { return p.header.has(isTick) })
+	return slices.ContainsFunc(w.recordsInFlight, func(p *recordInFlight) bool { return p.header.has(isTick) })
 }
 
 func (w *writer) tickFlags(t time.Duration) recordFlags {
@@ -247,7 +247,7 @@ func (w *writer) tickFlags(t time.Duration) recordFlags {
 	return flags
 }
 
-func (w *writer) send(ctx context.Context, p *flight) {
+func (w *writer) send(ctx context.Context, p *recordInFlight) {
 	data := append(p.header.appendHeader(nil), p.body...)
 	p.body = nil
 	limited, cancel := context.WithTimeout(ctx, appendWait)
@@ -263,7 +263,7 @@ func (w *writer) send(ctx context.Context, p *flight) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p.appended = now()
-	if position <= w.base && slices.Contains(w.flights, p) {
+	if position <= w.base && slices.Contains(w.recordsInFlight, p) {
 		// The follower will never meet this record, so the shard gets no lease.
 		w.logger.Error("the log is older than this store's checkpoint; restore both from the same backup",
 			"position", position, "checkpoint", w.base)
@@ -272,21 +272,21 @@ func (w *writer) send(ctx context.Context, p *flight) {
 
 // giveUp abandons a record in flight whose append failed, unless it has been settled anyway. The write queue goes
 // with it: the record may yet land, and batches sent after it must not overtake it.
-func (w *writer) giveUp(p *flight) bool {
+func (w *writer) giveUp(p *recordInFlight) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	i := slices.Index(w.flights, p)
+	i := slices.Index(w.recordsInFlight, p)
 	if i < 0 {
 		return false
 	}
 	w.abandon(p)
-	w.flights = slices.Delete(w.flights, i, i+1)
+	w.recordsInFlight = slices.Delete(w.recordsInFlight, i, i+1)
 	return true
 }
 
 // abandon leaves records in flight and the write queue without verdicts, and has a tick sent at once in their place.
-func (w *writer) abandon(parcels ...*flight) {
-	if w.writeQueue.queue.Len() > 0 || slices.ContainsFunc(parcels, func(p *flight) bool { return p.batches > 0 }) {
+func (w *writer) abandon(parcels ...*recordInFlight) {
+	if w.writeQueue.queue.Len() > 0 || slices.ContainsFunc(parcels, func(p *recordInFlight) bool { return p.batches > 0 }) {
 		w.writeQueue.turnedAway = now()
 	}
 	for _, p := range parcels {
@@ -309,21 +309,21 @@ func (w *writer) start(base uint64) {
 func (w *writer) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.abandon(w.flights...)
-	w.flights, w.active = nil, false
+	w.abandon(w.recordsInFlight...)
+	w.recordsInFlight, w.active = nil, false
 }
 
 // settle hands a published record's decisions to those who wait for them. It returns the record's
 // record in flight, or nil if it is not one that we have in flight.
-func (w *writer) settle(a applied, hold lease.Hold) *flight {
+func (w *writer) settle(a applied, hold lease.Hold) *recordInFlight {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	i := slices.IndexFunc(w.flights, func(p *flight) bool { return p.header.nonce == a.nonce })
+	i := slices.IndexFunc(w.recordsInFlight, func(p *recordInFlight) bool { return p.header.nonce == a.nonce })
 	if i < 0 {
 		return nil
 	}
-	p := w.flights[i]
-	w.flights = slices.Delete(w.flights, i, i+1)
+	p := w.recordsInFlight[i]
+	w.recordsInFlight = slices.Delete(w.recordsInFlight, i, i+1)
 	p.decisions, p.position, p.hold = a.decisions, a.position, hold
 	w.writeQueue.settled = now()
 	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.

@@ -17,7 +17,7 @@ import (
 func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
-		w := newWriter(&Config{Name: "a"}, "s", &peers{}, new(beat), func(p string) bool { return p == "absent" }, nil)
+		w := newWriter(&Config{Name: "a"}, "s", &peers{}, new(groupCommit), func(p string) bool { return p == "absent" }, nil)
 		w.start(0)
 		settle(w, wantSent(t, w, isTick|claimsLease, 0))
 		f(t, w)
@@ -39,11 +39,11 @@ func offerAs(w *writer, producer string, encoded ...[]byte) (batches []*pendingB
 	return batches, w.enqueue(batches)
 }
 
-func settle(w *writer, p *flight) *flight {
+func settle(w *writer, p *recordInFlight) *recordInFlight {
 	return w.settle(applied{nonce: p.header.nonce, position: 1}, w.peers.hold())
 }
 
-func wantSent(t *testing.T, w *writer, flags recordFlags, batches int) *flight {
+func wantSent(t *testing.T, w *writer, flags recordFlags, batches int) *recordInFlight {
 	t.Helper()
 	p, wait := w.next()
 	if p == nil {
@@ -110,7 +110,7 @@ func TestAFullWriteQueueTurnsAwayTheHeaviest(t *testing.T) {
 		if modest[0].busy || storm[last-1].busy || !storm[last].busy || w.queuedBytes() > maxQueuedBytes {
 			t.Fatalf("it holds %d bytes, or turned away another than the storm's last", w.queuedBytes())
 		}
-		if p := wantSent(t, w, hasOverQuota, 1); modest[0].flight != p {
+		if p := wantSent(t, w, hasOverQuota, 1); modest[0].recordInFlight != p {
 			t.Error("the lighter producer did not go first")
 		}
 	})
@@ -165,8 +165,8 @@ func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 		batches, _ := offer(w, large, large)
 		w.giveUp(wantSent(t, w, 0, 1))
 		batches[0].waiting.Wait()
-		<-batches[0].flight.done
-		if batches[0].flight.decisions != nil || batches[1].flight != nil {
+		<-batches[0].recordInFlight.done
+		if batches[0].recordInFlight.decisions != nil || batches[1].recordInFlight != nil {
 			t.Error("a batch has a verdict without having been applied, or was sent after the failure")
 		}
 		wantSent(t, w, isTick|claimsLease|isRefusing, 0)
@@ -231,8 +231,8 @@ func TestAHeavyProducerIsNotRefusedForEver(t *testing.T) {
 		heavy := &pendingBatch{encoded: make([]byte, 64<<10), producer: "heavy", waiting: &waiting}
 		l.add(heavy, at, false)
 		l.add(&pendingBatch{encoded: make([]byte, 16<<10), producer: fmt.Sprint(round), waiting: &waiting}, at, false)
-		l.fill(new(flight), 1)
-		if heavy.flight != nil {
+		l.fill(new(recordInFlight), 1)
+		if heavy.recordInFlight != nil {
 			if round < 2 {
 				t.Errorf("it went first in round %d already", round)
 			}
@@ -254,7 +254,7 @@ func fillAdmission(t *testing.T, w *writer) {
 	t.Helper()
 	for i := range maxGrants {
 		if !probe(w, fmt.Sprint(i)).granted {
-			t.Fatalf("guest %d is not admitted", i)
+			t.Fatalf("sender %d is not admitted", i)
 		}
 	}
 }
@@ -265,13 +265,13 @@ func TestAFewCollectorsAtATimeBringTheirBacklogs(t *testing.T) {
 		offerAs(w, "0", make([]byte, minOverQuotaWindow), make([]byte, minOverQuotaWindow))
 		first := wantSent(t, w, hasOverQuota, 1)
 		if k := probe(w, "late"); k.granted || !k.busy {
-			t.Error("another was admitted while a guest's backlog was still in line")
+			t.Error("another was admitted while an admitted sender's backlog was still in line")
 		}
 		settle(w, first)
 		time.Sleep(recordSpacing)
 		wantSent(t, w, hasOverQuota, 1)
 		if !probe(w, "late").granted || probe(w, "later").granted {
-			t.Error("one guest left, and not one came in")
+			t.Error("one admitted sender left, and not one came in")
 		}
 	})
 }
@@ -351,15 +351,15 @@ func TestTheOverQuotaWindowFollowsTheCostOfApplyingAndNotTheLogsDelay(t *testing
 	})
 }
 
-func TestWritersAppendOnOneBeat(t *testing.T) {
+func TestWritersAppendInOneGroupCommit(t *testing.T) {
 	withWriter(t, func(t *testing.T, a *writer) {
-		b := newWriter(a.cfg, "other", &peers{}, a.beat, a.writeQueue.absent, nil)
+		b := newWriter(a.cfg, "other", &peers{}, a.groupCommit, a.writeQueue.absent, nil)
 		b.start(0)
 		settle(b, wantSent(t, b, isTick|claimsLease, 0))
 		offer(a, []byte("1"))
 		offer(b, []byte("2"))
 		settle(a, wantSent(t, a, 0, 1))
-		time.Sleep(recordSpacing / 2) // One that wakes late has not missed the beat.
+		time.Sleep(recordSpacing / 2) // One that wakes late has not missed the group commit.
 		settle(b, wantSent(t, b, 0, 1))
 
 		offer(a, []byte("3"))

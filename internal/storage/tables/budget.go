@@ -48,10 +48,10 @@ func (b Budget) CheckProducer(id string, def *plan.Definition, series int) strin
 	}
 	samples := int64(series) * (def.Reach - def.Lag) / plan.BaseStep.Milliseconds()
 	if samples > b.ProducerSamples { // Aggregates may stand for most of them.
-		census := func(_ []*labels.Matcher, from, to int64) (int64, int64) {
+		countSeries := func(_ []*labels.Matcher, from, to int64) (int64, int64) {
 			return int64(series), int64(series) * (to - from)
 		}
-		samples, _ = engine.Work(def.Expr, engine.Grid{}, engine.Input{}, census, plan.BaseStep.Milliseconds())
+		samples, _ = engine.Work(def.Expr, engine.Grid{}, engine.Input{}, countSeries, plan.BaseStep.Milliseconds())
 	}
 	if samples > b.ProducerSamples {
 		return fmt.Sprintf("producer %s would read about %d samples at each step, and the budget is %d", id, samples, b.ProducerSamples)

@@ -20,10 +20,10 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-// Runs go to other replicas and to disk in one form, with a checksum for each view's:
+// Extents go to other replicas and to disk in one form, with a checksum for each view's:
 //
-//	record   length, view, shed, runs..., CRC-32C
-//	run      position, block
+//	record   length, view, shed, extents..., CRC-32C
+//	extent      position, block
 //
 //	request  dialect, plan version, purpose, then for each need: view, first step, last step
 //	reply    dialect, a bit for each producer whose partials were enough, newest position, busy, records...
@@ -96,11 +96,11 @@ func (t *Tables) Reply(dst, request []byte, wait func() bool) ([]byte, error) {
 	busy := t.Version() < planVersion
 	for _, w := range all {
 		t.mu.RLock()
-		runs, shed := overlapping(w.table.runs, w.from, w.to), w.table.shed
+		extents, shed := overlapping(w.table.extents, w.from, w.to), w.table.shed
 		busy = busy || w.table.behind || e.Len() > maxReply
 		t.mu.RUnlock()
-		if e.Len() <= maxReply && (len(runs) > 0 || shed) {
-			newest = max(newest, putRecord(&e, w, shed, runs, &joiner))
+		if e.Len() <= maxReply && (len(extents) > 0 || shed) {
+			newest = max(newest, putRecord(&e, w, shed, extents, &joiner))
 		}
 	}
 	binary.BigEndian.PutUint64(e.B[header:], newest)
@@ -134,17 +134,17 @@ func (t *Tables) awaits(all []wanted, why purpose) bool {
 	defer t.mu.RUnlock()
 	clock := t.clock()
 	return !t.copying.Load() && slices.ContainsFunc(all, func(w wanted) bool {
-		return !w.table.closed && w.table.eager(clock) && len(overlapping(w.table.runs, w.to, w.to)) == 0
+		return !w.table.closed && w.table.eager(clock) && len(overlapping(w.table.extents, w.to, w.to)) == 0
 	})
 }
 
-// putRecord writes the runs' steps that are wanted, and returns their newest position.
-func putRecord(e *encoding.Encbuf, w wanted, shed bool, runs []run, joiner *block.Joiner) (newest uint64) {
+// putRecord writes the extents' steps that are wanted, and returns their newest position.
+func putRecord(e *encoding.Encbuf, w wanted, shed bool, extents []extent, joiner *block.Joiner) (newest uint64) {
 	start := e.Len()
 	e.PutBE32(0)
 	e.PutBytes(w.table.view.ID[:])
 	e.PutByte(bit(shed))
-	for _, r := range runs {
+	for _, r := range extents {
 		r.Block = r.Within(w.from, w.to)
 		if r.Grid.Start > r.Grid.End {
 			continue
@@ -160,8 +160,8 @@ func putRecord(e *encoding.Encbuf, w wanted, shed bool, runs []run, joiner *bloc
 	return newest
 }
 
-// eachRecord visits the records up to the first that is damaged. The runs do not alias the input.
-func eachRecord(records []byte, visit func(id plan.ID, shed bool, runs []run)) error {
+// eachRecord visits the records up to the first that is damaged. The extents do not alias the input.
+func eachRecord(records []byte, visit func(id plan.ID, shed bool, extents []extent)) error {
 	for d := codec.NewDecoder(records); d.Len() > 0; {
 		var length [4]byte
 		d.Fill(length[:])
@@ -171,7 +171,7 @@ func eachRecord(records []byte, visit func(id plan.ID, shed bool, runs []run)) e
 			return errDamaged
 		}
 		var id plan.ID
-		var runs []run
+		var extents []extent
 		r := codec.NewDecoder(record[:end])
 		r.Fill(id[:])
 		shed := r.Byte() == 1
@@ -181,14 +181,14 @@ func eachRecord(records []byte, visit func(id plan.ID, shed bool, runs []run)) e
 			if err != nil {
 				return errDamaged
 			}
-			runs = append(runs, run{b, position})
+			extents = append(extents, extent{b, position})
 		}
-		visit(id, shed, runs)
+		visit(id, shed, extents)
 	}
 	return nil
 }
 
-// Adopt takes the runs in a reply to the work's request, and leaves the work with what is still needed.
+// Adopt takes the extents in a reply to the work's request, and leaves the work with what is still needed.
 // The other replica may be ahead in the log, so it first calls await, which may be nil, with their newest position.
 func (w *Work) Adopt(reply []byte, await func(position uint64)) error {
 	d := codec.NewDecoder(reply)
@@ -207,7 +207,7 @@ func (w *Work) Adopt(reply []byte, await func(position uint64)) error {
 	}
 	t := w.t
 	w.now, w.peerBusy = t.now.Load(), busy || newest > t.now.Load().position
-	err := eachRecord(d.Rest(), func(id plan.ID, shed bool, runs []run) {
+	err := eachRecord(d.Rest(), func(id plan.ID, shed bool, extents []extent) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		tb := t.tables[id]
@@ -215,21 +215,21 @@ func (w *Work) Adopt(reply []byte, await func(position uint64)) error {
 			return
 		}
 		tb.shed = tb.shed || shed && t.copying.Load()
-		for _, r := range runs {
-			if tb.onGrid(r.Grid) && r.position <= w.now.position && improves(tb.runs, r) {
+		for _, r := range extents {
+			if tb.onGrid(r.Grid) && r.position <= w.now.position && improves(tb.extents, r) {
 				t.store(tb, r)
 				t.counts.copied.Add(uint64(r.Grid.Len()))
 			}
 		}
 	})
-	w.refresh(w.survey())
+	w.refresh(w.validate())
 	return errors.Join(err, d.Err())
 }
 
-// improves reports whether a run has a step that is missing from others, or is older there.
-func improves(runs []run, r run) bool {
+// improves reports whether an extent has a step that is missing from others, or is older there.
+func improves(extents []extent, r extent) bool {
 	steps := 0
-	for _, o := range overlapping(runs, r.Grid.Start, r.Grid.End) {
+	for _, o := range overlapping(extents, r.Grid.Start, r.Grid.End) {
 		if o.position >= r.position {
 			steps += o.Within(r.Grid.Start, r.Grid.End).Grid.Len()
 		}
@@ -237,11 +237,11 @@ func improves(runs []run, r run) bool {
 	return steps < r.Grid.Len()
 }
 
-// Save writes all the runs that hold at the published position. They are of use to a replica that starts
+// Save writes all the extents that hold at the published position. They are of use to a replica that starts
 // from a checkpoint at that position or before, in the same history of the log.
 func (t *Tables) Save(to io.Writer, history string) error {
 	now := t.now.Load()
-	s := survey{Tables: t, position: now.position, published: now.position, asked: map[question][]change{}}
+	s := validator{Tables: t, position: now.position, published: now.position, asked: map[question][]change{}}
 	t.mu.Lock()
 	tables := t.inOrder()
 	t.mu.Unlock()
@@ -252,9 +252,9 @@ func (t *Tables) Save(to io.Writer, history string) error {
 	e.PutUvarintStr(history)
 	for _, tb := range tables {
 		t.mu.RLock()
-		runs, oldest := tb.runs, tb.oldest(now.clock)
+		extents, oldest := tb.extents, tb.oldest(now.clock)
 		t.mu.RUnlock()
-		if sound, _, err := s.sort(tb, runs, oldest, now.clock, nil, nil); err == nil && len(sound) > 0 {
+		if sound, _, err := s.sort(tb, extents, oldest, now.clock, nil, nil); err == nil && len(sound) > 0 {
 			putRecord(&e, wanted{tb, oldest, now.clock}, false, sound, &joiner)
 		}
 		out.Write(e.Get()) // An error stays until Flush.
@@ -275,11 +275,11 @@ func (t *Tables) Load(saved []byte, history string) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return eachRecord(d.Rest(), func(id plan.ID, _ bool, runs []run) {
+	return eachRecord(d.Rest(), func(id plan.ID, _ bool, extents []extent) {
 		if t.loaded != nil {
-			t.loaded[id] = runs
+			t.loaded[id] = extents
 		}
-		for _, r := range runs {
+		for _, r := range extents {
 			t.counts.loaded.Add(uint64(r.Grid.Len()))
 		}
 	})

@@ -119,31 +119,31 @@ func (in *input) match(series []int32, list *seriesList) []int32 {
 }
 
 // bind compiles the view for a feeder, the first time.
-func (t *Tables) bind(in *input, f *feeder, s *speller) partial.Binding {
+func (t *Tables) bind(in *input, f *feeder, s *labelCache) partial.Binding {
 	if f.binding.Load() == nil {
 		series := in.match(make([]int32, 0, f.count), f.list)
-		f.binding.Store(new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.spell(f.list, series))))
+		f.binding.Store(new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(f.list, series))))
 	}
 	return *f.binding.Load()
 }
 
-// A speller keeps the whole labels of one list's series, as far as bindings have needed them. A job goes
+// A labelCache keeps the whole labels of one list's series, as far as bindings have needed them. A job goes
 // producer by producer, so each series is spelled once for all of its views.
-type speller struct {
-	list    *seriesList
-	spelled []labels.Labels
+type labelCache struct {
+	list     *seriesList
+	expanded []labels.Labels
 }
 
-// spell returns at least some of a list's series, by their places.
-func (s *speller) spell(list *seriesList, series []int32) []labels.Labels {
+// expand returns at least some of a list's series, by their places.
+func (s *labelCache) expand(list *seriesList, series []int32) []labels.Labels {
 	if s.list != list {
-		clear(s.spelled)
-		s.list, s.spelled = list, slices.Grow(s.spelled[:0], list.names.Len())[:list.names.Len()]
+		clear(s.expanded)
+		s.list, s.expanded = list, slices.Grow(s.expanded[:0], list.names.Len())[:list.names.Len()]
 	}
 	for _, i := range series {
-		if s.spelled[i].IsEmpty() {
-			s.spelled[i] = list.names.At(int(i))
+		if s.expanded[i].IsEmpty() {
+			s.expanded[i] = list.names.At(int(i))
 		}
 	}
-	return s.spelled
+	return s.expanded
 }

@@ -34,7 +34,7 @@ type Job struct {
 	budget   Budget
 	pieces   []*piece
 	next     int // unit
-	results  []run
+	results  []extent
 	err      error
 	yielded  time.Duration
 	urgent   bool
@@ -44,7 +44,7 @@ type Job struct {
 // A piece is a need in hand.
 type piece struct {
 	need
-	fresh, old block.Builder // old has what is to be taken out of the stale run
+	fresh, old block.Builder // old has what is to be taken out of the stale extent
 	repairing  bool
 	redo       bool // the repair cannot be done after all
 	overBudget string
@@ -62,13 +62,13 @@ type unit struct {
 
 // scratch is the memory that jobs pass on to one another.
 type scratch struct {
-	arena   block.Arena
-	units   []unit
-	frame   partial.Frame
-	after   []int64
-	samples []promql.Series
-	offers  offerReader
-	speller speller
+	arena      block.Arena
+	units      []unit
+	frame      partial.Frame
+	after      []int64
+	samples    []promql.Series
+	offers     offerReader
+	labelCache labelCache
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -84,12 +84,14 @@ func (t *Tables) newJob(position uint64, needs []need) *Job {
 	return j
 }
 
-// retractable reports whether evaluating the changed producers at the stale run's position gives the very
+// retractable reports whether evaluating the changed producers at the stale extent's position gives the very
 // values that went into it. A collector on another kind of processor may have rounded differently.
 func retractable(n need, position uint64) bool {
 	clean := n.table.view.Def.Merge.Kind != summary.Ranks
 	for _, r := range n.stale {
-		r.Notes(n.grid.Start, n.grid.End, func(note block.Note) { clean = clean && note.Text != block.Failed && note.Text != partial.Unusual })
+		r.Annotations(n.grid.Start, n.grid.End, func(note block.Annotation) {
+			clean = clean && note.Text != block.Failed && note.Text != partial.Unusual
+		})
 	}
 	return clean && !slices.ContainsFunc(n.changes, func(c change) bool {
 		at, _ := find(n.feeders, c.producer)
@@ -199,7 +201,7 @@ func (j *Job) Abandon() {
 }
 
 func (j *Job) task(u unit) partial.Task {
-	return partial.Task{View: u.piece.table.view, Binding: j.bind(u.piece.table.input, u.feeder, &j.speller)}
+	return partial.Task{View: u.piece.table.view, Binding: j.bind(u.piece.table.input, u.feeder, &j.labelCache)}
 }
 
 // evaluate computes one producer's units from its raw samples.
@@ -273,7 +275,7 @@ func (j *Job) worthDoing(u unit) bool {
 
 // load gives the frame the samples that the units need.
 func (j *Job) load(units []unit, list *seriesList) error {
-	archive, err := j.cfg.Samples(units[0].position, units[0].feeder.id, list.names, list.refs)
+	rawStore, err := j.cfg.Samples(units[0].position, units[0].feeder.id, list.names, list.refs)
 	if err != nil {
 		return err
 	}
@@ -286,8 +288,8 @@ func (j *Job) load(units []unit, list *seriesList) error {
 		task := j.task(u)
 		through = max(through, task.Want(j.after, u.grid))
 	}
-	err = archive.Read(j.samples, j.after, through)
-	j.frame.LoadFrom(list.names, j.samples, archive)
+	err = rawStore.Read(j.samples, j.after, through)
+	j.frame.LoadFrom(list.names, j.samples, rawStore)
 	return err
 }
 
@@ -297,7 +299,7 @@ func (j *Job) run(u unit) {
 	switch {
 	case errors.Is(r.Err, partial.ErrOverrun):
 		p.overBudget = r.Err.Error()
-	case errors.Is(r.Err, partial.ErrArchive):
+	case errors.Is(r.Err, partial.ErrRawStore):
 		j.fail(u, r.Err)
 	case u.position != j.position:
 		p.redo = p.redo || r.Fragile || r.Err != nil
@@ -305,29 +307,29 @@ func (j *Job) run(u unit) {
 	case r.Err != nil:
 		p.fresh.Note(block.Failed, u.grid)
 	default:
-		for _, note := range r.Notes {
+		for _, note := range r.Annotations {
 			p.fresh.Note(note, u.grid)
 		}
 		r.AddTo(&p.fresh, u.grid.Start)
 	}
 }
 
-// finish stores the pieces' runs. It reports whether some repair has failed, and is to be computed afresh.
+// finish stores the pieces' extents. It reports whether some repair has failed, and is to be computed afresh.
 func (j *Job) finish() (again bool) {
 	const together = 64 // Readers wait while the lock is held.
 	var redo []*piece
 	for pieces := range slices.Chunk(j.pieces, together) {
-		var runs [together]run
+		var extents [together]extent
 		for i, p := range pieces {
 			if b, ok := j.blockOf(p); ok {
-				runs[i] = run{b, j.position}
+				extents[i] = extent{b, j.position}
 			} else if p.overBudget == "" && p.err == nil {
 				p.repairing, p.redo, redo = false, false, append(redo, p)
 			}
 		}
 		j.mu.Lock()
 		for i, p := range pieces {
-			j.keep(p, runs[i])
+			j.keep(p, extents[i])
 		}
 		j.mu.Unlock()
 	}
@@ -348,7 +350,7 @@ func (j *Job) blockOf(p *piece) (_ block.Block, ok bool) {
 	j.counts.repairs.Add(1)
 	kind := p.table.view.Def.Merge.Kind
 	b := j.arena.NewBuilder(kind, p.grid)
-	ok = !slices.ContainsFunc(overlapping(p.stale, p.grid.Start, p.grid.End), func(r run) bool { return b.Add(r.Block) != nil })
+	ok = !slices.ContainsFunc(overlapping(p.stale, p.grid.Start, p.grid.End), func(r extent) bool { return b.Add(r.Block) != nil })
 	// A maximum can be taken back once a larger one is in, and a lone value only before another is.
 	if kind == summary.Min || kind == summary.Max {
 		ok = ok && b.Add(fresh) == nil && b.Retract(&p.old)
@@ -358,8 +360,8 @@ func (j *Job) blockOf(p *piece) (_ block.Block, ok bool) {
 	return b.Block(), ok
 }
 
-// keep takes a piece's run, which may be empty. The caller holds the lock.
-func (j *Job) keep(p *piece, r run) {
+// keep takes a piece's extent, which may be empty. The caller holds the lock.
+func (j *Job) keep(p *piece, r extent) {
 	tb := p.table
 	switch {
 	case p.overBudget != "":

@@ -87,8 +87,8 @@ func (j *Job) takeOffer(u unit, mine func(labels.Labels) bool) bool {
 		return false
 	}
 	j.counts.accepted.Add(1)
-	for i := 0; floats && i < len(task.Notes); i++ {
-		u.piece.fresh.Note(task.Notes[i], engine.Grid{Start: step, End: step})
+	for i := 0; floats && i < len(task.Annotations); i++ {
+		u.piece.fresh.Note(task.Annotations[i], engine.Grid{Start: step, End: step})
 	}
 	return true
 }

@@ -73,7 +73,7 @@ type seriesList struct {
 func (t *Tables) Added(from *roster.Producer, position uint64, span batch.Span) {
 	p := t.producerFor(from)
 	c := change{p.index, span.From < p.offered.Load(), span.From + 1, span.To}
-	t.journal.add(line{change: c, position: position}, t.clock())
+	t.changeLog.add(changeEntry{change: c, position: position}, t.clock())
 	if c.underPartials {
 		p.keepOffers(func(o offer) bool { return o.last < c.first })
 	}
@@ -147,7 +147,7 @@ func (t *Tables) producerFor(from *roster.Producer) *producer {
 	}
 	p := &producer{id: from.ID, index: int32(from.Index)}
 	p.catalog.Store(&catalog{generation: ^uint64(0), forgotten: batch.Never})
-	p.offered.Store(t.opened) // Runs from before a restart may have its partials.
+	p.offered.Store(t.opened) // Extents from before a restart may have its partials.
 	p.seal.Store(batch.Forever)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -159,8 +159,8 @@ func (t *Tables) producerFor(from *roster.Producer) *producer {
 	return p
 }
 
-// A producerList says whose series have changed, so that an input need look only at those.
-type producerList struct {
+// A changedProducers says whose series have changed, so that an input need look only at those.
+type changedProducers struct {
 	mu        sync.RWMutex
 	producers []*producer // by index; nil until it has been heard of
 	changed   []*producer
@@ -168,7 +168,7 @@ type producerList struct {
 	horizon   int64 // no table reads a sample at or before this
 }
 
-func (r *producerList) noteChange(p *producer) {
+func (r *changedProducers) noteChange(p *producer) {
 	r.changed = append(r.changed, p)
 	if extra := len(r.changed) - len(r.producers); extra > len(r.producers) { // By then, looking at all is no slower.
 		r.dropped, r.changed = r.dropped+extra, slices.Clone(r.changed[extra:])
@@ -176,7 +176,7 @@ func (r *producerList) noteChange(p *producer) {
 }
 
 // reachBack makes sure that forgotten series are looked up, if they have samples after a time.
-func (r *producerList) reachBack(horizon int64) {
+func (r *changedProducers) reachBack(horizon int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.producers {
@@ -188,7 +188,7 @@ func (r *producerList) reachBack(horizon int64) {
 }
 
 // since returns those that have changed since an earlier call, which returned seen. The first call passes -1.
-func (r *producerList) since(seen int) (changed []*producer, horizon int64, _ int) {
+func (r *changedProducers) since(seen int) (changed []*producer, horizon int64, _ int) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	changed = r.producers

@@ -51,10 +51,10 @@ type ReadResponse struct {
 	Work int64
 	Shed bool // one of them has no time to keep the view up to date
 
-	Failed bool
-	Notes  []partial.Annotation
-	Kind   summary.Kind
-	Blocks []block.Block // to be merged; they never change
+	Failed      bool
+	Annotations []partial.Annotation
+	Kind        summary.Kind
+	Blocks      []block.Block // to be merged; they never change
 }
 
 // Reset empties the response, and keeps its memory.
@@ -71,8 +71,8 @@ func (x *ReadResponse) Add(o *ReadResponse) {
 	if o.OverBudget != "" {
 		x.OverBudget = o.OverBudget
 	}
-	for _, n := range o.Notes {
-		x.note(block.Note{Text: n})
+	for _, n := range o.Annotations {
+		x.note(block.Annotation{Text: n})
 	}
 	x.Blocks = append(x.Blocks, o.Blocks...)
 }
@@ -82,11 +82,11 @@ func (x *ReadResponse) Whole() bool {
 	return !x.Dropped && min(x.Lacking, x.Stale, x.Deferred) == batch.Forever
 }
 
-func (x *ReadResponse) note(n block.Note) {
+func (x *ReadResponse) note(n block.Annotation) {
 	if n.Text == block.Failed {
 		x.Failed = true
-	} else if !slices.Contains(x.Notes, n.Text) {
-		x.Notes = append(x.Notes, n.Text)
+	} else if !slices.Contains(x.Annotations, n.Text) {
+		x.Annotations = append(x.Annotations, n.Text)
 	}
 }
 
@@ -180,20 +180,20 @@ func (r *reader) worthAsking() []need {
 	return r.needs
 }
 
-// survey sorts the table's runs into those that are sound and what is needed.
-func (r *reader) survey(published uint64) (runs []run) {
+// validate sorts the table's extents into those that are sound and what is needed.
+func (r *reader) validate(published uint64) (extents []extent) {
 	r.mu.RLock()
-	runs = r.table.runs
+	extents = r.table.extents
 	r.mu.RUnlock()
-	g, s := r.req.Grid, survey{Tables: r.Tables, position: r.position, published: published}
-	r.sound, r.needs, r.err = s.sort(r.table, runs, g.Start, g.End, r.sound[:0], r.needs[:0])
+	g, s := r.req.Grid, validator{Tables: r.Tables, position: r.position, published: published}
+	r.sound, r.needs, r.err = s.sort(r.table, extents, g.Start, g.End, r.sound[:0], r.needs[:0])
 	r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return !hasStepOf(g, n.grid) })
 	if len(r.sound) > 1 && len(r.needs) > 0 && r.err == nil {
 		r.mu.Lock()
-		r.table.confirm(runs, r.sound)
+		r.table.confirm(extents, r.sound)
 		r.mu.Unlock()
 	}
-	return runs
+	return extents
 }
 
 type reader struct {
@@ -203,10 +203,10 @@ type reader struct {
 	x        *ReadResponse
 
 	table *table
-	sound []run
+	sound []extent
 	needs []need
 	turn  turn
-	ahead bool // the table has runs from a later position, which ours must not replace
+	ahead bool // the table has extents from a later position, which ours must not replace
 	err   error
 }
 
@@ -235,7 +235,7 @@ func (r *reader) look(again bool) (work bool) {
 		r.x.Lacking = min(r.x.Lacking, g.Start)
 		return false
 	}
-	runs := r.survey(now.position)
+	extents := r.validate(now.position)
 	if r.err != nil {
 		return false
 	}
@@ -248,11 +248,11 @@ func (r *reader) look(again bool) (work bool) {
 	if !many {
 		earliest = max(earliest, now.clock-longestDeferral)
 	}
-	if eager && r.tended.Load() && imminent(last, runs, earliest) && (many || last.work() > tinyWork) {
+	if eager && r.tended.Load() && imminent(last, extents, earliest) && (many || last.work() > tinyWork) {
 		r.x.Deferred = min(r.x.Deferred, last.grid.Start)
 		return false
 	}
-	r.ahead = slices.ContainsFunc(overlapping(runs, g.Start, g.End), func(o run) bool { return o.position > r.position })
+	r.ahead = slices.ContainsFunc(overlapping(extents, g.Start, g.End), func(o extent) bool { return o.position > r.position })
 	r.x.Shed = r.x.Shed || shed
 	return r.affordable()
 }
@@ -273,8 +273,8 @@ const tinyWork, manyTables = 2000, 1000
 const longestDeferral = 20_000
 
 // imminent reports whether a need is just for the next steps of a table that has all before them.
-func imminent(n need, runs []run, earliest int64) bool {
-	return n.stale == nil && n.grid.Start >= earliest && len(runs) > 0 && runs[len(runs)-1].Grid.End+n.grid.Step == n.grid.Start
+func imminent(n need, extents []extent, earliest int64) bool {
+	return n.stale == nil && n.grid.Start >= earliest && len(extents) > 0 && extents[len(extents)-1].Grid.End+n.grid.Step == n.grid.Start
 }
 
 func (r *reader) affordable() bool {
@@ -327,9 +327,9 @@ func (r *reader) supply(ctx context.Context) {
 	}
 }
 
-func (r *reader) give(runs []run) {
-	for _, one := range runs {
-		one.Notes(r.req.Grid.Start, r.req.Grid.End, r.x.note)
+func (r *reader) give(extents []extent) {
+	for _, one := range extents {
+		one.Annotations(r.req.Grid.Start, r.req.Grid.End, r.x.note)
 		r.x.Blocks = append(r.x.Blocks, one.Block)
 	}
 }

@@ -99,7 +99,7 @@ func (t *Tables) Tend(copying bool, cores float64) {
 // Work is what some tables need, as of one position. It is for one goroutine.
 type Work struct {
 	t       *Tables
-	now     *moment
+	now     *publication
 	purpose purpose
 	tables  []*table
 	needs   []need
@@ -137,7 +137,7 @@ func (t *Tables) NewSteps() *Work {
 	t.review(w.now.clock)
 	limit, sealed := t.gathered(w.now.clock)
 	candidates, untidy := t.scan(limit, w.now.clock)
-	s, joiner := w.survey(), new(block.Joiner)
+	s, joiner := w.validate(), new(block.Joiner)
 	for _, tb := range untidy {
 		s.tidy(tb, w.now.clock, joiner)
 	}
@@ -204,7 +204,7 @@ func (t *Tables) advanceDue(tb *table, limit, sealed, clock int64) bool {
 	var feeders []*feeder
 	var late []int64
 	if step := partial.Floor(limit, tb.step()); step > sealed && step > tb.due {
-		feeders, _ = t.feedersOf(tb.input) // The survey meets the same error.
+		feeders, _ = t.feedersOf(tb.input) // The validator meets the same error.
 		for _, f := range feeders {
 			if seal := f.seal.Load(); seal < step {
 				late = append(late, seal)
@@ -240,35 +240,35 @@ func inPriority(a, b *table) int {
 	return cmp.Compare(a.rank, b.rank)
 }
 
-func (w *Work) survey() *survey {
-	return &survey{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}}
+func (w *Work) validate() *validator {
+	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}}
 }
 
 // refresh works out what the tables need, and notes which of them need nothing.
-func (w *Work) refresh(s *survey) {
+func (w *Work) refresh(s *validator) {
 	if w.purpose == forRead {
-		w.reader.survey(s.published)
+		w.reader.validate(s.published)
 		w.needs = w.reader.worthAsking()
 		return
 	}
 	w.needs = w.needs[:0]
-	var sound []run
+	var sound []extent
 	changes := 0
 	for _, tb := range w.tables {
 		w.t.mu.RLock()
-		runs, from, due, closed := tb.runs, tb.oldest(w.now.clock), tb.due, tb.closed
+		extents, from, due, closed := tb.extents, tb.oldest(w.now.clock), tb.due, tb.closed
 		w.t.mu.RUnlock()
 		if w.purpose == forNewSteps {
 			from = max(from, due-recent)
-			if changes > mostChanges && len(runs) > 0 {
-				from = max(from, runs[len(runs)-1].Grid.End+1)
+			if changes > mostChanges && len(extents) > 0 {
+				from = max(from, extents[len(extents)-1].Grid.End+1)
 			}
 		}
 		first := len(w.needs)
 		var err error
 		sound = sound[:0]
 		if !closed {
-			sound, w.needs, err = s.sort(tb, runs, from, min(due, w.now.clock), sound, w.needs)
+			sound, w.needs, err = s.sort(tb, extents, from, min(due, w.now.clock), sound, w.needs)
 		}
 		for _, n := range w.needs[first:] {
 			changes += len(n.changes)
@@ -277,7 +277,7 @@ func (w *Work) refresh(s *survey) {
 		if err != nil {
 			w.needs, tb.restUntil = w.needs[:first], w.now.clock+restAfterError
 		} else {
-			tb.confirm(runs, sound)
+			tb.confirm(extents, sound)
 			w.needs = append(w.needs[:first], w.narrow(tb, due, w.needs[first:])...)
 		}
 		w.t.mu.Unlock()
@@ -291,7 +291,7 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 	if w.purpose == forHistory {
 		if tb.eager(w.now.clock) { // Its new steps and their repairs are seen to anyway.
 			needs = slices.DeleteFunc(needs, func(n need) bool {
-				return isNew(n) && len(tb.runs) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
+				return isNew(n) && len(tb.extents) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
 			})
 		}
 		if tb.class >= learned && workOf(needs) > mostLearnedHistory {
@@ -333,7 +333,7 @@ func (t *Tables) History() *Work {
 	}
 	t.mu.Unlock()
 	for w.tables = range slices.Chunk(tables, mostTables) {
-		w.refresh(w.survey())
+		w.refresh(w.validate())
 		if !w.Empty() {
 			break
 		}
@@ -355,18 +355,18 @@ func (w *Work) Overdue() {
 	})
 }
 
-// tidy drops a table's expired steps, joins its short runs, and brings to the present position those that
-// hold there. The last keeps each run within the journal, and the part of it that a read searches short.
-func (s *survey) tidy(tb *table, clock int64, joiner *block.Joiner) {
+// tidy drops a table's expired steps, joins its short extents, and brings to the present position those that
+// hold there. The last keeps each extent within the change log, and the part of it that a read searches short.
+func (s *validator) tidy(tb *table, clock int64, joiner *block.Joiner) {
 	s.mu.RLock()
-	runs, edits, oldest, due := tb.runs, tb.edits, tb.oldest(clock), tb.due
+	extents, edits, oldest, due := tb.extents, tb.edits, tb.oldest(clock), tb.due
 	s.mu.RUnlock()
-	sound, needs, err := s.sort(tb, runs, oldest, clock, nil, nil)
-	runs = join(sound, clock, joiner)
+	sound, needs, err := s.sort(tb, extents, oldest, clock, nil, nil)
+	extents = join(sound, clock, joiner)
 	behind := false
 	for _, n := range needs {
 		for _, r := range n.stale {
-			runs = replace(runs, r)
+			extents = replace(extents, r)
 		}
 		behind = behind || n.grid.End <= due-recent || n.grid.Start < clock-max(idleCatchUp, 4*tb.step())
 	}
@@ -376,7 +376,7 @@ func (s *survey) tidy(tb *table, clock int64, joiner *block.Joiner) {
 	case tb.class == unplanned && tb.idle(clock) && s.tables[tb.view.ID] == tb:
 		s.remove(tb)
 	case err == nil && edits == tb.edits && !tb.closed:
-		s.setRuns(tb, runs)
+		s.setExtents(tb, extents)
 		tb.tidyAt, tb.behind = clock+tidyEvery, tb.behind || behind && tb.class != unplanned
 		if s.copying.Load() && tb.eager(clock) && !tb.input.rehearsed.Load() && len(s.schedule.unbound) < len(s.inputs) {
 			s.schedule.unbound = append(s.schedule.unbound, tb.input)
@@ -386,27 +386,27 @@ func (s *survey) tidy(tb *table, clock int64, joiner *block.Joiner) {
 	}
 }
 
-// join makes longer runs of those that follow one another, but for the newest, which are the ones that get repaired.
-func join(runs []run, clock int64, joiner *block.Joiner) (joined []run) {
+// join makes longer extents of those that follow one another, but for the newest, which are the ones that get repaired.
+func join(extents []extent, clock int64, joiner *block.Joiner) (joined []extent) {
 	const longest, settledAfter = 64, 45_000
 	var blocks []block.Block
-	for len(runs) > 0 {
-		blocks = append(blocks[:0], runs[0].Block)
-		for steps := runs[0].Grid.Len(); len(blocks) < len(runs); {
-			next := runs[len(blocks)]
+	for len(extents) > 0 {
+		blocks = append(blocks[:0], extents[0].Block)
+		for steps := extents[0].Grid.Len(); len(blocks) < len(extents); {
+			next := extents[len(blocks)]
 			steps += next.Grid.Len()
 			if steps > longest || next.Grid.Start-next.Grid.Step != blocks[len(blocks)-1].Grid.End || next.Grid.End > clock-settledAfter {
 				break
 			}
 			blocks = append(blocks, next.Block)
 		}
-		// A run that is a small part of its block is copied, so that the rest can be freed.
-		if len(blocks) == 1 && 2*runs[0].Size() > len(runs[0].Data) {
-			joined = append(joined, runs[0])
+		// An extent that is a small part of its block is copied, so that the rest can be freed.
+		if len(blocks) == 1 && 2*extents[0].Size() > len(extents[0].Data) {
+			joined = append(joined, extents[0])
 		} else if b, err := joiner.Join(blocks...); err == nil {
-			joined = append(joined, run{b, runs[0].position})
+			joined = append(joined, extent{b, extents[0].position})
 		}
-		runs = runs[len(blocks):]
+		extents = extents[len(blocks):]
 	}
 	return slices.Clip(joined)
 }
@@ -431,7 +431,7 @@ func (t *Tables) Rehearse() {
 	t.schedule.unbound = slices.Delete(t.schedule.unbound, n-1, n)
 	t.mu.Unlock()
 	feeders, _ := t.feedersOf(in)
-	var s speller
+	var s labelCache
 	for _, f := range feeders {
 		t.bind(in, f, &s)
 	}

@@ -27,7 +27,7 @@ const retryClosed = 30 * 60_000
 type Config struct {
 	ProducerLabel string
 	// Samples reads a producer's series as they were at a position. It keeps refs up to date.
-	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.Archive, error)
+	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error)
 	// Series lists those of a producer's that may have samples in a span.
 	Series func(producer string, span batch.Span) ([]labels.Labels, error)
 }
@@ -35,13 +35,13 @@ type Config struct {
 // Tables are one shard's summaries. The goroutine that applies the log calls Added, Offered, Observe
 // and Publish, none of which waits for any work. Any goroutine may call the rest.
 type Tables struct {
-	cfg     Config
-	opened  int64
-	journal journal
-	roster  producerList
-	binder  partial.Binder
+	cfg       Config
+	opened    int64
+	changeLog changeLog
+	roster    changedProducers
+	binder    partial.Binder
 
-	now      atomic.Pointer[moment]
+	now      atomic.Pointer[publication]
 	version  atomic.Uint64 // of the plan
 	lineages atomic.Uint64
 	copying  atomic.Bool // another replica computes the new steps
@@ -54,14 +54,14 @@ type Tables struct {
 	tables   map[plan.ID]*table
 	ordered  []*table // nil if it is out of date
 	inputs   map[plan.ID]*input
-	loaded   map[plan.ID][]run // loaded before there was a plan
+	loaded   map[plan.ID][]extent // loaded before there was a plan
 	budget   Budget
 	bytes    int64
 	schedule schedule
 }
 
-// A moment is a published position, and the log's time there.
-type moment struct {
+// A publication is a published position, and the log's time there.
+type publication struct {
 	position uint64
 	clock    int64
 }
@@ -81,10 +81,10 @@ type table struct {
 	// The rest is guarded by Tables.mu.
 	history int64
 	class   class
-	runs    []run // in order, and apart; replaced, and never changed
+	extents []extent // in order, and apart; replaced, and never changed
 	edits   uint64
 	bytes   int64
-	groups  int // in its newest run
+	groups  int // in its newest extent
 
 	closed   bool
 	closedAt int64
@@ -112,8 +112,8 @@ func classOf(e plan.Entry) class {
 	return declared
 }
 
-// A run is a view's values at some steps, as of a position.
-type run struct {
+// An extent is a view's values at some steps, as of a position.
+type extent struct {
 	block.Block
 	position uint64
 }
@@ -121,14 +121,14 @@ type run struct {
 // New returns empty tables for a shard that stands at a position.
 func New(cfg Config, position uint64, clock int64) *Tables {
 	t := &Tables{cfg: cfg, opened: clock, budget: DefaultBudget(),
-		tables: map[plan.ID]*table{}, inputs: map[plan.ID]*input{}, loaded: map[plan.ID][]run{}}
-	t.journal.start, t.roster.horizon = position, batch.Forever
+		tables: map[plan.ID]*table{}, inputs: map[plan.ID]*input{}, loaded: map[plan.ID][]extent{}}
+	t.changeLog.start, t.roster.horizon = position, batch.Forever
 	t.Publish(position, clock)
 	return t
 }
 
 // Publish lets work begin at a position. The raw samples and the roster must be readable there.
-func (t *Tables) Publish(position uint64, clock int64) { t.now.Store(&moment{position, clock}) }
+func (t *Tables) Publish(position uint64, clock int64) { t.now.Store(&publication{position, clock}) }
 
 // clock is the log's time at the published position.
 func (t *Tables) clock() int64 { return t.now.Load().clock }
@@ -212,7 +212,7 @@ func (t *Tables) create(view *plan.View) *table {
 		at, _ := slices.BinarySearchFunc(t.ordered, tb, inPriority)
 		t.ordered = slices.Concat(t.ordered[:at], []*table{tb}, t.ordered[at:])
 	}
-	t.setRuns(tb, slices.DeleteFunc(t.loaded[view.ID], func(r run) bool { return !tb.onGrid(r.Grid) }))
+	t.setExtents(tb, slices.DeleteFunc(t.loaded[view.ID], func(r extent) bool { return !tb.onGrid(r.Grid) }))
 	return tb
 }
 
@@ -228,40 +228,40 @@ func (t *Tables) remove(tb *table) {
 // close frees a table that has left the plan or, with a reason, gone over budget.
 func (t *Tables) close(tb *table, why string) {
 	if !tb.closed {
-		t.setRuns(tb, nil)
+		t.setExtents(tb, nil)
 		t.markFilled(tb)
 		tb.closed, tb.closedAt, tb.why = true, t.clock(), why
 	}
 }
 
-func (t *Tables) setRuns(tb *table, runs []run) {
+func (t *Tables) setExtents(tb *table, extents []extent) {
 	var bytes int64
-	for _, r := range runs {
+	for _, r := range extents {
 		bytes += runBytes + int64(r.Size())
 	}
 	t.bytes += bytes - tb.bytes
-	tb.runs, tb.bytes = runs, bytes
+	tb.extents, tb.bytes = extents, bytes
 	tb.edits++
 }
 
 const runBytes = 64
 
-// store puts a run in the place of whatever the table has for its steps. The caller holds the lock.
-func (t *Tables) store(tb *table, r run) {
+// store puts an extent in the place of whatever the table has for its steps. The caller holds the lock.
+func (t *Tables) store(tb *table, r extent) {
 	if !tb.closed {
-		t.setRuns(tb, replace(tb.runs, r))
+		t.setExtents(tb, replace(tb.extents, r))
 		t.enforceBudget(tb)
 	}
 }
 
-func replace(runs []run, r run) []run {
-	kept := appendWithin(make([]run, 0, len(runs)+2), runs, batch.Never, r.Grid.Start-1)
-	return appendWithin(append(kept, r), runs, r.Grid.End+1, batch.Forever)
+func replace(extents []extent, r extent) []extent {
+	kept := appendWithin(make([]extent, 0, len(extents)+2), extents, batch.Never, r.Grid.Start-1)
+	return appendWithin(append(kept, r), extents, r.Grid.End+1, batch.Forever)
 }
 
-// appendWithin appends the runs' steps from one time to another.
-func appendWithin(dst, runs []run, from, to int64) []run {
-	for _, r := range runs {
+// appendWithin appends the extents' steps from one time to another.
+func appendWithin(dst, extents []extent, from, to int64) []extent {
+	for _, r := range extents {
 		if r.Grid.End < from || r.Grid.Start > to {
 			continue
 		} else if r.Grid.Start < from || r.Grid.End > to {
@@ -274,11 +274,11 @@ func appendWithin(dst, runs []run, from, to int64) []run {
 	return dst
 }
 
-// overlapping returns the runs that have steps between two times.
-func overlapping(runs []run, from, to int64) []run {
-	first, _ := slices.BinarySearchFunc(runs, from, func(r run, t int64) int { return cmp.Compare(r.Grid.End, t) })
-	end, _ := slices.BinarySearchFunc(runs, to+1, func(r run, t int64) int { return cmp.Compare(r.Grid.Start, t) })
-	return runs[first:max(first, end)]
+// overlapping returns the extents that have steps between two times.
+func overlapping(extents []extent, from, to int64) []extent {
+	first, _ := slices.BinarySearchFunc(extents, from, func(r extent, t int64) int { return cmp.Compare(r.Grid.End, t) })
+	end, _ := slices.BinarySearchFunc(extents, to+1, func(r extent, t int64) int { return cmp.Compare(r.Grid.Start, t) })
+	return extents[first:max(first, end)]
 }
 
 func (tb *table) step() int64 { return tb.every }

@@ -21,7 +21,7 @@ type connectionKey struct{}
 func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.Listener, log *slog.Logger) error {
 	server := &http.Server{
 		Handler: p.RefuseWebPages(handler), ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
-		ErrorLog:  slog.NewLogLogger(&sparing{Handler: log.Handler()}, slog.LevelWarn),
+		ErrorLog:  slog.NewLogLogger(&rateLimitedLog{Handler: log.Handler()}, slog.LevelWarn),
 		ConnState: func(conn net.Conn, state http.ConnState) { connectionOf(conn).note(state) },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connectionOf(conn))
@@ -43,13 +43,13 @@ func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.List
 	return nil
 }
 
-// sparing logs one failed handshake a second, or a stranger could fill the disk with them.
-type sparing struct {
+// rateLimitedLog logs one failed handshake a second, or a stranger could fill the disk with them.
+type rateLimitedLog struct {
 	slog.Handler
 	second atomic.Int64
 }
 
-func (s *sparing) Handle(ctx context.Context, r slog.Record) error {
+func (s *rateLimitedLog) Handle(ctx context.Context, r slog.Record) error {
 	if strings.Contains(r.Message, "TLS handshake error") && s.second.Swap(r.Time.Unix()) == r.Time.Unix() {
 		return nil
 	}

@@ -32,7 +32,7 @@ const (
 // Status is the cluster as one server sees it: the data of /api/v1/status/cluster.
 type Status struct {
 	Settings
-	format.Stance
+	format.Support
 	Replicas int            `json:"replicas"` // of each acknowledged sample in the log
 	Self     string         `json:"self"`
 	Servers  []ServerStatus `json:"servers"`
@@ -67,7 +67,7 @@ type ServerStatus struct {
 // A Directory tells collectors, and other servers, how the cluster is laid out.
 type Directory struct {
 	Settings
-	format.Stance
+	format.Support
 	Retention Duration `json:"retention,omitzero"`
 	Servers   []string `json:"servers"`          // but for those that are joining or leaving
 	Owners    [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first

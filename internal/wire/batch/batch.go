@@ -26,7 +26,7 @@ type Kind uint8
 
 const (
 	// Push carries samples that a third party sent. They may come through any gateway, any
-	// number of times, and the shard infers the seal from their rhythm.
+	// number of times, and the shard infers the seal from their interval.
 	Push Kind = iota
 	// Open asks for a new epoch, which fences every earlier one of its stream.
 	Open
@@ -95,7 +95,7 @@ type Samples struct {
 // A SeriesList is a list of label sets, encoded.
 type SeriesList []byte
 
-// A Digest identifies a Layout.
+// A Digest identifies a SeriesList.
 type Digest [16]byte
 
 // Metadata describes a metric family.

@@ -158,7 +158,7 @@ func TestACutShortBatchIsRefused(t *testing.T) {
 	}
 }
 
-func TestADigestMustMatchItsLayout(t *testing.T) {
+func TestADigestMustMatchItsSeriesList(t *testing.T) {
 	b := scrape(1)
 	b.Samples.Digest = Digest{1}
 	if err := new(Batch).Decode(b.AppendTo(nil)); err == nil {
@@ -186,7 +186,7 @@ func TestBombsAllocateLittle(t *testing.T) {
 	}
 }
 
-func TestLayoutsAreValidated(t *testing.T) {
+func TestSeriesListsAreValidated(t *testing.T) {
 	for name, seriesList := range map[string]string{
 		"no labels":     "\x00",
 		"out of order":  "\x02\x01b\x01x\x01a\x01x",

@@ -33,8 +33,8 @@ func Oldest() int { return Newest() - 1 }
 // ErrNewer marks bytes that are not damaged, but for a later build to read.
 var ErrNewer = errors.New("upgrade the older side")
 
-// A Stance is what one server says of formats. The zero value is that of one that has not been heard.
-type Stance struct {
+// A Support is what one server says of formats. The zero value is that of one that has not been heard.
+type Support struct {
 	Format int  `json:"format"`                 // the cluster's, as far as it knows
 	Newest int  `json:"newest_format"`          // that its build knows
 	Holds  bool `json:"holds_format,omitempty"` // its operator wants to be able to go back
@@ -44,7 +44,7 @@ type Stance struct {
 //
 // A server on an empty folder begins in its oldest format, which says nothing of the cluster. One that
 // is in its newest has been through this, so its word is enough, even while another member is away.
-func Agree(own Stance, others []Stance) int {
+func Agree(own Support, others []Support) int {
 	everybody := !own.Holds
 	for _, other := range others {
 		if other.Format == own.Newest && other.Format == other.Newest {

@@ -7,29 +7,29 @@ import (
 
 func TestTheFormatRisesOnlyWhenEveryServerKnowsTheNext(t *testing.T) {
 	var (
-		old      = Stance{Format: 7, Newest: 7}
-		upgraded = Stance{Format: 7, Newest: 8}
-		holding  = Stance{Format: 7, Newest: 8, Holds: true}
-		risen    = Stance{Format: 8, Newest: 8}
-		tooNew   = Stance{Format: 8, Newest: 9} // on an empty folder
-		away     = Stance{}
+		old      = Support{Format: 7, Newest: 7}
+		upgraded = Support{Format: 7, Newest: 8}
+		holding  = Support{Format: 7, Newest: 8, Holds: true}
+		risen    = Support{Format: 8, Newest: 8}
+		tooNew   = Support{Format: 8, Newest: 9} // on an empty folder
+		away     = Support{}
 	)
 	for name, c := range map[string]struct {
-		own    Stance
-		others []Stance
+		own    Support
+		others []Support
 		want   int
 	}{
 		"alone":                           {upgraded, nil, 8},
-		"all are upgraded":                {upgraded, []Stance{upgraded, upgraded}, 8},
-		"one is not":                      {upgraded, []Stance{upgraded, old}, 7},
-		"one is away":                     {upgraded, []Stance{away, upgraded}, 7},
-		"one holds":                       {upgraded, []Stance{upgraded, holding}, 7},
-		"this one holds":                  {holding, []Stance{upgraded, upgraded}, 7},
-		"it rose while this one was away": {upgraded, []Stance{away, risen}, 8},
-		"it is too late to hold":          {holding, []Stance{risen, risen}, 8},
-		"a build that skips a format":     {upgraded, []Stance{tooNew, old}, 7},
-		"it never goes down":              {risen, []Stance{old, upgraded}, 8},
-		"an old server stays as it is":    {old, []Stance{upgraded, risen}, 7},
+		"all are upgraded":                {upgraded, []Support{upgraded, upgraded}, 8},
+		"one is not":                      {upgraded, []Support{upgraded, old}, 7},
+		"one is away":                     {upgraded, []Support{away, upgraded}, 7},
+		"one holds":                       {upgraded, []Support{upgraded, holding}, 7},
+		"this one holds":                  {holding, []Support{upgraded, upgraded}, 7},
+		"it rose while this one was away": {upgraded, []Support{away, risen}, 8},
+		"it is too late to hold":          {holding, []Support{risen, risen}, 8},
+		"a build that skips a format":     {upgraded, []Support{tooNew, old}, 7},
+		"it never goes down":              {risen, []Support{old, upgraded}, 8},
+		"an old server stays as it is":    {old, []Support{upgraded, risen}, 7},
 	} {
 		if got := Agree(c.own, c.others); got != c.want {
 			t.Errorf("%s: got format %d, want %d", name, got, c.want)

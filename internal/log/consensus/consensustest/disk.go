@@ -14,7 +14,7 @@ const segmentBytes = 32 << 10
 // A Disk does what package wal does, in memory. The zero Disk is empty.
 type Disk struct {
 	segments []segment
-	count    uint64 // The stamp's.
+	count    uint64 // The sentinel file's.
 	copied   bool
 	open     bool // The last segment is this process's.
 }

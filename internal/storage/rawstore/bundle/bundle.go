@@ -81,41 +81,41 @@ func (s Span) Within(o Span) Span { return Span{max(s.First, o.First), min(s.Las
 // Overlaps reports whether some time is in both.
 func (s Span) Overlaps(o Span) bool { return !s.Within(o).Empty() }
 
-// A Reading collects the samples of some of a bundle's series from one source after another, in
+// A ReadBuffer collects the samples of some of a bundle's series from one source after another, in
 // the order in which they were written. It keeps its memory from one use to the next.
-type Reading struct {
-	ID     ID
-	Wanted Slots
-	Spans  [Size]Span
-	Points [Size]Points
-	Holes  []Hole // what a source should have added, and could not
-	Buffer []byte // for a source's own use
+type ReadBuffer struct {
+	ID        ID
+	Wanted    Slots
+	Spans     [Size]Span
+	Points    [Size]Points
+	LostSpans []LostSpan // what a source should have added, and could not
+	Buffer    []byte     // for a source's own use
 }
 
-// A Hole is a time for which some of a series' samples may be missing, because a file is damaged.
-type Hole struct {
+// A LostSpan is a time for which some of a series' samples may be missing, because a file is damaged.
+type LostSpan struct {
 	Ref  storage.SeriesRef
 	Span Span
 }
 
-// Miss records a hole in each of some series, as far as the reading wants it.
-func (r *Reading) Miss(slots Slots, span Span) {
+// Miss records a lost span in each of some series, as far as the read buffer wants it.
+func (r *ReadBuffer) Miss(slots Slots, span Span) {
 	for slot := range (slots & r.During(span)).All() {
-		r.Holes = append(r.Holes, Hole{r.ID.Ref(slot), span.Within(r.Spans[slot])})
+		r.LostSpans = append(r.LostSpans, LostSpan{r.ID.Ref(slot), span.Within(r.Spans[slot])})
 	}
 }
 
-// Start begins a reading that wants nothing yet.
-func (r *Reading) Start(id ID) { r.ID, r.Wanted, r.Holes = id, 0, r.Holes[:0] }
+// Start begins a read buffer that wants nothing yet.
+func (r *ReadBuffer) Start(id ID) { r.ID, r.Wanted, r.LostSpans = id, 0, r.LostSpans[:0] }
 
-// Want adds a series to the reading.
-func (r *Reading) Want(slot int, span Span) {
+// Want adds a series to the read buffer.
+func (r *ReadBuffer) Want(slot int, span Span) {
 	r.Wanted, r.Spans[slot] = r.Wanted|1<<slot, span
 	r.Points[slot].Reset()
 }
 
 // During returns the wanted slots for which something within a span could matter.
-func (r *Reading) During(span Span) (slots Slots) {
+func (r *ReadBuffer) During(span Span) (slots Slots) {
 	for slot := range r.Wanted.All() {
 		if r.Spans[slot].Overlaps(span) {
 			slots |= 1 << slot
@@ -125,7 +125,7 @@ func (r *Reading) During(span Span) (slots Slots) {
 }
 
 // Bytes is about the memory that the samples so far take.
-func (r *Reading) Bytes() (bytes int) {
+func (r *ReadBuffer) Bytes() (bytes int) {
 	for slot := range r.Wanted.All() {
 		bytes += r.Points[slot].Bytes()
 	}
@@ -133,7 +133,7 @@ func (r *Reading) Bytes() (bytes int) {
 }
 
 // Shed gives up series, from the last slot down, until the rest fit in so many bytes or only one is left.
-func (r *Reading) Shed(keep, limit int) {
+func (r *ReadBuffer) Shed(keep, limit int) {
 	for slot, bytes := Size-1, r.Bytes(); slot >= 0 && bytes > limit; slot-- {
 		if slot != keep && r.Wanted.Has(slot) {
 			bytes -= r.Points[slot].Bytes()
@@ -143,7 +143,7 @@ func (r *Reading) Shed(keep, limit int) {
 }
 
 // Finish puts each series in order of time. Of two samples at one time, the first written stays.
-func (r *Reading) Finish() {
+func (r *ReadBuffer) Finish() {
 	for slot := range r.Wanted.All() {
 		if p := &r.Points[slot]; p.disordered {
 			p.Floats = inOrder(p.Floats, func(p promql.FPoint) int64 { return p.T })

@@ -11,15 +11,15 @@ import (
 // lookBehind is enough to meet the scrape before the first that is wanted.
 const lookBehind = 2 * 60_000
 
-// HasHistogram reports whether a source that meets a histogram should add it to a reading of the
+// HasHistogram reports whether a source that meets a histogram should add it to a read buffer of the
 // span. One from just before serves HintResets.
 func (s Span) HasHistogram(t int64) bool {
 	return t <= s.Last && (s.First <= t || uint64(s.First-t) <= lookBehind)
 }
 
-// HintResets gives the histograms of a finished reading the hints that Prometheus's storage would,
+// HintResets gives the histograms of a finished read buffer the hints that Prometheus's storage would,
 // and drops those from before their spans.
-func (r *Reading) HintResets() {
+func (r *ReadBuffer) HintResets() {
 	for slot := range r.Wanted.All() {
 		p := &r.Points[slot]
 		for i, point := range p.Histograms {

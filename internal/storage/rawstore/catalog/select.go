@@ -33,8 +33,8 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 	return all, err
 }
 
-// Census counts the series that Select would return, and adds up the lengths of their spans.
-func (c *Catalog) Census(span bundle.Span, matchers []*labels.Matcher) (series, alive int64) {
+// CountSeries counts the series that Select would return, and adds up the lengths of their spans.
+func (c *Catalog) CountSeries(span bundle.Span, matchers []*labels.Matcher) (series, alive int64) {
 	_ = c.match(context.Background(), span, matchers, func(s *selection) { // Only its context can fail it.
 		for _, h := range s.hits {
 			series, alive = series+1, alive+h.span.Last-h.span.First
@@ -80,7 +80,7 @@ func (c *Catalog) eachLabel(ctx context.Context, span bundle.Span, matchers []*l
 
 // match calls visit for each producer that has matching series. It holds the lock for one at a time.
 func (c *Catalog) match(ctx context.Context, span bundle.Span, matchers []*labels.Matcher, visit func(*selection)) error {
-	s := &selection{span: span, matchers: matchers, sieves: map[string]*sieve{}}
+	s := &selection{span: span, matchers: matchers, matchCaches: map[string]*matchCache{}}
 	for _, p := range c.candidates(matchers) {
 		c.mu.RLock()
 		s.search(p, c.shapes)
@@ -97,10 +97,10 @@ func (c *Catalog) match(ctx context.Context, span bundle.Span, matchers []*label
 
 // A selection goes from one producer to the next.
 type selection struct {
-	span     bundle.Span
-	matchers []*labels.Matcher
-	sieves   map[string]*sieve // by open
-	open     []byte            // for each matcher, 1 if the producer's common labels do not settle it
+	span        bundle.Span
+	matchers    []*labels.Matcher
+	matchCaches map[string]*matchCache // by open
+	open        []byte                 // for each matcher, 1 if the producer's common labels do not settle it
 
 	common []labels.Label
 	shapes []labels.Labels
@@ -115,28 +115,28 @@ type hit struct {
 
 func (s *selection) search(p *producer, shapes []labels.Labels) {
 	s.common, s.shapes, s.hits = p.Common, shapes, s.hits[:0]
-	sieve := s.sieveFor(p.Common)
-	if sieve == nil {
+	matchCache := s.matchCacheFor(p.Common)
+	if matchCache == nil {
 		return
 	}
-	sieve.verdicts = append(sieve.verdicts, make([]verdict, len(shapes)-len(sieve.verdicts))...)
+	matchCache.verdicts = append(matchCache.verdicts, make([]verdict, len(shapes)-len(matchCache.verdicts))...)
 	for _, m := range p.Bundles {
-		if m.metrics&sieve.metric != sieve.metric {
+		if m.metrics&matchCache.metric != matchCache.metric {
 			continue
 		}
 		for slot, shape := range m.Shapes {
-			if sieve.verdicts[shape] == untested {
-				sieve.verdicts[shape] = sieve.test(shapes[shape])
+			if matchCache.verdicts[shape] == untested {
+				matchCache.verdicts[shape] = matchCache.test(shapes[shape])
 			}
-			if sieve.verdicts[shape] == passes && m.Spans[slot].Overlaps(s.span) {
+			if matchCache.verdicts[shape] == passes && m.Spans[slot].Overlaps(s.span) {
 				s.hits = append(s.hits, hit{m.ID.Ref(slot), shape, m.Spans[slot].Within(s.span)})
 			}
 		}
 	}
 }
 
-// sieveFor returns nil if a producer's common labels rule it out.
-func (s *selection) sieveFor(common []labels.Label) *sieve {
+// matchCacheFor returns nil if a producer's common labels rule it out.
+func (s *selection) matchCacheFor(common []labels.Label) *matchCache {
 	s.open = s.open[:0]
 	for _, m := range s.matchers {
 		i := slices.IndexFunc(common, func(l labels.Label) bool { return l.Name == m.Name })
@@ -149,27 +149,27 @@ func (s *selection) sieveFor(common []labels.Label) *sieve {
 			return nil
 		}
 	}
-	found := s.sieves[string(s.open)]
+	found := s.matchCaches[string(s.open)]
 	if found == nil {
-		found = &sieve{verdicts: []verdict{vacant: fails}}
+		found = &matchCache{verdicts: []verdict{vacant: fails}}
 		for i, m := range s.matchers {
 			if s.open[i] == 1 {
 				found.add(m)
 			}
 		}
-		s.sieves[string(s.open)] = found
+		s.matchCaches[string(s.open)] = found
 	}
 	return found
 }
 
-// A sieve remembers which shapes pass some matchers.
-type sieve struct {
+// A matchCache remembers which shapes pass some matchers.
+type matchCache struct {
 	matchers []*labels.Matcher
 	metric   filter    // of the one name that they allow, or zero
 	verdicts []verdict // by shape
 }
 
-func (s *sieve) add(m *labels.Matcher) {
+func (s *matchCache) add(m *labels.Matcher) {
 	s.matchers = append(s.matchers, m)
 	if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
 		s.metric = filterOf(m.Value)
@@ -184,7 +184,7 @@ const (
 	fails
 )
 
-func (s *sieve) test(l labels.Labels) verdict {
+func (s *matchCache) test(l labels.Labels) verdict {
 	for _, m := range s.matchers {
 		if !m.Matches(l.Get(m.Name)) {
 			return fails

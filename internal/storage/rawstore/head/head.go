@@ -124,8 +124,8 @@ func (h *Head) Bundles() []bundle.ID {
 	return slices.Collect(maps.Keys(h.bundles))
 }
 
-// Read adds the wanted samples to a reading. It never fails.
-func (h *Head) Read(r *bundle.Reading) error {
+// Read adds the wanted samples to a read buffer. It never fails.
+func (h *Head) Read(r *bundle.ReadBuffer) error {
 	h.mu.RLock()
 	var c contents
 	if found := h.bundles[r.ID]; found != nil {
@@ -149,7 +149,7 @@ func (h *Head) Read(r *bundle.Reading) error {
 	return nil
 }
 
-func (r run) read(into *bundle.Reading, wanted bundle.Slots, floats []float64) {
+func (r run) read(into *bundle.ReadBuffer, wanted bundle.Slots, floats []float64) {
 	first := int(r.slot)
 	if r.interval == 0 {
 		for slot := range (wanted & ((1<<r.count - 1) << first)).All() {

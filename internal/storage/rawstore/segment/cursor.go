@@ -20,7 +20,7 @@ type Cursor struct {
 	slot     int
 	synopses []byte
 	synopsis [bundle.Size]struct{ start, end uint32 }
-	extent   extent
+	lastRead lastRead
 	places   []place // of the wanted series, once one has been needed
 }
 
@@ -35,7 +35,7 @@ func (s *Segment) Start(c *Cursor, id bundle.ID, wanted bundle.Slots, span bundl
 		start = s.parts[i-1].End
 	}
 	c.base, c.wanted, c.places, c.synopses = s.base, p.Slots&wanted, c.places[:0], c.synopses[:0]
-	c.extent = extent{file: s.file, part: p, data: c.extent.data[:0]}
+	c.lastRead = lastRead{file: s.file, part: p, data: c.lastRead.data[:0]}
 	if p.Start-start < crc32.Size {
 		return true, nil
 	}
@@ -66,11 +66,11 @@ func (c *Cursor) Select(slot int) error {
 
 func (c *Cursor) load() (err error) {
 	if len(c.places) == 0 {
-		if c.places, err = c.extent.locate(c.places, c.wanted); err != nil {
+		if c.places, err = c.lastRead.locate(c.places, c.wanted); err != nil {
 			return err
 		}
 	}
-	data, err := c.extent.series(c.places[c.wanted.Rank(c.slot):])
+	data, err := c.lastRead.series(c.places[c.wanted.Rank(c.slot):])
 	if err != nil {
 		return err
 	}

@@ -120,8 +120,8 @@ func (s *Segment) find(id bundle.ID) (part int, found bool) {
 	return sort.Find(len(s.parts), func(i int) int { return cmp.Compare(id, s.parts[i].ID) })
 }
 
-// Read adds the wanted samples to a reading, and a hole for each series that is damaged.
-func (s *Segment) Read(r *bundle.Reading) error {
+// Read adds the wanted samples to a read buffer, and a lost span for each series that is damaged.
+func (s *Segment) Read(r *bundle.ReadBuffer) error {
 	i, found := s.find(r.ID)
 	if !found {
 		return nil
@@ -131,7 +131,7 @@ func (s *Segment) Read(r *bundle.Reading) error {
 	if wanted == 0 {
 		return nil
 	}
-	w := extent{file: s.file, part: p, data: r.Buffer}
+	w := lastRead{file: s.file, part: p, data: r.Buffer}
 	defer func() { r.Buffer = w.data }()
 	var places [bundle.Size]place
 	rest, err := w.locate(places[:0], wanted)
@@ -168,15 +168,15 @@ type place struct {
 	crc        uint32
 }
 
-// An extent is the piece of a part that was read last.
-type extent struct {
+// A lastRead is the piece of a part that was read last.
+type lastRead struct {
 	file  io.ReaderAt
 	part  *part
 	start int64
 	data  []byte
 }
 
-func (w *extent) move(start, end int64) error {
+func (w *lastRead) move(start, end int64) error {
 	w.start, w.data = start, slices.Grow(w.data[:0], int(end-start)+chunk.Slack)[:end-start]
 	n, err := w.file.ReadAt(w.data, w.part.Start+start)
 	w.data = w.data[:n]
@@ -184,7 +184,7 @@ func (w *extent) move(start, end int64) error {
 }
 
 // locate appends the places of the wanted series, in order.
-func (w *extent) locate(places []place, wanted bundle.Slots) ([]place, error) {
+func (w *lastRead) locate(places []place, wanted bundle.Slots) ([]place, error) {
 	size, directory := w.part.End-w.part.Start, int64(w.part.Slots.Len()*entryBytes)
 	end := directory
 	if size <= cheapBytes {
@@ -213,7 +213,7 @@ func (w *extent) locate(places []place, wanted bundle.Slots) ([]place, error) {
 }
 
 // series returns the first of some series. If it must read, it takes in those that lie close behind.
-func (w *extent) series(places []place) ([]byte, error) {
+func (w *lastRead) series(places []place) ([]byte, error) {
 	p := places[0]
 	if p.start < w.start || p.end > w.start+int64(len(w.data)) {
 		n := 1

@@ -28,13 +28,13 @@ func example(t testing.TB, samples int) (*head.Head, []byte) {
 
 func read(from Source, wanted bundle.Slots) (all [][bundle.Size]bundle.Points, _ error) {
 	for id := range bundle.ID(4) {
-		r := bundle.Reading{ID: id}
+		r := bundle.ReadBuffer{ID: id}
 		for slot := range wanted.All() {
 			r.Want(slot, bundle.Always)
 		}
 		if err := from.Read(&r); err != nil {
 			return nil, err
-		} else if len(r.Holes) > 0 {
+		} else if len(r.LostSpans) > 0 {
 			return nil, ErrDamaged
 		}
 		all = append(all, r.Points)

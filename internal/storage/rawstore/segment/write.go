@@ -13,7 +13,7 @@ import (
 // A Source has samples: it is a head or a segment.
 type Source interface {
 	Bundles() []bundle.ID
-	Read(*bundle.Reading) error
+	Read(*bundle.ReadBuffer) error
 }
 
 // Write writes all the samples of some sources, oldest written first, as one segment. base is any
@@ -42,32 +42,32 @@ type writer struct {
 	parts   []part
 	trailer trailer
 
-	reading        bundle.Reading
+	readBuffer     bundle.ReadBuffer
 	encoder        chunk.Encoder
 	data, synopses []byte
 }
 
 func (w *writer) gather(id bundle.ID, sources []Source) error {
-	w.reading.Start(id)
+	w.readBuffer.Start(id)
 	for slot := range bundle.Size {
-		w.reading.Want(slot, bundle.Always)
+		w.readBuffer.Want(slot, bundle.Always)
 	}
 	for _, s := range sources {
-		if err := s.Read(&w.reading); err != nil {
+		if err := s.Read(&w.readBuffer); err != nil {
 			return err
 		}
 	}
-	if len(w.reading.Holes) > 0 {
+	if len(w.readBuffer.LostSpans) > 0 {
 		return ErrDamaged
 	}
-	w.reading.Finish()
+	w.readBuffer.Finish()
 	return nil
 }
 
 func (w *writer) writePart() (err error) {
-	p := part{ID: w.reading.ID, Span: bundle.Never}
+	p := part{ID: w.readBuffer.ID, Span: bundle.Never}
 	for slot := range bundle.Size {
-		if w.reading.Points[slot].Len() > 0 {
+		if w.readBuffer.Points[slot].Len() > 0 {
 			p.Slots |= 1 << slot
 		}
 	}
@@ -78,7 +78,7 @@ func (w *writer) writePart() (err error) {
 	w.data = slices.Grow(w.data[:0], directory)[:directory]
 	w.synopses = append(w.synopses[:0], make([]byte, crc32.Size)...)
 	for slot := range p.Slots.All() {
-		points, start := &w.reading.Points[slot], len(w.data)
+		points, start := &w.readBuffer.Points[slot], len(w.data)
 		if w.data, err = w.encoder.Append(w.data, w.trailer.Base, points); err != nil {
 			return err
 		}
@@ -88,7 +88,7 @@ func (w *writer) writePart() (err error) {
 		order.PutUint32(entry[4:], crc32.Checksum(w.data[start:], castagnoli))
 		p.Span, w.trailer.Samples = p.Span.Union(points.Span()), w.trailer.Samples+int64(points.Len())
 	}
-	w.trailer.Heaviest = max(w.trailer.Heaviest, int64(w.reading.Bytes()))
+	w.trailer.Heaviest = max(w.trailer.Heaviest, int64(w.readBuffer.Bytes()))
 	order.PutUint32(w.synopses, crc32.Checksum(w.synopses[crc32.Size:], castagnoli))
 	if len(w.synopses) == crc32.Size+p.Slots.Len() {
 		w.synopses = w.synopses[:0]

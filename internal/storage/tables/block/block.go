@@ -1,4 +1,4 @@
-// Package block is the format of summaries: one view's merged states, for a run of steps. The same
+// Package block is the format of summaries: one view's merged states, for a range of steps. The same
 // bytes are kept in memory, sent to peers and saved to disk.
 //
 //	first step   step   steps   notes...   groups...   cells...
@@ -29,8 +29,8 @@ type Block struct {
 	steps int // in Data
 }
 
-// A Note is an annotation of the engine's, with steps between which it was seen.
-type Note struct {
+// An Annotation is an annotation of the engine's, with steps between which it was seen.
+type Annotation struct {
 	Text     partial.Annotation
 	From, To int64
 }
@@ -38,16 +38,16 @@ type Note struct {
 // Failed is the note on steps at which some producer's evaluation failed.
 const Failed partial.Annotation = "\x00failed"
 
-// maxNotes bounds the everyday notes. Those that keep summaries from being used are never dropped.
-const maxNotes = 16
+// maxAnnotations bounds the everyday notes. Those that keep summaries from being used are never dropped.
+const maxAnnotations = 16
 
-func addNote(notes []Note, n Note) []Note {
-	if i := slices.IndexFunc(notes, func(o Note) bool { return o.Text == n.Text }); i >= 0 {
-		notes[i].From, notes[i].To = min(notes[i].From, n.From), max(notes[i].To, n.To)
-	} else if len(notes) < maxNotes || n.Text == Failed || n.Text == partial.Unusual {
-		notes = append(notes, n)
+func addAnnotation(annos []Annotation, n Annotation) []Annotation {
+	if i := slices.IndexFunc(annos, func(o Annotation) bool { return o.Text == n.Text }); i >= 0 {
+		annos[i].From, annos[i].To = min(annos[i].From, n.From), max(annos[i].To, n.To)
+	} else if len(annos) < maxAnnotations || n.Text == Failed || n.Text == partial.Unusual {
+		annos = append(annos, n)
 	}
-	return notes
+	return annos
 }
 
 // Within returns the block's steps from one time to another.
@@ -62,10 +62,10 @@ func (b Block) Size() int {
 	return len(b.Data) * b.Grid.Len() / max(1, b.steps)
 }
 
-// Notes visits those that concern the steps from one time to another.
-func (b Block) Notes(from, to int64, visit func(Note)) {
+// Annotations visits those that concern the steps from one time to another.
+func (b Block) Annotations(from, to int64, visit func(Annotation)) {
 	r := open(b.Data)
-	r.notes(max(from, b.Grid.Start), min(to, b.Grid.End), visit)
+	r.annos(max(from, b.Grid.Start), min(to, b.Grid.End), visit)
 }
 
 // Parse checks the header of bytes from elsewhere. The rest is checked as it is read.
@@ -90,10 +90,10 @@ func open(data []byte) reader {
 	return r
 }
 
-func (r *reader) notes(from, to int64, visit func(Note)) {
+func (r *reader) annos(from, to int64, visit func(Annotation)) {
 	for range r.Count() {
-		if n := (Note{partial.Annotation(alias(r.Bytes())), r.Varint64(), r.Varint64()}); n.From <= to && n.To >= from {
-			visit(Note{n.Text, max(n.From, from), min(n.To, to)})
+		if n := (Annotation{partial.Annotation(alias(r.Bytes())), r.Varint64(), r.Varint64()}); n.From <= to && n.To >= from {
+			visit(Annotation{n.Text, max(n.From, from), min(n.To, to)})
 		}
 	}
 }
@@ -158,11 +158,11 @@ func (w *writer) stateRow(group int32, s *summary.State) {
 func (w *writer) endCell() { w.cells, w.cell = appendField(w.cells, w.cell), w.cell[:0] }
 
 // finish returns the block, and leaves the writer ready for another.
-func (w *writer) finish(g engine.Grid, notes []Note, keys []string) Block {
+func (w *writer) finish(g engine.Grid, annos []Annotation, keys []string) Block {
 	h := binary.AppendVarint(w.cell[:0], g.Start)
 	h = binary.AppendUvarint(binary.AppendUvarint(h, uint64(g.Step)), uint64(g.Len()))
-	h = binary.AppendUvarint(h, uint64(len(notes)))
-	for _, n := range notes {
+	h = binary.AppendUvarint(h, uint64(len(annos)))
+	for _, n := range annos {
 		h = binary.AppendVarint(binary.AppendVarint(appendField(h, n.Text), n.From), n.To)
 	}
 	h = binary.AppendUvarint(h, uint64(len(w.used)))
@@ -237,13 +237,13 @@ func (j *Joiner) Join(blocks ...Block) (Block, error) {
 		return blocks[0], nil
 	}
 	defer j.reset()
-	var notes []Note
+	var annos []Annotation
 	var err error
 	g := blocks[0].Grid
 	for _, b := range blocks {
 		r := open(b.Data)
 		g.End, j.groups = b.Grid.End, j.groups[:0]
-		r.notes(b.Grid.Start, b.Grid.End, func(n Note) { notes = addNote(notes, n) })
+		r.annos(b.Grid.Start, b.Grid.End, func(n Annotation) { annos = addAnnotation(annos, n) })
 		r.groups(func(key string) { j.groups = append(j.groups, j.number(key)) })
 		r.cells(b.Grid.Start, b.Grid.End, func(_ int64, rows []byte) {
 			r.Require(eachRow(rows, j.groups, func(group int32, state []byte) error { j.row(group, state); return nil }) == nil)
@@ -253,5 +253,5 @@ func (j *Joiner) Join(blocks ...Block) (Block, error) {
 			err = r.Err()
 		}
 	}
-	return j.finish(g, notes, j.keys), err
+	return j.finish(g, annos, j.keys), err
 }

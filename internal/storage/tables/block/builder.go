@@ -51,7 +51,7 @@ type Builder struct {
 	kind  summary.Kind
 	dictionary
 	states   [][]summary.State // by group, then step
-	notes    []Note
+	annos    []Annotation
 	keyBytes int
 }
 
@@ -84,7 +84,7 @@ func (b *Builder) statesOf(group int32) []summary.State {
 
 // Note records an annotation that was seen on some steps.
 func (b *Builder) Note(text partial.Annotation, g engine.Grid) {
-	b.notes = addNote(b.notes, Note{text, g.Start, g.End})
+	b.annos = addAnnotation(b.annos, Annotation{text, g.Start, g.End})
 }
 
 // Add merges in the steps that a block has in common with the builder.
@@ -92,7 +92,7 @@ func (b *Builder) Add(from Block) error {
 	from = from.Within(b.Grid.Start, b.Grid.End)
 	r := open(from.Data)
 	var groups []int32
-	r.notes(from.Grid.Start, from.Grid.End, func(n Note) { b.notes = addNote(b.notes, n) })
+	r.annos(from.Grid.Start, from.Grid.End, func(n Annotation) { b.annos = addAnnotation(b.annos, n) })
 	r.groups(func(key string) { groups = append(groups, b.number(key)) })
 	r.cells(from.Grid.Start, from.Grid.End, func(t int64, rows []byte) {
 		step := (t - b.Grid.Start) / b.Grid.Step
@@ -131,5 +131,5 @@ func (b *Builder) Block() Block {
 		}
 		w.endCell()
 	}
-	return w.finish(b.Grid, b.notes, b.keys)
+	return w.finish(b.Grid, b.annos, b.keys)
 }

@@ -40,7 +40,7 @@ func (m *Merger) Reset(kind summary.Kind, g engine.Grid) {
 // Add takes a block. regroup, if not nil, gives the group into which each of its own goes, or leaves it out.
 func (m *Merger) Add(b Block, regroup func(key string) (string, bool)) error {
 	r, from := open(b.Data), int32(len(m.groups))
-	r.notes(0, 0, func(Note) {})
+	r.annos(0, 0, func(Annotation) {})
 	r.groups(func(key string) {
 		group, kept := int32(leftOut), true
 		if regroup != nil {

@@ -9,66 +9,66 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// maxTallies bounds a memo. Each value of an @ needs a tally of its own.
-const maxTallies = 64
+// maxCounts bounds a cache. Each value of an @ needs a producer count of its own.
+const maxCounts = 64
 
-// A Memo is what earlier readings have left behind, so that the next costs only what has changed. Any
-// memo gives the same answers. It saves most if all its readings are of the same selectors. It is safe
+// A Cache is what earlier completeness reports have left behind, so that the next costs only what has changed. Any
+// cache gives the same answers. It saves most if all its completeness reports are of the same selectors. It is safe
 // for concurrent use.
-type Memo struct {
+type Cache struct {
 	mu         sync.Mutex
-	tallies    map[string]*tally
+	counts     map[string]*producerCount
 	paired     *pairing
 	selections map[string]selection // by selector
 }
 
-func (m *Memo) tally(o *operand) *tally {
+func (m *Cache) producerCount(o *operand) *producerCount {
 	key := o.identity()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t := m.tallies[key]
+	t := m.counts[key]
 	if t == nil {
-		if m.tallies == nil || len(m.tallies) == maxTallies {
-			m.tallies = map[string]*tally{}
+		if m.counts == nil || len(m.counts) == maxCounts {
+			m.counts = map[string]*producerCount{}
 		}
-		t = &tally{operand: o}
-		m.tallies[key] = t
+		t = &producerCount{operand: o}
+		m.counts[key] = t
 	}
 	t.idle = 0
 	return t
 }
 
 // Sweep frees the memory of an incident that is over: that which no query has used for a few sweeps.
-func (m *Memo) Sweep() {
-	const patience = 4
+func (m *Cache) Sweep() {
+	const idleSweeps = 4
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.tallies, func(_ string, t *tally) bool {
+	maps.DeleteFunc(m.counts, func(_ string, t *producerCount) bool {
 		t.idle++
-		return t.idle > patience
+		return t.idle > idleSweeps
 	})
-	if len(m.tallies) == 0 {
-		m.tallies, m.paired, m.selections = nil, nil, nil
+	if len(m.counts) == 0 {
+		m.counts, m.paired, m.selections = nil, nil, nil
 	}
 }
 
-// A selection is the lines that lack something which one selector does not select. There are seldom any.
+// A selection is the absentees that lack something which one selector does not select. There are seldom any.
 type selection struct {
-	rolls    []*roster.Roll
+	lists    []*roster.ProducerList
 	doubtful map[*roster.Absentee]bool // replaced, never changed
 }
 
-func (m *Memo) doubtful(u *use, r *roster.Reading) map[*roster.Absentee]bool {
+func (m *Cache) doubtful(u *use, r *roster.Completeness) map[*roster.Absentee]bool {
 	key := u.selector.String()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := m.selections[key]
-	if len(s.rolls) != len(r.Rolls) {
-		s = selection{slices.Repeat([]*roster.Roll{{}}, len(r.Rolls)), map[*roster.Absentee]bool{}}
+	if len(s.lists) != len(r.Lists) {
+		s = selection{slices.Repeat([]*roster.ProducerList{{}}, len(r.Lists)), map[*roster.Absentee]bool{}}
 	}
 	own := sync.OnceFunc(func() { s.doubtful = maps.Clone(s.doubtful) })
-	for i, roll := range r.Rolls {
-		roster.Changes(s.rolls[i].Lines, roll.Lines, func(a *roster.Absentee, sign int) {
+	for i, list := range r.Lists {
+		roster.Changes(s.lists[i].Absentees, list.Absentees, func(a *roster.Absentee, sign int) {
 			if sign < 0 && s.doubtful[a] {
 				own()
 				delete(s.doubtful, a)
@@ -77,7 +77,7 @@ func (m *Memo) doubtful(u *use, r *roster.Reading) map[*roster.Absentee]bool {
 				s.doubtful[a] = true
 			}
 		})
-		s.rolls[i] = roll
+		s.lists[i] = list
 	}
 	if m.selections == nil {
 		m.selections = map[string]selection{}
@@ -86,15 +86,15 @@ func (m *Memo) doubtful(u *use, r *roster.Reading) map[*roster.Absentee]bool {
 	return s.doubtful
 }
 
-// A pairing is the Replacements of a reading, with all that they depend on.
+// A pairing is the Replacements of a completeness report, with all that they depend on.
 type pairing struct {
-	rolls []*roster.Roll
+	lists []*roster.ProducerList
 	since int64 // the first successor of the retired producers that it names
 	found map[string]Replacement
 }
 
 // pairing returns nil if nobody can have been replaced.
-func (m *Memo) pairing(r *roster.Reading, producerLabel string) *pairing {
+func (m *Cache) pairing(r *roster.Completeness, producerLabel string) *pairing {
 	if !mayBeReplaced(r) {
 		return nil
 	}
@@ -104,8 +104,8 @@ func (m *Memo) pairing(r *roster.Reading, producerLabel string) *pairing {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p := m.paired; p == nil || p.since != since || !slices.Equal(p.rolls, r.Rolls) {
-		m.paired = &pairing{slices.Clone(r.Rolls), since, Replacements(r, producerLabel)}
+	if p := m.paired; p == nil || p.since != since || !slices.Equal(p.lists, r.Lists) {
+		m.paired = &pairing{slices.Clone(r.Lists), since, Replacements(r, producerLabel)}
 	}
 	return m.paired
 }

@@ -12,8 +12,8 @@ import (
 // deniedFor outlasts the wait between two tries of a stream that is being refused.
 const deniedFor = 15 * time.Second
 
-// A denial is the cluster's last refusal of this collector's credentials.
-type denial struct {
+// An authFailure is the cluster's last refusal of this collector's credentials.
+type authFailure struct {
 	why string
 	at  time.Time
 	// whole means that the token is no good at all, which holds until a request succeeds. Otherwise it is not
@@ -23,7 +23,7 @@ type denial struct {
 
 // Denied says why the cluster is refusing this collector's samples, if it is. An outage is no refusal.
 func (u *Uplink) Denied() error {
-	if d := u.denial.Load(); d != nil && (d.whole || time.Since(d.at) < deniedFor) {
+	if d := u.authFailure.Load(); d != nil && (d.whole || time.Since(d.at) < deniedFor) {
 		return errors.New(d.why)
 	}
 	return nil
@@ -33,9 +33,9 @@ func (u *Uplink) hearStatus(status int, reply []byte) {
 	if status == http.StatusUnauthorized || status == http.StatusForbidden {
 		failure := struct{ Error string }{http.StatusText(status)}
 		_ = json.Unmarshal(reply, &failure) // The status will do.
-		u.denial.Store(&denial{failure.Error, time.Now(), status == http.StatusUnauthorized})
-	} else if d := u.denial.Load(); d != nil && d.whole && status == http.StatusOK {
-		u.denial.CompareAndSwap(d, nil)
+		u.authFailure.Store(&authFailure{failure.Error, time.Now(), status == http.StatusUnauthorized})
+	} else if d := u.authFailure.Load(); d != nil && d.whole && status == http.StatusOK {
+		u.authFailure.CompareAndSwap(d, nil)
 	}
 }
 
@@ -46,7 +46,7 @@ func (u *Uplink) hearVerdicts(encoded [][]byte, verdicts []batch.Verdict) {
 			continue
 		}
 		if h, err := batch.HeaderOf(encoded[i]); err == nil && h.Kind == batch.Open {
-			u.denial.Store(&denial{why: v.Detail, at: time.Now()})
+			u.authFailure.Store(&authFailure{why: v.Detail, at: time.Now()})
 		}
 	}
 }

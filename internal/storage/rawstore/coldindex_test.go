@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/prometheus/storage"
 )
 
-// archiveSoon archives any series that has been idle for twenty minutes.
-func archiveSoon(t testing.TB) {
-	after, least := archiveAfter, leastArchived
-	archiveAfter, leastArchived = hour/3, 1
-	t.Cleanup(func() { archiveAfter, leastArchived = after, least })
+// coldSoon moves to a cold index any series that has been idle for twenty minutes.
+func coldSoon(t testing.TB) {
+	after, least := coldAfter, leastCold
+	coldAfter, leastCold = hour/3, 1
+	t.Cleanup(func() { coldAfter, leastCold = after, least })
 }
 
 // forget frees all that is kept only while reads need it.
@@ -40,12 +40,12 @@ func (f *fixture) churn(from, to int64) {
 }
 
 func TestEndedSeriesLeaveMemoryAndComeBack(t *testing.T) {
-	archiveSoon(t)
+	coldSoon(t)
 	f := start(t)
 	f.churn(0, 12)
 	f.crash()
 	f.forget()
-	for _, a := range f.db.names.Load().archives {
+	for _, a := range f.db.names.Load().coldIndexes {
 		if a.catalog != nil {
 			t.Error("an archive stays in memory")
 		}
@@ -53,10 +53,10 @@ func TestEndedSeriesLeaveMemoryAndComeBack(t *testing.T) {
 	f.churn(12, 13)
 	if n := f.db.Series(); n != 128 {
 		t.Errorf("%d series are in memory, want those of the last hour", n)
-	} else if f.db.names.Load().archives[5].catalog != nil {
+	} else if f.db.names.Load().coldIndexes[5].catalog != nil {
 		t.Error("new series were looked for on disk")
 	}
-	for round := range int64(2) { // The second time, two archives have it.
+	for round := range int64(2) { // The second time, two cold indexes have it.
 		f.add(point{5, (13 + 2*round) * hour}, point{6, 2 + round})
 		f.check()
 		f.churn(14+2*round, 15+2*round)
@@ -66,9 +66,9 @@ func TestEndedSeriesLeaveMemoryAndComeBack(t *testing.T) {
 	f.db.cfg.Retention = 3 * time.Hour
 	f.db.expire(time.Now())
 	f.db.expire(time.Now().Add(notice))
-	before := len(f.db.names.Load().archives)
+	before := len(f.db.names.Load().coldIndexes)
 	f.save()
-	if after := len(f.db.names.Load().archives); after >= before || len(f.segmentFiles()) != len(f.db.files()) {
+	if after := len(f.db.names.Load().coldIndexes); after >= before || len(f.segmentFiles()) != len(f.db.files()) {
 		t.Errorf("of %d archives, retention left %d, and %d files", before, after, len(f.segmentFiles()))
 	}
 	f.add(point{130, 17 * hour}, point{7, 17 * hour})
@@ -80,11 +80,11 @@ func TestEndedSeriesLeaveMemoryAndComeBack(t *testing.T) {
 	}
 }
 
-func TestADamagedArchiveIsRepairedFromItsOtherCopy(t *testing.T) {
-	archiveSoon(t)
+func TestADamagedColdIndexIsRepairedFromItsOtherCopy(t *testing.T) {
+	coldSoon(t)
 	f := start(t)
 	f.churn(0, 3)
-	path := f.db.names.Load().archives[0].path
+	path := f.db.names.Load().coldIndexes[0].path
 	sound, err := os.ReadFile(path)
 	f.must(err)
 	for _, at := range []int{0, len(sound) / 3, len(sound) * 2 / 3, len(sound) - 1} {
@@ -105,17 +105,17 @@ func TestADamagedArchiveIsRepairedFromItsOtherCopy(t *testing.T) {
 	}
 }
 
-func TestEndedSeriesLeaveMemoryEarlyWhileItIsTight(t *testing.T) {
-	least := leastArchived
-	leastArchived = 1
-	t.Cleanup(func() { leastArchived = least })
+func TestEndedSeriesLeaveMemoryEarlyUnderPressure(t *testing.T) {
+	least := leastCold
+	leastCold = 1
+	t.Cleanup(func() { leastCold = least })
 	f := start(t)
 	f.churn(0, 3)
-	roomy := f.db.Series()
-	f.db.cfg.Tight = func() bool { return true }
+	usual := f.db.Series()
+	f.db.cfg.LowMemory = func() bool { return true }
 	f.churn(3, 4)
-	if tight := f.db.Series(); roomy != 3*128 || tight != 128 {
-		t.Errorf("%d series were in memory, and then %d", roomy, tight)
+	if low := f.db.Series(); usual != 3*128 || low != 128 {
+		t.Errorf("%d series were in memory, and then %d", usual, low)
 	}
 	f.check()
 }
@@ -129,10 +129,10 @@ func TestALapsedReferenceNeedsItsLabels(t *testing.T) {
 
 // BenchmarkOpenAfterChurn starts on 100 days in each of which 10,000 series came and went.
 func BenchmarkOpenAfterChurn(b *testing.B) {
-	for name, least := range map[string]int{"archived": leastArchived, "in memory": math.MaxInt} {
+	for name, least := range map[string]int{"archived": leastCold, "in memory": math.MaxInt} {
 		b.Run(name, func(b *testing.B) {
-			defer func(was int) { leastArchived = was }(leastArchived)
-			leastArchived = least
+			defer func(was int) { leastCold = was }(leastCold)
+			leastCold = least
 			f := &fixture{T: new(testing.T), dir: b.TempDir()}
 			f.db, _, _ = Open(configFor(f.dir))
 			for day := range 100 {

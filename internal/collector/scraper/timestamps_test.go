@@ -9,11 +9,11 @@ import (
 )
 
 func TestAScrapeIsDatedByTheClusterAndEvenly(t *testing.T) {
-	start, r := time.Now().Add(-time.Minute).UnixMilli(), rhythm{}
+	start, r := time.Now().Add(-time.Minute).UnixMilli(), alignment{}
 	// All times are from start. The last of stamps is the loop's.
 	f := func(began, skew int64, stamps []int64, want ...int64) {
 		t.Helper()
-		d, found := dating{began: start + began, skew: skew}, &stream.Scrape{}
+		d, found := timestamper{began: start + began, skew: skew}, &stream.Scrape{}
 		for _, stamp := range stamps {
 			d.see(start + stamp)
 			found.Samples = append(found.Samples, stream.Sample{T: start + stamp})

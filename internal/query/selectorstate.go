@@ -10,15 +10,15 @@ import (
 	"vouch/internal/storage/roster"
 )
 
-// An audience is what the queries with the same selectors know about their producers. Rules that differ
+// A selectorState is what the queries with the same selectors know about their producers. Rules that differ
 // in a window or a threshold have the same, and so do a panel and every one-off variation on it.
-type audience struct {
+type selectorState struct {
 	selectors []roster.Selector
 	scopes    atomic.Pointer[[]*roster.Scope] // by shard
-	coverage  coverage.Memo
+	coverage  coverage.Cache
 }
 
-func (a *audience) scopesFor(shards int) []*roster.Scope {
+func (a *selectorState) scopesFor(shards int) []*roster.Scope {
 	for {
 		known := a.scopes.Load()
 		if known != nil && len(*known) >= shards {
@@ -32,29 +32,29 @@ func (a *audience) scopesFor(shards int) []*roster.Scope {
 	}
 }
 
-// audiences finds them by their selectors. One lives as long as some prepared query has it.
-type audiences struct {
+// selectorStates finds them by their selectors. One lives as long as some prepared query has it.
+type selectorStates struct {
 	mu     sync.Mutex
-	byText map[string]weak.Pointer[audience]
+	byText map[string]weak.Pointer[selectorState]
 }
 
-func (all *audiences) of(selectors []roster.Selector) *audience {
+func (all *selectorStates) of(selectors []roster.Selector) *selectorState {
 	text := digest(fmt.Sprint(selectors))
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	a := all.byText[text].Value()
 	if a == nil {
 		if all.byText == nil {
-			all.byText = map[string]weak.Pointer[audience]{}
+			all.byText = map[string]weak.Pointer[selectorState]{}
 		}
-		a = &audience{selectors: selectors}
+		a = &selectorState{selectors: selectors}
 		all.byText[text] = weak.Make(a)
 	}
 	return a
 }
 
-func (all *audiences) sweep() {
-	var live []*audience
+func (all *selectorStates) sweep() {
+	var live []*selectorState
 	all.mu.Lock()
 	for text, pointer := range all.byText {
 		if a := pointer.Value(); a != nil {

@@ -13,19 +13,19 @@ type need struct {
 	table   *table
 	feeders []*feeder
 	grid    engine.Grid
-	// If the table has the steps as of another position, stale is those runs, and changes are what
+	// If the table has the steps as of another position, stale is those extents, and changes are what
 	// tells the two positions apart. Only those producers have to be evaluated.
-	stale   []run
+	stale   []extent
 	changes []change
 }
 
-// A survey sorts tables' runs into those that hold at one position and those that do not. It is for one goroutine.
-type survey struct {
+// A validator sorts tables' extents into those that hold at one position and those that do not. It is for one goroutine.
+type validator struct {
 	*Tables
 	position uint64
-	// published is the newest position in the journal. A peer's run may be from a later one.
+	// published is the newest position in the change log. A peer's extent may be from a later one.
 	published uint64
-	// Most tables were computed together, and so ask the journal the same.
+	// Most tables were computed together, and so ask the change log the same.
 	asked map[question][]change
 }
 
@@ -34,9 +34,9 @@ type question struct {
 	through  int64
 }
 
-// changesSince returns at least the changes of the feeders. known is false if the journal does not have them all.
-func (s *survey) changesSince(position uint64, through int64, feeders func() []*feeder) (changes []change, known bool) {
-	const few = 4 * pageLines // are read sooner than a table's feeders are brought up to date
+// changesSince returns at least the changes of the feeders. known is false if the change log does not have them all.
+func (s *validator) changesSince(position uint64, through int64, feeders func() []*feeder) (changes []change, known bool) {
+	const few = 4 * pageEntries // are read sooner than a table's feeders are brought up to date
 	if position == s.position || position > s.published {
 		return nil, position == s.position
 	}
@@ -45,21 +45,21 @@ func (s *survey) changesSince(position uint64, through int64, feeders func() []*
 	if known && len(changes) <= few {
 		return changes, true
 	}
-	if all, each := s.journal.costs(q); all > few && each*len(feeders()) < all {
-		return s.journal.of(feeders(), q)
+	if all, each := s.changeLog.costs(q); all > few && each*len(feeders()) < all {
+		return s.changeLog.of(feeders(), q)
 	} else if known {
 		return changes, true
 	}
-	changes, known = s.journal.all(q)
+	changes, known = s.changeLog.all(q)
 	if known && s.asked != nil {
 		s.asked[question{position, through}] = changes
 	}
 	return changes, known
 }
 
-// sort appends, in order, the parts of the runs that hold between two times, and a need for each part that does
+// sort appends, in order, the parts of the extents that hold between two times, and a need for each part that does
 // not, or is missing. A table that no producer here feeds needs nothing.
-func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs []need) ([]run, []need, error) {
+func (s *validator) sort(tb *table, extents []extent, from, to int64, sound []extent, needs []need) ([]extent, []need, error) {
 	var feeders []*feeder
 	var err error
 	fedBy := func() []*feeder { // Most reads find every step sound, and never ask.
@@ -69,9 +69,9 @@ func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs 
 		return feeders
 	}
 	fed := func() bool { return len(fedBy()) > 0 }
-	keep := func(runs []run, from, to int64) {
+	keep := func(extents []extent, from, to int64) {
 		first := len(sound)
-		sound = appendWithin(sound, runs, from, to)
+		sound = appendWithin(sound, extents, from, to)
 		for i := first; i < len(sound); i++ {
 			sound[i].position = s.position
 		}
@@ -82,9 +82,9 @@ func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs 
 		}
 	}
 	next := from
-	for runs := range stretches(overlapping(runs, from, to)) {
-		g := tb.steps(max(from, runs[0].Grid.Start), min(to, runs[len(runs)-1].Grid.End))
-		changes, known := s.changesSince(runs[0].position, g.End, fedBy)
+	for extents := range stretches(overlapping(extents, from, to)) {
+		g := tb.steps(max(from, extents[0].Grid.Start), min(to, extents[len(extents)-1].Grid.End))
+		changes, known := s.changesSince(extents[0].position, g.End, fedBy)
 		if !known || g.Start > g.End {
 			continue
 		}
@@ -95,48 +95,48 @@ func (s *survey) sort(tb *table, runs []run, from, to int64, sound []run, needs 
 			n = touched(tb, feeders, g, changes)
 		}
 		if n.changes == nil {
-			keep(runs, from, to)
+			keep(extents, from, to)
 			continue
 		}
-		n.stale = appendWithin(nil, runs, n.grid.Start, n.grid.End)
-		keep(runs, from, n.grid.Start-1)
-		keep(runs, n.grid.End+1, to)
+		n.stale = appendWithin(nil, extents, n.grid.Start, n.grid.End)
+		keep(extents, from, n.grid.Start-1)
+		keep(extents, n.grid.End+1, to)
 		needs = append(needs, n)
 	}
 	lack(next, to)
 	return sound, needs, err
 }
 
-// stretches yields the runs that follow one another and have the same position. They are repaired as one, so
+// stretches yields the extents that follow one another and have the same position. They are repaired as one, so
 // that a producer's backlog is read once, and not once for each step.
-func stretches(runs []run) iter.Seq[[]run] {
-	return func(yield func([]run) bool) {
-		for first, end := 0, 1; first < len(runs); first, end = end, end+1 {
-			for end < len(runs) && runs[end].position == runs[first].position && runs[end].Grid.Start-runs[end].Grid.Step == runs[end-1].Grid.End {
+func stretches(extents []extent) iter.Seq[[]extent] {
+	return func(yield func([]extent) bool) {
+		for first, end := 0, 1; first < len(extents); first, end = end, end+1 {
+			for end < len(extents) && extents[end].position == extents[first].position && extents[end].Grid.Start-extents[end].Grid.Step == extents[end-1].Grid.End {
 				end++
 			}
-			if !yield(runs[first:end]) {
+			if !yield(extents[first:end]) {
 				return
 			}
 		}
 	}
 }
 
-// confirm brings a table's runs that a survey has found sound to its position, unless they have been replaced
-// meanwhile. That makes long stretches, and short searches of the journal. The caller holds the lock.
-func (tb *table) confirm(surveyed, sound []run) {
-	if len(surveyed) == 0 || len(surveyed) != len(tb.runs) || &surveyed[0] != &tb.runs[0] {
+// confirm brings a table's extents that a validator has found sound to its position, unless they have been replaced
+// meanwhile. That makes long stretches, and short searches of the change log. The caller holds the lock.
+func (tb *table) confirm(validated, sound []extent) {
+	if len(validated) == 0 || len(validated) != len(tb.extents) || &validated[0] != &tb.extents[0] {
 		return
 	}
-	for i, r := range surveyed {
+	for i, r := range validated {
 		for len(sound) > 0 && sound[0].Grid.Start < r.Grid.Start {
 			sound = sound[1:]
 		}
 		if len(sound) > 0 && sound[0].Grid == r.Grid && sound[0].position > r.position {
-			if &tb.runs[0] == &surveyed[0] {
-				tb.runs = slices.Clone(surveyed)
+			if &tb.extents[0] == &validated[0] {
+				tb.extents = slices.Clone(validated)
 			}
-			tb.runs[i].position = sound[0].position
+			tb.extents[i].position = sound[0].position
 		}
 	}
 }

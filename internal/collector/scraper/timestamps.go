@@ -17,7 +17,7 @@ const (
 	// leastSkew is the least error of a wall clock that is corrected.
 	leastSkew = 10
 	// Evenly spaced timestamps take no room in the store. So a scrape that is within jitter of a whole
-	// number of beats after the last is dated exactly there, much as Prometheus does.
+	// number of intervals after the last is dated exactly there, much as Prometheus does.
 	beat, jitter = 100, 2
 )
 
@@ -25,8 +25,8 @@ const (
 // set back, the loop dates every scrape at the remembered time, until the clock is there again. So we align them.
 func init() { scrape.AlignScrapeTimestamps = false }
 
-// A dating moves one scrape from the wall clock, which is all that a scrape loop can read, to the cluster's time.
-type dating struct {
+// A timestamper moves one scrape from the wall clock, which is all that a scrape loop can read, to the cluster's time.
+type timestamper struct {
 	clock *clock.Clock
 	began int64 // by that
 	skew  int64 // how far the wall clock was ahead then
@@ -36,15 +36,15 @@ type dating struct {
 	mixed bool // there are others
 }
 
-// A rhythm is what a target's earlier scrapes say of how to align the next.
-type rhythm struct {
+// An alignment is what a target's earlier scrapes say of how to align the next.
+type alignment struct {
 	last int64
 	// ownTimestamps ends alignment, since one of them that happened to be the loop's would move with it.
 	ownTimestamps bool
 }
 
-func newDating(c *clock.Clock) dating {
-	d := dating{clock: c, began: c.Now().UnixMilli()}
+func newTimestamper(c *clock.Clock) timestamper {
+	d := timestamper{clock: c, began: c.Now().UnixMilli()}
 	if skew := c.Skew(); skew.Abs() >= leastSkew*time.Millisecond {
 		d.skew = skew.Milliseconds()
 	}
@@ -52,11 +52,11 @@ func newDating(c *clock.Clock) dating {
 }
 
 // see is called with each sample's timestamp.
-func (d *dating) see(t int64) { d.stamp, d.mixed = t, d.mixed || d.stamp != 0 && t != d.stamp }
+func (d *timestamper) see(t int64) { d.stamp, d.mixed = t, d.mixed || d.stamp != 0 && t != d.stamp }
 
-// follow returns the target's rhythm with this scrape, whose date is its last.
-func (d *dating) follow(r rhythm) rhythm {
-	next := rhythm{d.stamp - d.skew, r.ownTimestamps || d.mixed}
+// follow returns the target's alignment with this scrape, whose date is its last.
+func (d *timestamper) follow(r alignment) alignment {
+	next := alignment{d.stamp - d.skew, r.ownTimestamps || d.mixed}
 	if next.last > d.began+leastSkew { // The wall clock has been set back since the loop read it.
 		next.last = d.began
 	}
@@ -70,7 +70,7 @@ func (d *dating) follow(r rhythm) rhythm {
 }
 
 // apply puts date in place of the loop's timestamp, and drops the samples that the target has dated too far ahead.
-func (d *dating) apply(scrapes map[string]*stream.Scrape, date int64) {
+func (d *timestamper) apply(scrapes map[string]*stream.Scrape, date int64) {
 	latest := d.clock.Now().UnixMilli() + maxAhead
 	for _, found := range scrapes {
 		for i := range found.Samples {

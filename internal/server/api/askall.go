@@ -15,8 +15,8 @@ import (
 	"vouch/internal/sched/exact"
 )
 
-// surveyTimeout keeps a server that hangs from holding up the report on the others.
-const surveyTimeout = 2 * time.Second
+// askAllTimeout keeps a server that hangs from holding up the report on the others.
+const askAllTimeout = 2 * time.Second
 
 // A Report is what one server said, or why it said nothing.
 type Report[T any] struct {
@@ -25,9 +25,9 @@ type Report[T any] struct {
 	Error  string `json:"error,omitempty"`
 }
 
-// survey asks every server, this one too, for the data of a GET.
-func survey[T any](ctx context.Context, a *API, path string) []Report[T] {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+// askAll asks every server, this one too, for the data of a GET.
+func askAll[T any](ctx context.Context, a *API, path string) []Report[T] {
+	ctx, cancel := context.WithTimeout(ctx, askAllTimeout)
 	defer cancel()
 	servers := a.Node.Status().Servers
 	reports := make([]Report[T], len(servers))
@@ -63,7 +63,7 @@ func (a *API) getJSON(ctx context.Context, url string, into any) error {
 
 // serverStatuses gives each server's own account of itself, unchanged.
 func (a *API) serverStatuses(c *call) error {
-	return c.sendData(survey[json.RawMessage](c.r.Context(), a, "/api/v1/status/cluster"))
+	return c.sendData(askAll[json.RawMessage](c.r.Context(), a, "/api/v1/status/cluster"))
 }
 
 func (a *API) ownFallbacks(c *call) error {
@@ -89,7 +89,7 @@ func (a *API) fallbacks(c *call) error {
 	}
 	var warnings []string
 	byExpr := map[string]exact.Fallback{}
-	for _, r := range survey[[]exact.Fallback](c.r.Context(), a, "/api/v1/status/fallbacks") {
+	for _, r := range askAll[[]exact.Fallback](c.r.Context(), a, "/api/v1/status/fallbacks") {
 		if r.Error != "" {
 			warnings = append(warnings, fmt.Sprintf("The queries of %s are missing: %s", r.Server, r.Error))
 		}

@@ -43,16 +43,16 @@ func newPanel(t testing.TB, text string, shards int) *panel {
 	return p
 }
 
-func (p *panel) read(t testing.TB, rosters []*roster.Roster, back uint64, g engine.Grid, staleness int64, reading *roster.Reading) {
+func (p *panel) read(t testing.TB, rosters []*roster.Roster, back uint64, g engine.Grid, staleness int64, completeness *roster.Completeness) {
 	from, to := engine.Span(p.expr, g, 0)
-	reading.Reset()
+	completeness.Reset()
 	for i, r := range rosters {
 		d := roster.Demand{Reads: batch.Span{From: from - 1, To: to}, Time: g.End, Staleness: staleness}
-		if _, err := r.Read(p.scopes[i], r.Position()-min(back, r.Position()-1), d, reading); err != nil {
+		if _, err := r.Read(p.scopes[i], r.Position()-min(back, r.Position()-1), d, completeness); err != nil {
 			t.Fatal(err)
 		}
 	}
-	reading.Narrow(p.rule.Windows(g))
+	completeness.Narrow(p.rule.Windows(g))
 }
 
 var twinned = []string{
@@ -64,7 +64,7 @@ var twinned = []string{
 	`sum by (depot) (x) or on () vector(0)`, `sum(up)`, `sum(x{depot="d0"} or y @ 1800000200)`,
 }
 
-// A memo lasts through every change to the fleet, and serves grids and cuts in any order.
+// A cache lasts through every change to the fleet, and serves grids and cuts in any order.
 func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 	for seed := range uint64(20) {
 		f.Add(seed)
@@ -76,23 +76,23 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 		for range 4 {
 			panels = append(panels, newPanel(t, twinned[rng.IntN(len(twinned))], len(fleet.Rosters)))
 		}
-		memos := make([]coverage.Memo, 1+rng.IntN(2)*3)
+		caches := make([]coverage.Cache, 1+rng.IntN(2)*3)
 		for range 300 {
 			fleet.Step(calm)
 			i := rng.IntN(len(panels))
 			p, g := panels[i], engine.Grid{End: fleet.Now - rng.Int64N(30_000), Step: rng.Int64N(3) * 7000}
 			g.Start = g.End - g.Step*rng.Int64N(20)
-			reading := new(roster.Reading)
-			p.read(t, fleet.Rosters, []uint64{0, 0, 0, 1, 30}[rng.IntN(5)], g, []int64{60_000, 8000}[rng.IntN(30)/29], reading)
+			completeness := new(roster.Completeness)
+			p.read(t, fleet.Rosters, []uint64{0, 0, 0, 1, 30}[rng.IntN(5)], g, []int64{60_000, 8000}[rng.IntN(30)/29], completeness)
 			if rng.IntN(8) == 0 {
-				reading = coverage.Excuse(reading, coverage.Replacements(reading, "instance"))
+				completeness = coverage.Excuse(completeness, coverage.Replacements(completeness, "instance"))
 			}
 			least := []float64{0.9, 0.9, 0.5, 1}[rng.IntN(4)]
-			got, want := fmt.Sprint(p.rule.Withhold(&memos[i%len(memos)], reading, least, g)), fmt.Sprint(p.rule.NaiveWithhold(reading, least, g))
+			got, want := fmt.Sprint(p.rule.Withhold(&caches[i%len(caches)], completeness, least, g)), fmt.Sprint(p.rule.NaiveWithhold(completeness, least, g))
 			if got != want {
 				t.Fatalf("%s on %+v with %g:\n got %s\nwant %s", p.expr, g, least, got, want)
 			}
-			if got, want := p.rule.Lacks(&memos[i%len(memos)], reading, g); got != want {
+			if got, want := p.rule.Lacks(&caches[i%len(caches)], completeness, g); got != want {
 				t.Fatalf("%s on %+v lacks %s, want %s", p.expr, g, got, want)
 			}
 		}

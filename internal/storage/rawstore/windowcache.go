@@ -13,21 +13,21 @@ import (
 )
 
 const (
-	// A window is remembered if it is at least so long, for up to memoReach of its sliding.
-	leastMemoWindow, memoReach = hour, hour / 2
-	mostMemoBytes              = 64 << 20
-	memoSeriesBytes            = 320 // besides its samples and aggregates
-	// idleSweeps is how many calls of Compact a memo outlasts unused: a few minutes.
+	// A window is remembered if it is at least so long, for up to windowCacheReach of its sliding.
+	leastWindowCacheWindow, windowCacheReach = hour, hour / 2
+	mostWindowCacheBytes                     = 64 << 20
+	windowCacheSeriesBytes                   = 320 // besides its samples and aggregates
+	// idleSweeps is how many calls of Compact a window cache outlasts unused: a few minutes.
 	idleSweeps = 48
 )
 
-// A memo is what one step of a long window leaves for the next, for some series of a bundle. Without it
+// A windowCache is what one step of a long window leaves for the next, for some series of a bundle. Without it
 // each step visits every segment in the window. With it, a step reads only the samples that are new.
 //
 //	from        split                                    through
 //	  | samples  |               aggregates                 |  new
 //	     ^ the window's start moves along here                   ^ and its end here
-type memo struct {
+type windowCache struct {
 	through atomic.Int64 // raised before the samples up to it are read
 	spoiled atomic.Bool  // a sample has come at or before through
 	idle    atomic.Int32
@@ -36,45 +36,45 @@ type memo struct {
 	mu          sync.Mutex // guards the rest
 	slots       bundle.Slots
 	from, split int64
-	series      [bundle.Size]*memoSeries
+	series      [bundle.Size]*windowCacheSeries
 }
 
-type memoSeries struct {
+type windowCacheSeries struct {
 	samples []byte // encoded
 	middle  window.Series
 }
 
-type memoKey struct {
+type windowCacheKey struct {
 	needs window.Needs
 	window.Recurring
 }
 
-type memos struct {
+type windowCaches struct {
 	mu       sync.RWMutex
-	byBundle map[bundle.ID]map[memoKey]*memo
+	byBundle map[bundle.ID]map[windowCacheKey]*windowCache
 	bytes    int64 // at the last sweep, and some for each since
 }
 
-// find returns nil if there is no memo and no room for one.
-func (ms *memos) find(id bundle.ID, key memoKey, series int) *memo {
+// find returns nil if there is no window cache and no room for one.
+func (ms *windowCaches) find(id bundle.ID, key windowCacheKey, series int) *windowCache {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	m := ms.byBundle[id][key]
-	if m == nil && ms.bytes < mostMemoBytes {
+	if m == nil && ms.bytes < mostWindowCacheBytes {
 		if ms.byBundle == nil {
-			ms.byBundle = map[bundle.ID]map[memoKey]*memo{}
+			ms.byBundle = map[bundle.ID]map[windowCacheKey]*windowCache{}
 		}
 		if ms.byBundle[id] == nil {
-			ms.byBundle[id] = map[memoKey]*memo{}
+			ms.byBundle[id] = map[windowCacheKey]*windowCache{}
 		}
-		m = new(memo)
-		ms.byBundle[id][key], ms.bytes = m, ms.bytes+int64(series)*2*memoSeriesBytes
+		m = new(windowCache)
+		ms.byBundle[id][key], ms.bytes = m, ms.bytes+int64(series)*2*windowCacheSeriesBytes
 	}
 	return m
 }
 
-// spoil must follow the showing of samples to readers, so that a memo either has them or is spoiled.
-func (ms *memos) spoil(samples []bundle.Sample) {
+// spoil must follow the showing of samples to readers, so that a window cache either has them or is spoiled.
+func (ms *windowCaches) spoil(samples []bundle.Sample) {
 	ms.mu.RLock()
 	defer ms.mu.RUnlock()
 	for len(samples) > 0 && len(ms.byBundle) > 0 {
@@ -91,13 +91,13 @@ func (ms *memos) spoil(samples []bundle.Sample) {
 	}
 }
 
-func (ms *memos) sweep() {
+func (ms *windowCaches) sweep() {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	ms.bytes = 0
-	maps.DeleteFunc(ms.byBundle, func(_ bundle.ID, all map[memoKey]*memo) bool {
-		maps.DeleteFunc(all, func(_ memoKey, m *memo) bool {
-			goes := m.idle.Add(1) > idleSweeps || ms.bytes > 2*mostMemoBytes
+	maps.DeleteFunc(ms.byBundle, func(_ bundle.ID, all map[windowCacheKey]*windowCache) bool {
+		maps.DeleteFunc(all, func(_ windowCacheKey, m *windowCache) bool {
+			goes := m.idle.Add(1) > idleSweeps || ms.bytes > 2*mostWindowCacheBytes
 			if goes {
 				m.spoiled.Store(true) // Nothing will tell it of late samples any more.
 			} else {
@@ -109,28 +109,28 @@ func (ms *memos) sweep() {
 	})
 }
 
-// recall returns a locked memo that has the wanted series up to a time, or nil.
-func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *window.Series, through int64) *memo {
+// recall returns a locked window cache that has the wanted series up to a time, or nil.
+func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *window.Series, through int64) *windowCache {
 	from, widest := into.Span().First, into.Widest()
 	through = min(through, widest.Last)
-	if into.Recurring.Width < leastMemoWindow || into.Recurring.Step > memoReach/6 || through < widest.First+memoReach {
+	if into.Recurring.Width < leastWindowCacheWindow || into.Recurring.Step > windowCacheReach/6 || through < widest.First+windowCacheReach {
 		return nil
 	}
-	m := db.memos.find(id, memoKey{into.Needs, into.Recurring}, wanted.Len())
+	m := db.windowCaches.find(id, windowCacheKey{into.Needs, into.Recurring}, wanted.Len())
 	if m == nil || !m.mu.TryLock() {
 		return nil
 	}
 	m.idle.Store(0)
 	known := m.through.Load()
-	if m.slots != 0 && (through < known || from < m.from) { // A past step must not cost the present its memo.
+	if m.slots != 0 && (through < known || from < m.from) { // A past step must not cost the present its window cache.
 		m.mu.Unlock()
 		return nil
 	}
 	m.through.Store(through)
 	ok := true
 	if m.spoiled.Swap(false) || wanted&^m.slots != 0 || widest.First > m.split+1 {
-		// Each is a little shorter than memoReach, so that they do not all run out at once.
-		m.slots, m.from, m.split = m.slots|wanted, from, widest.First+memoReach-1-int64(id)*37_000%(memoReach/3)
+		// Each is a little shorter than windowCacheReach, so that they do not all run out at once.
+		m.slots, m.from, m.split = m.slots|wanted, from, widest.First+windowCacheReach-1-int64(id)*37_000%(windowCacheReach/3)
 		ok, known = a.begin(db, id, m, into.Needs), m.split
 	}
 	if !ok || through > known && !a.extend(db, id, m, bundle.Span{First: known + 1, Last: through}) {
@@ -141,10 +141,10 @@ func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *win
 	return m
 }
 
-// begin reads the samples along which a memo's window will start.
-func (a *aggregator) begin(db *DB, id bundle.ID, m *memo, needs window.Needs) (ok bool) {
-	r := readings.Get().(*bundle.Reading)
-	defer readings.Put(r)
+// begin reads the samples along which a window cache's window will start.
+func (a *aggregator) begin(db *DB, id bundle.ID, m *windowCache, needs window.Needs) (ok bool) {
+	r := readBuffers.Get().(*bundle.ReadBuffer)
+	defer readBuffers.Put(r)
 	r.Start(id)
 	for slot := range m.slots.All() {
 		r.Want(slot, bundle.Span{First: m.from, Last: m.split})
@@ -153,17 +153,17 @@ func (a *aggregator) begin(db *DB, id bundle.ID, m *memo, needs window.Needs) (o
 	r.Finish()
 	middle := []window.Pane{{First: m.split + 1, Last: math.MaxInt64}}
 	for slot := range m.slots.All() {
-		s, failed := new(memoSeries), error(nil)
+		s, failed := new(windowCacheSeries), error(nil)
 		a.encoded, failed = a.encoder.Append(a.encoded[:0], 0, &r.Points[slot])
 		s.samples = append(make([]byte, 0, len(a.encoded)+8), a.encoded...)
 		s.middle.Start(needs, middle)
 		m.series[slot], err = s, errors.Join(err, failed)
 	}
-	return err == nil && len(r.Holes) == 0
+	return err == nil && len(r.LostSpans) == 0
 }
 
-// extend adds the samples of a span to a memo's aggregates.
-func (a *aggregator) extend(db *DB, id bundle.ID, m *memo, span bundle.Span) (ok bool) {
+// extend adds the samples of a span to a window cache's aggregates.
+func (a *aggregator) extend(db *DB, id bundle.ID, m *windowCache, span bundle.Span) (ok bool) {
 	a.open(db, id, m.slots, span)
 	bytes := 0
 	for slot := range m.slots.All() {
@@ -172,14 +172,14 @@ func (a *aggregator) extend(db *DB, id bundle.ID, m *memo, span bundle.Span) (ok
 		if a.blocked || !a.merge(slot, &s.middle) {
 			return false
 		}
-		bytes += memoSeriesBytes + len(s.samples) + s.middle.Bytes()
+		bytes += windowCacheSeriesBytes + len(s.samples) + s.middle.Bytes()
 	}
 	m.bytes.Store(int64(bytes))
-	return bytes < mostMemoBytes/16
+	return bytes < mostWindowCacheBytes/16
 }
 
-// replay gives a series what a memo has of it.
-func (a *aggregator) replay(s *memoSeries, into *window.Series) (ok bool) {
+// replay gives a series what a window cache has of it.
+func (a *aggregator) replay(s *windowCacheSeries, into *window.Series) (ok bool) {
 	if a.replaying.Open(s.samples, 0) != nil || a.replaying.Advance(into, chunk.Done-1) != nil {
 		return false
 	}

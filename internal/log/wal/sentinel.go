@@ -10,13 +10,13 @@ import (
 	"sync"
 )
 
-// A stamp is a small file that holds its own identity, and the number of the last write that was synced:
+// A sentinel is a small file that holds its own identity, and the number of the last write that was synced:
 //
 //	count (8 bytes)  identity  checksum (4)
 //
 // No copy of the file has that identity. The file is made anew every second, so that an older one does not
 // have it either, even if it is copied over this one. The count is raised in place and not synced, as a lower one does no harm.
-type stamp struct {
+type sentinel struct {
 	path string
 
 	mu       sync.Mutex // Guards the rest.
@@ -26,13 +26,13 @@ type stamp struct {
 	renewed  uint64 // The count when the file was made.
 }
 
-func encodeStamp(count uint64, identity string) []byte {
+func encodeSentinel(count uint64, identity string) []byte {
 	data := append(binary.BigEndian.AppendUint64(nil, count), identity...)
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-// read takes a stamp that is missing or damaged for that of a copy.
-func (s *stamp) read() (count uint64, copied bool, err error) {
+// read takes a sentinel file that is missing or damaged for that of a copy.
+func (s *sentinel) read() (count uint64, copied bool, err error) {
 	data, err := os.ReadFile(s.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, false, err
@@ -44,19 +44,19 @@ func (s *stamp) read() (count uint64, copied bool, err error) {
 	return binary.BigEndian.Uint64(data), string(data[8:end]) != fileIdentity(s.path), nil
 }
 
-func (s *stamp) raise(count uint64) {
+func (s *sentinel) raise(count uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.count = count
 	if s.file != nil {
-		_, _ = s.file.WriteAt(encodeStamp(count, s.identity), 0) // Stamp makes up for it.
+		_, _ = s.file.WriteAt(encodeSentinel(count, s.identity), 0) // RenewSentinel makes up for it.
 	}
 }
 
-// Stamp makes the stamp anew, if anything has been written since it last did. Until this process has written, the old
+// RenewSentinel makes the sentinel file anew, if anything has been written since it last did. Until this process has written, the old
 // one stays, with its word against the disk. Call it about once a second, and not from two goroutines at once.
-func (l *Log) Stamp() error {
-	s := &l.stamp
+func (l *Log) RenewSentinel() error {
+	s := &l.sentinel
 	s.mu.Lock()
 	count, first := s.count, s.file == nil
 	s.mu.Unlock()
@@ -68,7 +68,7 @@ func (l *Log) Stamp() error {
 		return err
 	}
 	identity := fileIdentity(file.Name())
-	_, err = file.Write(encodeStamp(count, identity))
+	_, err = file.Write(encodeSentinel(count, identity))
 	if err = errors.Join(err, file.Sync()); err == nil {
 		err = os.Rename(file.Name(), s.path)
 	}
@@ -85,7 +85,7 @@ func (l *Log) Stamp() error {
 	return err
 }
 
-func (s *stamp) close() error {
+func (s *sentinel) close() error {
 	if s.file == nil {
 		return nil
 	}

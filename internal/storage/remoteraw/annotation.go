@@ -13,9 +13,9 @@ import (
 	"vouch/internal/promql/engine"
 )
 
-// A note is one of the engine's annotations. It has the methods by which Prometheus merges its own
+// An annotation is one of the engine's annotations. It has the methods by which Prometheus merges its own
 // and points them at a place in the query.
-type note struct {
+type annotation struct {
 	Text   string       // which tells it from others
 	Detail string       // as it is shown, less the place
 	Start  posrange.Pos // in the expression that was sent, until place is called
@@ -24,13 +24,13 @@ type note struct {
 	query string
 }
 
-// newNote takes apart an annotation on the one-line expression text.
-func newNote(annotation error, text string) *note {
-	n := &note{Text: annotation.Error(), Start: -1, Info: errors.Is(annotation, annotations.PromQLInfo)}
-	if placed, ok := annotation.(interface{ SetQuery(string) }); ok {
+// newAnnotation takes apart an annotation on the one-line expression text.
+func newAnnotation(anno error, text string) *annotation {
+	n := &annotation{Text: anno.Error(), Start: -1, Info: errors.Is(anno, annotations.PromQLInfo)}
+	if placed, ok := anno.(interface{ SetQuery(string) }); ok {
 		placed.SetQuery(text)
 	}
-	n.Detail = annotation.Error()
+	n.Detail = anno.Error()
 	if at := strings.LastIndex(n.Detail, " (1:"); at >= 0 {
 		var column posrange.Pos
 		if _, err := fmt.Sscanf(n.Detail[at:], " (1:%d)", &column); err == nil {
@@ -41,7 +41,7 @@ func newNote(annotation error, text string) *note {
 }
 
 // place moves the note from the text that was sent to where expr has the same node.
-func (n *note) place(expr parser.Expr, sent string) {
+func (n *annotation) place(expr parser.Expr, sent string) {
 	reparsed, err := engine.Parse(sent)
 	if err != nil {
 		return
@@ -57,19 +57,19 @@ func starts(expr parser.Expr) []posrange.Pos {
 	return all
 }
 
-func (n *note) Error() string {
+func (n *annotation) Error() string {
 	if n.query == "" || n.Start < 0 {
 		return n.Text
 	}
 	return fmt.Sprintf("%s (%s)", n.Detail, posrange.PositionRange{Start: n.Start}.StartPosInput(n.query, 0))
 }
 
-func (n *note) Unwrap() error {
+func (n *annotation) Unwrap() error {
 	if n.Info {
 		return annotations.PromQLInfo
 	}
 	return annotations.PromQLWarning
 }
 
-func (n *note) SetQuery(query string) { n.query = query }
-func (n *note) Merge(error) error     { return n }
+func (n *annotation) SetQuery(query string) { n.query = query }
+func (n *annotation) Merge(error) error     { return n }

@@ -8,13 +8,13 @@ import (
 	"testing"
 )
 
-func TestBothWaysThroughTheJournalFindWhatAListHas(t *testing.T) {
-	rng, j, found := rand.New(rand.NewPCG(1, 0)), new(journal), 0
-	var list []line
+func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {
+	rng, j, found := rand.New(rand.NewPCG(1, 0)), new(changeLog), 0
+	var list []changeEntry
 	for i := range int64(20_000) {
 		clock := i * 200
 		first := clock - rng.Int64N(2000) - rng.Int64N(200)/199*rng.Int64N(600_000)
-		list = append(list, line{change: change{rng.Int32N(40), rng.IntN(9) == 0, first, clock}, position: uint64(1 + i/3)})
+		list = append(list, changeEntry{change: change{rng.Int32N(40), rng.IntN(9) == 0, first, clock}, position: uint64(1 + i/3)})
 		j.add(list[i], clock)
 		if i%10 != 0 {
 			continue

@@ -15,29 +15,29 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A tally counts, for each group of an operand and for every step, the producers that are missing and those
-// that are complete. It goes from one reading to the next by taking out the lines that have gone and
-// entering those that are new. What a line adds is a pure function of it, so nothing is kept for each.
-type tally struct {
+// A producerCount counts, for each group of an operand and for every step, the producers that are missing and those
+// that are complete. It goes from one completeness report to the next by taking out the absentees that have gone and
+// entering those that are new. What an absentee adds is a pure function of it, so nothing is kept for each.
+type producerCount struct {
 	*operand
-	idle int // sweeps since it was last used; guarded by the memo's lock
+	idle int // sweeps since it was last used; guarded by the cache's lock
 
 	mu      sync.Mutex
 	horizon int64 // what bears only on earlier steps has not been entered
 	shards  []entered
-	pairing *pairing // by which the lines were excused
+	pairing *pairing // by which the absentees were excused
 	groups  []*group
 	byHash  map[uint64]*group
 	classes map[uint64]*class
 	signed  map[uint64]*class // by the hash of what sign gives
 	seed    maphash.Seed
-	known   map[part]*class // of the lines' parts, since hosts that flap come again
+	known   map[part]*class // of the absentees' parts, since hosts that flap come again
 }
 
-// entered is the roll that a tally has of one shard. Members are counted only until no group needs more, and
+// entered is the producer list that a producer count has of one shard. Members are counted only until no group needs more, and
 // while few are absent, that is after the first few.
 type entered struct {
-	*roster.Roll
+	*roster.ProducerList
 	counted int
 }
 
@@ -62,38 +62,38 @@ type class struct {
 // steady is how many are known to be complete at every step.
 func (c *class) steady() int { return max(0, c.members-c.aside) }
 
-// follow brings the tally to a reading, for the steps from start on.
-func (t *tally) follow(r *roster.Reading, start int64) {
+// follow brings the producer count to a completeness report, for the steps from start on.
+func (t *producerCount) follow(r *roster.Completeness, start int64) {
 	size := 256
-	for _, roll := range r.Rolls {
-		size += 2*len(roll.Catalogs) + 8*len(roll.Lines)
+	for _, list := range r.Lists {
+		size += 2*len(list.Catalogs) + 8*len(list.Absentees)
 	}
-	if len(t.shards) != len(r.Rolls) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
-		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{Roll: &roster.Roll{}}}, len(r.Rolls)), batch.Forever, nil
+	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
+		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &roster.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
 		t.byHash, t.classes, t.known = map[uint64]*group{}, map[uint64]*class{}, map[part]*class{}
 		t.signed, t.seed = map[uint64]*class{}, maphash.MakeSeed()
 	}
 	earlier := start < t.horizon
 	if earlier {
 		for i, s := range t.shards {
-			roster.Changes(s.Lines, nil, t.enter)
-			t.shards[i].counted = t.recount(s, &roster.Roll{})
+			roster.Changes(s.Absentees, nil, t.enter)
+			t.shards[i].counted = t.recount(s, &roster.ProducerList{})
 		}
 		t.horizon = start - 60_000 // Viewers' clocks differ.
 	}
-	for i, roll := range r.Rolls {
+	for i, list := range r.Lists {
 		s := &t.shards[i]
 		if earlier {
-			roster.Changes(nil, roll.Lines, t.enter)
+			roster.Changes(nil, list.Absentees, t.enter)
 		} else {
-			roster.Changes(s.Lines, roll.Lines, t.enter)
+			roster.Changes(s.Absentees, list.Absentees, t.enter)
 		}
-		s.Roll, s.counted = roll, t.recount(*s, roll)
+		s.ProducerList, s.counted = list, t.recount(*s, list)
 	}
 }
 
-// recount follows the counted members into a new roll, and returns how many they are there.
-func (t *tally) recount(old entered, now *roster.Roll) (counted int) {
+// recount follows the counted members into a new producer list, and returns how many they are there.
+func (t *producerCount) recount(old entered, now *roster.ProducerList) (counted int) {
 	if len(old.Catalogs) == len(now.Catalogs) && (old.counted == 0 || &old.Catalogs[0] == &now.Catalogs[0]) {
 		return old.counted
 	}
@@ -111,7 +111,7 @@ func (t *tally) recount(old entered, now *roster.Roll) (counted int) {
 }
 
 // countMore about doubles the members that are counted, and reports false if all are already.
-func (t *tally) countMore() (more bool) {
+func (t *producerCount) countMore() (more bool) {
 	for i := range t.shards {
 		s := &t.shards[i]
 		for end := min(2*s.counted+1, len(s.Catalogs)); s.counted < end; s.counted++ {
@@ -123,7 +123,7 @@ func (t *tally) countMore() (more bool) {
 }
 
 // count adds a member, or with a sign of -1 takes it out again.
-func (t *tally) count(c *roster.Catalog, sign int) {
+func (t *producerCount) count(c *roster.Catalog, sign int) {
 	own := t.find(part{catalog: c})
 	own.members += sign
 	t.countFormer(t.former(c, own), sign)
@@ -131,7 +131,7 @@ func (t *tally) count(c *roster.Catalog, sign int) {
 
 // former returns the steps at which a producer fed the groups in which all its series have ended since. It was
 // complete there, or else a label that changes would take steps out of a graph that had been shown.
-func (t *tally) former(c *roster.Catalog, own *class) (fed map[*group]batch.Span) {
+func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]batch.Span) {
 	for i := 0; i < len(t.sources) && !t.vague(); i++ {
 		s, since := &t.sources[i], t.horizon-t.sources[i].lag
 		if s.pinned {
@@ -153,13 +153,13 @@ func (t *tally) former(c *roster.Catalog, own *class) (fed map[*group]batch.Span
 	return fed
 }
 
-func (t *tally) countFormer(fed map[*group]batch.Span, sign int) {
+func (t *producerCount) countFormer(fed map[*group]batch.Span, sign int) {
 	for g, steps := range fed {
-		t.classOf(g).timeline.add(steps, headcount{complete: 1}, sign)
+		t.classOf(g).timeline.add(steps, stepCount{complete: 1}, sign)
 	}
 }
 
-func (t *tally) find(p part) *class {
+func (t *producerCount) find(p part) *class {
 	if c := t.known[p]; c != nil {
 		return c
 	}
@@ -174,7 +174,7 @@ func (t *tally) find(p part) *class {
 	return t.signed[hash]
 }
 
-func (t *tally) classify(p part) *class {
+func (t *producerCount) classify(p part) *class {
 	_, patterns := t.feeds(p)
 	groups := make([]*group, len(patterns))
 	for i, pattern := range patterns {
@@ -184,7 +184,7 @@ func (t *tally) classify(p part) *class {
 	return t.classOf(groups...)
 }
 
-func (t *tally) group(p Pattern) *group {
+func (t *producerCount) group(p Pattern) *group {
 	hash := p.hash()
 	if t.byHash[hash] == nil {
 		t.byHash[hash] = &group{pattern: p, hash: hash, own: t.owns(p)}
@@ -193,7 +193,7 @@ func (t *tally) group(p Pattern) *group {
 	return t.byHash[hash]
 }
 
-func (t *tally) remember(p part) *class {
+func (t *producerCount) remember(p part) *class {
 	c := t.known[p]
 	if c == nil {
 		c = t.find(p)
@@ -203,7 +203,7 @@ func (t *tally) remember(p part) *class {
 }
 
 // classOf takes groups by their hashes.
-func (t *tally) classOf(groups ...*group) *class {
+func (t *producerCount) classOf(groups ...*group) *class {
 	text := make([]byte, 0, 256)
 	for _, g := range groups {
 		text = binary.LittleEndian.AppendUint64(text, g.hash)
@@ -219,14 +219,14 @@ func (t *tally) classOf(groups ...*group) *class {
 	return c
 }
 
-// excuse enters anew the lines whose replacements have changed.
-func (t *tally) excuse(now *pairing) {
+// excuse enters anew the absentees whose replacements have changed.
+func (t *producerCount) excuse(now *pairing) {
 	was := t.pairing
 	if was == now {
 		return
 	}
 	for _, s := range t.shards {
-		for _, a := range s.Lines {
+		for _, a := range s.Absentees {
 			if was.of(a) != now.of(a) {
 				t.enterAs(a, was.of(a), -1)
 				t.enterAs(a, now.of(a), 1)
@@ -236,7 +236,7 @@ func (t *tally) excuse(now *pairing) {
 	t.pairing = now
 }
 
-func (t *tally) enter(a *roster.Absentee, sign int) { t.enterAs(a, t.pairing.of(a), sign) }
+func (t *producerCount) enter(a *roster.Absentee, sign int) { t.enterAs(a, t.pairing.of(a), sign) }
 
 // A lack is something that an absentee is missing, with the groups that it would have fed.
 type lack struct {
@@ -246,14 +246,14 @@ type lack struct {
 
 // enterAs adds an absentee to the groups that it bears on. It is missing only from those of the series
 // concerned, and complete in its others.
-func (t *tally) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
+func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
 		if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
 			lacks = append(lacks, lack{m, t.remember(part{catalog: a.Base(), absence: m.Of})})
 		}
 	}
-	if len(lacks) == 0 && (a.State == roster.Live || a.Outlined) {
+	if len(lacks) == 0 && (a.State == roster.Live || a.OnlyUnlisted) {
 		return
 	}
 	own := t.remember(part{catalog: a.Base()})
@@ -262,7 +262,7 @@ func (t *tally) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	t.countFormer(former, -sign)
 	feeds := batch.Span{From: batch.Never, To: t.lastStep(a.Gone)}
 	if a.State != roster.Retired {
-		own.timeline.add(feeds, headcount{present: 1}, sign)
+		own.timeline.add(feeds, stepCount{present: 1}, sign)
 	} else if len(lacks) > 0 || t.reaches(a.Through) {
 		// It was complete while it lasted, or else a scale-down would take steps out of a graph that had been shown.
 		own, feeds = t.remember(part{catalog: a.Base(), ended: true}), batch.Span{From: t.lastStep(a.Born - 1), To: t.lastStep(a.Through - 1)}
@@ -300,7 +300,7 @@ func (c *class) has(g *group) bool {
 
 // trace adds to a class's timeline the steps at which an absentee is missing, and the others of those that it
 // feeds, at which it is complete. After the step excused it is neither.
-func (t *tally) trace(c *class, lacks []lack, feeds batch.Span, excused int64, sign int) {
+func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused int64, sign int) {
 	gone := min(feeds.To, excused)
 	missing := make([]batch.Span, 0, 8)
 	for _, l := range lacks {
@@ -318,12 +318,12 @@ func (t *tally) trace(c *class, lacks []lack, feeds batch.Span, excused int64, s
 	done := batch.Never
 	for _, m := range missing {
 		if m.From, m.To = max(m.From, done), min(m.To, excused); m.From < m.To {
-			c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, headcount{complete: 1}, sign)
-			c.timeline.add(m, headcount{missing: 1}, sign)
+			c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, stepCount{complete: 1}, sign)
+			c.timeline.add(m, stepCount{missing: 1}, sign)
 			done = m.To
 		}
 	}
-	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, headcount{complete: 1}, sign)
+	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, stepCount{complete: 1}, sign)
 }
 
 // steps returns those at which the source reads up to a time in a span.
@@ -347,6 +347,6 @@ func (o *operand) lastStep(t int64) int64 {
 }
 
 // reaches reports whether some step from the horizon on reads only up to a time, or less far.
-func (t *tally) reaches(to int64) bool {
+func (t *producerCount) reaches(to int64) bool {
 	return slices.ContainsFunc(t.sources, func(s source) bool { return s.pinned || to+s.lag >= t.horizon })
 }

@@ -31,14 +31,14 @@ func (f Fallback) current(now time.Time) bool {
 	return f.Runs >= leastRuns && span >= leastSpan && now.Sub(f.Last) <= min(3*span/time.Duration(f.Runs-1)+leastSpan, longestPause)
 }
 
-// A Tally finds the fallbacks that recur, in a fixed amount of memory. It is safe for concurrent use.
-type Tally struct {
+// A FallbackTracker finds the fallbacks that recur, in a fixed amount of memory. It is safe for concurrent use.
+type FallbackTracker struct {
 	mu         sync.Mutex // guards the rest
 	young, old map[string]Fallback
 }
 
 // Note counts one answer from raw samples.
-func (t *Tally) Note(expr, reason string, began, ended time.Time) {
+func (t *FallbackTracker) Note(expr, reason string, began, ended time.Time) {
 	expr = expr[:min(len(expr), longestExpr)]
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -59,7 +59,7 @@ func (t *Tally) Note(expr, reason string, began, ended time.Time) {
 }
 
 // Recurring returns, in no order, the queries that still keep falling back.
-func (t *Tally) Recurring(now time.Time) (all []Fallback) {
+func (t *FallbackTracker) Recurring(now time.Time) (all []Fallback) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, generation := range []map[string]Fallback{t.young, t.old} {

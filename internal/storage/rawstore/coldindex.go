@@ -18,12 +18,12 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-// An archive is a catalog of series that have ended, in a file. It is in memory only while queries
+// A coldIndex is a catalog of series that have ended, in a file. It is in memory only while queries
 // reach back to it. Otherwise a series costs the four bytes of its fingerprint, by which a new series is
 // told from one that has come back without a look at the disk. The file has this twice:
 //
 //	| number of fingerprints | fingerprints | the catalog, compressed | checksum |
-type archive struct {
+type coldIndex struct {
 	*stored // which has no samples
 	label   string
 
@@ -33,21 +33,21 @@ type archive struct {
 	idle    int // sweeps since that was used
 }
 
-func newArchive(dir string, c *catalog.Catalog) *archive {
-	return &archive{stored: newStored(dir, file{ID: rand.Uint64(), Span: c.Span(), Names: true}), label: c.Label(), catalog: c}
+func newColdIndex(dir string, c *catalog.Catalog) *coldIndex {
+	return &coldIndex{stored: newStored(dir, file{ID: rand.Uint64(), Span: c.Span(), Names: true}), label: c.Label(), catalog: c}
 }
 
-func openArchive(dir, producerLabel string, f file) (*archive, error) {
-	a := &archive{stored: newStored(dir, f), label: producerLabel}
+func openColdIndex(dir, producerLabel string, f file) (*coldIndex, error) {
+	a := &coldIndex{stored: newStored(dir, f), label: producerLabel}
 	body, err := a.read()
 	if err != nil {
 		return nil, err
 	}
-	a.prints, _ = splitArchive(body)
+	a.prints, _ = splitColdIndex(body)
 	return a, nil
 }
 
-func splitArchive(body []byte) (prints []uint32, compressed []byte) {
+func splitColdIndex(body []byte) (prints []uint32, compressed []byte) {
 	d := codec.NewDecoder(body)
 	prints = make([]uint32, d.CountOf(4))
 	_, _ = binary.Decode(d.Take(uint64(4*len(prints))), binary.LittleEndian, prints) // CountOf has checked the size.
@@ -55,7 +55,7 @@ func splitArchive(body []byte) (prints []uint32, compressed []byte) {
 }
 
 // read returns a sound copy, less its checksum.
-func (a *archive) read() ([]byte, error) {
+func (a *coldIndex) read() ([]byte, error) {
 	contents, err := os.ReadFile(a.path)
 	if err != nil && !errors.Is(asDamage(err), ErrDamaged) {
 		return nil, err
@@ -71,7 +71,7 @@ func (a *archive) read() ([]byte, error) {
 	return nil, fmt.Errorf("%w: both copies of the names in %s", ErrDamaged, a.path)
 }
 
-func (a *archive) mayHave(print uint32) bool {
+func (a *coldIndex) mayHave(print uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	_, found := slices.BinarySearch(a.prints, print)
@@ -79,7 +79,7 @@ func (a *archive) mayHave(print uint32) bool {
 }
 
 // load does not hold the lock while it waits for the disk, as appends need that.
-func (a *archive) load() (*catalog.Catalog, error) {
+func (a *coldIndex) load() (*catalog.Catalog, error) {
 	a.opening.Lock()
 	defer a.opening.Unlock()
 	a.mu.Lock()
@@ -91,7 +91,7 @@ func (a *archive) load() (*catalog.Catalog, error) {
 	}
 	body, err := a.read()
 	if err == nil {
-		_, compressed := splitArchive(body)
+		_, compressed := splitColdIndex(body)
 		body, err = decompress(compressed)
 	}
 	if err == nil {
@@ -103,7 +103,7 @@ func (a *archive) load() (*catalog.Catalog, error) {
 	return c, err
 }
 
-func (a *archive) sweep() {
+func (a *coldIndex) sweep() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.idle++
@@ -113,7 +113,7 @@ func (a *archive) sweep() {
 }
 
 // write makes the file, unless that has been done. It belongs to the Mark.
-func (a *archive) write() error {
+func (a *coldIndex) write() error {
 	if a.Size > 0 {
 		return nil
 	}
@@ -134,23 +134,23 @@ func (a *archive) write() error {
 	return nil
 }
 
-func (a *archive) written() bool {
+func (a *coldIndex) written() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.prints != nil
 }
 
-func (a *archive) replace(contents []byte) error {
+func (a *coldIndex) replace(contents []byte) error {
 	return replace(a.path, func(w io.Writer) error {
 		_, err := w.Write(contents)
 		return err
 	})
 }
 
-// repairArchives writes each damaged one anew from its sound copy. With none, the checkpoint is spoiled,
+// repairColdIndexes writes each damaged one anew from its sound copy. With none, the checkpoint is spoiled,
 // as it is without a manifest.
-func (db *DB) repairArchives() (repaired int, failures error) {
-	for _, a := range db.names.Load().archives {
+func (db *DB) repairColdIndexes() (repaired int, failures error) {
+	for _, a := range db.names.Load().coldIndexes {
 		if !a.damaged.Load() {
 			continue
 		}

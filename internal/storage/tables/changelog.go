@@ -18,50 +18,50 @@ type change struct {
 	first, last   int64
 }
 
-type line struct {
+type changeEntry struct {
 	change
 	position uint64
-	previous int // the number of the same producer's line before it, or 0
+	previous int // the number of the same producer's entry before it, or 0
 }
 
-// Nearly all samples are newer than every step that was computed before they came. A page of lines
+// Nearly all samples are newer than every step that was computed before they came. A page of entries
 // has its earliest time, so that a search passes over those at once.
-const pageLines = 64
+const pageEntries = 64
 
 type page struct {
-	lines []line
-	first int64
-	floor int64 // the earliest first of this page and all later ones
-	clock int64 // at its last line
+	entries []changeEntry
+	first   int64
+	floor   int64 // the earliest first of this page and all later ones
+	clock   int64 // at its last entry
 }
 
-// A journal lists the changes for as long as the raw samples can be read as they were before them.
-type journal struct {
+// A changeLog lists the changes for as long as the raw samples can be read as they were before them.
+type changeLog struct {
 	mu    sync.RWMutex
 	pages []page
 	start uint64 // it has every change after this position
 
-	// Lines are numbered from 1.
+	// Entries are numbered from 1.
 	dropped int
 	newest  []int // by producer
 }
 
-func (j *journal) add(l line, clock int64) {
+func (j *changeLog) add(l changeEntry, clock int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if n := len(j.pages); n == 0 || len(j.pages[n-1].lines) == pageLines {
-		j.pages = append(j.pages, page{lines: make([]line, 0, pageLines), first: batch.Forever, floor: batch.Forever})
+	if n := len(j.pages); n == 0 || len(j.pages[n-1].entries) == pageEntries {
+		j.pages = append(j.pages, page{entries: make([]changeEntry, 0, pageEntries), first: batch.Forever, floor: batch.Forever})
 	}
 	p := &j.pages[len(j.pages)-1]
 	j.newest = append(j.newest, make([]int, max(0, int(l.producer)+1-len(j.newest)))...)
-	l.previous, j.newest[l.producer] = j.newest[l.producer], j.dropped+(len(j.pages)-1)*pageLines+len(p.lines)+1
-	p.lines, p.first, p.clock = append(p.lines, l), min(p.first, l.first), clock
+	l.previous, j.newest[l.producer] = j.newest[l.producer], j.dropped+(len(j.pages)-1)*pageEntries+len(p.entries)+1
+	p.entries, p.first, p.clock = append(p.entries, l), min(p.first, l.first), clock
 	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.first; i-- {
 		j.pages[i].floor = l.first
 	}
 	for j.pages[0].clock < clock-roster.CutLife.Milliseconds() {
-		j.start = j.pages[0].lines[pageLines-1].position
-		j.pages[0], j.pages, j.dropped = page{}, j.pages[1:], j.dropped+pageLines
+		j.start = j.pages[0].entries[pageEntries-1].position
+		j.pages[0], j.pages, j.dropped = page{}, j.pages[1:], j.dropped+pageEntries
 	}
 }
 
@@ -71,49 +71,49 @@ type search struct {
 	through     int64
 }
 
-func (s search) finds(l *line) bool {
+func (s search) finds(l *changeEntry) bool {
 	return l.first <= s.through && s.after < l.position && l.position <= s.last
 }
 
-// firstPage returns the first that can have a line for the search. The caller holds the lock.
-func (j *journal) firstPage(s search) int {
-	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].lines[len(j.pages[i].lines)-1].position > s.after })
+// firstPage returns the first that can have an entry for the search. The caller holds the lock.
+func (j *changeLog) firstPage(s search) int {
+	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].entries[len(j.pages[i].entries)-1].position > s.after })
 }
 
-// reaching yields the lines of the pages that can have one for the search. The caller holds the lock.
-func (j *journal) reaching(s search) iter.Seq[[]line] {
-	return func(yield func([]line) bool) {
+// reaching yields the entries of the pages that can have one for the search. The caller holds the lock.
+func (j *changeLog) reaching(s search) iter.Seq[[]changeEntry] {
+	return func(yield func([]changeEntry) bool) {
 		for i := j.firstPage(s); i < len(j.pages) && j.pages[i].floor <= s.through; i++ {
-			if p := &j.pages[i]; p.first <= s.through && (p.lines[0].position > s.last || !yield(p.lines)) {
+			if p := &j.pages[i]; p.first <= s.through && (p.entries[0].position > s.last || !yield(p.entries)) {
 				return
 			}
 		}
 	}
 }
 
-// costs says how many lines all would look at, and about how many of would for each producer.
-func (j *journal) costs(s search) (all, each int) {
+// costs says how many entries all would look at, and about how many of would for each producer.
+func (j *changeLog) costs(s search) (all, each int) {
 	j.mu.RLock()
 	defer j.mu.RUnlock()
-	for lines := range j.reaching(s) {
-		all += len(lines)
+	for entries := range j.reaching(s) {
+		all += len(entries)
 	}
 	if all == 0 {
 		return 0, 0
 	}
-	return all, 1 + (len(j.pages)-j.firstPage(s))*pageLines/len(j.newest)
+	return all, 1 + (len(j.pages)-j.firstPage(s))*pageEntries/len(j.newest)
 }
 
-// all returns the changes by producer. known is false if the journal does not go back so far.
-func (j *journal) all(s search) (changes []change, known bool) {
+// all returns the changes by producer. known is false if the change log does not go back so far.
+func (j *changeLog) all(s search) (changes []change, known bool) {
 	found := changeSets.Get().(*changeSet)
 	defer changeSets.Put(found)
 	j.mu.RLock()
 	known = s.after >= j.start
-	for lines := range j.reaching(s) {
-		for i := range lines {
-			if s.finds(&lines[i]) {
-				found.add(lines[i].change)
+	for entries := range j.reaching(s) {
+		for i := range entries {
+			if s.finds(&entries[i]) {
+				found.add(entries[i].change)
 			}
 		}
 	}
@@ -122,7 +122,7 @@ func (j *journal) all(s search) (changes []change, known bool) {
 }
 
 // of is all for some producers, so that a depot's tables need not read the backlog of another region.
-func (j *journal) of(feeders []*feeder, s search) (changes []change, known bool) {
+func (j *changeLog) of(feeders []*feeder, s search) (changes []change, known bool) {
 	found := changeSets.Get().(*changeSet)
 	defer changeSets.Put(found)
 	j.mu.RLock()
@@ -132,7 +132,7 @@ func (j *journal) of(feeders []*feeder, s search) (changes []change, known bool)
 			continue
 		}
 		for n := j.newest[f.index] - j.dropped - 1; n >= 0; {
-			l := &j.pages[n/pageLines].lines[n%pageLines]
+			l := &j.pages[n/pageEntries].entries[n%pageEntries]
 			if l.position <= s.after {
 				break
 			} else if s.finds(l) {
@@ -145,7 +145,7 @@ func (j *journal) of(feeders []*feeder, s search) (changes []change, known bool)
 	return found.take(), known
 }
 
-// A changeSet merges changes by producer. A returning backlog is thousands of lines from hundreds of producers,
+// A changeSet merges changes by producer. A returning backlog is thousands of entries from hundreds of producers,
 // and every read meets them, so it must not sort.
 type changeSet struct {
 	seen    []uint64 // a bit for each producer

@@ -17,9 +17,9 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// An Archive has all the samples of a frame's series. A definition that reaches far back asks it for
+// A RawStore has all the samples of a frame's series. A definition that reaches far back asks it for
 // what it needs, where the others share what the frame was loaded with.
-type Archive interface {
+type RawStore interface {
 	// Read sets into[i] to the samples of series i after a time and through another.
 	Read(into []promql.Series, after []int64, through int64) error
 	// Aggregate fills into with each of some series in turn, and calls visit. If ok is false, it has to be read.
@@ -29,7 +29,7 @@ type Archive interface {
 func isLong(def *plan.Definition) bool { return def.Reach-def.Lag >= engine.LongWindow }
 
 // Want lowers after[i] for each series whose samples the task needs loaded on a grid, if the frame has
-// an archive. It returns the time through which it needs them, or batch.Never.
+// a raw store. It returns the time through which it needs them, or batch.Never.
 func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
 	if isLong(t.View.Def) {
 		return batch.Never
@@ -41,22 +41,22 @@ func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
 }
 
 // LoadFrom is Load of just the samples that the tasks Want.
-func (f *Frame) LoadFrom(names shape.List, series []promql.Series, archive Archive) {
+func (f *Frame) LoadFrom(names shape.List, series []promql.Series, rawStore RawStore) {
 	f.Load(names, series)
-	f.far.archive = archive
+	f.far.rawStore = rawStore
 }
 
-// far is a frame's way to its archive.
-type far struct {
-	archive Archive // nil in a collector, which is loaded with everything
-	in      bool    // the present task uses it
-	call    window.Call
-	missing []int32
-	points  []promql.FPoint
+// rawAccess is a frame's way to its raw store.
+type rawAccess struct {
+	rawStore RawStore // nil in a collector, which is loaded with everything
+	in       bool     // the present task uses it
+	call     window.Call
+	missing  []int32
+	points   []promql.FPoint
 }
 
-// fromArchive is a kernel's eval by aggregates. If those are not enough, it leaves the task to the engine.
-func (f *Frame) fromArchive(k *rangeKernel, function *window.Function, t int64) []cell {
+// fromRawStore is a kernel's eval by aggregates. If those are not enough, it leaves the task to the engine.
+func (f *Frame) fromRawStore(k *rangeKernel, function *window.Function, t int64) []cell {
 	out, g := f.take(len(k.series)), f.grid
 	if function == nil || f.call.annotated || f.result.Err != nil {
 		f.call.annotated = f.result.Err == nil
@@ -99,7 +99,7 @@ func (f *Frame) slide(k *rangeKernel, function *window.Function, series []int32,
 	c.Start(function, g.Start-k.offset, g.End-k.offset, g.Step, k.span)
 	c.Recur(k.offset)
 	c.FloatsOnly = true
-	err := f.far.archive.Aggregate(series, &c.Series, func(s int32, ok bool) {
+	err := f.far.rawStore.Aggregate(series, &c.Series, func(s int32, ok bool) {
 		if !ok || len(c.Ends) > 0 || !c.Usable() {
 			f.call.annotated = true
 			return
@@ -114,7 +114,7 @@ func unread(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", ErrArchive, err)
+	return fmt.Errorf("%w: %w", ErrRawStore, err)
 }
 
 // queryable gives the engine a task's series.
@@ -128,19 +128,19 @@ func (f *Frame) queryable(t *Task) storage.Queryable {
 		return engine.Memory(fed)
 	}
 	return storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
-		return &archived{Querier: storage.NoopQuerier(), frame: f, fed: t.Series}, nil
+		return &rawQuerier{Querier: storage.NoopQuerier(), frame: f, fed: t.Series}, nil
 	})
 }
 
-// archived is a querier of an archive. The engine only selects, and always with hints.
-type archived struct {
+// rawQuerier is a querier of a raw store. The engine only selects, and always with hints.
+type rawQuerier struct {
 	storage.Querier
 	frame *Frame
 	fed   []int32
 }
 
-func (q *archived) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	set := &archivedSet{SeriesSet: storage.EmptySeriesSet(), frame: q.frame, after: hints.Start - 1, through: hints.End, at: -1}
+func (q *rawQuerier) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := &rawSet{SeriesSet: storage.EmptySeriesSet(), frame: q.frame, after: hints.Start - 1, through: hints.End, at: -1}
 	for _, i := range q.fed {
 		if engine.Matches(matchers, q.frame.names.At(int(i))) {
 			set.series = append(set.series, i)
@@ -149,7 +149,7 @@ func (q *archived) Select(_ context.Context, _ bool, hints *storage.SelectHints,
 	return set
 }
 
-type archivedSet struct {
+type rawSet struct {
 	storage.SeriesSet
 	frame          *Frame
 	series         []int32
@@ -160,23 +160,23 @@ type archivedSet struct {
 	err     error
 }
 
-func (s *archivedSet) Next() bool         { s.at++; return s.at < len(s.series) }
-func (s *archivedSet) At() storage.Series { return archivedSeries{s, s.series[s.at]} }
+func (s *rawSet) Next() bool         { s.at++; return s.at < len(s.series) }
+func (s *rawSet) At() storage.Series { return rawSeries{s, s.series[s.at]} }
 
-type archivedSeries struct {
-	set *archivedSet
+type rawSeries struct {
+	set *rawSet
 	i   int32
 }
 
-func (s archivedSeries) Labels() labels.Labels { return s.set.frame.names.At(int(s.i)) }
+func (s rawSeries) Labels() labels.Labels { return s.set.frame.names.At(int(s.i)) }
 
 // Aggregate implements engine.Aggregator.
-func (s archivedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
-	err := s.set.frame.far.archive.Aggregate([]int32{s.i}, into, func(_ int32, filled bool) { ok = filled })
+func (s rawSeries) Aggregate(into *window.Series) (ok bool, _ error) {
+	err := s.set.frame.far.rawStore.Aggregate([]int32{s.i}, into, func(_ int32, filled bool) { ok = filled })
 	return ok, unread(err)
 }
 
-func (s archivedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+func (s rawSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	set, n := s.set, s.set.frame.names.Len()
 	if set.samples == nil {
 		after := slices.Repeat([]int64{batch.Forever}, n)
@@ -184,7 +184,7 @@ func (s archivedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 			after[i] = set.after
 		}
 		set.samples = make([]promql.Series, n)
-		set.err = unread(set.frame.far.archive.Read(set.samples, after, set.through))
+		set.err = unread(set.frame.far.rawStore.Read(set.samples, after, set.through))
 	}
 	if set.err != nil {
 		return failed{chunkenc.NewNopIterator(), set.err}
