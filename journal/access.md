@@ -33,3 +33,17 @@ partial that names another producer. A host can still lie in groups that it shar
 
 **Remote write 1.0 sends metadata for no producer.** It is filed under the producer `""`, which a host may not write. With a host's
 token it goes under that host instead, or Prometheus would log a 403 each time it sent some.
+
+## Renewing, expiring and revoking
+
+Revoking a token took a rolling restart, and the token's format was our own. It is now a JSON Web Token from `golang-jwt`, under the same key, and a node reads its folder again when what it
+has is over a second old. Tokens from 0.1 are refused, which was cheaper than keeping two formats, since that upgrade is not rolling anyway.
+
+| how a node learns of a change | why, or why not |
+| --- | --- |
+| SIGHUP | Nothing sends one when Kubernetes replaces a Secret. Not built. |
+| watching the folder | It needs a goroutine in each holder, and a Secret is replaced by swapping a link, which a watch on the files misses. Not built. |
+| revocations in the control stream | One command would reach every server, but a gateway has no state, and would take the token while it could reach none. Not built. |
+| **reading it again on use** | It is four small reads a second at most, and is the same for servers, gateways, hosts and the command line. |
+
+A port remembers a token's claims, and not its verdict, so expiry and revocation are looked at for every request. A revoked id is never forgotten while the node runs, or a file that is half copied would let the token in for a second.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,16 +17,20 @@ import (
 func certsCommand() *cobra.Command {
 	var dir string
 	var asJSON bool
-	var servers, gateways, hosts []string
+	var servers, gateways, hosts, renew, revoke []string
+	life := access.DefaultLife
 	cmd := &cobra.Command{
 		Use: "certs --dir DIR", GroupID: "run", Args: arguments(0, 0),
 		Short: "Make a cluster's certificates and tokens",
 		Long: `Certs makes a folder under DIR for each holder, to be copied to it and named in --credentials. The
 first run also makes the authority, and the tokens for reading, writing and administration. Folders
-that exist are kept: run it again to add holders, and delete a folder first to replace it.
+that exist are kept, unless --renew names them: run it again to add holders. A node that is running
+takes up within a second whatever is copied into its folder.
 No node needs DIR/authority. Whoever has it can make any credential, so keep it safe.`,
 		Example: `  vouch certs --dir certs --servers a=10.0.0.1,b=10.0.0.2,c=10.0.0.3 --gateways edge=push.example.com
-  vouch certs --dir certs --hosts host-17,host-18`,
+  vouch certs --dir certs --hosts host-17,host-18
+  vouch certs --dir certs --renew 'servers/*,gateways/*' --valid-for 90d
+  vouch certs --dir certs --revoke certs/read/token --renew read`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			members, err := reachedAt(servers, access.ForServer)
 			if err != nil {
@@ -37,7 +43,7 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 			for _, producer := range hosts {
 				holders = append(holders, access.ForHost(producer))
 			}
-			made, err := access.Issue(dir, append(members, holders...)...)
+			made, err := changeCredentials(dir, life, revoke, renew, append(members, holders...))
 			if asJSON {
 				return errors.Join(err, printJSON(cmd, append([]string{}, made...)))
 			}
@@ -45,7 +51,7 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 				fmt.Fprintln(cmd.OutOrStdout(), "Made", folder)
 			}
 			if len(made) == 0 && err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "Nothing was missing. Delete a holder's folder to have it made again.")
+				fmt.Fprintln(cmd.OutOrStdout(), "Nothing was missing. Give --renew to replace a holder's credentials.")
 			}
 			return err
 		},
@@ -56,9 +62,41 @@ No node needs DIR/authority. Whoever has it can make any credential, so keep it 
 	f.StringSliceVar(&servers, "servers", nil, "servers, as `name=host`, with the host of --members; repeat a name to give it more")
 	f.StringSliceVar(&gateways, "gateways", nil, "gateways, as `name=host`, likewise")
 	f.StringSliceVar(&hosts, "hosts", nil, "values of the producer label, each to get a token that writes only that `producer`, with or without a port")
+	f.StringSliceVar(&renew, "renew", nil, "holders to give new credentials, as `patterns` of their folders, such as read or hosts/*")
+	f.StringSliceVar(&revoke, "revoke", nil, "`files` with a token each, to be listed as revoked in every server's and gateway's folder")
+	durationVar(f, &life, "valid-for", "how long the new certificates and tokens last")
 	f.BoolVar(&asJSON, "json", false, "print the folders that were made as JSON")
 	cmd.MarkFlagRequired("dir")
 	return cmd
+}
+
+// changeCredentials revokes first, so that a token can be revoked and replaced at once.
+func changeCredentials(dir string, life time.Duration, revoke, renew []string, holders []access.Holder) (made []string, _ error) {
+	authority, err := access.OpenAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	authority.Life = life
+	var lists []string
+	for _, file := range revoke {
+		token, err := os.ReadFile(file)
+		if err == nil {
+			lists, err = authority.Revoke(string(token))
+		}
+		if err != nil {
+			return lists, fmt.Errorf("cannot revoke %s: %w", file, err)
+		}
+	}
+	made = lists
+	for _, pattern := range renew {
+		renewed, err := authority.Renew(pattern)
+		made = append(made, renewed...)
+		if err != nil {
+			return made, err
+		}
+	}
+	issued, err := authority.Issue(holders...)
+	return append(made, issued...), err
 }
 
 // reachedAt reads a list of name=host. It drops ports, so that the value of --members will do.

@@ -21,8 +21,10 @@ func newLogging(cmd *cobra.Command) *logging {
 
 func (l *logging) logger(cmd *cobra.Command) *slog.Logger {
 	options := &slog.HandlerOptions{Level: l.level}
+	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 	if l.json {
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
 	}
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+	slog.SetDefault(logger) // for libraries, and for credentials, which are loaded before there is a logger
+	return logger
 }

@@ -30,6 +30,13 @@ groups:
           summary: "{{ $labels.instance }} is running out of memory, and will then refuse new series."
           runbook_url: "{{ $externalURL }}/runbook/VouchMemoryTight"
 
+      - alert: VouchCredentialsExpiring
+        expr: vouch_credentials_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The token or TLS certificate of {{ $labels.instance }} expires within two weeks."
+          runbook_url: "{{ $externalURL }}/runbook/VouchCredentialsExpiring"
+
       - alert: VouchRuleFilesRefused
         expr: vouch_rule_files_refused == 1
         for: 5m

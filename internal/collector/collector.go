@@ -74,6 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	status := newStatus(link, &targets{cfg: cfg})
+	cfg.Port.Credentials.Export(status.registry)
 	wg.Go(func() { status.targets.reloadOnSignal(ctx) })
 	if cfg.Listen != "" {
 		pushes := receive.Handler(link, cmp.Or(cfg.ReplicaLabel, receive.DefaultReplicaLabel))

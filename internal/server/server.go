@@ -141,6 +141,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.cfg.Port.Credentials.Export(s.registry)
 	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Retention: s.cfg.Retention, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags,
 		ReplyBytes: s.cfg.Memory.Replies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)

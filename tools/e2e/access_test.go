@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"crypto/tls"
 	"encoding/base64"
 	"fmt"
 	"os"
@@ -38,6 +39,7 @@ func TestASecureClusterGivesEachCallerOnlyItsDue(t *testing.T) {
 	t.Run("a host's batches", c.testBatches)
 	t.Run("pushes", c.testPushes)
 	t.Run("command line", c.testCommandLine)
+	t.Run("credentials change without a restart", c.testRenewal)
 	t.Run("a server recovers and refuses a revoked token", c.testRecovery)
 }
 
@@ -60,7 +62,7 @@ func (c secure) testRoutes(t *testing.T) {
 	}
 	unknown := map[string]caller{
 		"nobody": nobody, "another cluster's admin": nobody.withToken(c.foreign, "admin"),
-		"a reader who has promoted itself": {t, nobody.tls, "Bearer admin" + strings.TrimPrefix(token, "read")},
+		"a reader who has promoted itself": {t, nobody.tls, "Bearer " + withClaimsOf(token, c.as(t, "admin").authorization)},
 	}
 	f := func(allowed, base string, routes ...string) {
 		t.Helper()
@@ -100,6 +102,13 @@ func (c secure) testRoutes(t *testing.T) {
 		nobody.gets(200, "GET", base+"/-/ready", nil)
 		nobody.gets(400, "GET", strings.Replace(base, "https", "http", 1)+"/-/ready", nil, "HTTPS")
 	}
+}
+
+// withClaimsOf keeps a token's header and signature.
+func withClaimsOf(token, other string) string {
+	fields := strings.Split(token, ".")
+	fields[1] = strings.Split(other, ".")[1]
+	return strings.Join(fields, ".")
 }
 
 func (c secure) testLog(t *testing.T) {
@@ -194,11 +203,55 @@ func (c secure) testCommandLine(t *testing.T) {
 		"--config", filepath.Join(c.Process("host-0").Dir, "scrape.yml"), "--credentials", filepath.Join(c.Credentials, "hosts/host-0"))
 }
 
+func (c secure) testRenewal(t *testing.T) {
+	nobody, reader, mine := anonymous(t, c.Cluster), c.as(t, "read"), c.as(t, "hosts/mine")
+	member := nobody.withCertificate(c.Credentials, "servers/server-1")
+	refuses := func(who caller, method, url, why string) {
+		t.Helper()
+		harness.Eventually(t, func() error {
+			status, reply := who.do(method, url, nil)
+			return lacks(fmt.Sprint(status, reply), "401", why)
+		})
+	}
+	flags := []string{"--renew", "servers/*,gateways/*,hosts/*", "--valid-for", "90d"}
+	for _, holder := range []string{"hosts/mine", "hosts/host-0", "gateways/gateway-0"} {
+		flags = append(flags, "--revoke", filepath.Join(c.Credentials, holder, "token"))
+	}
+	certs(t, c.Credentials, flags...)
+	for _, port := range []int{c.Port, c.Port + 100, c.Port + 200} {
+		harness.Eventually(t, func() error {
+			conn, err := tls.Dial("tcp", testkit.Address(port), member.tls)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			if expires := conn.ConnectionState().PeerCertificates[0].NotAfter; time.Until(expires) > 90*24*time.Hour {
+				return fmt.Errorf("port %d still shows the certificate that expires at %s", port, expires)
+			}
+			return nil
+		})
+	}
+	for _, server := range c.Query {
+		refuses(mine, "POST", server+"/internal/v1/batches", "revoked")
+	}
+	refuses(mine, "POST", c.Push[0]+"/api/v1/write", "revoked")
+
+	// The gateway and the host go on, which they can do only with their new tokens.
+	harness.Eventually(t, func() error {
+		status, reply := c.as(t, "hosts/mine").do("POST", c.Push[0]+"/api/v1/write", remoteWrite("renewed", "mine"))
+		return lacks(fmt.Sprint(status, reply), "204")
+	})
+	awaitValue(t, c.Cluster, 0, 2, fmt.Sprintf(`count(timestamp(up{job="tallowmere"}) > %d)`, time.Now().Unix()+1))
+	reader.gets(200, "GET", c.Query[0]+"/metrics", nil, "\nvouch_credentials_expiry_timestamp_seconds ")
+
+	certs(t, c.Credentials, "--hosts", "brief", "--valid-for", "1s")
+	refuses(c.as(t, "hosts/brief"), "POST", c.Push[0]+"/api/v1/write", "expired")
+}
+
 func (c secure) testRecovery(t *testing.T) {
 	c.Kill("server-2")
 	harness.Must(t, os.RemoveAll(c.Process("server-2").Dir))
-	revoked := strings.Split(string(contentOf(t, c.Credentials, "read", "token")), ".")[1]
-	harness.Must(t, os.WriteFile(filepath.Join(c.Credentials, "servers/server-2/revoked"), []byte(revoked+"\n"), 0o600))
+	certs(t, c.Credentials, "--revoke", filepath.Join(c.Credentials, "read/token"))
 	c.Restart("server-2")
 	awaitValue(t, c.Cluster, 2, 2, secureHosts)
 	harness.Eventually(t, func() error {

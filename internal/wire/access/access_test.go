@@ -1,11 +1,16 @@
 package access
 
 import (
+	"encoding/base64"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 )
 
 // Ports and their refusals are tested on real processes, in tools/e2e.
@@ -22,6 +27,15 @@ func issued(t testing.TB, dir string, h Holder) *Credentials {
 	return c
 }
 
+func authorityIn(t *testing.T, dir string) *Authority {
+	t.Helper()
+	a, err := OpenAuthority(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
 func TestAnyProducerGetsAFolderOfItsOwnInsideHosts(t *testing.T) {
 	dir := t.TempDir()
 	for _, producer := range []string{"", ".", "..", "%.", "../admin", "a.b:9100", "ü/x"} {
@@ -30,11 +44,14 @@ func TestAnyProducerGetsAFolderOfItsOwnInsideHosts(t *testing.T) {
 			t.Errorf("%q: %s has %+v", producer, h.Folder, got)
 		}
 	}
+	if renewed, err := authorityIn(t, dir).Renew("hosts/*"); len(renewed) != 7 {
+		t.Errorf("renewed %q: %v", renewed, err)
+	}
 }
 
 func TestIssuingAgainKeepsWhatThereIs(t *testing.T) {
 	dir := t.TempDir()
-	if first, again := issued(t, dir, ForHost("a")), issued(t, dir, ForHost("a")); first.token != again.token {
+	if first, again := issued(t, dir, ForHost("a")), issued(t, dir, ForHost("a")); first.current().token != again.current().token {
 		t.Error("the token was replaced")
 	}
 	if err := os.RemoveAll(filepath.Join(dir, "authority")); err != nil {
@@ -48,25 +65,81 @@ func TestIssuingAgainKeepsWhatThereIs(t *testing.T) {
 // No change to a token may change what it grants, or shake off its id.
 func FuzzAChangedTokenGrantsNothingNew(f *testing.F) {
 	c := issued(f, f.TempDir(), ForHost("a"))
-	for _, with := range []string{"admin", "member", "", "Yg", "\n", "."} {
-		for field := range uint8(tokenFields) {
-			f.Add(field, with)
+	was := c.current()
+	for _, with := range []string{`{"alg":"none"}`, `{"alg":"HS256"}`, `{"role":"admin","exp":9999999999}`, ""} {
+		for field := range uint8(3) {
+			f.Add(field, base64.RawURLEncoding.EncodeToString([]byte(with)))
 		}
 	}
+	unsigned, _ := jwt.NewWithClaims(jwt.SigningMethodNone, claims{Admin, was.claims.RegisteredClaims}).SignedString(jwt.UnsafeAllowNoneSignatureType)
+	if _, err := verifyToken(c.key, unsigned); err == nil {
+		f.Error("a token without a signature is taken")
+	}
 	f.Fuzz(func(t *testing.T, field uint8, with string) {
-		fields := strings.Split(c.token, ".")
-		was := fields[1]
-		fields[field%tokenFields] = with
-		if g, id, err := verifyToken(c.key, strings.Join(fields, ".")); err == nil && (g != c.grant || id != was) {
-			t.Fatalf("%q grants %+v as %s", fields, g, id)
+		fields := strings.Split(was.token, ".")
+		fields[field%3] = with
+		if got, err := verifyToken(c.key, strings.Join(fields, ".")); err == nil && (got.grant() != was.claims.grant() || got.ID != was.claims.ID) {
+			t.Fatalf("%q grants %+v", fields, got)
+		}
+	})
+}
+
+func TestARememberedTokenIsRefusedOnceRevokedOrExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		identify := Port{Credentials: issued(t, dir, ForServer("a", "127.0.0.1"))}.identifier()
+		f := func(token, want string) {
+			t.Helper()
+			time.Sleep(2 * rereadAfter)
+			r := httptest.NewRequest("GET", "/", nil)
+			r.Header.Set("Authorization", "Bearer "+token)
+			if _, err := identify(r); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+				t.Errorf("got %v, want %q", err, want)
+			}
+		}
+		read, admin := issued(t, dir, ForRole(Read)).current().token, issued(t, dir, ForRole(Admin)).current().token
+		f(read, "")
+		if _, err := authorityIn(t, dir).Revoke(read); err != nil {
+			t.Fatal(err)
+		}
+		f(read, "revoked")
+		os.Remove(filepath.Join(dir, "servers/a", RevokedFile))
+		f(read, "revoked")
+		if later := issued(t, dir, ForGateway("b", "127.0.0.1")); len(later.current().revoked) != 1 {
+			t.Error("a new gateway does not know of the revoked token")
+		}
+		f(admin, "")
+		time.Sleep(DefaultLife)
+		f(admin, "expired")
+	})
+}
+
+func TestARunningServerTakesOnlyAWholeCertificateOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		settings, other := issued(t, dir, ForServer("a", "127.0.0.1")).WithMembers(), issued(t, dir, ForServer("b", "127.0.0.1")).current()
+		shown := func() string {
+			time.Sleep(2 * rereadAfter)
+			cert, _ := settings.GetClientCertificate(nil)
+			return cert.Leaf.SerialNumber.String()
+		}
+		first := shown()
+		for _, name := range []string{CertFile, KeyFile} {
+			os.WriteFile(filepath.Join(dir, "servers/a", name), other.files[name], 0o600)
+			if shown() != first {
+				t.Errorf("it has taken another server's %s", name)
+			}
+		}
+		if _, err := authorityIn(t, dir).Renew("servers/a"); err != nil || shown() == first {
+			t.Errorf("it has not taken its new certificate: %v", err)
 		}
 	})
 }
 
 func BenchmarkIdentify(b *testing.B) {
 	c, r := issued(b, b.TempDir(), ForHost("host-17")), httptest.NewRequest("GET", "/", nil)
-	r.Header.Set("Authorization", "Bearer "+c.token)
-	v := &verifier{Credentials: c, known: map[[32]byte]Grant{}}
+	r.Header.Set("Authorization", "Bearer "+c.current().token)
+	v := &verifier{Credentials: c, known: map[[32]byte]claims{}}
 	for name, forget := range map[string]bool{"first time": true, "again": false} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

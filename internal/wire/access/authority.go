@@ -15,13 +15,15 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 )
 
 const (
 	year = 365 * 24 * time.Hour
-	// Nothing renews a certificate, and one that expires stops its node, so they last long.
-	authorityLife, certificateLife = 20 * year, 5 * year
+	// DefaultLife is long, since a credential that expires stops its holder, and it is the operator who renews them.
+	DefaultLife, authorityLife = 5 * year, 20 * year
 	// backdating allows for clocks that are behind.
 	backdating = 24 * time.Hour
 )
@@ -59,41 +61,137 @@ func folder(parent, name string) string {
 	return filepath.Join(parent, name)
 }
 
-// Issue makes under dir whatever is missing of an authority, a token for each of Read, Write and
-// Admin, and the holders' credentials. It returns the folders that it made.
-func Issue(dir string, holders ...Holder) (made []string, err error) {
-	fill := func(folder string, files func() (map[string][]byte, error)) error {
-		path := filepath.Join(dir, folder)
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		content, err := files()
+// An Authority makes credentials, in folders beside its own.
+type Authority struct {
+	Life time.Duration // of the tokens and certificates that it makes
+
+	dir     string
+	cert    *x509.Certificate
+	key     *ecdsa.PrivateKey
+	revoked []byte
+}
+
+const authorityFolder = "authority"
+
+// OpenAuthority makes a new one if dir is empty. A second one would not know the first one's holders.
+func OpenAuthority(dir string) (*Authority, error) {
+	home := filepath.Join(dir, authorityFolder)
+	if entries, _ := os.ReadDir(dir); len(entries) == 0 {
+		files, err := newAuthority()
 		if err == nil {
-			err = writeFolder(path, content)
+			err = writeFolder(home, files)
 		}
 		if err != nil {
-			return fmt.Errorf("cannot make %s: %w", path, err)
+			return nil, fmt.Errorf("cannot make %s: %w", home, err)
+		}
+	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(home, AuthorityFile), filepath.Join(home, KeyFile))
+	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, errors.Join(fmt.Errorf("%s is not empty and has no usable authority; put that back, or choose another folder", dir), err)
+	}
+	files, err := readFiles(home)
+	return &Authority{Life: DefaultLife, dir: dir, cert: pair.Leaf, key: key, revoked: files[RevokedFile]}, err
+}
+
+// Issue is [Authority.Issue] by the authority in dir.
+func Issue(dir string, holders ...Holder) (made []string, err error) {
+	a, err := OpenAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	return a.Issue(holders...)
+}
+
+// Issue makes whatever is missing of a token for each of Read, Write and Admin, and of the holders' credentials.
+// It returns the folders that it made.
+func (a *Authority) Issue(holders ...Holder) (made []string, _ error) {
+	for _, h := range append([]Holder{ForRole(Read), ForRole(Write), ForRole(Admin)}, holders...) {
+		path := filepath.Join(a.dir, h.Folder)
+		if _, err := os.Stat(path); err == nil {
+			continue
+		} else if err := a.write(h); err != nil {
+			return made, err
 		}
 		made = append(made, path)
-		return nil
-	}
-	home := filepath.Join(dir, "authority")
-	if entries, _ := os.ReadDir(dir); len(entries) == 0 { // A second authority would not know the first one's holders.
-		if err := fill(filepath.Base(home), newAuthority); err != nil {
-			return made, err
-		}
-	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(home, AuthorityFile), filepath.Join(home, KeyFile))
-	key, ok := authority.PrivateKey.(*ecdsa.PrivateKey)
-	if !ok {
-		return made, errors.Join(fmt.Errorf("%s is not empty and has no usable authority; put that back, or choose another folder", dir), err)
-	}
-	for _, h := range append([]Holder{ForRole(Read), ForRole(Write), ForRole(Admin)}, holders...) {
-		if err := fill(h.Folder, func() (map[string][]byte, error) { return h.files(authority.Leaf, key) }); err != nil {
-			return made, err
-		}
 	}
 	return made, nil
+}
+
+func (a *Authority) write(h Holder) error {
+	path := filepath.Join(a.dir, h.Folder)
+	files, err := a.files(h)
+	if err == nil {
+		err = writeFolder(path, files)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot make %s: %w", path, err)
+	}
+	return nil
+}
+
+// Renew gives new keys, certificates and tokens to the holders whose folders match a pattern, such as hosts/*.
+// The old ones stay good until they expire.
+func (a *Authority) Renew(pattern string) (renewed []string, _ error) {
+	holders, err := a.holders(pattern)
+	for _, h := range holders {
+		if err := a.write(h); err != nil {
+			return renewed, err
+		}
+		renewed = append(renewed, filepath.Join(a.dir, h.Folder))
+	}
+	if err == nil && renewed == nil {
+		err = fmt.Errorf("no holder's folder in %s matches %q; give one such as read, servers/a or hosts/*", a.dir, pattern)
+	}
+	return renewed, err
+}
+
+// holders works out from their folders who they are.
+func (a *Authority) holders(pattern string) (all []Holder, _ error) {
+	folders, err := fs.Glob(os.DirFS(a.dir), strings.TrimSuffix(pattern, "/"))
+	for _, folder := range folders {
+		parent, escaped := filepath.Split(folder)
+		if escaped == "%" || strings.HasPrefix(escaped, "%.") {
+			escaped = escaped[1:]
+		}
+		name, _ := url.PathUnescape(escaped)
+		h := map[string]Holder{"servers/": ForServer(name), "gateways/": ForGateway(name), "hosts/": ForHost(name), "": ForRole(Role(name))}[parent]
+		if h.Folder != folder || parent == "" && !slices.Contains([]Role{Read, Write, Admin}, h.Grant.Role) {
+			continue
+		}
+		if parent == "servers/" || parent == "gateways/" {
+			cert, err := readCertificate(filepath.Join(a.dir, folder, CertFile))
+			if err != nil {
+				return nil, err
+			}
+			h.Addresses = cert.DNSNames
+			for _, ip := range cert.IPAddresses {
+				h.Addresses = append(h.Addresses, ip.String())
+			}
+		}
+		all = append(all, h)
+	}
+	return all, err
+}
+
+// Revoke lists a token as revoked in the folder of each server and gateway, and in those that it makes later.
+// It returns the files that it changed.
+func (a *Authority) Revoke(token string) (changed []string, _ error) {
+	c, err := verifyToken(&a.key.PublicKey, strings.TrimSpace(token))
+	if err != nil {
+		return nil, err
+	}
+	a.revoked = fmt.Appendln(a.revoked, c.ID)
+	for _, pattern := range []string{authorityFolder, "servers/*", "gateways/*"} {
+		folders, _ := fs.Glob(os.DirFS(a.dir), pattern) // The patterns are valid.
+		for _, folder := range folders {
+			if err := writeFolder(filepath.Join(a.dir, folder), map[string][]byte{RevokedFile: a.revoked}); err != nil {
+				return changed, err
+			}
+			changed = append(changed, filepath.Join(a.dir, folder, RevokedFile))
+		}
+	}
+	return changed, nil
 }
 
 func newAuthority() (map[string][]byte, error) {
@@ -104,17 +202,18 @@ func newAuthority() (map[string][]byte, error) {
 	return map[string][]byte{AuthorityFile: cert, KeyFile: key}, err
 }
 
-func (h Holder) files(authority *x509.Certificate, key *ecdsa.PrivateKey) (files map[string][]byte, err error) {
+func (a *Authority) files(h Holder) (files map[string][]byte, err error) {
+	authority, key, expires := a.cert, a.key, time.Now().Add(a.Life)
 	files = map[string][]byte{AuthorityFile: asPEM("CERTIFICATE", authority.Raw)}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: filepath.Base(h.Folder)}, NotAfter: time.Now().Add(certificateLife),
+		Subject: pkix.Name{CommonName: filepath.Base(h.Folder)}, NotAfter: expires,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	if h.Grant.Role == Member {
 		template.Subject.OrganizationalUnit = []string{string(Member)}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
 	} else {
-		token, err := signToken(key, h.Grant)
+		token, err := signToken(key, h.Grant, expires)
 		if err != nil {
 			return nil, err
 		}
@@ -129,6 +228,7 @@ func (h Holder) files(authority *x509.Certificate, key *ecdsa.PrivateKey) (files
 	}
 	if len(h.Addresses) > 0 {
 		files[CertFile], files[KeyFile], err = certify(template, authority, key)
+		files[RevokedFile] = a.revoked
 	}
 	return files, err
 }
@@ -155,15 +255,21 @@ func asPEM(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
 }
 
-// writeFolder makes a folder appear whole, for its owner alone.
+// writeFolder writes for the owner alone. A new folder appears whole, and so does each file in one that exists.
 func writeFolder(path string, files map[string][]byte) error {
-	if err := os.MkdirAll(path+"%new", 0o700); err != nil {
+	draft := path + "%new"
+	err := os.MkdirAll(draft, 0o700)
+	for name, content := range files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(draft, name), content, 0o600))
+	}
+	if err != nil {
 		return err
 	}
-	for name, content := range files {
-		if err := os.WriteFile(filepath.Join(path+"%new", name), content, 0o600); err != nil {
-			return err
-		}
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return os.Rename(draft, path)
 	}
-	return os.Rename(path+"%new", path)
+	for name := range files {
+		err = errors.Join(err, os.Rename(filepath.Join(draft, name), filepath.Join(path, name)))
+	}
+	return errors.Join(err, os.Remove(draft))
 }

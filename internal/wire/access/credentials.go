@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -8,11 +9,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // The files of a holder's folder. Only the first is always there.
@@ -24,14 +32,29 @@ const (
 	RevokedFile   = "revoked" // the ids of tokens that this node refuses
 )
 
-// Credentials are one holder's. Nil stands for having none: no TLS, and no checks.
+// rereadAfter is how long what was read from a folder is believed. Reading it again, and not watching it, works
+// alike for a file that is overwritten and for a Kubernetes secret, whose folder is swapped.
+const rereadAfter = time.Second
+
+// Credentials are one holder's. They follow the folder, so that a certificate or token can be replaced, and a token
+// revoked, while the holder runs. Only the authority is fixed. Nil stands for having none: no TLS, and no checks.
 type Credentials struct {
-	roots   *x509.CertPool
-	key     *ecdsa.PublicKey // the authority's
+	dir   string
+	roots *x509.CertPool
+	key   *ecdsa.PublicKey // the authority's
+
+	latest  atomic.Pointer[contents]
+	reading sync.Mutex // held by whoever reads the folder again
+}
+
+// contents are what a folder held at one time.
+type contents struct {
+	read    time.Time
+	files   map[string][]byte
 	token   string
-	grant   Grant             // the token's
-	certs   []tls.Certificate // one or none
-	revoked []string
+	claims  claims           // the token's
+	cert    *tls.Certificate // or nil
+	revoked map[string]bool
 }
 
 // Load reads a holder's folder. Without a name it returns nil.
@@ -39,51 +62,141 @@ func Load(dir string) (*Credentials, error) {
 	if dir == "" {
 		return nil, nil
 	}
-	c, err := load(dir)
-	if err != nil {
+	c := &Credentials{dir: dir, roots: x509.NewCertPool()}
+	if err := c.load(); err != nil {
 		return nil, fmt.Errorf("cannot use the credentials in %s (%w); give one holder's folder from `vouch certs`", dir, err)
 	}
 	return c, nil
 }
 
-func load(dir string) (*Credentials, error) {
-	files := map[string][]byte{}
-	for _, name := range []string{AuthorityFile, TokenFile, CertFile, KeyFile, RevokedFile} {
-		var err error
-		if files[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil && (name == AuthorityFile || !errors.Is(err, fs.ErrNotExist)) {
-			return nil, err
-		}
+func (c *Credentials) load() error {
+	authority, err := readCertificate(filepath.Join(c.dir, AuthorityFile))
+	if err != nil {
+		return err
 	}
-	block, _ := pem.Decode(files[AuthorityFile])
-	if block == nil {
-		return nil, fmt.Errorf("%s is not PEM", AuthorityFile)
+	c.roots.AddCert(authority)
+	if c.key, _ = authority.PublicKey.(*ecdsa.PublicKey); c.key == nil {
+		return fmt.Errorf("%s has no ECDSA key", AuthorityFile)
 	}
-	authority, err := x509.ParseCertificate(block.Bytes)
+	first := &contents{read: time.Now()}
+	if first.files, err = readFiles(c.dir); err == nil {
+		first.revoked, err = idsIn(first.files[RevokedFile]), c.parse(first)
+	}
+	c.latest.Store(first)
+	return err
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{roots: x509.NewCertPool(), token: strings.TrimSpace(string(files[TokenFile])), revoked: strings.Fields(string(files[RevokedFile]))}
-	c.roots.AddCert(authority)
-	if c.key, _ = authority.PublicKey.(*ecdsa.PublicKey); c.key == nil {
-		return nil, fmt.Errorf("%s has no ECDSA key", AuthorityFile)
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s is not PEM", path)
 	}
-	if c.token == "" && files[CertFile] == nil {
-		return nil, errors.New("it has neither a token nor a certificate")
-	}
-	if c.token != "" {
-		if c.grant, _, err = verifyToken(c.key, c.token); err != nil {
+	return x509.ParseCertificate(block.Bytes)
+}
+
+func readFiles(dir string) (files map[string][]byte, err error) {
+	files = map[string][]byte{}
+	for _, name := range []string{TokenFile, CertFile, KeyFile, RevokedFile} {
+		if files[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
-	if files[CertFile] == nil {
-		return c, nil
+	return files, nil
+}
+
+func idsIn(list []byte) map[string]bool {
+	ids := map[string]bool{}
+	for id := range strings.FieldsSeq(string(list)) {
+		ids[id] = true
 	}
-	cert, err := tls.X509KeyPair(files[CertFile], files[KeyFile])
+	return ids
+}
+
+// parse fills in the token and the certificate. A token that has expired will do: its collector then
+// keeps its samples until it gets another.
+func (c *Credentials) parse(in *contents) (err error) {
+	in.token, in.claims, in.cert = strings.TrimSpace(string(in.files[TokenFile])), claims{}, nil
+	if in.token != "" {
+		in.claims, err = verifyToken(c.key, in.token)
+	} else if in.files[CertFile] == nil {
+		err = errors.New("it has neither a token nor a certificate")
+	}
+	if err != nil || in.files[CertFile] == nil {
+		return err
+	}
+	cert, err := tls.X509KeyPair(in.files[CertFile], in.files[KeyFile])
 	if err == nil {
 		_, err = cert.Leaf.Verify(x509.VerifyOptions{Roots: c.roots})
 	}
-	c.certs = []tls.Certificate{cert}
-	return c, err
+	in.cert = &cert
+	return err
+}
+
+// current returns what the folder has lately held. Only one caller at a time waits for the disk.
+func (c *Credentials) current() *contents {
+	if c.dir != "" && time.Since(c.latest.Load().read) > rereadAfter && c.reading.TryLock() {
+		c.reread()
+		c.reading.Unlock()
+	}
+	return c.latest.Load()
+}
+
+// reread keeps what it has in place of anything that is unusable, as a folder is while it is being copied. For the same
+// reason, a token that has been seen revoked stays so.
+func (c *Credentials) reread() {
+	kept := *c.latest.Load()
+	kept.read = time.Now()
+	defer c.latest.Store(&kept)
+	files, err := readFiles(c.dir)
+	if err != nil || maps.EqualFunc(files, kept.files, bytes.Equal) {
+		return
+	}
+	revoked := idsIn(files[RevokedFile])
+	maps.Copy(revoked, kept.revoked)
+	kept.files, kept.revoked = files, revoked
+	next := kept
+	if err = c.parse(&next); err == nil && next.holder() != kept.holder() {
+		err = errors.New("they are another holder's")
+	}
+	if err != nil {
+		slog.Warn("cannot use the new credentials; keeping the old", "folder", c.dir, "err", err)
+		return
+	}
+	kept = next
+}
+
+// holder is what a renewal must leave as it is.
+func (in *contents) holder() string {
+	if in.cert == nil {
+		return fmt.Sprint(in.claims.grant())
+	}
+	return fmt.Sprint(in.claims.grant(), in.cert.Leaf.Subject)
+}
+
+func (c *Credentials) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return c.current().cert, nil
+}
+
+// Expires is when the first of the holder's token and certificate does.
+func (c *Credentials) Expires() time.Time {
+	in := c.current()
+	if in.cert == nil || in.token != "" && in.claims.ExpiresAt.Before(in.cert.Leaf.NotAfter) {
+		return in.claims.ExpiresAt.Time
+	}
+	return in.cert.Leaf.NotAfter
+}
+
+// Export adds Expires to a node's metrics, unless it has no credentials.
+func (c *Credentials) Export(to prometheus.Registerer) {
+	if c != nil {
+		to.MustRegister(prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "vouch_credentials_expiry_timestamp_seconds", Help: "When this node's own token or certificate expires."},
+			func() float64 { return float64(c.Expires().Unix()) }))
+	}
 }
 
 // Scheme is how the holder's cluster is reached: "https://" or "http://".
@@ -95,13 +208,16 @@ func (c *Credentials) Scheme() string {
 }
 
 // Grant is what the holder's token allows.
-func (c *Credentials) Grant() Grant { return c.grant }
+func (c *Credentials) Grant() Grant { return c.current().claims.grant() }
 
 func isMember(cert *x509.Certificate) bool {
 	return slices.Contains(cert.Subject.OrganizationalUnit, string(Member))
 }
 
-func (c *Credentials) isMember() bool { return len(c.certs) > 0 && isMember(c.certs[0].Leaf) }
+func (c *Credentials) isMember() bool {
+	cert := c.latest.Load().cert
+	return cert != nil && isMember(cert.Leaf)
+}
 
 // CheckMember explains why the holder cannot be the server that others reach at host, if it cannot.
 // The host is "" for a server that is alone.
@@ -112,7 +228,7 @@ func (c *Credentials) CheckMember(host string) error {
 	if !c.isMember() {
 		return errors.New("the credentials are not a server's; give a folder from `vouch certs --servers`")
 	}
-	if err := c.certs[0].Leaf.VerifyHostname(host); err != nil && host != "" {
+	if err := c.current().cert.Leaf.VerifyHostname(host); err != nil && host != "" {
 		return fmt.Errorf("the credentials are another server's (%w); give this server's own folder", err)
 	}
 	return nil
@@ -134,7 +250,8 @@ func (c *Credentials) WithMembers() *tls.Config {
 		},
 	}
 	if c.isMember() {
-		settings.Certificates = c.certs
+		settings.GetCertificate = c.certificate
+		settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate(nil) }
 	}
 	return settings
 }
@@ -145,7 +262,7 @@ func (c *Credentials) Transport(base *http.Transport) http.RoundTripper {
 		return base
 	}
 	base.TLSClientConfig, base.ForceAttemptHTTP2 = c.WithMembers(), false
-	return &holder{base, c.token}
+	return &holder{base, c}
 }
 
 // Anonymous makes base reach the cluster's servers as nobody, for requests that bring a token of their
@@ -154,7 +271,9 @@ func (c *Credentials) Anonymous(base *http.Transport) http.RoundTripper {
 	if c == nil {
 		return base
 	}
-	return (&Credentials{roots: c.roots}).Transport(base)
+	nobody := &Credentials{roots: c.roots}
+	nobody.latest.Store(new(contents))
+	return nobody.Transport(base)
 }
 
 // Client reaches the cluster's servers as the holder.
@@ -166,7 +285,7 @@ func (c *Credentials) Client() *http.Client {
 
 type holder struct {
 	*http.Transport
-	token string
+	credentials *Credentials
 }
 
 func (h *holder) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -176,9 +295,9 @@ func (h *holder) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return nil, errors.New("credentials are never sent in the clear; use an https:// URL")
 	}
-	if h.token != "" {
+	if token := h.credentials.current().token; token != "" {
 		r = r.Clone(r.Context())
-		r.Header.Set("Authorization", "Bearer "+h.token)
+		r.Header.Set("Authorization", "Bearer "+token)
 	}
 	return h.Transport.RoundTrip(r)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,7 +24,7 @@ type Port struct {
 }
 
 // Secure reports whether the port speaks TLS, without which nobody can show it a token.
-func (p Port) Secure() bool { return p.Credentials != nil && len(p.Credentials.certs) > 0 }
+func (p Port) Secure() bool { return p.Credentials != nil && p.Credentials.latest.Load().cert != nil }
 
 // Check refuses an address at which strangers could do as they like.
 func (p Port) Check(addr string) error {
@@ -59,7 +58,7 @@ func (p Port) withTLS(listener net.Listener) net.Listener {
 	if !p.Secure() {
 		return listener
 	}
-	settings := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.Credentials.certs}
+	settings := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: p.Credentials.certificate}
 	if p.Credentials.isMember() {
 		settings.ClientAuth, settings.ClientCAs = tls.VerifyClientCertIfGiven, p.Credentials.roots
 	}
@@ -96,11 +95,11 @@ var errCrowded = errors.New("all of this node's connections are busy; retry shor
 
 func (p Port) identifier() func(*http.Request) (Grant, error) {
 	if p.Secure() {
-		return (&verifier{Credentials: p.Credentials, known: map[[sha256.Size]byte]Grant{}}).identify
+		return (&verifier{Credentials: p.Credentials, known: map[[sha256.Size]byte]claims{}}).identify
 	}
 	everyone := Grant{Role: Member}
 	if p.Credentials != nil {
-		everyone = p.Credentials.grant // Local senders act as the holder.
+		everyone = p.Credentials.Grant() // Local senders act as the holder.
 	}
 	return func(*http.Request) (Grant, error) { return everyone, nil }
 }
@@ -135,7 +134,7 @@ var credentialFor = map[Role]string{
 type verifier struct {
 	*Credentials
 	mu    sync.RWMutex
-	known map[[sha256.Size]byte]Grant // by digest, so that the time of a lookup says nothing about a token
+	known map[[sha256.Size]byte]claims // by digest, so that the time of a lookup says nothing about a token
 }
 
 func (v *verifier) identify(r *http.Request) (Grant, error) {
@@ -146,27 +145,36 @@ func (v *verifier) identify(r *http.Request) (Grant, error) {
 	if token == "" {
 		return Grant{}, errors.New("this needs a token; send it as a bearer token or as the password of basic auth, or give --credentials")
 	}
+	c, err := v.verify(token)
+	switch {
+	case err != nil:
+		return Grant{}, err
+	case v.current().revoked[c.ID]:
+		return Grant{}, fmt.Errorf("token %s has been revoked; get another from `vouch certs`", c.ID)
+	case !time.Now().Before(c.ExpiresAt.Time):
+		return Grant{}, fmt.Errorf("token %s expired at %s; get another from `vouch certs --renew`", c.ID, c.ExpiresAt.UTC().Format(time.RFC3339))
+	}
+	return c.grant(), nil
+}
+
+func (v *verifier) verify(token string) (c claims, err error) {
 	digest := sha256.Sum256([]byte(token))
 	v.mu.RLock()
-	grant, ok := v.known[digest]
+	c, ok := v.known[digest]
 	v.mu.RUnlock()
 	if ok {
-		return grant, nil
+		return c, nil
 	}
-	grant, id, err := verifyToken(v.key, token)
-	if err != nil {
-		return Grant{}, err
-	}
-	if slices.Contains(v.revoked, id) {
-		return Grant{}, fmt.Errorf("token %s has been revoked; get another from `vouch certs`", id)
+	if c, err = verifyToken(v.key, token); err != nil {
+		return c, err
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.known) == maxRemembered {
 		clear(v.known)
 	}
-	v.known[digest] = grant
-	return grant, nil
+	v.known[digest] = c
+	return c, nil
 }
 
 // tokenOf ignores the user name of basic auth.

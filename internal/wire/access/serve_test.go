@@ -99,13 +99,13 @@ func (p *smallPort) awaitIdle(want int) {
 func TestStrangersPushOutOnlyEachOther(t *testing.T) {
 	p := newSmallPort(t)
 	client, first := p.dial(), p.dial()
-	p.want(http.StatusOK, client, "/", p.read.token, "")
+	p.want(http.StatusOK, client, "/", p.read.current().token, "")
 	for range 50 {
 		p.dial()
 	}
 	p.wantClosed(first, "the oldest silent connection")
-	p.want(http.StatusOK, client, "/", p.read.token, "")
-	p.want(http.StatusOK, p.dial(), "/", p.read.token, "")
+	p.want(http.StatusOK, client, "/", p.read.current().token, "")
+	p.want(http.StatusOK, p.dial(), "/", p.read.current().token, "")
 	p.want(http.StatusOK, p.dial(), "/healthy", "", "")
 
 	wordy := p.dial()
@@ -119,7 +119,7 @@ func TestAStrangerHasNoBody(t *testing.T) {
 	if got := p.want(http.StatusOK, p.dial(), "/healthy", "", declared).Get("Declared"); got != "0" {
 		t.Errorf("the handler was offered %s bytes", got)
 	}
-	if got := p.want(http.StatusOK, p.dial(), "/", p.read.token, declared).Get("Declared"); got == "0" {
+	if got := p.want(http.StatusOK, p.dial(), "/", p.read.current().token, declared).Get("Declared"); got == "0" {
 		t.Error("a reader's body was dropped")
 	}
 }
@@ -127,16 +127,16 @@ func TestAStrangerHasNoBody(t *testing.T) {
 func TestAFullPortStillTakesHealthChecksAndAdministration(t *testing.T) {
 	p := newSmallPort(t)
 	idle := p.dial()
-	p.want(http.StatusOK, idle, "/", p.read.token, "")
+	p.want(http.StatusOK, idle, "/", p.read.current().token, "")
 	p.awaitIdle(1)
 	for range 2 {
-		p.send(p.dial(), "/hold", p.read.token, "")
+		p.send(p.dial(), "/hold", p.read.current().token, "")
 		<-p.holding
 	}
 	p.wantClosed(idle, "the idle connection")
-	p.want(http.StatusTooManyRequests, p.dial(), "/", p.read.token, "")
+	p.want(http.StatusTooManyRequests, p.dial(), "/", p.read.current().token, "")
 	p.want(http.StatusOK, p.dial(), "/healthy", "", "")
-	p.want(http.StatusOK, p.dial(), "/", p.admin.token, "")
+	p.want(http.StatusOK, p.dial(), "/", p.admin.current().token, "")
 }
 
 func TestAPortWithoutTLSRefusesWebPagesAndNobodyElse(t *testing.T) {

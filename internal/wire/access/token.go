@@ -3,49 +3,40 @@ package access
 import (
 	"crypto/ecdsa"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"slices"
-	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 )
 
-// A token is four fields with dots between them, the last two in base64:
-//
-//	role . id . producer . signature of all before it
-const (
-	tokenFields   = 4
-	maxTokenBytes = 4 << 10
-)
+const maxTokenBytes = 4 << 10
 
-var (
-	tokenRoles = []Role{Read, Write, Host, Admin}
-	encoding   = base64.RawURLEncoding
+var errForeignToken = errors.New("the token was not made by this cluster's authority, or was made by Vouch 0.1; get one from `vouch certs`")
 
-	errForeignToken = errors.New("the token was not made by this cluster's authority; get one from `vouch certs`")
-)
-
-// tokenDigest starts as no certificate does, so that neither's signature can pass for the other's.
-func tokenDigest(claims string) []byte {
-	sum := sha256.Sum256([]byte("vouch token\x00" + claims))
-	return sum[:]
+// A token is a JSON Web Token that the authority has signed with ES256. A host's subject is its producer.
+type claims struct {
+	Role Role `json:"role"`
+	jwt.RegisteredClaims
 }
 
-func signToken(key *ecdsa.PrivateKey, g Grant) (string, error) {
-	claims := strings.Join([]string{string(g.Role), rand.Text()[:12], encoding.EncodeToString([]byte(g.Producer))}, ".")
-	signature, err := ecdsa.SignASN1(rand.Reader, key, tokenDigest(claims))
-	return claims + "." + encoding.EncodeToString(signature), err
+func (c claims) grant() Grant { return Grant{Role: c.Role, Producer: c.Subject} }
+
+func signToken(key *ecdsa.PrivateKey, g Grant, expires time.Time) (string, error) {
+	c := claims{g.Role, jwt.RegisteredClaims{ID: rand.Text()[:12], Subject: g.Producer, ExpiresAt: jwt.NewNumericDate(expires)}}
+	return jwt.NewWithClaims(jwt.SigningMethodES256, c).SignedString(key)
 }
 
-func verifyToken(key *ecdsa.PublicKey, token string) (g Grant, id string, err error) {
-	fields := strings.SplitN(token, ".", tokenFields)
-	if len(token) > maxTokenBytes || len(fields) != tokenFields || !slices.Contains(tokenRoles, Role(fields[0])) {
-		return g, "", errForeignToken
+var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithoutClaimsValidation())
+
+// verifyToken checks only what stays true, so that its result can be remembered. Expiry is for each request to check.
+func verifyToken(key *ecdsa.PublicKey, token string) (c claims, _ error) {
+	if len(token) > maxTokenBytes {
+		return claims{}, errForeignToken
 	}
-	producer, badProducer := encoding.DecodeString(fields[2])
-	signature, badSignature := encoding.DecodeString(fields[3])
-	if badProducer != nil || badSignature != nil || !ecdsa.VerifyASN1(key, tokenDigest(strings.Join(fields[:3], ".")), signature) {
-		return g, "", errForeignToken
+	_, err := tokenParser.ParseWithClaims(token, &c, func(*jwt.Token) (any, error) { return key, nil })
+	if err != nil || c.ExpiresAt == nil || !slices.Contains([]Role{Read, Write, Host, Admin}, c.Role) {
+		return claims{}, errForeignToken
 	}
-	return Grant{Role: Role(fields[0]), Producer: string(producer)}, fields[1], nil
+	return c, nil
 }
