@@ -46,5 +46,5 @@ The next thing to try is repairing by producer: one read of a host's backlog for
 
 ## Another incident
 
-`tools/bench/workloads/flapping.yaml` is our own. A third of the hosts are late by turns, new dashboards open, and one server is killed and another frozen. Through the gateway's URL, no dashboard failed, and the p99 was 20 ms.
+`tools/judge/workloads/flapping.yaml` is our own. A third of the hosts are late by turns, new dashboards open, and one server is killed and another frozen. Through the gateway's URL, no dashboard failed, and the p99 was 20 ms.
 The ack p99 was 2.8 s, since a late sample waits for a dead server's lease to run out. Asked directly, as by a client that does not move on, the p99 was 17.6 s.

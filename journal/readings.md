@@ -49,7 +49,7 @@ And summaries are now repaired by the query that reads them, which the first vie
 | 50,130 prepared expressions on 40,000 hosts | 434 MiB | 189 MiB, most of it syntax trees |
 | one step of an alerting rule on the whole fleet, with 5,000 dead (`BenchmarkRoster`) | 7.8 ms with shared readings alone | 0.9 ms; 2.9 ms in a run on a busier machine |
 | roster, coverage and naming, in a server's profile of the judge's `incident.yaml` at 0.06 with `--brief 0.9` | not run at this scale | 1.2 to 1.3% |
-| the same for `tools/bench/workloads/flapping.yaml` | not run | 0.5 to 1.6% |
+| the same for `tools/judge/workloads/flapping.yaml` | not run | 0.5 to 1.6% |
 
 That profile showed the same fault in another place: every read of a table went through the whole backlog in the shard's journal. Each producer's lines there are now chained, so a table with few feeders follows only theirs. That was not measured on its own.
 

@@ -37,4 +37,4 @@ Run 1 had 55 answers that were too stale by the judge's clock, which is [fixed](
 3. With so few hosts in a table, computing a step costs no more than copying it. The choice should follow the size of the table.
 4. Every server still mirrors every roster and caches every query.
 
-`tools/bench/workloads/rich.yaml`, TLS, collectors, faults, and the limit of the cluster have not been run at this size.
+`tools/judge/workloads/rich.yaml`, TLS, collectors, faults, and the limit of the cluster have not been run at this size.

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,12 +12,14 @@ import (
 	"vouch/tools/harness"
 )
 
-// TestJudge runs the smoke workload of a black-box checker that is kept outside this repository.
+var runJudge = flag.Bool("judge", false, "run TestJudge, which needs a machine that does nothing else")
+
+// TestJudge runs the smoke workload of tools/judge, which checks answers from outside.
 func TestJudge(t *testing.T) {
-	source := os.Getenv("VOUCH_JUDGE")
-	if source == "" {
-		t.Skip("VOUCH_JUDGE does not name the folder of the judge's source")
+	if !*runJudge {
+		t.Skip("only with -judge")
 	}
+	const source = "../judge"
 	judge, reportFile := filepath.Join(t.TempDir(), "judge"), filepath.Join(t.TempDir(), "report.json")
 	if output, err := exec.Command("go", "build", "-C", source, "-buildvcs=false", "-o", judge, ".").CombinedOutput(); err != nil {
 		t.Fatalf("cannot build the judge: %v\n%s", err, output)

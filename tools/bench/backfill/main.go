@@ -1,5 +1,5 @@
 // Command backfill gives a Prometheus's recording rules a past, as if they had been running for
-// an hour. Without one, the peer's panels have a few points where Vouch's have 240.
+// an hour. Without one, Prometheus's panels have a few points where Vouch's have 240.
 // It asks for each rule over that hour, and sends the result back by remote write.
 //
 //	backfill PROMETHEUS_URL RULE_FILE

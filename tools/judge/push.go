@@ -1,0 +1,294 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"math/bits"
+	"net/http"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang/snappy"
+)
+
+// Ledger records when a host's scrapes were first sent and when they were acknowledged.
+type Ledger struct {
+	end atomic.Int64 // the first scrape that the host did not live to make
+
+	mu          sync.Mutex
+	preloaded   int // this many were acknowledged before any query; sent and acked start after them
+	sent, acked []time.Time
+	troubles    []Millis // late acknowledgements and replays
+}
+
+func (l *Ledger) locked(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
+}
+
+func (l *Ledger) countBy(times *[]time.Time, t time.Time) (n int) {
+	l.locked(func() { n = l.preloaded + sort.Search(len(*times), func(i int) bool { return (*times)[i].After(t) }) })
+	return n
+}
+
+func (l *Ledger) sentBy(t time.Time) int  { return l.countBy(&l.sent, t) }
+func (l *Ledger) ackedBy(t time.Time) int { return l.countBy(&l.acked, t) }
+
+// Producers sends every host's scrapes, and acts out the workload's faults.
+type Producers struct {
+	fleet  *Fleet
+	urls   []string
+	client *http.Client
+	faults [][]*Fault // by host id
+
+	liveSince Millis
+	zero      atomic.Int64          // the time that the faults' `at` counts from; 0 before there is one
+	draining  atomic.Bool           // nobody holds requests back any more
+	stats     atomic.Pointer[Stats] // nil outside a measured phase
+}
+
+func newProducers(w *Workload, f *Fleet) (*Producers, error) {
+	p := &Producers{fleet: f, client: newClient(), faults: make([][]*Fault, len(f.hosts))}
+	for i, fault := range w.Faults {
+		hosts, err := f.match(fault.Match)
+		if err != nil {
+			return nil, err
+		}
+		if len(hosts) == 0 {
+			logf("warning: fault %d (%s) matches no host at this scale", i, fault.Kind)
+		}
+		order := func(h *Host) uint64 { return mix(^h.key, uint64(i)) }
+		slices.SortFunc(hosts, func(a, b *Host) int { return cmp.Compare(order(a), order(b)) })
+		if fault.Count > 0 {
+			hosts = hosts[:min(len(hosts), fault.Count)]
+		} else if fault.Hosts != nil {
+			hosts = hosts[:min(len(hosts), scaled(float64(len(hosts)), *fault.Hosts))]
+		}
+		for _, h := range hosts {
+			if fault.Kind == "dead" && fault.Ago > 0 {
+				h.end.Store(int64(f.scrapedBy(h, f.epoch+w.History-fault.Ago)))
+			} else {
+				p.faults[h.id] = append(p.faults[h.id], fault)
+			}
+		}
+	}
+	return p, nil
+}
+
+// preload sends the history in batches, all hosts in step, until it has caught up with the clock
+// or, close to it, gains on it no more.
+func (p *Producers) preload(parent context.Context) error {
+	f := p.fleet
+	const batch = 20
+	for until, before := f.epoch, Millis(math.MaxInt64); ; {
+		behind := now() - until
+		if behind <= f.interval || behind < batch*f.interval && behind >= before {
+			return nil
+		}
+		until, before = until+min(behind, batch*f.interval), behind
+		ctx, cancel := context.WithTimeout(parent, 5*time.Minute)
+		parallel(len(f.hosts), 128, func(i int) {
+			h := f.hosts[i]
+			if to := f.scrapedBy(h, until); to > h.preloaded && ctx.Err() == nil {
+				p.deliver(ctx, f.encode(h, h.preloaded, to), h.id)
+				h.preloaded = to
+			}
+		})
+		err := ctx.Err()
+		cancel()
+		if err != nil {
+			return fmt.Errorf("preloading: %w", err)
+		}
+	}
+}
+
+// start runs the live scrapes until ctx ends.
+func (p *Producers) start(ctx context.Context, wg *sync.WaitGroup) {
+	p.liveSince = now()
+	for _, h := range p.fleet.hosts {
+		wg.Go(func() { p.run(ctx, wg, h) })
+	}
+}
+
+func (p *Producers) run(ctx context.Context, wg *sync.WaitGroup, h *Host) {
+	url := h.id
+	for k := h.preloaded; k < int(h.end.Load()); k++ {
+		due := p.fleet.timeOf(h, k)
+		early := due > now()
+		if !sleepUntil(ctx, due.Time()) {
+			return
+		}
+		if early {
+			p.stats.Load().observe("scrape_lag", time.Since(due.Time()))
+		}
+		if _, dead := p.strikes(h, "dead", k, due); dead {
+			h.end.Store(int64(k))
+			return
+		}
+		delay, _ := p.strikes(h, "late", k, due)
+		for !p.draining.Load() {
+			if _, cut := p.strikes(h, "cutoff", k, now()); !cut && now() >= due+delay {
+				break
+			}
+			if !sleepUntil(ctx, time.Now().Add(50*time.Millisecond)) {
+				return
+			}
+		}
+
+		body, sent := p.fleet.encode(h, k, k+1), time.Now()
+		h.locked(func() { h.sent = append(h.sent, sent) })
+		url = p.deliver(ctx, body, url)
+		if ctx.Err() != nil {
+			return
+		}
+		h.locked(func() {
+			h.acked = append(h.acked, time.Now())
+			if now()-due > p.fleet.interval/3 {
+				h.troubles = append(h.troubles, now())
+			}
+		})
+		p.stats.Load().observe("push_ack", time.Since(sent))
+
+		if delay, replay := p.strikes(h, "replay", k, due); replay {
+			next := url + 1
+			wg.Go(func() {
+				if sleepUntil(ctx, (now() + delay).Time()) {
+					h.locked(func() { h.troubles = append(h.troubles, now()) })
+					status := 0
+					for i := 0; i < len(p.urls) && status == 0; i++ {
+						status, _ = p.post(ctx, body, next+i)
+					}
+					p.stats.Load().count("replays", outcome(status))
+				}
+			})
+		}
+	}
+}
+
+// strikes says whether a fault of this kind hits scrape k at time t, and with what delay.
+func (p *Producers) strikes(h *Host, kind string, k int, t Millis) (delay Millis, hit bool) {
+	for i, f := range p.faults[h.id] {
+		from := p.liveSince
+		if f.At != nil {
+			from = Millis(p.zero.Load()) + *f.At
+		}
+		if f.Kind != kind || f.At != nil && p.zero.Load() == 0 || t < from || f.For > 0 && t >= from+f.For {
+			continue
+		}
+		dice := mix(mix(^h.key, uint64(k)+1<<32), uint64(i))
+		if f.Share == nil || unit(dice) < *f.Share {
+			delay, hit = max(delay, fromSeconds(f.Delay.draw(mix(dice, 0)))), true
+		}
+	}
+	return delay, hit
+}
+
+// deliver retries until 2xx or the end of ctx, and returns the URL number to stick to.
+func (p *Producers) deliver(ctx context.Context, body []byte, url int) int {
+	for wait := 50 * time.Millisecond; ; wait = min(2*wait, 2*time.Second) {
+		status, reply := p.post(ctx, body, url)
+		if status/100 == 2 || ctx.Err() != nil {
+			return url
+		}
+		if status == 0 {
+			url++
+		}
+		p.stats.Load().count("push_retries", outcome(status))
+		logOnce("push: "+outcome(status), reply)
+		sleepUntil(ctx, time.Now().Add(wait))
+	}
+}
+
+// post returns status 0 if there was no reply.
+func (p *Producers) post(ctx context.Context, body []byte, url int) (status int, reply string) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, "POST", p.urls[url%len(p.urls)], bytes.NewReader(body))
+	if err != nil {
+		return 0, err.Error()
+	}
+	req.Header.Set("Content-Type", "application/x-protobuf")
+	req.Header.Set("Content-Encoding", "snappy")
+	req.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
+	resp, err := p.client.Do(req)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(resp.Body)
+	return resp.StatusCode, string(text)
+}
+
+func outcome(status int) string {
+	if status == 0 {
+		return "no reply"
+	}
+	return fmt.Sprint("HTTP ", status)
+}
+
+// drain ends the holding back, and waits until every scrape up to t is acknowledged.
+// It returns how many were not.
+func (p *Producers) drain(ctx context.Context, t Millis) (pending int) {
+	p.draining.Store(true)
+	for deadline := time.Now().Add(time.Minute); sleepUntil(ctx, time.Now().Add(100*time.Millisecond)); {
+		pending = 0
+		for _, h := range p.fleet.hosts {
+			pending += max(0, p.fleet.scrapedBy(h, t)-h.ackedBy(time.Now()))
+		}
+		if pending == 0 || time.Now().After(deadline) {
+			break
+		}
+	}
+	return pending
+}
+
+var scratch = sync.Pool{New: func() any { return new([2][]byte) }}
+
+// encode makes the remote write 1.0 request for a host's scrapes [from, to).
+func (f *Fleet) encode(h *Host, from, to int) []byte {
+	bufs := scratch.Get().(*[2][]byte)
+	defer scratch.Put(bufs)
+	req, series := bufs[0][:0], bufs[1]
+	for _, fam := range f.families {
+		for _, sp := range f.spans(h, fam, from, to) {
+			for i := range fam.streams {
+				src := f.source(h, fam, &fam.streams[i])
+				for part, slots := range fam.streams[i].series {
+					series = series[:0]
+					for _, s := range slots {
+						v := s.value(&sp)
+						series = appendField(series, 1, fieldSize(len(s.name))+fieldSize(len(v)))
+						series = append(appendField(series, 1, len(s.name)), s.name...)
+						series = append(appendField(series, 2, len(v)), v...)
+					}
+					for k := sp.from; k < sp.to; k++ {
+						t := uint64(f.timeOf(h, k))
+						series = append(appendField(series, 2, 10+varintSize(t)), 1<<3|1)
+						series = binary.LittleEndian.AppendUint64(series, math.Float64bits(src.at(&sp, part, k)))
+						series = binary.AppendUvarint(append(series, 2<<3), t)
+					}
+					req = append(appendField(req, 1, len(series)), series...)
+				}
+			}
+		}
+	}
+	bufs[0], bufs[1] = req, snappy.Encode(series[:cap(series)], req)
+	return bytes.Clone(bufs[1])
+}
+
+// appendField starts a length-delimited protobuf field.
+func appendField(b []byte, number byte, size int) []byte {
+	return binary.AppendUvarint(append(b, number<<3|2), uint64(size))
+}
+
+func fieldSize(size int) int  { return 1 + varintSize(uint64(size)) + size }
+func varintSize(v uint64) int { return (bits.Len64(v|1) + 6) / 7 }
