@@ -6,20 +6,24 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"vouch/internal/wire/codec"
 )
 
 var errMalformed = errors.New("the bytes are malformed, or from another version of the log")
 
-// A coder either appends fields to buf or takes them from it, so that each format is written down once.
-// What it decodes aliases buf.
+// A coder either appends fields to buf or takes them from in, so that each format is written down once.
 type coder struct {
 	buf      []byte
+	in       codec.Decoder
 	decoding bool
-	failed   bool
 }
 
+// decoder returns a coder whose results alias src.
+func decoder(src []byte) coder { return coder{in: codec.NewDecoder(src), decoding: true} }
+
 func (c *coder) err() error {
-	if c.failed {
+	if c.in.Err() != nil {
 		return errMalformed
 	}
 	return nil
@@ -27,13 +31,11 @@ func (c *coder) err() error {
 
 func (c *coder) numbers(fields ...*uint64) {
 	for _, v := range fields {
-		if !c.decoding {
+		if c.decoding {
+			*v = c.in.Uvarint64()
+		} else {
 			c.buf = binary.AppendUvarint(c.buf, *v)
-			continue
 		}
-		var n int
-		*v, n = binary.Uvarint(c.buf)
-		c.buf, c.failed = c.buf[max(n, 0):], c.failed || n <= 0
 	}
 }
 
@@ -63,11 +65,10 @@ func (c *coder) flags(fields ...*bool) {
 
 // length codes a count of things that take at least a byte each.
 func (c *coder) length(n int) int {
-	small(c, &n)
-	if c.decoding && n > len(c.buf) {
-		c.failed = true
-		return 0
+	if c.decoding {
+		return c.in.Count()
 	}
+	small(c, &n)
 	return n
 }
 
@@ -76,7 +77,7 @@ func (c *coder) bytes(v *[]byte) {
 	if !c.decoding {
 		c.buf = append(c.buf, *v...)
 	} else if n > 0 {
-		*v, c.buf = c.buf[:n:n], c.buf[n:]
+		*v = c.in.Take(uint64(n))
 	}
 }
 
@@ -138,7 +139,7 @@ func (m *Message) AppendTo(dst []byte) []byte {
 
 // Decode keeps parts of src, which must not change afterwards.
 func (m *Message) Decode(src []byte) error {
-	c := coder{buf: src, decoding: true}
+	c := decoder(src)
 	*m = Message{}
 	m.code(&c)
 	return c.err()
@@ -172,7 +173,7 @@ func (m *Message) code(c *coder) {
 	case repairMessage:
 		list(c, &m.records, (*Record).code)
 	default:
-		c.failed = true
+		c.in.Fail(errMalformed)
 	}
 }
 
@@ -221,7 +222,7 @@ func decodeRaft(c *coder) *pb.Message {
 	m.Index, m.Commit, m.RejectHint, m.Reject, m.Context = &f.index, &f.commit, &f.hint, &f.reject, f.context
 	if f.snapshot != nil {
 		m.Snapshot = new(pb.Snapshot)
-		c.failed = c.failed || proto.Unmarshal(f.snapshot, m.Snapshot) != nil
+		c.in.Require(proto.Unmarshal(f.snapshot, m.Snapshot) == nil)
 	}
 	for range f.entries {
 		var record Record

@@ -9,7 +9,7 @@ import (
 // The disk holds writes one after another. Each is its entries' records, and then a trailer that makes them count:
 //
 //	entry   1  stream index term position type data
-//	trailer    2  count entries  [stream State]...  whole  [disk seen cluster metadata]
+//	trailer 2  count entries  [stream State]...  whole  [disk seen clusterMetadata]
 //
 // A whole trailer restates everything but the entries, so that damage to earlier ones takes nothing else.
 const (
@@ -70,7 +70,7 @@ func decodeRecord(data []byte) (r Record, err error) {
 	if len(data) == 0 || data[0] != entryRecord {
 		return r, errMalformed
 	}
-	c := coder{buf: data[1:], decoding: true}
+	c := decoder(data[1:])
 	r.code(&c)
 	return r, c.err()
 }

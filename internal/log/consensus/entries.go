@@ -241,7 +241,7 @@ func (l *entries) Snapshot() (*pb.Snapshot, error) {
 }
 
 func (l *entries) install(snapshot *pb.Snapshot) {
-	meta, c := snapshot.GetMetadata(), coder{buf: snapshot.Data, decoding: true}
+	meta, c := snapshot.GetMetadata(), decoder(snapshot.Data)
 	base := Point{Index: meta.GetIndex(), Term: meta.GetTerm()}
 	l.Conf = confOf(0, meta.GetConfState())
 	c.numbers(&base.Position, &l.Conf.Index)

@@ -13,11 +13,11 @@ type Replay struct {
 	// Count is a write that is known to have been synced, if any is.
 	Count uint64
 
-	last     trailer // The last whole one.
-	count    uint64
-	broken   bool // Writes are missing since the last whole trailer.
-	unsealed []placed
-	streams  map[int]*replayed
+	last        trailer // The last whole one.
+	count       uint64
+	broken      bool // Writes are missing since the last whole trailer.
+	uncommitted []placed
+	streams     map[int]*replayed
 }
 
 type placed struct {
@@ -33,21 +33,21 @@ type replayed struct {
 }
 
 // Break says that the next record does not follow on from the last: a file has ended, or part of one cannot be read.
-func (p *Replay) Break() { p.unsealed = p.unsealed[:0] }
+func (p *Replay) Break() { p.uncommitted = p.uncommitted[:0] }
 
 // Add does not keep data.
 func (p *Replay) Add(at Location, data []byte) {
 	if r, err := decodeRecord(data); err == nil {
 		s := slotOf(r.entry(), r.Position)
 		s.at, s.entry = at, nil
-		p.unsealed = append(p.unsealed, placed{r.Stream, r.Index, s})
+		p.uncommitted = append(p.uncommitted, placed{r.Stream, r.Index, s})
 		return
 	}
 	var s trailer
-	c := coder{buf: data[min(1, len(data)):], decoding: true}
+	c := decoder(data[min(1, len(data)):])
 	s.code(&c)
 	// A write that is not all there was either torn by a crash, and so never counted, or leaves a gap in the counts.
-	if c.err() == nil && data[0] == trailerRecord && s.entries == len(p.unsealed) {
+	if c.err() == nil && data[0] == trailerRecord && s.entries == len(p.uncommitted) {
 		p.commit(s)
 	}
 	p.Break()
@@ -76,7 +76,7 @@ func (p *Replay) commit(s trailer) {
 			clear(r.slots) // It may be of another history altogether.
 		}
 	}
-	for _, e := range p.unsealed {
+	for _, e := range p.uncommitted {
 		r := p.stream(e.stream)
 		r.slots[e.index], r.Last.Index = e.slot, max(r.Last.Index, e.index)
 	}
