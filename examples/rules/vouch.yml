@@ -22,13 +22,13 @@ groups:
   # These need a collector to scrape the servers' /metrics.
   - name: vouch-scraped
     rules:
-      - alert: VouchMemoryTight
+      - alert: VouchMemoryHigh
         expr: vouch_memory_pressure > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is running out of memory, and will then refuse new series."
-          runbook_url: "{{ $externalURL }}/runbook/VouchMemoryTight"
+          runbook_url: "{{ $externalURL }}/runbook/VouchMemoryHigh"
 
       - alert: VouchCredentialsExpiring
         expr: vouch_credentials_expiry_timestamp_seconds - time() < 14 * 86400

@@ -34,7 +34,7 @@ type cutState struct {
 	narrowed     bool // the completeness report is for the attempt's grid
 }
 
-// scratch is the memory that a view borrows.
+// scratch is the memory that an attempt borrows.
 type scratch struct {
 	completeness roster.Completeness
 	matched      []bool // by shard: some producer there may have samples for the query

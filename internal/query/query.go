@@ -1,5 +1,3 @@
-// Package query answers PromQL with a certificate: from summaries if they pass the seven checks,
-// else from raw samples at the same cut, or not at all.
 package query
 
 import (

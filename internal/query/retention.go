@@ -18,7 +18,7 @@ func (a *attempt) horizon() (latest int64) {
 	return latest
 }
 
-// warnOfRetention follows the completeness report, so that it covers what was dropped meanwhile. Summaries are
+// warnOfRetention comes after the samples are read, so that it covers what was dropped meanwhile. Summaries are
 // built from raw samples, again at every start, so it holds for them too.
 func (a *attempt) warnOfRetention() {
 	if len(a.shards) == 0 {

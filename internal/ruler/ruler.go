@@ -1,16 +1,3 @@
-// Package ruler runs a cluster's rules on one of its servers.
-//
-//	schedule   waits until each of this server's rules is complete up to its next step
-//	evaluate   asks the query engine, from summaries if it can
-//	catch up   does so for many steps at once, after an outage
-//	commit     appends the decisions to the stream, with this server's heartbeat
-//	follow     applies everybody's records to the ledger
-//	speak      on one server, tells Alertmanager what the ledger says
-//	health    evaluates each recording rule now and then, to say whether it fails
-//	recheck    compares recent decisions with late samples
-//	archive    saves the old steps of the recording rules that have a retention of their own
-//
-// While there are no rules, all of them sleep.
 package ruler
 
 import (

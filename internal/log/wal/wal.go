@@ -54,7 +54,7 @@ type segment struct {
 // Open reads all that is in dir. noSync is the control of the power-loss tests, and loses data.
 func Open(dir string, noSync bool) (*Log, *consensus.Replay, error) {
 	l := &Log{dir: dir, noSync: noSync, buffer: bufio.NewWriterSize(nil, 256<<10)}
-	l.sentinel.path = filepath.Join(dir, "stamp")
+	l.sentinel.path = filepath.Join(dir, "stamp") // The name is part of the format.
 	replay, err := l.replay()
 	if err != nil {
 		l.Close()

@@ -1,28 +1,3 @@
-// Package summary holds the mergeable states of PromQL's aggregations: exact
-// sums, counts, extremes, moments, and sketches of quantiles and distinct counts.
-//
-// A state depends only on the multiset of samples in it. Neither the order of
-// additions nor the grouping into merges changes a bit of its answers or of its
-// encoding, so replicas agree, and a merge can be retracted without a trace.
-//
-// The encoding, with counts as uvarints:
-//
-//	state  = kind|0x80 if any histogram, floats, [histograms], [of floats], [of histograms]
-//
-//	           of floats                    of histograms
-//	Sum        total                        layouts
-//	Count      -                            -
-//	Min, Max   8 bytes of rank, copies      -
-//	Value      8 bytes                      layouts
-//	Moments    total, total of squares      -
-//	Quantile   cells                        -
-//	Ranks      cells, slack                 -
-//	Distinct   cells, [registers if none]   -
-//
-//	total   = length<<2|negative<<1|special, [varint exponent of 256, magnitude], [NaNs, +Infs, -Infs]
-//	cells   = length, then for each: key less the previous key, count, [total]
-//	layouts = length, then for each: size, schema and bounds, cells with totals
-//	registers = for each that is set: registers skipped<<5|level, then 0
 package summary
 
 import (

@@ -8,7 +8,7 @@ import (
 	"vouch/internal/promql/engine"
 )
 
-// A direction is the directions in which a value may be off for lack of some producers.
+// A direction says which ways, if any, a value may be off for lack of some producers.
 type direction uint8
 
 const (

@@ -22,7 +22,7 @@
 //
 // None of this is worked out anew for each request. A [Cache] keeps a producer count for each operand: for each class of
 // producers that feed the same groups, a timeline of how many are missing and how many complete. The five pods
-// are entered once, and taken out when their absentees in the roster are replaced. Any grid is then judged
+// are entered once, and taken out when the roster says something new of them. Any grid is then judged
 // by looking up its steps, whether five are missing or five thousand.
 //
 // What must hold:

@@ -52,7 +52,7 @@ func (f *Few) add(id string) {
 	}
 }
 
-// Assess works out the assessment for the steps of g.
+// Assess is for the steps of g.
 func (r *Rule) Assess(cache *Cache, completeness *roster.Completeness, g engine.Grid) Assessment {
 	a := assessor{completeness: completeness, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
 	expr := engine.Clone(r.expr)

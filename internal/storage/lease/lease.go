@@ -1,5 +1,5 @@
 // Package lease decides when a revision may be acknowledged, given that other nodes answer
-// queries from their own copies of a shard.
+// queries from their own replicas or mirrors of a shard.
 //
 // A node appends a tick to the shard's log, and once it has published that tick it may answer
 // queries until Term after it sent it. A revision is safe to acknowledge when each other node has

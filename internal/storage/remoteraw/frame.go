@@ -1,4 +1,4 @@
-// Package remoteraw runs the exact path on another server's copy of a shard, over HTTP.
+// Package remoteraw runs the exact path on another server's replica of a shard, over HTTP.
 //
 // A request is JSON. Its reply is a stream of frames:
 //
@@ -27,7 +27,7 @@ const (
 	kindHeartbeat  kind = iota // no payload
 	kindSeries                 // see appendSeries
 	kindText                   // a label name or value
-	kindAnnotation             // a note, as JSON
+	kindAnnotation             // an annotation, as JSON
 	kindEnd                    // no payload
 	kindFailure                // a failure, as JSON; it also ends the reply
 )

@@ -325,7 +325,7 @@ type unlistedSeries struct {
 	metrics []uint32 // hashes of their names, in order; nil if there are too many
 }
 
-// include widens unlisted series that nobody else has seen yet. It may be nil.
+// include widens an unlistedSeries that nobody else has seen yet. It may be nil.
 func (o *unlistedSeries) include(l labels.Labels) *unlistedSeries {
 	metric := metricHash(l.Get(model.MetricNameLabel))
 	if o == nil { // A series may have been refused for the very size of a label.

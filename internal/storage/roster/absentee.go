@@ -12,8 +12,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// An Absentee is a producer that could match a query but is not complete for it. One that is shared by
-// many completeness reports never changes.
+// An Absentee is a producer that could match a query but is not complete for it. One that is in
+// a ProducerList is shared by many queries, and never changes.
 type Absentee struct {
 	*Catalog
 	head    idHead
@@ -103,7 +103,7 @@ func (c *Catalog) refusedAt(silent int64) (missing []Missing) {
 	return missing
 }
 
-// shared returns a copy that is fit for a producer list.
+// shared returns a copy that is fit to be shared, with all that follows from Missing worked out.
 func (a Absentee) shared() *Absentee {
 	a.head, a.latest = headOf(a.ID), latestAbsence{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}
 	a.always, a.partial, a.delayed = false, false, false

@@ -136,7 +136,7 @@ func (g *Completeness) Absent(yield func(Absentee) bool) {
 	}
 }
 
-// Absentee adds to an absentee of a producer list what changes too often to be kept in it, and drops what is not of concern.
+// Absentee returns a copy of a shared absentee, with what changes too often to be kept in that, and without what is not of concern.
 func (g *Completeness) Absentee(list int, absentee *Absentee) Absentee {
 	a, from := *absentee, g.sources[list]
 	a.clock = from.clock
@@ -166,7 +166,7 @@ func (g *Completeness) Names(a *Absentee) bool {
 	return slices.ContainsFunc(a.Missing, func(m Missing) bool { return g.window.concerns(a, m) })
 }
 
-// RetiredAbsent yields the absentees of those in Absent that have retired.
+// RetiredAbsent yields those in Absent that have retired.
 func (g *Completeness) RetiredAbsent(yield func(*Absentee) bool) {
 	for _, r := range g.Lists {
 		for _, a := range r.retired {

@@ -41,13 +41,13 @@
 //
 // Thousands of queries a second ask how complete their producers are, and in an incident thousands of those
 // are absent. Nearly every batch only raises a seal. Anything else that a producer does is a transition: it falls
-// silent, comes back, gets a gap or a new series. At a transition the roster makes the producer's absentee, an Absentee
-// that every reader shares, and notes the transition in a log. From there:
+// silent, comes back, gets a gap or a new series. At a transition the roster describes the producer in an Absentee,
+// which every reader shares, and notes the transition in a log. From there:
 //
-//	Scope    the producers that some selectors can match; it follows changes of series
-//	shared scope   shared by the scopes that have the same members; it follows transitions, and keeps the seals in a heap
-//	ProducerList     a shared scope's absentees at one position, by ID, less those that the scope does not select
-//	Completeness  a producer list of each shard, and the query's window of time
+//	Scope         the producers that some selectors can match; it follows changes of series
+//	sharedScope   one for all the scopes that have the same members; it follows transitions, and keeps the seals in a heap
+//	ProducerList  a shared scope's absentees at one position, by ID, less those that the scope does not select
+//	Completeness  the report to a query: a producer list for each shard, and the query's window of time
 //
 // So the twenty panels of a dashboard pay once for a host that falls silent, and nothing while it stays so.
 // Only senders that are later than a request will wait are judged one by one, as that depends on the request.
@@ -59,7 +59,7 @@
 //     by a Revision, or for a slow sender that a request chose not to wait for, which Completeness.Unsummarized
 //     sends to raw samples. The acks of both wait for every query node.
 //  3. No sample that was due is missing under a seal, unless an absence covers it. Merging absences, and
-//     no longer listing series that are forgotten, only ever covers more.
+//     keeping only the common labels of series that are forgotten, only ever covers more.
 //  4. The time in which the log was away, or senders were turned away, is held against nobody.
 //  5. A Catalog and its absences never change. A healthy producer gets a new one only when a series comes
 //     or goes, and so does one that falls silent as a whole.

@@ -6,7 +6,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A ProducerList is a query's producers in one shard. It never changes, and is replaced only when one of them takes
+// A ProducerList is a query's producers in one shard. It never changes, and is replaced only when one of them has
 // a transition. The absentees and catalogs of the others keep their addresses, so [Changes] can tell what is new.
 type ProducerList struct {
 	Producers []int32    // in order; the numbers mean nothing outside the shard

@@ -70,7 +70,7 @@ func (r *Roster) Read(s *Scope, position uint64, d Demand, g *Completeness) (mat
 	return s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From, nil
 }
 
-// judge takes a producer whose absentee depends on the request, and returns that or nil. matches is false if
+// judge takes a producer whose absence depends on the request, and returns its Absentee or nil. matches is false if
 // the scope has none of its catalog's series.
 func (g *Completeness) judge(s *Scope, p *published, position uint64, matches bool, d Demand) *Absentee {
 	progress, catalog, absentee := p.absenteeAt(position)

@@ -81,7 +81,7 @@ type scopeState struct {
 	list               *ProducerList
 }
 
-// read reads the shared scope, which may be nil.
+// read returns the state at a position. The shared scope may be nil.
 func (c *sharedScope) read(r *Roster, position uint64, maxDelay int64) (_ scopeState, clock int64, err error) {
 	if c != nil {
 		c.mu.Lock()

@@ -1,11 +1,3 @@
-// Package shard is the pure core: it applies a shard's log to its roster and its raw samples. It has no
-// clock, disk or network of its own.
-//
-// Applying a batch does no work on summaries. It only tells the shard's tables what has changed, so
-// saving and acknowledging take the same time whatever is being asked.
-//
-// One goroutine calls the methods that change a shard. After an error from one of them the shard
-// is spoiled, and must be restored from its checkpoint.
 package shard
 
 import (

@@ -1,16 +1,3 @@
-// Package store gives this node every shard: a replica of those whose streams the log keeps here, and a
-// mirror of the others. It gives the pure core in package shard its log, disk, clock and peers.
-//
-// For each replica, a writer gathers submitted batches into log records and a follower applies the
-// log, whoever wrote it. For each mirror, a watcher follows some replica's feed. These hold throughout:
-//
-//  1. A verdict comes only from applying a record, and is given only when every node that may
-//     answer queries has published what it depends on (see package lease).
-//  2. A lease comes only from publishing a tick of this node's, and all that the node has reported.
-//  3. The log is trimmed only behind positions that two stores have lately said are checkpointed.
-//  4. After any error, a shard is reopened from its checkpoint, or from a peer's.
-//  5. A replica is deleted only when all who should hold the shard have all of it.
-//  6. Nothing from another history of the log is opened, fetched or heard (see history.go).
 package store
 
 import (

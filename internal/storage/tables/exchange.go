@@ -23,7 +23,7 @@ import (
 // Extents go to other replicas and to disk in one form, with a checksum for each view's:
 //
 //	record   length, view, shed, extents..., CRC-32C
-//	extent      position, block
+//	extent   position, block
 //
 //	request  dialect, plan version, purpose, then for each need: view, first step, last step
 //	reply    dialect, a bit for each producer whose partials were enough, newest position, busy, records...

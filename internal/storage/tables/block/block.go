@@ -38,7 +38,7 @@ type Annotation struct {
 // Failed is the note on steps at which some producer's evaluation failed.
 const Failed partial.Annotation = "\x00failed"
 
-// maxAnnotations bounds the everyday notes. Those that keep summaries from being used are never dropped.
+// maxAnnotations bounds the everyday annotations. Those that keep summaries from being used are never dropped.
 const maxAnnotations = 16
 
 func addAnnotation(annos []Annotation, n Annotation) []Annotation {
