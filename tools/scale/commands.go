@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"vouch/internal/wire/access"
 	"vouch/tools/scale/check"
 	"vouch/tools/scale/fleet"
 	"vouch/tools/scale/host"
@@ -25,6 +27,7 @@ import (
 
 func prepareCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers := fleetFlags(f), serversFlag(f)
+	corpusFlag(f, run)
 	return func(ctx context.Context) error { return load.Prepare(ctx, *servers, run.Fleet(), os.Stdout) }
 }
 
@@ -37,31 +40,57 @@ func hostFlags(f *flag.FlagSet) (*record.Run, func() host.Config) {
 	gateways := f.String("gateways", "", "the `URLs` of gateways, separated by commas, to push to in place of running collectors")
 	return run, func() host.Config {
 		cfg.Servers, cfg.Gateways = *servers, strings.FieldsFunc(*gateways, func(r rune) bool { return r == ',' })
+		cfg.Credentials = f.Lookup("credentials").Value.String()
 		return *cfg
 	}
 }
 
+func spreadFlag(f *flag.FlagSet) *time.Duration {
+	return f.Duration("spread", 15*time.Second, "the time over which processes start, and the hosts of each")
+}
+
 func hostCommand(f *flag.FlagSet) func(context.Context) error {
 	run, config := hostFlags(f)
-	index := f.Int("index", 0, "which host this is")
-	return func(ctx context.Context) error { return host.Run(ctx, run.Fleet().Host(*index), config()) }
+	spread := spreadFlag(f)
+	return func(ctx context.Context) error {
+		var hosts []world.Host
+		all := run.Fleet()
+		for _, arg := range f.Args() {
+			index, err := strconv.Atoi(arg)
+			if err != nil {
+				return err
+			}
+			hosts = append(hosts, all.Host(index))
+		}
+		return host.Run(ctx, all, hosts, config(), *spread)
+	}
 }
 
 func hostsCommand(f *flag.FlagSet) func(context.Context) error {
 	run, config := hostFlags(f)
-	share := shareFlag(f)
-	spread := f.Duration("spread", 20*time.Second, "the time over which the hosts start")
+	share, spread := shareFlag(f), spreadFlag(f)
+	together := f.Int("together", 250, "how many `hosts` share a process")
 	return func(ctx context.Context) error {
 		self, err := os.Executable()
 		if err != nil {
 			return err
 		}
 		cfg := config()
+		m := fleet.Machine{Dir: cfg.Dir, Hosts: run.Fleet().Hosts(*share)}
+		if cfg.Credentials != "" {
+			var holders []access.Holder
+			for _, h := range m.Hosts {
+				holders = append(holders, access.ForHost(h.Name))
+			}
+			if _, err := access.Issue(cfg.Credentials, holders...); err != nil {
+				return err
+			}
+		}
 		argv := []string{self, "host", "-servers", strings.Join(cfg.Servers, ",")}
-		for _, name := range []string{"scale", "seed", "history", "pace", "gateways"} {
+		for _, name := range []string{"scale", "seed", "history", "pace", "gateways", "credentials", "dir", "spread"} {
 			argv = append(argv, "-"+name, f.Lookup(name).Value.String())
 		}
-		return fleet.Machine{Dir: cfg.Dir, Hosts: run.Fleet().Hosts(*share)}.Supervise(ctx, argv, *spread)
+		return m.Supervise(ctx, argv, *together, *spread)
 	}
 }
 
@@ -87,6 +116,7 @@ func crowdCommand(f *flag.FlagSet) func(context.Context) error {
 func watchCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
 	dir := f.String("dir", "hosts", "the `folder` that was given to the hosts")
+	oneIn := f.Int("audit-one-in", 1, "audit the samples of one in so many `hosts`")
 	patience := f.Duration("audit-for", 5*time.Minute, "how long the audit may take; one that does not finish is a broken promise")
 	return func(ctx context.Context) error {
 		m := fleet.Machine{Dir: *dir, Hosts: run.Fleet().Hosts(*share)}
@@ -98,7 +128,7 @@ func watchCommand(f *flag.FlagSet) func(context.Context) error {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, *patience)
 		defer cancel()
-		if err := check.Audit(ctx, *servers, r); err != nil {
+		if err := check.Audit(ctx, *servers, r, *oneIn); err != nil {
 			r.Broken = append(r.Broken, fmt.Sprintf("saved: the audit of the share %v did not finish: %v", share, err))
 		}
 		fmt.Printf("audited in %.0f s; %d broken\n", time.Since(began).Seconds(), len(r.Broken))
@@ -108,9 +138,10 @@ func watchCommand(f *flag.FlagSet) func(context.Context) error {
 
 func loadCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
+	corpusFlag(f, run)
 	cfg := load.Config{Progress: os.Stdout}
-	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start to begin")
-	f.DurationVar(&cfg.Timeout, "patience", 500*time.Millisecond, "how long a panel waits before it asks another server too")
+	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start to begin; with 0, the opening of every dashboard is measured")
+	f.DurationVar(&cfg.Timeout, "patience", 500*time.Millisecond, "how long a server may be silent before a panel asks another too")
 	f.Float64Var(&cfg.OneOffs, "one-offs", 70, "how many `queries` a second, at scale 1, are asked once and never again")
 	f.IntVar(&cfg.Checks, "checks", 2000, "about how many `answers` all machines draw uniformly; more are drawn near faults")
 	return func(ctx context.Context) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/tools/scale/api"
+	"vouch/tools/scale/corpus"
 	"vouch/tools/scale/record"
 	"vouch/tools/scale/world"
 )
@@ -17,6 +18,15 @@ func fleetFlags(f *flag.FlagSet) *record.Run {
 	f.Float64Var(&r.Scale, "scale", 1, "the `fraction` of the whole fleet and its load")
 	f.Uint64Var(&r.Seed, "seed", 1, "decides every host, sample and stall")
 	return r
+}
+
+func corpusFlag(f *flag.FlagSet, r *record.Run) {
+	f.Func("corpus", "a `file` of real queries to take 400 shapes from, each a line of JSON with expr, kind (panel or alert) and instant", func(path string) (err error) {
+		if path != "" {
+			r.Shapes, err = corpus.Read(path)
+		}
+		return err
+	})
 }
 
 // runFlags must be the same for every command of one run.
@@ -33,6 +43,7 @@ func runFlags(f *flag.FlagSet) *record.Run {
 	f.DurationVar(&r.Restart, "restart", 0, "how long after the start one collector in 40 is killed and restarted (default never)")
 	f.DurationVar(&r.Cutoff, "cutoff", 0, "how long after the start a depot is cut off (default never)")
 	f.DurationVar(&r.CutoffFor, "cutoff-for", 150*time.Second, "for how long")
+	f.DurationVar(&r.Incident, "incident", 0, "how long after the start a region goes dark, and a rush of viewers follows (default never)")
 	return r
 }
 

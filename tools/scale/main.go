@@ -9,8 +9,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
+
+	"vouch/internal/wire/access"
+	"vouch/tools/scale/api"
 )
 
 // A command defines its flags, and returns what to do once they are parsed.
@@ -27,7 +31,7 @@ var commands = []command{
 	{"load", "refresh this machine's share of the dashboards during a run", loadCommand},
 	{"meter", "measure the server on this machine during a run", meterCommand},
 	{"report", "merge the records in some folders, check the answers, and print the report", reportCommand},
-	{"host", "be one host, as `hosts` has each of its processes do", hostCommand},
+	{"host", "be the hosts with some indexes, as `hosts` has each of its processes do", hostCommand},
 }
 
 func main() {
@@ -46,7 +50,14 @@ func run(ctx context.Context, args []string) error {
 		if len(args) > 0 && args[0] == c.name {
 			flags := flag.NewFlagSet("scale "+c.name, flag.ExitOnError)
 			do := c.define(flags)
+			credentials := flags.String("credentials", "", "the whole `folder` that vouch certs made, if the cluster has TLS")
 			flags.Parse(args[1:])
+			if *credentials != "" {
+				var err error
+				if api.Credentials, err = access.Load(filepath.Join(*credentials, access.ForRole(access.Admin).Folder)); err != nil {
+					return err
+				}
+			}
 			return do(ctx)
 		}
 		usage = append(usage, fmt.Sprintf("  %-8s %s", c.name, c.summary))

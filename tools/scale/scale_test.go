@@ -110,7 +110,7 @@ func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Rec
 		r := read()
 		r.Ledgers[0].Saved[0].From--
 		r.Ledgers[1].Saved[0].From++
-		harness.Must(t, check.Audit(t.Context(), c.Query, r))
+		harness.Must(t, check.Audit(t.Context(), c.Query, r, 1))
 		for _, l := range r.Ledgers[:2] {
 			if name := r.Fleet().Host(l.Host).Name; !strings.Contains(strings.Join(r.Broken, "\n"), "saved: "+name+" ") {
 				t.Errorf("the audit did not miss anything of %s: %q", name, r.Broken)

@@ -1,5 +1,5 @@
 // Package api is a client of Vouch's public HTTP interface. It is written from the interface's
-// description and shares no code with the servers, so that it cannot share their mistakes.
+// description and reads replies with no code of the servers, so that it cannot share their mistakes.
 package api
 
 import (
@@ -12,9 +12,11 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/access"
 )
 
 // A Query is an instant query at End if Step is 0. Times are Unix milliseconds.
@@ -39,6 +41,14 @@ type Cluster []string
 
 // patience ends a call that no server takes.
 const patience = 10 * time.Minute
+
+// Credentials are those with which this process calls the cluster. They are nil if it has no TLS.
+var Credentials *access.Credentials
+
+// Client is for all of a process's calls, but a host's.
+var Client = sync.OnceValue(func() *http.Client {
+	return &http.Client{Transport: Credentials.Transport(&http.Transport{MaxIdleConnsPerHost: 512, DisableCompression: true})}
+})
 
 var errRejected = errors.New("the request was rejected")
 
@@ -70,7 +80,7 @@ func call(ctx context.Context, method, url string, body []byte) ([]byte, error) 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errRejected, err)
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := Client().Do(req)
 	if err != nil {
 		return nil, err
 	}

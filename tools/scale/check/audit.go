@@ -6,7 +6,10 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/sched/pause"
 	"vouch/tools/scale/api"
@@ -14,13 +17,14 @@ import (
 	"vouch/tools/scale/world"
 )
 
-// auditedTogether is how many hosts one query reads.
-const auditedTogether = 25
+// auditedTogether is how many hosts one query reads, and auditsAtOnce how many queries a machine has under way.
+const auditedTogether, auditsAtOnce = 25, 4
 
 // Audit requires that the cluster holds every sample that was acknowledged up to the run's end,
 // once, and none that was not sent. It compares the count and the sum of each host's samples of
 // each metric name. First it settles, in the ledgers, the scrapes that never got a verdict.
-func Audit(ctx context.Context, cluster api.Cluster, r *record.Record) error {
+// To save time, it may then read the samples of only one host in so many.
+func Audit(ctx context.Context, cluster api.Cluster, r *record.Record, oneIn int) error {
 	producers := producersOf(r)
 	for _, p := range producers {
 		if err := p.settle(ctx, cluster, r.End().UnixMilli()); err != nil {
@@ -31,15 +35,26 @@ func Audit(ctx context.Context, cluster api.Cluster, r *record.Record) error {
 	for i, m := range world.Metrics {
 		byName[m.Name] = append(byName[m.Name], &world.Metrics[i])
 	}
+	producers = slices.DeleteFunc(producers, func(p *producer) bool { return p.Index%oneIn != 0 })
+	var mu sync.Mutex // guards r
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(auditsAtOnce)
 	for some := range slices.Chunk(producers, auditedTogether) {
-		for _, metrics := range byName {
-			if err := audit(ctx, cluster, r, some, metrics); err != nil {
-				return err
+		group.Go(func() error {
+			part := record.New(r.Run)
+			for _, metrics := range byName {
+				if err := audit(ctx, cluster, part, some, metrics); err != nil {
+					return err
+				}
 			}
-		}
-		r.Add(record.AuditedHosts, r.Start, float64(len(some)))
+			part.Add(record.AuditedHosts, r.Start, float64(len(some)))
+			mu.Lock()
+			defer mu.Unlock()
+			r.Merge(part)
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 // settle goes by one series. The sums then show whether a scrape was saved only in part.

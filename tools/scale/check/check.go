@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/storage"
 	"golang.org/x/sync/errgroup"
 
 	"vouch/tools/scale/record"
@@ -89,7 +88,7 @@ func checkAnswer(recorded *record.Answer, producers []*producer) error {
 	if err != nil {
 		return fmt.Errorf("record: %w", err)
 	}
-	a := &answer{Answer: recorded, expr: expr, view: view{Querier: storage.NoopQuerier(), through: map[string]int64{}}}
+	a := &answer{Answer: recorded, expr: expr, view: view{through: map[string]int64{}}}
 	for _, absent := range a.Certificate.Producers.Absent {
 		a.through[absent.ID] = int64(absent.Through)
 	}

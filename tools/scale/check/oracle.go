@@ -1,27 +1,18 @@
 package check
 
 import (
-	"cmp"
-	"context"
 	"math"
-	"math/big"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/tools/oracle"
 	"vouch/tools/scale/record"
 	"vouch/tools/scale/world"
 )
-
-const lookback = 5 * time.Minute
-
-var engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e9, Timeout: time.Hour, LookbackDelta: lookback})
 
 // A producer is a host with its ledger.
 type producer struct {
@@ -32,7 +23,6 @@ type producer struct {
 // A view is the saved samples as one answer claims to have seen them. Nothing is stored: a
 // sample is computed when Prometheus's engine asks for it.
 type view struct {
-	storage.Querier
 	feeders []*producer      // those that the query can match
 	through map[string]int64 // of the absent
 }
@@ -45,59 +35,41 @@ type sample struct {
 	value  float64
 }
 
-// eval is the answer at one step. An outermost sum is correctly rounded.
+// eval is the answer at one step.
 func (v *view) eval(expr parser.Expr, t int64) (vector, error) {
-	sum := aggregation(expr, parser.SUM)
-	if sum != nil {
-		expr = sum.Expr
-	}
-	queryable := storage.QueryableFunc(func(_, _ int64) (storage.Querier, error) { return v, nil })
-	q, err := engine.NewInstantQuery(context.Background(), queryable, nil, expr.String(), time.UnixMilli(t))
-	if err != nil {
-		return nil, err
-	}
-	defer q.Close()
-	samples, err := q.Exec(context.Background()).Vector()
-	result, totals := vector{}, map[string]*big.Float{}
-	for _, s := range samples {
-		if sum == nil {
-			result[s.Metric.String()] = sample{s.Metric, s.F}
-			continue
-		}
-		group := s.Metric.MatchLabels(true, sum.Grouping...)
-		key := group.String()
-		total := cmp.Or(totals[key], new(big.Float).SetPrec(2200)) // wide enough for any float64s
-		totals[key] = total.Add(total, big.NewFloat(s.F))
-		rounded, _ := total.Float64()
-		result[key] = sample{group, rounded}
+	all, err := oracle.Samples(v.samples).Eval(expr, t, t, 1)
+	result := vector{}
+	for key, s := range all {
+		result[key] = sample{s.Labels, s.Points[t]}
 	}
 	return result, err
 }
 
-func aggregation(expr parser.Expr, op parser.ItemType) *parser.AggregateExpr {
-	if a, ok := expr.(*parser.AggregateExpr); ok && a.Op == op {
-		return a
+// Faultless returns the samples of some hosts that have never missed a scrape.
+func Faultless(hosts []world.Host) oracle.Samples {
+	var v view
+	for _, h := range hosts {
+		v.feeders = append(v.feeders, &producer{h, &record.Ledger{Saved: []record.Scrapes{{To: math.MaxInt64}}}})
 	}
-	return nil
+	return v.samples
 }
 
-func (v *view) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	set := new(seriesSet)
+func (v *view) samples(from, to int64, matchers []*labels.Matcher) (all []promql.Series) {
 	metrics := metricsOf(matchers)
 	for _, p := range v.feeders {
 		if !p.matches(matchers) {
 			continue
 		}
-		end := hints.End
+		end := to
 		if through, absent := v.through[p.Name]; absent {
 			end = min(end, through)
 		}
-		scrapes := p.saved(hints.Start, end)
+		scrapes := p.saved(from, end)
 		for _, m := range metrics {
-			set.series = p.appendSeries(set.series, m, scrapes)
+			all = p.appendSeries(all, m, scrapes)
 		}
 	}
-	return set
+	return all
 }
 
 // metricsOf and matches share a selector's matchers between them. No query selects by pod or release.
@@ -151,13 +123,3 @@ func (p *producer) appendSeries(all []promql.Series, m *world.Metric, scrapes []
 	}
 	return all
 }
-
-type seriesSet struct {
-	series []promql.Series
-	next   int
-}
-
-func (s *seriesSet) Next() bool                        { s.next++; return s.next <= len(s.series) }
-func (s *seriesSet) At() storage.Series                { return promql.NewStorageSeries(s.series[s.next-1]) }
-func (s *seriesSet) Err() error                        { return nil }
-func (s *seriesSet) Warnings() annotations.Annotations { return nil }

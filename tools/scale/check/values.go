@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/tools/oracle"
 	"vouch/tools/scale/world"
 )
 
@@ -48,7 +49,7 @@ func (a *answer) values() error {
 
 func (a *answer) compare(got vector, t int64) error {
 	expr, k := a.expr, math.MaxInt
-	if top := aggregation(expr, parser.TOPK); top != nil {
+	if top := oracle.Outermost(expr, parser.TOPK); top != nil {
 		expr, k = top.Expr, int(top.Param.(*parser.NumberLiteral).Val)
 	}
 	want, err := a.eval(expr, t)
@@ -97,16 +98,22 @@ func (a *answer) agree(got, want float64) bool {
 	tolerance := rounding
 	if bound := a.Certificate.Error; bound.Kind != "none" {
 		tolerance += bound.Bound
-	} else if aggregation(a.expr, parser.SUM) != nil {
+	} else if sum := oracle.Outermost(a.expr, parser.SUM); sum != nil && !aggregates(sum.Expr) {
 		tolerance = 0
 	}
 	return got == want || math.IsNaN(got) && math.IsNaN(want) || math.Abs(got-want) <= tolerance*math.Abs(want)
 }
 
+// aggregates reports whether an aggregation is in the expression. The oracle's last bit of that may be the wrong one.
+func aggregates(expr parser.Node) bool {
+	_, is := expr.(*parser.AggregateExpr)
+	return is || slices.ContainsFunc(parser.Children(expr), aggregates)
+}
+
 // upIsUncertain reports whether a host's last `up` is about to leave the lookback, or its first may be
 // yet to come. The collector stamps that series itself, so we know its times only roughly.
 func (a *answer) upIsUncertain(t int64) bool {
-	slack, edge := world.Lead.Milliseconds()+world.Interval, t-lookback.Milliseconds()
+	slack, edge := world.Lead.Milliseconds()+world.Interval, t-oracle.Lookback.Milliseconds()
 	return slices.ContainsFunc(a.feeders, func(p *producer) bool {
 		end := t + slack
 		if through, absent := a.through[p.Name]; absent {

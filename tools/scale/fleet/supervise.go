@@ -28,28 +28,39 @@ type Machine struct {
 func (m Machine) dirOf(h world.Host) string   { return filepath.Join(m.Dir, h.Name) }
 func (m Machine) pidFile(h world.Host) string { return m.dirOf(h) + ".pid" }
 
-// Supervise keeps a process running for each host until ctx ends. argv is followed by the
-// host's -index and -dir. The first starts are spread over a time.
-func (m Machine) Supervise(ctx context.Context, argv []string, spread time.Duration) error {
+// Supervise keeps the hosts running until ctx ends, up to `together` of them in a process. One that a
+// run kills or freezes has a process to itself. argv is followed by the indexes of a process's hosts.
+func (m Machine) Supervise(ctx context.Context, argv []string, together int, spread time.Duration) error {
 	if err := os.MkdirAll(m.Dir, 0o755); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	alone := func(h world.Host) bool { return h.Dies() || h.Restarts() }
+	groups := slices.Collect(slices.Chunk(slices.DeleteFunc(slices.Clone(m.Hosts), alone), together))
 	for i, h := range m.Hosts {
-		group.Go(func() error {
-			for wait := spread * time.Duration(i) / time.Duration(len(m.Hosts)); pause.For(ctx, wait); wait = time.Second {
-				if err := m.runOnce(ctx, h, argv); err != nil && ctx.Err() == nil {
+		if alone(h) {
+			groups = append(groups, m.Hosts[i:i+1])
+		}
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	for i, hosts := range groups {
+		all.Go(func() error {
+			for wait := spread * time.Duration(i) / time.Duration(len(groups)); pause.For(ctx, wait); wait = time.Second {
+				if err := m.runOnce(ctx, hosts, argv); err != nil && ctx.Err() == nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	return all.Wait()
 }
 
-func (m Machine) runOnce(ctx context.Context, h world.Host, argv []string) error {
-	cmd := exec.CommandContext(ctx, argv[0], slices.Concat(argv[1:], []string{"-index", strconv.Itoa(h.Index), "-dir", m.dirOf(h)})...)
+func (m Machine) runOnce(ctx context.Context, hosts []world.Host, argv []string) error {
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	for _, h := range hosts {
+		cmd.Args = append(cmd.Args, strconv.Itoa(h.Index))
+	}
+	h := hosts[0] // A process goes by the name of its first host.
 	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
 	if err := cmd.Start(); err != nil {
 		return err
@@ -65,7 +76,7 @@ func (m Machine) runOnce(ctx context.Context, h world.Host, argv []string) error
 	return nil
 }
 
-// pid is 0 while the host is not running.
+// pid is 0 unless the host is the first of a process that is running.
 func (m Machine) pid(h world.Host) int {
 	text, _ := os.ReadFile(m.pidFile(h))
 	pid, _ := strconv.Atoi(string(text))

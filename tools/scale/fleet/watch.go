@@ -2,7 +2,10 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -23,9 +26,14 @@ const (
 )
 
 // Watch takes the hosts, which must be running, through a run, and records their ledgers and cost.
-// It cuts off those that do not catch up: queries then stop waiting for them, and what they did deliver can be audited.
+// If some do not catch up, it cuts all off: queries then stop waiting for them, and what they did deliver can be audited.
 func (m Machine) Watch(ctx context.Context, cluster api.Cluster, run record.Run) (*record.Record, error) {
 	r := record.New(run)
+	schedule, _ := json.Marshal(run.Schedule) // Plain values cannot fail.
+	if err := os.WriteFile(filepath.Join(m.Dir, host.ScheduleFile), schedule, 0o644); err != nil {
+		return nil, err
+	}
+	m.signal(host.Reload, everyHost)
 	var wg sync.WaitGroup
 	wg.Go(func() { m.measure(ctx, r) })
 	m.disturb(ctx, run, &wg)
@@ -41,7 +49,7 @@ func (m Machine) Watch(ctx context.Context, cluster api.Cluster, run record.Run)
 	}
 	r.Add(record.Behind, r.Start, float64(len(behind.Hosts)))
 	r.Broken = append(r.Broken, fmt.Sprintf("recovers: %d hosts, such as %s, had not caught up %v after the run", len(behind.Hosts), behind.Hosts[0].Name, settleWithin))
-	behind.signal(host.Cut, everyHost)
+	m.signal(host.Cut, everyHost)
 	pause.For(ctx, inFlight)
 	for _, h := range behind.Hosts {
 		entries, err := host.ReadLog(m.dirOf(h))
@@ -81,11 +89,10 @@ func (m Machine) settle(ctx context.Context, r *record.Record, skew api.Skew) (b
 	return behind, nil
 }
 
-// disturb starts the schedule's events. Each is undone by the end, so that another run can follow.
+// disturb freezes and kills hosts. Their links follow the schedule by themselves. All is undone by the end, so that another run can follow.
 func (m Machine) disturb(ctx context.Context, run record.Run, wg *sync.WaitGroup) {
-	depot := world.Scope{Label: "depot", Value: run.Fleet().CutDepot()}
 	at := func(offset time.Duration, signal syscall.Signal, chosen func(world.Host) bool) {
-		undoes := signal == syscall.SIGCONT || signal == host.Mend
+		undoes := signal == syscall.SIGCONT
 		wg.Go(func() {
 			if pause.For(ctx, time.Until(run.Start.Add(min(offset, run.Duration)))) || undoes {
 				m.signal(signal, chosen)
@@ -94,38 +101,27 @@ func (m Machine) disturb(ctx context.Context, run record.Run, wg *sync.WaitGroup
 	}
 	at(0, syscall.SIGSTOP, world.Host.Dies)
 	at(run.Duration, syscall.SIGCONT, world.Host.Dies)
-	if run.Rollout > 0 {
-		at(run.Rollout, host.Rollout, everyHost)
-	}
 	if run.Restart > 0 {
 		at(run.Restart, syscall.SIGKILL, world.Host.Restarts)
 	}
-	if run.Cutoff > 0 {
-		at(run.Cutoff, host.Cut, depot.Has)
-		at(run.Cutoff+run.CutoffFor, host.Mend, depot.Has)
-	}
 }
 
-// measure reads the hosts' processor time at each tick, and their memory now and then.
+// measure reads the hosts' processor time and memory at each tick.
 func (m Machine) measure(ctx context.Context, r *record.Record) {
-	const memoryEvery = 4
 	used := map[int]float64{}
 	for tick := 0; tick <= r.TickOf(r.End()) && pause.For(ctx, time.Until(r.Start.Add(time.Duration(tick)*record.Tick))); tick++ {
 		during := time.Now().Add(-record.Tick / 2)
-		for i, h := range m.Hosts {
+		for _, h := range m.Hosts {
 			pid := m.pid(h)
 			cpu, err := meter.CPU(pid)
-			if err != nil {
+			if err != nil || tick == 0 {
+				used[pid] = cpu
 				continue
 			}
-			if tick > 0 {
-				r.Add(record.HostCPU, during, cpu-used[pid])
-			}
+			_, private := meter.Memory(pid)
+			r.Add(record.HostCPU, during, cpu-used[pid])
+			r.Add(record.HostMemory, during, private*record.Tick.Seconds())
 			used[pid] = cpu
-			if (i+tick)%memoryEvery == 0 {
-				_, private := meter.Memory(pid)
-				r.Observe(record.HostMemory, during, private)
-			}
 		}
 	}
 }

@@ -24,14 +24,12 @@ const (
 
 // A link is a host's way to the servers.
 type link struct {
+	*network
 	host    world.Host
 	log     *log
 	wire    http.RoundTripper
 	replays chan replay
-
-	cut       atomic.Bool
-	acked     atomic.Int64 // the newest scrape
-	planAfter atomic.Int64
+	acked   atomic.Int64 // the newest scrape
 }
 
 type replay struct {
@@ -39,16 +37,12 @@ type replay struct {
 	body []byte
 }
 
-func newLink(h world.Host, log *log) *link {
-	return &link{host: h, log: log, wire: http.DefaultTransport.(*http.Transport).Clone(), replays: make(chan replay, 1)}
-}
-
 func (l *link) RoundTrip(req *http.Request) (*http.Response, error) {
 	body, err := readAll(&req.Body)
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasSuffix(req.URL.Path, "/plan") && time.Now().UnixMilli() < l.planAfter.Load() {
+	if s := l.schedule.Load(); strings.HasSuffix(req.URL.Path, "/plan") && s.During(s.Rollout, l.host.RolloutDelay(), time.Now()) {
 		return nil, errors.New("the rollout has not reached this host")
 	}
 	if err := l.await(req.Context()); err != nil {
@@ -88,7 +82,7 @@ func readAll(body *io.ReadCloser) ([]byte, error) {
 
 // await returns once the link carries traffic.
 func (l *link) await(ctx context.Context) error {
-	for l.cut.Load() || time.Now().Before(l.host.StalledUntil(time.Now())) {
+	for l.cut.Load() || l.fleet.Silenced(l.host, *l.schedule.Load(), time.Now(), 0) {
 		if !pause.For(ctx, 200*time.Millisecond) {
 			return ctx.Err()
 		}

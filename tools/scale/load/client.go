@@ -18,7 +18,7 @@ const (
 	unhealthyFor = 2 * time.Second
 )
 
-// A client asks one server, and the next as well if that fails or stalls.
+// A client asks one server, and the next as well if that fails or falls silent.
 type client struct {
 	http     *http.Client
 	servers  []*server
@@ -43,7 +43,7 @@ type response struct {
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func newClient(urls []string, patience time.Duration) *client {
-	c := &client{http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, DisableCompression: true}}, patience: patience}
+	c := &client{http: api.Client(), patience: patience}
 	for _, url := range urls {
 		c.servers = append(c.servers, &server{url: url})
 	}
@@ -75,9 +75,12 @@ func (c *client) ask(ctx context.Context, home int, path string) (r response) {
 	for ended := 0; ended < started && !r.final(); {
 		select {
 		case <-stalled.C:
-			if s := order[started-1]; since(&s.heard) >= c.patience {
-				c.markUnhealthy(s)
+			s := order[started-1]
+			if silent := since(&s.heard); silent < c.patience { // The query is slow, and would be elsewhere too.
+				stalled.Reset(c.patience - silent)
+				continue
 			}
+			c.markUnhealthy(s)
 		case r = <-responses:
 			ended++
 			if r.final() {

@@ -33,10 +33,7 @@ const (
 )
 
 func (l *load) draw(scope world.Scope, due time.Time) draw {
-	near := func(event, lasts time.Duration) bool {
-		since := due.Sub(l.Start) - event
-		return event > 0 && since >= 0 && since < lasts+aftermath
-	}
+	near := func(event, lasts time.Duration) bool { return l.During(event, lasts+aftermath, due) }
 	boost := 1.0
 	switch {
 	case due.Before(l.Start):
@@ -44,7 +41,7 @@ func (l *load) draw(scope world.Scope, due time.Time) draw {
 	case near(l.Cutoff, l.CutoffFor) && scope.Value == l.fleet.CutDepot():
 		boost = max(faultBoost, depotBoost*l.Scale)
 	case near(l.Cutoff, 0), near(l.Cutoff, l.CutoffFor) && !near(l.Cutoff, l.CutoffFor-aftermath),
-		near(l.Restart, 0), near(l.Rollout, world.RolloutSpread), since(&l.client.failedAt) < aftermath:
+		near(l.Incident, world.IncidentLasts), near(l.Restart, 0), near(l.Rollout, world.RolloutSpread), since(&l.client.failedAt) < aftermath:
 		boost = faultBoost
 	}
 	panels := float64(len(l.dashboards)*world.Panels) * float64(l.Duration) / float64(world.Refresh)

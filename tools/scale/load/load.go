@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ type load struct {
 	Config
 	fleet      *world.Fleet
 	hosts      []world.Host
+	scopes     map[world.Scope][]*world.Host
 	dashboards []world.Dashboard
 	edited     []world.Dashboard
 	rolledOut  atomic.Bool
@@ -48,6 +50,13 @@ type load struct {
 func Run(ctx context.Context, cfg Config) *record.Record {
 	l := &load{Config: cfg, fleet: cfg.Fleet(), client: newClient(cfg.Servers, cfg.Timeout), record: record.New(cfg.Run)}
 	l.hosts, l.dashboards = l.fleet.Hosts(world.All), l.fleet.Dashboards()
+	l.scopes = map[world.Scope][]*world.Host{}
+	for i, h := range l.hosts {
+		for _, label := range []string{"instance", "depot", "service", "region"} {
+			value, _ := h.Label(label)
+			l.scopes[world.Scope{Label: label, Value: value}] = append(l.scopes[world.Scope{Label: label, Value: value}], &l.hosts[i])
+		}
+	}
 	for _, d := range l.dashboards {
 		l.edited = append(l.edited, d.Edited())
 	}
@@ -56,11 +65,28 @@ func Run(ctx context.Context, cfg Config) *record.Record {
 	var refreshes, others sync.WaitGroup
 	during, stop := context.WithDeadline(ctx, cfg.End())
 	defer stop()
-	// Shares interleave, so that each machine has every kind of dashboard.
-	for i := cfg.Share.Index; i < len(l.dashboards); i += cfg.Share.Count {
-		refreshes.Go(func() { l.keepOpen(ctx, i, &refreshes) })
+	open := l.dashboards
+	if l.Incident > 0 {
+		rush := l.fleet.Rush()
+		open = slices.Concat(open, rush)
+		for name, p := range map[string]world.Pokes{record.Poke: world.Poking, record.Ruinous: world.Ruinous} {
+			began := l.Start.Add(l.Incident)
+			refreshes.Go(func() {
+				l.askOneOffs(ctx, &refreshes, oneOffs{name, p.PerSecond, began.Add(p.Opens), began.Add(p.Closes), p.Pace, p.Draw})
+			})
+		}
+		others.Go(func() { l.declareBridge(during, rush) })
 	}
-	refreshes.Go(func() { l.askOneOffs(ctx, &refreshes) })
+	// Shares interleave, so that each machine has every kind of dashboard.
+	for i := cfg.Share.Index; i < len(open); i += cfg.Share.Count {
+		refreshes.Go(func() { l.keepOpen(ctx, i, open[i], &refreshes) })
+	}
+	refreshes.Go(func() {
+		l.askOneOffs(ctx, &refreshes, oneOffs{record.OneOff, l.OneOffs, l.Start, l.End(), world.Usual, l.drawOneOff})
+	})
+	if l.Warmup == 0 && l.Share.Index == 0 {
+		l.record.Marks = append(l.record.Marks, record.Mark{Name: "every dashboard opens", From: l.Start, To: l.Start.Add(world.Refresh)})
+	}
 	others.Go(func() { l.rollOut(during) })
 	others.Go(func() { l.probeRules(during) })
 	others.Go(func() { l.narrate(during) })
@@ -75,18 +101,24 @@ func Run(ctx context.Context, cfg Config) *record.Record {
 }
 
 // keepOpen refreshes a dashboard at a phase of its own.
-func (l *load) keepOpen(ctx context.Context, i int, wg *sync.WaitGroup) {
+func (l *load) keepOpen(ctx context.Context, i int, d world.Dashboard, wg *sync.WaitGroup) {
+	opens, closes := l.Start.Add(-l.Warmup), l.End()
+	if d.Opens > 0 {
+		opens = l.Start.Add(l.Incident + d.Opens)
+	}
+	if d.Closes > 0 {
+		closes = l.Start.Add(min(l.Duration, l.Incident+d.Closes))
+	}
 	_, phase := math.Modf(float64(i) * math.Phi)
-	due := l.Start.Add(-l.Warmup).Add(time.Duration(phase * float64(world.Refresh)))
-	for ; due.Before(l.End()); due = due.Add(world.Refresh) {
+	for due := opens.Add(time.Duration(phase * float64(d.Refresh))); due.Before(closes); due = due.Add(d.Refresh) {
 		if due.Before(l.Start) && time.Since(due) > 0 {
 			continue // We were started during the warm-up.
 		}
 		if !pause.For(ctx, time.Until(due)) {
 			return
 		}
-		d, due := l.dashboards[i], due
-		if l.rolledOut.Load() {
+		d, due := d, due
+		if l.rolledOut.Load() && i < len(l.edited) {
 			d = l.edited[i]
 		}
 		wg.Go(func() { l.refresh(ctx, d, i/l.Share.Count+l.Share.Index, due) })
@@ -100,11 +132,11 @@ func (l *load) refresh(ctx context.Context, d world.Dashboard, home int, due tim
 	var wg sync.WaitGroup
 	outcomes := make([]outcome, len(d.Panels))
 	for i, p := range d.Panels {
-		wg.Go(func() { outcomes[i] = l.ask(ctx, queryOf(p, due), home, l.draw(d.Scope, due)) })
+		wg.Go(func() { outcomes[i] = l.ask(ctx, queryOf(p, d.Pace, due), home, l.draw(d.Scope, due)) })
 	}
 	wg.Wait()
 
-	slowest := record.Refresh{Due: due, Scope: d.Scope}
+	slowest, spoiled := record.Refresh{Due: due, Scope: d.Scope}, 0.0
 	excused := sync.OnceValue(func() bool { return l.cutOff(d.Scope, due) })
 	for i := range outcomes {
 		o := &outcomes[i]
@@ -112,36 +144,56 @@ func (l *load) refresh(ctx context.Context, d world.Dashboard, home int, due tim
 		if seconds := o.seconds(due); seconds > slowest.Seconds {
 			slowest.Seconds, slowest.Expr, slowest.Server, slowest.Failure = seconds, o.query.Expr, o.server.url, o.failure()
 		}
+		if o.failure() != "" && o.claims.Refused != "incomplete" {
+			spoiled = 1
+		}
 		l.count(o, due)
 		l.keep(o)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.record.Refreshed(slowest)
+	if d.Opens > 0 {
+		l.record.Observe(record.Rush, due, slowest.Seconds)
+	} else {
+		l.record.Refreshed(slowest)
+	}
+	if d.Undeclared {
+		l.record.Observe(record.Undeclared, due, slowest.Seconds)
+	}
+	l.record.Add(record.Refreshes, due, 1)
+	l.record.Add(record.Spoiled, due, spoiled)
 	l.record.Observe(record.SentLate, due, sentLate.Seconds())
 }
 
 // queryOf aligns a graph to its step and leaves an instant as it is, as Grafana does.
-func queryOf(p world.Panel, now time.Time) api.Query {
+func queryOf(p world.Panel, pace world.Pace, now time.Time) api.Query {
 	if p.Instant {
 		return api.Query{Expr: p.Expr, End: now.UnixMilli()}
 	}
-	end := now.Truncate(world.Refresh)
-	return api.Query{Expr: p.Expr, Start: end.Add(-world.Range).UnixMilli(), End: end.UnixMilli(), Step: world.Refresh.Milliseconds()}
+	end := now.Truncate(pace.Step)
+	return api.Query{Expr: p.Expr, Start: end.Add(-pace.Range).UnixMilli(), End: end.UnixMilli(), Step: pace.Step.Milliseconds()}
 }
 
 // cutOff reports whether the run has troubled so many of a scope's hosts that a refusal is right.
 func (l *load) cutOff(scope world.Scope, t time.Time) bool {
-	var troubled, all int
-	for _, h := range l.hosts {
-		if scope.Has(h) {
-			all++
-			if l.fleet.Troubled(h, l.Schedule, t) {
-				troubled++
-			}
+	troubled := 0
+	for _, h := range l.scopes[scope] {
+		if l.fleet.Troubled(*h, l.Schedule, t) {
+			troubled++
 		}
 	}
-	return world.UnderCovered(troubled, all)
+	return world.UnderCovered(troubled, len(l.scopes[scope]))
+}
+
+// declareBridge is what one responder does in the middle of an incident.
+func (l *load) declareBridge(ctx context.Context, rush []world.Dashboard) {
+	if l.Share.Index > 0 || !pause.For(ctx, time.Until(l.Start.Add(l.Incident+world.BridgeDeclared))) {
+		return
+	}
+	bridge := slices.DeleteFunc(rush, func(d world.Dashboard) bool { return d.Pace != world.Bridge })
+	if err := declare(ctx, l.Servers, "bridge", world.Bridge, panelsOf(bridge)); err != nil {
+		fmt.Fprintln(l.Progress, "cannot declare the responders' dashboard:", err)
+	}
 }
 
 // rollOut declares the edited dashboards, and has everybody use them as soon as the cluster says that it is ready.
@@ -149,7 +201,7 @@ func (l *load) rollOut(ctx context.Context) {
 	if l.Rollout == 0 || !pause.For(ctx, time.Until(l.Start.Add(l.Rollout))) {
 		return
 	}
-	err := declare(ctx, l.Servers, "scale", panelsOf(append(l.edited, l.dashboards...)))
+	err := declare(ctx, l.Servers, "scale", world.Usual, panelsOf(append(l.edited, l.dashboards...)))
 	if err == nil {
 		err = awaitPlan(ctx, l.Servers)
 	}
@@ -163,16 +215,20 @@ func (l *load) rollOut(ctx context.Context) {
 	}
 }
 
-// narrate prints a line for each round of refreshes.
+// narrate prints a line for each round of refreshes, with the p50 and p99 of what did not fail.
 func (l *load) narrate(ctx context.Context) {
 	const ticks = int(world.Refresh / record.Tick)
 	for pause.For(ctx, world.Refresh) {
 		l.mu.Lock()
 		r, now := l.record, l.record.TickOf(time.Now())
 		last := record.Span{From: now - ticks, To: now}
-		latency := r.Histogram(record.Dashboard, last)
-		line := fmt.Sprintf("%4.0f s: p50 %.1f ms, p99 %.1f ms; %.0f of %.0f answered, %.0f from summaries; %.1f%% repaired; failed %v\n",
-			time.Since(l.Start).Seconds(), 1000*latency.Quantile(0.5), 1000*latency.Quantile(0.99), r.Sum(record.Answered, last), r.Sum(record.Asked, last),
+		line := fmt.Sprintf("%4.0f s:", time.Since(l.Start).Seconds())
+		for _, name := range []string{record.Dashboard, record.Rush, record.OneOff} {
+			if latency, failed := r.Histogram(name, last).Finite(); !math.IsNaN(failed) {
+				line += fmt.Sprintf(" %s %.0f/%.0f ms, %.1f%% failed;", name, 1000*latency.Quantile(0.5), 1000*latency.Quantile(0.99), 100*failed)
+			}
+		}
+		line += fmt.Sprintf(" %.0f of %.0f answered, %.0f from summaries; %.1f%% repaired; failed %v\n", r.Sum(record.Answered, last), r.Sum(record.Asked, last),
 			r.Sum(record.Summarized, last), 100*r.Sum(record.Repaired, last)/r.Sum(record.Required, last), r.Failures(last))
 		l.mu.Unlock()
 		io.WriteString(l.Progress, line)

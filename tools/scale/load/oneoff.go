@@ -18,37 +18,46 @@ const oneOffShare = 0.2
 
 var window = regexp.MustCompile(`\[\w+\]`)
 
+// oneOffs are queries that are each asked once.
+type oneOffs struct {
+	name      string  // of their histogram
+	perSecond float64 // at scale 1
+	from, to  time.Time
+	pace      world.Pace
+	draw      func(*world.Fleet) (world.Scope, world.Panel)
+}
+
 // askOneOffs asks at random times, and never waits for an answer before the next question.
-func (l *load) askOneOffs(ctx context.Context, wg *sync.WaitGroup) {
-	perSecond := l.OneOffs * l.Scale
+func (l *load) askOneOffs(ctx context.Context, wg *sync.WaitGroup, some oneOffs) {
+	perSecond := some.perSecond * l.Scale
 	if perSecond <= 0 {
 		return
 	}
 	mean := float64(time.Second) * float64(l.Share.Count) / perSecond
-	for due := l.Start; due.Before(l.End()) && pause.For(ctx, time.Until(due)); due = due.Add(time.Duration(rand.ExpFloat64() * mean)) {
+	for due := some.from; due.Before(some.to) && due.Before(l.End()) && pause.For(ctx, time.Until(due)); due = due.Add(time.Duration(rand.ExpFloat64() * mean)) {
 		d := undrawn
-		if rand.Float64()*perSecond*l.Duration.Seconds() < oneOffShare*float64(l.Checks) {
+		if some.name != record.Ruinous && rand.Float64()*perSecond*l.Duration.Seconds() < oneOffShare*float64(l.Checks) {
 			d = uniform
 		}
 		asked := due
-		wg.Go(func() { l.askOneOff(ctx, asked, d) })
+		wg.Go(func() { l.askOneOff(ctx, some, asked, d) })
 	}
 }
 
-func (l *load) askOneOff(ctx context.Context, due time.Time, d draw) {
+func (l *load) askOneOff(ctx context.Context, some oneOffs, due time.Time, d draw) {
 	ctx, cancel := context.WithDeadline(ctx, due.Add(world.Refresh))
 	defer cancel()
-	scope, panel := l.drawOneOff()
-	o := l.ask(ctx, queryOf(panel, due), rand.N(len(l.Servers)), d)
+	scope, panel := some.draw(l.fleet)
+	o := l.ask(ctx, queryOf(panel, some.pace, due), rand.N(len(l.Servers)), d)
 	o.excused = o.claims.Refused == "incomplete" && l.cutOff(scope, due)
 	l.keep(&o)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.record.Observe(record.OneOff, due, o.seconds(due))
+	l.record.Observe(some.name, due, o.seconds(due))
 }
 
 // drawOneOff gives a host's graph, or a depot's at one instant, a window of up to an hour that nobody has asked for before.
-func (l *load) drawOneOff() (world.Scope, world.Panel) {
+func (l *load) drawOneOff(*world.Fleet) (world.Scope, world.Panel) {
 	for {
 		d := l.dashboards[rand.N(len(l.dashboards))]
 		p := d.Panels[rand.N(len(d.Panels))]

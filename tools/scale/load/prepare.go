@@ -28,7 +28,7 @@ func Prepare(ctx context.Context, cluster api.Cluster, f *world.Fleet, progress 
 	}
 	// A collector keeps as much history as its plan reaches back. With the real plan in place, the
 	// servers would revise every summary for every piece of history.
-	if err := declare(ctx, cluster, "scale", []world.Panel{{Expr: "count(last_over_time(up[30m]))", Instant: true}}); err != nil {
+	if err := declare(ctx, cluster, "scale", world.Usual, []world.Panel{{Expr: "count(last_over_time(up[1h]))", Instant: true}}); err != nil {
 		return err
 	}
 	history := history{cluster: cluster, hosts: f.Size, say: say}
@@ -37,7 +37,7 @@ func Prepare(ctx context.Context, cluster api.Cluster, f *world.Fleet, progress 
 	}
 	panels, rules := panelsOf(f.Dashboards()), f.Rules()
 	say("declaring %d distinct panels and %d rules", len(panels), len(rules))
-	if err := declare(ctx, cluster, "scale", panels); err != nil {
+	if err := declare(ctx, cluster, "scale", world.Usual, panels); err != nil {
 		return err
 	}
 	if _, err := cluster.Call(ctx, http.MethodPut, "/api/v1/rules/files/scale", ruleFile(rules)); err != nil {
@@ -110,12 +110,12 @@ func awaitPlan(ctx context.Context, cluster api.Cluster) error {
 	return nil
 }
 
-// panelsOf returns each distinct panel once.
+// panelsOf returns each distinct panel that is to be declared, once.
 func panelsOf(dashboards []world.Dashboard) (panels []world.Panel) {
 	seen := map[world.Panel]bool{}
 	for _, d := range dashboards {
 		for _, p := range d.Panels {
-			if !seen[p] {
+			if !seen[p] && !d.Undeclared {
 				seen[p], panels = true, append(panels, p)
 			}
 		}
@@ -123,12 +123,12 @@ func panelsOf(dashboards []world.Dashboard) (panels []world.Panel) {
 	return panels
 }
 
-func declare(ctx context.Context, cluster api.Cluster, set string, panels []world.Panel) error {
+func declare(ctx context.Context, cluster api.Cluster, set string, pace world.Pace, panels []world.Panel) error {
 	var queries []map[string]string
 	for _, p := range panels {
-		q := map[string]string{"expr": p.Expr, "step": model.Duration(world.Refresh).String()}
+		q := map[string]string{"expr": p.Expr, "step": model.Duration(pace.Step).String()}
 		if !p.Instant {
-			q["range"] = model.Duration(world.Range).String()
+			q["range"] = model.Duration(pace.Range).String()
 		}
 		queries = append(queries, q)
 	}

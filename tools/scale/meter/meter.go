@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"vouch/internal/sched/pause"
+	"vouch/tools/scale/api"
 	"vouch/tools/scale/record"
 )
 
@@ -109,7 +110,7 @@ func (s Server) metrics(ctx context.Context) map[string]float64 {
 	if err != nil {
 		return nil
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := api.Client().Do(req)
 	if err != nil {
 		return nil
 	}

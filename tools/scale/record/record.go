@@ -21,13 +21,18 @@ const suffix = ".record"
 
 // A Run is what all parts of one run agree on.
 type Run struct {
-	Seed  uint64
-	Scale float64
+	Seed   uint64
+	Scale  float64
+	Shapes world.Shapes
 	world.Schedule
 }
 
 // Fleet returns the run's fleet.
-func (r Run) Fleet() *world.Fleet { return world.NewFleet(r.Seed, r.Scale) }
+func (r Run) Fleet() *world.Fleet {
+	f := world.NewFleet(r.Seed, r.Scale)
+	f.Shapes = r.Shapes
+	return f
+}
 
 // A Record is one program's part of a run, or all of them together. It is not safe for concurrent use.
 type Record struct {
@@ -85,7 +90,7 @@ func Read(dirs ...string) (all *Record, err error) {
 		if all = cmp.Or(all, New(part.Run)); !part.Start.Equal(all.Start) || part.Seed != all.Seed || part.Scale != all.Scale {
 			return fmt.Errorf("%s is from another run; keep each run's parts in folders of their own", path)
 		}
-		all.merge(part)
+		all.Merge(part)
 		return nil
 	}
 	for _, dir := range dirs {
@@ -113,7 +118,11 @@ func readPart(path string) (*Record, error) {
 	return &part, gob.NewDecoder(zip).Decode(&part)
 }
 
-func (r *Record) merge(part *Record) {
+// Merge adds a part of the same run.
+func (r *Record) Merge(part *Record) {
+	if len(part.Shapes.Alerts) > 0 { // Only the load needs them.
+		r.Shapes = part.Shapes
+	}
 	r.Timeline.merge(part.Timeline)
 	r.Ledgers = append(r.Ledgers, part.Ledgers...)
 	r.Answers = append(r.Answers, part.Answers...)

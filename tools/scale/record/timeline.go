@@ -18,6 +18,8 @@ const (
 	Summarized   = "summarized" // of the answered
 	Excused      = "excused"    // refused, because their hosts were really cut off
 	Failed       = "failed: "   // followed by why
+	Refreshes    = "refreshes"  // of all dashboards
+	Spoiled      = "spoiled"    // those with a panel that failed other than as incomplete
 	MovedOn      = "moved on"   // times that a panel tried another server
 	ReplyBytes   = "reply bytes"
 	Required     = "required" // producers, over all certificates
@@ -28,6 +30,7 @@ const (
 	BytesUp      = "bytes up"
 	BytesDown    = "bytes down"
 	HostCPU      = "host CPU seconds"
+	HostMemory   = "host private byte-seconds"
 	Audited      = "audited samples"
 	AuditedHosts = "audited hosts"
 	Behind       = "hosts behind" // that had not caught up when the audit began
@@ -36,11 +39,14 @@ const (
 // What it keeps histograms of. Times are in seconds.
 const (
 	Dashboard    = "dashboard"
+	Undeclared   = "undeclared dashboard"  // these are also counted in Dashboard
+	Rush         = "dashboard of the rush" // and these are not
 	OneOff       = "one-off query"
+	Poke         = "one-off query of the rush"
+	Ruinous      = "ruinous query"
 	SentLate     = "sent late" // by the load's own machine
 	WatermarkAge = "watermark age"
 	Ack          = "ack"
-	HostMemory   = "host private bytes"
 )
 
 // A Timeline holds sums and histograms by name and tick.
@@ -142,6 +148,16 @@ func (h Histogram) merge(other Histogram) {
 	for bin, n := range other {
 		h[bin] += n
 	}
+}
+
+// Finite returns the histogram without its infinities, and their share.
+func (h Histogram) Finite() (_ Histogram, infinite float64) {
+	all, finite := 0, maps.Clone(h)
+	for _, n := range h {
+		all += n
+	}
+	delete(finite, binOf(math.Inf(1)))
+	return finite, float64(h[binOf(math.Inf(1))]) / float64(all)
 }
 
 // Quantile is never too low, and is NaN if there are no values.

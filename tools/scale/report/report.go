@@ -42,6 +42,7 @@ func New(r *record.Record, marks ...record.Mark) *Report {
 	}
 	event("plan rolls out", r.Rollout, world.RolloutSpread)
 	event(fmt.Sprintf("%d collectors restart", (r.Fleet().Size+38)/40), r.Restart, time.Second)
+	event("incident", r.Incident, world.IncidentLasts)
 	event("depot is cut off", r.Cutoff, r.CutoffFor)
 	slices.SortFunc(r.Marks, func(a, b record.Mark) int { return cmp.Or(a.From.Compare(b.From), b.To.Compare(a.To)) })
 	return rep
@@ -50,8 +51,17 @@ func New(r *record.Record, marks ...record.Mark) *Report {
 // Markdown writes the tables.
 func (r *Report) Markdown(w io.Writer) {
 	f := r.Fleet()
-	fmt.Fprintf(w, "Scale %v, seed %d: %d hosts, %d dashboards and %d rules on %d servers, for %v.\n",
-		r.Scale, r.Seed, f.Size, len(f.Dashboards()), len(f.Rules()), len(r.servers), r.Duration)
+	expressions := map[string]bool{}
+	for _, d := range f.Dashboards() {
+		for _, p := range d.Panels {
+			expressions[p.Expr] = true
+		}
+	}
+	for _, rule := range f.Rules() {
+		expressions[rule.Expr] = true
+	}
+	fmt.Fprintf(w, "Scale %v, seed %d: %d hosts, %d dashboards and %d rules, with %d distinct expressions, on %d servers, for %v.\n",
+		r.Scale, r.Seed, f.Size, len(f.Dashboards()), len(f.Rules()), len(expressions), len(r.servers), r.Duration)
 	for _, write := range []func(table){r.queries, r.faults, r.tail, r.slowest, r.costs, r.correctness} {
 		fmt.Fprintln(w)
 		write(table{w})
@@ -74,12 +84,19 @@ func (t table) row(name, format string, args ...any) {
 
 func (r *Report) queries(t table) {
 	each := func(name string, figure func(...record.Span) string) {
-		t.row(name, "%s | %s | %s", figure(r.whole), figure(r.calm()...), figure(r.healthy()))
+		t.row(name, "%s | %s | %s", figure(r.whole), figure(r.healthy()), figure(record.Span{From: r.healthy().To, To: r.whole.To}))
 	}
 	quantiles := func(histogram string, unit float64) func(...record.Span) string {
 		return func(spans ...record.Span) string {
-			h := r.Histogram(histogram, spans...)
-			return fmt.Sprintf("%.1f / %.1f / %.1f", unit*h.Quantile(0.5), unit*h.Quantile(0.99), unit*h.Quantile(0.999))
+			h, failed := r.Histogram(histogram, spans...).Finite()
+			if math.IsNaN(failed) {
+				return ""
+			}
+			text := fmt.Sprintf("%.1f / %.1f / %.1f", unit*h.Quantile(0.5), unit*h.Quantile(0.99), unit*h.Quantile(0.999))
+			if failed > 0 {
+				text += fmt.Sprintf("; **%.2f%% failed**", 100*failed)
+			}
+			return text
 		}
 	}
 	share := func(part, of string) func(...record.Span) string {
@@ -87,10 +104,11 @@ func (r *Report) queries(t table) {
 			return fmt.Sprintf("%.3f%%", 100*r.Sum(part, spans...)/r.Sum(of, spans...))
 		}
 	}
-	t.head("p50 / p99 / p99.9", "the whole run", "but for faults and the minute after", "before the first fault")
-	each("dashboard, ms", quantiles(record.Dashboard, 1000))
-	each("of which sent late, ms", quantiles(record.SentLate, 1000))
-	each("one-off query, ms", quantiles(record.OneOff, 1000))
+	t.head("p50 / p99 / p99.9 of what did not fail", "the whole run", "steady", "from the first fault on")
+	for _, name := range []string{record.Dashboard, record.Undeclared, record.Rush, record.SentLate, record.OneOff, record.Poke, record.Ruinous} {
+		each(name+", ms", quantiles(name, 1000))
+	}
+	each("dashboards that failed, other than as incomplete", share(record.Spoiled, record.Refreshes))
 	each("watermark age, s", quantiles(record.WatermarkAge, 1))
 	each("ack, ms", quantiles(record.Ack, 1000))
 	each("panels answered, of those not really cut off", func(spans ...record.Span) string {
@@ -127,8 +145,11 @@ func (r *Report) calm() (spans []record.Span) {
 	return append(spans, record.Span{From: from, To: r.whole.To})
 }
 
-// healthy is the time before the first fault.
-func (r *Report) healthy() record.Span { return r.calm()[0] }
+// healthy is the time before the first fault, or if the run begins with one, the first calm after that.
+func (r *Report) healthy() record.Span {
+	calm := r.calm()
+	return calm[max(0, slices.IndexFunc(calm, func(s record.Span) bool { return s.To > s.From }))]
+}
 
 // faults gives each the number of seconds, in ticks, that were bad from its start until a minute after its end.
 func (r *Report) faults(t table) {
@@ -162,17 +183,16 @@ func (r *Report) costs(t table) {
 		math.Ceil(s.shared(metric("vouch_rule_steps_skipped_total"), from, to)*r.Duration.Seconds()), s.rate(metric("vouch_rule_exact_evaluations_total"), from, to))
 	t.row("from complete to decided", "p50 at most %v s, p99 at most %v s", s.decisionQuantile(0.5, from, to), s.decisionQuantile(0.99, from, to))
 	t.row("servers' cores", "%.2f, and %.2f with all else on their machines", s.rate(cpu, from, to), s.rate(machineCPU, from, to))
-	if healthy := from.Add(time.Duration(r.healthy().To) * record.Tick); healthy.Before(to) {
-		t.row("the same, before the first fault", "%.2f, and %.2f", s.rate(cpu, from, healthy), s.rate(machineCPU, from, healthy))
-	}
+	began, ended := from.Add(time.Duration(r.healthy().From)*record.Tick), from.Add(time.Duration(r.healthy().To)*record.Tick)
+	t.row("the same, steady", "%.2f, and %.2f", s.rate(cpu, began, ended), s.rate(machineCPU, began, ended))
+	t.row("their resident memory, steady", "%s", s.peakText(resident, began, ended))
 	t.row("their peak resident memory", "%s", s.peakText(resident, from, to))
 	t.row("less mapped files", "%s", s.peakText(private, from, to))
 	t.row("their machines' network", "%.1f MiB/s in, %.1f out", s.rate(received, from, to)/mib, s.rate(sent, from, to)/mib)
 	t.row("their peak disk", "%s", s.peakText(disk, from, to))
 	t.row("its growth, logs included", "%.0f GiB a day, with %.1f MiB/s written", s.rate(disk, from, to)*86400/gib, s.rate(written, from, to)/mib)
-	memory := r.Histogram(record.HostMemory, r.whole)
-	t.row("a host, with its exporter", "%.2f%% of a core; %.1f MiB private at p50 and %.1f at p99; %.0f B/s up and %.0f down",
-		100*perSecond(record.HostCPU)/hosts, memory.Quantile(0.5)/mib, memory.Quantile(0.99)/mib, perSecond(record.BytesUp)/hosts, perSecond(record.BytesDown)/hosts)
+	t.row("a host, with its exporter", "%.2f%% of a core; %.1f MiB private; %.0f B/s up and %.0f down",
+		100*perSecond(record.HostCPU)/hosts, perSecond(record.HostMemory)/hosts/mib, perSecond(record.BytesUp)/hosts, perSecond(record.BytesDown)/hosts)
 }
 
 func (r *Report) correctness(t table) {

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"slices"
 	"strings"
 	"time"
 )
@@ -34,37 +35,72 @@ type Panel struct {
 	Instant bool
 }
 
+// Shapes are queries with a $ in place of their scope. A panel's may begin with "now: ", for an instant query.
+type Shapes struct {
+	Aggregates, OfAHost []string // panels that suit many hosts, and one
+	Alerts              []string
+}
+
+// How many Shapes of each kind a fleet needs: 400 in all.
+const AggregateShapes, HostShapes, AlertShapes = 12 * Panels, 3 * Panels, 100
+
+// A Pace is what a viewer has chosen to see, and how often.
+type Pace struct{ Range, Step, Refresh time.Duration }
+
+// Usual is the pace of all dashboards but an incident's.
+var Usual = Pace{Range, Refresh, Refresh}
+
 // A Dashboard is open on somebody's screen. Many may show the same scope.
 type Dashboard struct {
 	Scope
-	Panels []Panel
+	Pace
+	Panels     []Panel
+	Undeclared bool
+	// An incident's dashboard opens and closes so long after the incident begins. It stays open if Closes is 0.
+	Opens, Closes time.Duration
 }
 
-// Dashboards returns them all: 3,000 at scale 1, where some 200 show the largest service.
+func newDashboard(scope Scope, pace Pace, templates []string) Dashboard {
+	d := Dashboard{Scope: scope, Pace: pace}
+	for _, template := range templates {
+		template, instant := strings.CutPrefix(template, "now: ")
+		d.Panels = append(d.Panels, Panel{d.fill(template), instant})
+	}
+	return d
+}
+
+// Dashboards returns those of an ordinary day: 3,000 at scale 1, where some 200 show the largest service.
+// With Shapes, a scope has several layouts, and about one dashboard in 60 has this package's panels and is not declared.
 func (f *Fleet) Dashboards() (all []Dashboard) {
+	aggregates, ofAHost := slices.Collect(slices.Chunk(f.Shapes.Aggregates, Panels)), slices.Collect(slices.Chunk(f.Shapes.OfAHost, Panels))
 	for _, kind := range []struct {
 		label, prefix string
 		count         int
 		popularity    zipf
 		panels        [Panels]string
+		layouts       [][]string
 	}{
-		{"service", "service", 1200, newZipf(len(f.services), 1), servicePanels},
-		{"depot", "depot", 1350, newZipf(len(f.depots), 0.7), depotPanels},
-		{"region", "region", 120, newZipf(f.regions, 0.5), regionPanels},
-		{"instance", "host", 330, newZipf(f.Size, 0.6), hostPanels},
+		{"service", "service", 1200, newZipf(len(f.services), 1), servicePanels, part(aggregates, 0, 5)},
+		{"depot", "depot", 1350, newZipf(len(f.depots), 0.7), depotPanels, part(aggregates, 5, 11)},
+		{"region", "region", 120, newZipf(f.regions, 0.5), regionPanels, part(aggregates, 11, 12)},
+		{"instance", "host", 330, newZipf(f.Size, 0.6), hostPanels, ofAHost},
 	} {
-		for range f.scaled(kind.count, 3) {
+		for i := range f.scaled(kind.count, 3) {
 			rank := kind.popularity.pick(mix(mix(f.Seed, saltDashboard), uint64(len(all))))
-			d := Dashboard{Scope: Scope{kind.label, name(kind.prefix, rank)}}
-			for _, template := range kind.panels {
-				template, instant := strings.CutPrefix(template, "now: ")
-				d.Panels = append(d.Panels, Panel{d.fill(template), instant})
+			templates, undeclared := kind.panels[:], len(kind.layouts) > 1 && i%60 == 30
+			if len(kind.layouts) > 0 && !undeclared {
+				templates = kind.layouts[i%len(kind.layouts)]
 			}
+			d := newDashboard(Scope{kind.label, name(kind.prefix, rank)}, Usual, templates)
+			d.Undeclared = undeclared
 			all = append(all, d)
 		}
 	}
 	return all
 }
+
+// part is all[from:to], or nothing if all is empty.
+func part[T any](all []T, from, to int) []T { return all[min(from, len(all)):min(to, len(all))] }
 
 // Edited returns the dashboard after the rollout, which widens the windows of its first two panels.
 func (d Dashboard) Edited() Dashboard {

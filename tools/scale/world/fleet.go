@@ -27,6 +27,8 @@ const Interval = 6000
 type Fleet struct {
 	Seed  uint64
 	Scale float64
+	// Shapes, if there are any, take the place of this package's own panels and rules.
+	Shapes Shapes
 
 	Size             int // in hosts
 	depots, services zipf
@@ -133,6 +135,7 @@ const (
 	saltStall
 	saltRollout
 	saltDashboard
+	saltRush
 )
 
 // mix hashes two numbers into one, with SplitMix64's finalizer.

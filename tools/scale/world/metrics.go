@@ -1,6 +1,7 @@
 package world
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -8,6 +9,10 @@ import (
 
 // Metrics are the 224 series that every host exports. Its collector adds `up`, and four about the scrape.
 var Metrics = catalog()
+
+// Spare is how many counters app_N_total and gauges app_N there are. They have the same labels, so
+// that they can stand for the metrics of any query from a corpus.
+const Spare = 7
 
 // The lives of counters, in scrapes. Each ends in a reset, at a time of the host's own.
 const (
@@ -30,7 +35,13 @@ func catalog() []Metric {
 	podCPU, podMemory := machine(0.2, 4, 1000), level(3e8, 3, 0.05, 1)
 	podCPU.life, podMemory.life = podLife, podLife
 
+	var spare []Metric
+	for i := range Spare {
+		kinds := numbered("kind", "k", 4)
+		spare = slices.Concat(spare, family(fmt.Sprintf("app_%d_total", i), program(float64(1+3*i)), kinds), family(fmt.Sprintf("app_%d", i), level(float64(10+40*i), 4, 0.2, 10), kinds))
+	}
 	return slices.Concat(
+		spare,
 		family("node_cpu_seconds_total", machine(0.6, 0.5, 100), numbered("cpu", "", 4),
 			dim{"mode", []option{{"idle", 1}, {"user", 0.3}, {"system", 0.1}, {"iowait", 0.03}, {"softirq", 0.006}, {"nice", 0.002}}}),
 		family("node_memory_bytes", level(2e9, 3, 0.02, 1), named("use", "anonymous", "cache", "kernel", "free", "swapped")),
@@ -39,8 +50,8 @@ func catalog() []Metric {
 		family("node_disk_bytes_total", machine(2e5, 6, 1), numbered("device", "vd", 3), directions),
 		family("node_network_bytes_total", machine(5e5, 6, 1), numbered("device", "eth", 2), directions),
 		family("node_network_drops_total", machine(0.002, 12, 1), numbered("device", "eth", 2), directions),
-		family("node_kernel_events_total", machine(0.5, 16, 1), numbered("event", "e", 40)),
-		family("node_kernel_limit", level(1000, 16, 0, 1), numbered("limit", "l", 38)),
+		family("node_kernel_events_total", machine(0.5, 16, 1), numbered("event", "e", 16)),
+		family("node_kernel_limit", level(1000, 16, 0, 1), numbered("limit", "l", 6)),
 		family("release_info", Metric{kind: info}),
 		family("http_requests_total", program(8), named("handler", "/parcel", "/scan", "/route", "/eta", "/quote", "/label"),
 			dim{"code", []option{{"200", 1}, {"404", 0.03}, {"500", 0.005}, {"503", 0.003}}}),

@@ -25,13 +25,19 @@ func (f *Fleet) Rules() (all []Rule) {
 		count, scopes int
 		windows       []string
 		alerts        []alert
+		shapes        []string
 	}{
-		{"service", "service", 6000, len(f.services), []string{"1m", "5m", "30m"}, serviceAlerts},
-		{"depot", "depot", 13000, len(f.depots), []string{"1m", "5m"}, depotAlerts},
-		{"region", "region", 100, f.regions, []string{"1m", "5m", "30m"}, regionAlerts},
-		{"instance", "host", 900, f.scaled(300, 1), []string{"5m"}, hostAlerts},
+		{"service", "service", 6000, len(f.services), []string{"1m", "5m", "30m"}, serviceAlerts, part(f.Shapes.Alerts, 0, 38)},
+		{"depot", "depot", 13000, len(f.depots), []string{"1m", "5m"}, depotAlerts, part(f.Shapes.Alerts, 38, 71)},
+		{"region", "region", 100, f.regions, []string{"1m", "5m", "30m"}, regionAlerts, part(f.Shapes.Alerts, 71, 84)},
+		{"instance", "host", 900, f.scaled(300, 1), []string{"5m"}, hostAlerts, part(f.Shapes.Alerts, 84, AlertShapes)},
 	} {
 		for n := range f.scaled(kind.count, 4) {
+			if len(kind.shapes) > 0 {
+				scope := Scope{kind.label, name(kind.prefix, n/len(kind.shapes)%kind.scopes)}
+				all = append(all, Rule{scope, fmt.Sprintf("Alert%d", len(all)), scope.fill(kind.shapes[n%len(kind.shapes)])})
+				continue
+			}
 			// The digits of n choose, and what is left of it raises the threshold.
 			digit := func(base int) (d int) {
 				n, d = n/base, n%base

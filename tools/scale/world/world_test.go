@@ -28,7 +28,7 @@ func TestTheWholeFleetIsTheTarget(t *testing.T) {
 	var restarting, cut, stalled int
 	for _, h := range f.Hosts(All) {
 		now := time.Unix(1_800_000_000, 0)
-		for count, is := range map[*int]bool{&restarting: h.Restarts(), &cut: h.Depot == f.CutDepot(), &stalled: h.StalledUntil(now).After(now)} {
+		for count, is := range map[*int]bool{&restarting: h.Restarts(), &cut: h.Depot == f.CutDepot(), &stalled: h.StalledUntil(Schedule{}, now).After(now)} {
 			if is {
 				*count++
 			}
