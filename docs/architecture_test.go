@@ -59,7 +59,7 @@ func TestEveryPackageIsListedAndImportsPointDown(t *testing.T) {
 			switch to, _ := rowOf(rows, imported); {
 			case rows[to].rank < rows[from].rank:
 				t.Errorf("%s imports %s, which is above it in architecture.md", paths[0], imported)
-			case from == "tools/faults" && to != from:
+			case (from == "tools/faults" || from == "tools/oracle") && to != from && to != "tools/oracle":
 				t.Errorf("%s imports %s, but must judge Vouch from outside", paths[0], imported)
 			}
 		}

@@ -36,10 +36,10 @@ func TestASmallFleet(t *testing.T) {
 	runSmallFleet(t, harness.Up(t, "--nodes", "1", "--gateways", "0"), "0")
 }
 
-// TestASmallFleetThatPushes does the same through a gateway, with three one-off queries a second.
+// TestASmallFleetThatPushes does the same through a gateway, with TLS and three one-off queries a second.
 func TestASmallFleetThatPushes(t *testing.T) {
 	t.Parallel()
-	r := runSmallFleet(t, harness.Up(t, "--nodes", "1"), "10000")
+	r := runSmallFleet(t, harness.Up(t, "--nodes", "1", "--secure"), "10000")
 	isExact := func(a record.Answer) bool { return a.Certificate.Source == "exact" && strings.Contains(a.Expr, "ms]") }
 	if !r.Ledgers[0].Pushes || !slices.ContainsFunc(r.Answers, isExact) {
 		t.Error("nobody pushed, or no one-off answer was checked")
@@ -49,8 +49,12 @@ func TestASmallFleetThatPushes(t *testing.T) {
 // runSmallFleet has the hosts push if the cluster has gateways.
 func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Record {
 	dir, out := t.TempDir(), t.TempDir()
+	credentials := ""
+	if strings.HasPrefix(c.Query[0], "https") {
+		credentials = filepath.Join(c.Dir, "credentials")
+	}
 	start := func(command string, flags ...string) *harness.Program {
-		return harness.Start(t, slices.Concat([]string{os.Args[0], command, "-scale", "0.0003"}, flags)...)
+		return harness.Start(t, slices.Concat([]string{os.Args[0], command, "-scale", "0.0003", "-credentials", credentials}, flags)...)
 	}
 	finish := func(programs ...*harness.Program) {
 		for _, p := range programs {
@@ -105,6 +109,9 @@ func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Rec
 				t.Errorf("%s should fail for each of %d answers, but: %q", s.check, len(r.Answers), broken)
 			}
 		})
+	}
+	if credentials != "" { // This process has none.
+		return rep.Record
 	}
 	t.Run("a scrape is lost, and another was never sent", func(t *testing.T) {
 		r := read()

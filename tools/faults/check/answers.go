@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/tools/faults/record"
+	"vouch/tools/oracle"
 )
 
 // An answer is a successful query, decoded.
@@ -26,7 +27,7 @@ type answer struct {
 	watermark       int64
 	through         map[string]int64 // of the absent
 	feeders         []*history       // the producers that the query can match
-	got             result
+	got             oracle.Result
 }
 
 func (a *answer) String() string {
@@ -84,7 +85,7 @@ func (c *checker) decode(q record.Query, reply record.Reply) (*answer, error) {
 	first := c.answered[cmp.Or(q.Repeats, q.Question)]
 	a := &answer{
 		Query: q, Certificate: reply.Certificate, asked: first.Sent, returned: first.Done, expr: expr, grid: gridOf(q),
-		watermark: record.Millis(reply.Certificate.Watermark), through: map[string]int64{}, got: result{},
+		watermark: record.Millis(reply.Certificate.Watermark), through: map[string]int64{}, got: oracle.Result{},
 	}
 	a.grid.end = min(a.grid.end, a.watermark)
 	if !q.Params.Has("step") {
@@ -102,7 +103,7 @@ func (c *checker) decode(q record.Query, reply record.Reply) (*answer, error) {
 		}
 	}
 	for _, s := range reply.Data.Result {
-		points := a.got.at(labels.FromMap(s.Metric))
+		points := a.got.At(labels.FromMap(s.Metric))
 		for _, p := range s.Points() {
 			if _, twice := points[p.T]; twice {
 				return nil, fmt.Errorf("%v has two points at %d", s.Metric, p.T)
@@ -117,7 +118,7 @@ func (c *checker) decode(q record.Query, reply record.Reply) (*answer, error) {
 func (c *checker) values(a *answer) {
 	var first error
 	for hidden := range c.possibleCuts(a) {
-		want, err := c.oracle.eval(a.expr, a.grid, func(w *write) bool {
+		want, err := c.store.eval(a.expr, a.grid, func(w *write) bool {
 			through, absent := a.through[w.producer.ID]
 			return !hidden[w] && !(absent && w.t > through) && !(w.producer.Pushes && w.sent.After(a.returned))
 		})
@@ -229,17 +230,17 @@ func eachCut(queues [][]*write, hidden map[*write]bool, yield func(map[*write]bo
 const overdue = 10 * time.Second
 
 // compare allows no error in a sum, a sketch its declared bound, and the rest only the last few bits.
-func (a *answer) compare(want result) error {
+func (a *answer) compare(want oracle.Result) error {
 	tolerance := 1e-12
 	if a.Error.Kind != "none" {
 		tolerance += a.Error.Bound
-	} else if asSum(a.expr) != nil {
+	} else if oracle.Outermost(a.expr, parser.SUM) != nil {
 		tolerance = 0
 	}
 	for key, s := range want {
-		for t, v := range s.points {
-			got, found := a.got.point(key, t)
-			if !found && !a.withholds(s.labels, t) {
+		for t, v := range s.Points {
+			got, found := point(a.got, key, t)
+			if !found && !a.withholds(s.Labels, t) {
 				return fmt.Errorf("%s lacks %v at %d", key, v, t)
 			}
 			if found && got != v && !(math.IsNaN(got) && math.IsNaN(v)) && !(math.Abs(got-v) <= tolerance*math.Abs(v)) {
@@ -248,8 +249,8 @@ func (a *answer) compare(want result) error {
 		}
 	}
 	for key, s := range a.got {
-		for t, v := range s.points {
-			if _, found := want.point(key, t); !found {
+		for t, v := range s.Points {
+			if _, found := point(want, key, t); !found {
 				return fmt.Errorf("%s has %v at %d, where there is nothing", key, v, t)
 			}
 		}
@@ -257,9 +258,9 @@ func (a *answer) compare(want result) error {
 	return nil
 }
 
-func (r result) point(key string, t int64) (v float64, found bool) {
+func point(r oracle.Result, key string, t int64) (v float64, found bool) {
 	if s := r[key]; s != nil {
-		v, found = s.points[t]
+		v, found = s.Points[t]
 	}
 	return v, found
 }

@@ -11,6 +11,7 @@ import (
 
 	"vouch/tools/faults/record"
 	"vouch/tools/faults/workload"
+	"vouch/tools/oracle"
 )
 
 // A bulkWrite is a scrape of a producer of the bulk fleet, or a late sample. That fleet is too large for the
@@ -119,7 +120,7 @@ func (c *checker) bulk() {
 // before it. It may have the first few of those that were in flight.
 func (f *bulkFleet) explains(a *answer) error {
 	call := a.expr.(*parser.AggregateExpr).Expr.(*parser.Call)
-	want := &totals{a.grid, call.Func.Name, call.Args[0].(*parser.MatrixSelector).Range.Milliseconds(), result{}}
+	want := &totals{a.grid, call.Func.Name, call.Args[0].(*parser.MatrixSelector).Range.Milliseconds(), oracle.Result{}}
 	scrapes, err := f.vouchedFor(a, a.grid.start-want.window)
 	if err != nil || folds[want.function] == nil {
 		return err
@@ -131,13 +132,13 @@ func (f *bulkFleet) explains(a *answer) error {
 	for _, w := range append(scrapes, f.late[:sure]...) {
 		want.add(w)
 	}
-	err = a.compare(want.result)
+	err = a.compare(want.Result)
 	for _, w := range f.late[sure:] {
 		if err == nil || w.sent.After(a.returned) {
 			break
 		}
 		want.add(w)
-		if a.compare(want.result) == nil {
+		if a.compare(want.Result) == nil {
 			return nil
 		}
 	}
@@ -169,11 +170,11 @@ type totals struct {
 	grid
 	function string
 	window   int64
-	result
+	oracle.Result
 }
 
 func (s *totals) add(w *bulkWrite) {
-	points, fold, v := s.at(w.depot), folds[s.function], w.over[s.function]
+	points, fold, v := s.At(w.depot), folds[s.function], w.over[s.function]
 	first := s.start + max(0, w.t-s.start+s.step-1)/s.step*s.step
 	for t := first; t <= s.end && t < w.t+s.window; t += s.step {
 		if had, ok := points[t]; ok {

@@ -67,14 +67,14 @@ type checker struct {
 	producers  map[string]*history
 	late       []*write               // in the order they were sent, which was one at a time
 	answered   map[int64]record.Query // by question
-	oracle     *oracle
+	store      store
 }
 
 // Run checks a record.
 func Run(r *record.Record) Report {
 	c := &checker{
 		Record: r, Report: Report{Broken: map[Check][]string{}},
-		producers: map[string]*history{}, answered: map[int64]record.Query{}, oracle: newOracle(),
+		producers: map[string]*history{}, answered: map[int64]record.Query{}, store: store{},
 	}
 	slices.SortStableFunc(r.Queries, func(a, b record.Query) int { return a.Sent.Compare(b.Sent) })
 	slices.SortStableFunc(r.Pushes, func(a, b record.Push) int { return a.Sent.Compare(b.Sent) })

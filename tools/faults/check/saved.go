@@ -89,9 +89,9 @@ func (c *checker) dumps() (ok bool) {
 			ok = true
 			for _, p := range c.Header.Fleet {
 				c.scrapes(c.producers[p.ID], reply.Data.Result)
-				c.oracle.add(c.producers[p.ID].writes)
+				c.store.add(c.producers[p.ID].writes)
 			}
-			c.oracle.add(c.late)
+			c.store.add(c.late)
 			c.figure("sent: %d scrapes, %d pushes, %d late samples", len(c.Scrapes), len(c.Pushes), len(c.late))
 		}
 		c.compareDump(q, reply.Data.Result, func(w *write) bool {
@@ -235,7 +235,7 @@ func (c *checker) compareDump(q record.Query, dump []record.Series, due func(*wr
 			got[sample{series, point.T}] = point.V
 		}
 	}
-	for series, stored := range c.oracle.series {
+	for series, stored := range c.store {
 		for _, s := range stored.samples {
 			v, found := got[sample{series, s.t}]
 			delete(got, sample{series, s.t})

@@ -35,11 +35,11 @@ func (c *checker) withheld(a *answer) {
 		}
 	}
 	for key, s := range a.got {
-		for t := range s.points {
+		for t := range s.Points {
 			surelyLacks := func(p *history) bool {
 				return a.through[p.ID] < t-workload.Interval || slices.ContainsFunc(p.gaps, func(h hole) bool { return h.plainlyHas(t) })
 			}
-			if a.underCovered(s.labels, surelyLacks) || a.withholds(s.labels, t) {
+			if a.underCovered(s.Labels, surelyLacks) || a.withholds(s.Labels, t) {
 				c.broke(Withheld, a.Sent, "%s: %s is shown at %d, though %v are absent", a, key, t, a.through)
 				return
 			}

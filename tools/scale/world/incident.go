@@ -51,7 +51,8 @@ func (f *Fleet) Rush() (all []Dashboard) {
 		for i := range f.scaled(kind.count, 1) {
 			scope := Scope{kind.label, name(kind.prefix, kind.popularity.pick(mix(mix(f.Seed, saltRush), uint64(len(all)))))}
 			d := newDashboard(scope, kind.Pace, bridgePanels)
-			if like := byLabel[kind.label][i%len(byLabel[kind.label])]; kind.Pace != Bridge {
+			if kind.Pace != Bridge {
+				like := byLabel[kind.label][i%len(byLabel[kind.label])]
 				d.Panels = nil
 				for _, p := range like.Panels {
 					d.Panels = append(d.Panels, Panel{strings.ReplaceAll(p.Expr, like.fill("$"), scope.fill("$")), p.Instant})

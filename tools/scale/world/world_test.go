@@ -2,6 +2,7 @@ package world
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 )
@@ -36,6 +37,30 @@ func TestTheWholeFleetIsTheTarget(t *testing.T) {
 	}
 	if len(Metrics)+1 != 225 || restarting != 1000 || cut < 70 || cut > 130 || stalled < 50 || stalled > 200 {
 		t.Errorf("%d series a host; %d hosts restart, %d are cut off and %d are stalled", len(Metrics)+1, restarting, cut, stalled)
+	}
+}
+
+func TestAnIncidentSilencesARegionAndOpensARush(t *testing.T) {
+	f, s := NewFleet(1, 1), Schedule{Start: time.Unix(1_800_000_000, 0), Duration: time.Hour, Incident: time.Minute}
+	silenced := func(after time.Duration) (n int) {
+		for _, h := range f.Hosts(All) {
+			if f.Silenced(h, s, s.Start.Add(after), 0) {
+				n++
+			}
+		}
+		return n
+	}
+	if before, dark, limping, after := silenced(0), silenced(2*time.Minute), silenced(200*time.Second), silenced(5*time.Minute); before > 200 || dark < 5500 || limping < 500 || limping > 1500 || after > 200 {
+		t.Errorf("%d, %d, %d and %d hosts are silent", before, dark, limping, after)
+	}
+	rush := f.Rush()
+	for _, d := range rush {
+		if last := d.Panels[len(d.Panels)-2].Expr; !strings.Contains(last, d.fill("$")) {
+			t.Fatalf("%s is not about %v", last, d.Scope)
+		}
+	}
+	if len(rush) != 2000 {
+		t.Errorf("the rush has %d dashboards", len(rush))
 	}
 }
 
