@@ -222,15 +222,15 @@ func (l *load) narrate(ctx context.Context) {
 		l.mu.Lock()
 		r, now := l.record, l.record.TickOf(time.Now())
 		last := record.Span{From: now - ticks, To: now}
-		line := fmt.Sprintf("%4.0f s:", time.Since(l.Start).Seconds())
+		line := fmt.Appendf(nil, "%4.0f s:", time.Since(l.Start).Seconds())
 		for _, name := range []string{record.Dashboard, record.Rush, record.OneOff} {
 			if latency, failed := r.Histogram(name, last).Finite(); !math.IsNaN(failed) {
-				line += fmt.Sprintf(" %s %.0f/%.0f ms, %.1f%% failed;", name, 1000*latency.Quantile(0.5), 1000*latency.Quantile(0.99), 100*failed)
+				line = fmt.Appendf(line, " %s %.0f/%.0f ms, %.1f%% failed;", name, 1000*latency.Quantile(0.5), 1000*latency.Quantile(0.99), 100*failed)
 			}
 		}
-		line += fmt.Sprintf(" %.0f of %.0f answered, %.0f from summaries; %.1f%% repaired; failed %v\n", r.Sum(record.Answered, last), r.Sum(record.Asked, last),
+		line = fmt.Appendf(line, " %.0f of %.0f answered, %.0f from summaries; %.1f%% repaired; failed %v\n", r.Sum(record.Answered, last), r.Sum(record.Asked, last),
 			r.Sum(record.Summarized, last), 100*r.Sum(record.Repaired, last)/r.Sum(record.Required, last), r.Failures(last))
 		l.mu.Unlock()
-		io.WriteString(l.Progress, line)
+		l.Progress.Write(line)
 	}
 }
