@@ -281,6 +281,8 @@ func TestRefusedSamplesAreNamedAndEndedSeriesMakeRoom(t *testing.T) {
 	s.want(`sum(extra) or vector(0)`, 90, "incomplete; a limited")
 	s.want(`busy`, 90, "1; a limited")
 	s.want(`idle`, 90, "1")
+	a.series = fits + "busy{instance='a',pod='p'} stale\nbusy{instance='a',pod='q'} stale\nextra{instance='a'} stale"
+	s.until(95)
 	a.series = fits
 	s.until(120)
 	s.want(`sum(busy)`, 60, "1")

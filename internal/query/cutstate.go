@@ -196,7 +196,9 @@ func (a *attempt) narrow() {
 	}
 	if a.grid.Len() > 0 && a.completeness.Partial() {
 		if rule := a.coverageRule(); rule != nil {
-			a.completeness.Narrow(rule.Windows(a.grid))
+			windows, first := rule.Windows(a.grid)
+			windows.From -= max(0, a.req.Lookback-engine.Lookback).Milliseconds() // It sees samples that the usual one would have lost.
+			a.completeness.Narrow(windows, first)
 		}
 	}
 	a.narrowed, a.evidence.Missing = true, a.completeness.Count()

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"slices"
 	"testing"
 
 	"vouch/internal/query/querytest"
@@ -157,6 +158,29 @@ func TestAScrapeOutOfTurnIsNoNewInterval(t *testing.T) {
 	f("all gaps are multiples of the short one", &sender{scrapes: true, stream: 1}, 30, 60, 200, 210, 240, 270)
 	f("frozen twice", &sender{scrapes: true, stream: 1}, 30, 60, 130, 203, 210, 240, 270)
 	f("pushed", &sender{}, 30, 60, 203, 210, 240, 270)
+}
+
+func TestAPushOutOfTurnIsNoNewInterval(t *testing.T) {
+	f := func(name, want string, end int, times ...int) {
+		t.Run(name, func(t *testing.T) {
+			s, by := newScene(t), &sender{series: `x{instance="a"} 1`, every: 60, stream: 1}
+			s.senders["a"] = by
+			s.until(180)
+			delete(s.senders, "a")
+			for now := 181; now < end; now++ {
+				if s.until(now); slices.Contains(times, now) {
+					s.send(by, now, by.series)
+				}
+				s.want(`sum(last_over_time(x[5m]))`, now, "1")
+			}
+			s.until(end + 1)
+			s.want(`sum(x)`, end+1, want)
+		})
+	}
+	f("back on schedule", "incomplete; a absent", 370, 187, 240, 300)
+	f("on a new schedule", "incomplete; a absent", 377, 187, 247, 307)
+	f("at every turn", "incomplete; a absent", 370, 200, 240, 260, 300)
+	f("two short gaps are a new interval", "incomplete; a absent", 235, 195, 210)
 }
 
 func TestTwoScrapesAtOnceAfterAFreezeAreNoInterval(t *testing.T) {

@@ -117,11 +117,11 @@ func TestNoStepIsCleanBetweenTwoRefusalsOfAJobThatWasNeverTaken(t *testing.T) {
 	s.senders["slow"] = &sender{series: `x{instance="a",job="slow"} 1`, every: 20}
 	s.until(240)
 	delete(s.senders, "slow")
-	s.until(300)
-	for _, at := range []int{55, 235} {
+	s.until(600)
+	for _, at := range []int{55, 235, 535} {
 		s.want(`sum(x)`, at, `incomplete; a limited {job="slow"}`)
 	}
-	s.want(`sum(x)`, 275, "1")
+	s.want(`sum(x)`, 545, "1")
 }
 
 func TestAnAbsentProducersSeriesAreCompleteEachAsFarAsItCame(t *testing.T) {

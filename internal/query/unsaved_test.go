@@ -2,8 +2,11 @@ package query_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
@@ -37,20 +40,114 @@ func TestRefusedSuccessorsCountAgainstTheGroupsOfTheSeriesThatEnded(t *testing.T
 	}
 }
 
-func TestASlowRefusedSeriesIsNamedBetweenItsSamples(t *testing.T) {
+// Nothing is known of a refused series' interval, so its sample is missing for as long as a selector would have seen it.
+func TestARefusedSampleIsNamedForTheLookback(t *testing.T) {
+	crowd := func(n int, format string) (series string) {
+		for i := range n {
+			series += "\n" + fmt.Sprintf(format, i) + " 1"
+		}
+		return series
+	}
+	for name, quick := range map[string]string{
+		"alone": "", "a quicker namesake": crowd(1, "x{instance='a',n='%d'}"), "many metrics": crowd(1100, "m%d{instance='a'}"),
+		"more series than are remembered": crowd(8200, "x{instance='a',n='%d'}"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, slow := newScene(t), &sender{series: "x{instance='a',slow='1'} 1", every: 3600, stream: 1}
+			s.Limits.MaxSeries = 1
+			s.senders["a"] = &sender{series: "up{instance='a'} 1", every: 5}
+			s.until(20)
+			s.send(&sender{}, 20, "up{instance='a'} 1"+quick)
+			s.send(slow, 20, slow.series)
+			s.Restart()
+			s.until(25)
+			s.send(&sender{}, 25, "up{instance='a'} 1"+strings.ReplaceAll(quick, "} 1", "} stale"))
+			s.until(400)
+			named := map[bool]string{true: `a limited {__name__="x", slow="1"}`, false: "a limited"}[quick == ""]
+			if strings.Contains(quick, "x{") {
+				named = `a limited {__name__="x"}`
+			}
+			s.want(`sum(x) or vector(0)`, 15, "0")
+			for _, at := range []int{20, 100, 315} {
+				s.want(`sum(x) or vector(0)`, at, "incomplete; "+named)
+			}
+			s.want(`sum(x) or vector(0)`, 325, "0")
+			s.want(`sum(last_over_time(x[1h])) or vector(0)`, 400, "0; "+named)
+			s.want(`sum(x) or vector(0)`, 400, "0; "+named, func(r *query.Request) { r.Lookback = time.Hour })
+		})
+	}
+}
+
+func TestOnlyItsOwnNextSampleEndsARefusedSeriesSooner(t *testing.T) {
 	s := newScene(t)
 	s.Limits.MaxSeries = 1
-	s.senders["a"] = &sender{series: "up{instance='a'} 1\nfast{instance='a'} 1", every: 5}
-	s.senders["slow"] = &sender{series: "slow{instance='a'} 1", every: 180}
-	s.until(200)
-	s.senders["a"].series = "up{instance='a'} 1"
-	s.until(530)
-	for _, at := range []int{300, 355, 480, 530} {
-		s.want(`sum(slow) or vector(0)`, at, "incomplete; a limited")
+	s.senders["a"] = &sender{series: "up{instance='a'} 1", every: 5}
+	s.until(20)
+	s.send(&sender{}, 20, "x{instance='a',n='1'} 1\nx{instance='a',n='2'} 1")
+	s.until(30)
+	s.send(&sender{}, 30, "x{instance='a',n='1'} stale")
+	s.Limits.MaxSeries = 2
+	s.senders["taken"] = &sender{series: "x{instance='a',n='2'} 1", every: 50}
+	s.Restart()
+	s.until(110)
+	s.want(`sum(x) or vector(0)`, 45, `incomplete; a limited {__name__="x"}`)
+	s.want(`sum(x)`, 50, "1")
+	s.want(`sum(x{n="3"}) or vector(0)`, 45, "0")
+}
+
+// The host has no series like the refused ones, and so only their own labels can tell their groups.
+func TestRefusedSeriesCountAgainstTheirGroupsThroughAnOutage(t *testing.T) {
+	const up, refused = "up{instance='a'} 1\n", "x{instance='a',container='c'} 1\nx{instance='a',container='d'} 1"
+	for name, during := range map[string]string{"silent": "", "failing": "up{instance='a'} 0"} {
+		t.Run(name, func(t *testing.T) {
+			s, named := newScene(t), map[string]string{"silent": `7; a limited {__name__="x"}`, "failing": "7; a failing"}[name]
+			s.senders["b"] = &sender{series: "x{instance='b',container='c'} 1\nx{instance='b',container='e'} 7", every: 5}
+			s.senders["a"] = &sender{series: up + "y{instance='a'} 1", every: 5}
+			s.until(20)
+			s.Limits.MaxSeries, s.senders["a"].series = 2, up+"y{instance='a'} 1\n"+refused
+			s.until(60)
+			s.want(`sum by (container) (x)`, 60, `7; a limited {__name__="x"}`)
+			s.senders["a"].series = during
+			if during != "" {
+				s.send(&sender{}, 65, during+"\ny{instance='a'} stale\n"+strings.ReplaceAll(refused, "} 1", "} stale"))
+			}
+			s.until(800)
+			s.want(`sum by (container) (x)`, 700, named)
+			s.senders["a"].series = up + "y{instance='a'} 1"
+			s.until(850)
+			s.Restart()
+			s.want(`sum by (container) (x)`, 700, named)
+			s.want(`sum by (container) (x)`, 850, "2 series")
+		})
 	}
-	delete(s.senders, "slow")
-	s.until(700)
-	s.want(`sum(slow) or vector(0)`, 700, "0")
+}
+
+func TestAGroupingLabelWithTooManyRefusedValuesWithholdsAllThatFits(t *testing.T) {
+	s, a := newScene(t), &sender{series: "up{instance='a'} 1", every: 5}
+	s.senders["a"], s.senders["b"] = a, &sender{series: "x{instance='b',job='j',user='u'} 1\nx{instance='b',job='k',user='u'} 7", every: 5}
+	s.until(20)
+	s.Limits.MaxSeries = 1
+	for i := range 500 {
+		a.series += fmt.Sprintf("\nx{instance='a',job='j',user='%d'} 1", i)
+	}
+	s.until(30)
+	s.want(`sum by (job, user) (x)`, 30, `7; a limited {__name__="x", job="j"}`)
+}
+
+func TestAProducerOfWhichNothingWasTaken(t *testing.T) {
+	s, by := newScene(t), &sender{}
+	s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 5}
+	s.until(10)
+	s.send(by, -2*86400, "x{instance='old'} 1") // It is not missed now.
+	s.Limits.MaxLabelBytes = 1
+	s.until(20)
+	s.send(by, 20, "x{instance='a'} 1")
+	s.until(600)
+	s.want(`sum(x)`, 500, `incomplete; a limited {__name__="x", instance="a"}`)
+	s.send(by, 600, "x{instance='a'} stale")
+	s.until(620)
+	s.want(`sum(x)`, 500, `incomplete; a limited {__name__="x", instance="a"}`)
+	s.want(`sum(x)`, 620, "1")
 }
 
 func TestHistoryBeneathALiveSeriesHasItsHolesNamed(t *testing.T) {

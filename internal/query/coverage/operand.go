@@ -159,34 +159,73 @@ func (o *operand) vague() bool {
 	return slices.ContainsFunc(o.sources, func(s source) bool { return s.vague })
 }
 
-// each visits the series of a part that a source selects.
-func (o *operand) each(s *source, p part, visit func(labels.Labels)) {
+// each visits the groups that a source's series in a part feed. visit must not keep them.
+func (o *operand) each(s *source, p part, visit func(Pattern)) {
+	scratch := make(Pattern, 0, 8)
+	series := func(l labels.Labels) { visit(s.groupOf(l, scratch)) }
 	// A series that has ended is final, unless it is still in a range and joined to one that has not.
 	if p.ended || p.absence == nil && o.vague() {
-		s.selector.All(p.catalog, visit)
+		s.selector.All(p.catalog, series)
 		return
 	}
-	s.selector.Missing(p.catalog, p.absence, visit)
-	// Series that a limit refused are known only by what they have in common. If that does not settle
-	// their group, they are taken to feed the same ones as the producer's series that are like them.
-	common, refused := s.selector.Refused(p.absence)
-	if !refused || !o.merges {
+	s.selector.Missing(p.catalog, p.absence, series)
+	// With no aggregation, a refused series has no result to leave out, and must not take its namesakes' along.
+	if !s.selector.SelectsRefused(p.absence) || !o.merges && s.selector.Selects(p.catalog, nil) {
 		return
 	}
-	if s.by != nil && !slices.ContainsFunc(s.by, func(by labels.Label) bool { return by.Value != "" && !common.Has(by.Name) }) {
-		visit(common)
-		return
-	}
-	like, found := patternOf(common), false
-	s.selector.Active(p.catalog, func(l labels.Labels) {
-		if !like.contradicts(l) {
-			visit(l)
-			found = true
+	groups, exact := s.refusedGroups(p.absence)
+	for _, group := range groups {
+		found := false
+		if !exact { // They are taken to feed what their producer's other series do. Failing that, all that fits is withheld.
+			s.selector.All(p.catalog, func(l labels.Labels) {
+				if own := s.groupOf(l, scratch); group.within(own) {
+					visit(own)
+					found = true
+				}
+			})
 		}
-	})
-	if !found { // They may be a new pod's, whose forerunner has ended.
-		s.selector.All(p.catalog, visit)
+		if !found {
+			visit(group)
+		}
 	}
+}
+
+// refusedGroups returns the groups of the series that a limit refused: one for each combination of the values of the
+// labels that bear on them. Unless they are exact, they leave out a label that had too many values.
+func (s *source) refusedGroups(a *roster.Absence) (groups []Pattern, exact bool) {
+	const most = 256
+	values, more := s.selector.Refused(a)
+	for _, by := range s.by {
+		if _, known := values[by.Name]; more && !known {
+			values[by.Name] = nil
+		}
+	}
+	var unknown []string
+	all, sets := Pattern{}, []labels.Labels{labels.EmptyLabels()}
+	for name := range values {
+		if !schema.IsMetadataLabel(name) {
+			all = all.with(name, "any")
+		}
+	}
+	for _, l := range all {
+		switch of := values[l.Name]; {
+		case len(of) != 1 && s.group(all).compare(s.group(drop(l.Name)(all))) == 0:
+		case of == nil || len(sets)*len(of) > most:
+			unknown = append(unknown, l.Name)
+		default:
+			var longer []labels.Labels
+			for _, set := range sets {
+				for _, value := range of {
+					longer = append(longer, labels.NewBuilder(set).Set(l.Name, value).Labels())
+				}
+			}
+			sets = longer
+		}
+	}
+	for _, set := range sets {
+		groups = append(groups, drop(unknown...)(s.groupOf(set, nil)))
+	}
+	return groups, unknown == nil && (!more || s.by != nil)
 }
 
 // sign appends the values that decide which groups a part feeds, which is far cheaper than making those. It
@@ -214,10 +253,10 @@ func (o *operand) sign(dst []byte, of part) (_ []byte, ok bool) {
 
 // feeds returns the groups that a part of a producer feeds.
 func (o *operand) feeds(of part) (groups []uint64, patterns []Pattern) {
-	bySource, seen, scratch := make([][]Pattern, len(o.sources)), map[uint64]bool{}, make(Pattern, 0, 8)
+	bySource, seen := make([][]Pattern, len(o.sources)), map[uint64]bool{}
 	for i, s := range o.sources {
-		o.each(&s, of, func(l labels.Labels) {
-			if p := s.groupOf(l, scratch); !seen[p.hash()] {
+		o.each(&s, of, func(p Pattern) {
+			if !seen[p.hash()] {
 				seen[p.hash()], bySource[i] = true, append(bySource[i], slices.Clone(p))
 			}
 		})

@@ -154,8 +154,7 @@ func (a *assessor) meet(u *use, shard int, p *roster.Absentee, doubtful bool) bo
 
 // selects reports whether it selects any of the series that an absence is about, or any at all if that is nil.
 func (u *use) selects(c *roster.Catalog, of *roster.Absence) bool {
-	_, refused := u.selector.Refused(of)
-	return refused || u.selector.Selects(c, of)
+	return u.selector.SelectsRefused(of) || u.selector.Selects(c, of)
 }
 
 func (a *assessor) missing() (ids []string) {

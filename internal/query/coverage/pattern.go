@@ -2,11 +2,11 @@ package coverage
 
 import (
 	"cmp"
+	"hash/maphash"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
@@ -34,13 +34,16 @@ func (p Pattern) compare(o Pattern) int {
 	})
 }
 
+// seed is secret, so that no sender can give its own group the hash of another's.
+var seed = maphash.MakeSeed()
+
 func (p Pattern) hash() uint64 {
 	var buffer [256]byte
 	b := buffer[:0]
 	for _, l := range p {
 		b = append(append(append(append(b, l.Name...), 0xff), l.Value...), 0xff)
 	}
-	return xxhash.Sum64(b)
+	return maphash.Bytes(seed, b)
 }
 
 func (p Pattern) find(name string) (int, bool) {

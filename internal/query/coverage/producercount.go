@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster"
@@ -30,8 +29,7 @@ type producerCount struct {
 	byHash  map[uint64]*group
 	classes map[uint64]*class
 	signed  map[uint64]*class // by the hash of what sign gives
-	seed    maphash.Seed
-	known   map[part]*class // of the absentees' parts, since hosts that flap come again
+	known   map[part]*class   // of the absentees' parts, since hosts that flap come again
 }
 
 // entered is the producer list that a producer count has of one shard. Members are counted only until no group needs more, and
@@ -71,7 +69,7 @@ func (t *producerCount) follow(r *roster.Completeness, start int64) {
 	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
 		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &roster.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
 		t.byHash, t.classes, t.known = map[uint64]*group{}, map[uint64]*class{}, map[part]*class{}
-		t.signed, t.seed = map[uint64]*class{}, maphash.MakeSeed()
+		t.signed = map[uint64]*class{}
 	}
 	earlier := start < t.horizon
 	if earlier {
@@ -167,7 +165,7 @@ func (t *producerCount) find(p part) *class {
 	if !ok {
 		return t.classify(p)
 	}
-	hash := maphash.Bytes(t.seed, signature)
+	hash := maphash.Bytes(seed, signature)
 	if t.signed[hash] == nil {
 		t.signed[hash] = t.classify(p)
 	}
@@ -208,10 +206,10 @@ func (t *producerCount) classOf(groups ...*group) *class {
 	for _, g := range groups {
 		text = binary.LittleEndian.AppendUint64(text, g.hash)
 	}
-	c := t.classes[xxhash.Sum64(text)]
+	c := t.classes[maphash.Bytes(seed, text)]
 	if c == nil {
 		c = &class{groups: slices.Clone(groups)}
-		t.classes[xxhash.Sum64(text)] = c
+		t.classes[maphash.Bytes(seed, text)] = c
 		for _, g := range groups {
 			g.classes = append(g.classes, c)
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
@@ -17,7 +16,6 @@ const (
 	// maxAbsences bounds a producer's closed absences, and maxNoted those that are open, or that one
 	// batch adds. Beyond them the most alike are merged, which names more and never less.
 	maxAbsences, maxNoted = 128, 32
-	maxUnlistedMetrics    = 1024
 )
 
 // A Cause says why samples are missing. Of several, a certificate gives the first in this order.
@@ -35,12 +33,12 @@ const (
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.
 type Absence struct {
 	absenceSpan
+	// Least is for Limited: the time up to which it lasts, however soon the next samples of its series come.
+	Least    int64
 	series   seriesSet
-	unlisted *unlistedSeries // of further series, which the catalog has forgotten or never took
+	unlisted *unlistedSeries
 
-	// These are worked out when first asked for.
-	common  atomic.Pointer[labels.Labels]
-	endless atomic.Pointer[Absence] // see Catalog.refusedAt
+	common atomic.Pointer[labels.Labels] // worked out when first asked for
 }
 
 // An absenceSpan is all of an absence but its series.
@@ -83,11 +81,11 @@ func (e absenceSpan) distance(o absenceSpan, clock int64) float64 {
 }
 
 func (a *Absence) merge(o *Absence) *Absence {
-	return &Absence{absenceSpan: a.hull(o.absenceSpan), series: a.series.union(o.series), unlisted: a.unlisted.union(o.unlisted)}
+	return &Absence{absenceSpan: a.hull(o.absenceSpan), Least: max(a.Least, o.Least), series: a.series.union(o.series), unlisted: a.unlisted.union(o.unlisted)}
 }
 
 func (a *Absence) equal(o *Absence) bool {
-	return a == o || a.absenceSpan == o.absenceSpan && slices.Equal(a.series, o.series) && a.unlisted.equal(o.unlisted)
+	return a == o || a.absenceSpan == o.absenceSpan && a.Least == o.Least && slices.Equal(a.series, o.series) && a.unlisted.equal(o.unlisted)
 }
 
 // absenceBuilder gathers series into absences that nobody else has seen yet.
@@ -161,15 +159,17 @@ func (r *Roster) record(p *Producer) {
 	}
 	all := slices.Clone(p.absences) // Readers hold the old list.
 	for _, a := range r.noted {
-		i := slices.IndexFunc(all, func(o *Absence) bool {
-			return o.absenceSpan == a.absenceSpan || o.Cause == Limited && a.Cause == Limited && o.overlaps(a.Span)
+		all = slices.DeleteFunc(all, func(o *Absence) bool {
+			alike := o.absenceSpan == a.absenceSpan || o.joins(a.absenceSpan)
+			if alike {
+				a = o.merge(a)
+			}
+			return alike
 		})
-		if i >= 0 {
-			all[i] = all[i].merge(a)
-		} else {
-			all = append(all, a)
-		}
+		all = append(all, a)
 	}
+	p.shorten(all)
+	all = slices.DeleteFunc(all, func(a *Absence) bool { return len(a.series) == 0 && a.unlisted == nil })
 	for len(all) > maxAbsences {
 		i, j := mostAlike(all, r.clock)
 		all[i] = all[i].merge(all[j])
@@ -271,7 +271,7 @@ func (n *absenceBuilder) addRest(e absenceSpan, samples []Sample) (touched bool)
 		}
 		keep(s.T - 1)
 		e.From, touched = max(e.From, shortOf(s.T, e.interval)), true
-		if s.isMarker() && e.Cause == Overdue {
+		if s.final || s.isMarker() && e.Cause == Overdue {
 			e.From = e.To
 		}
 	}
@@ -317,48 +317,6 @@ func (s seriesSet) all(yield func(int32) bool) {
 			}
 		}
 	}
-}
-
-// An unlistedSeries stands for series that are not listed one by one. Any selector that it does not rule out may match them.
-type unlistedSeries struct {
-	common  labels.Labels
-	metrics []uint32 // hashes of their names, in order; nil if there are too many
-}
-
-// include widens an unlistedSeries that nobody else has seen yet. It may be nil.
-func (o *unlistedSeries) include(l labels.Labels) *unlistedSeries {
-	metric := metricHash(l.Get(model.MetricNameLabel))
-	if o == nil { // A series may have been refused for the very size of a label.
-		b := labels.NewBuilder(l)
-		l.Range(func(one labels.Label) {
-			if len(one.Name)+len(one.Value) > 256 {
-				b.Del(one.Name)
-			}
-		})
-		return &unlistedSeries{b.Labels(), []uint32{metric}}
-	}
-	o.common = intersect(o.common, l)
-	if i, known := slices.BinarySearch(o.metrics, metric); len(o.metrics) == maxUnlistedMetrics && !known {
-		o.metrics = nil
-	} else if o.metrics != nil && !known {
-		o.metrics = slices.Insert(o.metrics, i, metric)
-	}
-	return o
-}
-
-func (o *unlistedSeries) union(other *unlistedSeries) *unlistedSeries {
-	if o == nil || other == nil {
-		return cmp.Or(o, other)
-	}
-	metrics := slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.metrics, other.metrics))))
-	if o.metrics == nil || other.metrics == nil || len(metrics) > maxUnlistedMetrics {
-		metrics = nil
-	}
-	return &unlistedSeries{intersect(o.common, other.common), metrics}
-}
-
-func (o *unlistedSeries) equal(other *unlistedSeries) bool {
-	return o == other || o != nil && other != nil && labels.Equal(o.common, other.common) && slices.Equal(o.metrics, other.metrics)
 }
 
 // intersect returns the labels that two sets agree on.

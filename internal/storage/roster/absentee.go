@@ -80,7 +80,6 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal
 	} else if !p.waited {
 		a.State, a.Gone = Absent, p.Through+down
-		a.Missing = append(a.Missing, c.refusedAt(p.Through)...)
 		from := max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
 		if p.untimed {
 			from = p.Through + c.times.firstWait()
@@ -88,19 +87,6 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
 	}
 	return a.shared()
-}
-
-// refusedAt is for a producer that fell silent at a time. The series that were being refused then are missing
-// with the others, though they are not in its catalog and no refusal shows it any more.
-func (c *Catalog) refusedAt(silent int64) (missing []Missing) {
-	for _, a := range c.absences {
-		if a.Cause == Limited && a.unlisted != nil && a.To > silent {
-			a.endless.CompareAndSwap(nil, &Absence{absenceSpan: absenceSpan{Cause: Limited, Span: batch.Span{From: a.From, To: batch.Forever}}, unlisted: a.unlisted})
-			since := a.endless.Load()
-			missing = append(missing, Missing{since.counted(c.times.Down.Milliseconds()), since})
-		}
-	}
-	return missing
 }
 
 // shared returns a copy that is fit to be shared, with all that follows from Missing worked out.

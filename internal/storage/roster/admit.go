@@ -141,8 +141,8 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		in.stream.heard = r.clock
 		r.leaveOut(in)
 	}
-	// Some requests do not wait for a slow sender, so every query node must have its samples before the ack.
-	urgent := p.slow() || len(r.noted) > 0 || in.filled
+	// A certificate that names a producer gives its newest sample, so every query node must have that before the ack.
+	named := p.slow() || p.lacking || len(p.absences)+len(r.noted) > 0 || in.filled
 	r.record(p)
 	// A replay, or a sample that fills a hole, does not show that the producer is there now.
 	if in.news || b.Kind == batch.Sequenced {
@@ -153,7 +153,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		p.heard = r.clock
 		r.review(p, true)
 	}
-	if urgent {
+	if named {
 		p.revisedAt = r.position
 	}
 	if in.revision {

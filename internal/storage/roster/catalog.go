@@ -61,6 +61,7 @@ func (c *Catalog) Absences() []*Absence { return c.absences }
 func (p *Producer) catalog(old *Catalog) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
 		absences: slices.Concat(p.absences, p.openAbsences()), times: p.times, renumbered: p.renumbered}
+	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
 	kept := 0
 	if old != nil && old.renumbered == c.renumbered {
 		kept, c.Common = copy(c.entries, old.entries), old.Common
@@ -89,12 +90,11 @@ func (c *Catalog) shared(name string) string {
 		if a.unlisted == nil {
 			continue
 		}
-		other := a.unlisted.common.Get(name)
-		if !known {
-			value, known = other, true
-		} else if other != value {
+		others := a.unlisted.valuesOf(name)
+		if len(others) != 1 || isDigest(others[0]) || known && others[0] != value {
 			return ""
 		}
+		value, known = others[0], true
 	}
 	return value
 }
@@ -106,7 +106,7 @@ func (c *Catalog) labelsOf(a *Absence) labels.Labels {
 	}
 	common, first := labels.EmptyLabels(), a.unlisted == nil
 	if !first {
-		common = a.unlisted.common
+		common = a.unlisted.common()
 	}
 	for i := range a.series.all {
 		l := c.names.At(int(i))

@@ -14,7 +14,7 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-const checkpointFormat = 7
+const checkpointFormat = 8
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
@@ -72,7 +72,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	for _, n := range []uint64{p.revisedAt, uint64(p.speaker), uint64(p.delay), uint64(p.lateDelay)} {
 		e.PutUvarint64(n)
 	}
-	e.PutByte(byte(p.state)<<2 | bit(p.untimed)<<1 | bit(p.partly))
+	e.PutByte(byte(p.state)<<3 | bit(p.lacking)<<2 | bit(p.untimed)<<1 | bit(p.partly))
 	for _, t := range p.numbers() {
 		e.PutVarint64(*t)
 	}
@@ -94,12 +94,10 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		}
 		e.B = append(e.B, byte(s.flags), byte(s.status), s.pushes, s.stream)
 	}
-	e.PutUvarint(len(p.refusedJobs))
-	for _, j := range p.refusedJobs {
-		e.PutUvarint32(j.hash)
-		e.PutVarint64(j.last)
-		e.PutUvarint(int(j.gaps[0]))
-		e.PutUvarint(int(j.gaps[1]))
+	e.PutUvarint(len(p.refused))
+	for _, hash := range slices.Sorted(maps.Keys(p.refused)) {
+		e.PutUvarint64(hash)
+		e.PutVarint64(p.refused[hash])
 	}
 	e.PutUvarint(len(p.failures))
 	for _, f := range p.failures {
@@ -165,9 +163,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {
 	p.revisedAt, p.speaker, p.delay, p.lateDelay = d.Uvarint64(), batch.Stream(d.Uvarint32()), centis(d.Uvarint()), centis(d.Uvarint())
 	head := d.Byte()
-	p.untimed, p.partly = head&2 != 0, head&1 != 0
-	d.Require(State(head>>2) <= Retired)
-	r.setState(p, State(head>>2))
+	p.lacking, p.untimed, p.partly = head&4 != 0, head&2 != 0, head&1 != 0
+	d.Require(State(head>>3) <= Retired)
+	r.setState(p, State(head>>3))
 	for _, t := range p.numbers() {
 		*t = d.Varint64()
 	}
@@ -187,8 +185,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		d.Require(s.status <= ended && int(s.stream) <= len(p.streams) && (s.has(unsealed) || p.collectorOf(&s) != nil))
 		p.addSeries(l, s)
 	}
-	for range d.UpTo(maxRefusedJobs) {
-		p.refusedJobs = append(p.refusedJobs, refusedJob{d.Uvarint32(), d.Varint64(), [2]int32{int32(d.UpTo(maxGap)), int32(d.UpTo(maxGap))}})
+	for range d.Count() {
+		r.awaitRefused(p, d.Uvarint64(), d.Varint64())
 	}
 	for range d.Count() {
 		p.failures = append(p.failures, failure{readLabels(d), d.Varint64(), d.Varint64()})

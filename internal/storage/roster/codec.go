@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -102,7 +103,7 @@ func putAbsences(e *encoding.Encbuf, all, known []*Absence) {
 			continue
 		}
 		e.PutByte(byte(a.Cause)<<2 | bit(a.untimed)<<1 | bit(a.unlisted != nil))
-		for _, t := range []int64{a.From, a.To, a.interval} {
+		for _, t := range []int64{a.From, a.To, a.interval, a.Least} {
 			e.PutVarint64(t)
 		}
 		e.PutUvarint(len(a.series))
@@ -110,13 +111,48 @@ func putAbsences(e *encoding.Encbuf, all, known []*Absence) {
 			e.PutUvarint64(word)
 		}
 		if a.unlisted != nil {
-			putLabels(e, a.unlisted.common)
-			e.PutUvarint(len(a.unlisted.metrics))
-			for _, metric := range a.unlisted.metrics {
-				e.PutUvarint32(metric)
-			}
+			a.unlisted.encode(e, known)
 		}
 	}
+}
+
+// encode refers to a known absence if it can, since an episode of refusals grows longer with every scrape.
+func (u *unlistedSeries) encode(e *encoding.Encbuf, known []*Absence) {
+	place := slices.IndexFunc(known, func(a *Absence) bool { return u.equal(a.unlisted) }) + 1
+	if e.PutUvarint(place); place > 0 {
+		return
+	}
+	e.PutByte(bit(u.more))
+	e.PutUvarint(len(u.values))
+	for _, name := range slices.Sorted(maps.Keys(u.values)) {
+		e.PutUvarintStr(name)
+		e.PutUvarint(len(u.values[name]))
+		for _, value := range u.values[name] {
+			e.PutUvarintStr(value)
+		}
+	}
+	e.PutUvarint(len(u.metrics))
+	for _, metric := range u.metrics {
+		e.PutUvarint32(metric)
+	}
+}
+
+func readUnlisted(d *codec.Decoder, known []*Absence) *unlistedSeries {
+	if place := d.UpTo(uint64(len(known))); place > 0 {
+		return known[place-1].unlisted
+	}
+	u := &unlistedSeries{more: d.Byte() != 0, values: map[string][]string{}}
+	for range d.Count() {
+		name, values := d.Text(), []string(nil)
+		for range d.Count() {
+			values = append(values, d.Text())
+		}
+		u.values[name] = values
+	}
+	for range d.Count() {
+		u.metrics = append(u.metrics, d.Uvarint32())
+	}
+	return u
 }
 
 // readAbsences is for a producer with so many series.
@@ -126,7 +162,7 @@ func readAbsences(d *codec.Decoder, known []*Absence, series int) (all []*Absenc
 		if place := d.UpTo(uint64(len(known))); place > 0 {
 			a = known[place-1]
 		} else {
-			a = readAbsence(d)
+			a = readAbsence(d, known)
 		}
 		n := len(a.series)
 		d.Require(a.Cause <= Gap && (n == 0 || a.series[n-1] != 0 && 64*(n-1)+bits.Len64(a.series[n-1]) <= series))
@@ -135,17 +171,14 @@ func readAbsences(d *codec.Decoder, known []*Absence, series int) (all []*Absenc
 	return all
 }
 
-func readAbsence(d *codec.Decoder) *Absence {
+func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 	head := d.Byte()
-	a := &Absence{absenceSpan: absenceSpan{Cause(head >> 2), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0}}
+	a := &Absence{absenceSpan: absenceSpan{Cause(head >> 2), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0}, Least: d.Varint64()}
 	for range d.Count() {
 		a.series = append(a.series, d.Uvarint64())
 	}
 	if head&1 != 0 {
-		a.unlisted = &unlistedSeries{common: readLabels(d)}
-		for range d.Count() {
-			a.unlisted.metrics = append(a.unlisted.metrics, d.Uvarint32())
-		}
+		a.unlisted = readUnlisted(d, known)
 	}
 	return a
 }

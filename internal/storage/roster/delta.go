@@ -18,7 +18,7 @@ import (
 type Delta []byte
 
 const (
-	deltaFormat = 3
+	deltaFormat = 4
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
 	maxDeltaBytes = 16 << 20

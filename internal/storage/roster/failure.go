@@ -47,6 +47,25 @@ func (p *Producer) noteUp(s *Sample) {
 	}
 }
 
+// markFinal finds the late stale markers whose batch shows that their scrapes succeeded. Any other may be of a failure.
+func (p *Producer) markFinal(samples []Sample) {
+	var succeeded map[int64][]int32 // the ups, by time
+	for i := range samples {
+		s := &samples[i]
+		if !s.Doubtful || !s.isMarker() {
+			continue
+		} else if succeeded == nil {
+			succeeded = map[int64][]int32{}
+			for _, up := range samples {
+				if p.series[up.Series].has(isUp) && up.F != 0 && len(succeeded[up.T]) < maxFailures {
+					succeeded[up.T] = append(succeeded[up.T], up.Series)
+				}
+			}
+		}
+		s.final = slices.ContainsFunc(succeeded[s.T], func(up int32) bool { return scrapes(p.name(up), p.name(s.Series)) })
+	}
+}
+
 // failedUntil reports whether a series' newest sample, a stale marker, is from a scrape that failed, and
 // returns the time of the first that then succeeded, or batch.Forever.
 func (p *Producer) failedUntil(i int32) (recovered int64, failed bool) {

@@ -44,8 +44,6 @@ type Intake struct {
 	stream   *stream // nil for remote write
 	number   uint8   // of the stream
 	ending   int     // series that the batch ends, or -1 until a limit makes it matter
-	longest  int64   // see slowest; 0 until a limit makes it matter
-	mixed    bool    // it has series that were taken before
 	filled   bool    // a sample has shrunk an absence
 	news     bool    // a sample is the newest of its series
 	revision bool
@@ -57,6 +55,7 @@ type Sample struct {
 	// Doubtful means that its series already has a sample this new, so perhaps this very one.
 	Doubtful bool
 	sameHole bool // no saved sample lies between it and the one before
+	final    bool // it is a late stale marker from a scrape that succeeded
 	T        int64
 	F        float64
 	H        *histogram.FloatHistogram
@@ -89,7 +88,10 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		return v
 	}
 	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0], ending: -1}
-	in.mixed = slices.ContainsFunc(series, func(i int32) bool { return i >= 0 })
+	p.recatalog = p.recatalog || p.state != Live && p.missingUntil > p.lastSeen() // See refusedMeanwhile.
+	if p.through == batch.Never {
+		r.hearUnsaved(p)
+	}
 	r.join(in)
 	late := r.limits.Late
 	if b.Imported {
@@ -131,7 +133,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 			in.refuse(l, s.T, why)
 			if limited {
-				r.noteLimited(in, s, l, b.Samples.Times[next+1:end])
+				r.noteRefused(in, s, l)
 			}
 		}
 	}
@@ -288,8 +290,10 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		}
 	}
 	in.Samples = saved
+	p.markFinal(saved)
 	in.filled = r.fill(p, saved)
 	r.noteBeneath(p, saved)
+	r.noteTaken(p, saved)
 	last := int32(-1)
 	for i := range saved {
 		if s, state := &saved[i], &p.series[saved[i].Series]; s.T > state.last {
@@ -309,7 +313,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	}
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
 	if s.last != batch.Never {
-		if s.status > overdue || s.has(stale|leftOut) || gap > int64(min(s.gaps[0], s.gaps[1]))*3/2 {
+		if s.status > overdue || s.has(stale|leftOut) || s.gaps[1] == 0 || gap > s.interval()*3/2 {
 			r.resume(in, sample)
 		}
 		// A collector that has changed its schedule around a restore may have taken the lost samples at any time.
@@ -321,12 +325,12 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 			flags, p.handover = flags|inherited, max(p.handover, sample.T)
 		case b.Kind != batch.Push && s.stream != in.number && s.gaps[0] != 0: // Two collectors scrape it, each at times of its own.
 		case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
-		case b.Kind != batch.Push && s.returnsToSchedule(gap):
+		case b.Kind != batch.Push && !s.has(early) && s.returnsToSchedule(gap):
 			s.gaps = [2]int32{s.gaps[1], s.gaps[0]}
-		case b.Kind != batch.Push && s.gaps[0] > s.gaps[1] && s.gaps[1] >= oneRound && gap < oneRound/10: // It may scrape twice as it thaws.
+		case b.Kind != batch.Push && !s.has(early) && s.gaps[0] > s.gaps[1] && s.gaps[1] >= oneRound && gap < oneRound/10: // It may scrape twice as it thaws.
 			s.gaps[0] += int32(gap)
 		case s.status != ended || !s.has(leftOut):
-			s.gaps = [2]int32{int32(min(gap, maxGap)), s.gaps[0]}
+			s.learnGap(gap, b.Kind == batch.Push && p.steady(s) && p.missingUntil <= s.last-2*s.interval())
 		}
 	}
 	// A sample under its collector's seal has the target's own timestamp, and the next may well too.
@@ -355,7 +359,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	} else {
 		s.stream, s.pushes = in.number, 0
 	}
-	s.last, s.flags, s.replica = sample.T, flags, b.HAReplica
+	s.last, s.flags, s.replica = sample.T, flags|s.flags&early, b.HAReplica
 	s.hear(r.clock)
 	p.through, in.news = max(p.through, sample.T), true
 }

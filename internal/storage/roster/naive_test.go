@@ -75,11 +75,6 @@ func (g *NaiveCompleteness) add(s *Scope, c *Catalog, p *Progress, matches bool,
 		}
 		a.Missing = append(a.Missing, Missing{counted, one})
 	}
-	for _, m := range c.refusedAt(p.Through) {
-		if p.State != Retired && !p.waited && s.touches(c, m.Of) {
-			a.Missing = append(a.Missing, m)
-		}
-	}
 	switch {
 	case p.State == Retired:
 		a.State, a.Gone, a.retired = Retired, p.Through+down, p.Seal

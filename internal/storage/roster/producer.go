@@ -39,7 +39,7 @@ type Producer struct {
 	failures []failure
 	absences []*Absence // the closed ones; replaced, never changed
 	haState
-	refusedJobs []refusedJob
+	refused map[uint64]int64 // the time of each refused series' last sample, by the hash of its labels
 
 	// The rest follows from the above, or is not in checkpoints.
 	times        times
@@ -66,6 +66,7 @@ type arrivalStats struct {
 	lateDelay centis // the same of those that are delayed,
 	lateSeal  int64  // and how far they are complete
 	untimed   bool   // it is absent, and its interval is not known yet
+	lacking   bool   // some series is overdue, delayed or failing
 	partly    bool   // the up of one of its targets is overdue
 }
 
@@ -158,7 +159,7 @@ func (r *Roster) tidy(p *Producer) {
 	r.forget(p)
 	p.expireMissed(r.clock)
 	p.expireFailures(r.clock)
-	p.refusedJobs = slices.DeleteFunc(p.refusedJobs, func(j refusedJob) bool { return j.last+maxDelay+2*firstInterval < r.clock })
+	r.expireRefused(p)
 	expired := func(a *Absence) bool { return a.To < r.clock-r.limits.Keep.Milliseconds()-maxGap }
 	if r.limits.Keep > 0 && slices.ContainsFunc(p.absences, expired) {
 		r.setAbsences(p, slices.DeleteFunc(slices.Clone(p.absences), expired))
@@ -211,12 +212,12 @@ func (p *Producer) worthForgetting(by int64) bool {
 
 // renumber follows the series to their new places, and keeps those that have none as unlisted series.
 func (a *Absence) renumber(places []int32, names shape.List) *Absence {
-	moved := &Absence{absenceSpan: a.absenceSpan}
+	moved := &Absence{absenceSpan: a.absenceSpan, Least: a.Least}
 	for i := range a.series.all {
 		if places[i] >= 0 {
 			moved.series.add(places[i])
 		} else {
-			moved.unlisted = moved.unlisted.include(names.At(int(i)))
+			moved.unlisted = moved.unlisted.with(names.At(int(i)))
 		}
 	}
 	moved.unlisted = moved.unlisted.union(a.unlisted)

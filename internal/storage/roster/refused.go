@@ -1,55 +1,174 @@
 package roster
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/wire/batch"
 )
 
-// maxRefusedJobs bounds those that a producer remembers, and maxRefusedMetrics the part of them that metrics may take.
-const maxRefusedJobs, maxRefusedMetrics = 64, 56
+// A refused series has no interval that could be relied on, and none is guessed. A selector would have seen its
+// sample for the whole lookback, so that is how long the sample is missing. Only the next sample of that very
+// series ends this sooner: a stale marker, or one that is taken. Whatever is not remembered thus names more.
 
-// A refusedJob is how often a job's series are refused, or those of one of its metrics, which may be slower than the
-// rest. If all of them are refused, nothing else shows their interval.
-type refusedJob struct {
-	hash uint32 // of its name, and the metric's
-	last int64
-	gaps [2]int32 // as of a series
-}
+var lookback = engine.Lookback.Milliseconds()
 
-// noteLimited notes a sample that a limit has refused, unless it may be a replay of one that is saved.
-// later has the times that follow it in its series in the batch.
-func (r *Roster) noteLimited(in *Intake, s Sample, l labels.Labels, later []int64) {
-	if s.T <= batch.Never || s.isMarker() || in.mayBeSaved(s) {
+// These bound the refused series whose next sample is looked out for, in a producer and in a shard.
+const maxRefusedByProducer, maxRefusedByShard = 1 << 13, 1 << 16
+
+// noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved.
+func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
+	if s.T <= batch.Never || in.mayBeSaved(s) {
 		return
 	}
-	interval, from := in.slowest(), s.T-1
-	if s.Series < 0 {
-		interval = max(interval, in.refusedEvery(metricHash(l.Get(model.JobLabel)), s.T, later))
-		if slow := in.Producer.slowMetric(l, s.T, interval); slow > 0 { // Its last refusal may have been taken for a quicker series'.
-			interval, from = slow, from-slow
-		}
-	} else {
-		interval = max(interval, in.Producer.series[s.Series].usual(0))
+	p, hash := in.Producer, labels.StableHash(l)
+	before, known := p.refused[hash]
+	if known && s.T >= before {
+		r.succeed(p, hash, s.T)
 	}
-	// It lasts until after the next is due, so that no step passes for complete between two refusals.
-	e := absenceSpan{Cause: Limited, Span: batch.Span{From: from, To: s.T + interval*3/2}}
-	var a *Absence
-	if n := len(r.noted); n > 0 && r.noted[n-1].overlaps(e.Span) {
+	if s.isMarker() {
+		return
+	}
+	least := s.T
+	switch {
+	case s.Series >= 0 && s.T < p.series[s.Series].last:
+		least = min(s.T+lookback, p.series[s.Series].nextAfter(s.T)-1)
+	case known && s.T < before:
+		least = min(s.T+lookback, before)
+	case len(p.refused) >= maxRefusedByProducer || r.refusedSeries >= maxRefusedByShard:
+		least += lookback
+	default:
+		r.awaitRefused(p, hash, s.T)
+	}
+	a := r.noteLimited(s.T-1, s.T+lookback, least)
+	if s.Series >= 0 {
+		a.series.add(s.Series)
+	} else if !known || s.T < before || s.T > before+lookback { // Else it joins an absence that has the series.
+		a.unlisted = a.unlisted.with(l)
+	}
+}
+
+// nextAfter bounds the time of a series' first saved sample after t, unless a gap lies between.
+func (s *series) nextAfter(t int64) int64 {
+	return max(s.first, min(s.last, t+s.usual(lookback)*3/2))
+}
+
+func (r *Roster) awaitRefused(p *Producer, hash uint64, t int64) {
+	if p.refused == nil {
+		p.refused = map[uint64]int64{}
+	}
+	p.refused[hash] = t
+	r.refusedSeries++
+}
+
+// succeed ends the time for which a series' last refused sample is missing, as it has another at t.
+func (r *Roster) succeed(p *Producer, hash uint64, t int64) {
+	last := p.refused[hash]
+	r.noteLimited(last-1, last+lookback, min(max(t-1, last), last+lookback))
+	delete(p.refused, hash)
+	r.refusedSeries--
+}
+
+// noteTaken is for samples that have been saved, by series and then time.
+func (r *Roster) noteTaken(p *Producer, samples []Sample) {
+	for i := 0; i < len(samples) && len(p.refused) > 0; i++ {
+		hash := labels.StableHash(p.name(samples[i].Series))
+		if last, known := p.refused[hash]; known && samples[i].T >= last {
+			r.succeed(p, hash, samples[i].T)
+		}
+	}
+}
+
+// expireRefused stops looking out for the series whose next sample could no longer shorten anything.
+func (r *Roster) expireRefused(p *Producer) {
+	for _, hash := range slices.Sorted(maps.Keys(p.refused)) {
+		if p.refused[hash]+lookback+maxDelay < r.clock {
+			r.succeed(p, hash, batch.Forever)
+		}
+	}
+	if r.record(p); len(p.refused) == 0 {
+		p.refused = nil
+	}
+}
+
+func (r *Roster) noteLimited(from, to, least int64) (a *Absence) {
+	e := absenceSpan{Cause: Limited, Span: batch.Span{From: from, To: to}}
+	if n := len(r.noted); n > 0 && r.noted[n-1].joins(e) {
 		a = r.noted[n-1]
 		a.absenceSpan = a.hull(e)
 	} else {
 		a = r.noted.find(e)
 	}
-	if s.Series >= 0 {
-		a.series.add(s.Series)
-	} else {
-		a.unlisted = a.unlisted.include(l)
+	a.Least = max(a.Least, least)
+	return a
+}
+
+// joins reports whether two absences are of one episode of refusals.
+func (e absenceSpan) joins(o absenceSpan) bool {
+	return e.Cause == Limited && o.Cause == Limited && e.overlaps(o.Span)
+}
+
+// shorten ends each episode of refusals as early as its series allow. It changes the list.
+func (p *Producer) shorten(all []*Absence) {
+	var awaited []int64
+	for i, a := range all {
+		if a.Cause != Limited || a.Least >= a.To {
+			continue
+		} else if awaited == nil {
+			awaited = slices.Sorted(maps.Values(p.refused))
+		}
+		shorter := &Absence{absenceSpan: a.absenceSpan, Least: a.Least, series: a.series, unlisted: a.unlisted}
+		shorter.To = a.Least
+		if n, _ := slices.BinarySearch(awaited, a.To+1); n > 0 {
+			shorter.To = max(a.Least, awaited[n-1]+lookback)
+		}
+		if shorter.To < a.To {
+			all[i] = shorter
+		}
 	}
+}
+
+// refusedMeanwhile returns the further time for which refused series are missing, because their producer fell silent
+// or lost other series while they were being refused. They are not in its catalog, and no refusal shows them then.
+func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
+	for _, a := range all {
+		if a.Cause != Limited || a.unlisted == nil {
+			continue
+		}
+		to := a.To
+		for _, other := range all {
+			if other.Cause != Limited && a.From < other.From && other.From <= a.To {
+				to = max(to, other.To)
+			}
+		}
+		if p.state == Absent && a.To > p.lastSeen() {
+			to = batch.Forever
+		}
+		if to > a.To {
+			more = append(more, &Absence{absenceSpan: absenceSpan{Cause: Limited, Span: batch.Span{From: a.From, To: to}}, unlisted: a.unlisted})
+		}
+	}
+	return more
+}
+
+func (p *Producer) lastSeen() int64 {
+	if p.through == batch.Never {
+		return p.heard
+	}
+	return p.through
+}
+
+// hearUnsaved is for a producer that has had no sample saved, and so has no gap that could stand for a silence.
+func (r *Roster) hearUnsaved(p *Producer) {
+	for _, a := range p.absences {
+		if p.heard < a.To && a.To <= r.clock {
+			r.noteLimited(a.From, r.clock, r.clock)
+		}
+	}
+	p.heard, p.arrived = r.clock, r.clock
 }
 
 // mayBeSaved reports whether a sample's series has gone past it, and nothing shows that it went past without it.
@@ -63,74 +182,3 @@ func (in *Intake) mayBeSaved(s Sample) bool {
 		return a.untimed && a.From < s.T && s.T <= a.To && a.series.has(s.Series)
 	})
 }
-
-// slowest is the least interval that a refused series is taken to have: the longest of its producer's, since it
-// may belong to any of its streams.
-func (in *Intake) slowest() int64 {
-	p := in.Producer
-	if in.longest == 0 {
-		in.longest = p.interval
-		for i := range p.series {
-			if s := &p.series[i]; s.status != ended {
-				in.longest = max(in.longest, min(s.usual(0), firstInterval))
-			}
-		}
-		in.longest = cmp.Or(in.longest, firstInterval)
-	}
-	return in.longest
-}
-
-// refusedEvery notes that a job's new series were refused at a time, and returns the interval that this suggests.
-func (in *Intake) refusedEvery(job uint32, t int64, later []int64) int64 {
-	j := in.Producer.noteRefusal(job, t, firstInterval, maxRefusedJobs)
-	switch {
-	case j == nil:
-		return firstInterval
-	case j.gaps[0] != 0 || in.mixed:
-		return j.interval()
-	case len(later) > 0 && later[0] >= t+oneRound: // The next one will be noted in its turn.
-		return min(later[0]-t, firstInterval)
-	}
-	return firstInterval
-}
-
-// slowMetric notes that a metric's new series were refused at a time. It returns the interval at which that happens if
-// it is longer than assumed, and else 0.
-func (p *Producer) slowMetric(l labels.Labels, t, assumed int64) int64 {
-	job, name := l.Get(model.JobLabel), l.Get(model.MetricNameLabel)
-	m := p.noteRefusal(31*metricHash(job)+metricHash(name), t, maxInterval, maxRefusedMetrics)
-	if m == nil || m.interval() <= assumed*3/2 {
-		return 0
-	}
-	for i, other := range p.names.Shapes() {
-		if usual := p.series[i].usual(0); usual != 0 && other.Get(model.MetricNameLabel) == name && p.name(int32(i)).Get(model.JobLabel) == job {
-			m.gaps = [2]int32{int32(min(usual, maxInterval))} // A namesake that was taken shows its interval, so these were two incidents.
-			break
-		}
-	}
-	if m.interval() <= assumed*3/2 {
-		return 0
-	}
-	return m.interval()
-}
-
-// noteRefusal learns intervals up to the longest. It returns nil if the hash is new and there is no room for it.
-func (p *Producer) noteRefusal(hash uint32, t, longest int64, room int) *refusedJob {
-	i := slices.IndexFunc(p.refusedJobs, func(j refusedJob) bool { return j.hash == hash })
-	if i < 0 {
-		i = len(p.refusedJobs)
-		if i >= room {
-			return nil
-		}
-		p.refusedJobs = append(p.refusedJobs, refusedJob{hash: hash, last: t})
-	}
-	j := &p.refusedJobs[i]
-	if gap := t - j.last; gap > longest*3/2 { // It starts anew.
-		j.last, j.gaps = t, [2]int32{}
-	} else if gap >= oneRound {
-		j.last, j.gaps = t, [2]int32{int32(min(gap, longest)), j.gaps[0]}
-	}
-	return j
-}
-
-func (j *refusedJob) interval() int64 { return (&series{gaps: j.gaps}).interval() }

@@ -193,6 +193,7 @@ func (v *review) seal() {
 	for i := range p.series {
 		s := &p.series[i]
 		if s.status > overdue || s.has(leftOut) {
+			p.lacking = p.lacking || s.status != expected && s.status != ended
 			continue
 		}
 		mark, due := p.expect(s)
@@ -206,11 +207,11 @@ func (v *review) seal() {
 		switch {
 		case late:
 			p.setStatus(s, overdue)
-			p.partly = p.partly || s.has(isUp)
+			p.lacking, p.partly = true, p.partly || s.has(isUp)
 			continue
 		case live && s.delay.millis() > maxDelay: // Summaries go on without it, and take its samples as revisions.
 			p.setStatus(s, delayed)
-			p.lateSeal, p.lateDelay = min(p.lateSeal, mark), max(p.lateDelay, s.delay)
+			p.lacking, p.lateSeal, p.lateDelay = true, min(p.lateSeal, mark), max(p.lateDelay, s.delay)
 			mark += s.delay.millis()
 		default:
 			p.setStatus(s, expected)
@@ -257,6 +258,9 @@ func (r *Roster) end(p *Producer, i int32, at int64) {
 
 // retire ends all of a producer's series at a time.
 func (r *Roster) retire(p *Producer, at int64) {
+	if p.through == batch.Never {
+		r.hearUnsaved(p)
+	}
 	for i := range p.series {
 		r.end(p, int32(i), at)
 	}

@@ -51,7 +51,8 @@ type Roster struct {
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
 
-	refusal atomic.Pointer[Refusal]
+	refusedSeries int // of all producers
+	refusal       atomic.Pointer[Refusal]
 
 	// Since the last Publish.
 	touched   []*Producer
@@ -161,7 +162,7 @@ func (r *Roster) setState(p *Producer, s State) {
 	if p.state == s {
 		return
 	}
-	p.state = s
+	p.state, p.recatalog = s, p.recatalog || p.missingUntil > p.lastSeen() // See refusedMeanwhile.
 	r.touch(p)
 }
 

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -48,14 +49,13 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 }
 
 // mayMatch reports whether the selector may select one of some unlisted series, which may be nil.
-func (s Selector) mayMatch(o *unlistedSeries) bool {
-	if o == nil {
-		return false
-	}
-	if _, has := slices.BinarySearch(o.metrics, s.metric); s.named && o.metrics != nil && !has {
-		return false
-	}
-	return !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool { return o.common.Has(m.Name) && !m.Matches(o.common.Get(m.Name)) })
+func (s Selector) mayMatch(u *unlistedSeries) bool {
+	return u != nil && (!s.named || u.hasMetric(s.metric)) && !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool {
+		values := u.valuesOf(m.Name)
+		return values != nil && !slices.ContainsFunc(values, func(v string) bool {
+			return m.Matches(v) || isDigest(v) && (m.Type != labels.MatchEqual || v == abridge(m.Value))
+		})
+	})
 }
 
 // touches reports whether any of the selectors may select one of an absence's series.
@@ -112,13 +112,28 @@ func (s Selector) Selects(c *Catalog, a *Absence) (found bool) {
 	return found
 }
 
-// Refused returns the labels that are known of the series which a limit kept out of the catalog, if the
-// selector may select any. The absence may be nil.
-func (s Selector) Refused(a *Absence) (common labels.Labels, ok bool) {
-	if a == nil || a.Cause != Limited || !s.mayMatch(a.unlisted) {
-		return labels.EmptyLabels(), false
+// SelectsRefused reports whether the selector may select a series that a limit kept out of the catalog. The absence may be nil.
+func (s Selector) SelectsRefused(a *Absence) bool {
+	return a != nil && a.Cause == Limited && s.mayMatch(a.unlisted)
+}
+
+// Refused returns the values that each label may have among those series, or nil for any. With more, they may
+// have further labels.
+func (s Selector) Refused(a *Absence) (values map[string][]string, more bool) {
+	values = maps.Clone(a.unlisted.values)
+	for name, have := range values {
+		if slices.ContainsFunc(have, isDigest) {
+			values[name] = nil
+		}
 	}
-	return a.unlisted.common, true
+	for _, m := range s.matchers {
+		if m.Type == labels.MatchEqual {
+			values[m.Name] = []string{m.Value}
+		} else if values[m.Name] != nil {
+			values[m.Name] = slices.DeleteFunc(slices.Clone(values[m.Name]), func(v string) bool { return !m.Matches(v) })
+		}
+	}
+	return values, a.unlisted.more
 }
 
 // All visits the selected series, ended or not.

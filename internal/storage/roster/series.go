@@ -68,6 +68,7 @@ const (
 	isUp                              // it is a target's up
 	leftOut                           // the newest OTLP export of its stream did not have it
 	inherited                         // its newest sample is the first from its replica
+	early                             // its newest sample came out of turn, so gaps has its interval, and then that short gap
 )
 
 // flagsOf returns those that a series starts with.
@@ -86,7 +87,7 @@ func (s *series) hear(clock int64) { s.heard = uint32((clock + 500) / 1000) }
 
 // interval is the shorter of two gaps, so that one missed scrape does not seal the time of the next. It is 0 if unknown.
 func (s *series) interval() int64 {
-	if s.gaps[1] == 0 {
+	if s.gaps[1] == 0 || s.has(early) {
 		return int64(s.gaps[0])
 	}
 	return int64(min(s.gaps[0], s.gaps[1]))
@@ -119,6 +120,24 @@ func (s *series) keepsTime(gap int64) bool {
 // held up scrapes at once, and then at its usual times.
 func (s *series) returnsToSchedule(gap int64) bool {
 	return s.gaps[0] > s.gaps[1] && gap < int64(s.gaps[1]) && s.keepsTime(int64(s.gaps[0])+gap)
+}
+
+// learnGap takes the gap before a new sample. steady says that the series is pushed, and has shown its interval. One
+// sample out of turn, as from a flush, is then no new interval, and neither is the next if it is back on schedule.
+func (s *series) learnGap(gap int64, steady bool) {
+	interval, before, wasEarly := s.interval(), int64(s.gaps[1]), s.has(early)
+	short, alike := gap < interval-jitter(interval), func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
+	s.flags &^= early
+	switch {
+	case !wasEarly && short && steady:
+		s.gaps, s.flags = [2]int32{int32(interval), int32(gap)}, s.flags|early
+	case wasEarly && alike(before+gap, interval) && !alike(before, gap):
+		s.gaps[1] = s.gaps[0]
+	case wasEarly && short:
+		s.gaps[0] = int32(gap)
+	default:
+		s.gaps = [2]int32{int32(min(gap, maxGap)), s.gaps[0]}
+	}
 }
 
 // skips reports whether a gap before the series' next sample means that some are missing. A long one does. A

@@ -30,10 +30,6 @@ func (c *check) owed(s *Series, hopeful, ended bool) (points []promql.FPoint) {
 		if there && !(ended && x.refused && !hopeful) || hopeful && x.sent <= c.Returned || timed && !ended && !c.lapsed(s, last.t, x.t) {
 			points = append(points, promql.FPoint{T: x.t, F: x.v})
 		}
-		// A series that was never taken is missed for its samples, and not for five minutes of lookback after them.
-		if next := x.t + s.Every; there && x.refused && !hopeful && (i+1 == len(s.samples) || s.samples[i+1].t > next+s.Every/2 || s.samples[i+1].acked >= c.Asked && !timed) {
-			points = append(points, promql.FPoint{T: x.t + 1, F: Stale})
-		}
 	}
 	return points
 }
@@ -120,8 +116,6 @@ func (c *check) wasLate(s *Series, hole span) bool {
 	due := hole.from + s.Every
 	if first == 0 {
 		due = hole.from
-	} else if first > 1 && !s.Scraped { // An export out of turn, as at a shutdown, may be taken for a shorter interval.
-		due = min(due, 2*hole.from-s.samples[first-2].t)
 	}
 	// A usual delay takes a few samples to learn.
 	if s.steady(first) {

@@ -157,7 +157,11 @@ func (c *check) checkProducers() error {
 // checkAcknowledged looks for acknowledged samples that the answering server had not yet seen.
 func (c *check) checkAcknowledged() error {
 	for _, v := range c.views {
+		_, named := c.named[v.id]
 		for _, s := range v.series {
+			if named && slices.ContainsFunc(s.samples, func(x sample) bool { return x.acked && x.t > v.through }) {
+				return fmt.Errorf("%s is named with samples up to %d, but a later one of %s was acknowledged", v.id, v.through, s.labels)
+			}
 			missed := func(x sample) bool { return x.acked && x.position > v.position() && x.t <= c.End }
 			if i := slices.IndexFunc(s.samples, missed); i >= 0 && selected(c.selectors, s.labels) {
 				return fmt.Errorf("%s at %d was acknowledged, but is at position %d, after the cut", s.labels, s.samples[i].t, s.samples[i].position)

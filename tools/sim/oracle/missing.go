@@ -3,6 +3,7 @@ package oracle
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/wire/batch"
@@ -11,6 +12,7 @@ import (
 const (
 	// firstRhythm is the interval that a series may turn out to have, while it has only one sample.
 	firstRhythm = 60_000
+	lookback    = 300_000
 	// endAfter is how long a producer must carry on without a series to end it.
 	endAfter = 300_000
 	// longestDelay is the most that a sender's usual delay can be.
@@ -50,12 +52,25 @@ func (v *view) mayLack(among []series, span batch.Span) bool {
 		for _, s := range a.lost {
 			lost = batch.Span{From: min(lost.From, s.From), To: max(lost.To, s.To)}
 		}
+		for _, d := range a.tooOld {
+			lost.To = max(lost.To, v.missedUntil(d))
+		}
 	}
 	return overlaps(lost) || slices.ContainsFunc(among, func(s series) bool {
 		return slices.ContainsFunc(s.holes(), func(hole batch.Span) bool {
 			return overlaps(hole) && (hole.To != batch.Forever || hole.From < v.through || v.mayBeRetired() || !v.punctual())
 		})
 	})
+}
+
+// missedUntil is the last step at which a selector would have seen a refused sample.
+func (v *view) missedUntil(d debt) int64 {
+	for _, s := range v.saved {
+		if i, _ := s.search(d.t + 1); i < len(s.samples) && labels.Equal(s.labels, d.labels) {
+			return min(s.samples[i].t, d.t+lookback)
+		}
+	}
+	return d.t + lookback
 }
 
 // partly reports whether some of the producer's series may be overdue while others are not.

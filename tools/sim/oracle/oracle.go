@@ -87,6 +87,7 @@ type arrival struct {
 	seal     int64
 	lost     []batch.Span
 	expired  []debt // scrapes that its seal was the first to claim, but that had grown too old
+	tooOld   []debt // samples that were refused for their age
 	givenUp  []debt // samples that came after it, and that a restore has lost
 }
 
@@ -186,6 +187,7 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 			refused++
 			if s.t < clock {
 				a.lost = append(slices.Clip(a.lost), batch.Span{From: s.t - 1, To: s.t + max(firstRhythm, p.longestGap())*3/2})
+				a.tooOld = append(a.tooOld, debt{labels: l, t: s.t})
 			}
 			if b.Kind == batch.Sequenced && s.t < clock && s.t > o.sealed(p) {
 				a.expired = append(a.expired, debt{labels: l, t: s.t})
