@@ -48,6 +48,7 @@ type Cluster struct {
 	raw      *rawstore.DB
 	shard    *shard.Shard
 	plan     *plan.Plan
+	served   map[uint64][]*plan.View
 	fault    Fault
 	delay    time.Duration
 	admitted []Admission
@@ -62,7 +63,7 @@ type Admission struct {
 
 // New returns an empty cluster with the given producer label.
 func New(t testing.TB, label string) *Cluster {
-	c := &Cluster{t: t, label: label, plan: plan.Build(0, nil, label, nil)}
+	c := &Cluster{t: t, label: label, plan: plan.Build(0, nil, label, nil), served: map[uint64][]*plan.View{}}
 	c.Wipe()
 	return c
 }
@@ -187,7 +188,16 @@ func (c *Cluster) Plan(_ context.Context, producer string) ([]byte, error) {
 	if c.fault == Away {
 		return nil, errAway
 	}
-	return plan.Encode(c.shard.Views(producer)), nil
+	version, views := c.shard.Views(producer)
+	c.served[version] = views
+	return plan.Encode(version, views), nil
+}
+
+// Served returns the views that Plan last gave for a version.
+func (c *Cluster) Served(version uint64) []*plan.View {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.served[version]
 }
 
 // ServeHTTP serves the part of a server's API that collectors use.

@@ -1,9 +1,9 @@
 package stream
 
 import (
+	"bytes"
 	"log/slog"
 	"math"
-	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -15,7 +15,6 @@ import (
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
 	"vouch/internal/promql/partial"
-	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -151,17 +150,10 @@ func (h *host) expectHonestSeals() (lost int) {
 // expectHonestPartials computes each partial again, from nothing but the samples of its epoch's batches.
 func (h *host) expectHonestPartials() {
 	h.Helper()
-	encoded, _ := h.cluster.Plan(h.Context(), h.name)
-	_, planned, err := plan.Decode(encoded)
-	if err != nil {
-		h.Fatal(err)
-	}
 	var (
-		evaluator  = partial.NewEvaluator(planned)
 		parcels    = []promql.Series{{Metric: h.sample("parcels_total", 0, 0).Labels}}
 		epoch, seq uint64
 		viewLists  = map[uint64][]byte{}
-		got, want  partial.Reader
 	)
 	for _, a := range h.taken(batch.Sequenced) {
 		if a.Epoch != epoch {
@@ -184,19 +176,9 @@ func (h *host) expectHonestPartials() {
 			if sent.ViewList = viewLists[sent.Digest]; sent.ViewList == nil {
 				h.Fatalf("batch %d of epoch %d refers to a view list that its epoch has not sent", a.Seq, a.Epoch)
 			}
-			got.Reset(&sent)
-			want.Reset(&evaluator.Partials(parcels, 0, batch.Never, sent.Step-1, sent.Step)[0])
-			found := 0
-			for _, view := range planned {
-				if g, ok := got.Find(view.ID); ok {
-					found++
-					if w, _ := want.Find(view.ID); !reflect.DeepEqual(g, w) {
-						h.Fatalf("batch %d of epoch %d has a partial at %d that its epoch's samples do not give", a.Seq, a.Epoch, sent.Step)
-					}
-				}
-			}
-			if found == 0 {
-				h.Fatalf("batch %d of epoch %d has partials of no planned view", a.Seq, a.Epoch)
+			want := partial.NewEvaluator(h.cluster.Served(a.Plan)).Partials(parcels, 0, a.Since, sent.Step-1, sent.Step)
+			if len(want) != 1 || !bytes.Equal(want[0].ViewList, sent.ViewList) || !bytes.Equal(want[0].Rows, sent.Rows) {
+				h.Fatalf("batch %d of epoch %d has partials at %d that its plan and its epoch's samples do not give", a.Seq, a.Epoch, sent.Step)
 			}
 		}
 	}

@@ -90,11 +90,6 @@ func (c *checker) named(a *answer) {
 		case !absent && a.watermark >= c.firstUnsent(p, sent, a.returned):
 			c.broke(Named, a.Sent, "%s: %s is counted complete, but had sent nothing from %d on", a, p.ID, c.firstUnsent(p, sent, a.returned))
 		}
-		// A collector that is restarted may miss a scrape. That must be named, and gaps sees to it that it is true.
-		restarted := absent && a.hasGap(p.ID) && c.happened(record.Killed, p.ID, c.begin, a.returned)
-		if absent && !restarted && c.Header.Demands.NobodyAbsent {
-			c.broke(Blameless, a.Sent, "%s: %s is absent after %d", a, p.ID, through)
-		}
 	}
 }
 

@@ -21,6 +21,8 @@ func (h hole) plainlyHas(t int64) bool {
 	return h.plain && h.after+workload.Interval < t && t < h.before
 }
 
+func (h hole) overlaps(from, to int64) bool { return h.after < to && h.before > from }
+
 // holes are known only once the dumps have been read. Pushers skip nothing.
 func (p *history) holes() (all []hole) {
 	if p.Pushes {
@@ -45,7 +47,7 @@ func (p *history) holes() (all []hole) {
 
 // lacks reports whether a scrape is missing for good at some time from one to another.
 func (p *history) lacks(from, to int64) bool {
-	return slices.ContainsFunc(p.gaps, func(h hole) bool { return h.after < to && h.before > from })
+	return slices.ContainsFunc(p.gaps, func(h hole) bool { return h.overlaps(from, to) })
 }
 
 // gaps requires that what a host has missed is named at the steps that it touches, for good, and that nothing else is.
@@ -66,7 +68,14 @@ func (c *checker) gaps(a *answer) {
 		if a.hasGap(p.ID) && a.grid.start <= a.grid.end && !excused && !p.lacks(a.grid.start-window.Milliseconds()-1, a.grid.end) {
 			c.broke(Named, a.Sent, "%s: %s has a gap, though no scrape that the answer reads is missing", a, p.ID)
 		}
-		if _, named := a.through[p.ID]; named {
+		if through, named := a.through[p.ID]; named {
+			restarted := a.hasGap(p.ID) && slices.ContainsFunc(p.gaps, func(h hole) bool { // It may miss a scrape then, and at no other time.
+				return h.overlaps(a.grid.start-window.Milliseconds()-1, a.grid.end) &&
+					c.happened(record.Killed, p.ID, time.UnixMilli(h.after), time.UnixMilli(h.before))
+			})
+			if !restarted && c.Header.Demands.NobodyAbsent {
+				c.broke(Blameless, a.Sent, "%s: %s is absent after %d", a, p.ID, through)
+			}
 			continue
 		}
 		for _, h := range p.gaps {
