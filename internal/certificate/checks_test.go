@@ -107,9 +107,11 @@ func TestEachFlawFailsItsCheck(t *testing.T) {
 	f(func(e *Evidence, _ *Part) { e.Bound.Bound = math.Inf(1) }, but("accuracy"), "accuracy for good: a sketch's interval includes")
 	f(func(e *Evidence, _ *Part) { e.Bound.Bound = math.Inf(-1) }, but("accuracy"), "accuracy for good: a sketch's interval includes")
 	f(func(e *Evidence, _ *Part) { e.Bound.Kind = Rank }, but("accuracy"), "accuracy for good: the sketch bounds the rank error")
+	f(func(e *Evidence, _ *Part) { e.Accepted.Kind = Rank }, but("accuracy"), "accuracy for good: the sketch bounds the relative error")
 	f(func(e *Evidence, _ *Part) { e.Bound.Bound += 1e-9 }, but("accuracy"), "accuracy for good: the sketch's error may be")
 	f(func(e *Evidence, _ *Part) { e.Bound.Confidence -= 1e-9 }, but("accuracy"), "accuracy for good: the sketch's bound holds with")
 
+	f(func(e *Evidence, _ *Part) { e.Source = "" }, all, "") // Only an exact answer is let off any check.
 	f(func(e *Evidence, _ *Part) { e.Source = Exact }, "complete fresh accuracy", "")
 	f(func(e *Evidence, _ *Part) { *e = Evidence{Constant: true, Bound: NoError} }, "accuracy", "")
 }
