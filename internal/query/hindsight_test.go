@@ -168,7 +168,8 @@ func TestAPushOutOfTurnIsNoNewInterval(t *testing.T) {
 			s.until(180)
 			delete(s.senders, "a")
 			for now := 181; now < end; now++ {
-				if s.until(now); slices.Contains(times, now) {
+				s.until(now)
+				if slices.Contains(times, now) {
 					s.send(by, now, by.series)
 				}
 				s.want(`sum(last_over_time(x[5m]))`, now, "1")

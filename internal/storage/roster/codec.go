@@ -119,7 +119,8 @@ func putAbsences(e *encoding.Encbuf, all, known []*Absence) {
 // encode refers to a known absence if it can, since an episode of refusals grows longer with every scrape.
 func (u *unlistedSeries) encode(e *encoding.Encbuf, known []*Absence) {
 	place := slices.IndexFunc(known, func(a *Absence) bool { return u.equal(a.unlisted) }) + 1
-	if e.PutUvarint(place); place > 0 {
+	e.PutUvarint(place)
+	if place > 0 {
 		return
 	}
 	e.PutByte(bit(u.more))

@@ -89,7 +89,8 @@ func (r *Roster) expireRefused(p *Producer) {
 			r.succeed(p, hash, batch.Forever)
 		}
 	}
-	if r.record(p); len(p.refused) == 0 {
+	r.record(p)
+	if len(p.refused) == 0 {
 		p.refused = nil
 	}
 }

@@ -129,7 +129,8 @@ func (u *unlistedSeries) shrink() *unlistedSeries {
 			for _, v := range values {
 				size += overhead + len(v)
 			}
-			if total += size; size > most || size == most && name < largest { // Replicas must choose alike.
+			total += size
+			if size > most || size == most && name < largest { // Replicas must choose alike.
 				most, largest = size, name
 			}
 		}
