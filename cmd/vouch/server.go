@@ -68,6 +68,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.IntVar(&cores, "cores", 0, "the most cores to use at once, on a machine that is shared (default: all)")
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
 	f.BoolVar(&cfg.HoldFormat, "hold-format", false, "keep the cluster in its format even once every server knows the next, so that all can still go back to the version before")
+	f.BoolVar(&cfg.TrustVolume, "trust-volume", false, "promise that the volume of --dir is never rolled back to a snapshot, so that after a reboot this server votes without first hearing from all the other owners of its logs")
 	f.BoolVar(&cfg.ForceJoin, "force-join", false, "give up what this server has lost, as vouch recover would, once the other owners of its logs are all running and those that lost theirs have this flag too")
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")

@@ -47,6 +47,8 @@ type Config struct {
 	Restore string
 	// ForceJoin is this server's consent to a recovery, in place of an operator's command.
 	ForceJoin bool
+	// TrustVolume is the operator's word that Dir is never rolled back to a snapshot.
+	TrustVolume bool
 	// HoldFormat keeps the cluster from rising to a newer format.
 	HoldFormat bool
 	// UnsafeNoSync is the control of power-loss tests. It loses data.

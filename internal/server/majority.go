@@ -12,13 +12,13 @@ import (
 
 func (s *server) outages() (all apiv1.Outages) {
 	for _, log := range s.members.logs() {
-		missing, emptied, needed := s.missingOf(log)
-		if needed <= 0 {
+		outage := s.outageOf(log)
+		if outage.Needed <= 0 {
 			continue
 		}
-		i := slices.IndexFunc(all, func(o apiv1.Outage) bool { return o.Needed == needed && slices.Equal(o.Missing, missing) })
+		i := slices.IndexFunc(all, func(o apiv1.Outage) bool { return o.Needed == outage.Needed && slices.Equal(o.Missing, outage.Missing) })
 		if i < 0 {
-			i, all = len(all), append(all, apiv1.Outage{Missing: missing, Emptied: emptied, Needed: needed})
+			i, all = len(all), append(all, outage)
 		}
 		all[i].Logs = append(all[i].Logs, log.Name)
 	}
@@ -28,20 +28,18 @@ func (s *server) outages() (all apiv1.Outages) {
 func (s *server) lacksMajority(name string) bool {
 	for _, log := range s.members.logs() {
 		if log.Name == name {
-			_, _, needed := s.missingOf(log)
-			return needed > 0
+			return s.outageOf(log).Needed > 0
 		}
 	}
 	return false
 }
 
-// missingOf returns the owners that cannot vote, those of them that are running without the disk that they
-// voted with, and how many of them a majority needs. One that is still starting when this server has started is being held back.
-func (s *server) missingOf(log placement.Stream) (missing, emptied []string, needed int) {
+// outageOf needs nobody if the log has its majority. A peer that is still starting when this server has started is being held back.
+func (s *server) outageOf(log placement.Stream) (o apiv1.Outage) {
 	b := s.Backend()
 	if b != nil {
 		if stream := b.Log.Stream(log.Name); !stream.Majority {
-			emptied = slices.Sorted(slices.Values(stream.Emptied))
+			o.Emptied, o.Rebooted = slices.Sorted(slices.Values(stream.Emptied)), slices.Sorted(slices.Values(stream.Rebooted))
 		}
 	}
 	for _, name := range log.Owners {
@@ -49,12 +47,16 @@ func (s *server) missingOf(log placement.Stream) (missing, emptied []string, nee
 		if p := s.members.peer(name); p != nil {
 			state = p.seen.Load().state
 		}
-		if state == apiv1.Unreachable || state == apiv1.Starting && b != nil || slices.Contains(emptied, name) {
-			missing = append(missing, name)
+		if state == apiv1.Unreachable || state == apiv1.Starting && b != nil || slices.Contains(o.Emptied, name) {
+			o.Missing = append(o.Missing, name)
 		}
 	}
-	slices.Sort(missing)
-	return missing, emptied, len(log.Owners)/2 + 1 - (len(log.Owners) - len(missing))
+	slices.Sort(o.Missing)
+	o.Needed = len(log.Owners)/2 + 1 - (len(log.Owners) - len(o.Missing))
+	if o.Rebooted != nil {
+		o.Needed = len(o.Missing)
+	}
+	return o
 }
 
 // ableForRules also holds while nobody is ready for lack of a majority, so that the rules on the other

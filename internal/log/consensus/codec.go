@@ -109,7 +109,7 @@ func (s *State) code(c *coder) {
 func (r *Replica) code(c *coder) {
 	r.State.code(c)
 	c.numbers(&r.Position, &r.Sure)
-	c.flags(&r.Leading, &r.Whole)
+	c.flags(&r.Leading, &r.Whole, &r.Unverified)
 }
 
 func (r *Record) code(c *coder) {

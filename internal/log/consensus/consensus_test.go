@@ -71,6 +71,26 @@ func oldCopy(b *member) func() {
 	return func() { b.Disk = old }
 }
 
+func oldSnapshot(b *member) func() {
+	old := b.Disk.Snapshot()
+	return func() { b.Disk = old }
+}
+
+func oldSnapshotAndReboot(b *member) func() {
+	restore := oldSnapshot(b)
+	return func() { b.CutPower(); restore() }
+}
+
+func TestAnOldSnapshotForksTheLogIfTheVolumeIsTrusted(t *testing.T) {
+	w := started(t, 1, 3)
+	w.control, w.Members[1].Config.TrustVolume = true, true
+	loseTheOnlyWitness(w, w.Members, oldSnapshotAndReboot)
+	w.run(10 * second)
+	if len(w.forks) == 0 {
+		t.Fatal("no position was acknowledged twice, so the scenarios prove nothing about the wait after a reboot")
+	}
+}
+
 func TestAnOldDiskForksTheLogWithoutTheGuard(t *testing.T) {
 	w := started(t, 1, 3)
 	w.control, w.Members[1].Config.Trusting, w.Members[2].Config.Trusting = true, true, true
@@ -153,6 +173,9 @@ var scenarios = map[string]struct {
 		w.start(m[0])
 	}},
 	"all lose power, and one stays dead": {3, func(w *world, m []*member) {
+		for _, each := range m {
+			each.Config.TrustVolume = true
+		}
 		for i := range m {
 			for _, each := range m {
 				each.CutPower()
@@ -166,6 +189,34 @@ var scenarios = map[string]struct {
 		if strings.Contains(w.log.String(), "level=WARN") {
 			w.t.Error("a power cut was taken for damage")
 		}
+	}},
+	"all lose power, and two cannot tell whether their volumes were rolled back": {3, func(w *world, m []*member) {
+		for _, each := range m {
+			each.CutPower()
+		}
+		for range 2 { // A second start does not make the disks any surer.
+			w.stop(m[1], m[2])
+			w.start(m[1], m[2])
+			w.expectNoAcks(m[1], m[2])
+		}
+		if s := m[1].Node.Status(0); s.Majority || !slices.Equal(s.Missing, []string{"a"}) || len(s.Rebooted) != 2 || s.Emptied != nil {
+			w.t.Errorf("the status is %+v", s)
+		}
+		for _, loss := range w.recover(m[1], "a") {
+			if !slices.Equal(loss.Lost, []string{"a"}) {
+				w.t.Errorf("the plan has %+v", loss)
+			}
+		}
+		w.run(second)
+		w.progress(m[1], m[2])
+		w.start(m[0])
+	}},
+	"all lose power, and one its disk": {3, func(w *world, m []*member) {
+		for _, each := range m {
+			each.CutPower()
+		}
+		w.wipe(m[0])
+		w.startInAnyOrder(m...)
 	}},
 	"one is wiped and another dies as it catches up": {3, func(w *world, m []*member) {
 		w.wipe(m[1])
@@ -213,6 +264,8 @@ var scenarios = map[string]struct {
 		w.run(2 * second) // c must have written down a later count of b.
 		secondFailure(func(b *member) func() { return func() { b.Disk = old } })(w, m)
 	}},
+	"second failure: a snapshot that only the absent one knows to be old": {3, secondFailure(oldSnapshot)},
+	"second failure: such a snapshot, and a reboot":                       {3, secondFailure(oldSnapshotAndReboot)},
 	"all are damaged in different places": {3, func(w *world, m []*member) {
 		w.trimming = false
 		for _, each := range m { // Each starts new files, so that the damage of the next is later in the log.
@@ -415,9 +468,8 @@ func (w *world) spoiler(m *member) func() {
 		old := m.Disk.Copy()
 		return func() { w.note("old copy", m); m.Disk = old }
 	case 2:
-		old := m.Disk.Snapshot()
-		w.run(3 * second) // No protocol can tell a snapshot of the last moment from a crash.
-		return func() { w.note("old snapshot", m); m.Disk = old }
+		restore := []func(*member) func(){oldSnapshot, oldSnapshotAndReboot}[w.Rand.IntN(2)](m)
+		return func() { w.note("old snapshot", m); restore() }
 	}
 	return func() {
 		w.note("damage", m)

@@ -48,6 +48,8 @@ type Write struct {
 	Count uint64
 	// Release, once the write is synced, lets the segments before this one be deleted.
 	Release uint32
+	// Verified says that the disk is known to lack nothing, so that Count may be given as Replay.Remembered.
+	Verified bool
 
 	entries []queued
 	trailer []byte
@@ -160,6 +162,7 @@ func (n *Node) NextWrite() *Write {
 	c := coder{buf: append(n.scratch[:0], trailerRecord)}
 	s.code(&c)
 	n.writing, n.scratch = &Write{Count: s.count, Release: n.release, entries: n.queued, trailer: slices.Clone(c.buf)}, c.buf
+	n.writing.Verified = !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && r.unverified })
 	n.queued, n.wanted, n.wholeDue, n.release, n.ticksSinceWrite = nil, false, false, 0, 0
 	return n.writing
 }

@@ -18,6 +18,9 @@
 // A move to another member is the same three lines, and so is the founding, in which the first founder
 // starts as the only voter. guard.go notices bad disks, and reconcile.go changes the groups.
 //
+// A snapshot of a whole volume shows no sign of its age. The machine's memory knows it, unless that has rebooted. The
+// replica then takes no part until it has heard from all the other owners, since any one of them may be the only witness.
+//
 // # Majorities get lost
 //
 // If B and C both lose their disks, nothing happens by itself, since A may lack what they had. Recover starts each such
@@ -36,9 +39,6 @@
 //     Only the placement and trims may do with one.
 //  3. No vote or acknowledgement leaves before the write that it stands on is synced, and no peer hears of a new
 //     history or a distrusted disk before that is synced.
-//  4. An ID is never used by a disk that may have forgotten what it promised under it, except as resume allows.
+//  4. An ID is never used by a disk that may have forgotten what it promised under it, except as resume and verify allow.
 //  5. Nothing but reports passes between members of different histories.
-//
-// One thing cannot be known: that a snapshot of a whole volume is old, if no peer in reach has heard of a later write.
-// That looks the same as a crash at that moment. It takes a second failure to matter.
 package consensus

@@ -67,7 +67,7 @@ func (r *replica) tick() {
 		if r.timer.forget <= 0 {
 			r.forgetLeader()
 		}
-	case r.votes() && r.Floor == Point{}:
+	case r.votes() && r.Floor == Point{} && !r.unverified:
 		r.timer.stand--
 		if r.timer.stand <= 0 {
 			r.timer.stand = preVoteTicks + r.node.draw(preVoteTicks)

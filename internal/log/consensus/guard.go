@@ -54,11 +54,36 @@ func (n *Node) doubtDisk() {
 
 // rename makes a new replica of this one. It keeps its entries, which were some leader's and so can mislead none.
 func (r *replica) rename(id, former ID) {
-	r.ID, r.Former, r.Floor = id, former, Point{}
+	r.ID, r.Former, r.Floor, r.unverified = id, former, Point{}, false
 	r.promise()
 	if r.raft != nil {
 		r.start()
 	}
+}
+
+// verify ends the wait of a replica whose machine has rebooted. A volume that was rolled back to a snapshot meanwhile
+// looks just like one that lost power at that moment, and only the other member of some majority knows better. So the
+// replica waits until it has heard from them all. If one of them has seen later writes, it has a new ID by then. Reports
+// trail the writes, so it also gives no vote in a term that has begun, nor to a log that is worse than the best.
+func (r *replica) verify() {
+	n, group := r.node, r.node.group(r.stream)
+	if len(group.silent) > 0 {
+		if n.ticks%complainTicks == 2*joinTicks {
+			n.cfg.Logger.Warn("this machine has rebooted, and its disk might be an old snapshot; it votes once the other owners are back",
+				"stream", n.streams[r.stream], "waiting_for", group.silent)
+		}
+		return
+	}
+	term, best := group.furthest()
+	if term > r.State.Term || r.Vote == 0 {
+		r.State.Term, r.Vote = term, r.ID
+	}
+	if best.compare(r.Last) > 0 && best.compare(r.Floor) > 0 {
+		r.Floor = best
+	}
+	r.unverified, n.reportDue = false, true
+	r.promise()
+	r.start()
 }
 
 // resume lets a replica take a dead voter's ID, where the group would otherwise need a recovery that has nothing to
@@ -82,14 +107,8 @@ func (r *replica) resume() {
 		return
 	}
 	n.cfg.Logger.Info("voting again, as all replicas are here and the best of them will lead", "stream", n.streams[r.stream])
-	var floor Point
-	for _, theirs := range group.replicas {
-		r.State.Term = max(r.State.Term, theirs.Term)
-		if theirs.Last.compare(floor) > 0 {
-			floor = theirs.Last
-		}
-	}
-	r.State.Term, r.Vote = r.State.Term+1, 0 // Past any in which it may have voted.
+	term, floor := group.furthest()
+	r.State.Term, r.Vote = term+1, 0 // Past any in which it may have voted.
 	r.rename(newestFirst[i], r.Former)
 	if floor.compare(r.Last) > 0 {
 		r.Floor = floor
@@ -126,8 +145,25 @@ func (n *Node) group(stream int) group {
 	return g
 }
 
+// furthest returns the latest term of any replica, and the end of the best log.
+func (g group) furthest() (term uint64, best Point) {
+	for _, r := range g.replicas {
+		term = max(term, r.Term)
+		if r.Last.compare(best) > 0 {
+			best = r.Last
+		}
+	}
+	return term, best
+}
+
+// waits reports whether a replica can vote for nobody until a silent member is back.
+func (g group) waits(r Replica) bool {
+	_, best := g.furthest()
+	return len(g.silent) > 0 && (r.Unverified || r.Floor.compare(best) > 0)
+}
+
 func (g group) hasMajority() bool {
-	return g.conf.hasQuorum(func(id ID) bool { return g.of(id).ID == id })
+	return g.conf.hasQuorum(func(id ID) bool { return g.of(id).ID == id && !g.waits(g.of(id)) })
 }
 
 // of returns the replica that a voter's member has now.

@@ -256,7 +256,7 @@ func (n *Node) adopt(next clusterMetadata) {
 // fork leaves a replica that is not the chosen one lying until the new group has a leader, in case another recovery needs it.
 func (n *Node) fork(stream int, r *replica, f fork) {
 	if r != nil {
-		r.raft, r.held, r.whole = nil, nil, false
+		r.raft, r.held, r.whole, r.unverified = nil, nil, false, false
 	}
 	if f.Member != n.cfg.Name || f.Boot != n.run.Boot {
 		return

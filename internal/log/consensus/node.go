@@ -29,6 +29,8 @@ type Config struct {
 	Cluster string
 	// Consent lets a recovery give up, without an operator's command, what this member has lost.
 	Consent bool
+	// TrustVolume is the operator's word that the volume is never rolled back. See replica.verify.
+	TrustVolume bool
 	// Trusting takes every disk for sound. It is the control of tests, and loses data.
 	Trusting bool
 
@@ -225,6 +227,9 @@ func (n *Node) Tick(now int64) {
 	n.tickDisk()
 	n.settleHistory()
 	for r := range n.running {
+		if r.unverified {
+			r.verify()
+		}
 		r.tick()
 		if r.leading() {
 			r.reconcile()

@@ -103,7 +103,7 @@ func (n *Node) Votes() bool {
 // isCounted reports whether the replica votes, and its group no longer needs the one that it replaces.
 func (r *replica) isCounted() bool {
 	replaces := func(id ID) bool { return id != r.ID && belongsTo(id, r.node.cfg.Name) }
-	return r.votes() && r.Floor == Point{} && !slices.ContainsFunc(r.Conf.Outgoing, replaces)
+	return r.votes() && r.Floor == Point{} && !r.unverified && !slices.ContainsFunc(r.Conf.Outgoing, replaces)
 }
 
 // Status is how one stream stands, as this member sees it.
@@ -112,6 +112,7 @@ type Status struct {
 	Majority bool               // Enough voters are in touch to elect a leader.
 	Missing  []string           // The members that should have a replica, and are out of touch.
 	Emptied  []string           // Those in touch whose disk was lost or is in doubt, and who have yet to get their vote back.
+	Rebooted []string           // Those in touch who do not vote until all the Missing are back.
 	Replicas map[string]Replica // By member, of those in touch.
 }
 
@@ -124,6 +125,8 @@ func (n *Node) Status(stream int) Status {
 		replaced := func(id ID) bool { return belongsTo(id, name) && id != g.replicas[name].ID }
 		if !slices.Contains(g.silent, name) && !g.conf.votes(g.replicas[name].ID) && (len(g.conf.Voters) == 0 || slices.ContainsFunc(g.conf.Voters, replaced)) {
 			s.Emptied = append(s.Emptied, name)
+		} else if g.waits(g.replicas[name]) {
+			s.Rebooted = append(s.Rebooted, name)
 		}
 	}
 	return s

@@ -12,6 +12,8 @@ type Replay struct {
 	Copied bool
 	// Count is a write that is known to have been synced, if any is.
 	Count uint64
+	// Remembered is the last write that was synced, by a record that is not on the disk. It is zero after a reboot.
+	Remembered uint64
 
 	last        trailer // The last whole one.
 	count       uint64
@@ -119,11 +121,14 @@ func (n *Node) load(saved *Replay) error {
 	n.setClusterMetadata(c)
 	n.run = diskProgress{Member: tagOf(n.cfg.Name), Disk: saved.last.disk, Boot: n.cfg.Rand() | 1}
 	n.bootCount, n.synced, n.seen = saved.count, saved.count, saved.last.seen
-	lost, damagedEntries := saved.broken || saved.count < saved.Count, 0
+	lost, damagedEntries := saved.broken || saved.count < max(saved.Count, saved.Remembered), 0
+	// A process may end before its last write is remembered, and the next before its first. A disk that is further on was written elsewhere.
+	remembered := saved.Remembered > 0 && saved.count <= saved.Remembered+2
 	for stream := range n.streams {
 		if was := saved.streams[stream]; was != nil && was.ID != 0 && c.id() != 0 {
 			r := n.newReplica(stream, was.State)
 			lost = !r.restore(was) || lost
+			r.unverified = !remembered && !n.cfg.TrustVolume && !n.cfg.Trusting
 			damagedEntries += r.damagedEntries
 		}
 	}
@@ -133,7 +138,7 @@ func (n *Node) load(saved *Replay) error {
 	switch {
 	case n.cfg.Trusting:
 	case n.alone() && (lost || damagedEntries > 0) && !n.cfg.Consent:
-		return fmt.Errorf("the log of %s is damaged and has no other replica; restore a backup, or start it with --force-join and lose the damaged part", n.cfg.Name)
+		return fmt.Errorf("the log of %s is damaged or old, and has no other replica; restore a backup, or start it with --force-join and lose what it lacks", n.cfg.Name)
 	case c.id() == 0:
 		n.run.Disk = n.cfg.Rand()
 	case lost || n.alone() && damagedEntries > 0:

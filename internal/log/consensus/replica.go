@@ -21,6 +21,8 @@ type replica struct {
 	leader ID
 	timer  electionTimer
 
+	unverified bool // Its disk may have been rolled back, so it takes no part in the group. See verify.
+
 	needs   uint64     // The write that holds all that it has promised so far.
 	held    []response // Oldest first.
 	changed bool       // Its State differs from the last that was written.
@@ -67,7 +69,7 @@ func (r *replica) position() uint64 { return r.point(r.Applied).Position }
 func (r *replica) step(m *pb.Message) {
 	kind := m.GetType()
 	switch {
-	case m.GetTo() != r.ID:
+	case m.GetTo() != r.ID, r.unverified:
 		return
 	case kind == pb.MsgHeartbeat && m.GetCommit() > r.Last.Index && m.GetTerm() >= r.State.Term:
 		r.node.distrustDisk("a leader remembers entries that it no longer has")

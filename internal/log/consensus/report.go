@@ -83,7 +83,7 @@ func (r *replica) describe() Replica {
 	if r == nil {
 		return Replica{}
 	}
-	d := Replica{State: r.State, Position: r.position(), Sure: r.position(), Leading: r.leading(), Whole: r.whole}
+	d := Replica{State: r.State, Position: r.position(), Sure: r.position(), Leading: r.leading(), Whole: r.whole, Unverified: r.unverified}
 	if from, _ := r.firstDamaged(); from != 0 {
 		d.Sure, d.Whole = r.point(from-1).Position, false
 	}

@@ -89,4 +89,6 @@ type Replica struct {
 	Sure     uint64 // The last up to which it has applied all, and has lost none to damage.
 	Leading  bool
 	Whole    bool // It votes, follows a leader, and has all that was committed a moment ago.
+
+	Unverified bool // Its machine has rebooted, and it has yet to hear from all the other owners.
 }

@@ -44,6 +44,8 @@ type Config struct {
 	// ConsentToRecovery says that what this member has lost may be given up without a call of Recover. That happens
 	// once all the owners of every stream without a majority are in touch, and those that lost their replicas consent.
 	ConsentToRecovery bool
+	// TrustVolume says that Dir is never rolled back to a snapshot, so that the member can vote at once after a reboot.
+	TrustVolume bool
 	// UnsafeNoSync acknowledges without fsync, and trusts every disk. It is the control of the fault tests, and does lose data.
 	UnsafeNoSync bool
 }

@@ -221,6 +221,7 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 		time.Sleep(4 * time.Second) // c must have recorded a later count of b.
 		secondFailure(func(*process) func() { return restore })(cl, a, b, c)
 	},
+	"second failure: a snapshot that only the absent one knows to be old": secondFailure(func(b *process) func() { return b.backUp(true) }),
 
 	"bits flip in every file, then in the stamp": func(cl *cluster, a, b, c *process) {
 		for _, files := range []string{segments, sentinel} {

@@ -124,6 +124,7 @@ func (l *Log) start() error {
 	l.node, err = consensus.New(consensus.Config{
 		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
 		Started: l.cfg.Clock.Now().UnixMilli(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
+		TrustVolume: cfg.TrustVolume,
 	}, saved)
 	if err == nil && !cfg.alone() {
 		l.mesh, err = mesh.Listen(mesh.Config{

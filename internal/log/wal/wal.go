@@ -2,7 +2,8 @@
 //
 // The files are segments in the record format of Pebble's write-ahead log, which has checksums and can be
 // picked up again after damage. Package consensus decides what the records hold and which segments can go.
-// Beside them lies a sentinel file, which shows whether the files are a copy or have lost their end.
+// Beside them lies a sentinel file, which shows whether the files are a copy or have lost their end. A second one, outside
+// the volume, shows whether all of that was rolled back.
 package wal
 
 import (
@@ -35,6 +36,7 @@ type Log struct {
 	dir      string
 	noSync   bool
 	sentinel sentinel
+	boot     bootSentinel
 
 	writer  *record.Writer // nil until the first write, and after a failed one.
 	buffer  *bufio.Writer
@@ -75,6 +77,7 @@ func (l *Log) replay() (*consensus.Replay, error) {
 	if replay.Count, replay.Copied, err = l.sentinel.read(); err != nil {
 		return nil, err
 	}
+	l.boot, replay.Remembered = openBootSentinel(l.dir)
 	var content bytes.Buffer
 	for _, f := range files {
 		s := new(segment)
@@ -136,6 +139,9 @@ func (l *Log) Write(w *consensus.Write) (at []consensus.Location, err error) {
 	}
 	s.Size = uint32(l.writer.Size())
 	l.sentinel.raise(w.Count)
+	if w.Verified {
+		l.boot.set(w.Count)
+	}
 	l.release(w.Release)
 	return at, nil
 }
@@ -250,6 +256,7 @@ func (s *segment) read(at consensus.Location) ([]byte, error) {
 
 // Close leaves what is written as it is.
 func (l *Log) Close() error {
+	l.boot.close()
 	errs := []error{l.sentinel.close()}
 	for _, s := range l.segments {
 		errs = append(errs, s.file.Close())

@@ -110,3 +110,19 @@ func TestOnlyTheOwnerCanReadTheFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMachineRemembersWritesThatTheVolumeHasLost(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "log")
+	open := func() *consensus.Replay {
+		l, replay, err := Open(dir, false)
+		must(t, err)
+		defer l.Close()
+		return replay
+	}
+	fill(t, dir)
+	written := open().Count
+	must(t, os.RemoveAll(dir))
+	if replay := open(); written == 0 || replay.Count != 0 || replay.Remembered != written {
+		t.Errorf("after %d writes, the emptied folder has %d and the machine remembers %d", written, replay.Count, replay.Remembered)
+	}
+}

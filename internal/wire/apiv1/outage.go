@@ -10,7 +10,9 @@ type Outage struct {
 	Logs    []string `json:"logs"`              // such as shard-3, or alerts
 	Missing []string `json:"missing"`           // those of their servers that do not answer, or cannot vote
 	Emptied []string `json:"emptied,omitempty"` // those of them that run, on a disk that is empty, old or damaged
-	Needed  int      `json:"needed"`            // how many of those must come back
+	// Rebooted are servers that run, but cannot be sure of their disks until the missing are back.
+	Rebooted []string `json:"rebooted,omitempty"`
+	Needed   int      `json:"needed"` // how many of the missing must come back
 }
 
 func (o Outage) String() string {
@@ -22,6 +24,8 @@ func (o Outage) String() string {
 	}
 	if len(o.Emptied) > 0 {
 		bring += fmt.Sprintf(" (if the former disk of %s is gone for good, and no other server can come back, see `vouch recover`)", list(o.Emptied, "or"))
+	} else if len(o.Rebooted) > 0 {
+		bring += fmt.Sprintf(" (after a reboot, %s must hear from every other owner; if that cannot be, see `vouch recover`)", list(o.Rebooted, "and"))
 	}
 	return fmt.Sprintf("the majority is lost for %s: bring back %s", list(o.Logs, "and"), bring)
 }

@@ -61,11 +61,12 @@ type Member struct {
 	Disk     Disk
 	SyncTime int64 // The most that a write takes.
 
-	cluster *Cluster
-	frozen  bool
-	missed  []func() // While it is frozen.
-	writing *consensus.Write
-	results map[uint64]func(consensus.Result)
+	cluster    *Cluster
+	remembered uint64 // The last synced write, until the machine loses power.
+	frozen     bool
+	missed     []func() // While it is frozen.
+	writing    *consensus.Write
+	results    map[uint64]func(consensus.Result)
 }
 
 // Start starts the member's process, unless it is running.
@@ -75,7 +76,9 @@ func (m *Member) Start() {
 	}
 	c, cfg := m.cluster, m.Config
 	cfg.Started, cfg.Rand, cfg.Read, cfg.Logger = c.Now(), c.Rand.Uint64, m.Disk.read, c.Logger.With("member", cfg.Name)
-	node, err := consensus.New(cfg, m.Disk.replay())
+	saved := m.Disk.replay()
+	saved.Remembered = m.remembered
+	node, err := consensus.New(cfg, saved)
 	if err != nil {
 		c.Fail("%s cannot start: %v", cfg.Name, err)
 		return
@@ -102,14 +105,19 @@ func (m *Member) Stop() {
 	if m.Node == nil {
 		return
 	}
-	m.CutPower()
+	m.halt()
 	for _, other := range m.cluster.Members {
 		other.later(m.cluster.Delay, func(n *consensus.Node) { n.Unreachable(m.Config.Name) })
 	}
 }
 
-// CutPower is Stop without a word to the peers.
+// CutPower is Stop without a word to the peers, and the machine forgets all that is not on its disk.
 func (m *Member) CutPower() {
+	m.halt()
+	m.remembered = 0
+}
+
+func (m *Member) halt() {
 	if m.writing != nil {
 		m.Disk.tear(m.writing, m.cluster.Rand)
 	}
@@ -170,6 +178,9 @@ func (m *Member) Do(input func(*consensus.Node)) {
 		m.writing = w
 		m.later(1+c.Rand.Int64N(m.SyncTime), func(n *consensus.Node) {
 			m.writing = nil
+			if w.Verified {
+				m.remembered = w.Count
+			}
 			n.Written(m.Disk.write(w))
 		})
 	}
