@@ -17,15 +17,18 @@ import (
 var ofRecoveries = []scenario{
 	{name: "blackout", about: "all of four servers are down for three minutes, with rules and 400 heavy panels", script: withAlerts(blackout), servers: 4, demands: healthyFleet},
 	{name: "rollout", about: "those panels are asked before they are backfilled, beside the others", script: rollout, demands: overloaded},
-	{name: "power-cut", about: "all lose power and two return, three times", script: powerCut, ownDisks: func(s *stage) []*rig.Process { return s.Servers }, demands: healthyFleet, needsRoot: true},
+	{name: "power-cut", about: "all lose power and two return, three times", script: powerCut, flags: []string{"--trust-volume"}, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
 	{name: "silent-third", about: "one server stays silent while the other two restart, three times", script: silentThird, demands: healthyFleet},
 	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true},
 	{name: "backlogs", about: "collectors, and then servers, are killed as joined backlogs are delivered", script: backlogs, needsRoot: true},
 	{name: "old-witness", about: "one of the two servers that have some samples is frozen, and the other returns on an old disk", script: oldWitness, demands: healthyFleet},
+	{name: "old-snapshot", about: "likewise on a snapshot of its whole volume, without a reboot and with one", script: oldSnapshot, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
 	{name: "recover", about: "two servers lose their disks, an operator recovers, and then an old disk returns", script: recoverTwo},
 	{name: "flip-logs", about: "bits flip in the logs of all three servers while they are down", script: flipLogs, demands: healthyFleet},
 	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed in mid-write", script: replaceTorn, shards: 12, demands: healthyFleet},
 }
+
+func allServers(s *stage) []*rig.Process { return s.Servers }
 
 // blackout ends with the spools, the rules' missed steps, the backfill and the dashboards all due at once.
 func blackout(s *stage) {
@@ -67,6 +70,7 @@ func powerCut(s *stage) {
 			return slices.ContainsFunc(s.status(lost).Log.Streams, func(now stream) bool { return !slices.Contains(before, now) })
 		})
 		s.CutPower(s.Servers...)
+		s.Reboot()
 		s.load.Dismiss(lost.URL)
 		s.Start(slices.Concat(s.Servers[:i], s.Servers[i+1:])...)
 		if !s.load.AwaitRecovery(s.ctx) {
@@ -174,14 +178,29 @@ func replaceTorn(s *stage) {
 
 // oldWitness tempts two servers that both lack acknowledged samples to go on without the one that has them.
 func oldWitness(s *stage) {
+	s.loseWitness(func(b *rig.Process) func() {
+		s.BackUp(b)
+		return func() { s.Restore(b) }
+	})
+}
+
+func oldSnapshot(s *stage) {
+	s.loseWitness(s.Snapshot)
+	s.loseWitness(func(b *rig.Process) func() {
+		rollBack := s.Snapshot(b)
+		return func() { rollBack(); s.Reboot() }
+	})
+}
+
+func (s *stage) loseWitness(save func(*rig.Process) (restore func())) {
 	a, b, c := s.Servers[0], s.Servers[1], s.Servers[2]
 	s.Kill(b, c)
-	s.BackUp(b)
+	restore := save(b)
 	s.revive(1)
 	s.wait(15)
 	s.Pause(a)
 	s.Kill(b)
-	s.Restore(b)
+	restore()
 	s.Start(b, c)
 	s.wait(20)
 	s.Resume(a)

@@ -61,29 +61,36 @@ func (r *replica) rename(id, former ID) {
 	}
 }
 
-// verify ends the wait of a replica whose machine has rebooted. A volume that was rolled back to a snapshot meanwhile
-// looks just like one that lost power at that moment, and only the other member of some majority knows better. So the
-// replica waits until it has heard from them all. If one of them has seen later writes, it has a new ID by then. Reports
-// trail the writes, so it also gives no vote in a term that has begun, nor to a log that is worse than the best.
+// verify is for a replica whose machine has rebooted. A volume that was rolled back to a snapshot meanwhile looks just
+// like one that lost power at that moment, and only the other member of some majority knows better. So the replica takes
+// no part until it has heard from them all. If one of them has seen later writes, it has a new ID by then. But reports
+// trail the writes, so it also gives no vote in a term that has begun, nor to a worse log than the best voter's.
 func (r *replica) verify() {
 	n, group := r.node, r.node.group(r.stream)
-	if len(group.silent) > 0 {
-		if n.ticks%complainTicks == 2*joinTicks {
-			n.cfg.Logger.Warn("this machine has rebooted, and its disk might be an old snapshot; it votes once the other owners are back",
-				"stream", n.streams[r.stream], "waiting_for", group.silent)
+	if len(group.silent) == 0 {
+		term, best := group.furthest(func(theirs Replica) bool { return group.conf.votes(theirs.ID) })
+		if r.mustReach == nil {
+			if term > r.State.Term || r.Vote == 0 {
+				r.State.Term, r.Vote = term, r.ID
+			}
+			r.promise()
+			r.start()
 		}
-		return
+		if r.mustReach == nil || best.compare(*r.mustReach) < 0 { // If the best has lost its disk, this is not the bad one.
+			r.mustReach = &best
+		}
 	}
-	term, best := group.furthest()
-	if term > r.State.Term || r.Vote == 0 {
-		r.State.Term, r.Vote = term, r.ID
+	if r.mustReach != nil && r.Last.compare(*r.mustReach) >= 0 {
+		r.unverified, n.reportDue = false, true
+	} else if len(group.silent) > 0 && n.ticks%complainTicks == 2*joinTicks {
+		n.cfg.Logger.Warn("this machine has rebooted, so its disk might be an old snapshot; it votes once the other owners are back",
+			"stream", n.streams[r.stream], "missing", group.silent)
 	}
-	if best.compare(r.Last) > 0 && best.compare(r.Floor) > 0 {
-		r.Floor = best
-	}
-	r.unverified, n.reportDue = false, true
-	r.promise()
-	r.start()
+}
+
+// mayVoteFor reports whether a candidate's log has all that this replica may have forgotten.
+func (r *replica) mayVoteFor(last Point) bool {
+	return last.compare(r.Floor) >= 0 && (!r.unverified || last.compare(*r.mustReach) >= 0)
 }
 
 // resume lets a replica take a dead voter's ID, where the group would otherwise need a recovery that has nothing to
@@ -107,7 +114,7 @@ func (r *replica) resume() {
 		return
 	}
 	n.cfg.Logger.Info("voting again, as all replicas are here and the best of them will lead", "stream", n.streams[r.stream])
-	term, floor := group.furthest()
+	term, floor := group.furthest(anyReplica)
 	r.State.Term, r.Vote = term+1, 0 // Past any in which it may have voted.
 	r.rename(newestFirst[i], r.Former)
 	if floor.compare(r.Last) > 0 {
@@ -145,25 +152,25 @@ func (n *Node) group(stream int) group {
 	return g
 }
 
-// furthest returns the latest term of any replica, and the end of the best log.
-func (g group) furthest() (term uint64, best Point) {
+// furthest returns the latest term of any replica, and the end of the best log of those that are chosen.
+func (g group) furthest(chosen func(Replica) bool) (term uint64, best Point) {
 	for _, r := range g.replicas {
 		term = max(term, r.Term)
-		if r.Last.compare(best) > 0 {
+		if chosen(r) && r.Last.compare(best) > 0 {
 			best = r.Last
 		}
 	}
 	return term, best
 }
 
-// waits reports whether a replica can vote for nobody until a silent member is back.
-func (g group) waits(r Replica) bool {
-	_, best := g.furthest()
-	return len(g.silent) > 0 && (r.Unverified || r.Floor.compare(best) > 0)
-}
+func anyReplica(Replica) bool { return true }
+
+// waits reports whether a replica has rebooted, and cannot hear from all the other owners.
+func (g group) waits(r Replica) bool { return r.Unverified && len(g.silent) > 0 }
 
 func (g group) hasMajority() bool {
-	return g.conf.hasQuorum(func(id ID) bool { return g.of(id).ID == id && !g.waits(g.of(id)) })
+	_, best := g.furthest(anyReplica)
+	return g.conf.hasQuorum(func(id ID) bool { return g.of(id).ID == id && !g.waits(g.of(id)) && best.compare(g.of(id).Floor) >= 0 })
 }
 
 // of returns the replica that a voter's member has now.

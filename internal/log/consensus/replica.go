@@ -21,7 +21,8 @@ type replica struct {
 	leader ID
 	timer  electionTimer
 
-	unverified bool // Its disk may have been rolled back, so it takes no part in the group. See verify.
+	unverified bool   // Its disk may have been rolled back. See verify.
+	mustReach  *Point // The end of the log that it needs before it is verified; nil until it has heard from all.
 
 	needs   uint64     // The write that holds all that it has promised so far.
 	held    []response // Oldest first.
@@ -69,16 +70,16 @@ func (r *replica) position() uint64 { return r.point(r.Applied).Position }
 func (r *replica) step(m *pb.Message) {
 	kind := m.GetType()
 	switch {
-	case m.GetTo() != r.ID, r.unverified:
+	case m.GetTo() != r.ID, r.unverified && r.mustReach == nil:
 		return
 	case kind == pb.MsgHeartbeat && m.GetCommit() > r.Last.Index && m.GetTerm() >= r.State.Term:
 		r.node.distrustDisk("a leader remembers entries that it no longer has")
 		return
 	case kind == pb.MsgApp && r.node.backlog > maxBacklog:
 		return
-	case (kind == pb.MsgVote || kind == pb.MsgPreVote) && r.Floor.compare(Point{Index: m.GetIndex(), Term: m.GetLogTerm()}) > 0:
+	case (kind == pb.MsgVote || kind == pb.MsgPreVote) && !r.mayVoteFor(Point{Index: m.GetIndex(), Term: m.GetLogTerm()}):
 		return
-	case kind == pb.MsgTimeoutNow && r.Floor != Point{}:
+	case kind == pb.MsgTimeoutNow && (r.Floor != Point{} || r.unverified):
 		return
 	}
 	_ = r.raft.Step(m) // It refuses only what comes from outside the group.

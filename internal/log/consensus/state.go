@@ -90,5 +90,5 @@ type Replica struct {
 	Leading  bool
 	Whole    bool // It votes, follows a leader, and has all that was committed a moment ago.
 
-	Unverified bool // Its machine has rebooted, and it has yet to hear from all the other owners.
+	Unverified bool // Its machine has rebooted, and it has yet to hear from all the other owners and catch up.
 }

@@ -2,8 +2,8 @@
 //
 // The files are segments in the record format of Pebble's write-ahead log, which has checksums and can be
 // picked up again after damage. Package consensus decides what the records hold and which segments can go.
-// Beside them lies a sentinel file, which shows whether the files are a copy or have lost their end. A second one, outside
-// the volume, shows whether all of that was rolled back.
+// Beside them lies a sentinel file, which shows whether the files are a copy or have lost their end. A count outside
+// the volume shows whether all of that was rolled back.
 package wal
 
 import (

@@ -4,7 +4,7 @@
 // A node appends a tick to the shard's log, and once it has published that tick it may answer
 // queries until Term after it sent it. A revision is safe to acknowledge when each other node has
 // either published it or cannot be holding a lease from a tick that precedes it: a lease from a
-// later tick already implies the revision.
+// later tick already implies the revision. A node that falls silent loses its lease sooner: see Contacts.
 //
 // The package has no clock. Its times are readings of the caller's monotonic one, and no two
 // nodes' clocks need agree on anything but their rate.
@@ -27,6 +27,7 @@ type Holders struct {
 type holder struct {
 	name      string
 	expires   time.Duration
+	revoked   time.Duration // the leases that would expire up to then have ended
 	published uint64
 }
 
@@ -53,6 +54,14 @@ func (h *Holders) Published(name string, position uint64) {
 	n.published = max(n.published, position)
 }
 
+// Revoke ends the leases of a node's ticks that were read up to a time, and reports whether one may have been running.
+func (h *Holders) Revoke(name string, through time.Duration) bool {
+	n := h.find(name)
+	running := n.revoked < n.expires
+	n.revoked = max(n.revoked, through+Term+Margin)
+	return running
+}
+
 // A Hold is when each lease that is known at some moment will have run out.
 type Hold []time.Duration
 
@@ -71,7 +80,7 @@ func (h *Holders) Hold() Hold {
 func (h *Holders) ReleaseTime(hold Hold, position uint64) time.Duration {
 	var at time.Duration
 	for i, expires := range hold {
-		if h.nodes[i].published < position {
+		if n := h.nodes[i]; n.published < position && n.revoked < expires {
 			at = max(at, expires)
 		}
 	}

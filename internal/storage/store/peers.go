@@ -58,6 +58,14 @@ func (p *peers) ticked(name string) {
 	p.leases.Ticked(name, now())
 }
 
+func (p *peers) revoke(name string, through time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.leases.Revoke(name, through) {
+		p.reported.raise()
+	}
+}
+
 func (p *peers) hold() lease.Hold {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
@@ -32,15 +31,13 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 	} else if err != nil {
 		doubt = s.cfg.Name + " does not know the time"
 	}
-	since := now()
-	if !s.cfg.BarrierReads {
-		since -= lease.Term
-	}
-	readers, behind := s.confirmedSince(since)
+	began := now()
+	readers, behind := s.confirmedSince(s.confirmAfter(began))
 	if behind == nil {
 		return readers, doubt, nil
 	}
-	if err := s.awaitConfirmed(ctx, since, need); err != nil {
+	since, err := s.awaitConfirmed(ctx, began, need)
+	if err != nil {
 		return nil, "", err
 	}
 	readers, behind = s.confirmedSince(since)
@@ -48,6 +45,14 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 		return readers, doubt, nil
 	}
 	return s.makeDo(readers, behind, need)
+}
+
+// confirmAfter says after when a shard's newest published record of ours must have been sent, for a query that began at a time.
+func (s *Store) confirmAfter(began time.Duration) time.Duration {
+	if s.cfg.BarrierReads {
+		return began
+	}
+	return s.tickAfter(began)
 }
 
 // confirmedSince returns the shards, and those among them that have published no record of ours that was sent after since.
@@ -67,8 +72,9 @@ func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, beh
 	}
 }
 
-// awaitConfirmed need not ask for a tick: without a lease, one is overdue and so on its way.
-func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration, need shard.Need) error {
+// awaitConfirmed need not ask for a tick, as one is sent every second. It returns confirmAfter, which a late heartbeat may have lowered.
+func (s *Store) awaitConfirmed(ctx context.Context, began time.Duration, need shard.Need) (since time.Duration, _ error) {
+	since = began
 	if s.cfg.BarrierReads {
 		for _, t := range s.handles {
 			t.replica.writer.wantBarrier(since)
@@ -81,9 +87,11 @@ func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration, need sh
 			need.Includes(t.index, len(s.handles)) && !need.Unconfirmed && !t.lacksMajority())
 	}
 	for timeout := time.After(readWait); ; {
+		heartbeat := s.contacts.changed.next()
+		since = min(since, s.confirmAfter(began))
 		i := slices.IndexFunc(s.handles, awaited)
 		if i < 0 {
-			return nil
+			return since, nil
 		}
 		changed := s.handles[i].confirmation.next()
 		if s.handles[i].confirmedSince(since) {
@@ -91,10 +99,11 @@ func (s *Store) awaitConfirmed(ctx context.Context, since time.Duration, need sh
 		}
 		select {
 		case <-changed:
+		case <-heartbeat:
 		case <-ctx.Done():
-			return ctx.Err()
+			return since, ctx.Err()
 		case <-timeout:
-			return nil
+			return since, nil
 		}
 	}
 }

@@ -6,9 +6,10 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Ready reports whether every shard has caught up with its log within the last lease term, and the time is known.
+// Ready reports whether every shard has a lease, and the time is known. Heartbeats that are a little late
+// do not count against it, since queries then only wait for the next tick.
 func (s *Store) Ready() bool {
-	_, behind := s.confirmedSince(now() - lease.Term)
+	_, behind := s.confirmedSince(max(s.tickAfter(now()-tickEvery), now()-lease.Term))
 	return behind == nil && s.cfg.Clock.Doubt() == nil
 }
 

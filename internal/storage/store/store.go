@@ -24,6 +24,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/spare"
 	"vouch/internal/storage/backup"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/roster"
@@ -93,6 +94,7 @@ type Store struct {
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
 
+	contacts    contacts
 	directory   directory
 	routes      atomic.Pointer[routes]
 	client      *http.Client
@@ -131,6 +133,8 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))
 	}
+	s.contacts.known = lease.NewContacts(cfg.Name, now(), rand.N(time.Duration(1<<62)))
+	s.contacts.spans.Store(new(lease.Spans))
 	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
 	s.routes.Store(new(s.chooseRoutes()))
 	s.mux = s.newMux()
@@ -150,13 +154,16 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	stopListening, err := s.cfg.Log.Listen(s.topic(inventoryTopic), s.directory.hear)
-	if err != nil {
-		return fmt.Errorf("cannot listen to the other stores: %w", err)
+	for topic, hear := range map[string]func([]byte){inventoryTopic: s.directory.hear, heartbeatTopic: s.hearHeartbeat} {
+		stopListening, err := s.cfg.Log.Listen(s.topic(topic), hear)
+		if err != nil {
+			return fmt.Errorf("cannot listen to the other stores: %w", err)
+		}
+		defer stopListening()
 	}
-	defer stopListening()
 
 	var wg sync.WaitGroup
+	wg.Go(func() { s.sendHeartbeats(ctx) })
 	wg.Go(func() { s.takeInventory(ctx) })
 	s.awaitClock(ctx)
 	for _, t := range s.handles {

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/clock"
-	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -102,8 +101,13 @@ func TestAPromptVerdictOnARevisionIsHeldAndNeverEarly(t *testing.T) {
 			nodes[3].awaitReady()
 		}
 		var leases []time.Duration // each lasts at least until then
-		for _, h := range nodes[3].store.Load().handles {
-			leases = append(leases, time.Duration(h.confirmed.Load())+lease.Term)
+		dying := nodes[3].store.Load()
+		for _, h := range dying.handles {
+			end, tick, spans := time.Duration(h.confirmed.Load()), time.Duration(h.confirmed.Load()), dying.contacts.spans.Load()
+			for tick > spans.TickAfter(end+time.Millisecond) {
+				end += time.Millisecond
+			}
+			leases = append(leases, end)
 		}
 		nodes[3].stop()
 		var ends []time.Duration
@@ -135,6 +139,19 @@ func (n *node) holdsAll(encoded [][]byte, leaseEnds []time.Duration) bool {
 		time.Sleep(10 * time.Millisecond)
 	}
 	return false
+}
+
+func TestASilentNodeLosesItsLeaseWithoutWaitingForItsTerm(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, nil)
+	nodes[2].stop()
+	r := nodes[0].replicaOf("host")
+	hold, unpublished := r.peers.hold(), r.status().Position+10
+	eventually(t, "no lease is left to run out", func() bool {
+		r.peers.mu.Lock()
+		defer r.peers.mu.Unlock()
+		return r.peers.leases.ReleaseTime(hold, unpublished) == 0
+	})
 }
 
 func TestAcknowledgedRevisionsAreOnEveryNodeThatAnswers(t *testing.T) {

@@ -37,6 +37,25 @@ func (r *Rig) CutPower(processes ...*Process) {
 	}
 }
 
+// Reboot empties the machine's shared memory for all processes that start from now on, as a reboot does.
+func (r *Rig) Reboot() {
+	r.record.Note("reboot", "", "")
+	r.command("", "mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
+}
+
+// Snapshot copies the whole disk of a stopped process, and returns what rolls it back once the process is stopped again.
+func (r *Rig) Snapshot(p *Process) (rollBack func()) {
+	image := p.dir + ".img"
+	copyDisk := func(note, from, to string) {
+		r.record.Note(note, p.Name, "")
+		r.try(unix.Unmount(p.dir, 0))
+		r.command("", "cp", "--sparse=always", from, to)
+		r.mount(p)
+	}
+	copyDisk("snapshot", image, image+".old")
+	return func() { copyDisk("roll back", image+".old", image) }
+}
+
 // halt refuses any file system but one that is mounted at dir itself, since it would stop the machine's own just as well.
 func halt(dir string) error {
 	var own, parent unix.Stat_t

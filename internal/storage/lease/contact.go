@@ -1,0 +1,153 @@
+package lease
+
+import (
+	"slices"
+	"time"
+)
+
+// A lease is long, so that it outlasts an election or a shard that is behind. That alone would keep revisions waiting
+// for the whole Term when its holder dies. So a lease also needs unbroken contact with one other node, which is kept
+// up by heartbeats that do not go through the log. Once all the others have lost contact with a node, it has no lease.
+
+const (
+	// HeartbeatEvery is how often each node sends one to all.
+	HeartbeatEvery = 200 * time.Millisecond
+	// Silence is how long a node must go unheard for contact to be broken.
+	Silence = 1500 * time.Millisecond
+	// silenceMargin is how much sooner that node takes it to be broken, in case its clock runs slow.
+	silenceMargin = 60 * time.Millisecond
+)
+
+// A Heartbeat may be lost, delayed or overtaken.
+type Heartbeat struct {
+	From  string          `json:"from"`
+	Sent  time.Duration   `json:"sent"`
+	Hears map[string]Echo `json:"hears"` // the nodes that it is in contact with
+	// Young says that it has just started, and that an earlier process may have been in contact with others.
+	Young bool `json:"young,omitempty"`
+}
+
+// An Echo promises a node that its contact will not be broken within Silence of one of its heartbeats.
+type Echo struct {
+	Sent    time.Duration `json:"sent"`    // as in that heartbeat
+	Session time.Duration `json:"session"` // changes whenever contact has been broken
+}
+
+// Contacts is what one process knows from heartbeats. The times that it is given must never go back.
+type Contacts struct {
+	name    string
+	started time.Duration
+	offset  time.Duration // is added to the times that it sends, so that it takes no earlier process's echo for its own
+	peers   map[string]*contact
+}
+
+type contact struct {
+	last    Heartbeat
+	heard   time.Duration
+	session time.Duration // ours, for the peer
+
+	theirs time.Duration // the peer's session for us,
+	since  time.Duration // when we first saw that,
+	echoed time.Duration // and when we sent what last echoes; negative if it echoes nothing
+}
+
+// NewContacts is given a random offset, which must leave room to add any time.
+func NewContacts(name string, now, offset time.Duration) *Contacts {
+	return &Contacts{name: name, started: now, offset: offset, peers: map[string]*contact{}}
+}
+
+// Heartbeat returns the one to send now.
+func (c *Contacts) Heartbeat(now time.Duration) Heartbeat {
+	h := Heartbeat{From: c.name, Sent: c.offset + now, Hears: map[string]Echo{}, Young: now < c.started+Silence}
+	for name, p := range c.peers {
+		if now < p.heard+Silence {
+			h.Hears[name] = Echo{p.last.Sent, p.session}
+		}
+	}
+	return h
+}
+
+// Hear takes another node's heartbeat.
+func (c *Contacts) Hear(h Heartbeat, now time.Duration) {
+	p := c.peers[h.From]
+	if p == nil {
+		p = &contact{heard: now - Silence}
+		c.peers[h.From] = p
+	}
+	if now >= p.heard+Silence {
+		p.session = c.offset + now
+	}
+	p.last, p.heard, p.echoed = h, now, -1
+	if echo, ok := h.Hears[c.name]; ok && c.offset <= echo.Sent && echo.Sent <= c.offset+now {
+		if echo.Session != p.theirs {
+			p.theirs, p.since = echo.Session, now
+		}
+		p.echoed = echo.Sent - c.offset
+	}
+}
+
+// A Span is a time in which some peer has not broken its contact with this node, and will not.
+type Span struct{ Since, Until time.Duration }
+
+// Spans are those of several peers.
+type Spans []Span
+
+// Spans returns those of the named peers. Every node that acknowledges must count these among the members.
+func (c *Contacts) Spans(peers []string) (spans Spans) {
+	for _, name := range peers {
+		if p := c.peers[name]; p != nil && p.echoed >= 0 {
+			spans = append(spans, Span{p.since, p.echoed + Silence - silenceMargin})
+		}
+	}
+	return spans
+}
+
+// TickAfter says after when a published tick must have been sent, to answer a query that began at a time.
+// Without any contact that is the query's own time, as for a barrier.
+func (s Spans) TickAfter(began time.Duration) time.Duration {
+	since := began
+	for _, span := range s {
+		if began < span.Until {
+			since = min(since, span.Since)
+		}
+	}
+	return max(since, began-Term)
+}
+
+// Revoked calls f for each node that all the other members have lost contact with. No tick that it sent up to the
+// time that is given to f can give it a lease any more: each of them has said so since, and will begin a new session.
+func (c *Contacts) Revoked(members []string, now time.Duration, f func(name string, through time.Duration)) {
+	if now < c.started+Silence {
+		return
+	}
+	candidates := slices.Clone(members)
+	for name := range c.peers {
+		candidates = append(candidates, name)
+	}
+	slices.Sort(candidates)
+	for _, name := range slices.Compact(candidates) {
+		if p := c.peers[name]; name == c.name || p != nil && now < p.heard+Silence {
+			continue
+		}
+		through := now
+		for _, member := range members {
+			if member != name && member != c.name {
+				through = min(through, c.peers[member].lostContact(name))
+			}
+		}
+		if through >= 0 {
+			f(name, through)
+		}
+	}
+}
+
+// lostContact returns a time after which the peer has said that it does not hear a node, or a negative one.
+func (p *contact) lostContact(name string) time.Duration {
+	if p == nil || p.last.Young {
+		return -1
+	}
+	if _, hears := p.last.Hears[name]; hears {
+		return -1
+	}
+	return p.echoed
+}

@@ -1,0 +1,134 @@
+package lease
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A network is nodes that send heartbeats. The first acknowledges, and the second answers queries.
+type network struct {
+	rng      *rand.Rand
+	now      time.Duration
+	names    []string
+	nodes    []*Contacts
+	underWay []delivery
+	delay    func(from, to int) time.Duration // negative if the heartbeat is lost
+}
+
+type delivery struct {
+	Heartbeat
+	to int
+	at time.Duration
+}
+
+const step = 20 * time.Millisecond
+
+func newNetwork(seed uint64, size int) *network {
+	n := &network{rng: rand.New(rand.NewPCG(seed, 0)), names: []string{"writer", "reader", "c", "d"}[:size], nodes: make([]*Contacts, size)}
+	n.delay = func(int, int) time.Duration { return 0 }
+	for i := range size {
+		n.restart(i)
+	}
+	return n
+}
+
+func (n *network) restart(i int) {
+	n.nodes[i] = NewContacts(n.names[i], n.now, time.Duration(n.rng.Int64N(1<<62)))
+}
+
+func (n *network) step() {
+	n.now += step
+	for from, node := range n.nodes {
+		for to := range n.nodes {
+			if to == from || (n.now+time.Duration(from)*step)%HeartbeatEvery != 0 {
+				continue
+			}
+			if delay := n.delay(from, to); delay >= 0 {
+				n.underWay = append(n.underWay, delivery{node.Heartbeat(n.now), to, n.now + delay})
+			}
+		}
+	}
+	n.underWay = slices.DeleteFunc(n.underWay, func(d delivery) bool {
+		if d.at <= n.now {
+			n.nodes[d.to].Hear(d.Heartbeat, n.now)
+		}
+		return d.at <= n.now
+	})
+}
+
+func (n *network) leased(tick time.Duration) bool {
+	return tick > n.nodes[1].Spans(n.names).TickAfter(n.now)
+}
+
+func (n *network) revoked(tick time.Duration) (so bool) {
+	n.nodes[0].Revoked(n.names, n.now, func(name string, through time.Duration) { so = so || name == "reader" && tick <= through })
+	return so
+}
+
+func TestALeaseOutlastsAnotherNodeAndNotItsHolder(t *testing.T) {
+	for _, dead := range []int{1, 2} {
+		n := newNetwork(1, 4)
+		for n.now < 2*Silence {
+			n.step()
+		}
+		tick := n.now
+		n.delay = func(from, to int) time.Duration {
+			if from == dead || to == dead {
+				return -1
+			}
+			return 0
+		}
+		for n.leased(tick) || dead == 1 && !n.revoked(tick) && n.now < tick+Term {
+			n.step()
+		}
+		if took := n.now - tick; dead == 1 && took > Silence+HeartbeatEvery || dead == 2 && took != Term {
+			t.Errorf("with %s dead, the lease ended after %v", n.names[dead], took)
+		}
+	}
+}
+
+// Links lose heartbeats or hold them for seconds, one way or both, and nodes restart.
+func TestARevokedTickNeverGivesALease(t *testing.T) {
+	var leases, revocations int
+	for seed := range uint64(150) {
+		n := newNetwork(seed, 2+int(seed%3))
+		var delays [4][4]time.Duration
+		n.delay = func(from, to int) time.Duration { return delays[from][to] }
+		revoked := map[time.Duration]bool{} // by the time of each tick of the reader's
+		for n.now < time.Minute {
+			n.step()
+			from, to := n.rng.IntN(len(n.nodes)), n.rng.IntN(len(n.nodes))
+			delay := []time.Duration{-1, 0, 0, time.Duration(n.rng.Int64N(int64(4 * time.Second)))}[n.rng.IntN(4)]
+			switch event := n.rng.IntN(1000); {
+			case event < 30:
+				revoked[n.now] = false
+			case event < 70:
+				delays[from][to] = delay
+			case event < 90:
+				for i := range n.nodes {
+					delays[1][i] = delay
+				}
+			case event < 93:
+				n.restart(from)
+			}
+			for tick, was := range revoked {
+				if revoked[tick] = was || n.revoked(tick); revoked[tick] && !was {
+					revocations++
+				}
+				if n.leased(tick) {
+					leases++
+					if revoked[tick] {
+						t.Fatalf("seed %d: at %v the tick of %v is revoked, and gives a lease", seed, n.now, tick)
+					}
+				} else if n.now > tick+Term {
+					delete(revoked, tick)
+				}
+			}
+		}
+	}
+	if leases == 0 || revocations == 0 {
+		t.Fatalf("%d reads under a lease and %d revocations: the test proves nothing", leases, revocations)
+	}
+}
