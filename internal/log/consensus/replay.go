@@ -121,7 +121,7 @@ func (n *Node) load(saved *Replay) error {
 	n.setClusterMetadata(c)
 	n.run = diskProgress{Member: tagOf(n.cfg.Name), Disk: saved.last.disk, Boot: n.cfg.Rand() | 1}
 	n.bootCount, n.synced, n.seen = saved.count, saved.count, saved.last.seen
-	lost, damagedEntries := saved.broken || saved.count < max(saved.Count, saved.Remembered), 0
+	lost, damagedEntries := saved.broken || saved.count < saved.Count || c.id() != 0 && saved.count < saved.Remembered, 0
 	// A process may end before its last write is remembered, and the next before its first. A disk that is further on was written elsewhere.
 	remembered := saved.Remembered > 0 && saved.count <= saved.Remembered+2
 	for stream := range n.streams {
