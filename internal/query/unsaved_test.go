@@ -9,6 +9,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 func TestRefusedSuccessorsCountAgainstTheGroupsOfTheSeriesThatEnded(t *testing.T) {
@@ -50,7 +51,7 @@ func TestARefusedSampleIsNamedForTheLookback(t *testing.T) {
 	}
 	for name, quick := range map[string]string{
 		"alone": "", "a quicker namesake": crowd(1, "x{instance='a',n='%d'}"), "many metrics": crowd(1100, "m%d{instance='a'}"),
-		"more series than are remembered": crowd(8200, "x{instance='a',n='%d'}"),
+		"more series than are remembered": crowd(1100, "x{instance='a',n='%d'}"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, slow := newScene(t), &sender{series: "x{instance='a',slow='1'} 1", every: 3600, stream: 1}
@@ -63,18 +64,22 @@ func TestARefusedSampleIsNamedForTheLookback(t *testing.T) {
 			s.until(25)
 			s.send(&sender{}, 25, "up{instance='a'} 1"+strings.ReplaceAll(quick, "} 1", "} stale"))
 			s.until(400)
-			named := map[bool]string{true: `a limited {__name__="x", slow="1"}`, false: "a limited"}[quick == ""]
-			if strings.Contains(quick, "x{") {
-				named = `a limited {__name__="x"}`
-			}
-			s.want(`sum(x) or vector(0)`, 15, "0")
+			s.want(`sum(x{slow="1"}) or vector(0)`, 15, "0")
 			for _, at := range []int{20, 100, 315} {
-				s.want(`sum(x) or vector(0)`, at, "incomplete; "+named)
+				s.wantLimited(`sum(x{slow="1"}) or vector(0)`, at, refusal.Incomplete)
 			}
 			s.want(`sum(x) or vector(0)`, 325, "0")
-			s.want(`sum(last_over_time(x[1h])) or vector(0)`, 400, "0; "+named)
-			s.want(`sum(x) or vector(0)`, 400, "0; "+named, func(r *query.Request) { r.Lookback = time.Hour })
+			s.wantLimited(`sum(last_over_time(x[1h])) or vector(0)`, 400, "")
+			s.wantLimited(`sum(x) or vector(0)`, 400, "", func(r *query.Request) { r.Lookback = time.Hour })
 		})
+	}
+}
+
+func (s *scene) wantLimited(expr string, at int, refused refusal.Reason, options ...querytest.Option) {
+	s.t.Helper()
+	a, _ := s.Ask(expr, querytest.At(fromStart(at)), options...)
+	if c := a.Certificate; c.Refused != refused || len(c.Producers.Absent) != 1 || c.Producers.Absent[0].State != "limited" {
+		s.t.Errorf("%s for %d: %+v", expr, at, c)
 	}
 }
 
@@ -90,7 +95,7 @@ func TestOnlyItsOwnNextSampleEndsARefusedSeriesSooner(t *testing.T) {
 	s.senders["taken"] = &sender{series: "x{instance='a',n='2'} 1", every: 50}
 	s.Restart()
 	s.until(110)
-	s.want(`sum(x) or vector(0)`, 45, `incomplete; a limited {__name__="x"}`)
+	s.want(`sum(x) or vector(0)`, 45, `incomplete; a limited {__name__="x", n="2"}`)
 	s.want(`sum(x)`, 50, "1")
 	s.want(`sum(x{n="3"}) or vector(0)`, 45, "0")
 }

@@ -40,7 +40,7 @@ func (r *Ruler) noteRefusals(shards []shard.Reader, now int64) {
 	var last roster.Refusal
 	for _, s := range shards {
 		s.Roster().Absences(now-refusedFor, func(c *roster.Catalog, a *roster.Absence) {
-			if a.Cause == roster.Limited && a.Least > now-refusedFor {
+			if a.Cause == roster.Limited && !a.Open() {
 				producers = append(producers, c.ID)
 			}
 		})

@@ -173,7 +173,7 @@ func (o *operand) each(s *source, p part, visit func(Pattern)) {
 	if !s.selector.SelectsRefused(p.absence) || !o.merges && s.selector.Selects(p.catalog, nil) {
 		return
 	}
-	groups, exact := s.refusedGroups(p.absence)
+	groups, exact := s.refusedGroups(p.absence, o.merges)
 	for _, group := range groups {
 		found := false
 		if !exact { // They are taken to feed what their producer's other series do. Failing that, all that fits is withheld.
@@ -192,7 +192,7 @@ func (o *operand) each(s *source, p part, visit func(Pattern)) {
 
 // refusedGroups returns the groups of the series that a limit refused: one for each combination of the values of the
 // labels that bear on them. Unless they are exact, they leave out a label that had too many values.
-func (s *source) refusedGroups(a *roster.Absence) (groups []Pattern, exact bool) {
+func (s *source) refusedGroups(a *roster.Absence, merged bool) (groups []Pattern, exact bool) {
 	const most = 256
 	values, more := s.selector.Refused(a)
 	for _, by := range s.by {
@@ -210,7 +210,7 @@ func (s *source) refusedGroups(a *roster.Absence) (groups []Pattern, exact bool)
 	for _, l := range all {
 		switch of := values[l.Name]; {
 		case len(of) != 1 && s.group(all).compare(s.group(drop(l.Name)(all))) == 0:
-		case of == nil || len(sets)*len(of) > most:
+		case of == nil || len(sets)*len(of) > most || len(of) > 1 && !merged:
 			unknown = append(unknown, l.Name)
 		default:
 			var longer []labels.Labels

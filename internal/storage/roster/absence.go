@@ -33,10 +33,9 @@ const (
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.
 type Absence struct {
 	absenceSpan
-	// Least is for Limited: the time up to which it lasts, however soon the next samples of its series come.
-	Least    int64
 	series   seriesSet
 	unlisted *unlistedSeries
+	episode  bool // only until it is recorded; see noteEpisode
 
 	common atomic.Pointer[labels.Labels] // worked out when first asked for
 }
@@ -81,11 +80,11 @@ func (e absenceSpan) distance(o absenceSpan, clock int64) float64 {
 }
 
 func (a *Absence) merge(o *Absence) *Absence {
-	return &Absence{absenceSpan: a.hull(o.absenceSpan), Least: max(a.Least, o.Least), series: a.series.union(o.series), unlisted: a.unlisted.union(o.unlisted)}
+	return &Absence{absenceSpan: a.hull(o.absenceSpan), series: a.series.union(o.series), unlisted: a.unlisted.union(o.unlisted)}
 }
 
 func (a *Absence) equal(o *Absence) bool {
-	return a == o || a.absenceSpan == o.absenceSpan && a.Least == o.Least && slices.Equal(a.series, o.series) && a.unlisted.equal(o.unlisted)
+	return a == o || a.absenceSpan == o.absenceSpan && slices.Equal(a.series, o.series) && a.unlisted.equal(o.unlisted)
 }
 
 // absenceBuilder gathers series into absences that nobody else has seen yet.
@@ -95,6 +94,11 @@ func (n *absenceBuilder) add(e absenceSpan, series int32) {
 	if e.From < e.To {
 		n.find(e).series.add(series)
 	}
+}
+
+func (n *absenceBuilder) addUnlisted(e absenceSpan, abridged labels.Labels) {
+	a := n.find(e)
+	a.unlisted = a.unlisted.include(abridged)
 }
 
 func (n *absenceBuilder) find(e absenceSpan) *Absence {
@@ -137,7 +141,7 @@ func (s *series) missing(cause Cause, to int64) absenceSpan {
 // firstWait is how long a series whose interval is not known may be silent and yet healthy.
 func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds() }
 
-// openAbsences are not kept, since they follow from the series.
+// openAbsences are not kept, since they follow from the series. Those of refused series have an end, which may yet move.
 func (p *Producer) openAbsences() (open absenceBuilder) {
 	for i := range p.series {
 		switch s := &p.series[i]; s.status {
@@ -149,6 +153,9 @@ func (p *Producer) openAbsences() (open absenceBuilder) {
 			open.add(s.missing(Failing, batch.Forever), int32(i))
 		}
 	}
+	for _, s := range p.refused {
+		open.addUnlisted(s.missing(batch.Forever), s.labels)
+	}
 	return open
 }
 
@@ -159,17 +166,15 @@ func (r *Roster) record(p *Producer) {
 	}
 	all := slices.Clone(p.absences) // Readers hold the old list.
 	for _, a := range r.noted {
-		all = slices.DeleteFunc(all, func(o *Absence) bool {
-			alike := o.absenceSpan == a.absenceSpan || o.joins(a.absenceSpan)
-			if alike {
-				a = o.merge(a)
-			}
-			return alike
+		i := slices.IndexFunc(all, func(o *Absence) bool {
+			return o.absenceSpan == a.absenceSpan || a.episode && o.Cause == Limited && o.overlaps(a.Span)
 		})
-		all = append(all, a)
+		if i >= 0 {
+			all[i] = all[i].merge(a)
+		} else {
+			all = append(all, a)
+		}
 	}
-	p.shorten(all)
-	all = slices.DeleteFunc(all, func(a *Absence) bool { return len(a.series) == 0 && a.unlisted == nil })
 	for len(all) > maxAbsences {
 		i, j := mostAlike(all, r.clock)
 		all[i] = all[i].merge(all[j])

@@ -142,7 +142,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		r.leaveOut(in)
 	}
 	// A certificate that names a producer gives its newest sample, so every query node must have that before the ack.
-	named := p.slow() || p.lacking || len(p.absences)+len(r.noted) > 0 || in.filled
+	named := p.slow() || p.lacking || len(p.absences)+len(p.refused)+len(r.noted) > 0 || in.filled
 	r.record(p)
 	// A replay, or a sample that fills a hole, does not show that the producer is there now.
 	if in.news || b.Kind == batch.Sequenced {

@@ -95,9 +95,10 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.B = append(e.B, byte(s.flags), byte(s.status), s.pushes, s.stream)
 	}
 	e.PutUvarint(len(p.refused))
-	for _, hash := range slices.Sorted(maps.Keys(p.refused)) {
-		e.PutUvarint64(hash)
-		e.PutVarint64(p.refused[hash])
+	for _, s := range p.refused {
+		putLabels(e, s.labels)
+		e.PutVarint64(s.first)
+		e.PutVarint64(s.last)
 	}
 	e.PutUvarint(len(p.failures))
 	for _, f := range p.failures {
@@ -186,7 +187,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.addSeries(l, s)
 	}
 	for range d.Count() {
-		r.awaitRefused(p, d.Uvarint64(), d.Varint64())
+		s := refusedSeries{readLabels(d), d.Varint64(), d.Varint64()}
+		p.refused, r.refusedBytes = append(p.refused, s), r.refusedBytes+labelBytes(s.labels)
 	}
 	for range d.Count() {
 		p.failures = append(p.failures, failure{readLabels(d), d.Varint64(), d.Varint64()})

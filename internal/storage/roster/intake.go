@@ -88,7 +88,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		return v
 	}
 	*in = Intake{Producer: p, batch: b, series: series, Samples: in.Samples[:0], ending: -1}
-	p.recatalog = p.recatalog || p.state != Live && p.missingUntil > p.lastSeen() // See refusedMeanwhile.
+	p.recatalog = p.recatalog || p.state != Live && p.hasRecentRefusals()
 	if p.through == batch.Never {
 		r.hearUnsaved(p)
 	}
@@ -114,7 +114,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
 			case series[i] < 0:
-				series[i], why = r.enroll(in, names[i])
+				series[i], why = r.enroll(in, names[i], s.T)
 				limited = true
 			}
 			s.Series = series[i]
@@ -145,7 +145,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 }
 
 // enroll adds a series, unless the same batch already has. At a limit it returns -1, and says which.
-func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
+func (r *Roster) enroll(in *Intake, l labels.Labels, t int64) (_ int32, why string) {
 	p := in.Producer
 	if i, ok := p.Find(l); ok {
 		return i, ""
@@ -157,6 +157,7 @@ func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
 		return -1, why
 	}
 	in.revision = true
+	r.endRefused(p, l, t)
 	r.classify(p, shape.Of(l))
 	r.touch(p)
 	return p.addSeries(l, series{first: batch.Forever, last: batch.Never, added: r.position, flags: flagsOf(l), status: overdue}), "" // It is waited for once it is on time.
@@ -293,7 +294,6 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	p.markFinal(saved)
 	in.filled = r.fill(p, saved)
 	r.noteBeneath(p, saved)
-	r.noteTaken(p, saved)
 	last := int32(-1)
 	for i := range saved {
 		if s, state := &saved[i], &p.series[saved[i].Series]; s.T > state.last {
@@ -359,7 +359,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	} else {
 		s.stream, s.pushes = in.number, 0
 	}
-	s.last, s.flags, s.replica = sample.T, flags|s.flags&early, b.HAReplica
+	s.last, s.flags, s.replica = sample.T, flags|s.flags&(early|skipping), b.HAReplica
 	s.hear(r.clock)
 	p.through, in.news = max(p.through, sample.T), true
 }

@@ -39,7 +39,7 @@ type Producer struct {
 	failures []failure
 	absences []*Absence // the closed ones; replaced, never changed
 	haState
-	refused map[uint64]int64 // the time of each refused series' last sample, by the hash of its labels
+	refused []refusedSeries // in order
 
 	// The rest follows from the above, or is not in checkpoints.
 	times        times
@@ -212,12 +212,12 @@ func (p *Producer) worthForgetting(by int64) bool {
 
 // renumber follows the series to their new places, and keeps those that have none as unlisted series.
 func (a *Absence) renumber(places []int32, names shape.List) *Absence {
-	moved := &Absence{absenceSpan: a.absenceSpan, Least: a.Least}
+	moved := &Absence{absenceSpan: a.absenceSpan}
 	for i := range a.series.all {
 		if places[i] >= 0 {
 			moved.series.add(places[i])
 		} else {
-			moved.unlisted = moved.unlisted.with(names.At(int(i)))
+			moved.unlisted = moved.unlisted.include(abridged(names.At(int(i))))
 		}
 	}
 	moved.unlisted = moved.unlisted.union(a.unlisted)

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,126 +9,114 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A refused series has no interval that could be relied on, and none is guessed. A selector would have seen its
-// sample for the whole lookback, so that is how long the sample is missing. Only the next sample of that very
+// A series that was never taken has no interval that could be relied on, and none is guessed. A selector would have
+// seen its sample for the whole lookback, so that is how long the sample is missing. Only the next sample of that very
 // series ends this sooner: a stale marker, or one that is taken. Whatever is not remembered thus names more.
 
 var lookback = engine.Lookback.Milliseconds()
 
-// These bound the refused series whose next sample is looked out for, in a producer and in a shard.
-const maxRefusedByProducer, maxRefusedByShard = 1 << 13, 1 << 16
+// These bound the refused series that are remembered: those of a producer, and the labels of a whole shard's.
+const maxRefusedSeries, maxRefusedBytes = 1024, 4 << 20
+
+// A refusedSeries is one whose samples have been refused from first to last, with no more than a lookback between two.
+type refusedSeries struct {
+	labels      labels.Labels // abridged
+	first, last int64
+}
+
+// missing is for a series whose next sample is at a time.
+func (s refusedSeries) missing(next int64) absenceSpan {
+	return absenceSpan{Cause: Limited, Span: batch.Span{From: s.first - 1, To: min(max(s.last, next-1), s.last+lookback)}}
+}
+
+func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
+	return slices.BinarySearchFunc(p.refused, abridged, func(s refusedSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
+}
 
 // noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved.
 func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
+	p := in.Producer
 	if s.T <= batch.Never || in.mayBeSaved(s) {
 		return
-	}
-	p, hash := in.Producer, labels.StableHash(l)
-	before, known := p.refused[hash]
-	if known && s.T >= before {
-		r.succeed(p, hash, s.T)
-	}
-	if s.isMarker() {
+	} else if s.isMarker() {
+		r.endRefused(p, l, s.T)
+		return
+	} else if s.Series >= 0 {
+		r.noteEpisode(s.T, p.series[s.Series].nextAfter(s.T)).series.add(s.Series)
 		return
 	}
-	least := s.T
-	switch {
-	case s.Series >= 0 && s.T < p.series[s.Series].last:
-		least = min(s.T+lookback, p.series[s.Series].nextAfter(s.T)-1)
-	case known && s.T < before:
-		least = min(s.T+lookback, before)
-	case len(p.refused) >= maxRefusedByProducer || r.refusedSeries >= maxRefusedByShard:
-		least += lookback
+	l = abridged(l)
+	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+lookback {
+		r.endRefused(p, l, s.T)
+	}
+	switch i, known := p.findRefused(l); {
+	case known && s.T >= p.refused[i].first:
+		p.refused[i].last = max(p.refused[i].last, s.T)
+	case !known && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
+		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
 	default:
-		r.awaitRefused(p, hash, s.T)
+		a := r.noteEpisode(s.T, s.T+lookback)
+		a.unlisted = a.unlisted.include(l)
 	}
-	a := r.noteLimited(s.T-1, s.T+lookback, least)
-	if s.Series >= 0 {
-		a.series.add(s.Series)
-	} else if !known || s.T < before || s.T > before+lookback { // Else it joins an absence that has the series.
-		a.unlisted = a.unlisted.with(l)
-	}
+	p.recatalog = true
+	r.touch(p)
 }
 
-// nextAfter bounds the time of a series' first saved sample after t, unless a gap lies between.
+// nextAfter bounds the time for which a sample of a listed series is missing. A longer hole is a gap of its own.
 func (s *series) nextAfter(t int64) int64 {
-	return max(s.first, min(s.last, t+s.usual(lookback)*3/2))
+	if t < s.first {
+		return min(s.first-1, t+lookback)
+	} else if t > s.last && s.status == ended {
+		return t + lookback
+	}
+	return t + min(s.usual(lookback)*3/2, lookback)
 }
 
-func (r *Roster) awaitRefused(p *Producer, hash uint64, t int64) {
-	if p.refused == nil {
-		p.refused = map[uint64]int64{}
+// noteEpisode notes a refusal that is not followed up. It makes one absence with all the refusals that it overlaps.
+func (r *Roster) noteEpisode(t, to int64) *Absence {
+	e := absenceSpan{Cause: Limited, Span: batch.Span{From: t - 1, To: to}}
+	if n := len(r.noted); n > 0 && r.noted[n-1].episode && r.noted[n-1].overlaps(e.Span) {
+		r.noted[n-1].absenceSpan = r.noted[n-1].hull(e)
+		return r.noted[n-1]
 	}
-	p.refused[hash] = t
-	r.refusedSeries++
-}
-
-// succeed ends the time for which a series' last refused sample is missing, as it has another at t.
-func (r *Roster) succeed(p *Producer, hash uint64, t int64) {
-	last := p.refused[hash]
-	r.noteLimited(last-1, last+lookback, min(max(t-1, last), last+lookback))
-	delete(p.refused, hash)
-	r.refusedSeries--
-}
-
-// noteTaken is for samples that have been saved, by series and then time.
-func (r *Roster) noteTaken(p *Producer, samples []Sample) {
-	for i := 0; i < len(samples) && len(p.refused) > 0; i++ {
-		hash := labels.StableHash(p.name(samples[i].Series))
-		if last, known := p.refused[hash]; known && samples[i].T >= last {
-			r.succeed(p, hash, samples[i].T)
-		}
-	}
-}
-
-// expireRefused stops looking out for the series whose next sample could no longer shorten anything.
-func (r *Roster) expireRefused(p *Producer) {
-	for _, hash := range slices.Sorted(maps.Keys(p.refused)) {
-		if p.refused[hash]+lookback+maxDelay < r.clock {
-			r.succeed(p, hash, batch.Forever)
-		}
-	}
-	r.record(p)
-	if len(p.refused) == 0 {
-		p.refused = nil
-	}
-}
-
-func (r *Roster) noteLimited(from, to, least int64) (a *Absence) {
-	e := absenceSpan{Cause: Limited, Span: batch.Span{From: from, To: to}}
-	if n := len(r.noted); n > 0 && r.noted[n-1].joins(e) {
-		a = r.noted[n-1]
-		a.absenceSpan = a.hull(e)
-	} else {
-		a = r.noted.find(e)
-	}
-	a.Least = max(a.Least, least)
+	a := r.noted.find(e)
+	a.episode = true
 	return a
 }
 
-// joins reports whether two absences are of one episode of refusals.
-func (e absenceSpan) joins(o absenceSpan) bool {
-	return e.Cause == Limited && o.Cause == Limited && e.overlaps(o.Span)
+// endRefused takes a sample that is a stale marker, or the first to be taken, of a series that may have been refused.
+func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
+	if len(p.refused) == 0 {
+		return
+	}
+	if i, known := p.findRefused(abridged(l)); known && t >= p.refused[i].last {
+		r.closeRefused(p.refused[i], t)
+		p.refused = slices.Delete(p.refused, i, i+1)
+	}
 }
 
-// shorten ends each episode of refusals as early as its series allow. It changes the list.
-func (p *Producer) shorten(all []*Absence) {
-	var awaited []int64
-	for i, a := range all {
-		if a.Cause != Limited || a.Least >= a.To {
-			continue
-		} else if awaited == nil {
-			awaited = slices.Sorted(maps.Values(p.refused))
-		}
-		shorter := &Absence{absenceSpan: a.absenceSpan, Least: a.Least, series: a.series, unlisted: a.unlisted}
-		shorter.To = a.Least
-		if n, _ := slices.BinarySearch(awaited, a.To+1); n > 0 {
-			shorter.To = max(a.Least, awaited[n-1]+lookback)
-		}
-		if shorter.To < a.To {
-			all[i] = shorter
+func (r *Roster) closeRefused(s refusedSeries, next int64) {
+	r.noted.addUnlisted(s.missing(next), s.labels)
+	r.refusedBytes -= labelBytes(s.labels)
+}
+
+// expireRefused forgets the series whose next sample could no longer shorten anything.
+func (r *Roster) expireRefused(p *Producer) {
+	var kept []refusedSeries
+	for _, s := range p.refused {
+		if s.last+lookback+maxDelay < r.clock {
+			r.closeRefused(s, batch.Forever)
+		} else {
+			kept = append(kept, s)
 		}
 	}
+	p.refused = kept
+	r.record(p)
+}
+
+// hasRecentRefusals reports whether refusedMeanwhile may depend on the producer's state, or on how far it has come.
+func (p *Producer) hasRecentRefusals() bool {
+	return len(p.refused) > 0 || p.missingUntil > p.lastSeen()
 }
 
 // refusedMeanwhile returns the further time for which refused series are missing, because their producer fell silent
@@ -164,9 +151,10 @@ func (p *Producer) lastSeen() int64 {
 
 // hearUnsaved is for a producer that has had no sample saved, and so has no gap that could stand for a silence.
 func (r *Roster) hearUnsaved(p *Producer) {
-	for _, a := range p.absences {
-		if p.heard < a.To && a.To <= r.clock {
-			r.noteLimited(a.From, r.clock, r.clock)
+	for _, a := range slices.Concat(p.absences, p.openAbsences()) {
+		if a.unlisted != nil && p.heard < a.To && a.To <= r.clock {
+			longer := r.noted.find(absenceSpan{Cause: Limited, Span: batch.Span{From: a.From, To: r.clock}})
+			longer.unlisted = a.unlisted.clone().union(longer.unlisted)
 		}
 	}
 	p.heard, p.arrived = r.clock, r.clock

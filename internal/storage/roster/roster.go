@@ -51,8 +51,8 @@ type Roster struct {
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
 
-	refusedSeries int // of all producers
-	refusal       atomic.Pointer[Refusal]
+	refusedBytes int // see maxRefusedBytes
+	refusal      atomic.Pointer[Refusal]
 
 	// Since the last Publish.
 	touched   []*Producer
@@ -162,7 +162,7 @@ func (r *Roster) setState(p *Producer, s State) {
 	if p.state == s {
 		return
 	}
-	p.state, p.recatalog = s, p.recatalog || p.missingUntil > p.lastSeen() // See refusedMeanwhile.
+	p.state, p.recatalog = s, p.recatalog || p.hasRecentRefusals()
 	r.touch(p)
 }
 

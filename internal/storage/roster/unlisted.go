@@ -19,7 +19,7 @@ const (
 )
 
 // An unlistedSeries stands for series that a catalog has forgotten or never took, by the values that each label has
-// among them. Any selector that it does not rule out may match them. It never changes, and nil stands for none.
+// among them. Any selector that it does not rule out may match them. It never changes once published, and nil stands for none.
 type unlistedSeries struct {
 	values  map[string][]string // in order, with "" if some series lack the label; nil if there are too many
 	more    bool                // the series may have labels that values lacks
@@ -28,15 +28,24 @@ type unlistedSeries struct {
 
 var lacksLabel = []string{""}
 
-// digestMark begins the hash that stands for a long value. No valid label value has it.
-const digestMark = "\xff"
+// digestMark begins the hash that stands for a long value. A real value that began so would only match more selectors.
+const digestMark = "\x00"
 
-// abridge returns the form in which a value is kept.
 func abridge(value string) string {
 	if len(value) <= maxUnlistedValue {
 		return value
 	}
 	return digestMark + strconv.FormatUint(xxhash.Sum64String(value), 36)
+}
+
+// abridged returns a copy of some labels that has hashes in place of the long values.
+func abridged(l labels.Labels) labels.Labels {
+	if l.ByteSize() <= maxUnlistedValue {
+		return l.Copy()
+	}
+	b := labels.NewScratchBuilder(l.Len())
+	l.Range(func(l labels.Label) { b.Add(l.Name, abridge(l.Value)) })
+	return b.Labels()
 }
 
 func isDigest(value string) bool { return strings.HasPrefix(value, digestMark) }
@@ -60,34 +69,49 @@ func (u *unlistedSeries) common() labels.Labels {
 	return b.Labels()
 }
 
-// admits reports whether a series may be one of them.
-func (u *unlistedSeries) admits(l labels.Labels) bool {
-	ok := u.hasMetric(metricHash(l.Get(model.MetricNameLabel)))
-	l.Range(func(one labels.Label) { ok = ok && !slices.Equal(u.valuesOf(one.Name), lacksLabel) })
-	for name, values := range u.values {
-		ok = ok && (values == nil || slices.Contains(values, abridge(l.Get(name))))
-	}
-	return ok
-}
-
 func (u *unlistedSeries) hasMetric(hash uint32) bool {
 	_, has := slices.BinarySearch(u.metrics, hash)
 	return has || u.metrics == nil
 }
 
-func (u *unlistedSeries) with(l labels.Labels) *unlistedSeries {
-	if u != nil && u.admits(l) {
-		return u
+// include adds a series by its abridged labels. Nobody else may have seen u yet.
+func (u *unlistedSeries) include(l labels.Labels) *unlistedSeries {
+	var others []string // the values, in the series so far, of a label that is new
+	metric, grown := metricHash(l.Get(model.MetricNameLabel)), false
+	if u == nil {
+		u, others = &unlistedSeries{values: map[string][]string{}, metrics: []uint32{metric}}, []string{}
+	} else if !u.more {
+		others = lacksLabel
 	}
-	one := &unlistedSeries{values: map[string][]string{}, metrics: []uint32{metricHash(l.Get(model.MetricNameLabel))}}
 	l.Range(func(l labels.Label) {
-		if len(l.Name) > maxUnlistedValue {
-			one.more = true
-		} else {
-			one.values[strings.Clone(l.Name)] = []string{strings.Clone(abridge(l.Value))}
+		if _, known := u.values[l.Name]; !known && !u.more {
+			u.values[strings.Clone(l.Name)], grown = others, true
 		}
 	})
-	return u.union(one.shrink())
+	for name, values := range u.values {
+		if value := l.Get(name); values != nil && !slices.Contains(values, value) {
+			u.values[name], grown = unite(values, []string{strings.Clone(value)}, mostValues(name)), true
+		}
+	}
+	if !u.hasMetric(metric) {
+		u.metrics = unite(u.metrics, []uint32{metric}, maxUnlistedMetrics)
+	}
+	if grown {
+		u.shrink()
+	}
+	return u
+}
+
+// mostValues is one for the metric's name, since hashes of those take less room.
+func mostValues(name string) int {
+	if name == model.MetricNameLabel {
+		return 1
+	}
+	return maxUnlistedBytes
+}
+
+func (u *unlistedSeries) clone() *unlistedSeries {
+	return &unlistedSeries{maps.Clone(u.values), u.more, u.metrics}
 }
 
 func (u *unlistedSeries) union(o *unlistedSeries) *unlistedSeries {
@@ -97,11 +121,7 @@ func (u *unlistedSeries) union(o *unlistedSeries) *unlistedSeries {
 	both := &unlistedSeries{values: maps.Clone(u.values), more: u.more || o.more, metrics: unite(u.metrics, o.metrics, maxUnlistedMetrics)}
 	maps.Copy(both.values, o.values)
 	for name := range both.values {
-		most := maxUnlistedBytes
-		if name == model.MetricNameLabel { // Their hashes take less room.
-			most = 1
-		}
-		both.values[name] = unite(u.valuesOf(name), o.valuesOf(name), most)
+		both.values[name] = unite(u.valuesOf(name), o.valuesOf(name), mostValues(name))
 	}
 	return both.shrink()
 }
