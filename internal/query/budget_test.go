@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime/metrics"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/refusal"
 )
 
@@ -69,6 +71,7 @@ func TestAHostileQueryIsRefusedBeforeItHasCostMuch(t *testing.T) {
 		"nested subqueries":      "sum(quantile_over_time(0.5, max_over_time(x[1h:1ms])[1h:1ms]))",
 		"windows of windows":     "max_over_time(max_over_time(vector(1)[30m:10ms])[5h:10ms])",
 		"thousands of captures":  `label_replace(x, "a", "$1", "instance", "` + strings.Repeat("(.*)", 2000) + `")`,
+		"replacing in a chain":   strings.Repeat("label_replace(", 100) + "x" + strings.Repeat(`, "a", "$1", "instance", "`+strings.Repeat("(.*)", 100)+`")`, 100),
 		"sorting long labels":    `sort_by_label(` + padded("x", 20_000) + `, "a")`,
 		"counted repeats":        `x{a=~"` + strings.Repeat("[ab]{1000}", 1000) + `"}`,
 		"repeats in a list":      `x{a=~"` + strings.Repeat("a[ab]{1000}|b[bc]{1000}|", 500) + `c"}`,
@@ -169,5 +172,97 @@ func TestAViewThatOverrunsIsDropped(t *testing.T) {
 	r.Declare(plan.Query{Expr: expr})
 	if _, err := r.Ask(expr, querytest.At(epoch), querytest.From(certificate.Summary)); err == nil || !strings.Contains(err.Error(), "given up") {
 		t.Fatalf("%.300v", err)
+	}
+}
+
+// longLabels has a host whose series each have a label of a kilobyte.
+func longLabels(t *testing.T, series int) *querytest.Rig {
+	all := make([]promql.Series, series)
+	for i := range all {
+		all[i].Metric = labels.FromStrings("__name__", "x", "i", fmt.Sprint(strings.Repeat("a", 1000), i), "instance", "a")
+		all[i].Floats = []promql.FPoint{{T: epoch, F: 1}}
+	}
+	r := querytest.New(t, 1, epoch)
+	r.Push(all...)
+	return r
+}
+
+// Trying it on all the series would take some minutes, and it matches none.
+func TestMatchingARegularExpressionEndsWithItsContext(t *testing.T) {
+	r, expr := longLabels(t, 20_000), `x{i=~"`+strings.Repeat(".*[ab]", 290)+`[cd]"}`
+	matchers, _ := engine.ParseSelector(expr)
+	for name, request := range map[string]func(context.Context) error{
+		"a query": func(ctx context.Context) error {
+			_, err := r.Engine.Query(ctx, query.Request{Options: query.Defaults(), Grid: querytest.At(epoch), Expr: expr})
+			return err
+		},
+		"explain": func(ctx context.Context) error { _, err := r.Engine.Explain(ctx, plan.Query{Expr: expr}); return err },
+		"a look-up": func(ctx context.Context) error {
+			_, err := r.Engine.Stored(ctx, [][]*labels.Matcher{matchers})
+			return err
+		},
+		"the raw store": func(ctx context.Context) error {
+			q, _ := r.Shards[0].Latest().Querier(0, epoch)
+			defer q.Close()
+			_, _, err := q.LabelNames(ctx, nil, matchers...)
+			return err
+		},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		began := time.Now()
+		if err, took := request(ctx), time.Since(began); !errors.Is(err, context.DeadlineExceeded) || took > time.Minute {
+			t.Errorf("%s, after %s: %.200v", name, took, err)
+		}
+		cancel()
+	}
+}
+
+func TestMatchingIsChargedAndGoesOnWhereItStopped(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	for host := range 100 {
+		r.Push(querytest.Series(t, epoch, time.Second, fmt.Sprintf(`x{instance="%s%d"} 1`, strings.Repeat("a", 200), host))...)
+	}
+	matchers, _ := engine.ParseSelector(`x{instance=~"` + strings.Repeat(".*[ab]", 100) + `.*[1-5]"}`)
+	scope := roster.NewScope([]roster.Selector{roster.NewSelector(matchers)})
+	stingy := &meter.Context{Context: t.Context(), Meter: meter.Meter{Limit: meter.Cost{Work: 1}}}
+	if err := scope.Fill(stingy, r.Shards[0].Roster()); !errors.Is(err, meter.ErrLimit) {
+		t.Errorf("got %v", err)
+	}
+	if got := scope.Size(r.Shards[0].Roster()).Series; got != 50 {
+		t.Errorf("the scope then has %d series, want 50", got)
+	}
+}
+
+// Its groups grow with its steps, so its states grow by their square, unless its jobs are cut short.
+func TestAViewWithNewGroupsAtEveryStepIsFilledInPieces(t *testing.T) {
+	r, expr := wideHost(t, 100, 240), `count_values("v", x)`
+	before := allocated()
+	r.Declare(plan.Query{Expr: expr, Step: 15 * time.Second, Range: time.Hour})
+	if took := allocated() - before; took > 600<<20 {
+		t.Errorf("it took %d MiB", took>>20)
+	}
+	var answers []querytest.Numbers
+	for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+		a, err := r.Ask(expr, engine.Grid{Start: epoch - 3000_000, End: epoch - 2400_000, Step: 15_000}, querytest.From(source))
+		if err != nil {
+			t.Fatal(err)
+		}
+		answers = append(answers, querytest.Flatten(a.Value))
+	}
+	if len(answers[0]) != 4100 || !maps.Equal(answers[0], answers[1]) {
+		t.Errorf("summaries give %d points, and samples %d, or other ones", len(answers[0]), len(answers[1]))
+	}
+}
+
+func TestARetiredProducersLabelsLeaveMemoryAndCanStillBeRead(t *testing.T) {
+	r := longLabels(t, 3000)
+	r.Retire("a")
+	r.Advance(20 * time.Minute)
+	r.Checkpoint()
+	if inRoster, inStore := r.Shards[0].Roster().Catalog("a").Names().Len(), r.LiveSeries(); inRoster != 0 || inStore != 0 {
+		t.Errorf("the roster has %d of its series, and the raw store %d", inRoster, inStore)
+	}
+	if a, err := r.Ask("x", querytest.At(epoch)); err != nil || len(querytest.Flatten(a.Value)) != 3000 {
+		t.Errorf("its samples cannot be read: %v", err)
 	}
 }

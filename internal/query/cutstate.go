@@ -82,6 +82,9 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		demand.Time = a.req.Grid.End
 	}
 	for i, scope := range a.query.scopesFor(len(a.shards)) {
+		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
+			return err
+		}
 		matched, err := a.shards[i].Roster().Read(scope, a.cut.positions[i], demand, a.completeness)
 		if err != nil {
 			return a.expired(err)

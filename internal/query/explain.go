@@ -61,8 +61,9 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 		x.Reason += h.Part.String()
 		producers := 0
 		for _, s := range shards {
-			c := estimate(s, entry)
-			if err := cmp.Or(ctx.Err(), meter.Charge(ctx, meter.Cost{Work: seriesCost * int64(1+c.series)})); err != nil {
+			timer := meter.NewTimer(ctx)
+			c := estimate(s, entry, timer)
+			if err := cmp.Or(timer.Err(), ctx.Err(), meter.Charge(ctx, meter.Cost{Work: seriesCost * int64(1+c.series)})); err != nil {
 				return x, err
 			}
 			producers, x.Series, x.RowsPerStep, x.Bytes = producers+c.producers, x.Series+c.series, x.RowsPerStep+c.rows, x.Bytes+c.bytes
@@ -86,11 +87,11 @@ type cost struct {
 }
 
 // estimate takes each series to keep its labels, and to pass no threshold.
-func estimate(s shard.Reader, entry plan.Entry) (c cost) {
+func estimate(s shard.Reader, entry plan.Entry, timer *meter.Timer) (c cost) {
 	const rowBytes, binBytes, itemBytes = 20, 2, 9
 	var selectors []roster.Selector
 	for _, matchers := range entry.Selectors() {
-		selectors = append(selectors, roster.NewSelector(matchers))
+		selectors = append(selectors, roster.NewSelector(matchers).Timed(timer))
 	}
 	var completeness roster.Completeness
 	completeness.Reset()

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
@@ -253,6 +254,26 @@ func TestAQuestionAboutThePastIsLearnedOrToldThatItWillNotBe(t *testing.T) {
 		f("min(requests_total)", querytest.At(then+1), "not a multiple")
 		f("min(requests_total)", querytest.At(then-10*24*3600_000), "steps ago")
 		f("min(requests_total) #"+strings.Repeat("y", plan.MaxLearned), querytest.At(then), "longer than")
+	})
+}
+
+func TestALearnedQueryThatFailsIsDroppedAndLeavesCollectors(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newLearner(t)
+		var err error
+		for range 4 {
+			_, err = l.Ask(`sum(requests_total / on (instance) requests_total)`, querytest.At(l.Now()), querytest.From(certificate.Summary))
+			l.wait()
+		}
+		if !strings.Contains(fmt.Sprint(err), "it was dropped from the plan: evaluating it fails") {
+			t.Error(err)
+		}
+		for _, s := range l.Shards {
+			if _, sent := s.Tables().ViewsFor([]labels.Labels{l.series[0].Metric}); len(sent) > 0 {
+				t.Error("collectors are still told to evaluate it")
+			}
+		}
 	})
 }
 

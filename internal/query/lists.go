@@ -209,6 +209,9 @@ func (l *lists) scopesFor(shards int) []*roster.Scope {
 func (a *attempt) unlisted(ctx context.Context) bool {
 	l, reads := a.query.lists, a.reads(a.grid)
 	for i, scope := range l.scopesFor(len(a.shards)) {
+		if scope.Fill(ctx, a.shards[i].Roster()) != nil { // The next charge fails too.
+			return true
+		}
 		stray, forgotten := a.shards[i].Roster().Overlaps(scope, a.cut.positions[i], reads)
 		if stray || !l.clear(ctx, i, a.shards[i].Latest(), batch.Span{From: reads.From, To: min(reads.To, forgotten)}) {
 			return true

@@ -54,6 +54,9 @@ func (e *Engine) lookup(ctx context.Context, selectors [][]*labels.Matcher, deri
 	var cost int64
 	for i, s := range shards {
 		scopes[i] = roster.NewScope(ready)
+		if err := scopes[i].Fill(ctx, s.Roster()); err != nil {
+			return nil, err
+		}
 		cost += seriesCost * int64(scopes[i].Size(s.Roster()).Series)
 	}
 	if err := meter.Of(ctx).Admit(ctx, cost); err != nil {

@@ -134,10 +134,10 @@ func (a *attempt) refine(all sources, expr parser.Expr) {
 	var before, after float64
 	for i := range all {
 		s := &all[i]
-		if here, ok := s.Reader.(*shard.Shard); ok && here.CountSeries() != nil {
+		if here, ok := s.Reader.(*shard.Shard); ok && here.CountSeries(&a.metered) != nil {
 			before += float64(s.samples + s.points)
 			in := engine.Input{Lookback: a.req.Lookback, EverySample: a.req.EverySample}
-			s.samples, s.points = engine.Work(expr, a.grid, in, here.CountSeries(), s.interval)
+			s.samples, s.points = engine.Work(expr, a.grid, in, here.CountSeries(&a.metered), s.interval)
 			after += float64(s.samples + s.points)
 		}
 	}

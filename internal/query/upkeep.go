@@ -17,6 +17,8 @@ import (
 const (
 	upkeepEvery = 250 * time.Millisecond
 	sweepEvery  = 20 * time.Second
+	// longestWarming is short, since nobody is there to cancel it, and it comes again at every start.
+	longestWarming = time.Second
 )
 
 // Run keeps the cache small, and warm for newly planned queries, until ctx ends.
@@ -59,7 +61,11 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 				if q.Range > 0 {
 					req.Grid = engine.Grid{Start: partial.Floor(end-q.Range.Milliseconds(), step), End: end, Step: step}
 				}
-				cores.Do(ctx, func() { _ = e.newAttempt(req).run(ctx) }) // Its first client will hear of any refusal.
+				cores.Do(ctx, func() {
+					ctx, cancel := context.WithTimeout(ctx, longestWarming)
+					defer cancel()
+					_ = e.newAttempt(req).run(ctx) // Its first client will hear of any refusal.
+				})
 			}
 		})
 	}

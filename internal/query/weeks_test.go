@@ -23,7 +23,7 @@ func TestAQuerysCostIsThatOfTheSeriesThatWereAlive(t *testing.T) {
 	}
 	r.Push(all...)
 	expr, _ := engine.Parse("sum(quantile_over_time(0.5, x[20h]))")
-	samples, points := engine.Work(expr, querytest.At(epoch), engine.Input{}, r.Shards[0].CountSeries(), 100)
+	samples, points := engine.Work(expr, querytest.At(epoch), engine.Input{}, r.Shards[0].CountSeries(t.Context()), 100)
 	if samples < 35_000 || samples > 37_000 || points > 12_000 {
 		t.Errorf("the estimate is %d samples and %d points, and there are 36,000 and 12,000", samples, points)
 	}

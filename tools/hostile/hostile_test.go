@@ -30,6 +30,7 @@ var (
 	attack    = flag.Duration("attack", 0, "how long to attack; without it, the test is skipped")
 	seed      = flag.Uint64("seed", 1, "of the queries")
 	memoryMiB = flag.Int("memory", 6<<10, "the MiB that one process may take")
+	limited   = flag.Bool("limited", false, "give the servers that bound as their --memory")
 	planned   = flag.Bool("planned", true, "have hostile queries learned and declared too")
 )
 
@@ -54,7 +55,11 @@ func TestMain(m *testing.M) {
 }
 
 func TestHostileQueriesLeaveOthersAlone(t *testing.T) {
-	r := &run{Cluster: harness.Up(t, "--hosts", "3", "--browser=false"), t: t, outcomes: map[string]int{}}
+	flags := []string{"--hosts", "3", "--browser=false"}
+	if *limited {
+		flags = append(flags, "--memory", fmt.Sprint(*memoryMiB, "MiB"))
+	}
+	r := &run{Cluster: harness.Up(t, flags...), t: t, outcomes: map[string]int{}}
 	r.prepare()
 	usual := r.phase("in peace", peace)
 

@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"vouch/internal/log/placement"
+	"vouch/internal/sched/memory"
 )
 
 // Roles of processes.
@@ -131,6 +132,9 @@ func (c Config) layout() Manifest {
 		if share := max(leastCores, runtime.NumCPU()/len(members)); share < runtime.NumCPU() {
 			// A garbage collection takes every core that it may, which would stall the other servers.
 			argv = append(argv, "--cores", strconv.Itoa(share))
+		}
+		if len(members) > 1 { // Each would take all of the machine's for its own.
+			argv = append(argv, "--memory", max(memory.Least, memory.Available()/memory.Size(len(members))>>20<<20).String())
 		}
 		add(Server, i, append(argv, c.ServerArgs...)...)
 	}

@@ -42,6 +42,8 @@ type shape struct {
 	series, points float64
 	labels, widest float64            // bytes of all the series' labels, and of any value that was not written by the query
 	written        map[string]float64 // bytes of each value that was
+	// relabeling is the work of the calls of label_replace on its way. The stock engine goes from one to the next without a look at its context.
+	relabeling float64
 }
 
 func (s *shape) add(l labels.Labels) {
@@ -268,8 +270,12 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 	case "label_replace":
 		replacement, source, pattern := literal(c.Args[2]), out.value(literal(c.Args[3])), literal(c.Args[4])
 		size, captures := float64(PatternSize(pattern)), float64(strings.Count(pattern, "("))
-		matching := size * out.series * source / 16 * (1 + captures/16) // Each state of a match copies all its captures.
-		e.work, e.unbroken = e.work+size*compileWork+matching, max(e.unbroken, matching)
+		matching := size * out.series * (1 + source) / 16 * (1 + captures/4) // Each state of a match has a copy of all its captures.
+		if size > 100 || source > out.widest {                               // For the others, matching is many times too high.
+			out.relabeling += matching
+		}
+		e.work, e.unbroken = e.work+size*compileWork+matching, max(e.unbroken, matching, out.relabeling)
+		e.hold(size * captures * 8)
 		out.write(literal(c.Args[1]), float64(len(replacement))+float64(strings.Count(replacement, "$"))*source)
 	case "label_join":
 		var bytes float64

@@ -20,6 +20,9 @@ const Unusual Annotation = ""
 
 // A Frame is one producer's samples, with the scratch memory to evaluate tasks over them.
 type Frame struct {
+	// MaxBytes, if not zero, lowers the memory that one evaluation may take, though not below leastBytes.
+	MaxBytes int64
+
 	names  shape.List
 	series []promql.Series
 	live   [][]promql.FPoint // each series' floats less its stale markers, once asked for

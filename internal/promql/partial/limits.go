@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 
 // The limits on one evaluation of one view for one producer. Nobody waits for it who could cancel it.
 const (
-	maxSamples = 10_000_000
-	maxBytes   = 512 << 20
+	maxSamples           = 10_000_000
+	leastBytes, maxBytes = 64 << 20, 512 << 20
 
 	// An evaluation has baseTime, and at each step many times what a plain function of its input takes.
 	baseTime, seriesTime, sampleTime = 500 * time.Millisecond, 3 * time.Microsecond, 5 * time.Nanosecond
@@ -78,7 +79,7 @@ func (f *Frame) checkTime() {
 func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v parser.Value, annos annotations.Annotations, err error) {
 	allowed := f.allowance(t, g)
 	for range 2 {
-		limit := meter.Cost{Bytes: maxBytes, Work: 2 * allowed.Nanoseconds() / 30}
+		limit := meter.Cost{Bytes: max(leastBytes, min(cmp.Or(f.MaxBytes, maxBytes), maxBytes)), Work: 2 * allowed.Nanoseconds() / 30}
 		ctx, cancel := context.WithTimeout(&meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit}}, allowed)
 		v, annos, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples})
 		late := err != nil && ctx.Err() != nil

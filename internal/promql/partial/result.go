@@ -51,6 +51,9 @@ func (r *Result) take(m promql.Matrix, g engine.Grid) error {
 	return nil
 }
 
+// Groups counts those that its values may fall in.
+func (r *Result) Groups() int { return len(r.keys) }
+
 // A Sink has a state for each group and step.
 type Sink interface {
 	// States returns a group's, from a step on.

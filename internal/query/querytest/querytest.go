@@ -237,12 +237,29 @@ func (r *Rig) Seen() []plan.Query {
 	return slices.SortedFunc(maps.Values(r.seen), plan.Query.Compare)
 }
 
-// Retain checkpoints the raw stores, and restarts with a limit on the age of their samples.
-func (r *Rig) Retain(retention time.Duration) {
-	for i, db := range r.stores {
+// Checkpoint saves the raw stores.
+func (r *Rig) Checkpoint() {
+	for _, db := range r.stores {
 		mark, err := db.Mark()
 		r.must(err)
-		r.must(errors.Join(mark.Save(rawstore.State{}), db.Close()))
+		r.must(errors.Join(mark.Save(rawstore.State{}), db.Compact(context.Background())))
+	}
+}
+
+// LiveSeries counts those whose labels the raw stores keep in memory.
+func (r *Rig) LiveSeries() (n uint64) {
+	for _, db := range r.stores {
+		n += db.Series()
+	}
+	return n
+}
+
+// Retain checkpoints the raw stores, and restarts with a limit on the age of their samples.
+func (r *Rig) Retain(retention time.Duration) {
+	r.Checkpoint()
+	for i, db := range r.stores {
+		err := db.Close()
+		r.must(err)
 		r.stores[i], _, err = rawstore.Open(rawstore.Config{Dir: r.dirs[i], ProducerLabel: Label, Retention: retention})
 		r.must(err)
 		r.must(r.stores[i].Compact(context.Background()))

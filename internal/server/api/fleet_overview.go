@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/apiv1"
 )
@@ -98,13 +99,14 @@ func (t *fleetCounts) group(value string) FleetGroup {
 type fleetFilter struct {
 	by                         string
 	matchers                   []*labels.Matcher
+	timer                      *meter.Timer // for the matchers, or nil
 	search                     string
 	states                     []string
 	offset, groupOffset, limit int
 }
 
 func (v fleetFilter) admits(m *roster.Member) bool {
-	return strings.Contains(m.ID, v.search) && engine.Matches(v.matchers, m.Labels)
+	return strings.Contains(m.ID, v.search) && v.timer.Tick() && engine.Matches(v.matchers, m.Labels)
 }
 
 type memberState struct {
@@ -186,6 +188,9 @@ func gravestGroups(groups map[string]*fleetCounts, offset, limit int) []FleetGro
 
 func fleetOverview(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
+	if _, err := chargeParse(ctx, "match", p.Get("match")); err != nil {
+		return err
+	}
 	v := fleetFilter{
 		by: p.Get("by"), matchers: param(&p, "match", nil, engine.ParseSelector), search: p.Get("search"), states: p.Values["state"],
 		offset: param(&p, "offset", 0, parseLimit), groupOffset: param(&p, "group_offset", 0, parseLimit), limit: pageSize(&p),
@@ -202,5 +207,12 @@ func fleetOverview(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return err
 	}
-	return c.sendData(v.overview(members, b.Clock.Now().UnixMilli()))
+	if meter.MayBeSlow(v.matchers) {
+		v.timer = meter.NewTimer(ctx)
+	}
+	overview := v.overview(members, b.Clock.Now().UnixMilli())
+	if err := v.timer.Err(); err != nil {
+		return err
+	}
+	return c.sendData(overview)
 }

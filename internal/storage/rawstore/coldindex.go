@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 
-	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 	"vouch/internal/wire/codec"
 )
@@ -120,7 +119,7 @@ func (a *coldIndex) write() error {
 	prints := a.catalog.Fingerprints()
 	body, _ := binary.Append(binary.AppendUvarint(nil, uint64(len(prints))), binary.LittleEndian, prints) // Plain numbers cannot fail.
 	out := bytes.NewBuffer(body)
-	series, _ := a.catalog.Snapshot(math.MinInt64, bundle.Always)
+	series, _ := a.catalog.Snapshot(math.MinInt64, nil)
 	if err := compress(out, series.Encode); err != nil {
 		return err
 	}

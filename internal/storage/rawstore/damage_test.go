@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 )
 
@@ -127,7 +126,7 @@ func TestSnapshotIsInstalledWholeOrNotAtAll(t *testing.T) {
 }
 
 func FuzzManifest(f *testing.F) {
-	none, _ := catalog.New("instance").Snapshot(0, bundle.Always)
+	none, _ := catalog.New("instance").Snapshot(0, nil)
 	encoded, err := manifest{Position: 1, Files: []file{{ID: 1, Size: 2, CRC: 3}}, data: []byte("state")}.encode(none)
 	if err != nil {
 		f.Fatal(err)

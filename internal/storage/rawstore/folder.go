@@ -13,7 +13,6 @@ import (
 	"strings"
 	"syscall"
 
-	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 )
 
@@ -55,7 +54,7 @@ func prepare(dir, producerLabel string) error {
 	} else if has(firstFormatPrefix) {
 		return wrongVersion("vouch checkpoint 1")
 	}
-	none, _ := catalog.New(producerLabel).Snapshot(0, bundle.Always)
+	none, _ := catalog.New(producerLabel).Snapshot(0, nil)
 	return manifest{Horizon: math.MinInt64}.commit(dir, none)
 }
 

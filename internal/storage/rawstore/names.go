@@ -154,17 +154,18 @@ func (n *names) enter(l labels.Labels) (storage.SeriesRef, error) {
 }
 
 // next returns the names for a checkpoint, and a snapshot of their live catalog. It drops the series with
-// no sample since one time, and moves to a cold index the bundles with none since another, once there are enough.
-func (n *names) next(dir string, dropped, idle int64) (*names, *catalog.Snapshot) {
+// no sample since a time, and moves the idle bundles to a cold index, once there are enough.
+func (n *names) next(dir string, dropped int64, idle catalog.Choice) (*names, *catalog.Snapshot) {
 	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.coldIndexes), func(a *coldIndex) bool { return a.Span.Last < dropped }), dropped}
-	lasts := bundle.Always
-	if n.live.Idle(idle) >= max(leastCold, n.live.Len()/4) {
-		old, _ := n.live.Snapshot(dropped, bundle.Span{First: math.MinInt64, Last: idle - 1})
-		next.coldIndexes, lasts.First = slices.Insert(next.coldIndexes, 0, newColdIndex(dir, old.Catalog())), idle
+	var staying catalog.Choice
+	if n.live.Weigh(idle) >= max(leastCold, n.live.Len()/4) {
+		old, _ := n.live.Snapshot(dropped, idle)
+		next.coldIndexes = slices.Insert(next.coldIndexes, 0, newColdIndex(dir, old.Catalog()))
+		staying = func(producer string, last int64) bool { return !idle(producer, last) }
 	}
-	series, whole := n.live.Snapshot(dropped, lasts)
+	series, whole := n.live.Snapshot(dropped, staying)
 	if !whole {
-		rest, _ := n.live.Snapshot(dropped, lasts)
+		rest, _ := n.live.Snapshot(dropped, staying)
 		next.live = rest.Catalog()
 	}
 	return next, series

@@ -70,6 +70,7 @@ type DB struct {
 	cfg          Config
 	names        atomic.Pointer[names]
 	horizon      atomic.Int64
+	forgotten    func(producer string) int64 // or nil
 	appender     appender
 	windowCaches windowCaches
 
@@ -160,11 +161,11 @@ func (db *DB) enter() bool {
 // Series counts the series in memory. Those that ended days ago may be on disk instead.
 func (db *DB) Series() uint64 { return uint64(db.names.Load().live.Len()) }
 
-// CountSeries is an engine.SeriesCounter.
-func (db *DB) CountSeries(selector []*labels.Matcher, from, to int64) (series, alive int64) {
+// CountSeries is an engine.SeriesCounter, but for its context.
+func (db *DB) CountSeries(ctx context.Context, selector []*labels.Matcher, from, to int64) (series, alive int64) {
 	// An error is for the query to meet.
 	_ = db.names.Load().during(bundle.Span{First: from, Last: to}, func(c *catalog.Catalog, span bundle.Span) error {
-		n, time := c.CountSeries(span, selector)
+		n, time := c.CountSeries(ctx, span, selector)
 		series, alive = series+n, alive+time
 		return nil
 	})

@@ -19,6 +19,10 @@ type Mark struct {
 	names  *names
 }
 
+// SetForgotten tells Mark how to find the time up to which a producer's series have left the roster. Their labels
+// then leave memory here too, so that retiring a producer frees all that it took.
+func (db *DB) SetForgotten(of func(producer string) int64) { db.forgotten = of }
+
 // Mark starts a new head and copies the catalog. It is quick and never waits for the disk. The
 // appending goroutine must call it between commits, and then have Save called. Any error but
 // ErrBusy calls for a reopen.
@@ -35,7 +39,9 @@ func (db *DB) Mark() (*Mark, error) {
 	idle := min(db.newest(), db.cfg.Clock.Now().UnixMilli()) - wait
 	db.mu.RUnlock()
 	before := db.names.Load()
-	names, series := before.next(db.cfg.Dir, dropped, idle)
+	names, series := before.next(db.cfg.Dir, dropped, func(producer string, last int64) bool {
+		return last < idle || db.forgotten != nil && last <= db.forgotten(producer)
+	})
 	db.names.Store(names)
 	for _, a := range before.coldIndexes {
 		if !slices.Contains(names.coldIndexes, a) {

@@ -20,6 +20,8 @@ const (
 	maxSeriesBytes = 16 << 10
 	// seriesOverhead is what a series is charged besides its labels.
 	seriesOverhead = 64
+	// retiredLabelBytes is the most that a retired producer keeps in memory for long. It is some twenty ordinary hosts' worth.
+	retiredLabelBytes = 1 << 20
 )
 
 // Limits are the limits that a shard applies. They reach it through the log, so replicas agree.

@@ -25,7 +25,7 @@ func (r *Roster) NaiveRead(selectors []Selector, position uint64, d Demand) (g N
 		p := &r.published[i]
 		if progress, ok := p.at(position); ok {
 			c := p.catalogAt(position)
-			if series, _, onlyUnlisted := s.match(c); series > 0 || onlyUnlisted {
+			if series, _, onlyUnlisted := s.match(c, nil); series > 0 || onlyUnlisted {
 				g.add(s, c, &progress, series > 0, d, now.clock)
 			}
 		}
@@ -36,7 +36,7 @@ func (r *Roster) NaiveRead(selectors []Selector, position uint64, d Demand) (g N
 func (r *Roster) NaiveFirstRevised(selectors []Selector, after uint64) int64 {
 	first := unrevised
 	for i, p := range r.published {
-		if series, _, onlyUnlisted := NewScope(selectors).match(p.catalog); series == 0 && !onlyUnlisted {
+		if series, _, onlyUnlisted := NewScope(selectors).match(p.catalog, nil); series == 0 && !onlyUnlisted {
 			continue
 		} else if after < r.unlisted {
 			return batch.Never

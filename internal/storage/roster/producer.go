@@ -168,10 +168,11 @@ func (r *Roster) tidy(p *Producer) {
 
 // forget drops the series that have ended and are too old to get another sample without our noticing. A
 // producer with many labels loses them as soon as no cut or cached point can depend on them, and so does
-// everybody while memory is short.
+// everybody while memory is short. For one that is retired, far fewer count as many.
 func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
 	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(PressureHigh) && p.worthForgetting(recent)
+	heavy = heavy || p.state == Retired && p.complete <= recent && p.bytes > retiredLabelBytes
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
 	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an absence of unlisted series.
 	if !heavy && p.state == Retired && p.complete > recent || !slices.ContainsFunc(p.series, old) {

@@ -156,6 +156,14 @@ func (r *Roster) Catalog(id string) *Catalog {
 	return nil
 }
 
+// Forgotten is [Producer.Forgotten] of any producer. It is for the goroutine that applies the log.
+func (r *Roster) Forgotten(id string) int64 {
+	if p := r.byID[id]; p != nil {
+		return p.forgotten
+	}
+	return batch.Never
+}
+
 // IsLive reports whether a producer was waited for at the last published position.
 func (r *Roster) IsLive(id string) bool {
 	r.mu.RLock()

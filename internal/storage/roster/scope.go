@@ -2,15 +2,19 @@ package roster
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 )
 
@@ -19,12 +23,22 @@ type Selector struct {
 	matchers []*labels.Matcher
 	metric   uint32
 	named    bool
+	slow     bool         // its regular expressions may be
+	timer    *meter.Timer // or nil
 }
 
 // NewSelector prepares a selector.
 func NewSelector(matchers []*labels.Matcher) Selector {
 	name := engine.MetricName(matchers)
-	return Selector{matchers, metricHash(name), name != ""}
+	return Selector{matchers: matchers, metric: metricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
+}
+
+// Timed returns the selector as one that passes over all series once a timer has run out.
+func (s Selector) Timed(t *meter.Timer) Selector {
+	if s.slow && t != nil {
+		s.timer = t
+	}
+	return s
 }
 
 // String is the same for selectors that have the same matchers in the same order.
@@ -36,13 +50,14 @@ func (s Selector) each(c *Catalog, among *Absence, visit func(i int) (more bool)
 	for _, m := range s.matchers {
 		if v := c.Common.Get(m.Name); v == "" {
 			rest = append(rest, m)
-		} else if !m.Matches(v) {
+		} else if !s.timer.Tick() || !m.Matches(v) {
 			return
 		}
 	}
 	shapes := c.names.Shapes()
 	for i, e := range c.entries {
-		if (!s.named || e.metric == s.metric) && (among == nil || among.series.has(int32(i))) && engine.Matches(rest, shapes[i]) && !visit(i) {
+		if (!s.named || e.metric == s.metric) && (among == nil || among.series.has(int32(i))) &&
+			(!s.timer.Tick() || engine.Matches(rest, shapes[i]) && !visit(i)) {
 			return
 		}
 	}
@@ -163,9 +178,10 @@ func (s Selector) Active(c *Catalog, visit func(labels.Labels)) { s.Missing(c, n
 type Scope struct {
 	selectors []Selector
 
-	mu     sync.Mutex // taken before a shared scope's lock
-	roster *Roster
-	seen   int // of the roster's change log
+	mu        sync.Mutex // taken before a shared scope's lock
+	roster    *Roster
+	seen      int         // of the roster's change log
+	unmatched []candidate // those that a Fill has left when it was stopped
 	members
 	series []int32        // how many of each of the shared scope's are selected
 	joined uint64         // from this position on, all the members could match
@@ -196,27 +212,51 @@ type candidate struct {
 }
 
 // refresh brings the members to the newest published position. The caller holds the scope's lock.
-func (s *Scope) refresh(r *Roster) {
+func (s *Scope) refresh(r *Roster) { s.refreshWithin(r, nil) }
+
+// Fill does, inside a request's budget, the matching that the next read of the scope would do outside any.
+// If it fails, the next goes on from where it stopped.
+func (s *Scope) Fill(ctx context.Context, r *Roster) error {
+	if !slices.ContainsFunc(s.selectors, func(sel Selector) bool { return sel.slow }) {
+		return nil
+	}
+	for wait := 20 * time.Microsecond; !s.mu.TryLock(); wait = min(2*wait, 10*time.Millisecond) { // Another request may be filling it.
+		if !pause.For(ctx, wait) {
+			return ctx.Err()
+		}
+	}
+	defer s.mu.Unlock()
+	timer := meter.NewTimer(ctx)
+	s.refreshWithin(r, timer)
+	return timer.Err()
+}
+
+func (s *Scope) refreshWithin(r *Roster, timer *meter.Timer) {
 	var changed []int32
 	r.mu.RLock()
 	if s.roster != r || s.seen < r.changes.dropped {
-		s.roster, s.members, s.series, s.joined, changed = r, members{}, nil, 0, r.candidates(s.selectors)
+		s.roster, s.members, s.series, s.joined, s.unmatched, changed = r, members{}, nil, 0, nil, r.candidates(s.selectors)
 	} else {
 		changed = r.changes.producers[s.seen-r.changes.dropped:]
 	}
-	candidates := make([]candidate, 0, 16)
+	candidates := append(make([]candidate, 0, 16), s.unmatched...)
 	for _, producer := range changed {
 		candidates = append(candidates, candidate{producer, r.published[producer].catalog})
 	}
 	s.seen, s.forgot = r.changes.end(), r.forgotAt
 	r.mu.RUnlock() // Matching can take milliseconds, which a waiting Publish would pass on to every reader.
-	s.rematch(r, candidates)
+	s.rematch(r, candidates, timer)
 }
 
-func (s *Scope) rematch(r *Roster, candidates []candidate) {
+func (s *Scope) rematch(r *Roster, candidates []candidate, timer *meter.Timer) {
 	producers, shared := s.producers(), true
-	for _, c := range candidates {
-		series, since, onlyUnlisted := s.match(c.catalog)
+	s.unmatched = nil
+	for n, c := range candidates {
+		series, since, onlyUnlisted := s.match(c.catalog, timer)
+		if timer.Err() != nil {
+			s.unmatched = append(s.unmatched, candidates[n:]...)
+			break
+		}
 		if i, was := slices.BinarySearch(s.onlyUnlisted, c.producer); was && !onlyUnlisted {
 			s.onlyUnlisted = slices.Delete(s.onlyUnlisted, i, i+1)
 		} else if onlyUnlisted && !was {
@@ -242,10 +282,10 @@ func (s *Scope) rematch(r *Roster, candidates []candidate) {
 }
 
 // match counts the selected series, and finds the position at which the first of them came.
-func (s *Scope) match(c *Catalog) (series int32, since uint64, onlyUnlisted bool) {
+func (s *Scope) match(c *Catalog, timer *meter.Timer) (series int32, since uint64, onlyUnlisted bool) {
 	since = math.MaxUint64
 	for _, sel := range s.selectors {
-		sel.each(c, nil, func(i int) bool {
+		sel.Timed(timer).each(c, nil, func(i int) bool {
 			series, since = series+1, min(since, c.entries[i].added)
 			return true
 		})

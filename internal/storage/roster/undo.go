@@ -93,7 +93,7 @@ func (s *Scope) membersAt(r *Roster, position uint64) members {
 	}
 	r.mu.RUnlock()
 	then := Scope{selectors: s.selectors, members: members{s.sharedScope, slices.Clone(s.onlyUnlisted)}, series: slices.Clone(s.series)}
-	then.rematch(r, earlier)
+	then.rematch(r, earlier, nil)
 	return then.members
 }
 

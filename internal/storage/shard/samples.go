@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -90,9 +91,11 @@ func hideHistograms(points []promql.HPoint, hidden roster.Hidden) []promql.HPoin
 }
 
 // CountSeries returns that of the raw store, or nil if it keeps none.
-func (s *Shard) CountSeries() engine.SeriesCounter {
+func (s *Shard) CountSeries(ctx context.Context) engine.SeriesCounter {
 	if db, ok := s.raw.store.(*rawstore.DB); ok {
-		return db.CountSeries
+		return func(selector []*labels.Matcher, from, to int64) (int64, int64) {
+			return db.CountSeries(ctx, selector, from, to)
+		}
 	}
 	return nil
 }

@@ -61,6 +61,9 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
 	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}}
+	if db, ok := raw.(*rawstore.DB); ok {
+		db.SetForgotten(r.Forgotten)
+	}
 	s.collectors.plans = map[*roster.Producer]uint64{}
 	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf,
 		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error) {

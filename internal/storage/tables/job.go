@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	passWidth = int64(time.Hour / time.Millisecond)
 	// keptPoints bounds the memory that a job leaves for the next.
 	keptPoints = 1 << 19
+	// mostStates is what a job is meant to hold, at some 150 bytes each. It stops at three times that.
+	mostStates = 200_000
 )
 
 // A Job meets some needs, as of one position. It goes producer by producer, so that each series is read
@@ -30,15 +33,17 @@ const (
 type Job struct {
 	*Tables
 	*scratch
-	position uint64
-	budget   Budget
-	pieces   []*piece
-	next     int // unit
-	results  []extent
-	err      error
-	yielded  time.Duration
-	urgent   bool
-	discard  bool // they are only for the caller
+	position      uint64
+	budget        Budget
+	pieces        []*piece
+	next          int // unit
+	results       []extent
+	tooWide       []need // have more groups than was thought, and are to be met in shorter pieces
+	states, bytes int64  // that the pieces hold, the latter as they would be stored
+	err           error
+	yielded       time.Duration
+	urgent        bool
+	discard       bool // they are only for the caller
 }
 
 // A piece is a need in hand.
@@ -49,6 +54,7 @@ type piece struct {
 	redo       bool // the repair cannot be done after all
 	overBudget string
 	err        error
+	failure    error // of the expression itself, on some producer's samples
 	took       time.Duration
 }
 
@@ -75,6 +81,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (t *Tables) newJob(position uint64, needs []need) *Job {
 	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), yielded: elapsed()}
+	j.frame.MaxBytes = 2 * j.budget.ShardBytes
 	pieces := make([]piece, len(needs))
 	for i, n := range needs {
 		pieces[i] = piece{need: n, repairing: n.repairable() && retractable(n, position)}
@@ -305,12 +312,35 @@ func (j *Job) run(u unit) {
 		p.redo = p.redo || r.Fragile || r.Err != nil
 		r.AddTo(&p.old, u.grid.Start)
 	case r.Err != nil:
+		p.failure = r.Err
 		p.fresh.Note(block.Failed, u.grid)
+	case j.outgrows(p, r):
+		p.err = errTooWide
 	default:
 		for _, note := range r.Annotations {
 			p.fresh.Note(note, u.grid)
 		}
-		r.AddTo(&p.fresh, u.grid.Start)
+		j.add(p, r, u.grid.Start)
+	}
+}
+
+var errTooWide = errors.New("the piece has too many groups for its steps")
+
+// outgrows reports whether a result might take the job's states past their bound. How many groups a view has
+// cannot be told from its text: count_values may make new ones at every step.
+func (j *Job) outgrows(p *piece, r *partial.Result) bool {
+	steps := int64(p.grid.Len())
+	own, more := int64(p.fresh.Groups())*steps, int64(r.Groups())*steps
+	return steps > 1 && j.states+more > 3*mostStates && own+more > mostStates/32
+}
+
+// add gives up a large piece once the job holds more than the shard could store.
+func (j *Job) add(p *piece, r *partial.Result, first int64) {
+	groups, bytes := p.fresh.Groups(), p.fresh.LeastSize()
+	r.AddTo(&p.fresh, first)
+	j.states, j.bytes = j.states+int64((p.fresh.Groups()-groups)*p.grid.Len()), j.bytes+p.fresh.LeastSize()-bytes
+	if j.bytes/2 > j.budget.ShardBytes && p.fresh.LeastSize() > j.budget.ViewBytes/16 {
+		p.overBudget = j.budget.full()
 	}
 }
 
@@ -366,6 +396,10 @@ func (j *Job) keep(p *piece, r extent) {
 	switch {
 	case p.overBudget != "":
 		j.close(tb, p.overBudget)
+	case p.failure != nil && tb.class == learned:
+		j.close(tb, fmt.Sprintf("evaluating it fails: %.200s", p.failure))
+	case p.err == errTooWide:
+		tb.groups, j.tooWide = max(4*tb.groups, 4*p.fresh.Groups(), 4*mostStates/p.grid.Len()), append(j.tooWide, p.need)
 	case p.err != nil:
 		tb.restUntil = j.clock() + restAfterError
 	case r.Data == nil:
@@ -377,9 +411,10 @@ func (j *Job) keep(p *piece, r extent) {
 	}
 	if r.Data != nil && !p.repairing {
 		tb.groups = p.fresh.Groups()
-		if p.grid.Len() == 1 { // Several steps cost less each, and it is single ones that the budget is about.
-			old := cmp.Or(tb.cost.Load(), int64(p.took))
-			tb.cost.Store((3*old + min(int64(p.took), 4*old+1000)) / 4)
+		// It is single steps that the budget is about. Several cost less each, but a view that is too slow to keep up has no others.
+		if each := int64(p.took) / int64(p.grid.Len()); p.grid.Len() == 1 || each > tb.cost.Load() {
+			old := cmp.Or(tb.cost.Load(), each)
+			tb.cost.Store((3*old + min(each, 4*old+1000)) / 4)
 		}
 	}
 }

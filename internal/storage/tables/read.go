@@ -314,7 +314,8 @@ func (r *reader) supply(ctx context.Context) {
 			more = j.Step()
 		}
 		r.sound, r.err = append(r.sound, j.results...), j.Err()
-		if len(j.results) < len(some) && r.err == nil {
+		needs = append(needs, j.tooWide...)
+		if len(j.results)+len(j.tooWide) < len(some) && r.err == nil {
 			r.x.Dropped = true
 			_, r.x.OverBudget = r.Weigh(r.req.View)
 			return
@@ -337,7 +338,7 @@ func (r *reader) give(extents []extent) {
 // takeNeeds splits off as much as one job should take: its states are all in memory at once, and so are
 // one producer's samples. The newest steps of each need go first. The caller holds the lock.
 func takeNeeds(needs []need) (some, rest []need) {
-	const mostStates, mostValues, mostSteps, longest = 200_000, 1 << 20, 256, 6 * 3600_000
+	const mostValues, mostSteps, longest = 1 << 20, 256, 6 * 3600_000
 	states := 0
 	for i, n := range needs {
 		if states >= mostStates {

@@ -148,7 +148,7 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 	t.reachBack(clock - p.Depth)
 	for _, e := range p.Entries {
 		tb := t.tables[e.ID]
-		if tb != nil && tb.closed && clock > tb.closedAt+retryClosed {
+		if tb != nil && tb.closed && (clock > tb.closedAt+retryClosed || tb.class >= learned && classOf(e) < learned) {
 			t.remove(tb)
 			tb = nil
 		}

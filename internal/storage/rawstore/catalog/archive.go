@@ -46,11 +46,17 @@ func (c *Catalog) Span() bundle.Span {
 	return all
 }
 
-// Idle counts the slots of the bundles that have no sample from a time on.
-func (c *Catalog) Idle(since int64) (slots int) {
+// A Choice picks bundles by their producer, and by the time of their last sample.
+type Choice func(producer string, last int64) bool
+
+// Weigh counts the slots of the chosen bundles. One with long labels counts for as many as its memory would hold.
+func (c *Catalog) Weigh(chosen Choice) (slots int) {
+	const slotBytes = 128
 	for _, m := range c.bundles {
-		if m.span().Last < since {
-			slots += len(m.Shapes)
+		if chosen(m.owner.ID, m.span().Last) {
+			for _, s := range m.Shapes {
+				slots += 1 + int(c.shapes[s].ByteSize())/slotBytes
+			}
 		}
 	}
 	return slots

@@ -23,7 +23,7 @@ func hosts(n int) *Catalog {
 
 func TestHostsShareShapesAndOldOnesGo(t *testing.T) {
 	for since, want := range map[int64]int{0: 10, 6: 4} {
-		s, whole := hosts(100).Snapshot(since, bundle.Always)
+		s, whole := hosts(100).Snapshot(since, nil)
 		if c := s.Catalog(); len(c.shapes)-1 != want || c.Len() != 100*want || whole != (since == 0) {
 			t.Errorf("since %d: %d shapes for %d series, and whole is %v", since, len(c.shapes)-1, c.Len(), whole)
 		}
@@ -31,7 +31,7 @@ func TestHostsShareShapesAndOldOnesGo(t *testing.T) {
 }
 
 func FuzzDecodeNeverPanics(f *testing.F) {
-	s, _ := hosts(2).Snapshot(6, bundle.Always)
+	s, _ := hosts(2).Snapshot(6, nil)
 	var data bytes.Buffer
 	if err := s.Encode(&data); err != nil {
 		f.Fatal(err)
@@ -47,6 +47,6 @@ func FuzzDecodeNeverPanics(f *testing.F) {
 			c.Find(s.Labels)
 		}
 		c.Note([]bundle.Sample{{Ref: c.Add(labels.FromStrings("instance", "1", "new", "one"))}})
-		c.Snapshot(0, bundle.Always)
+		c.Snapshot(0, nil)
 	})
 }

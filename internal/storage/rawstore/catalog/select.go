@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	labelset "vouch/internal/promql/shape"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -34,8 +35,8 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 }
 
 // CountSeries counts the series that Select would return, and adds up the lengths of their spans.
-func (c *Catalog) CountSeries(span bundle.Span, matchers []*labels.Matcher) (series, alive int64) {
-	_ = c.match(context.Background(), span, matchers, func(s *selection) { // Only its context can fail it.
+func (c *Catalog) CountSeries(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) (series, alive int64) {
+	_ = c.match(ctx, span, matchers, func(s *selection) { // An error is for the query to meet.
 		for _, h := range s.hits {
 			series, alive = series+1, alive+h.span.Last-h.span.First
 		}
@@ -78,13 +79,17 @@ func (c *Catalog) eachLabel(ctx context.Context, span bundle.Span, matchers []*l
 	})
 }
 
-// match calls visit for each producer that has matching series. It holds the lock for one at a time.
+// match calls visit for each producer that has matching series.
 func (c *Catalog) match(ctx context.Context, span bundle.Span, matchers []*labels.Matcher, visit func(*selection)) error {
 	s := &selection{span: span, matchers: matchers, matchCaches: map[string]*matchCache{}}
+	if meter.MayBeSlow(matchers) {
+		s.timer = meter.NewTimer(ctx)
+	}
 	for _, p := range c.candidates(matchers) {
-		c.mu.RLock()
-		s.search(p, c.shapes)
-		c.mu.RUnlock()
+		s.search(c, p)
+		if err := s.timer.Err(); err != nil {
+			return err
+		}
 		if len(s.hits) > 0 {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -99,6 +104,7 @@ func (c *Catalog) match(ctx context.Context, span bundle.Span, matchers []*label
 type selection struct {
 	span        bundle.Span
 	matchers    []*labels.Matcher
+	timer       *meter.Timer           // or nil
 	matchCaches map[string]*matchCache // by open
 	open        []byte                 // for each matcher, 1 if the producer's common labels do not settle it
 
@@ -113,26 +119,49 @@ type hit struct {
 	span  bundle.Span
 }
 
-func (s *selection) search(p *producer, shapes []labels.Labels) {
-	s.common, s.shapes, s.hits = p.Common, shapes, s.hits[:0]
-	matchCache := s.matchCacheFor(p.Common)
-	if matchCache == nil {
+// search tries no matcher while it holds the lock, since a regular expression would then hold up appends.
+func (s *selection) search(c *Catalog, p *producer) {
+	c.mu.RLock()
+	s.common, s.hits = p.Common, s.hits[:0]
+	c.mu.RUnlock()
+	cache := s.matchCacheFor(s.common)
+	if cache == nil {
 		return
 	}
-	matchCache.verdicts = append(matchCache.verdicts, make([]verdict, len(shapes)-len(matchCache.verdicts))...)
+	untried, ok := s.gather(c, p, cache)
+	if !ok {
+		s.search(c, p)
+	} else if untried {
+		s.hits = slices.DeleteFunc(s.hits, func(h hit) bool {
+			if cache.verdicts[h.shape] == untested && s.timer.Tick() {
+				cache.verdicts[h.shape] = cache.test(s.shapes[h.shape])
+			}
+			return cache.verdicts[h.shape] != passes
+		})
+	}
+}
+
+// gather takes for hits the series whose shapes have passed, or have yet to be tried. It fails if the producer's
+// common labels have changed since the cache was chosen. They only ever become fewer.
+func (s *selection) gather(c *Catalog, p *producer, cache *matchCache) (untried, ok bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if len(p.Common) != len(s.common) {
+		return false, false
+	}
+	s.shapes = c.shapes
+	cache.verdicts = append(cache.verdicts, make([]verdict, len(s.shapes)-len(cache.verdicts))...)
 	for _, m := range p.Bundles {
-		if m.metrics&matchCache.metric != matchCache.metric {
+		if m.metrics&cache.metric != cache.metric {
 			continue
 		}
 		for slot, shape := range m.Shapes {
-			if matchCache.verdicts[shape] == untested {
-				matchCache.verdicts[shape] = matchCache.test(shapes[shape])
-			}
-			if matchCache.verdicts[shape] == passes && m.Spans[slot].Overlaps(s.span) {
-				s.hits = append(s.hits, hit{m.ID.Ref(slot), shape, m.Spans[slot].Within(s.span)})
+			if v := cache.verdicts[shape]; v != fails && m.Spans[slot].Overlaps(s.span) {
+				s.hits, untried = append(s.hits, hit{m.ID.Ref(slot), shape, m.Spans[slot].Within(s.span)}), untried || v == untested
 			}
 		}
 	}
+	return untried, true
 }
 
 // matchCacheFor returns nil if a producer's common labels rule it out.
@@ -145,7 +174,7 @@ func (s *selection) matchCacheFor(common []labels.Label) *matchCache {
 			continue
 		}
 		s.open = append(s.open, 0)
-		if !m.Matches(common[i].Value) {
+		if !s.timer.Tick() || !m.Matches(common[i].Value) {
 			return nil
 		}
 	}

@@ -22,15 +22,15 @@ type Snapshot struct {
 	producers []*producer
 }
 
-// Snapshot copies the series that have a sample at or after a time, in the bundles whose last sample is in a
-// span. It reports whether that is all of them.
-func (c *Catalog) Snapshot(since int64, lasts bundle.Span) (_ *Snapshot, whole bool) {
+// Snapshot copies the series that have a sample at or after a time, in the chosen bundles, or in all
+// if chosen is nil. It reports whether that is all of them.
+func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool) {
 	s := &Snapshot{label: c.label, newest: c.newest, shapes: []labels.Labels{vacant: {}}}
 	renumbered, series := make([]shape, len(c.shapes)), 0
 	for _, p := range c.producers {
 		kept := &producer{ID: p.ID, Common: p.Common}
 		for _, m := range p.Bundles {
-			if lasts != bundle.Always && !lasts.Has(m.span().Last) {
+			if chosen != nil && !chosen(p.ID, m.span().Last) {
 				continue
 			}
 			copied, before := &members{ID: m.ID, Shapes: make([]shape, len(m.Shapes)), Spans: slices.Clone(m.Spans)}, series
