@@ -170,7 +170,8 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 }
 
 // horizonMargin lets jobs that are under way read from a little before what the tables need now.
-const horizonMargin = 3600_000
+// Under churn, the labels of every series that has ended in that time stay in memory.
+const horizonMargin = 15 * 60_000
 
 // reachBack prepares for a table that reads samples after a time. The caller holds the lock.
 func (t *Tables) reachBack(earliest int64) {
