@@ -89,6 +89,7 @@ func alertingFlags(f *pflag.FlagSet, s *ruler.Settings) {
 	f.Var(listFlag{&s.Files, filepath.Abs}, "rules", "Prometheus rule `files`, as patterns; they are reloaded when they change")
 	f.Var(listFlag{&s.Alertmanagers, func(url string) (string, error) { return url, nil }}, "alertmanager", "`URLs` of the Alertmanagers to notify")
 	f.Var(pathFlag{&s.ConfigFile}, "alerting-config", "a Prometheus configuration `file`, for its external_labels and alerting section")
+	f.BoolVar(&s.Plain, "plain-notifications", false, "notify just as Prometheus does: with no vouch_* annotations, and alerts that resolve 4 minutes after Vouch falls silent")
 	f.StringVar(&s.ExternalURL, "external-url", "", "the `URL` that notifications link to (default: the sending server's)")
 }
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,6 +30,8 @@ const (
 	// validFor is how long Alertmanager keeps an alert firing with no word from us. Prometheus's four
 	// minutes would let an outage of Vouch resolve everything.
 	validFor = time.Hour
+	// Plain notifications follow Prometheus's specification of an alert generator. Each alert is sent again on its own time.
+	plainResendAfter, plainValidFor = time.Minute, 4 * time.Minute
 	// The alert on unknown rules may come from a server that nobody can take over from, so it lapses sooner.
 	unknownValidFor = 4 * resendEvery
 	// frozenAfter is a gap between rounds that means that the server was not running. It then has as
@@ -39,7 +43,8 @@ const (
 type notifyLoop struct {
 	*Ruler
 	sender      *sender
-	resentAt    time.Time // zero while another server notifies
+	resentAt    time.Time            // zero while another server notifies
+	plainSentAt map[string]time.Time // by alert
 	longUnknown *notifier.Alert
 	unknownAt   time.Time // when that was sent
 
@@ -62,7 +67,7 @@ func (r *Ruler) notify(ctx context.Context) {
 	var clocks sync.WaitGroup
 	defer clocks.Wait()
 	clocks.Go(func() { r.reportOwn(ctx, sender) })
-	s := notifyLoop{Ruler: r, sender: sender}
+	s := notifyLoop{Ruler: r, sender: sender, plainSentAt: map[string]time.Time{}}
 	busy := func(l *alert.Ledger) bool {
 		return len(l.States)+len(r.outbox) > 0 || s.longUnknown != nil || l.Mismatch.Fires(r.now())
 	}
@@ -82,6 +87,8 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	switch since := now.Sub(s.resentAt); {
 	case notifying && since > retryEvery && s.sender.failed.Swap(false):
 		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-validFor))...), now
+	case notifying && since > retryEvery && s.cfg.Plain:
+		occurrences, s.resentAt = append(occurrences, s.plainlyDue(now)...), now
 	case notifying && since > resendEvery:
 		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-resendEnded))...), now
 	}
@@ -106,10 +113,27 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 		newest[e.Key()] = s.notification(e, now)
 	}
 	batch := make([]*notifier.Alert, 0, len(newest))
-	for _, a := range newest {
-		batch = append(batch, a)
+	for key, a := range newest {
+		if batch = append(batch, a); s.cfg.Plain {
+			s.plainSentAt[key] = now
+		}
 	}
 	s.sender.Send(batch...)
+}
+
+// plainlyDue returns the alerts that have not been sent for a minute, but for those that have resolved and are pending again.
+func (s *notifyLoop) plainlyDue(now time.Time) []*alert.Occurrence {
+	maps.DeleteFunc(s.plainSentAt, func(_ string, at time.Time) bool { return now.Sub(at) >= plainResendAfter })
+	active := map[string]bool{}
+	for _, state := range s.ledger.States {
+		for _, a := range state.Alerts {
+			active[a.Key()] = true
+		}
+	}
+	return slices.DeleteFunc(activeOccurrences(s.ledger, now.Add(-resendEnded)), func(e *alert.Occurrence) bool {
+		_, sent := s.plainSentAt[e.Key()]
+		return sent || e.EndedAt != 0 && active[e.Key()]
+	})
 }
 
 // cutOff reports whether the server has long been without the log, and not because it was frozen.
@@ -171,6 +195,9 @@ func (s *notifyLoop) notification(e *alert.Occurrence, now time.Time) *notifier.
 		notes.Set("vouch_unknown_since", timeText(e.UnknownSince))
 	}
 	a := &notifier.Alert{Labels: e.Labels, Annotations: notes.Labels(), StartsAt: time.UnixMilli(e.FiredAt), EndsAt: now.Add(validFor), GeneratorURL: link}
+	if s.cfg.Plain {
+		a.Annotations, a.EndsAt = e.Annotations, now.Add(max(plainValidFor, 4*millis(e.Interval)))
+	}
 	if e.EndedAt != 0 {
 		a.EndsAt = time.UnixMilli(e.EndedAt)
 	}

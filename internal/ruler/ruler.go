@@ -33,6 +33,7 @@ type Settings struct {
 	Alertmanagers []string // URLs
 	ConfigFile    string   // a Prometheus configuration, for its external labels and `alerting`
 	ExternalURL   string
+	Plain         bool // notifications are just what Prometheus would send
 }
 
 // Config ties a ruler to its server. All of it is required.
