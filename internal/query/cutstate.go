@@ -97,6 +97,9 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		Bound:    certificate.NoError,
 		Accepted: a.req.accepted(),
 	}
+	if a.query.onlyAlerts { // It is not in the shards, whose clocks are up to a tick behind.
+		a.completeness.Watermark = max(a.completeness.Watermark, a.cut.taken)
+	}
 	a.setWatermark(min(a.completeness.Watermark, a.cut.ceiling))
 	return nil
 }

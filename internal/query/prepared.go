@@ -37,7 +37,8 @@ type prepared struct {
 	selectorState *selectorState
 	up            [][]*labels.Matcher // those of them that name `up`
 	need          shard.Need
-	builtins      int         // of the selectors
+	builtins      int // of the selectors
+	onlyAlerts    bool
 	split         *plan.Split // nil if unplannable says why
 	unplannable   error
 	variantSets   []*variantSet // in the order to try
@@ -82,6 +83,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	q.selectors = q.selectorState.selectors
 	if q.builtins = builtins(expr); q.builtins > 0 {
 		q.unplannable = errBuiltin
+		q.onlyAlerts = !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != Alerts })
 	} else if lists != nil {
 		q.variantSets, q.unplannable = lists.split(text, general, expr, producerLabel)
 	} else {
