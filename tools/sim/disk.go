@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -101,6 +102,10 @@ func (m *memory) Read(into []promql.Series, names shape.List, _ []storage.Series
 		}
 	}
 	return nil
+}
+
+func (*memory) Delete([]*labels.Matcher, int64, int64, func([]labels.Labels)) error {
+	return errors.ErrUnsupported
 }
 
 func (*memory) Horizon() int64 { return 0 }

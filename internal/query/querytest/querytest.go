@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
@@ -196,6 +197,18 @@ func byProducer(series []promql.Series) map[string][]promql.Series {
 func (r *Rig) Retire(producer string) {
 	r.t.Helper()
 	r.save(&batch.Batch{Producer: producer, Kind: batch.Retire}, nil)
+}
+
+// Delete gives every shard a record that deletes a selector's samples in a span. It returns the selector's matchers.
+func (r *Rig) Delete(selector string, span batch.Span) []*labels.Matcher {
+	r.t.Helper()
+	matchers, err := engine.ParseSelector(selector)
+	r.must(err)
+	for _, s := range r.Shards {
+		s.Begin(s.Position()+1, r.Now())
+		r.must(errors.Join(s.Delete(matchers, span), s.Publish()))
+	}
+	return matchers
 }
 
 // SetPlan replaces the plan with one of these queries, and leaves their history to Backfill.

@@ -95,6 +95,12 @@ func New(cfg Config) *API {
 	mux.Handle("GET /api/v1/status/cardinality", a.anywhere(a.cardinality))
 	mux.Handle("GET /api/v1/metadata", a.anywhere(metadata))
 	mux.Handle("GET /api/v1/status/buildinfo", handle(buildInfo))
+	for _, method := range []string{"POST", "PUT"} {
+		mux.Handle(method+" /api/v1/admin/tsdb/delete_series", a.once(a.deleteSeries))
+		mux.Handle(method+" /api/v1/admin/tsdb/clean_tombstones", handle(func(*call) error {
+			return notFound("there is nothing to ask for: servers free the disk of deleted samples by themselves, in the background")
+		}))
+	}
 
 	mux.Handle("GET /api/v1/plan", a.anywhere(rollout))
 	mux.Handle("POST /api/v1/plan/explain", a.anywhere(explain))

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"maps"
+	"net/http"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -15,8 +16,10 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -48,6 +51,19 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 	if l.limit == 0 || l.limit > maxListed {
 		l.limit = maxListed
 	}
+	var err error
+	if l.selectors, err = p.selectors(ctx); err != nil {
+		return nil, err
+	}
+	raw, err := b.Engine.Lookup(ctx, l.selectors, l.start, l.end)
+	if err == nil {
+		l.Querier, err = raw.Querier(l.start, l.end)
+	}
+	return l, err
+}
+
+// selectors reads match[]. It also returns the error of any parameter that has been read before.
+func (p *params) selectors(ctx context.Context) (all [][]*labels.Matcher, _ error) {
 	if len(p.Values["match[]"]) > maxSelectors {
 		return nil, badRequest("give at most %d match[] parameters; join them with a regular expression", maxSelectors)
 	}
@@ -61,16 +77,29 @@ func openLookup(ctx context.Context, c *call, b *Backend) (*lookup, error) {
 		} else if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
 			p.reject("match[]", "%s matches every series; add a matcher that needs a value", text)
 		}
-		l.selectors = append(l.selectors, matchers)
+		all = append(all, matchers)
 	}
-	if p.err != nil {
-		return nil, p.err
+	return all, p.err
+}
+
+// deleteSeries is that of Prometheus's admin API.
+func (a *API) deleteSeries(ctx context.Context, c *call, b *Backend) error {
+	p := c.params()
+	p.require("match[]")
+	span := batch.Span{From: param(&p, "start", -apiv1.Farthest, apiv1.ParseTime) - 1, To: param(&p, "end", apiv1.Farthest, apiv1.ParseTime)}
+	if span.From >= span.To {
+		p.reject("end", "it must not be before start")
 	}
-	raw, err := b.Engine.Lookup(ctx, l.selectors, l.start, l.end)
-	if err == nil {
-		l.Querier, err = raw.Querier(l.start, l.end)
+	if _, err := p.selectors(ctx); err != nil {
+		return err
+	} else if a.Node.Format() < format.Deletions {
+		return refusal.New(refusal.Unavailable, "nothing was deleted, as that needs the cluster in format %d; finish the upgrade first", format.Deletions)
 	}
-	return l, err
+	if err := b.Store.Delete(ctx, store.Deletion{Selectors: p.Values["match[]"], Span: span}); err != nil {
+		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)
+	}
+	c.w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // chargeParse comes before the parsing of a parameter.

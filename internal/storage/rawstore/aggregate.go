@@ -31,7 +31,7 @@ type aggregator struct {
 	id      bundle.ID
 	wanted  bundle.Slots
 	span    bundle.Span
-	blocked bool // by damage
+	blocked bool // by damage, or by a tombstone
 
 	held    []*stored // for each cursor in use
 	cursors []*segment.Cursor
@@ -91,8 +91,8 @@ func slotsOf[S any](series []S, ref func(S) storage.SeriesRef) (slots bundle.Slo
 
 func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle.Span) {
 	a.close()
-	a.id, a.wanted, a.span, a.blocked = id, wanted, span, false
-	segments, heads := db.sources(a.held, span)
+	segments, heads, _, deleted := db.sources(a.held, span)
+	a.id, a.wanted, a.span, a.blocked = id, wanted, span, deleted.touch(id, wanted, span)
 	a.held = segments[:0]
 	for i, s := range segments {
 		if len(a.cursors) == len(a.held) {

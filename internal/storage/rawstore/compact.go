@@ -53,19 +53,19 @@ func (db *DB) compact(ctx context.Context) error {
 	db.expire(db.cfg.Clock.Now())
 	err := db.spillOver(ctx, db.fullHead())
 	for err == nil {
-		inputs := db.dueForMerge()
+		db.mu.RLock()
+		inputs, deleted := db.dueForMerge(), db.tombstones
+		db.mu.RUnlock()
 		if len(inputs) == 0 {
-			return nil
+			return db.clean(ctx)
 		}
-		err = db.merge(ctx, inputs)
+		err = db.merge(ctx, inputs, deleted)
 	}
 	return err
 }
 
-// dueForMerge returns neighbouring segments that are worth making one, or none.
+// dueForMerge returns neighbouring segments that are worth making one, or none. The caller holds the lock.
 func (db *DB) dueForMerge() []*stored {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
 	if db.marked { // A merge must not mix samples from before and after the mark.
 		return nil
 	}
@@ -89,7 +89,7 @@ func (db *DB) dueForMerge() []*stored {
 			samples, largest = samples+s.Samples, max(largest, s.Samples)
 			// A series is read whole, so the last hour, which is read most, is kept apart from older ones.
 			tooLong := until-from > mostTime || until-from > hour && until > newest-hour
-			if s.obsolete() || s.damaged.Load() || len(s.Lost) > 0 || tooLong || bytes > mostBytes || memory > mostMergedMemory {
+			if !s.mergeable() || tooLong || bytes > mostBytes || memory > mostMergedMemory {
 				break
 			}
 			if n+1 >= leastMerged && samples >= leastGrowth*largest {
@@ -103,6 +103,8 @@ func (db *DB) dueForMerge() []*stored {
 	}
 	return nil
 }
+
+func (s *stored) mergeable() bool { return !s.obsolete() && !s.damaged.Load() && len(s.Lost) == 0 }
 
 // A source is a segment whose bundles are known.
 type source struct {
@@ -127,7 +129,7 @@ func (db *DB) sweep() {
 
 // merge replaces neighbouring segments by one. Only a compaction takes segments off the list, so
 // they stay there meanwhile.
-func (db *DB) merge(ctx context.Context, inputs []*stored) error {
+func (db *DB) merge(ctx context.Context, inputs []*stored, deleted tombstones) error {
 	var sources []segment.Source
 	var bytes int64
 	for _, s := range inputs {
@@ -135,7 +137,7 @@ func (db *DB) merge(ctx context.Context, inputs []*stored) error {
 		if err != nil {
 			return err
 		}
-		sources, bytes = append(sources, source{s, index.Bundles()}), bytes+s.Size
+		sources, bytes = append(sources, cleanSource{source{s, index.Bundles()}, deleted}), bytes+s.Size
 	}
 	if err := needRoom(db.cfg.Dir, bytes+spareRoom); err != nil {
 		return err
@@ -147,9 +149,16 @@ func (db *DB) merge(ctx context.Context, inputs []*stored) error {
 	for _, s := range inputs {
 		merged.spill, merged.through = s.spill, max(merged.through, s.through)
 	}
+	for _, t := range deleted {
+		merged.cleaned = t.LastHead
+	}
 	db.mu.Lock()
-	i := slices.Index(db.segments, inputs[0])
-	db.segments = slices.Replace(db.segments, i, i+len(inputs), merged)
+	i, kept := slices.Index(db.segments, inputs[0]), []*stored{merged}
+	if merged.Samples == 0 {
+		defer release(kept)
+		kept = nil
+	}
+	db.segments = slices.Replace(db.segments, i, i+len(inputs), kept...)
 	db.mu.Unlock()
 	release(inputs)
 	return nil

@@ -30,11 +30,12 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A manifest describes a checkpoint.
 type manifest struct {
-	Position  uint64
-	Horizon   int64
-	Dropped   []int64 // as in names; a list of one, since gob cannot tell zero from missing
-	Files     []file  // oldest written first
-	DataBytes int
+	Position   uint64
+	Horizon    int64
+	Dropped    []int64 // as in names; a list of one, since gob cannot tell zero from missing
+	Files      []file  // oldest written first
+	Tombstones tombstones
+	DataBytes  int
 
 	data    []byte // the owner's
 	catalog []byte // set only by decoding

@@ -82,14 +82,15 @@ type DB struct {
 	spilling   sync.Mutex // held while heads are written out
 	saved      []*stored  // what the manifest may list; belongs to the Mark
 
-	mu       sync.RWMutex // guards the rest, and orders users.Add before users.Wait
-	segments []*stored    // oldest written first
-	heads    []*head.Head // likewise, and never changed in place; the last takes the commits
-	spilled  int          // counts the heads that have become segments
-	dropped  int64        // the horizon of the segments that have gone
-	scrubbed uint64       // the ID of the segment that Scrub took last
-	marked   bool
-	spoiled  error // why no further checkpoint may be taken
+	mu         sync.RWMutex // guards the rest, and orders users.Add before users.Wait
+	segments   []*stored    // oldest written first
+	heads      []*head.Head // likewise, and never changed in place; the last takes the commits
+	spilled    int          // counts the heads that have become segments
+	dropped    int64        // the horizon of the segments that have gone
+	scrubbed   uint64       // the ID of the segment that Scrub took last
+	tombstones tombstones   // never changed in place
+	marked     bool
+	spoiled    error // why no further checkpoint may be taken
 }
 
 // Open restores the checkpoint in cfg.Dir, or starts empty if there is none. Damaged segments are
@@ -126,6 +127,7 @@ func (db *DB) restore() (State, error) {
 		return State{}, asDamage(err)
 	}
 	db.horizon.Store(m.Horizon)
+	db.tombstones = m.Tombstones
 	db.dropped = slices.Max(append(m.Dropped, math.MinInt64))
 	n := &names{live: series, dropped: db.dropped}
 	for _, f := range m.Files {
@@ -134,7 +136,8 @@ func (db *DB) restore() (State, error) {
 			a, err = openColdIndex(dir, db.cfg.ProducerLabel, f)
 			n.coldIndexes = append(n.coldIndexes, a)
 		} else if s, unopened := openStored(dir, f); unopened == nil {
-			db.segments = append(db.segments, s)
+			db.spilled++
+			s.spill, db.segments = db.spilled, append(db.segments, s)
 		} else {
 			err = unopened
 		}

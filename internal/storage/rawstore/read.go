@@ -86,7 +86,7 @@ func (db *DB) readLocal(r *bundle.ReadBuffer, check func() error) (through uint6
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])
 	}
-	segments, heads := db.sources(make([]*stored, 0, 32), span)
+	segments, heads, first, deleted := db.sources(make([]*stored, 0, 32), span)
 	defer release(segments)
 
 	for _, s := range segments {
@@ -98,17 +98,20 @@ func (db *DB) readLocal(r *bundle.ReadBuffer, check func() error) (through uint6
 		} else if len(r.LostSpans) > lostSpans {
 			through = max(through, s.through)
 		}
+		deleted.hide(r, s.spill)
 	}
-	for _, h := range heads {
+	for i, h := range heads {
 		if err := h.Read(r); err != nil {
 			return 0, err
 		}
+		deleted.hide(r, first+i)
 	}
 	return through, nil
 }
 
-// sources appends the segments that may have samples in a span, which the caller must release, and returns the heads.
-func (db *DB) sources(segments []*stored, span bundle.Span) ([]*stored, []*head.Head) {
+// sources appends the segments that may have samples in a span, which the caller must release, and returns the heads,
+// the number of the first of those, and the tombstones.
+func (db *DB) sources(segments []*stored, span bundle.Span) ([]*stored, []*head.Head, int, tombstones) {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	for _, s := range db.segments {
@@ -117,5 +120,5 @@ func (db *DB) sources(segments []*stored, span bundle.Span) ([]*stored, []*head.
 			segments = append(segments, s)
 		}
 	}
-	return segments, db.heads
+	return segments, db.heads, db.spilled + 1, db.tombstones
 }

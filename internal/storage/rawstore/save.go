@@ -13,10 +13,11 @@ var ErrBusy = errors.New("the raw store is busy")
 
 // A Mark is a moment in a DB's life. It holds off new merges until it has been saved.
 type Mark struct {
-	db     *DB
-	head   int // the number of the last one before the mark
-	series *catalog.Snapshot
-	names  *names
+	db         *DB
+	head       int // the number of the last one before the mark
+	series     *catalog.Snapshot
+	names      *names
+	tombstones tombstones
 }
 
 // SetForgotten tells Mark how to find the time up to which a producer's series have left the roster. Their labels
@@ -37,6 +38,7 @@ func (db *DB) Mark() (*Mark, error) {
 	}
 	db.mu.RLock()
 	idle := min(db.newest(), db.cfg.Clock.Now().UnixMilli()) - wait
+	deleted := db.tombstones
 	db.mu.RUnlock()
 	before := db.names.Load()
 	names, series := before.next(db.cfg.Dir, dropped, func(producer string, last int64) bool {
@@ -48,7 +50,7 @@ func (db *DB) Mark() (*Mark, error) {
 			release([]*stored{a.stored}) // The last checkpoint holds it, so this does not touch the disk.
 		}
 	}
-	return &Mark{db, head, series, names}, nil
+	return &Mark{db, head, series, names, deleted}, nil
 }
 
 func (db *DB) mark() (head int, dropped int64, _ error) {
@@ -90,7 +92,7 @@ func (m *Mark) save(state State) error {
 	}
 	db.mu.RLock()
 	segments := hold(slices.DeleteFunc(db.files(), func(s *stored) bool { return s.spill > m.head }))
-	next := manifest{Position: state.Position, Horizon: db.Horizon(), Dropped: []int64{m.names.dropped}, data: state.Data}
+	next := manifest{Position: state.Position, Horizon: db.Horizon(), Dropped: []int64{m.names.dropped}, Tombstones: m.tombstones.forManifest(segments), data: state.Data}
 	db.mu.RUnlock()
 	// If the commit fails, either manifest may be the one that lasts, so the files of both must.
 	before := db.saved

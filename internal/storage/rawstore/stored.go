@@ -24,7 +24,8 @@ type stored struct {
 	file
 	path    string
 	refs    atomic.Int32
-	spill   int         // the number of the last head that went into it, or zero if it was there at Open
+	spill   int         // the number of the last head that went into it. At Open, each counts as one head
+	cleaned int         // the LastHead of the last tombstone whose samples it was written without
 	through uint64      // no sample in it is from a later record of the log
 	damaged atomic.Bool // it is waiting for repair
 	goesAt  time.Time   // zero until the horizon has passed it; guarded by the DB's lock

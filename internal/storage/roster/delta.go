@@ -12,7 +12,7 @@ import (
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
 // publish alike, so a mirror may take each delta from a different one.
 //
-//	format  after  position clock  metadata...  producers...  revisions...
+//	format  after  position clock  metadata...  producers...  revisions...  deletions, to the end
 //
 // A snapshot is the delta from nothing, and has 0 for after.
 type Delta []byte
@@ -110,6 +110,11 @@ func (b *update) encode(after uint64, has []published) Delta {
 	for _, v := range b.revisions {
 		e.PutUvarint(int(v.producer))
 		e.PutVarint64(b.clock - v.from)
+	}
+	for _, d := range b.deletions {
+		e.PutVarint64(d.span.From)
+		e.PutVarint64(d.span.To)
+		d.series.encode(&e.Encbuf, nil)
 	}
 	return e.Get()
 }

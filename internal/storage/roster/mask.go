@@ -66,6 +66,9 @@ func (m *Mask) Hidden(series labels.Labels) (Hidden, error) { return m.HiddenOf(
 
 // HiddenOf is Hidden for one series of a list.
 func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
+	if err := m.Err(); err != nil {
+		return nil, err
+	}
 	if m.producer != nil && m.producer.late.count.Load() != m.seen {
 		if err := m.catchUp(); err != nil {
 			return nil, err
@@ -80,6 +83,9 @@ func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 	}
 	return m.found.hidden(), nil
 }
+
+// Err is Roster.Retains, for a reader that has found no samples to ask about.
+func (m *Mask) Err() error { return m.roster.Retains(m.position) }
 
 func (m *Mask) catchUp() error {
 	l := &m.producer.late

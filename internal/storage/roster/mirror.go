@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
@@ -96,6 +97,9 @@ func (d *labelDecoder) update(has []published) (b update) {
 		index := d.Uvarint64()
 		d.Require(index < known)
 		b.revisions = append(b.revisions, Revision{b.position, int32(index), b.clock - d.Varint64()})
+	}
+	for d.Len() > 0 && d.Err() == nil {
+		b.deletions = append(b.deletions, deletion{b.position, batch.Span{From: d.Varint64(), To: d.Varint64()}, readUnlisted(&d.Decoder, nil)})
 	}
 	return b
 }

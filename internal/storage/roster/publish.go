@@ -86,11 +86,12 @@ type update struct {
 	items     []published // the new producers come in order
 	revisions []Revision
 	metadata  []batch.Metadata
+	deletions []deletion
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.described}
+	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.described, r.deleting}
 	for _, p := range r.touched {
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
 		if p.Index < len(r.published) {
@@ -115,14 +116,17 @@ func (r *Roster) Publish() {
 		r.deltas.add(delta)
 	}
 	clear(b.items)
-	r.items, r.touched, r.revised, r.described = b.items, r.touched[:0], r.revised[:0], nil
+	r.items, r.touched, r.revised, r.described, r.deleting = b.items, r.touched[:0], r.revised[:0], nil, nil
 }
 
 // show applies an update to what readers see. The caller holds the lock.
 func (r *Roster) show(b *update) {
 	if len(r.publications) == 0 {
 		r.unlisted = b.position
+		// Anything may have been deleted before the roster was opened.
+		r.listDeletions([]deletion{{b.position, batch.Span{From: batch.Never, To: batch.Forever}, new(unlistedSeries)}})
 	}
+	r.listDeletions(b.deletions)
 	r.publications = append(r.publications, b.publication)
 	for len(r.publications) > 1 && r.publications[0].clock < b.clock-CutLife.Milliseconds()-tidyEvery {
 		r.publications = r.publications[1:]
@@ -195,7 +199,7 @@ func (r *Roster) at(position uint64) (publication, bool) {
 	if i < 0 || r.publications[i].position != position {
 		i, ok = slices.BinarySearchFunc(r.publications, position, func(m publication, position uint64) int { return cmp.Compare(m.position, position) })
 	}
-	if !ok || position < r.oldest {
+	if !ok || position < max(r.oldest, r.deletions[len(r.deletions)-1].position) {
 		return publication{}, false
 	}
 	return r.publications[i], true

@@ -14,7 +14,7 @@ const (
 )
 
 // A Revision says that answers which could match a producer may have changed from a time on.
-// Nothing else changes a value at or before a watermark, so a point that was once certified holds
+// But for a deletion, nothing else changes a value at or before a watermark, so a point that was once certified holds
 // until a revision touches it.
 type Revision struct {
 	position uint64
@@ -55,18 +55,19 @@ func (r *Roster) revisionsAfter(position uint64) []Revision {
 	return r.revisions[sort.Search(len(r.revisions), func(i int) bool { return r.revisions[i].position > position }):]
 }
 
-// FirstRevised returns the earliest time of the revisions after a position that are in the scope, or batch.Forever.
+// FirstRevised returns the earliest time of the revisions and deletions after a position that are in the scope, or batch.Forever.
 func (r *Roster) FirstRevised(s *Scope, after uint64) int64 {
+	first := min(unrevised, r.Deleted(s.selectors, after).From+1)
 	if r.LastRevision() <= after {
-		return unrevised
+		return first
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refresh(r)
 	if len(s.onlyUnlisted) == 0 {
-		return s.sharedScope.firstRevised(r, after)
+		return min(first, s.sharedScope.firstRevised(r, after))
 	}
-	return min(s.sharedScope.firstRevised(r, after), (&sharedScope{producers: s.onlyUnlisted}).firstRevised(r, after))
+	return min(first, s.sharedScope.firstRevised(r, after), (&sharedScope{producers: s.onlyUnlisted}).firstRevised(r, after))
 }
 
 // revisedSince is a shared scope's revisions between two positions, less each that a later one reaches back as far

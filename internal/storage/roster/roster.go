@@ -53,11 +53,13 @@ type Roster struct {
 
 	refusedBytes int // see maxRefusedBytes
 	refusal      atomic.Pointer[Refusal]
+	deletedAt    atomic.Uint64 // the position of the last deletion, published or not
 
 	// Since the last Publish.
 	touched   []*Producer
 	revised   []Revision
 	described []batch.Metadata
+	deleting  []deletion
 	items     []published // its memory, for the next
 
 	mu           sync.RWMutex // guards what follows, and the published fields of each Producer
@@ -74,6 +76,7 @@ type Roster struct {
 	forgotAt     uint64     // the last at which series were forgotten
 	revisions    []Revision // only appended to, or cut from the front
 	unlisted     uint64     // the last position whose revisions may be missing there
+	deletions    []deletion // never empty once there is a publication
 	deltas       deltaLog
 	index        index
 	unsteady     map[*Producer]struct{} // absent, or in another state at some position that is kept

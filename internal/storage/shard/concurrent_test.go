@@ -20,6 +20,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/sched/exact"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -107,4 +108,36 @@ func askTwice(t *testing.T, e *query.Engine, i int, now int64) certificate.Sourc
 		t.Errorf("a and b were read at different cuts: %s", first.Data)
 	}
 	return first.Certificate.Source
+}
+
+// A query that is under way must not read a from before a deletion and b from after it.
+func TestQueriesDuringDeletions(t *testing.T) {
+	r, rng := openReplica(t), rand.New(rand.NewPCG(1, 1))
+	r.apply(t, start, nil, nil)
+	expr := must(engine.Parse(`(sum(count_over_time(a[1h])) or vector(0)) - (sum(count_over_time(b[1h])) or vector(0))`))
+	var answered atomic.Int64
+	var readers sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer readers.Wait()
+	defer stop()
+	for range 4 {
+		readers.Go(func() {
+			for ; ctx.Err() == nil; answered.Add(1) {
+				m, _, err := r.Evaluate(t.Context(), shard.Evaluation{Position: r.Position(), Through: batch.Forever, Expr: expr, Grid: engine.Grid{Start: start + 600_000, End: start + 600_000}})
+				if err != nil && !errors.Is(err, roster.ErrExpired) || err == nil && m[0].Floats[0].F != 0 {
+					t.Errorf("got %v, %v", m, err)
+				}
+			}
+		})
+	}
+	for i := range int64(200) {
+		at := start + 500*i
+		r.apply(t, at, [][]byte{twinPush(rng, fmt.Sprint("host-", i%6), at)}, map[string]uint64{})
+		for goal := answered.Load() + 4; answered.Load() < goal; {
+			runtime.Gosched()
+		}
+		r.Begin(r.Position()+1, at)
+		must(0, r.Delete(must(engine.ParseSelector(`{job=~".+"}`)), batch.Span{From: at - 1 - rng.Int64N(3000), To: at}))
+		must(0, r.Publish())
+	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -71,10 +72,7 @@ func (s *maskedSet) Next() bool {
 func (s *maskedSet) At() storage.Series { return s.current }
 
 func (s *maskedSet) Err() error {
-	if s.err != nil {
-		return s.err
-	}
-	return s.SeriesSet.Err()
+	return cmp.Or(s.err, s.SeriesSet.Err(), s.querier.shard.roster.Retains(s.querier.position))
 }
 
 type maskedSeries struct {
@@ -171,8 +169,5 @@ func (it *maskedIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int6
 }
 
 func (it *maskedIterator) Err() error {
-	if it.err != nil {
-		return it.err
-	}
-	return it.Iterator.Err()
+	return cmp.Or(it.err, it.Iterator.Err(), it.series.mask.Err())
 }

@@ -64,7 +64,7 @@ func (s *Samples) Read(into []promql.Series, after []int64, through int64) error
 			series.Histograms = hideHistograms(series.Histograms, hidden)
 		}
 	}
-	return nil
+	return s.mask.Err()
 }
 
 // Aggregate implements partial.RawStore.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
@@ -23,6 +24,8 @@ type Raw interface {
 	// Read sets into[i] to the samples of series i after a time and through another, in into[i]'s
 	// memory. A reference is from Append, or zero.
 	Read(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) error
+	// Delete removes the matching series' samples from one time to another. If there are such series, it first shows them to announce.
+	Delete(matchers []*labels.Matcher, first, last int64, announce func([]labels.Labels)) error
 	// Horizon is the time before which retention may have dropped samples, and moves well before it does.
 	Horizon() int64
 }
@@ -65,7 +68,7 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 		db.SetForgotten(r.Forgotten)
 	}
 	s.collectors.plans = map[*roster.Producer]uint64{}
-	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf,
+	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r,
 		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error) {
 			return s.Samples(position, producer, names, refs)
 		}}, r.Position(), r.Clock())
@@ -165,6 +168,21 @@ func (s *Shard) settleDoubts(in *roster.Intake) error {
 		in.Settle(saved)
 	}
 	return err
+}
+
+// Delete removes the matching series' samples in a span, as the current record. Who the producers are, and what
+// they are expected to send, stays as it is.
+func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
+	if s.err == nil {
+		s.err = s.raw.flush()
+	}
+	if s.err == nil {
+		// This must not depend on what the raw store finds, as replicas apply the retention at different times.
+		s.roster.Distrust(span.To)
+		s.tables.DropOffers()
+		s.err = s.raw.store.Delete(matchers, span.From+1, span.To, func(series []labels.Labels) { s.roster.Delete(series, span) })
+	}
+	return s.err
 }
 
 // Publish shows the records so far to queries.

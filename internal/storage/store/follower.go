@@ -136,6 +136,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		}
 		return nil
 	}
+	if r.has(isDeletion) {
+		return r.deletion.apply(f.core)
+	}
 	ours := r.writer == f.store.cfg.Name
 	if r.has(isTick) {
 		f.core.Tick(r.limits, r.has(isRefusing))

@@ -16,14 +16,15 @@ import (
 //	version  flags  nonce  time  writer  limits, in a tick  batches
 //	1 byte   1      8      8     field   field, JSON       a field each, to the end
 //
-// A record with no batches that is not a tick is a barrier.
+// A record with no batches that is not a tick is a barrier. A deletion has a field of JSON in place of the limits.
 type record struct {
-	flags   recordFlags
-	nonce   uint64 // random; by it a writer knows its own records from an earlier incarnation's
-	time    int64  // when it was sent, by the cluster's clock
-	writer  string
-	limits  shard.Limits
-	batches [][]byte
+	flags    recordFlags
+	nonce    uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	time     int64  // when it was sent, by the cluster's clock
+	writer   string
+	limits   shard.Limits
+	deletion Deletion
+	batches  [][]byte
 }
 
 type recordFlags uint8
@@ -34,6 +35,7 @@ const (
 	claimsLease              // the tick's writer will answer queries on the strength of it
 	hasOverQuota             // some of the batches are beyond their producers' usual shares
 	fromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
+	isDeletion
 )
 
 const (
@@ -60,6 +62,9 @@ func (r *record) appendHeader(dst []byte) []byte {
 	if r.has(isTick) {
 		limits, _ := json.Marshal(r.limits) // Plain numbers cannot fail.
 		dst = appendField(dst, limits)
+	} else if r.has(isDeletion) {
+		deletion, _ := json.Marshal(r.deletion) // Nor can text.
+		dst = appendField(dst, deletion)
 	}
 	return dst
 }
@@ -79,6 +84,8 @@ func (r *record) decode(src []byte) error {
 	r.writer = d.Text()
 	if r.has(isTick) {
 		d.Require(json.Unmarshal(d.Bytes(), &r.limits) == nil)
+	} else if r.has(isDeletion) {
+		d.Require(json.Unmarshal(d.Bytes(), &r.deletion) == nil)
 	}
 	for d.Len() > 0 && d.Err() == nil {
 		r.batches = append(r.batches, d.Bytes())

@@ -105,6 +105,15 @@ func (t *Tables) Offered(from *roster.Producer, position uint64, b *batch.Batch)
 	}
 }
 
+// DropOffers forgets every collector's partials.
+func (t *Tables) DropOffers() {
+	for _, p := range t.roster.producers { // Only this goroutine changes the list.
+		if p != nil {
+			p.offers.Store(nil)
+		}
+	}
+}
+
 func (p *producer) keepOffers(keep func(offer) bool, more ...offer) {
 	const most = 8
 	old := p.offers.Load()

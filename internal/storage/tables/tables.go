@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )
@@ -26,6 +27,7 @@ const retryClosed = 30 * 60_000
 // Config gives the tables their shard's raw samples. Any goroutine may call its functions.
 type Config struct {
 	ProducerLabel string
+	Roster        *roster.Roster // for its deletions
 	// Samples reads a producer's series as they were at a position. It keeps refs up to date.
 	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error)
 	// Series lists those of a producer's that may have samples in a span.

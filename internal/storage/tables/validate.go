@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -85,7 +86,7 @@ func (s *validator) sort(tb *table, extents []extent, from, to int64, sound []ex
 	for extents := range stretches(overlapping(extents, from, to)) {
 		g := tb.steps(max(from, extents[0].Grid.Start), min(to, extents[len(extents)-1].Grid.End))
 		changes, known := s.changesSince(extents[0].position, g.End, fedBy)
-		if !known || g.Start > g.End {
+		if !known || g.Start > g.End || s.deleted(tb, g, min(extents[0].position, s.position)) {
 			continue
 		}
 		lack(next, g.Start-1)
@@ -105,6 +106,20 @@ func (s *validator) sort(tb *table, extents []extent, from, to int64, sound []ex
 	}
 	lack(next, to)
 	return sound, needs, err
+}
+
+// deleted reports whether some steps may have read samples that were deleted after a position. They cannot be
+// repaired, as that would need those samples.
+func (s *validator) deleted(tb *table, g engine.Grid, after uint64) bool {
+	if s.cfg.Roster.Retains(after) == nil {
+		return false
+	}
+	var selectors []roster.Selector
+	for _, matchers := range tb.view.Selectors() {
+		selectors = append(selectors, roster.NewSelector(matchers))
+	}
+	span := s.cfg.Roster.Deleted(selectors, after)
+	return span.From < span.To && stepsReading(tb, g, span.From+1, span.To).Len() > 0
 }
 
 // stretches yields the extents that follow one another and have the same position. They are repaired as one, so

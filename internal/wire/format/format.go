@@ -12,6 +12,8 @@ const (
 	Partials = 4
 	// Archives, which came with it, has the recording rules' own retentions and their blocks in the ledger.
 	Archives = Partials
+	// Deletions, which did too, has the record that deletes series.
+	Deletions = Partials
 
 	newest = Partials
 )

@@ -186,6 +186,12 @@ func (p *Points) Span() Span {
 	return span
 }
 
+// Delete drops the points in a span.
+func (p *Points) Delete(span Span) {
+	p.Floats = slices.DeleteFunc(p.Floats, func(p promql.FPoint) bool { return span.Has(p.T) })
+	p.Histograms = slices.DeleteFunc(p.Histograms, func(p promql.HPoint) bool { return span.Has(p.T) })
+}
+
 // AddFloat appends a float.
 func (p *Points) AddFloat(t int64, f float64) {
 	if n := len(p.Floats); n > 0 && t <= p.Floats[n-1].T {

@@ -27,7 +27,7 @@ type shape uint32
 // vacant is the shape of a slot whose series has been dropped. No other ever takes the slot.
 const vacant shape = 0
 
-// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Adopt, Note, Weigh and Snapshot.
+// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Adopt, Note, Unlist, Weigh and Snapshot.
 type Catalog struct {
 	label string
 
@@ -259,5 +259,15 @@ func (c *Catalog) Note(samples []bundle.Sample) {
 		id, slot := bundle.Of(samples[i].Ref)
 		span := &c.members(id).Spans[slot]
 		*span = span.Union(bundle.Span{First: samples[i].T, Last: samples[i].T})
+	}
+}
+
+// Unlist takes a series out of every selection, and out of the next snapshot, if all its samples were in a deleted span.
+func (c *Catalog) Unlist(ref storage.SeriesRef, deleted bundle.Span) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	id, slot := bundle.Of(ref)
+	if m := c.members(id); m.has(slot) && m.Spans[slot].Within(deleted) == m.Spans[slot] {
+		m.Spans[slot] = bundle.Never
 	}
 }

@@ -1,0 +1,122 @@
+package query_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+// deleteSome deletes from the world's own record too. Its collectors go on computing partials from what they scraped.
+func (w *world) deleteSome() {
+	selector := []string{`load`, `requests_total{code="500"}`, `{instance="h1"}`, `{depot="d1",__name__=~"queue|latency"}`, `wait_bucket{le="1"}`}[w.rng.IntN(5)]
+	from := w.Now() - w.rng.Int64N(8*minute)
+	span := []batch.Span{{From: from, To: from + minute}, {From: from, To: batch.Forever}, {From: batch.Never, To: from}}[w.rng.IntN(3)]
+	matchers := w.Delete(selector, span)
+	for _, h := range w.hosts {
+		for i := range h.saved {
+			if engine.Matches(matchers, h.saved[i].Metric) {
+				take(h.saved[i:i+1], func(t int64) bool { return span.From < t && t <= span.To })
+			}
+		}
+	}
+}
+
+func TestEveryAnswerFollowsADeletion(t *testing.T) {
+	t.Parallel()
+	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts shardCount) {
+		const rounds = 8
+		w := newWorld(t, rng, rounds*15*time.Second)
+		var queries []plan.Query
+		for len(queries) < 20 {
+			expr := querytest.RandomExpr(rng, 1+rng.IntN(2))
+			if _, err := engine.Parse(expr); err == nil {
+				queries = append(queries, plan.Query{Expr: expr, Step: millis(step), Range: 4 * time.Minute})
+			}
+		}
+		w.Declare(queries...)
+		for range rounds {
+			w.step()
+			if rng.IntN(3) > 0 {
+				w.deleteSome()
+			}
+			if rng.IntN(2) == 0 {
+				w.Backfill()
+			}
+			g := engine.Grid{Start: w.Now() - 3*minute, End: w.Now(), Step: step}
+			for _, q := range queries {
+				w.compareRefresh(t, q.Expr, g, 0)
+				outcome, difference := w.compare(t, q.Expr, g)
+				if counts[outcome]++; difference != "" {
+					t.Errorf("%s on %+v, %s: %s", q.Expr, g, outcome, difference)
+				}
+			}
+		}
+	})
+	if total[fromSummaries] < 100 {
+		t.Error("too few answers came from summaries to show anything")
+	}
+}
+
+func refresh(r *querytest.Rig, expr string, g engine.Grid, source certificate.Source, cut string) (*query.Answer, error) {
+	return r.Ask(expr, g, querytest.MinCoverage(0), querytest.From(source), func(r *query.Request) { r.Encode, r.Cut = []byte{}, cut })
+}
+
+// Nothing in the roster says which queries such a series fed, and afterwards nothing in the raw store does.
+func TestADeletionOfForgottenSeriesReachesSummariesAndEndsEarlierCuts(t *testing.T) {
+	t.Parallel()
+	r, g := querytest.New(t, 2, epoch), engine.Grid{Start: epoch - step, End: epoch, Step: step}
+	r.Limits.Late, r.Limits.Retire = time.Minute, time.Minute
+	r.Declare(plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Hour})
+	for host := range 6 {
+		r.Push(querytest.Series(t, epoch-second, time.Second, fmt.Sprintf(`x{instance="%d"} 10`, host))...)
+	}
+	r.Advance(20 * time.Minute)
+	r.Backfill()
+	before, err := refresh(r, `sum(x)`, g, certificate.Summary, "")
+	if err != nil || !strings.Contains(string(before.Data), `"60"`) {
+		t.Fatalf("got %s, %v", before.Data, err)
+	}
+	r.Delete(`x`, batch.Span{From: batch.Never, To: batch.Forever})
+	for host := range 6 { // The tables look up the producers' series again.
+		r.Push(querytest.Series(t, r.Now(), time.Second, fmt.Sprintf(`y{instance="%d"} 1`, host))...)
+	}
+	for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+		if after, err := refresh(r, `sum(x)`, g, source, ""); err != nil || !strings.Contains(string(after.Data), `"result":[]`) {
+			t.Errorf("%s: got %s, %v", source, after.Data, err)
+		}
+		_, err := refresh(r, `sum(x)`, g, source, before.Certificate.Cut)
+		if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.CutExpired {
+			t.Errorf("%s, at the earlier cut: got %v", source, err)
+		}
+	}
+}
+
+func TestADeletionReachesTheAggregatesOfALongWindow(t *testing.T) {
+	t.Parallel()
+	const expr = `sum(count_over_time(x[3h]))`
+	r := querytest.New(t, 1, epoch)
+	r.Push(querytest.Series(t, epoch-999*step, millis(step), `x{instance="a"} 1+0x999`)...)
+	r.Retain(0) // It is in a segment now.
+	r.Declare(plan.Query{Expr: expr, Step: millis(step)})
+	for deleted := range int64(3) {
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			a, err := refresh(r, expr, querytest.At(epoch), source, "")
+			if want := fmt.Sprintf(`"%d"`, 720-40*deleted); err != nil || !strings.Contains(string(a.Data), want) {
+				t.Errorf("%s: got %s, %v, want %s", source, a.Data, err, want)
+			}
+		}
+		from := epoch - (60+20*deleted)*minute
+		r.Delete(`x`, batch.Span{From: from, To: from + 10*minute})
+	}
+}

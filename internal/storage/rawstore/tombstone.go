@@ -1,0 +1,128 @@
+package rawstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/catalog"
+)
+
+// A tombstone hides deleted samples until their segments have been written anew. It holds only for what had
+// been written before it, so that a deleted time can be filled again. It never changes.
+type tombstone struct {
+	// LastHead is the number of the last head that it holds for. In a manifest, it counts the segments instead.
+	LastHead int
+	Span     bundle.Span
+	Series   map[bundle.ID]bundle.Slots
+}
+
+// tombstones are in the order in which they were made.
+type tombstones []tombstone
+
+// Delete removes the samples of the matching series from one time to another. If there are any such
+// series, it first shows them to announce. The appending goroutine must call it, between commits.
+func (db *DB) Delete(matchers []*labels.Matcher, first, last int64, announce func([]labels.Labels)) error {
+	t, n := tombstone{Span: bundle.Span{First: first, Last: last}, Series: map[bundle.ID]bundle.Slots{}}, db.names.Load()
+	found, err := n.selectSeries(context.Background(), t.Span, matchers)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	names, oldest := make([]labels.Labels, len(found)), make([]bundle.Sample, len(found))
+	for i, s := range found {
+		id, slot := bundle.Of(s.Ref)
+		t.Series[id] |= 1 << slot
+		names[i], oldest[i] = s.Labels, bundle.Sample{Ref: s.Ref, T: s.Span.First}
+	}
+	announce(names)
+	db.mu.Lock()
+	t.LastHead = db.freeze()
+	db.tombstones = append(slices.Clip(db.tombstones), t)
+	db.mu.Unlock()
+	db.windowCaches.spoil(oldest)
+	for _, s := range found {
+		// A cold index never changes, and the live catalog must have whatever one has of its bundles.
+		if !slices.ContainsFunc(n.coldIndexes, func(c *coldIndex) bool { return c.mayHave(catalog.Fingerprint(s.Labels)) }) {
+			n.live.Unlist(s.Ref, t.Span)
+		}
+	}
+	return nil
+}
+
+// hide follows the reading of a head, or of a segment with that head last in it. Sources are read
+// oldest first, so a tombstone that holds for this one holds for all that has been read.
+func (all tombstones) hide(r *bundle.ReadBuffer, head int) {
+	for _, t := range all {
+		if head <= t.LastHead {
+			for slot := range (t.Series[r.ID] & r.Wanted).All() {
+				r.Points[slot].Delete(t.Span)
+			}
+		}
+	}
+}
+
+// touch reports whether some series of a bundle may have deleted samples in a span.
+func (all tombstones) touch(id bundle.ID, slots bundle.Slots, span bundle.Span) bool {
+	return slices.ContainsFunc(all, func(t tombstone) bool { return t.Series[id]&slots != 0 && t.Span.Overlaps(span) })
+}
+
+// forManifest is for a checkpoint with these segments, which are numbered from 1 when it is opened.
+func (all tombstones) forManifest(files []*stored) tombstones {
+	saved := slices.Clone(all)
+	for i, t := range all {
+		saved[i].LastHead = 0
+		for _, s := range files {
+			if !s.Names && s.spill <= t.LastHead {
+				saved[i].LastHead++
+			}
+		}
+	}
+	return saved
+}
+
+// holdsFor reports whether a segment may still have samples that the tombstone hides.
+func (t tombstone) holdsFor(s *stored) bool {
+	return s.spill <= t.LastHead && s.cleaned < t.LastHead && s.Span.Overlaps(t.Span)
+}
+
+// A cleanSource is a segment without its deleted samples.
+type cleanSource struct {
+	source
+	tombstones
+}
+
+func (s cleanSource) Read(r *bundle.ReadBuffer) error {
+	err := s.source.Read(r)
+	s.hide(r, s.spill)
+	return err
+}
+
+// clean writes one segment anew without its deleted samples, and drops the tombstones that hide nothing any more.
+func (db *DB) clean(ctx context.Context) error {
+	db.mu.RLock()
+	all := db.tombstones
+	db.mu.RUnlock()
+	if len(all) == 0 {
+		return nil
+	} else if err := db.spillThrough(ctx, all[len(all)-1].LastHead); err != nil {
+		return err
+	}
+	db.mu.Lock()
+	all = slices.DeleteFunc(slices.Clone(db.tombstones), func(t tombstone) bool {
+		return t.LastHead <= db.spilled && !slices.ContainsFunc(db.segments, t.holdsFor)
+	})
+	var due []*stored
+	for _, s := range db.segments { // A checkpoint that is under way may be from before the deletion.
+		if !db.marked && s.mergeable() && slices.ContainsFunc(all, func(t tombstone) bool { return t.holdsFor(s) }) {
+			due = []*stored{s}
+		}
+	}
+	db.tombstones = all
+	db.mu.Unlock()
+	if due == nil {
+		return nil
+	}
+	return db.merge(ctx, due, all)
+}
