@@ -84,3 +84,15 @@ func TestDeletedSamplesLeaveTheDiskAndTheirSeriesTheCatalog(t *testing.T) {
 		t.Errorf("%d samples are left, and %d on disk, of %d series and with %d tombstones", len(f.points), stored, f.db.Series(), len(f.db.tombstones))
 	}
 }
+
+func TestADeletedSeriesThatAColdIndexHasCanComeBack(t *testing.T) {
+	coldSoon(t)
+	f := start(t)
+	f.churn(0, 3)
+	f.add(point{5, 3 * hour}) // The live catalog has its bundle again.
+	f.delete(6, math.MinInt64, math.MaxInt64)
+	f.save()
+	f.add(point{6, 3 * hour}, point{5, 3*hour + 1})
+	f.save()
+	f.check()
+}

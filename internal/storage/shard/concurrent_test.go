@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
@@ -139,5 +140,19 @@ func TestQueriesDuringDeletions(t *testing.T) {
 		r.Begin(r.Position()+1, at)
 		must(0, r.Delete(must(engine.ParseSelector(`{job=~".+"}`)), batch.Span{From: at - 1 - rng.Int64N(3000), To: at}))
 		must(0, r.Publish())
+	}
+}
+
+func TestASeriesThatWasSelectedBeforeADeletionCannotBeReadAfterIt(t *testing.T) {
+	r, a := openReplica(t), must(engine.ParseSelector(`a`))
+	r.apply(t, start, [][]byte{twinPush(rand.New(rand.NewPCG(1, 1)), "host", start)}, map[string]uint64{})
+	q := must(r.At(r.Position(), batch.Forever).Querier(batch.Never, batch.Forever))
+	defer q.Close()
+	set := q.Select(t.Context(), false, nil, a...)
+	set.Next()
+	r.Begin(r.Position()+1, start)
+	must(0, r.Delete(a, batch.Span{From: batch.Never, To: batch.Forever}))
+	if it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone || !errors.Is(it.Err(), roster.ErrExpired) {
+		t.Errorf("got %v", it.Err())
 	}
 }
