@@ -57,7 +57,8 @@ func TestEveryAnswerFollowsADeletion(t *testing.T) {
 			for _, q := range queries {
 				w.compareRefresh(t, q.Expr, g, 0)
 				outcome, difference := w.compare(t, q.Expr, g)
-				if counts[outcome]++; difference != "" {
+				counts[outcome]++
+				if difference != "" {
 					t.Errorf("%s on %+v, %s: %s", q.Expr, g, outcome, difference)
 				}
 			}

@@ -114,7 +114,8 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	}
 	batch := make([]*notifier.Alert, 0, len(newest))
 	for key, a := range newest {
-		if batch = append(batch, a); s.cfg.Plain {
+		batch = append(batch, a)
+		if s.cfg.Plain {
 			s.plainSentAt[key] = now
 		}
 	}

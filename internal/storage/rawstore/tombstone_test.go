@@ -49,7 +49,8 @@ func TestDeletionsHoldThroughMergesAndCrashes(t *testing.T) {
 					}
 					compacting.Wait()
 					save()
-					if save = nil; rng.IntN(2) == 0 {
+					save = nil
+					if rng.IntN(2) == 0 {
 						f.crash()
 					}
 				default:
