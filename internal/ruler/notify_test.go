@@ -69,6 +69,34 @@ func TestTheNotifyingServerRetriesAndReportsUnknownRules(t *testing.T) {
 	expect("VouchRulesUnknown", true)
 }
 
+func TestPlainNotificationsAreAsPrometheusSendsThem(t *testing.T) {
+	posted := make(chan []notifier.Alert, 100)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []notifier.Alert
+		must(0, json.NewDecoder(r.Body).Decode(&alerts))
+		posted <- alerts
+	}))
+	defer endpoint.Close()
+	d := newDesk(t, epoch)
+	d.cfg.Name, d.cfg.Plain, d.opened, d.alerting = "a", true, time.Now(), must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig())
+	s := notifyLoop{Ruler: d.Ruler, sender: must(d.startSender()), plainSentAt: map[string]time.Time{}}
+	defer s.sender.close()
+	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1), annotations: {a: b}}]}]")
+	for round := range 9 {
+		d.Advance(15 * time.Second)
+		d.catchUp()
+		d.record(alert.Record{Server: "a"})
+		d.confirmed.Store(int64(time.Since(d.opened) + time.Hour))
+		s.round(t.Context(), time.UnixMilli(d.Now()))
+		if round%4 != 0 { // Anything sent in between would come first, with an earlier end.
+			continue
+		}
+		if a := (<-posted)[0]; a.Annotations.String() != `{a="b"}` || a.EndsAt.UnixMilli() != d.Now()+4*60_000 {
+			t.Fatalf("round %d: got %+v", round, a)
+		}
+	}
+}
+
 func TestAThawedServerIsNotUnknownUnlessItStaysCutOff(t *testing.T) {
 	d := newDesk(t, epoch)
 	d.cfg.Name, d.opened, d.alerting = "b", time.Now().Add(-time.Hour), must(Settings{}.alertingConfig())
