@@ -124,7 +124,7 @@ func (r *Roster) show(b *update) {
 	if len(r.publications) == 0 {
 		r.unlisted = b.position
 		// Anything may have been deleted before the roster was opened.
-		r.listDeletions([]deletion{{b.position, batch.Span{From: batch.Never, To: batch.Forever}, new(unlistedSeries)}})
+		r.listDeletions([]deletion{{b.position, batch.Span{From: batch.Never, To: batch.Forever}, &unlistedSeries{values: map[string][]string{}, more: true}}})
 	}
 	r.listDeletions(b.deletions)
 	r.publications = append(r.publications, b.publication)
