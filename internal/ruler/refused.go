@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
@@ -39,7 +40,8 @@ func (r *Ruler) noteRefusals(shards []shard.Reader, now int64) {
 	var producers []string
 	var last roster.Refusal
 	for _, s := range shards {
-		s.Roster().Absences(now-refusedFor, func(c *roster.Catalog, a *roster.Absence) {
+		// A refused sample is missing for a lookback, unless its series has ended or been taken since.
+		s.Roster().Absences(now-refusedFor+engine.Lookback.Milliseconds(), func(c *roster.Catalog, a *roster.Absence) {
 			if a.Cause == roster.Limited && !a.Open() {
 				producers = append(producers, c.ID)
 			}
