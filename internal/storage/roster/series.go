@@ -69,7 +69,6 @@ const (
 	leftOut                           // the newest OTLP export of its stream did not have it
 	inherited                         // its newest sample is the first from its replica
 	early                             // its newest sample came out of turn, so gaps has its interval, and then that short gap
-	skipping                          // its last two gaps each skipped some samples, and gaps still has the interval from before
 )
 
 // flagsOf returns those that a series starts with.
@@ -128,11 +127,8 @@ func (s *series) returnsToSchedule(gap int64) bool {
 func (s *series) learnGap(gap int64, steady bool) {
 	interval, before, wasEarly := s.interval(), int64(s.gaps[1]), s.has(early)
 	short, alike := gap < interval-jitter(interval), func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
-	skipsAgain := !s.has(early|skipping) && before >= oneRound && min(gap, int64(s.gaps[0])) > before*3/2 && s.keepsTime(gap)
-	s.flags &^= early | skipping
+	s.flags &^= early
 	switch {
-	case skipsAgain: // Two lost requests are likelier than a longer interval. A third long gap makes it that.
-		s.gaps[0], s.flags = int32(min(gap, maxGap)), s.flags|skipping
 	case !wasEarly && short && steady:
 		s.gaps, s.flags = [2]int32{int32(interval), int32(gap)}, s.flags|early
 	case wasEarly && alike(before+gap, interval) && !alike(before, gap):
