@@ -114,7 +114,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
 			case series[i] < 0:
-				series[i], why = r.enroll(in, names[i], s.T)
+				series[i], why = r.enroll(in, names[i])
 				limited = true
 			}
 			s.Series = series[i]
@@ -145,7 +145,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 }
 
 // enroll adds a series, unless the same batch already has. At a limit it returns -1, and says which.
-func (r *Roster) enroll(in *Intake, l labels.Labels, t int64) (_ int32, why string) {
+func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
 	p := in.Producer
 	if i, ok := p.Find(l); ok {
 		return i, ""
@@ -157,7 +157,6 @@ func (r *Roster) enroll(in *Intake, l labels.Labels, t int64) (_ int32, why stri
 		return -1, why
 	}
 	in.revision = true
-	r.endRefused(p, l, t)
 	r.classify(p, shape.Of(l))
 	r.touch(p)
 	return p.addSeries(l, series{first: batch.Forever, last: batch.Never, added: r.position, flags: flagsOf(l), status: overdue}), "" // It is waited for once it is on time.
@@ -310,6 +309,9 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	p, b, s := in.Producer, in.batch, &in.Producer.series[sample.Series]
 	if b.HAReplica != 0 {
 		p.noteMissed(sample)
+	}
+	if len(p.refused) > 0 && !s.timed() {
+		r.endRefused(p, p.name(sample.Series), sample.T)
 	}
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
 	if s.last != batch.Never {

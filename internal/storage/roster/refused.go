@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A series that was never taken has no interval that could be relied on, and none is guessed. A selector would have
+// A refused series has no interval that could be relied on, and none is guessed. A selector would have
 // seen its sample for the whole lookback, so that is how long the sample is missing. Only the next sample of that very
 // series ends this sooner: a stale marker, or one that is taken. Whatever is not remembered thus names more.
 
@@ -41,7 +41,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 	} else if s.isMarker() {
 		r.endRefused(p, l, s.T)
 		return
-	} else if s.Series >= 0 {
+	} else if s.Series >= 0 && (p.series[s.Series].timed() || s.T < p.series[s.Series].last) {
 		r.noteEpisode(s.T, p.series[s.Series].nextAfter(s.T)).series.add(s.Series)
 		return
 	}
@@ -66,11 +66,12 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 func (s *series) nextAfter(t int64) int64 {
 	if t < s.first {
 		return min(s.first-1, t+lookback)
-	} else if t > s.last && s.status == ended {
-		return t + lookback
 	}
-	return t + min(s.usual(lookback)*3/2, lookback)
+	return t + min(s.usual(s.last-t)*3/2, lookback)
 }
+
+// timed reports whether it is known when a series' next sample is due.
+func (s *series) timed() bool { return s.status != ended && s.gaps[0] != 0 }
 
 // noteEpisode notes a refusal that is not followed up. It makes one absence with all the refusals that it overlaps.
 func (r *Roster) noteEpisode(t, to int64) *Absence {
@@ -86,9 +87,6 @@ func (r *Roster) noteEpisode(t, to int64) *Absence {
 
 // endRefused takes a sample that is a stale marker, or the first to be taken, of a series that may have been refused.
 func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
-	if len(p.refused) == 0 {
-		return
-	}
 	if i, known := p.findRefused(abridged(l)); known && t >= p.refused[i].last {
 		r.closeRefused(p.refused[i], t)
 		p.refused = slices.Delete(p.refused, i, i+1)
