@@ -14,6 +14,7 @@ type scalarKernel struct {
 	in          kernel
 	op          *parser.BinaryExpr
 	scalar      float64
+	isTime      bool // the number is time()
 	scalarFirst bool
 }
 
@@ -24,12 +25,15 @@ func (k *scalarKernel) labels(i int, series []labels.Labels) labels.Labels {
 }
 
 func (k *scalarKernel) eval(f *Frame, t int64) []cell {
-	cells := k.in.eval(f, t)
+	cells, scalar := k.in.eval(f, t), k.scalar
+	if k.isTime {
+		scalar = float64(t) / 1000
+	}
 	for i, c := range cells {
 		if c.ok && k.scalarFirst {
-			cells[i] = apply(k.op, k.scalar, c.v, c.v)
+			cells[i] = apply(k.op, scalar, c.v, c.v)
 		} else if c.ok {
-			cells[i] = apply(k.op, c.v, k.scalar, c.v)
+			cells[i] = apply(k.op, c.v, scalar, c.v)
 		}
 	}
 	return cells
@@ -42,15 +46,10 @@ type joinKernel struct {
 	pairs       [][2]int32
 }
 
-const noPartner = -1
-
 func (k *joinKernel) width() int { return len(k.pairs) }
 
 func (k *joinKernel) labels(i int, series []labels.Labels) labels.Labels {
 	left, m := k.left.labels(int(k.pairs[i][0]), series), k.op.VectorMatching
-	if k.op.Op.IsSetOperator() {
-		return left
-	}
 	b := labels.NewBuilder(resultName(k.op, left))
 	if m.Card == parser.CardOneToOne && m.On {
 		b.Keep(m.MatchingLabels...)
@@ -67,15 +66,53 @@ func (k *joinKernel) eval(f *Frame, t int64) []cell {
 	left, right := k.left.eval(f, t), k.right.eval(f, t)
 	out := f.take(len(k.pairs))
 	for i, pair := range k.pairs {
-		l, r := left[pair[0]], cell{}
-		if pair[1] != noPartner {
-			r = right[pair[1]]
-		}
-		switch {
-		case k.op.Op.IsSetOperator():
-			out[i] = cell{l.v, l.ok && r.ok == (k.op.Op == parser.LAND)}
-		case l.ok && r.ok:
+		if l, r := left[pair[0]], right[pair[1]]; l.ok && r.ok {
 			out[i] = apply(k.op, l.v, r.v, l.v)
+		}
+	}
+	return out
+}
+
+// setKernel is and, unless or or. Series that match each other are in one class. Its outputs are
+// those of the left, and for or, then those of the right whose labels are not among them.
+type setKernel struct {
+	sides    [2]kernel
+	op       parser.ItemType
+	classes  int
+	classOf  [2][]int32 // for each side's outputs
+	added    []int32    // the right's outputs that follow the left's
+	outputOf []int32    // for each of the right's outputs
+}
+
+func (k *setKernel) width() int { return len(k.classOf[0]) + len(k.added) }
+
+func (k *setKernel) labels(i int, series []labels.Labels) labels.Labels {
+	if beyond := i - len(k.classOf[0]); beyond >= 0 {
+		return k.sides[1].labels(int(k.added[beyond]), series)
+	}
+	return k.sides[0].labels(i, series)
+}
+
+func (k *setKernel) eval(f *Frame, t int64) []cell {
+	left, right := k.sides[0].eval(f, t), k.sides[1].eval(f, t)
+	out, present := f.take(k.width()), f.take(k.classes)
+	copy(out, left)
+	mark := func(cells []cell, classOf []int32) {
+		for i, c := range cells {
+			present[classOf[i]].ok = present[classOf[i]].ok || c.ok
+		}
+	}
+	if k.op != parser.LOR {
+		mark(right, k.classOf[1])
+		for i, class := range k.classOf[0] {
+			out[i].ok = out[i].ok && present[class].ok == (k.op == parser.LAND)
+		}
+		return out
+	}
+	mark(left, k.classOf[0])
+	for i, c := range right {
+		if c.ok && !present[k.classOf[1][i]].ok {
+			out[k.outputOf[i]] = c
 		}
 	}
 	return out

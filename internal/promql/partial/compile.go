@@ -185,13 +185,15 @@ func number(e parser.Expr) (float64, bool) {
 }
 
 func (c *compiler) binary(b *parser.BinaryExpr) kernel {
-	if !arithmetic(b.Op) && !b.Op.IsComparisonOperator() && b.Op != parser.LAND && b.Op != parser.LUNLESS {
+	if !arithmetic(b.Op) && !b.Op.IsComparisonOperator() && !b.Op.IsSetOperator() {
 		return nil
 	}
 	for i, sides := range [][2]parser.Expr{{b.LHS, b.RHS}, {b.RHS, b.LHS}} {
-		if v, ok := number(sides[1]); ok {
+		call, _ := engine.Unwrap(sides[1]).(*parser.Call)
+		isTime := call != nil && call.Func.Name == "time"
+		if v, ok := number(sides[1]); ok || isTime {
 			if in := c.compile(sides[0]); in != nil {
-				return &scalarKernel{in: in, op: b, scalar: v, scalarFirst: i == 1}
+				return &scalarKernel{in: in, op: b, scalar: v, isTime: isTime, scalarFirst: i == 1}
 			}
 			return nil
 		}
@@ -202,6 +204,9 @@ func (c *compiler) binary(b *parser.BinaryExpr) kernel {
 	}
 	m := b.VectorMatching
 	signature := func(l labels.Labels) string { return Key(l.MatchLabels(m.On, m.MatchingLabels...)) }
+	if b.Op.IsSetOperator() {
+		return c.set(b.Op, left, right, signature)
+	}
 	partners := c.keys(right, signature)
 	if len(partners) < right.width() || m.Card == parser.CardOneToOne && len(c.keys(left, signature)) < left.width() {
 		return nil
@@ -210,9 +215,33 @@ func (c *compiler) binary(b *parser.BinaryExpr) kernel {
 	for i := range left.width() {
 		if j, ok := partners[signature(left.labels(i, c.all))]; ok {
 			k.pairs = append(k.pairs, [2]int32{int32(i), j})
-		} else if b.Op == parser.LUNLESS {
-			k.pairs = append(k.pairs, [2]int32{int32(i), noPartner})
 		}
+	}
+	return k
+}
+
+func (c *compiler) set(op parser.ItemType, left, right kernel, signature func(labels.Labels) string) kernel {
+	k, classes := &setKernel{sides: [2]kernel{left, right}, op: op}, map[string]int32{}
+	for side, in := range k.sides {
+		for i := range in.width() {
+			key := signature(in.labels(i, c.all))
+			if _, ok := classes[key]; !ok {
+				classes[key] = int32(len(classes))
+			}
+			k.classOf[side] = append(k.classOf[side], classes[key])
+		}
+	}
+	k.classes = len(classes)
+	if op != parser.LOR {
+		return k
+	}
+	outputs := c.keys(left, Key)
+	for i := range right.width() {
+		output, shared := outputs[Key(right.labels(i, c.all))]
+		if !shared {
+			output, k.added = int32(k.width()), append(k.added, int32(i))
+		}
+		k.outputOf = append(k.outputOf, output)
 	}
 	return k
 }
