@@ -21,8 +21,10 @@ func cutDelay(place float64, producersPerServer int) time.Duration {
 	return 50*time.Millisecond + time.Duration(place*float64(spread))
 }
 
-// fetchDelay is about how long a collector waits to ask for a new plan. A server gets some 250 requests
-// a second, and summarizes meanwhile for those that have not switched.
-func fetchDelay(producersPerServer int) time.Duration {
-	return min(max(2*time.Second, time.Duration(producersPerServer)*4*time.Millisecond), time.Minute)
+// fetchDelay is about how long a collector waits to ask for a new plan, given how long it has had its own. A server gets
+// some 250 requests a second, and summarizes meanwhile for those that have not switched. While a rush of viewers
+// changes the plan every second, it gets 50: each request has it match the producer's series against all views.
+func fetchDelay(producersPerServer int, had time.Duration) time.Duration {
+	crowd := time.Duration(producersPerServer)
+	return min(max(2*time.Second, crowd*4*time.Millisecond, crowd*20*time.Millisecond-had), time.Minute)
 }

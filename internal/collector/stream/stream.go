@@ -23,6 +23,7 @@ type stream struct {
 	backoff  uplink.Backoff
 	plans    chan fetchedPlan
 	fetching bool
+	fetched  time.Time // when a plan was last adopted
 }
 
 type reply struct {
@@ -125,13 +126,14 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 	s.backoff.Reset()
 	if last := r.verdicts[len(r.verdicts)-1]; !s.fetching && s.WantsPlan(last, s.set.Clock().Now()) {
 		s.fetching = true
-		s.calls.Go(func() { s.fetchPlan(ctx, last.PlanTag) })
+		wait := fetchDelay(s.set.cluster.ProducersPerServer(), time.Since(s.fetched))
+		s.calls.Go(func() { s.fetchPlan(ctx, wait, last.PlanTag) })
 	}
 	return nil
 }
 
-func (s *stream) fetchPlan(ctx context.Context, tag uint64) {
-	pause.For(ctx, uplink.Jitter(fetchDelay(s.set.cluster.ProducersPerServer())))
+func (s *stream) fetchPlan(ctx context.Context, wait time.Duration, tag uint64) {
+	pause.For(ctx, uplink.Jitter(wait))
 	encoded, err := s.set.cluster.Plan(ctx, s.producer)
 	s.plans <- fetchedPlan{tag, encoded, err}
 }
@@ -142,5 +144,6 @@ func (s *stream) adopt(p fetchedPlan) {
 		s.logger.Debug("cannot fetch the plan", "err", p.err) // the next verdict prompts another try
 		return
 	}
+	s.fetched = time.Now()
 	s.Adopt(p.tag, p.encoded, s.set.Clock().Now())
 }
