@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -47,15 +48,31 @@ func (a *answer) values() error {
 	return nil
 }
 
+// compare judges each of topk's groups on its own.
 func (a *answer) compare(got vector, t int64) error {
-	expr, k := a.expr, math.MaxInt
+	expr, k, groupOf := a.expr, math.MaxInt, func(labels.Labels) string { return "" }
 	if top := oracle.Outermost(expr, parser.TOPK); top != nil {
 		expr, k = top.Expr, int(top.Param.(*parser.NumberLiteral).Val)
+		groupOf = func(l labels.Labels) string { return l.MatchLabels(!top.Without, top.Grouping...).String() }
 	}
 	want, err := a.eval(expr, t)
-	if err != nil {
-		return err
+	groups := map[string][2]vector{}
+	for side, v := range []vector{got, want} {
+		for key, s := range v {
+			group := groupOf(s.labels)
+			if groups[group][side] == nil {
+				groups[group] = [2]vector{{}, {}}
+			}
+			groups[group][side][key] = s
+		}
 	}
+	for _, g := range groups {
+		err = cmp.Or(err, a.compareTop(g[0], g[1], k, t))
+	}
+	return err
+}
+
+func (a *answer) compareTop(got, want vector, k int, t int64) error {
 	least := kth(want, k)
 	for key, g := range got {
 		w, found := want[key]

@@ -121,8 +121,10 @@ func (s Server) metrics(ctx context.Context) map[string]float64 {
 	}
 	metrics := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "vouch_rule") {
-			metrics[name], _ = strconv.ParseFloat(value, 64)
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "vouch_rule") || strings.HasPrefix(name, "vouch_shard_partials") {
+			name, _, _ = strings.Cut(name, "{shard=")
+			v, _ := strconv.ParseFloat(value, 64)
+			metrics[name] += v
 		}
 	}
 	return metrics
