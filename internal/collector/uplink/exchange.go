@@ -55,7 +55,7 @@ type attempt struct {
 // exchange tries the servers in order until accept takes a reply, and then prefers that server.
 // A slow attempt is not abandoned for the next: the two race. After a failure, the next exchange
 // starts with the servers that this one did not get to.
-func (u *Uplink) exchange(ctx context.Context, order []*server, req request, accept func([]byte) error) error {
+func (r *route) exchange(ctx context.Context, order []*server, req request, accept func([]byte) error) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
@@ -73,7 +73,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		again    <-chan time.Time
 	)
 	defer hedge.Stop()
-	if u.failing.Load() {
+	if r.failing.Load() {
 		tries--
 	}
 	tryNext := func() {
@@ -85,7 +85,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		hedge.Reset(max(req.hedgeDelay, req.first))
 		req.first = 0
 		wg.Go(func() {
-			reply, err := u.call(ctx, s, req.path, req.body)
+			reply, err := r.call(ctx, s, req.path, req.body)
 			finished <- attempt{s, reply, err}
 		})
 	}
@@ -105,7 +105,7 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 				a.err = accept(a.reply)
 			}
 			if a.err == nil {
-				u.answered(a.server)
+				r.answered(a.server)
 				return nil
 			}
 			failure = fmt.Errorf("server %s: %w", a.server.url, a.err)
@@ -119,22 +119,22 @@ func (u *Uplink) exchange(ctx context.Context, order []*server, req request, acc
 		}
 	}
 	if !errors.Is(failure, ErrOverloaded) {
-		u.failing.Store(true)
+		r.failing.Store(true)
 		if len(order) > 0 {
-			u.servers.prefer(order[0])
+			r.servers.prefer(order[0])
 		}
 	}
 	return failure
 }
 
-func (u *Uplink) answered(s *server) {
-	if u.failing.Swap(false) {
-		s = u.servers.own() // After an outage it is chance who answers first, and most would have to relay.
+func (r *route) answered(s *server) {
+	if r.failing.Swap(false) {
+		s = r.servers.own() // After an outage it is chance who answers first, and most would have to relay.
 	}
-	u.servers.prefer(s)
+	r.servers.prefer(s)
 }
 
-func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) ([]byte, error) {
+func (r *route) call(ctx context.Context, s *server, path string, body []byte) ([]byte, error) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
@@ -144,18 +144,18 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 		return nil, err
 	}
 	req.Header["Idempotency-Key"] = nil // lets the transport retry when an idle connection proves dead
-	u.tellSkew(req.Header)
-	req.Header[format.Header] = []string{strconv.Itoa(u.writes())}
-	u.counters.requests.Add(1)
+	r.tellSkew(req.Header)
+	req.Header[format.Header] = []string{strconv.Itoa(r.writes())}
+	r.counters.requests.Add(1)
 	sent := time.Now()
-	resp, err := u.client.Do(req)
+	resp, err := r.client.Do(req)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
-	u.hearStatus(resp.StatusCode, reply)
-	u.hearFormat(resp.Header)
+	r.hearStatus(resp.StatusCode, reply)
+	r.hearFormat(resp.Header)
 	switch {
 	case err != nil:
 		return nil, err
@@ -166,7 +166,7 @@ func (u *Uplink) call(ctx context.Context, s *server, path string, body []byte) 
 		return nil, fmt.Errorf("%s: %.200s", resp.Status, bytes.TrimSpace(reply))
 	}
 	s.heard()
-	u.hearTime(resp.Header, time.Since(sent))
-	u.hearTurnover(resp.Header.Get(batch.TurnoverHeader))
+	r.hearTime(resp.Header, time.Since(sent))
+	r.hearTurnover(resp.Header.Get(batch.TurnoverHeader))
 	return reply, nil
 }

@@ -100,6 +100,26 @@ func (s *servers) serve(producer string) {
 	}
 }
 
+// holdAlso reports whether a producer's shard has the same owners as that of the first, or nobody's are known.
+func (s *servers) holdAlso(producer string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.owners) == 0 {
+		return true
+	}
+	ours, theirs := s.owners[batch.ShardOf(*s.producer, len(s.owners))], s.owners[batch.ShardOf(producer, len(s.owners))]
+	return !slices.ContainsFunc(theirs, func(url string) bool { return !slices.Contains(ours, url) })
+}
+
+// forProducer returns the same servers, with those of another producer first.
+func (s *servers) forProducer(producer string) *servers {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	other := &servers{seeds: s.seeds, list: s.list, members: s.members, owners: s.owners, producer: &producer}
+	other.arrange()
+	return other
+}
+
 func (s *servers) arrange() {
 	if s.producer == nil || len(s.owners) == 0 {
 		return
@@ -177,43 +197,43 @@ func (u *Uplink) ProducersPerServer() int { return int(u.producersPerServer.Load
 
 // discover asks this process's own server first. That takes each collector back to it after a
 // failover, at a moment of its own; otherwise a rolling restart would leave them all on the same one.
-func (u *Uplink) discover(ctx context.Context) {
+func (r *route) discover(ctx context.Context) {
 	for backoff := (Backoff{First: 100 * time.Millisecond, Limit: 2 * time.Second}); ctx.Err() == nil; {
-		own := u.servers.own()
-		err := u.exchange(ctx, u.servers.fromOwn(), request{path: "/internal/v1/cluster", hedgeDelay: silentAfter}, u.learn)
-		if newOwn := u.servers.own(); newOwn != own {
-			u.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
+		own := r.servers.own()
+		err := r.exchange(ctx, r.servers.fromOwn(), request{path: "/internal/v1/cluster", hedgeDelay: silentAfter}, r.learn)
+		if newOwn := r.servers.own(); newOwn != own {
+			r.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
 		}
-		if u.label.name != "" && u.ProducerLabel() == "" {
-			close(u.label.known) // Not sooner, or the first batch could go to the seed, which would then stay preferred.
+		if r.label.name != "" && r.ProducerLabel() == "" {
+			close(r.label.known) // Not sooner, or the first batch could go to the seed, which would then stay preferred.
 		}
-		if u.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
-			u.awaitRefresh(ctx)
+		if r.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
+			r.awaitRefresh(ctx)
 			continue
 		}
 		if !backoff.Failing() && ctx.Err() == nil {
-			u.logger.Warn("cannot reach the cluster; still trying", "err", err)
+			r.logger.Warn("cannot reach the cluster; still trying", "err", err)
 		}
 		pause.For(ctx, backoff.Next())
 	}
 }
 
 // awaitRefresh returns early if the servers have changed. Collectors hear of that with their verdicts, and so not all at once.
-func (u *Uplink) awaitRefresh(ctx context.Context) {
+func (r *route) awaitRefresh(ctx context.Context) {
 	pause.For(ctx, Jitter(time.Second))
-	pause.Until(ctx, u.outdated, Jitter(refreshEvery))
+	pause.Until(ctx, r.outdated, Jitter(refreshEvery))
 }
 
-func (u *Uplink) hearTurnover(header string) {
+func (r *route) hearTurnover(header string) {
 	if header == "" {
 		return
 	}
-	if turnover, _ := strconv.ParseInt(header, 10, 64); turnover > u.turnover.Load() {
-		pause.Nudge(u.outdated)
+	if turnover, _ := strconv.ParseInt(header, 10, 64); turnover > r.turnover.Load() {
+		pause.Nudge(r.outdated)
 	}
 }
 
-func (u *Uplink) learn(reply []byte) error {
+func (r *route) learn(reply []byte) error {
 	var cluster struct {
 		ProducerLabel string         `json:"producer_label"`
 		Servers       []string       `json:"servers"`
@@ -238,19 +258,19 @@ func (u *Uplink) learn(reply []byte) error {
 			}
 		}
 	}
-	u.servers.learn(cluster.Servers, owners)
-	u.turnover.Store(cluster.Turnover)
-	u.retention.Store(int64(cluster.Retention))
+	r.servers.learn(cluster.Servers, owners)
+	r.turnover.Store(cluster.Turnover)
+	r.retention.Store(int64(cluster.Retention))
 	if cluster.Clock.Doubt { // Nothing may be sent before its timestamps have been checked.
 		return errors.New("it does not know the time")
 	}
-	if u.ProducerLabel() == "" {
-		u.label.name = cluster.ProducerLabel
+	if r.ProducerLabel() == "" {
+		r.label.name = cluster.ProducerLabel
 	}
 	if !cluster.Serving {
 		return errors.New("it is not taking batches")
 	}
 	// A server that has just come back has seen few producers, and is about to get its share.
-	u.producersPerServer.Store(max(cluster.Producers, u.producersPerServer.Load()*3/4))
+	r.producersPerServer.Store(max(cluster.Producers, r.producersPerServer.Load()*3/4))
 	return nil
 }

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"vouch/internal/wire/batch"
@@ -36,6 +37,8 @@ func (c *counters) count(batches int, verdicts []batch.Verdict, err error) {
 
 // Stats may be called at any time.
 func (u *Uplink) Stats() Stats {
-	c := &u.counters
-	return Stats{c.requests.Load(), c.decided.Load(), c.turnedAway.Load(), c.inDoubt.Load(), u.failing.Load()}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	c, failing := &u.counters, slices.ContainsFunc(u.routes, func(r *route) bool { return r.failing.Load() })
+	return Stats{c.requests.Load(), c.decided.Load(), c.turnedAway.Load(), c.inDoubt.Load(), failing}
 }

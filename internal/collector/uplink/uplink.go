@@ -44,23 +44,20 @@ type Uplink struct {
 	clock    *clock.Clock
 	misdated chan struct{} // the clock may have been found wrong
 
-	turnover atomic.Int64  // of the cluster, when it listed its servers
-	outdated chan struct{} // it has grown since
-
 	clusterFormat atomic.Int64 // 0 until it is heard
 
 	retention          atomic.Int64
 	authFailure        atomic.Pointer[authFailure]
 	counters           counters
 	producersPerServer atomic.Int64
-	failing            atomic.Bool  // the last exchange found no server that answered
-	allowance          atomic.Int64 // how long verdicts have lately taken
 
-	usual, overQuota, held *lane
-	stopped                chan struct{}
-	started                time.Time
+	first   *route      // it has servers
+	opened  chan *route // for Run to start
+	stopped chan struct{}
+	started time.Time
 
 	mu            sync.Mutex // guards the rest
+	routes        []*route
 	meter         share.Meter
 	crowdedUntil  time.Duration // batches have lately had to be sent again
 	refusingUntil time.Duration // this collector has itself lately turned senders away
@@ -82,39 +79,34 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 		transport.MaxIdleConnsPerHost = usualLimits.inFlight + overQuotaLimits.inFlight
 		client = &http.Client{Transport: transport}
 	}
-	return &Uplink{
+	u := &Uplink{
 		client: client, logger: logger, clock: clock.NewCollector(clock.Machine()), misdated: make(chan struct{}, 1),
 		servers: newServers(seeds), label: &label{known: make(chan struct{})},
-		usual: newLane(usualLimits), overQuota: newLane(overQuotaLimits), held: newLane(heldLimits),
-		outdated: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(),
-	}, nil
+		opened: make(chan *route, 1), stopped: make(chan struct{}), started: time.Now(),
+	}
+	u.first = u.newRoute(u.servers)
+	u.routes = []*route{u.first}
+	return u, nil
 }
 
-// Send returns a verdict for each batch, which may be batch.Unknown or batch.Busy. The cluster gets the
-// batches in order. After an error, any of them may or may not have been saved. It keeps nothing of encoded.
-func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
-	if len(encoded) > 0 {
-		producer, _ := batch.ProducerOf(encoded[0])
-		u.servers.serve(producer)
-	}
-	encoded = u.forCluster(encoded)
+func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 	verdicts := make([]batch.Verdict, 0, len(encoded))
 	for len(encoded) > 0 {
 		o := newOrder(encoded)
-		rank, lane := u.charge(o.encoded), u.usual
+		rank, lane := r.charge(o.encoded), r.usual
 		if rank.OverQuota {
-			lane = u.overQuota
+			lane = r.overQuota
 		}
-		got, err := lane.send(ctx, o, rank, u.stopped)
+		got, err := lane.send(ctx, o, rank, r.stopped)
 		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {
-			got, err = u.held.send(ctx, newOrder(o.encoded), rank, u.stopped)
+			got, err = r.held.send(ctx, newOrder(o.encoded), rank, r.stopped)
 		}
 		if errors.Is(err, errNoRoom) {
-			u.TurnedAway()
+			r.TurnedAway()
 		}
-		u.counters.count(len(o.encoded), got, err)
-		u.refund(o.encoded, got, err)
-		u.hearVerdicts(o.encoded, got)
+		r.counters.count(len(o.encoded), got, err)
+		r.refund(o.encoded, got, err)
+		r.hearVerdicts(o.encoded, got)
 		if err != nil {
 			return nil, err
 		}
@@ -177,17 +169,22 @@ func (u *Uplink) Run(ctx context.Context) {
 	defer u.client.CloseIdleConnections()
 	defer wg.Wait()
 	defer close(u.stopped)
-	for _, l := range []*lane{u.usual, u.overQuota, u.held} {
-		wg.Go(func() { l.run(ctx, u.deliver) })
+	wg.Go(func() { u.first.run(ctx) })
+	for {
+		select {
+		case r := <-u.opened:
+			wg.Go(func() { r.run(ctx) })
+		case <-ctx.Done():
+			return
+		}
 	}
-	u.discover(ctx)
 }
 
 var errUndecided = errors.New("some batches got no verdict in time")
 
-func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
-	began, allowance := time.Now(), time.Duration(u.allowance.Load())
-	err = u.exchange(ctx, u.servers.fromPreferred(), request{u.batchesPath(promptly), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
+func (r *route) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
+	began, allowance := time.Now(), time.Duration(r.allowance.Load())
+	err = r.exchange(ctx, r.servers.fromPreferred(), request{r.batchesPath(promptly), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err
@@ -204,7 +201,7 @@ func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, hedgeDel
 		return nil
 	})
 	if verdicts != nil {
-		u.allowance.Store(int64(min(maxAllowance, max(time.Since(began), allowance*3/4))))
+		r.allowance.Store(int64(min(maxAllowance, max(time.Since(began), allowance*3/4))))
 		return verdicts, nil
 	}
 	return nil, err
@@ -213,7 +210,7 @@ func (u *Uplink) deliver(ctx context.Context, body []byte, batches int, hedgeDel
 // Plan returns the encoded part of the plan that can match the producer.
 func (u *Uplink) Plan(ctx context.Context, producer string) (encoded []byte, err error) {
 	path := "/internal/v1/plan?producer=" + url.QueryEscape(producer)
-	err = u.exchange(ctx, u.servers.fromPreferred(), request{path: path, hedgeDelay: stuckAfter}, func(reply []byte) error {
+	err = u.first.exchange(ctx, u.servers.fromPreferred(), request{path: path, hedgeDelay: stuckAfter}, func(reply []byte) error {
 		encoded = reply
 		return nil
 	})
@@ -228,6 +225,6 @@ func (u *Uplink) ReportErrors(ctx context.Context, failing []apiv1.Target) error
 	}
 	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
 	defer cancel()
-	_, err = u.call(ctx, u.servers.fromPreferred()[0], apiv1.ScrapeErrorsPath, body)
+	_, err = u.first.call(ctx, u.servers.fromPreferred()[0], apiv1.ScrapeErrorsPath, body)
 	return err
 }

@@ -27,6 +27,8 @@ type network struct {
 	conditions map[string]condition
 	requests   []string // the host that each request with batches went to
 	joined     []string // URLs, besides those of a, b and c
+	owners     [][]int  // by shard, if the cluster names them
+	relayed    int      // batches that came to a host which does not own their shard
 	refusing   bool     // one of them said that senders had been turned away
 }
 
@@ -64,7 +66,7 @@ func (n *network) take() (hosts []string) {
 
 func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	n.mu.Lock()
-	c, servers := n.conditions[req.URL.Host], append([]string{"http://a", "http://b", "http://c"}, n.joined...)
+	c, owners, servers := n.conditions[req.URL.Host], n.owners, append([]string{"http://a", "http://b", "http://c"}, n.joined...)
 	if req.Method == http.MethodPost {
 		n.requests, n.refusing = append(n.requests, req.URL.Host), n.refusing || req.URL.Query().Has("refusing")
 	}
@@ -81,7 +83,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	case c.status != 0:
 		w.WriteHeader(c.status)
 	case req.Method == http.MethodGet:
-		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": true, "servers": servers, "turnover": len(servers)})
+		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": true, "servers": servers, "turnover": len(servers), "owners": owners})
 	default:
 		body, _ := io.ReadAll(req.Body)
 		encoded, err := batch.SplitRequest(body)
@@ -94,6 +96,11 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 			if err := b.Decode(e); err != nil {
 				return nil, err
 			}
+			n.mu.Lock()
+			if n.owners != nil && !slices.Contains(n.owners[batch.ShardOf(b.Producer, len(n.owners))], slices.Index(servers, "http://"+req.URL.Host)) {
+				n.relayed++
+			}
+			n.mu.Unlock()
 			outcome := max(c.outcome, batch.Saved)
 			if waits := b.Seq == c.revision && b.Seq > 0; waits && req.URL.Query().Has("promptly") {
 				outcome = batch.Held
@@ -392,6 +399,39 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 		}
 		if !n.refusing {
 			t.Error("the cluster was not told, and would declare them absent")
+		}
+	})
+}
+
+func TestAGatewaySendsEachBatchToAnOwnerOfItsShard(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		n.mu.Lock()
+		n.joined, n.owners = []string{"http://d", "http://e", "http://f"}, [][]int{{0, 1, 2}, {3, 4, 5}, {1, 2, 0}, {4, 5, 3}}
+		n.mu.Unlock()
+		time.Sleep(2 * refreshEvery)
+		load(t, u, 2*manyProducers)
+		n.relayed = 0
+		n.take()
+
+		var encoded [][]byte
+		for seq := range uint64(100) {
+			encoded = append(encoded, numbered(seq))
+		}
+		verdicts, err := u.Send(t.Context(), encoded)
+		if hosts := n.take(); err != nil || n.relayed > 0 || len(hosts) != 2 {
+			t.Fatalf("%d batches had to be passed on, from requests to %v: %v", n.relayed, hosts, err)
+		}
+		for i, v := range verdicts {
+			if v.Seq != uint64(i) {
+				t.Errorf("verdict %d is for batch %d", i, v.Seq)
+			}
+		}
+
+		n.set(paused, "a", "b", "c")
+		for seq := range uint64(100) {
+			if batch.ShardOf(fmt.Sprint(seq), 4)%2 == 1 && mustSave(t, u, seq) > crowdedSpacing {
+				t.Fatalf("batch %d waited for the servers of other shards", seq)
+			}
 		}
 	})
 }
