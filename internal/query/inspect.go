@@ -50,6 +50,7 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 	if a.grid.Step == 0 && (a.req.Cut == "" || a.req.Source == certificate.Summary) {
 		grain = a.alignInstant()
 	}
+	a.every = max(grain, a.grid.Step)
 	if l := a.query.lists; l != nil {
 		a.listsFallShort = a.unlisted(ctx)
 		e.Unlisted = a.listsFallShort && l.all.has(a.variant)
@@ -70,7 +71,14 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 		if a.req.Cut != "" || a.doubt.reason() != "" {
 			mayDefer = batch.Forever
 		}
-		if annos, deferred, err = a.readViews(ctx, candidates, mayDefer); deferred != batch.Forever || err != nil {
+		if a.leavesToPrefetcher(m, mayDefer) {
+			return a.fresh.Start, nil
+		}
+		err = a.aside(m, func() (err error) {
+			annos, deferred, err = a.readViews(ctx, candidates, mayDefer)
+			return err
+		})
+		if deferred != batch.Forever || err != nil {
 			return deferred, err
 		}
 	}

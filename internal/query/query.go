@@ -46,6 +46,8 @@ type Config struct {
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
 	Budget   *exact.Budget
+	// IsHome, if not nil, says whether gateways send an expression to this server.
+	IsHome func(expr string) bool
 	// Memory is the server's. If it is zero, requests and the cache get the most that they ever do.
 	Memory memory.Size
 	// Now is time.Now, unless time is simulated.
@@ -61,6 +63,7 @@ type Engine struct {
 
 	fallbacks    exact.FallbackTracker
 	replacements fleetReplacements
+	prefetcher   prefetcher
 
 	scatterCost int64
 	room        share.Room // for the memory of requests
@@ -144,6 +147,7 @@ type attempt struct {
 	sharedCut []uint64    // the positions that the next cut is to have, if not the newest
 	grid      engine.Grid // the request's, up to the watermark
 	fresh     engine.Grid // the end of it that no results cache has
+	every     int64       // between the steps that it can have
 	evidence  certificate.Evidence
 	withheld  withholding
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/certificate"
@@ -26,7 +27,7 @@ const resultsShare = 16
 
 // A resultsCache keeps a range query's finished points as JSON, so that a refresh computes one new step
 // and copies the rest. It holds the answer over all saved samples: what is withheld depends on the
-// request, and is left out while copying.
+// request, and is left out while copying. Of an instant query it keeps the newest value.
 type resultsCache struct {
 	mu        sync.Mutex
 	positions []uint64                     // the cut at which its points were last known to hold; nil if they are not to be kept
@@ -35,9 +36,14 @@ type resultsCache struct {
 
 	grid      engine.Grid
 	series    []*cachedSeries // sorted by labels
+	value     promql.Vector   // in their place, for an instant
 	bounds    []stepBound     // by step, if there is a sketch
 	annotated []stepAnnotations
 	bytes     int64
+	edits     int // counts the changes of its last step
+
+	askedAt   int64      // by a client
+	recurring *recurring // nil unless it has been prefetched
 }
 
 type cacheKey struct {
@@ -101,10 +107,12 @@ func (t *track) keep(first, end int) {
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
 func (a *attempt) resultsCache() *resultsCache {
 	q, g := a.query, a.req.Grid
-	if g.Step == 0 || a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil {
+	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || q.split == nil {
+		return nil
+	} else if g.Step == 0 && (a.firstTime() || q.expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
 		return nil
 	}
-	key := cacheKey{a.variant, g.Step, g.Start % g.Step, int64(g.Len())}
+	key := cacheKey{a.variant, g.Step, g.Start % max(g.Step, 1), int64(g.Len())}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for other, m := range q.caches {
@@ -140,11 +148,14 @@ func (a *attempt) lock(m *resultsCache) {
 // trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks.
 func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	g := a.grid
+	if g.Step == 0 {
+		return a.trimInstant(m)
+	}
 	// One step before the start stays, for a viewer whose clock is a little behind.
 	proof := &a.evidence.Cached
 	first, end := max(0, int((g.Start-m.grid.Start)/g.Step)-1), a.validSteps(m, proof)
 	if g.Start < m.grid.Start || end <= first || m.grid.At(end) < g.Start {
-		m.grid, m.series, m.bounds, m.annotated = engine.Grid{Start: g.Start, End: g.Start - g.Step, Step: g.Step}, nil, nil, nil
+		m.restart(g.Start, g.Step)
 		m.annos = nil
 	} else {
 		m.keep(first, end)
@@ -153,6 +164,27 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 	proof.Last = min(m.grid.End, g.End)
 	proof.Steps = engine.Grid{Start: g.Start, End: proof.Last, Step: g.Step}.Len()
 	return engine.Grid{Start: m.grid.End + g.Step, End: g.End, Step: g.Step}
+}
+
+// trimInstant keeps an earlier value until there is a newer one, as the request may yet move back to it.
+func (a *attempt) trimInstant(m *resultsCache) (fresh engine.Grid) {
+	t, proof := a.grid.End, &a.evidence.Cached
+	if a.validSteps(m, proof) == 0 || t < m.grid.End {
+		m.restart(t, 1)
+		m.annos = nil
+	}
+	m.positions, m.taken = a.cut.positions, a.cut.taken
+	if t != m.grid.End {
+		return a.grid
+	}
+	proof.Last, proof.Steps = t, 1
+	return engine.Grid{Start: t + 1, End: t}
+}
+
+// restart drops all points.
+func (m *resultsCache) restart(start, step int64) {
+	m.grid, m.series, m.value, m.bounds, m.annotated = engine.Grid{Start: start, End: start - step, Step: step}, nil, nil, nil, nil
+	m.edits++
 }
 
 // remember takes the notes on the steps up to last, and returns all those on the steps from first on.
@@ -190,7 +222,16 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 		}
 		m.bytes = bytes
 	}
+	if a.req.prefetch {
+		a.decideCoverage() // Its counts are then up to date too.
+		return nil
+	}
 	a.annotate(unkept.Merge(annotationsOn(m.annotated, g)))
+	if g.Step == 0 {
+		a.bound(m.bounds)
+		a.finish(slices.Clone(m.value))
+		return nil
+	}
 	first := int((g.Start - m.grid.Start) / g.Step)
 	if m.bounds != nil {
 		a.bound(m.bounds[first : first+g.Len()])
@@ -203,7 +244,8 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) error {
 
 func (a *attempt) empty(m *resultsCache) {
 	a.cache.grow(a.query, -m.bytes)
-	m.positions, m.series, m.bounds, m.annotated, m.bytes = nil, nil, nil, nil, 0
+	m.restart(0, 1)
+	m.positions, m.bytes = nil, 0
 }
 
 // validSteps counts the results cache's steps up to the first that a revision has touched since.
@@ -231,6 +273,9 @@ func (m *resultsCache) keep(first, end int) {
 	if first == 0 && end == m.grid.Len() {
 		return
 	}
+	if end < m.grid.Len() {
+		m.edits++
+	}
 	m.series = slices.DeleteFunc(m.series, func(s *cachedSeries) bool {
 		s.floats.keep(first, end)
 		s.histograms.keep(first, end)
@@ -245,8 +290,16 @@ func (m *resultsCache) keep(first, end int) {
 
 // extend appends the result of the steps that follow the results cache's.
 func (m *resultsCache) extend(g engine.Grid, r result) {
+	if g.Step == 0 {
+		m.restart(g.End, 1)
+	}
 	m.grid.End = g.End
+	m.edits++
 	m.bounds, m.annotated = append(m.bounds, r.bounds...), append(m.annotated, r.annotated...)
+	if g.Step == 0 {
+		m.value = r.value.(promql.Vector)
+		return
+	}
 	step := func(t int64) int { return int((t - m.grid.Start) / g.Step) }
 	point, room := make([]byte, 0, 64), tracks.Get().(*track)
 	defer tracks.Put(room)
@@ -275,6 +328,9 @@ func (m *resultsCache) extend(g engine.Grid, r result) {
 }
 
 func (m *resultsCache) size() (bytes int64) {
+	if m.value != nil {
+		bytes = engine.Size(m.value)
+	}
 	for _, r := range m.annotated {
 		bytes += int64(512 * len(r.annos))
 	}

@@ -51,6 +51,8 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	}
 	if failure = a.certify(); failure != nil && a.evidence.Blank {
 		return nil, failure // The raw store lacks the same producers.
+	} else if failure == nil && m != nil {
+		a.noteRecurrence(m)
 	}
 	return failure, nil
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 	upkeep, sweep := time.NewTicker(upkeepEvery), time.NewTicker(sweepEvery)
 	defer upkeep.Stop()
 	defer sweep.Stop()
+	var prefetching sync.WaitGroup
+	defer prefetching.Wait()
+	prefetching.Go(func() { e.runPrefetcher(ctx) })
 	var warmed *plan.Plan
 	for {
 		select {
@@ -69,8 +73,11 @@ func (e *Engine) warm(ctx context.Context, cores *spare.Cores, queries []plan.Qu
 			}
 		})
 	}
+	// Only a server that holds every shard can afford every query. The others take those that gateways will send them.
+	shards, _ := e.cfg.Shards(ctx)
+	all := e.cfg.IsHome == nil || !slices.ContainsFunc(shards, elsewhere)
 	for _, q := range queries {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && (all || e.cfg.IsHome(q.Expr)) {
 			work <- q
 		}
 	}

@@ -81,6 +81,18 @@ func (s *server) peersIn(state apiv1.State) (peers []api.Peer) {
 	return peers
 }
 
+// isHome reports whether gateways send an expression here while all servers answer.
+func (s *server) isHome(expr string) bool {
+	var heaviest uint64
+	home, key := "", apiv1.Hash(expr)
+	for _, m := range s.members.all() {
+		if w := apiv1.Weight(key, apiv1.Hash(s.cfg.urlOf(s.cfg.memberOf(m)))); w >= heaviest && !m.Joining && !m.Leaving {
+			home, heaviest = m.Name, w
+		}
+	}
+	return home == s.cfg.Name
+}
+
 // Status implements api.Node.
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())

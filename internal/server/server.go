@@ -191,7 +191,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Horizon: b.Store.Horizon, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
-		Budget: budget, Memory: cfg.Memory, Now: s.clock.Now,
+		IsHome: s.isHome, Budget: budget, Memory: cfg.Memory, Now: s.clock.Now,
 	})
 	b.Ruler, err = ruler.New(ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,

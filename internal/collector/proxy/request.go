@@ -6,12 +6,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/apiv1"
@@ -74,11 +73,12 @@ func (q *request) key() uint64 {
 	for _, form := range [][]byte{q.body, []byte(params)} {
 		for param := range bytes.SplitSeq(form, []byte("&")) {
 			if expr, ok := bytes.CutPrefix(param, []byte("query=")); ok {
-				return xxhash.Sum64(expr)
+				text, _ := url.QueryUnescape(string(expr)) // The server will say what is wrong with it.
+				return apiv1.Hash(text)
 			}
 		}
 	}
-	return xxhash.Sum64String(path)
+	return apiv1.Hash(path)
 }
 
 // A reply is the outcome of one attempt. Its receiver must release it.

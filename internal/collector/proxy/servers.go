@@ -8,9 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/apiv1"
 )
 
 const (
@@ -29,13 +28,6 @@ type server struct {
 	health
 }
 
-// weight is for rendezvous hashing: a request prefers the server that weighs most for its key. When one
-// fails, only its keys move, and they spread evenly over the rest.
-func (s *server) weight(key uint64) uint64 {
-	w := (key ^ s.hash) * 0x9e3779b97f4a7c15
-	return (w ^ w>>32) * 0x9e3779b97f4a7c15
-}
-
 func (s *server) before(other *server, key uint64) bool {
 	switch {
 	case s.state != other.state:
@@ -43,7 +35,7 @@ func (s *server) before(other *server, key uint64) bool {
 	case s.member != other.member:
 		return s.member
 	}
-	return s.weight(key) > other.weight(key)
+	return apiv1.Weight(key, s.hash) > apiv1.Weight(key, other.hash)
 }
 
 // best returns the first choice among the servers that have not been asked, or nil.
@@ -64,7 +56,7 @@ func (p *Proxy) relist() {
 		if known := slices.IndexFunc(p.servers, func(s *server) bool { return s.url == url }); known >= 0 {
 			servers[i] = p.servers[known]
 		} else {
-			servers[i] = &server{url: url, hash: xxhash.Sum64String(url)}
+			servers[i] = &server{url: url, hash: apiv1.Hash(url)}
 		}
 		servers[i].member = i < members
 	}

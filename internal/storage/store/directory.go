@@ -135,6 +135,7 @@ func (d *directory) statusOf(index int) func() shard.Status {
 				status, found = c.Status, true
 			} else if c.Filled {
 				status.Plan, status.Backfilling = min(status.Plan, c.Status.Plan), status.Backfilling || c.Status.Backfilling
+				status.Summarized = min(status.Summarized, c.Status.Summarized)
 			}
 		}
 		status.Horizon = d.horizon.Load()

@@ -147,6 +147,9 @@ func (t *Tables) NewSteps() *Work {
 		}
 	}
 	w.refresh(s)
+	if !slices.ContainsFunc(w.needs, func(n need) bool { return n.stale == nil }) {
+		t.summarized.Store(limit)
+	}
 	return w
 }
 

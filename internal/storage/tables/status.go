@@ -26,14 +26,15 @@ type Status struct {
 	Plan        uint64
 	Backfilling bool
 	Bytes       int64
-	Shed        int // views that there is no time to keep up to date
+	Shed        int   // views that there is no time to keep up to date
+	Summarized  int64 // the steps up to this time are done, but for those that wait for late producers
 }
 
 // Status does no work.
 func (t *Tables) Status() Status {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return Status{t.Version(), t.plan == nil || t.schedule.unfilled > 0, t.bytes, t.schedule.shed}
+	return Status{t.Version(), t.plan == nil || t.schedule.unfilled > 0, t.bytes, t.schedule.shed, t.summarized.Load()}
 }
 
 // Weigh returns the size of a view's summaries, or why they are over budget.

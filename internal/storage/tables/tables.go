@@ -43,13 +43,14 @@ type Tables struct {
 	roster    changedProducers
 	binder    partial.Binder
 
-	now      atomic.Pointer[publication]
-	version  atomic.Uint64 // of the plan
-	lineages atomic.Uint64
-	copying  atomic.Bool // another replica computes the new steps
-	tended   atomic.Bool // somebody is calling NewSteps
-	help     atomic.Pointer[Help]
-	counts   counts
+	now        atomic.Pointer[publication]
+	version    atomic.Uint64 // of the plan
+	lineages   atomic.Uint64
+	summarized atomic.Int64 // see Status
+	copying    atomic.Bool  // another replica computes the new steps
+	tended     atomic.Bool  // somebody is calling NewSteps
+	help       atomic.Pointer[Help]
+	counts     counts
 
 	mu       sync.RWMutex // guards the rest, and each table
 	plan     *plan.Plan

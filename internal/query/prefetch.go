@@ -1,0 +1,171 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/partial"
+	"vouch/internal/sched/exact"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/shard"
+)
+
+// Where other servers hold some of the shards, a new step has to be fetched from them, and a dashboard waits for the
+// slowest of sixty such calls. So a server fetches it ahead of time for the queries that it keeps being asked, many
+// to a request. Their clients then find it in the results cache, and wait for no other server.
+//
+// Prefetching only asks the query as its last client did. It fills the same cache, under the same checks.
+const (
+	prefetchEvery = 100 * time.Millisecond
+	// prefetchers is how many queries are on their way at once, and so how many share a request.
+	prefetchers = 32
+
+	// These are in milliseconds. A query is prefetched while its clients come at most recursWithin apart.
+	recursWithin = 35_000
+	// summariesWait is how long a step waits for all shards to say that they have summarized it.
+	summariesWait = 8000
+	prefetchRetry = 400
+	// prefetchWait bounds how long clients leave a step to the prefetcher.
+	prefetchWait = 20_000
+	// With fewer views than manyViews, clients do not wait for it at all.
+	manyViews = 1000
+)
+
+var errSuperseded = errors.New("a client has changed the results cache meanwhile")
+
+// A recurring query is one that is being prefetched.
+type recurring struct {
+	watch Watch
+	req   Request // as a client once asked it
+	every int64
+
+	askedAt atomic.Int64
+	next    atomic.Int64 // the first step that prefetching has yet to try
+	retryAt int64        // belongs to the prefetcher
+}
+
+type prefetcher struct {
+	running atomic.Bool
+	mu      sync.Mutex
+	queries []*recurring
+}
+
+// noteRecurrence follows a client's answer from a results cache, whose lock is held.
+func (a *attempt) noteRecurrence(m *resultsCache) {
+	if a.req.Quiet || a.req.Grid.End < a.now-recursWithin || a.grid.Len() == 0 || !a.prefetcher.running.Load() || !a.anyElsewhere() {
+		return
+	}
+	last := m.askedAt
+	m.askedAt = a.now
+	if r := m.recurring; r != nil && a.now-r.askedAt.Load() <= recursWithin {
+		r.askedAt.Store(a.now)
+		return
+	} else if a.now-last > recursWithin || a.every < finest.Milliseconds() {
+		return
+	}
+	r := &recurring{watch: Watch{a.req.MaxStaleness, a.query}, every: a.every,
+		req: Request{Expr: a.req.Expr, Grid: a.req.Grid, Options: a.req.Options, Quiet: true, prefetch: true}}
+	r.req.Source, r.req.Class, r.req.Full = certificate.Summary, exact.Spare, false
+	r.askedAt.Store(a.now)
+	r.next.Store(a.grid.End + a.every)
+	m.recurring = r
+	a.prefetcher.mu.Lock()
+	defer a.prefetcher.mu.Unlock()
+	a.prefetcher.queries = append(a.prefetcher.queries, r)
+}
+
+// leavesToPrefetcher reports whether a client had better do without the fresh steps for a moment.
+func (a *attempt) leavesToPrefetcher(m *resultsCache, mayDefer int64) bool {
+	if m == nil || m.recurring == nil || a.req.Quiet || m.grid.Len() == 0 || len(a.plan.Entries) < manyViews {
+		return false
+	}
+	r := m.recurring
+	return a.now-r.askedAt.Load() <= recursWithin && a.fresh.Start >= max(r.next.Load(), mayDefer, a.now-prefetchWait)
+}
+
+// aside lets clients use a results cache while its next steps are being prefetched.
+func (a *attempt) aside(m *resultsCache, read func() error) error {
+	if m == nil || !a.req.prefetch {
+		return read()
+	}
+	edits := m.edits
+	err := func() error {
+		m.mu.Unlock()
+		defer m.mu.Lock()
+		return read()
+	}()
+	if m.edits != edits {
+		return errSuperseded
+	}
+	m.positions, m.taken = a.cut.positions, a.cut.taken // The new steps hold only as of this cut.
+	return err
+}
+
+func (e *Engine) runPrefetcher(ctx context.Context) {
+	e.prefetcher.running.Store(true)
+	defer e.prefetcher.running.Store(false)
+	for pause.For(ctx, prefetchEvery) {
+		e.Prefetch(ctx)
+	}
+}
+
+// Prefetch brings the recurring queries' results caches up to the newest step that is ready. One goroutine at a time may call it.
+func (e *Engine) Prefetch(ctx context.Context) {
+	p, now := &e.prefetcher, e.Now()
+	p.mu.Lock()
+	p.queries = slices.DeleteFunc(p.queries, func(r *recurring) bool { return now-r.askedAt.Load() > recursWithin })
+	queries := p.queries // Others only append to it.
+	p.mu.Unlock()
+	if len(queries) == 0 {
+		return
+	}
+	shards, err := e.cfg.Shards(ctx)
+	if err != nil {
+		return
+	}
+	ready, due := max(summarized(shards, now), now-summariesWait), make(chan *recurring, len(queries))
+	for _, r := range queries {
+		if next := r.next.Load(); next <= ready && r.retryAt <= now {
+			r.retryAt = now + prefetchRetry
+			if r.watch.Complete(shards, next) {
+				due <- r
+			}
+		}
+	}
+	close(due)
+	var workers sync.WaitGroup
+	for range min(len(due), prefetchers) {
+		workers.Go(func() {
+			for r := range due {
+				e.prefetchOne(ctx, r, ready)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func summarized(shards []shard.Reader, limit int64) int64 {
+	for _, s := range shards {
+		limit = min(limit, s.Status().Summarized)
+	}
+	return limit
+}
+
+func (e *Engine) prefetchOne(ctx context.Context, r *recurring, ready int64) {
+	req, next := r.req, r.next.Load()
+	step := next + partial.Floor(ready-next, r.every)
+	shift := step - req.Grid.At(req.Grid.Len()-1)
+	req.Grid.Start, req.Grid.End, req.Encode = req.Grid.Start+shift, req.Grid.End+shift, []byte{}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	a := e.newAttempt(req)
+	if a.run(ctx) == nil { // After a failure, clients do their own reading, and hear of any refusal.
+		step = a.grid.End
+	}
+	r.next.Store(max(next, step+r.every))
+}
