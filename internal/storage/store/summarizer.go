@@ -76,6 +76,9 @@ func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	rest = min(max(lookEvery, 8*(now()-began)), longestRest)
 	if copying && !work.Empty() {
 		s.copyFrom(ctx, order[0], work)
+		if work.Empty() { // The next look tells the other servers that it has these steps.
+			return lookEvery
+		}
 		work.Overdue()
 	}
 	if work.Empty() {
@@ -87,8 +90,10 @@ func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	case <-ctx.Done():
 		return rest
 	}
-	s.finish(ctx, work.Start(), func(step func()) { step() })
-	return rest
+	for !work.Empty() && ctx.Err() == nil {
+		s.finish(ctx, work.Start(), func(step func()) { step() })
+	}
+	return lookEvery
 }
 
 // coresForShard divides what a server may spend on new steps among the shards that it computes for.

@@ -42,6 +42,7 @@ type schedule struct {
 	shed     int
 	unbound  []*input
 
+	late            []int64 // for sealedEnough
 	pending         []*table
 	nextDue, scanAt int64 // of the tables that are not pending
 	historyAt       int64 // when to look at their history again, unless some have yet to be filled
@@ -49,9 +50,10 @@ type schedule struct {
 
 // tableSchedule is a table's part in that.
 type tableSchedule struct {
-	due       int64 // its newest step that is worth computing
-	waiting   bool  // it lacks that step
-	dueAt     int64 // since when
+	due       int64     // its newest step that is worth computing
+	waiting   bool      // it lacks that step
+	dueAt     int64     // since when
+	heldBy    *producer // it is late for the next step; it belongs to the goroutine that calls NewSteps
 	tidyAt    int64
 	restUntil int64
 	askAfter  int64 // for its history
@@ -119,10 +121,11 @@ const (
 // Empty reports whether there is nothing to do.
 func (w *Work) Empty() bool { return len(w.needs) == 0 }
 
-// Start returns a job for as much of the work as one should take. The rest comes up again.
+// Start returns a job for as much of the work as one should take. The rest stays in the work, and comes up again if it is dropped.
 func (w *Work) Start() *Job {
 	w.t.mu.RLock()
-	some, _ := takeNeeds(w.needs)
+	some, rest := takeNeeds(w.needs)
+	w.needs = rest
 	late := w.purpose == forNewSteps && slices.ContainsFunc(some, func(n need) bool { return n.stale == nil && w.now.clock > n.grid.Start+lateAfter })
 	w.t.mu.RUnlock()
 	j := w.t.newJob(w.now.position, some)
@@ -159,10 +162,12 @@ func (t *Tables) scan(limit, clock int64) (candidates, untidy []*table) {
 	s := &t.schedule
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	all := s.pending
 	if t.ordered == nil || limit >= s.nextDue || clock >= s.scanAt || !t.tended.Load() {
-		s.pending, s.nextDue, s.scanAt = t.inOrder(), batch.Forever, clock+scanEvery
+		all, s.nextDue, s.scanAt = t.inOrder(), batch.Forever, clock+scanEvery
 	}
-	for _, tb := range s.pending {
+	candidates = s.pending[:0]
+	for _, tb := range all {
 		if tb.closed && tb.class != unplanned || tb.restUntil > clock {
 			continue
 		}
@@ -204,17 +209,13 @@ func sealedBut(late []int64, spared int, limit int64) int64 {
 // advanceDue reports whether a table has a step to compute. A few of its feeders may still be missing
 // from it, since putting those in afterwards is cheaper than reading all the others a second time.
 func (t *Tables) advanceDue(tb *table, limit, sealed, clock int64) bool {
-	var feeders []*feeder
-	var late []int64
-	if step := partial.Floor(limit, tb.step()); step > sealed && step > tb.due {
-		feeders, _ = t.feedersOf(tb.input) // The validator meets the same error.
-		for _, f := range feeders {
-			if seal := f.seal.Load(); seal < step {
-				late = append(late, seal)
-			}
+	due := partial.Floor(limit, tb.step())
+	if due > sealed && due > tb.due {
+		if tb.heldBy != nil && tb.heldBy.seal.Load() < tb.due+tb.step() && !tb.waiting {
+			return false
 		}
+		due = partial.Floor(t.sealedEnough(tb, due), tb.step())
 	}
-	due := partial.Floor(sealedBut(late, len(feeders)/8, limit), tb.step())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if due = max(due, tb.oldest(clock)-tb.step()); due > tb.due {
@@ -225,6 +226,26 @@ func (t *Tables) advanceDue(tb *table, limit, sealed, clock int64) bool {
 	}
 	tb.waiting = tb.waiting && tb.eager(clock) && !tb.closed
 	return tb.waiting
+}
+
+// sealedEnough returns the time, up to a step, through which all but an eighth of a table's feeders are complete.
+// When the whole fleet is late, every table waits, and each look must cost it no more than the seal of one producer.
+func (t *Tables) sealedEnough(tb *table, step int64) int64 {
+	feeders, _ := t.feedersOf(tb.input) // The validator meets the same error.
+	late := t.schedule.late[:0]
+	for _, f := range feeders {
+		if seal := f.seal.Load(); seal < step {
+			late = append(late, seal)
+		}
+	}
+	t.schedule.late, tb.heldBy = late, nil
+	sealed := sealedBut(late, len(feeders)/8, step)
+	for i := 0; sealed < step && i < len(feeders) && tb.heldBy == nil; i++ {
+		if feeders[i].seal.Load() == sealed {
+			tb.heldBy = feeders[i].producer
+		}
+	}
+	return sealed
 }
 
 // inOrder returns the tables with the most valuable first, and next to each other those that read the same
