@@ -11,7 +11,6 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/partial"
 	"vouch/internal/sched/exact"
-	"vouch/internal/sched/pause"
 	"vouch/internal/storage/shard"
 )
 
@@ -106,17 +105,10 @@ func (a *attempt) aside(m *resultsCache, read func() error) error {
 	return err
 }
 
-func (e *Engine) runPrefetcher(ctx context.Context) {
-	e.prefetcher.running.Store(true)
-	defer e.prefetcher.running.Store(false)
-	for pause.For(ctx, prefetchEvery) {
-		e.Prefetch(ctx)
-	}
-}
-
 // Prefetch brings the recurring queries' results caches up to the newest step that is ready. One goroutine at a time may call it.
 func (e *Engine) Prefetch(ctx context.Context) {
 	p, now := &e.prefetcher, e.Now()
+	p.running.Store(true)
 	p.mu.Lock()
 	p.queries = slices.DeleteFunc(p.queries, func(r *recurring) bool { return now-r.askedAt.Load() > recursWithin })
 	queries := p.queries // Others only append to it.

@@ -40,11 +40,18 @@ func TestRefreshesEqualFreshAnswers(t *testing.T) {
 				w.sendLate(w.hosts[0])
 				w.Declare(queries...)
 			}
-			for _, q := range queries {
+			for i, q := range queries {
+				if rng.IntN(20) == 0 {
+					w.Engine.Prefetch(t.Context())
+					w.sendLate(w.hosts[rng.IntN(len(w.hosts))])
+				}
 				every := q.Step.Milliseconds()
 				end := (w.Now()/every - rng.Int64N(5)/3) * every // Some viewers' clocks are behind.
 				g := engine.Grid{Start: end - 3*minute, End: end, Step: every}
 				counts[w.compareRefresh(t, q.Expr, g, []float64{0, 0.5, 0.9, 1}[rng.IntN(4)])]++
+				for range i % 3 {
+					counts[w.compareRefresh(t, q.Expr, querytest.At(end), []float64{0, 0.5, 0.9, 1}[rng.IntN(4)])]++
+				}
 			}
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/pause"
 	"vouch/internal/sched/spare"
 )
 
@@ -29,7 +30,11 @@ func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 	defer sweep.Stop()
 	var prefetching sync.WaitGroup
 	defer prefetching.Wait()
-	prefetching.Go(func() { e.runPrefetcher(ctx) })
+	prefetching.Go(func() {
+		for pause.For(ctx, prefetchEvery) {
+			e.Prefetch(ctx)
+		}
+	})
 	var warmed *plan.Plan
 	for {
 		select {

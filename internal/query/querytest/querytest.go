@@ -43,6 +43,8 @@ type Rig struct {
 	Engine *query.Engine
 	Shards []*shard.Shard
 	Limits shard.Limits // take effect at the next tick
+	// AfterDistant, if not nil, is called after each read of summaries through a mirror.
+	AfterDistant func()
 
 	t          testing.TB
 	now        atomic.Int64
@@ -67,14 +69,21 @@ func New(t testing.TB, shards int, start int64) *Rig {
 		r.stores, r.Shards = append(r.stores, db), append(r.Shards, shard.New(Label, db))
 	}
 	t.Cleanup(r.Close)
+	distant := mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] })
 	r.Engine = query.New(query.Config{
 		ProducerLabel: Label,
 		Shards:        r.mixed,
-		Distant:       mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] }).Read,
-		Plan:          r.plan.Load,
-		Saw:           r.saw,
-		Budget:        exact.NewBudget(exact.Config{}),
-		Now:           func() time.Time { return time.UnixMilli(r.Now()) },
+		Distant: func(ctx context.Context, places []shard.Place, requests []tables.ReadRequest, responses []tables.ReadResponse) error {
+			err := distant.Read(ctx, places, requests, responses)
+			if r.AfterDistant != nil {
+				r.AfterDistant()
+			}
+			return err
+		},
+		Plan:   r.plan.Load,
+		Saw:    r.saw,
+		Budget: exact.NewBudget(exact.Config{}),
+		Now:    func() time.Time { return time.UnixMilli(r.Now()) },
 	})
 	r.plan.Store(plan.Build(0, nil, Label, nil))
 	r.Jump(start)
