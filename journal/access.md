@@ -1,5 +1,9 @@
 # Access: one authority, signed tokens, and certificates for members only
 
+No port checked who was calling, and tens of thousands of hosts each need a credential that writes only their own series.
+We chose tokens that one authority signs, so that adding a host touches no server, and certificates for the servers alone.
+Checking a signature takes 93 µs, so a port remembers good tokens, and a request then costs 0.52 µs.
+
 **The problem.** No port checked anything, and `--listen :9090` put pprof, the plan and the log on the network. Tens of
 thousands of hosts each need a credential that writes one producer. Prometheus and Grafana have to work with
 what they can send, and a gateway has no disk and no state.

@@ -1,5 +1,9 @@
 # Alerts: decisions in a log
 
+A rule engine that takes a partial sum for a low one pages falsely whenever hosts are cut off, and loses its state when its process dies.
+We gave each step of a rule a third outcome, unknown, and put every decision in a replicated log.
+Through the same set of faults, Prometheus paged falsely 10 times and missed 2 pages, and Vouch paged falsely 0 times and missed 1.
+
 **The problem.** A rule engine takes "no series" for "resolved" and a partial sum for a low one, and keeps its
 state in one process. We need a third outcome, each step decided once, and state that outlives a server.
 
@@ -82,7 +86,7 @@ pauses, partitions and the loss of all servers. Eight bugs seeded by hand were e
 
 ## A second reader
 
-Someone who wrote none of this read the checks against the requirements. They were sound but left holes. The simulation stops
+Someone who wrote none of this read the checks against the promises. They were sound but left holes. The simulation stops
 at the ledger, so the speaker is in none of its faults. The `alerts-` rules depend on the time and not on values, and would pass
 if every decision waited for the fault to end. A real Alertmanager had seen one kill, and never a lone dead host or `VouchBlind`.
 

@@ -1,5 +1,9 @@
 # Backup and restore
 
+A checkpoint is full of positions in its log, and the log of a new cluster starts again at 1.
+A backup is the checkpoints that servers already send each other, and a restored log simply starts at the backup's position.
+No number decided it, but that takes changes to 4 methods where the alternative rewrites 3 formats, and five servers restored 58 MiB in 2.9 s.
+
 A backup is the images that peers already send each other, one for each shard, with snapshots of the plan's and the rules' streams.
 To cover all that was acknowledged, the holder appends a barrier and takes a checkpoint behind it. Shards are not cut at one moment,
 and need not be: a producer lives in one. The alerts go first, so that the samples behind their decisions are there.

@@ -1,5 +1,9 @@
 # Bad input: a limit on inflated bytes is not a limit on memory
 
+A request can be small, and within every limit on its size, and still take gigabytes to decode.
+We wrote the worst input for each limit by hand, and now count what a request holds before we unpack it.
+The worst of them, a push of 1.4 MiB, went from 3,269 MiB of memory to 30.
+
 *Since this was written, only [a shard's three holders](mirrors.md) decode its batches, and not every server.*
 
 Every decoder already capped what a body inflates to, and the fuzzers that existed had found nothing. But a fuzzer's inputs are small, so

@@ -1,5 +1,9 @@
 # Baseline
 
+Later work needed something to be measured against.
+We took the first version that ran end to end, and ran an eighth of the fleet on it with three servers.
+It took 7.05 cores and 20 GiB, and a whole dashboard took 26 ms at the 99th percentile.
+
 *Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md); a shard lives on three servers, and the others have [mirrors](mirrors.md) of it.*
 
 Commit `86b719d`, tagged `baseline`: the first version that ran end to end. Later versions are measured against it.

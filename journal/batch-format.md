@@ -1,5 +1,9 @@
 # The format of a batch
 
+A host's labels take five times the bytes of its samples and hardly ever change, yet every batch would be written and decoded with them.
+A producer sends its labels once, and after that only a 16-byte digest of them.
+A batch of 225 series then takes 3.4 µs to decode, and not 39.
+
 *Since this was written, only [a shard's three holders](mirrors.md) decode its batches, and not every server.*
 
 ## The problem

@@ -1,5 +1,9 @@
 # Bugs
 
+A bug that gave a wrong answer or lost a sample tends to come back in another form.
+So each one that mattered is listed here, with how it was found and what fixed it.
+There is no deciding number: the list has over a hundred entries, and its use is to show which kinds of test find them.
+
 In the order of their fixes. The earlier ones speak of Prometheus's TSDB, which has given way to [a raw store of our own](raw-store.md).
 
 ## Expired steps were counted twice after a range grew
@@ -499,7 +503,7 @@ and its steps were answered clean and low once the sender was back. A lost third
 ## Signing off erased an outage
 
 **Found** by the same oracle. A collector that came back and signed off before it had scraped made its whole outage clean.
-**Fixed**: signing off changes only later steps, as the interface says.
+**Fixed**: signing off changes only later steps, as was promised.
 
 ## An old cut named a producer in another state
 

@@ -1,5 +1,9 @@
 # The canary checks what was really sent
 
+The certificate's checks show that the right partials were merged, but not that each of them is right.
+So each server keeps taking an answer that it has really sent, computes some of its steps again from raw samples, and pages if they differ.
+That takes at most 0.5% of a server's time, and a collector that sent a wrong partial was paged within 4 s.
+
 **The problem.** The seven checks prove that the right partials were merged, not that each is right. A collector's bug, or ours in the kept
 points, would pass them all. A double-counted sum once did ([bugs.md](bugs.md)).
 

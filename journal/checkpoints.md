@@ -1,5 +1,9 @@
 # Checkpoints are folders of hard links
 
+Once the log is trimmed, the sample store is a sample's only home, and Prometheus's TSDB neither syncs its writes nor reports damage.
+We made each checkpoint a folder of hard links to the TSDB's files, with their checksums.
+What decided it was one flipped bit, after which a plain TSDB opened without an error and with 89 of its 360 samples.
+
 The TSDB and its hard links have since given way to [a store of our own](raw-store.md), which keeps the promises made here.
 Trimming the log is as it was.
 

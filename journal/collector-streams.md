@@ -1,5 +1,9 @@
 # Seals, epochs and the spool
 
+A collector promises that it has sent everything up to a time, and must keep that promise through outages, restarts and a damaged disk.
+We gave all such troubles one cure: the collector starts a new numbered epoch, and sends again the plain samples that it has on disk.
+No number decided it, and the price is that the servers compute that host's partials for one window, which is 5 minutes for `rate(x[5m])`.
+
 *Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
 
 ## The problem

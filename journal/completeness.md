@@ -1,8 +1,12 @@
 # The completeness rule
 
+An answer must say up to when it is complete, and among thousands of hosts one is always late.
+An answer ends at the newest step that is complete, and a host that is 10 s overdue is named and no longer waited for.
+In a simulation of 40,000 hosts, 94% of queries could not be answered without that last rule, and none with it.
+
 **Problem.** An answer must say up to when it is complete, and among thousands of producers someone is always late.
 
-## Which rule (research, simulated, 60 s of allowed staleness)
+## Which rule (simulated before there was code, with 60 s of allowed staleness)
 
 | rule | queries that fall back: heavy stalls, 5,000 producers | at 40,000 | watermark age, p99 |
 | --- | --- | --- | --- |

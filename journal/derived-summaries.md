@@ -1,8 +1,12 @@
 # Summaries are derived state
 
+To correct a summary for a late sample, our first plan was to keep every host's partials in the replicated state.
+We kept nothing for each host, and computed its old partials again from raw samples when they were needed.
+Keeping them would have taken an estimated 1.35 GB for 15 minutes of an eighth of the fleet.
+
 Overtaken by [summaries-as-a-cache](summaries-as-a-cache.md): summaries are no longer updated with each batch, and they are saved. Lifting is as described here.
 
-**Problem.** The starting design made summaries part of each shard's replicated state, with plan switches in the
+**Problem.** Our first plan made summaries part of each shard's replicated state, with plan switches in the
 log, each producer's partials kept for minutes so that a revision can replace them, and a digest to show that a
 gateway had seen the right samples. Each of those is a way to be wrong, and the partials are large: about 450 rows
 a host a step, 1.35 GB for 15 minutes at one eighth of the fleet (estimated, not built).

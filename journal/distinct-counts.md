@@ -1,5 +1,9 @@
 # Distinct counts
 
+Counting the values of a label exactly takes a row for every value at every step.
+A client that accepts a small risk gets exact counts up to 4,096, and beyond that a HyperLogLog with 16 times the usual registers.
+That size is needed for all 240 points of a graph to be within 1%, and the worst error that we saw was 0.49%.
+
 ## The problem
 
 `count(count by (l) (x))` is exact from summaries, with a row and a label set for every value of `l` at every step. A client that

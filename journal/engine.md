@@ -1,5 +1,9 @@
 # Correctly rounded sums, without a fork of Prometheus's engine
 
+An answer from summaries must have the same bits as one from raw samples, but Prometheus's sums depend on the order of the series.
+We compute sums exactly ourselves, and put the results back into the tree that Prometheus's unchanged engine runs.
+Prometheus missed the true sum in 27 of 50 orders of one set of values, and being exact costs about 2% more time.
+
 ## The problem
 
 An answer from summaries and one from raw samples must have the same bits, so every `sum` and `avg` has to be

@@ -1,5 +1,9 @@
 # Evaluating a producer's partials
 
+Each host's part of every planned query is evaluated at every step, and Prometheus's engine matches the same labels anew each time.
+We match labels once, and then only pass windows of samples to Prometheus's own functions.
+One step of a typical query takes 11 µs and not 140.
+
 *Since this was written, the TSDB and the servers' windows have given way to [a raw store of our own](raw-store.md), and only [a shard's holders](mirrors.md) evaluate its pushers.*
 
 Every producer's slices are evaluated at every step: by its collector, or for a pusher by each server. At one eighth of the

@@ -1,5 +1,9 @@
 # Who gets the exact path
 
+Queries over raw samples are costly, and a flood of them must not stop alerts or keep a new dashboard from loading.
+They wait in three queues, for alerts, recurring queries and first-time queries, and the last is always owed a quarter of the work.
+Beside a simulated flood of 20 times the capacity, none of the other queries was refused, and none waited over 90 ms.
+
 ## The problem
 
 The exact path is sized for 5% of the traffic, and must survive twenty times what it is sized for. Alerts have to keep

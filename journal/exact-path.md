@@ -1,5 +1,9 @@
 # The exact path: on other servers, and faster
 
+A query over raw samples needs shards that other servers hold, and it was no faster than Prometheus even when all were local.
+The server that holds a shard evaluates as much of the query as it can, and sends only the result.
+For a sum over 100 hosts that is 951 bytes, where the samples are 64,305.
+
 Every figure is from a shared 32-core machine. "Load" is its load average, so above 32 the times are pessimistic.
 
 ## Reading a shard that is elsewhere

@@ -1,9 +1,13 @@
 # Exact sums
 
+Sums of floats depend on their order, so replicas would disagree, and one host's share could not be taken out again.
+We keep each sum as a 256-bit integer, which grows for the rare terms that do not fit, and round only once.
+An addition takes 6 ns and the sum 40 bytes, while Prometheus's method gave 164 different results in 200 orders of terms that nearly cancel.
+
 ## The problem
 
 Replicas merge partials in different orders, and a repair replaces one producer's part of a sum. With floats both change the
-answer. In the research before this code, 200 orders of the same 100,000 terms gave (distinct results / worst error in ulps):
+answer. In an experiment before this code, 200 orders of the same 100,000 terms gave (distinct results / worst error in ulps):
 
 | terms | naive | Kahan, as in Prometheus | Kahan per producer, then again | exact |
 | --- | --- | --- | --- | --- |
@@ -15,7 +19,7 @@ Kahan is right nearly always, which is not enough to certify, and it cannot subt
 
 ## Options
 
-The first three rows are from that research.
+The first three rows are from that experiment.
 
 | accumulator | ns per add | why not, or why |
 | --- | --- | --- |

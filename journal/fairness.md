@@ -1,5 +1,9 @@
 # A write storm must cost only those who make it
 
+When some senders flooded the cluster, healthy hosts waited behind them, and queries became a hundred times slower.
+Each producer's usual rate is now learned, and whatever goes beyond it gets only the capacity that is left.
+A healthy producer's longest wait for an acknowledgement fell from 22.1 s to 0.35.
+
 *The window for bulk, and who makes a shard deaf, have [changed since](recovery.md).*
 
 In `write-storm`, 3,000 senders push 20,000 samples at a time at three servers and two gateways of two cores each. Every promise held, but

@@ -47,9 +47,9 @@ and seven new seeded bugs show that. The one in shared cuts needed the load to b
 | --- | --- |
 | The simulation's oracle let a required producer's watermark pass its next sample by the sender's delay, up to 330 s. | **Too lax, and taken back.** A delay says when a sample arrives, and not which are due. The seeds pass without it. |
 | The suite allows a gap wherever scrapes are missing. | Right, but a hole with a failed scrape in it did not have to be named, and nothing had to be withheld inside a hole. **Both are now demanded.** |
-| `produced` lets a sample out of turn shorten the usual interval. | That excused bug 1. **It now holds for pushers only.** There it remains a departure from the interface, on the safe side, and the guarantees say so. A third remembered gap for each series would end it. |
-| `produced` takes the length of a refusal from the roster's own rule, and excuses a pushed series with one sample. | Accepted: the interface gives such series no interval. Both allow only more naming. |
-| The oracle knows replaced producers, streams, holes, long intervals and senders that batch. A series with one sample is withheld after 70 s. | The old expectations contradict the interface. The oracle now *allows* some naming and withholding where it used to demand or forbid it; `TestFleets` and `tools/absence` demand it. |
+| `produced` lets a sample out of turn shorten the usual interval. | That excused bug 1. **It now holds for pushers only.** There it remains a departure from the promise, on the safe side, and the guarantees say so. A third remembered gap for each series would end it. |
+| `produced` takes the length of a refusal from the roster's own rule, and excuses a pushed series with one sample. | Accepted: the promise gives such series no interval. Both allow only more naming. |
+| The oracle knows replaced producers, streams, holes, long intervals and senders that batch. A series with one sample is withheld after 70 s. | The old expectations contradict the promise. The oracle now *allows* some naming and withholding where it used to demand or forbid it; `TestFleets` and `tools/absence` demand it. |
 | `VouchRulesUnknown` must come between 56 and 120 s if a page is held back. | Stricter: there was no upper limit. |
 | The log's scenarios that named JetStream's files. | Each has a counterpart but the stall before a restart that no longer exists. Losing unsynced writes after a trim is left to `power-cut`, which needs root, and to the simulated disks. |
 | A recovery may name the time around it. A restarted collector may be named for a scrape that it missed. A held verdict may be saved once the lease has run out. | Right, and each is tied to the event that excuses it. |
@@ -63,6 +63,6 @@ After eight minutes a server passed the bound of 6 GiB, with a `--memory` of 28.
 The fault suite has not been run in full on the two commits that came after `7d6870c` and `98086ca`: that limit, and reads waiting longer for a late step.
 
 A further reader went through the changed tests that had had none.
-- **The correction in 5 was not accepted, and is taken back.** The interface says that `through` is a producer's newest saved sample, live or not. So a live producer that is named for an old gap can fail that check again, when a server has yet to apply its newest acknowledged batch. The system has still to be mended.
+- **The correction in 5 was not accepted, and is taken back.** The promise says that `through` is a producer's newest saved sample, live or not. So a live producer that is named for an old gap can fail that check again, when a server has yet to apply its newest acknowledged batch. The system has still to be mended.
 - **`blameless` is too lenient since `639a109`.** One kill of a collector excuses all its later gaps, where it should excuse only those of the restart. Other checks still require each gap to be true.
 - `expectHonestPartials` no longer notices missing or unplanned views, and no browser test now sees the headline "cannot be read".

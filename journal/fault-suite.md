@@ -1,8 +1,12 @@
 # The fault suite
 
+Tests that are written with the code share its blind spots.
+So somebody who had not read the code wrote a suite that records what clients send and get back while real processes fail, and then checks that record against each promise.
+Its first 21 scenarios found 6 bugs.
+
 ## The problem
 
-Tests written with the code share its blind spots. `tools/faults` was written from the design and the interface before
+Tests written with the code share its blind spots. `tools/faults` was written from the promises alone, before
 its author had read the implementation, which was then read to diagnose failures and to seed bugs. It imports nothing
 from `internal/`. [docs/guarantees.md](../docs/guarantees.md) lists the promises and their checks.
 
@@ -51,12 +55,12 @@ nothing promises fairness between producers, and there is none.
 
 ## Where the suite was wrong
 
-1. **It demanded the same plan version at an old cut**, as the design's glossary suggests. The interface promises only
+1. **It demanded the same plan version at an old cut**, as our first notes suggested. What is promised is only
    the producers' positions. It now demands those: the same `required`, and the same absent list.
 2. **It let a killed collector lose 2 s of scrapes**, a guess. Collectors send every 5 s, and nothing unacknowledged is
    promised. It now allows 5.5 s, but no scrape at all that an answer had counted complete.
 3. **It did not know of gaps.** A collector whose spool is cut short stays named, and its group withheld, for that stretch,
-   as the design says. That is now allowed only for a spool that was harmed, and only over that time. A collector that is
+   as was promised. That is now allowed only for a spool that was harmed, and only over that time. A collector that is
    resending its spool may also be held incomplete back to where it stopped.
 4. **Its collectors died with empty spools**, so there was nothing to cut short. They are now cut off for 12 s first.
 5. **Its million-series host had the fleet's job name**, so that host's `up` turned up in the fleet's answers.
@@ -65,14 +69,14 @@ The first three change what passes. They were made by the suite's author.
 
 ## Independent review
 
-Each change to a test was read against the interface by someone who wrote neither the test nor the code. No old test was
+Each change to a test was read against the promises by someone who wrote neither the test nor the code. No old test was
 right and replaced, but several of the new ones let more through than they had to.
 
 | change | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
-| 1. the plan at an old cut | Yes: the interface's cut fixes only the producers' positions. | Not quite: each answer was held only to the oracle, so the two could differ by a write in flight, or in what they withheld. **Now** they must have the same watermark, withheld groups and values. |
+| 1. the plan at an old cut | Yes: a cut fixes only the producers' positions. | Not quite: each answer was held only to the oracle, so the two could differ by a write in flight, or in what they withheld. **Now** they must have the same watermark, withheld groups and values. |
 | 2. 5.5 s of scrapes | Yes: a batch goes every 5 s, and only acks are promised. | For a killed collector it is stricter. But the 5.5 s before a twin started were excused even if an answer had counted them. **Now** they are not. |
-| 3. gaps | Yes: the design has a host that lost samples absent for that time. | Nearly. A gap needs a harmed spool, but a withheld stretch was checked only at its ends. **Now** at every step. Neither old nor new demands that a gap be reported. |
+| 3. gaps | Yes: the promise has a host that lost samples absent for that time. | Nearly. A gap needs a harmed spool, but a withheld stretch was checked only at its ends. **Now** at every step. Neither old nor new demands that a gap be reported. |
 | 4. spools that hold something | Yes: 4.5 s is less than one batch. | Stricter: an intact spool must now deliver, and the hosts are away as long (27 s, was 26.5). It needs root now, which CI has. |
 | 5. the wild host's job | Yes: its `up` belonged in those answers, and the oracle did not know the host. | Yes: the same flood and demands. |
 | the log's incompressible entries | Yes: NATS compressed them, so Raft logs never filled. | Stricter. But the test of the largest entry still sent one repeated byte. **Now** it is random too. |

@@ -1,6 +1,10 @@
 # Faults on more than three servers, and speed under overload
 
-By someone who wrote none of the system, from the design, the interface, the requirements and `docs/`. The implementation was read
+The fault suite ran only on three servers, and did not check that queries stay fast under overload.
+Somebody who had written none of the system added scenarios on five to seven servers, and a limit of 100 ms on the 99th percentile under overload.
+The suite grew to 51 scenarios, and their failures showed 9 faults, of which 7 were fixed at once.
+
+By someone who wrote none of the system, from what the project had set out to do and from `docs/`. The implementation was read
 afterwards, to diagnose failures and to seed bugs. Five small fixes below are by the same person.
 
 ## Promised, and not checked until now
@@ -20,7 +24,7 @@ step, and an answer after a twin's start vouches for every scrape but those that
 
 ## The limit on speed
 
-It was fixed before any run: **100 ms at p99**, the design's aim for a dashboard, over the recurring questions that were asked during the overload.
+It was fixed before any run: **100 ms at p99**, our aim for a dashboard, over the recurring questions that were asked during the overload.
 One that nobody answers is infinitely slow. A ratio to the calm p99 was rejected: that is about 3 ms, so it would fail on noise that nobody sees.
 
 The machine is shared, so the limit is on top of the p99 of a *bystander*: an idle server that the same client asks for `1` at the same times.

@@ -1,5 +1,9 @@
 # The final check
 
+The fixes that the checks had called for could themselves have broken a promise.
+So somebody who had written none of the code ran every check again, on a clean copy of the commit that was meant to be the last.
+That found 2 more bugs, and after their fixes all 28 fault scenarios passed.
+
 Made by someone who had written none of the code, on clean copies of two commits. Each check ran once on each, side by side on one
 32-core machine (load average up to 51). `ef4647a` was meant to be the last. `364fca8` has the fix for what it showed.
 One more fix followed, and the fault suite was [run again](#after-the-last-fix).
@@ -63,7 +67,7 @@ the 5 s between batches and not the 4 s that the check allowed. The new check al
 
 ## The check of the second round
 
-By someone who had written none of the system, nor of the suite until then. The promises were listed again from the design, the interface, the requirements
+By someone who had written none of the system, nor of the suite until then. The promises were listed again from what the project had set out to do
 and `docs/`. [guarantees.md](../docs/guarantees.md) gained the backup, the pair and a fault in an overload, four things that are not promised, and more that nothing checks.
 
 ### `write-storm`'s `speed`: the test was wrong
@@ -185,9 +189,9 @@ It now allows a gap at such a scrape, if it is above the last seal, and demands 
 
 ## The check of the third round
 
-By someone who had written none of the system. The promises were listed again from the design, the interface, the requirements and `docs/`. Three holes stood out.
+By someone who had written none of the system. The promises were listed again from what the project had set out to do and from `docs/`. Three holes stood out.
 `recovers` was judged **after the questions had stopped**, so it could not see dashboards starve a backfill. No scenario had a backfill that took time. And a power cut needed real machines.
-Seven scenarios now cover those and this round's changes. Each run below was made once, from an archive of its commit: about a dozen clusters at a time, and those that judge speed alone.
+Seven scenarios now cover those and the changes since. Each run below was made once, from an archive of its commit: about a dozen clusters at a time, and those that judge speed alone.
 
 | | `501e501` | `926138b`, after the fixes for 1 and 2 | `88b17d5`, after the fix for 3 |
 | --- | --- | --- | --- |

@@ -1,5 +1,9 @@
 # A server that is not ready
 
+A server that is starting cannot answer yet, but clients that spread their queries over all servers keep sending it their share.
+It passes each such request to a server that is ready, once.
+Nothing was measured, but refusing would have failed 1 query in 3 on three servers.
+
 **The problem.** Summaries are not checkpointed, so a restarted server has none until it has caught up
 with the log and backfilled. Clients that spread their queries over all servers (a load balancer
 without health checks, or plain round robin) move on only when a connection fails.

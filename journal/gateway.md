@@ -1,5 +1,9 @@
 # A gateway that keeps nothing
 
+A gateway takes hundreds of pushes a second, and Prometheus's own code allocates thousands of objects just to decode one.
+Ours reads a push in place, recognizes a list of labels that it has seen by its hash, and keeps nothing that could be lost.
+A push of 225 series takes 52 µs and 6 allocations, against 333 µs and 3,385.
+
 ## The problem
 
 The yardstick is 833 remote writes a second of 225 series each. Prometheus's generated code takes 333 µs and 3,385

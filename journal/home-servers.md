@@ -1,9 +1,13 @@
 # Every server answers everything
 
+When any server may get any query, each of them caches and computes the same results.
+We built the alternative, in which a server passes each query to that expression's home server, and did not keep it.
+It cut the caches to a sixth, but with one server paused the 99th percentile of a dashboard was 569 ms and not 107.
+
 ## The problem
 
 Clients spread their queries over all servers, so each server keeps the points of every expression, and computes each new step
-of it for itself. With six servers that is done six times. The design asked us to try dividing the work by definition.
+of it for itself. With six servers that is done six times. We set out to try dividing the work by definition.
 
 ## The other side
 

@@ -1,5 +1,9 @@
 # Does learning work on what is really sent?
 
+The cluster is meant to notice the queries that keep coming and plan them by itself, but real clients vary their steps, times and lists.
+We tested that with what Grafana really sends, and kept it as the default, so that nobody has to declare anything.
+After three minutes, 99.96% of recurring answers came from summaries, against 99.93% when they were declared.
+
 ## In simulated time
 
 `internal/query/learn_test.go` runs the real control, planner, shards and query engine, with only the control stream in memory.

@@ -1,11 +1,15 @@
 # Reads under a lease, or behind a barrier
 
+An acknowledged sample must be in every later answer, though each server answers from a replica that lags behind the log.
+We built both a round trip to the log before each query and leases that make only late samples wait, and chose the leases.
+The 99th percentile of a dashboard was 15 ms with leases and 109 ms with the round trip.
+
 *Since this was written, a shard lives on three servers, and the others have [mirrors](mirrors.md) of it, under the same leases.*
 
 ## The problem
 
 An acknowledged sample must be in every later answer, whichever server gives it. Each server answers from its own copy
-of a shard, and that copy lags. The log cannot be asked how far it has come: in our research on JetStream, with leaders
+of a shard, and that copy lags. The log cannot be asked how far it has come: in an experiment with JetStream, with leaders
 cut off, stream info was stale in 2,071 of 10,528 answers and the leader's own get-last in 64 of 7,539. Only a write was
 never stale (0 of 27,824).
 
@@ -34,7 +38,7 @@ later than 6 s before the query; a barrier, that it be later than the query.
 
 We expected the revision to be dearer under leases, by a round of reports. It did not show: the two are within this
 machine's noise, and the barrier's is the higher. The barrier's 2 ms is its best case, since a query waits for the slowest
-of eight quorum fsyncs and here none crosses a network. In an election it waits for that too (1.3-3 s in the research),
+of eight quorum fsyncs and here none crosses a network. In an election it waits for that too (1.3-3 s in that experiment),
 while a lease lasts through one. So leases are the default.
 
 Under the fleet's load (one eighth of it, three servers, 6 minutes of history, 60 s measured, one run each on a busy machine):

@@ -1,5 +1,9 @@
 # Grafana's lists of values
 
+Grafana sends a variable's "All" as a list of every value, so each host that comes or goes made a new query that had no summaries.
+We plan the general query instead, and pick each request's values out of its results.
+A refresh with a list of 40,000 hosts takes 0.55 ms, where compiling that list alone takes 632.
+
 *Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
 
 ## The problem

@@ -1,14 +1,18 @@
 # The log: JetStream, and the guard that makes it safe
 
+Raft assumes that a server never forgets, so one that comes back with an old disk can make the log lose acknowledged samples.
+We ran the log on NATS JetStream, with a guard of our own that holds back any server whose disk is in doubt.
+Without the guard, a test had 40 to 44 positions of the log acknowledged twice.
+
 *Since this was written, the log has moved to [etcd's Raft](raft.md).*
 
-Code: `internal/shardlog`, on nats-server 2.15.3. Figures marked "research" come from the spike that chose JetStream.
+Code: `internal/shardlog`, on nats-server 2.15.3. It was chosen after an early experiment, whose code was not kept.
 
 ## The problem
 Raft assumes that a member never forgets. Let A and B acknowledge while C is down, pause A, and bring B back with an old
-disk: B and C elect a leader that never saw those entries, and hand out their positions again. The research saw it in 2 of
+disk: B and C elect a leader that never saw those entries, and hand out their positions again. That experiment saw it in 2 of
 2 runs. `TestAnOldDiskForksTheLogWithoutTheGuard` reproduces it with the guard overridden: 40 to 44 positions
-acknowledged twice. The research's cure was a barrier: hold a returning member back until the other two have committed
+acknowledged twice. Its cure was a barrier: hold a returning member back until the other two have committed
 without it. That can never pass when two or three restart together.
 
 ## Options for restarting together (reasoned, not measured)

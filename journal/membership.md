@@ -1,5 +1,9 @@
 # Membership: three copies on N servers, and moving them
 
+Every server held every shard, so a fourth server added no room for samples.
+Each shard now has three owners, who are listed in a replicated log of their own, and shards move under load when servers come and go.
+With the load growing in step, the log took 0.44 cores a server on three servers and 0.40 on twelve.
+
 *Since this was written, the log has moved to [etcd's Raft](raft.md). The placement and its planner are as described here. What is said of NATS and the guard is history.*
 
 Code: `internal/shardlog` (`layout/` decides; `balance.go` and `place.go` act), `internal/server/members.go`. For operators:

@@ -1,5 +1,9 @@
 # Memory
 
+Three servers took 20 GiB for an eighth of the fleet, where the aim was 10 to 12.
+We packed summaries, shared what hosts have in common, and left less room for garbage.
+That came to about 5 GiB a server, of which over half was Prometheus's TSDB, so the next step was to replace it.
+
 **Problem.** The baseline took 20 GiB for three servers at one eighth of the fleet. The aim is twice the peer's, about 10 to 12.
 With the TSDB it was not reached, and this is what was tried. [Replacing the TSDB](raw-store.md) then brought three servers to 4.8 GiB.
 

@@ -1,5 +1,9 @@
 # Shards on three servers, answers from any
 
+Once a shard lives on only three servers, a query on any other server needs to know both who is complete there and what its summaries say.
+The small roster is pushed to every server, and the large summaries are fetched when a query needs them.
+Pushing the summaries too would have taken an estimated 5 GB on each server.
+
 ## The problem
 
 Every server followed every shard, so a fourth server added no room for samples. One eighth of the fleet took a core and

@@ -1,5 +1,9 @@
 # Producers are placed by hash
 
+Hashing spreads a depot's hosts over every shard, so each query about a depot has to merge them all.
+We built placement by depot too, and kept the hash.
+By depot a query took a quarter less CPU, but when a depot came back from an outage the 99th percentile of acknowledgements was 490 ms and not 100.
+
 ## The problem
 
 A hash spreads a depot's hosts over every shard. So a depot's slice has a cell in each, and a query merges them all and asks

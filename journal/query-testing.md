@@ -1,5 +1,9 @@
 # How we know that a summary answer is right
 
+A summary answer passes through many steps that could each give a plausible wrong number, and a cluster is too slow a place to look for one.
+So we run the real shards and query engine in one process, and compare their answers with Prometheus's on its own test suite, on public dashboards and on random expressions.
+The first 100,000 random expressions showed 16 differences and 2 real faults, and three runs since have shown none.
+
 *Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
 
 A summary answer passes through a planner, hand-written kernels, retraction of late samples, backfill and a
@@ -79,7 +83,7 @@ Since the exact path took over `min`, `max` and variances ([canary.md](canary.md
   1,720 differed, which was a real fault.
 - **Kernels give the engine's rows** on 4,794 random slices, but for which NaN.
 - **What `min_coverage=1` shows is final**: it may not change when an absent host's backlog comes. This found the worst fault, in 83 of
-  80,000 expressions, after every example that we had written from the interface had passed. The last (seed 132): under an aggregation, the
+  80,000 expressions, after every example that we had written from [the promises](../docs/guarantees.md) had passed. The last (seed 132): under an aggregation, the
   absent host's series that had ended was still inside a range, and was joined to one that had not. Such joins now count ended series too.
 
 ## Dashboards from elsewhere

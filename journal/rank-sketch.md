@@ -1,5 +1,9 @@
 # A rank sketch that replicas agree on
 
+Some clients want a quantile whose error is bounded in rank, but the usual sketch for that gives each replica a different answer.
+We keep a step's exact values, and thin them once, in sorted order and with no randomness.
+That is the same on every replica and within 0.40% in rank, where a library's sketch gave 19 different answers in 20 merges.
+
 ## The problem
 
 `error_kind=rank` was meant to be KLL. But replicas merge producers in different orders, backfill at different times and take
@@ -12,7 +16,7 @@ normal with mean -18 and deviation 0.5). Bytes are for one step, in all shards.
 
 | option | worst rank error | bytes | same on every replica? |
 | --- | --- | --- | --- |
-| a library's KLL, k=200 (research) | 0.88% | 4,684 merged | no: 19 different p99s in 20 merges |
+| a library's KLL, k=200 (an earlier experiment) | 0.88% | 4,684 merged | no: 19 different p99s in 20 merges |
 | a compactor with no coin, run as partials arrive | not measured | | no: 18 or 19 different p99s in 20 orders |
 | levels chosen by hash, which is a sample: 900 values | 5.2% | 8 a value | yes |
 | the same, 10,000 values | 0.97% | 8 a value | yes |

@@ -1,5 +1,9 @@
 # A raw store of our own
 
+Prometheus's TSDB took over half of a server's memory, and repeated work that our own log had already done.
+We wrote a store that keeps samples by host, and shares labels between hosts of one kind.
+A server's peak memory fell from about 5,400 MiB to 1,670, and a sample on disk from 9 bytes to 1.
+
 ## The problem
 
 At the yardstick one server took 5.3 to 5.6 GiB, and over half was Prometheus's TSDB: its head, with about ten pointers a series, and its

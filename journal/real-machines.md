@@ -1,5 +1,9 @@
 # Power loss and partitions on separate machines
 
+A killed process leaves its unsynced writes with the kernel, so no test on one machine shows that an acknowledgement waits for the disk.
+We ran the fault suite's load on separate virtual machines, and cut their power and their network.
+No promise broke in five runs, while a sixth with syncing turned off broke the one about saved samples 567 times.
+
 ## The problem
 
 A killed process leaves its unsynced writes with the kernel, so no test on one machine can tell whether an ack waits

@@ -1,5 +1,9 @@
 # Recording rules are views
 
+A recording rule that writes its results back as samples has no history at first, is never corrected for late samples, and hides which hosts were missing.
+We store nothing, and replace a recorded name by its expression whenever a query uses it.
+No number decided it, and 24 queries over 41 steps agree with what Prometheus really records.
+
 **The problem.** A recording rule must come from summaries, have history the moment it is loaded, and be corrected
 by late samples. Prometheus's way, writing each result back as a sample, gives none of the three.
 

@@ -1,5 +1,9 @@
 # Coming back from an outage
 
+After four minutes without servers, 40,000 collectors never caught up, because the servers spent their time refusing whole backlogs.
+A collector that is behind now sends a small probe, and uploads its backlog, joined into a few batches, only when the shard has room.
+Samples were then saved at over 5 times the live rate, and not 0.3 times.
+
 **Problem.** After four minutes without servers, 40,000 collectors never caught up ([scale.md](scale.md)). The servers refused seven batches for each
 that they saved, and used half of their cores.
 

@@ -1,5 +1,9 @@
 # Writing replies
 
+Once a refresh computes only one new step, most of its cost is writing the reply as JSON.
+We keep finished points already encoded, and compress only for a client that asks.
+An encoder of our own was only a fifth faster than Prometheus's, 231 µs against 283, so the gain had to come from not encoding a point twice.
+
 **The problem.** At the target a server sends thousands of replies a second, of about 40 KB each. Once
 a refresh costs one new step, writing the reply is most of what is left. Clients parse Prometheus's
 JSON strictly enough that "nearly the same" is a source of bugs.

@@ -1,5 +1,9 @@
 # Showing the fleet on real machines
 
+A run of 40,000 real collectors takes billions of samples, which cannot be carried to one place to check the answers against.
+So every sample is a function of its host, series and time, and only which scrapes were saved is recorded.
+That record is 32 kB for 100 hosts and 15 minutes, and 4,532 answers were checked in 58 s.
+
 **Problem.** 40,000 real collectors on 400 machines take billions of samples in a run. No record of those can be carried to one place,
 yet answers have to be checked against them. And a run cannot spend half an hour on gathering history. The results are in [docs/scale.md](../docs/scale.md).
 
@@ -138,7 +142,7 @@ Its log set that right. The same bound is why, after an outage, all twelve call 
 **Scaling.** We expected the cost of asking peers to keep growing. It did not, from six servers to twelve: 0.08 and 0.10 of a core at both ends together. Collecting garbage doubled, and the heap went from 6.7 million objects
 to 9.0 and 15.6 million. Applying samples, which is the same work at every size, took a fifth more at twelve, so some of the rest may be slower machines.
 
-**The network figures were wrong.** In and out had always been exactly equal, which should have told us. The meter took the interface that had carried most since its machine started, and for the first ten minutes that was loopback.
+**The network figures were wrong.** In and out had always been exactly equal, which should have told us. The meter took the network device that had carried most since its machine started, and for the first ten minutes that was loopback.
 It now leaves loopback out. The figures in the docs are from each run's last three minutes, when it had turned to the network, without the server that had lost power. The first run's 172 and 663 MiB/s are not to be trusted.
 
 **An audit that ends.** Hosts that do not catch up are now cut off, counted and audited for what they delivered. On one machine, with four of 40 hosts' links left cut, the run ended by itself, named those four and audited all 40.

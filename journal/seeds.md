@@ -24,7 +24,7 @@ About one seed in 700 failed, in thirteen classes, and four of those were low nu
 
 ## Where the oracle was wrong
 
-The interface waits for a pusher's *usual interval and usual delay*, and the oracle knew less than that. It capped an interval at 5 minutes even if it had come twice in a row. And it measured a delay
+The promise waits for a pusher's *usual interval and usual delay*, and the oracle knew less than that. It capped an interval at 5 minutes even if it had come twice in a row. And it measured a delay
 only between neighbouring samples, so a sender that samples every 15 s and flushes every 30 s seemed to have none. It now knows both.
 
 ## What was weighed
@@ -35,7 +35,7 @@ only between neighbouring samples, so a sender that samples every 15 s and flush
 
 ## Left as it is
 
-Prometheus sends a removed target's stale markers 1.1 intervals after they were due. Until then nothing tells the target from a dead one, and the interface has it named 10 s past due. Waiting longer for everybody would delay every answer
+Prometheus sends a removed target's stale markers 1.1 intervals after they were due. Until then nothing tells the target from a dead one, and the promise has it named 10 s past due. Waiting longer for everybody would delay every answer
 by that much when a host does die. [A healthy fleet](produced.md) at 15 s had all of 17,674 queries answered and none withheld. `--absence-for` can give such a job a longer `overdue`.
 
 A producer that is silent for over a day and a quarter of an hour is forgotten but for an outline of what it lacked, and no backlog can fill an outline. So that day stays named even if its samples come after all.

@@ -1,5 +1,9 @@
 # A simulation of the core, and what it found
 
+Tests on real processes meet a rare order of events once, and cannot repeat it.
+So we run the core of the collectors and the servers in one goroutine, where a seed decides every delay and failure.
+The first 10,000 seeds found 7 bugs, and take 193 s on five cores.
+
 *Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md).*
 
 Tests on real processes meet a rare interleaving once, and cannot repeat it. `tools/sim` runs the collector's sequencer and
@@ -29,8 +33,8 @@ roster's timers, which would copy their bugs. It knows what *must* and what *mus
 either is allowed. It is also told of each sample when a host takes it, which is how it knows that a watermark is a lie.
 
 Some failures were the checks' own, and their author made nine checks allow more. Someone who wrote neither the checks nor the
-code then read each against the interface and the design. Six excused more than their reason called for, and were tightened.
-Where a check has to allow what the interface's words do not, [guarantees.md](../docs/guarantees.md) now says so under "Not promised".
+code then read each against the promises. Six excused more than their reason called for, and were tightened.
+Where a check has to allow what the promise's words do not, [guarantees.md](../docs/guarantees.md) now says so under "Not promised".
 
 | the check demanded | was that wrong? | is the new one as strict as the promise? |
 | --- | --- | --- |
@@ -38,11 +42,11 @@ Where a check has to allow what the interface's words do not, [guarantees.md](..
 | an instant at most 15 s behind the watermark | Yes: only `max_staleness` is promised, and an unplanned instant may be served by another panel's grid. | It allowed a minute always. **Now** the coarsest step that is in the plan. |
 | summaries for every planned instant | Yes: with `max_staleness=20s` their newest step can be too old, and a failed check means exact data. | It believed any instant that said `fresh` had failed. **Now** the newest step must really be too old. |
 | a pusher's whole interval again after an outage | Yes: the timer stops, and the interval is no part of it. | It owed nothing to a pusher whose turn fell in an outage. **Now** the timer starts at its turn, and runs only while the log works. |
-| a rhythm from gaps of over 5 m | Not by the interface, which sets no limit to a "usual interval". The limit errs towards naming a producer, and such series outlast the lookback anyway. | Yes, up to 5 m. Listed as not promised. |
-| waiting for a pushed series whose last sample was overdue | Yes: the design waits until a series is overdue, and what comes under a seal is a revision. | It excused any late sample. **Now** only one that the producer's other samples had overtaken. |
+| a rhythm from gaps of over 5 m | Not by the promise, which sets no limit to a "usual interval". The limit errs towards naming a producer, and such series outlast the lookback anyway. | Yes, up to 5 m. Listed as not promised. |
+| waiting for a pushed series whose last sample was overdue | Yes: the promise waits until a series is overdue, and what comes under a seal is a revision. | It excused any late sample. **Now** only one that the producer's other samples had overtaken. |
 | completeness of a cut-off collector's host that someone else pushes for | Only once every live series is pushed. Until then the cluster can tell that a collector is missing. | Any push excused it. **Now** only one that leaves no live series last scraped. Listed as not promised. |
 | delivery of a stale marker for a series that the collector has not lately scraped | Yes: it was never acknowledged, and a restarted Prometheus writes none either. | Yes: a marker that ends a series of the previous scrape is still owed. |
-| naming a gap older than the roster's horizon | The interface names nobody after 24 h, though it says so only of silent producers. | Yes, within the horizon. Listed as not promised. |
+| naming a gap older than the roster's horizon | The promise names nobody after 24 h, though it says so only of silent producers. | Yes, within the horizon. Listed as not promised. |
 
 ## Results
 

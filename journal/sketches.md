@@ -1,5 +1,9 @@
 # Quantile sketches
 
+A quantile over a fleet needs either every value or a sketch, and ours must have a bound that always holds and be the same on every replica.
+We count values in bins of our own, whose edges are 1.1% apart and the same on every processor.
+The worst error is 0.541%, where a library's sketch that promises 1% just exceeded it.
+
 ## The problem
 
 `quantile` over a fleet needs every value or a sketch. Ours must give a bound that always holds, the same bytes on every replica in
@@ -7,7 +11,7 @@ any merge order, and a way to take one producer's part out again.
 
 ## Options
 
-From the research before this code: 5,000 producers with 1-10 values each.
+From an experiment before this code: 5,000 producers with 1-10 values each.
 
 | sketch | bytes for 1 / 10 / all values | ns per add / merge | worst error | verdict |
 | --- | --- | --- | --- | --- |
@@ -16,7 +20,7 @@ From the research before this code: 5,000 producers with 1-10 values each.
 | native histogram, schema 6 | 25 / 89 / 2,215 | - / 424 | 5.7% through `histogram_quantile` | not PromQL's `quantile` |
 | **own bins of base 2^(1/64)** | 5 / 25 / 1,712 | 6 / 61 | 0.541% | chosen |
 
-Base 2^(1/32) gives 1.08%, which misses the default `max_error` of 1%. Three more findings of that research shaped the code:
+Base 2^(1/32) gives 1.08%, which misses the default `max_error` of 1%. Three more findings of that experiment shaped the code:
 
 - **Interpolate as PromQL does.** Reading one rank missed 1% for the p99 of 98% of ten-value groups. We look up both neighbours.
 - **Return an interval.** The median of {-100, 101} is 0.5, so no relative bound survives mixed signs. `Quantile` applies PromQL's
@@ -40,7 +44,7 @@ Measured with `go test -bench Quantile ./internal/promql/summary` on a shared Xe
 | plain binary search | 64 | 321 | 1,178 |
 | **binary search without branches** | 32 | 270 | 1,175 |
 
-That is about five times the cost of the research prototype, on different data. We accept it: 5,000 such partials merge in 1.4 ms.
+That is about five times the cost of that experiment's prototype, on different data. We accept it: 5,000 such partials merge in 1.4 ms.
 
 ## How it is checked
 

@@ -1,5 +1,9 @@
 # Keeping 40,000 collectors out of step
 
+Forty thousand collectors that all act at the same moment, or all retry at once, can bring down a cluster that would carry their average load.
+We spread them over the servers and over time, and made them retry more slowly and on fewer servers.
+When all servers begin to refuse, the busiest second fell from 131 times the mean load to 11.9.
+
 `TestAFleetDoesNotStampede` runs the real uplink, streams and spool on a fake clock, against eight stand-ins that count requests and say that
 they have 5,000 producers each. These are from `-hosts 4000`, with two seeds. A figure is the busiest second, in multiples of the mean
 steady load, which for the whole fleet would be 8,000 requests a second.

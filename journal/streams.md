@@ -1,8 +1,8 @@
 # Nothing missing goes unnamed
 
-**Problem.** A producer had one seal, so whatever part of it still reported vouched for the rest, and seven ordinary failures gave low numbers with a clean certificate.
-**Choice.** Judge each series by its own interval and delay, and keep whatever is missing, for any cause, as one kind of record: a set of series, a span and a cause.
-**The number.** With one request of a real Prometheus lost, clean answers used to fall by a quarter and fire a false alert; now none of 90 is partial, at the same CPU as before (168 s in the reference run).
+A producer had one seal, so whatever part of it still reported vouched for the rest, and seven ordinary failures gave low numbers with a clean certificate.
+We now judge each series by its own interval and delay, and keep whatever is missing, for any cause, as one kind of record: a set of series, a span and a cause.
+With one request of a real Prometheus lost, clean answers used to fall by a quarter and fire a false alert; now none of 90 is partial, at the same CPU as before (168 s in the reference run).
 
 ## What to judge
 

@@ -1,5 +1,9 @@
 # Pushes are summarized at the store
 
+Each of a shard's three replicas computed the partials of pushed samples, which a gateway could do once.
+We built that in the gateway, measured it, and took it out again.
+The servers used as much CPU as before, 2.7 cores against 2.6, and the gateway went from 0.4 cores to 1.3.
+
 ## The problem
 
 Each of a shard's three copies evaluates the plan over a pusher's samples, which is 35% of a server's profile at the yardstick. A gateway could

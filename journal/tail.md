@@ -1,5 +1,9 @@
 # The slowest dashboards
 
+The 99th percentile of a dashboard was 12 to 17 ms at a median of 2, and we did not know where the rest went.
+We cut the work of the slowest panels and of garbage collection, and then measured a server that only sends stored replies back.
+That server's 99th percentile was 11 ms, so most of what is left is the load driver and the machine.
+
 *Since this was written, the TSDB has given way to [a raw store of our own](raw-store.md); a shard lives on three servers, and the others have [mirrors](mirrors.md) of it.*
 
 **Problem.** With three servers on one machine, a dashboard's p99 was 12 to 17 ms, and with one server 7 to 8, at the same median of 2.2 ms.

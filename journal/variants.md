@@ -1,5 +1,9 @@
 # One query, several splits
 
+Which summary suits a query depends on how much error its client accepts, so some queries failed the check on accuracy at every refresh.
+A query may now be planned in several variants, and a request takes any that is accurate enough for it.
+Always keeping the exact values instead would take 200 kB a step, where a sketch takes 0.4 to 13.
+
 ## The problem
 
 Which summary suits a query depends on the client as well as on the text. Bins cannot answer `max_error=0`, a median near zero, or

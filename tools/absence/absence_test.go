@@ -1,4 +1,4 @@
-// Package absence_test holds the built binaries to what the interface says of clean answers and of absence,
+// Package absence_test holds the built binaries to what docs/absence.md says of clean answers and of absence,
 // as somebody would who has read only that.
 package absence_test
 

@@ -77,7 +77,7 @@ func Skim(body []byte) (c Certificate, err error) {
 	return c, json.NewDecoder(bytes.NewReader(body[at+len(key):])).Decode(&c)
 }
 
-// Millis is a Unix time in milliseconds, which the interface writes in seconds.
+// Millis is a Unix time in milliseconds, which the API writes in seconds.
 type Millis int64
 
 // UnmarshalJSON reads a number of seconds.

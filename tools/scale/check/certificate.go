@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// The interface's defaults, which every query of a run takes.
+// The API's defaults, which every query of a run takes.
 const (
 	maxStaleness = 60_000
 	maxError     = 0.01

@@ -11,7 +11,7 @@ import (
 	"vouch/tools/scale/record"
 )
 
-// maxStaleness is the interface's default.
+// maxStaleness is the API's default.
 const maxStaleness = 60_000
 
 // An outcome is what became of one query.

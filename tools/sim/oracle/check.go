@@ -219,7 +219,7 @@ func (c *check) declaredWithheld(l labels.Labels, t int64) bool {
 	})
 }
 
-// checkCoverage applies the interface's rule for withholding, wherever the record leaves no doubt.
+// checkCoverage applies the documented rule for withholding, wherever the record leaves no doubt.
 func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 	if c.Judged == Presence || c.MinCoverage == 0 {
 		if !shown {

@@ -105,7 +105,7 @@ func (v *view) lastNews() (arrival, bool) {
 	return arrival{}, false
 }
 
-// mayBeRetired allows for every ground that the interface gives.
+// mayBeRetired allows for every ground that docs/absence.md gives.
 func (v *view) mayBeRetired() bool {
 	news, ok := v.lastNews()
 	signedOff := slices.ContainsFunc(v.heard, func(a arrival) bool { return a.kind == batch.Retire && a.position >= news.position })
