@@ -15,20 +15,27 @@ import (
 // cutOffGroup marks the packets of the server that is to be cut off.
 const cutOffGroup = "50000"
 
-// ownNetwork runs the test again where its firewall touches nobody else. It reports true there.
-func ownNetwork(t *testing.T) bool {
+// ownNetwork runs the test again where its addresses, firewall and mounts touch nobody else. It reports true there.
+func ownNetwork(t *testing.T, programs ...string) bool {
 	const inside = "VOUCH_OWN_NETWORK"
 	if os.Getenv(inside) != "" {
 		_, err := harness.Run(t, "ip", "link", "set", "lo", "up")
 		harness.Must(t, err)
 		return true
 	}
-	if !*long || os.Geteuid() != 0 {
-		t.Skip("it takes minutes, and root; give -long")
+	for _, program := range append(programs, "ip") {
+		harness.Installed(t, program)
+	}
+	unshare := []string{"unshare", "--net", "--mount"}
+	if os.Geteuid() != 0 {
+		unshare = append(unshare, "--map-root-user")
+	}
+	if output, err := harness.Run(t, append(unshare, "mount", "--bind", "/dev/null", "/etc/resolv.conf")...); err != nil {
+		t.Skipf("this machine does not let a test have namespaces of its own: %v %s", err, output)
 	}
 	t.Parallel()
-	again := exec.CommandContext(t.Context(), "unshare", "--net", os.Args[0], "-long", "-test.v", "-test.run", "^"+t.Name()+"$")
-	again.Env, again.Stdout, again.Stderr = append(os.Environ(), inside+"=1"), t.Output(), t.Output()
+	again := exec.CommandContext(t.Context(), unshare[0], append(unshare[1:], os.Args[0], fmt.Sprint("-long=", *long), "-test.v", "-test.run", "^"+t.Name()+"$")...)
+	again.Env, again.Stdout, again.Stderr = append(os.Environ(), inside+"=1", "no_proxy=*", "NO_PROXY=*", harness.Built()), t.Output(), t.Output()
 	harness.Must(t, again.Run())
 	return false
 }
@@ -55,6 +62,9 @@ func (w *ward) cutOff() (heal func()) {
 
 // The notifying server is cut off for longer than it takes to be unknown, with Alertmanager still in its reach.
 func TestTheWebhookHearsEveryBeatOnceThroughAPartition(t *testing.T) {
+	if !*long || os.Geteuid() != 0 {
+		t.Skip("it takes minutes, and root; give -long")
+	}
 	if !ownNetwork(t) {
 		return
 	}
