@@ -3,7 +3,7 @@ image:
   tag: "" # by default the chart's
 
 # Without TLS and tokens, for whoever can reach the pods. Otherwise the Secrets RELEASE-server,
-# RELEASE-gateway and RELEASE-collector must exist: see docs/installing.md.
+# RELEASE-gateway and RELEASE-collector must exist: see docs/kubernetes.md.
 open: false
 
 servers:

@@ -1,4 +1,4 @@
-// Package api is a client of Vouch's public HTTP interface. It is written from the interface's
+// Package api is a client of Vouch's public HTTP interface. It is written from the API's
 // description and reads replies with no code of the servers, so that it cannot share their mistakes.
 package api
 
