@@ -85,12 +85,11 @@ func TestMovingOverByTheGuide(t *testing.T) {
 		return
 	}
 	s := startOldSite(t)
-	standing := []string{"firing MemoryWasAdded  " + nodes[0], "firing MemoryWasAdded  " + nodes[1]}
-	for _, page := range standing {
-		s.pager.await(t, page)
+	for _, node := range nodes {
+		s.pager.await(t, "firing MemoryWasAdded  "+node)
 	}
-	t.Log("TMP standing", time.Since(s.history))
 	drillBefore, alertsBefore, upBefore := s.drill(), s.alerts(false), s.targets(oldPrometheus, s.history)
+	pagedBefore := len(s.pager.all())
 
 	s.follow(1)
 	s.follow(2)
@@ -125,14 +124,8 @@ func TestMovingOverByTheGuide(t *testing.T) {
 		}
 		return err
 	})
-	t.Log("TMP end", time.Since(s.history))
-	for _, q := range append(questions[:2], question{form: url.Values{"query": {"count_over_time(up[1m])"}}}, question{form: url.Values{"query": {"count_over_time(up[1h])"}}}, question{form: url.Values{"query": {"sum(rate(node_cpu_seconds_total[1m]))"},"start":{seconds(s.history.Add(time.Minute/2))},"end":{seconds(time.Now())},"step":{"5"}}}) {
-		r, _ := s.query(gateway, q.form)
-		t.Logf("TMP %v %v %+v %+v", q.form, r.Warnings, r.Certificate.Producers, r.Certificate.Withheld)
-	}
-	for _, page := range s.pager.all() {
-		t.Log(page)
-		if name := page.Labels["alertname"]; name == "NoMemory" || name == "MemoryWasAdded" && page.Status != "firing" {
+	for _, page := range s.pager.all()[pagedBefore:] {
+		if page.Labels["job"] == "node" || page.Labels["alertname"] == "NoMemory" {
 			t.Errorf("the move caused the page %q", page)
 		}
 	}
@@ -173,9 +166,7 @@ func startOldSite(t *testing.T) *oldSite {
 	s.write("etc/rules/site.yml", fmt.Sprintf(oldRules, s.interval))
 	s.write("etc/prometheus.yml", fmt.Sprintf(oldConfig, s.interval, s.pager.address))
 	s.write("day.txt", s.pastDay())
-	t.Log("TMP text", time.Since(s.history))
 	s.run("promtool tsdb create-blocks-from openmetrics --max-block-duration 18h day.txt data")
-	t.Log("TMP blocks", time.Since(s.history))
 	s.prometheus = harness.Start(t, "prometheus", "--config.file", "etc/prometheus.yml", "--storage.tsdb.path", "data",
 		"--web.listen-address", "10.0.0.8:9090", "--web.enable-admin-api", "--web.enable-lifecycle", "--storage.remote.flush-deadline", "5s")
 	return s
