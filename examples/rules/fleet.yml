@@ -10,7 +10,7 @@ groups:
         keep_firing_for: 1m
         labels: {severity: page}
         annotations:
-          summary: "No host of {{ $labels.depot }} is heard from."
+          summary: "No host of {{ $labels.depot }} is heard from. Check its network, its power and its gateway."
           runbook_url: "{{ $externalURL }}/runbook/DepotDark"
 
       - alert: HostDead
@@ -20,5 +20,5 @@ groups:
         for: 5s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is not heard from. If it is gone for good, retire it."
+          summary: "{{ $labels.instance }} is not heard from. Check the host and its collector. If it is gone for good, retire it."
           runbook_url: "{{ $externalURL }}/runbook/HostDead"

@@ -7,7 +7,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.server }} is down, and the others have its rules. The log has one copy fewer."
+          summary: "{{ $labels.server }} is down, and the others have its rules. Start it again, and stop no other meanwhile."
           runbook_url: "{{ $externalURL }}/runbook/VouchServerDown"
 
       # Route this to a service that pages when it stops: nothing here can say that all servers are gone.
@@ -27,14 +27,14 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is running out of memory, and will then refuse new series."
+          summary: "{{ $labels.instance }} is running out of memory, and will then refuse new series. Raise its --memory, or drop series."
           runbook_url: "{{ $externalURL }}/runbook/VouchMemoryHigh"
 
       - alert: VouchCredentialsExpiring
         expr: vouch_credentials_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "The token or TLS certificate of {{ $labels.instance }} expires within two weeks."
+          summary: "The token or TLS certificate of {{ $labels.instance }} expires within two weeks. Renew it with `vouch certs --renew`."
           runbook_url: "{{ $externalURL }}/runbook/VouchCredentialsExpiring"
 
       - alert: VouchRuleFilesRefused
@@ -50,7 +50,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Steps wait {{ $value | humanizeDuration }} for their decision."
+          summary: "Rules take {{ $value | humanizeDuration }} to be decided, so pages are late. Look for rules that read raw samples, or a slow disk."
           runbook_url: "{{ $externalURL }}/runbook/VouchDecisionsSlow"
 
       - alert: VouchDecisionsContradicted
@@ -64,7 +64,7 @@ groups:
         expr: max(max_over_time(vouch_rule_steps_skipped_total[1h])) > (max(vouch_rule_steps_skipped_total offset 1h) or vector(0))
         labels: {severity: ticket}
         annotations:
-          summary: An outage outlasted the retention, so some steps can never be decided.
+          summary: An outage outlasted the retention, so some steps of rules can never be decided. Do not trust ALERTS for those times.
           runbook_url: "{{ $externalURL }}/runbook/VouchStepsLost"
 
       - alert: VouchArchiveFailing
@@ -72,7 +72,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: A recording rule's steps are not being archived, and will go with their samples.
+          summary: A recording rule's steps are not being archived, and will go with their samples. Its lastError in /api/v1/rules says why.
           runbook_url: "{{ $externalURL }}/runbook/VouchArchiveFailing"
 
       - alert: VouchQueriesRefused
@@ -80,7 +80,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value | humanize }} queries a second are refused as {{ $labels.reason }}."
+          summary: "{{ $value | humanize }} queries a second are refused as {{ $labels.reason }}. The runbook has an entry of that name."
           runbook_url: "{{ $externalURL }}/runbook/{{ $labels.reason }}"
 
       - alert: VouchNotificationsFailing
@@ -88,19 +88,19 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.alertmanager }} does not take notifications."
+          summary: "{{ $labels.alertmanager }} does not take notifications, so pages may not arrive. Check that it runs and can be reached."
           runbook_url: "{{ $externalURL }}/runbook/VouchNotificationsFailing"
 
       - alert: VouchDataDamaged
         expr: sum by (instance) (increase(vouch_shard_repaired_segments_total[1h]) + vouch_shard_damaged_segments) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.instance }} has damaged stored samples. Other replicas make up for it."
+          summary: "The disk of {{ $labels.instance }} has damaged stored samples. Other replicas make up for it. Check the disk."
           runbook_url: "{{ $externalURL }}/runbook/VouchDataDamaged"
 
       - alert: VouchDataLost
         expr: max by (shard) (vouch_shard_lost_spans) > 0
         labels: {severity: page}
         annotations:
-          summary: "Some samples of shard {{ $labels.shard }} are damaged on every replica, and queries that need them are refused."
+          summary: "Some samples of shard {{ $labels.shard }} are damaged on every replica, and queries that need them are refused. Only a backup has them."
           runbook_url: "{{ $externalURL }}/runbook/VouchDataLost"

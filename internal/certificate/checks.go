@@ -76,7 +76,7 @@ func checkPlan(e *Evidence) *refusal.Error {
 		case !p.Defined:
 			return refusal.New(refusal.Unplanned, "the query is not in the plan; %s", declare)
 		case p.OverBudget != "":
-			return refusal.New(refusal.Unplanned, "the query is over the plan's budget: %s", p.OverBudget).ForGood()
+			return refusal.New(refusal.Unplanned, "the query is over the plan's budget: %s; aggregate further, or use source=auto", p.OverBudget).ForGood()
 		case p.Dropped:
 			return refusal.New(refusal.Unplanned, "the plan is changing for this query; retry shortly")
 		}

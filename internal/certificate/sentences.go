@@ -28,7 +28,11 @@ func (c *Certificate) Warning() string {
 	if parts == nil {
 		return ""
 	}
-	return "Vouch: " + strings.Join(parts, ", and ") + "."
+	advice := "; the certificate says which samples are missing."
+	if c.WithheldCount > 0 {
+		advice = "; the certificate says which, and min_coverage=0 shows what there is."
+	}
+	return "Vouch: " + strings.Join(parts, ", and ") + advice
 }
 
 func count(n int, noun string) string {
@@ -50,9 +54,9 @@ func (c *Certificate) Info() string {
 	if c.Error.Confidence < 1 {
 		within += fmt.Sprintf(" (confidence %.6g)", c.Error.Confidence)
 	}
-	standing := "complete"
+	state := "complete"
 	if c.Certified != nil && !*c.Certified {
-		standing = "unconfirmed"
+		state = "unconfirmed"
 	}
-	return "Vouch: answered from " + source + within + ", " + standing + " up to the watermark " + clock(int64(math.Round(c.Watermark*1000))) + "."
+	return "Vouch: answered from " + source + within + ", " + state + " up to the watermark " + clock(int64(math.Round(c.Watermark*1000))) + "."
 }

@@ -54,7 +54,7 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 		if err := scrapeBy(ctx, cfg, assumed, status); err != nil || ctx.Err() != nil {
 			return err
 		}
-		cfg.Logger.Error("dropping the samples spooled so far", "why", assumed.confirm(ctx))
+		cfg.Logger.Error("dropping the samples spooled so far, as the cluster cannot use them; nothing needs doing unless this recurs", "why", assumed.confirm(ctx))
 		if err := os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder)); err != nil {
 			return fmt.Errorf("cannot empty the spool: %w", err)
 		}
@@ -81,7 +81,7 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, status *status) er
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(cfg.Dir, labelFile), []byte(link.label), 0o600); err != nil {
-		cfg.Logger.Warn("cannot remember the producer label", "err", err)
+		cfg.Logger.Warn("cannot remember the producer label; check that --dir is writable and has room", "err", err)
 	}
 	status.spool.Store(sp)
 	streams := stream.Start(link, sp, cfg.Logger)

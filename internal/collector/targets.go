@@ -59,7 +59,7 @@ func (t *targets) load() error {
 func (t *targets) reload() error {
 	err := t.load()
 	if err != nil {
-		t.cfg.Logger.Error("cannot reload; keeping the configuration as it was", "err", err)
+		t.cfg.Logger.Error("cannot reload; keeping the configuration as it was; correct the file and reload again", "err", err)
 	} else {
 		t.cfg.Logger.Info("reloaded the configuration", "file", t.cfg.ConfigFile)
 	}

@@ -153,7 +153,7 @@ func (a *archiving) advance(ctx context.Context) bool {
 func (a *archiving) note(err error) {
 	if err != nil && !errors.Is(err, context.Canceled) {
 		if _, known := a.unarchived.Swap(a.name, "its steps are not being archived: "+err.Error()); !known {
-			a.cfg.Logger.Warn("cannot archive a recording rule's steps; retrying", "rule", a.name, "err", err)
+			a.cfg.Logger.Warn("cannot archive a recording rule's steps; retrying; see VouchArchiveFailing in the runbook", "rule", a.name, "err", err)
 		}
 		a.steps, a.notBefore = max(1, a.steps/2), time.Now().Add(retryBlockAfter)
 	} else if err == nil {

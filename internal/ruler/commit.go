@@ -33,7 +33,7 @@ func (r *Ruler) commit(ctx context.Context) {
 		_, err := r.write(attempt, record)
 		cancel()
 		if err != nil && !failing && ctx.Err() == nil {
-			r.cfg.Logger.Warn("cannot commit decisions; their steps will be caught up", "err", err)
+			r.cfg.Logger.Warn("cannot write rules' decisions to the log, so pages are late; their steps will be caught up; if this lasts, see `vouch status`", "err", err)
 		}
 		failing = err != nil
 		r.settle(batch, !failing)

@@ -203,7 +203,7 @@ func (r *Ruler) watchFiles(ctx context.Context) {
 			cancel()
 			if _, refused := errors.AsType[Invalid](err); refused {
 				loaded = now
-				r.cfg.Logger.Error("refusing the rule files; the old rules keep running", "err", err)
+				r.cfg.Logger.Error("refusing the rule files; the old rules keep running; see VouchRuleFilesRefused in the runbook", "err", err)
 			} else if err == nil {
 				loaded = now
 			}

@@ -38,7 +38,7 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 	var e entry
 	if err := statelog.Decode(raw.Data, &e); err != nil {
 		// Every server passes over the same entry, so they still agree.
-		r.cfg.Logger.Error("skipping an unreadable alerts record", "position", raw.Position, "err", err)
+		r.cfg.Logger.Error("skipping an unreadable record of the alerts' log; check `vouch rules`, and report this as a bug", "position", raw.Position, "err", err)
 		e = entry{}
 	}
 	r.mu.Lock()

@@ -52,7 +52,7 @@ func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g eng
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && (source == certificate.Summary || !refused.Final) {
 		return answer, nil, err
 	} else if err == nil && second.Certificate.Watermark < min(answer.Certificate.Watermark, certificate.Seconds(g.End)) {
-		return answer, nil, refusal.New(refusal.Stale, "the producers that are present are not complete yet")
+		return answer, nil, refusal.New(refusal.Stale, "the producers that are present are not complete yet; the step will be tried again")
 	} else if err == nil { // Otherwise those results are held back.
 		for i, at := range observations(second, g) {
 			all[i].present = at.results

@@ -47,7 +47,7 @@ func (r *Ruler) upkeep(ctx context.Context) {
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {
-			r.cfg.Logger.Warn("cannot keep up the rules; retrying", "err", err)
+			r.cfg.Logger.Warn("cannot bring the rules' files or their plan up to date; retrying; if this lasts, see `vouch status`", "err", err)
 		}
 	}
 }

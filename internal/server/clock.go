@@ -39,7 +39,7 @@ func (s *server) steerClock(ctx context.Context) {
 			if doubt == nil {
 				s.log.Info("the time is known again")
 			} else {
-				s.log.Error("the time is in doubt; refusing queries and samples", "why", doubt)
+				s.log.Error("the time is in doubt; refusing queries and samples; see VouchTimeUnknown in the runbook", "why", doubt)
 			}
 		}
 	}
@@ -50,7 +50,7 @@ func (s *server) saveClock(ctx context.Context) {
 	for wait := time.Second; ctx.Err() == nil; wait = saveClockEvery {
 		pause.For(ctx, wait)
 		if err := writeJSON(s.cfg.clockFile(), s.clock.Save(clock.ReadUptime())); err != nil {
-			s.log.Warn("cannot save the clock", "err", err)
+			s.log.Warn("cannot save the clock; check that the disk is sound and has room", "err", err)
 		}
 	}
 }

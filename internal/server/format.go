@@ -45,6 +45,6 @@ func (s *server) reviewFormat() {
 		s.log.Info("every server knows the newest format, and the cluster is now in it", "format", agreed)
 	} else if !s.format.warned {
 		s.format.warned = true
-		s.log.Warn("cannot write down the cluster's new format; still trying", "err", err)
+		s.log.Warn("cannot write down the cluster's new format; still trying; check that the disk is sound and has room", "err", err)
 	}
 }

@@ -79,7 +79,7 @@ func (c Config) applyTo(ctx context.Context, addresses []string, joiner api.Join
 		if final || time.Now().After(deadline) || !pause.For(ctx, time.Second) {
 			return reply, fmt.Errorf("cannot join through %s: %w", url, err)
 		}
-		log.Warn("cannot join the cluster; still trying", "through", url, "err", err)
+		log.Warn("cannot join the cluster; still trying; check --join, --credentials and the network", "through", url, "err", err)
 	}
 }
 

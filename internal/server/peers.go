@@ -94,14 +94,14 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 			}
 			answered, missed = time.Now(), false
 		} else if !missed && time.Since(answered) > missedAfter {
-			s.log.Warn("a peer does not answer", "peer", p.Name, "url", p.url)
+			s.log.Warn("a peer does not answer; check that it runs and can be reached, and stop no other server meanwhile", "peer", p.Name, "url", p.url)
 			missed = true
 		}
 		if err != nil && !s.served.Load() {
 			return err
 		}
 		if err != nil && !warned {
-			s.log.Error("a peer has other settings, and is ignored", "peer", p.Name, "err", err)
+			s.log.Error("a peer has other settings, and is ignored; give all servers the same --shards and --producer-label", "peer", p.Name, "err", err)
 		}
 		warned = err != nil
 	}

@@ -67,7 +67,7 @@ func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		if err := run(ctx, cfg, log); !errors.Is(err, errSuperseded) {
 			return err
 		}
-		log.Warn("the cluster has begun another history; starting again")
+		log.Warn("the cluster has begun another history; starting again by itself, as after every restore or recovery")
 		cfg.ForceJoin = false
 	}
 }
@@ -102,7 +102,7 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	}
 	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards, "memory", cfg.Memory>>20<<20)
 	if cfg.Port.Open && cfg.Port.Credentials == nil {
-		log.Warn("this server is open: whoever reaches its ports can read, write and administer")
+		log.Warn("this server is open: whoever reaches its ports can read, write and administer; --credentials closes it")
 	}
 	if cfg.alone() {
 		log.Warn("this server is alone and keeps one replica: losing its disk loses the data")
@@ -235,7 +235,7 @@ func (s *server) reloadOnSignal(ctx context.Context, r *ruler.Ruler) {
 			return
 		}
 		if err := r.Reload(ctx); err != nil {
-			s.log.Warn("cannot reload; keeping the rules as they were", "err", err)
+			s.log.Warn("cannot reload; keeping the rules as they were; correct the files and reload again", "err", err)
 		} else {
 			s.log.Info("reloaded the rule files")
 		}

@@ -123,7 +123,7 @@ func (q *Queue) load(now int64) error {
 		if whole, err := q.scan(&s); err != nil {
 			return err
 		} else if !whole {
-			q.spool.logger.Warn("part of the spool is damaged; its samples are lost", "file", q.path(s.name))
+			q.spool.logger.Warn("part of the spool is damaged; its samples are lost, and answers will name the gap; check the disk", "file", q.path(s.name))
 			q.lose(batch.Span{From: min(s.span.To, until-1), To: max(s.span.To, until)})
 		}
 		until = s.span.From

@@ -138,7 +138,7 @@ func (s *Spool) shrink() {
 			}
 		}
 		if oldest.lost == nil {
-			s.logger.Warn("the spool is full; dropping the oldest samples", "producer", oldest.producer, "limit", s.limit)
+			s.logger.Warn("the spool is full; dropping the oldest samples; restore the way to the servers, or raise --spool-mib", "producer", oldest.producer, "limit", s.limit)
 		}
 		oldest.lose(oldest.segments[0].span)
 		oldest.removeOldest()
@@ -147,7 +147,7 @@ func (s *Spool) shrink() {
 
 func (s *Spool) warn(err error) {
 	if err != nil {
-		s.logger.Warn("cannot use the spool", "err", err)
+		s.logger.Warn("cannot use the spool, so samples may be lost while the servers are away; check that --dir is writable and has room", "err", err)
 	}
 }
 

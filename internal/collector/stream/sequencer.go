@@ -133,7 +133,7 @@ func (s *Sequencer) WantsPlan(v batch.Verdict, now time.Time) bool {
 func (s *Sequencer) Adopt(tag uint64, encoded []byte, now time.Time) {
 	s.planner.tag, s.planner.expires = tag, now.Add(jitter(s.random, refetchEvery))
 	if err := s.planner.load(encoded); err != nil {
-		s.logger.Warn("cannot run the plan; the cluster will summarize this producer's samples itself", "err", err)
+		s.logger.Warn("cannot run the plan; the cluster will summarize this producer's samples itself; answers are right, but upgrade this collector if it is old", "err", err)
 	}
 }
 

@@ -112,7 +112,7 @@ func (s *stream) settle(ctx context.Context, r reply) <-chan time.Time {
 	}
 	if r.err != nil {
 		if !s.backoff.Failing() && ctx.Err() == nil {
-			s.logger.Warn("cannot deliver samples; keeping them and trying again", "err", r.err)
+			s.logger.Warn("cannot deliver samples; keeping them and trying again; if this lasts, see `vouch status`", "err", r.err)
 		}
 		return time.After(s.backoff.Next())
 	}

@@ -112,6 +112,6 @@ func (o *outbox) yield(now time.Time) {
 func (o *outbox) warnIfRefused(v batch.Verdict, now time.Time) {
 	if (v.Refused > 0 || v.Outcome == batch.Invalid) && now.Sub(o.warnedAt) >= warnEvery {
 		o.warnedAt = now
-		o.logger.Warn("the cluster refused samples", "detail", v.Detail)
+		o.logger.Warn("the cluster refused samples, and they are lost; see VouchSamplesRefused in the runbook", "detail", v.Detail)
 	}
 }

@@ -212,7 +212,7 @@ func (r *route) discover(ctx context.Context) {
 			continue
 		}
 		if !backoff.Failing() && ctx.Err() == nil {
-			r.logger.Warn("cannot reach the cluster; still trying", "err", err)
+			r.logger.Warn("cannot reach the cluster; still trying; check --servers, --credentials and the network", "err", err)
 		}
 		pause.For(ctx, backoff.Next())
 	}

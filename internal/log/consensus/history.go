@@ -236,7 +236,7 @@ func (n *Node) adopt(next clusterMetadata) {
 	n.setClusterMetadata(next)
 	n.adoptions++
 	if was.id() != 0 {
-		n.cfg.Logger.Warn("the cluster has a new history", "was", was.history(len(was.Steps)-1), "is", n.History())
+		n.cfg.Logger.Warn("the cluster has a new history, after a restore or a recovery; nothing needs doing", "was", was.history(len(was.Steps)-1), "is", n.History())
 	}
 	n.pending, n.cfg.Consent = nil, n.cfg.Consent && !related
 	for stream, name := range n.streams {

@@ -314,7 +314,7 @@ func (n *Node) newReplica(stream int, s State) *replica {
 func (n *Node) readRecord(at Location) (Record, error) {
 	data, err := n.cfg.Read(at)
 	if err != nil {
-		n.cfg.Logger.Error("an entry of the log is damaged; fetching it from a peer", "err", err)
+		n.cfg.Logger.Error("an entry of the log is damaged; fetching it from a peer; check the disk", "err", err)
 		return Record{}, fmt.Errorf("cannot read the log: %w", err)
 	}
 	return decodeRecord(data)

@@ -83,7 +83,7 @@ func (n *Node) Recover(losses []Loss) {
 	next, forks := n.clusterMetadata, map[string]fork{}
 	for _, loss := range losses {
 		forks[loss.Stream] = loss.fork
-		n.cfg.Logger.Warn("recovering a log by force", "stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "lost", loss.Lost)
+		n.cfg.Logger.Warn("recovering a log by force, as an operator has asked; samples that only the lost disks had are given up", "stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "lost", loss.Lost)
 	}
 	next.Steps = append(slices.Clip(next.Steps), step{n.cfg.Rand() | 1, forks})
 	n.adopt(next)

@@ -133,7 +133,7 @@ func (n *Node) load(saved *Replay) error {
 		}
 	}
 	if damagedEntries > 0 {
-		n.cfg.Logger.Error("entries of the log are damaged; fetching them from peers", "entries", damagedEntries)
+		n.cfg.Logger.Error("entries of the log are damaged; fetching them from peers; check the disk", "entries", damagedEntries)
 	}
 	switch {
 	case n.cfg.Trusting:

@@ -121,7 +121,7 @@ func (m *Mesh) follow(ctx context.Context, name string, p *peer) {
 		err := m.receive(ctx, name, p.addr)
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		if untrusted && !warned {
-			m.cfg.Logger.Warn("cannot talk to a member of the log", "peer", name, "err", err)
+			m.cfg.Logger.Warn("cannot talk to another server on the log's port; check that it runs, and that its port 200 above the HTTP port is open", "peer", name, "err", err)
 		}
 		warned = untrusted
 		m.cfg.Lost(name)

@@ -57,7 +57,7 @@ func (l *Log) writeNext(sentinel bool) bool {
 			break
 		}
 		if !failing {
-			l.cfg.Logger.Error("the log's disk takes no writes", "err", err)
+			l.cfg.Logger.Error("the log's disk takes no writes, so this server saves nothing; check that the disk is sound and has room", "err", err)
 		}
 		if !pause.For(l.life, retryWrite) {
 			return false

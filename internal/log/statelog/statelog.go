@@ -90,7 +90,7 @@ func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
 			return
 		}
 		if err != nil && !failing {
-			logger.Warn("cannot follow a stream; retrying", "stream", s.Name, "err", err)
+			logger.Warn("cannot follow a log; retrying; if this lasts, see `vouch status`", "stream", s.Name, "err", err)
 		}
 		if failing = err != nil; failing && !pause.For(ctx, retryAfter) {
 			return

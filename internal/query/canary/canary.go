@@ -139,12 +139,12 @@ func (c *Canary) check(ctx context.Context, e *query.Engine, s sample, report Re
 	first, expr, cut := v.Differences[0], s.request.Expr, s.certificate.Cut
 	detail := fmt.Sprintf("%d of %d points differ. At %s, %s is %s from summaries and %s from exact data.",
 		len(v.Differences), v.Points, first.Time, first.Series, first.Summary, first.Exact)
-	c.log.Error("a summary answer differs from exact data; see docs/runbook.md, VouchSummaryWrong",
+	c.log.Error("a summary answer differs from exact data; see VouchSummaryWrong in the runbook",
 		"query", expr, "cut", cut, "plan", s.certificate.Plan, "detail", detail)
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	if err := report(ctx, expr, cut, detail); err != nil {
-		c.log.Warn("cannot raise VouchSummaryWrong", "err", err)
+		c.log.Warn("cannot raise VouchSummaryWrong, though a summary answer was wrong; follow that entry of the runbook", "err", err)
 	}
 	return work
 }

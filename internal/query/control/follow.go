@@ -23,7 +23,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 		var r record
 		if err := statelog.Decode(entry.Data, &r); err != nil {
 			// Every node passes over the same entry, so they still agree.
-			c.cfg.Logger.Error("skipping an unreadable control record", "position", entry.Position, "err", err)
+			c.cfg.Logger.Error("skipping an unreadable record of the plan's log; compare `vouch plan` with what you declared, and report this as a bug", "position", entry.Position, "err", err)
 			r = record{}
 		}
 		c.mu.Lock()

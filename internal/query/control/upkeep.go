@@ -35,7 +35,7 @@ func (c *Control) upkeep(ctx context.Context) {
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {
-			c.cfg.Logger.Warn("cannot keep up the control stream; retrying", "err", err)
+			c.cfg.Logger.Warn("cannot write to the plan's log, so no queries are learned; retrying; if this lasts, see `vouch status`", "err", err)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func TimeUnknown(server string, doubt error, externalURL string) Alert {
 		Labels: labels.FromStrings(labels.AlertName, "VouchTimeUnknown", "server", server, "severity", "page"),
 		Annotations: labels.FromStrings(
 			"summary", fmt.Sprintf("%s does not know the time: %v.", server, doubt),
-			"description", "Until it does, it answers no queries, takes no samples and evaluates no rules.",
+			"description", "Until it does, it answers no queries, takes no samples and evaluates no rules. Check the servers' clocks, and that most servers are up.",
 			"runbook_url", externalURL+"/runbook/VouchTimeUnknown",
 		),
 		Value: "1e+00",

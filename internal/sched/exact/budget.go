@@ -178,7 +178,7 @@ func (b *Budget) acquireSpare(samples int64) (release func(), err error) {
 			return release, nil
 		}
 	}
-	return nil, refusal.New(refusal.Overloaded, "the exact path has no room to spare for %d samples", samples)
+	return nil, refusal.New(refusal.Overloaded, "the exact path has no room to spare for %d samples; retry shortly", samples)
 }
 
 // Borrow lends a core to a query that is running, for one piece of its work. It never waits. The

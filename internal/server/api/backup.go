@@ -30,7 +30,7 @@ func (a *API) backup(c *call) error {
 	default:
 		c.w.Header()["Content-Type"] = binaryType
 		if err := b.Store.Backup(c.r.Context(), stream, c.w); err != nil {
-			return refusal.New(refusal.Unavailable, "no server can give a snapshot of %s: %v", stream, err)
+			return refusal.New(refusal.Unavailable, "no server can give a snapshot of %s: %v; see `vouch status`, and take the backup again", stream, err)
 		}
 		return nil
 	}

@@ -68,7 +68,7 @@ func healthy(c *call) error {
 // ready passes a server that is backfilling: its answers are right, only costlier or forwarded.
 func (a *API) ready(c *call) error {
 	if state := a.describe().State; state != apiv1.Ready && state != apiv1.Backfilling {
-		return a.explain(refusal.New(refusal.Unavailable, "this server is %s", state))
+		return a.explain(refusal.New(refusal.Unavailable, "this server is %s; ask another, or see `vouch status`", state))
 	}
 	c.send(http.StatusOK, textType, []byte("ready\n"))
 	return nil

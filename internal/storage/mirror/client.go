@@ -60,7 +60,7 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, requests []tabl
 		case call := <-r.done:
 			if r.settle(call) {
 				if err := addAnswer(call.answer, responses); err != nil {
-					return refusal.New(refusal.Unavailable, "the summaries from %s cannot be read: %v", call.peer.name, err)
+					return refusal.New(refusal.Unavailable, "the summaries from %s cannot be read: %v; retry, or use source=exact", call.peer.name, err)
 				}
 			}
 			r.dispatch(false)

@@ -27,7 +27,7 @@ func newFailure(err error) failure {
 		f.Message, f.TooMany = []byte(place), true
 	}
 	if _, ok := errors.AsType[promql.ErrQueryCanceled](err); ok || errors.Is(err, context.Canceled) {
-		f.Refusal = refusal.New(refusal.Unavailable, "the server is stopping") // Or else nobody listens.
+		f.Refusal = refusal.New(refusal.Unavailable, "the server is stopping; ask another") // Or else nobody listens.
 	}
 	return f
 }

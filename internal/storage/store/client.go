@@ -57,7 +57,7 @@ func (s *Store) Views(ctx context.Context, producer string) ([]byte, error) {
 			return encoded, nil
 		}
 	}
-	return nil, refusal.New(refusal.Unavailable, "no server can give the plan for shard %d: %v", t.index, err)
+	return nil, refusal.New(refusal.Unavailable, "no server can give the plan for shard %d: %v; retry, or see `vouch status`", t.index, err)
 }
 
 // exchange returns a peer's whole reply. It gives up if the peer falls silent.

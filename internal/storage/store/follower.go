@@ -81,7 +81,7 @@ func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlo
 		case errors.Is(err, shardlog.ErrTrimmed):
 			return err
 		case err != nil && pause.For(ctx, readBackoff):
-			f.logger.Warn("cannot read the log", "err", err)
+			f.logger.Warn("cannot read the log; retrying; if this lasts, see `vouch status`", "err", err)
 		case len(entries) > 0:
 			from = entries[len(entries)-1].Position + 1
 			select {
@@ -132,7 +132,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	f.core.Begin(e.Position, listened)
 	if err != nil {
 		if len(e.Data) > 0 {
-			f.logger.Warn("skipping a log record", "position", e.Position, "err", err)
+			f.logger.Warn("skipping a log record that cannot be decoded, as every replica does; report this as a bug", "position", e.Position, "err", err)
 		}
 		return nil
 	}

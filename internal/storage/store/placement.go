@@ -26,7 +26,7 @@ func (t *handle) place(ctx context.Context) {
 		p.mirroring.stop()
 	}()
 	if err := t.replica.sweep(); err != nil {
-		t.logger.Warn("cannot delete the replica of a shard that has moved away", "err", err)
+		t.logger.Warn("cannot delete the replica of a shard that has moved away; it only takes room, but check the disk", "err", err)
 	}
 	if _, err := os.Stat(t.replica.dir); err == nil { // Even if it has been moved away, it may be needed.
 		p.startReplica(ctx)
@@ -87,7 +87,7 @@ func (p *placer) mirror(ctx context.Context) {
 	p.replicating.stop()
 	p.replicating = nil
 	if err := p.replica.discard(); err != nil {
-		p.logger.Warn("cannot delete the replica of a shard that has moved away", "err", err)
+		p.logger.Warn("cannot delete the replica of a shard that has moved away; it only takes room, but check the disk", "err", err)
 	}
 	p.kept.Store(false)
 	p.logger.Info("the shard has moved away")

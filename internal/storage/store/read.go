@@ -118,7 +118,7 @@ func (s *Store) makeDo(readers []shard.Reader, behind []*handle, need shard.Need
 			readers[t.index] = shard.Omitted
 		case !need.Unconfirmed:
 			return nil, "", refusal.New(refusal.Unavailable,
-				"%s cannot confirm that its view of shard %d is current (%s); retry, ask another server, or see what it has with unconfirmed=allow",
+				"%s cannot confirm that what it has of shard %d is current (%s); retry, ask another server, or see what it has with unconfirmed=allow",
 				s.cfg.Name, t.index, t.status().State)
 		default:
 			readers[t.index], doubted = t.asItIs(readers[t.index]), append(doubted, t.index)

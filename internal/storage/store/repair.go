@@ -36,7 +36,7 @@ func (s *Store) scrub(ctx context.Context) {
 			pause.For(ctx, time.Duration(bytes)*time.Second/time.Duration(s.cfg.ScrubRate))
 		})
 		if err != nil && ctx.Err() == nil {
-			r.logger.Warn("cannot scrub a segment", "err", err)
+			r.logger.Warn("cannot read back a file of samples to look for damage; check the disk", "err", err)
 		}
 	})
 }
@@ -49,7 +49,7 @@ func (r *replica) repair(ctx context.Context) {
 	}
 	n, err := db.Repair(ctx)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, rawstore.ErrClosed) {
-		r.logger.Error("damaged segments are waiting for another replica", "err", err)
+		r.logger.Error("damaged segments are waiting for another replica; see VouchDataDamaged in the runbook", "err", err)
 	}
 	if n > 0 {
 		r.repaired.Add(uint64(n))

@@ -120,7 +120,7 @@ func (r *replica) run(ctx context.Context) {
 		if now()-opened > compactEvery+r.store.cfg.CheckpointEvery {
 			backoff = minReopenBackoff
 		}
-		r.logger.Error("shard failed and will be reopened", "err", err, "in", backoff)
+		r.logger.Error("shard failed and will be reopened from its checkpoint; if this recurs, check that the disk is sound and has room", "err", err, "in", backoff)
 		r.setState(apiv1.ShardFailed, err)
 		if !pause.For(ctx, backoff) {
 			return
@@ -143,7 +143,7 @@ func (r *replica) serve(ctx context.Context) error {
 	}
 	defer func() {
 		if err := db.Close(); err != nil {
-			r.logger.Warn("cannot close the raw store", "err", err)
+			r.logger.Warn("cannot close the raw store; nothing is lost, but check the disk", "err", err)
 		}
 	}()
 
@@ -212,6 +212,6 @@ func (r *replica) compact(ctx context.Context) {
 		return
 	}
 	if err := db.Compact(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, rawstore.ErrClosed) {
-		r.logger.Error("compaction failed", "err", err)
+		r.logger.Error("compaction failed and will be tried again; check that the disk is sound and has room", "err", err)
 	}
 }

@@ -42,7 +42,7 @@ func serveSnapshot(w http.ResponseWriter, req *http.Request, r *replica) {
 		return
 	}
 	if err := r.send(snapshot, w, has...); err != nil {
-		r.logger.Warn("cannot send a snapshot to a peer", "err", err)
+		r.logger.Warn("cannot send a snapshot to a peer, which will ask again; if this recurs, check the network between them", "err", err)
 	}
 }
 

@@ -147,7 +147,7 @@ func (s *summarizer) finish(ctx context.Context, job *tables.Job, inTurn func(st
 	}
 	s.summarized.raise()
 	if job.Err() != nil {
-		s.logger.Warn("cannot compute some summaries; trying again shortly", "err", job.Err())
+		s.logger.Warn("cannot compute some summaries; trying again shortly; answers are right meanwhile, but slower", "err", job.Err())
 	}
 }
 
@@ -222,7 +222,7 @@ func (r *replica) saveSummaries(core *shard.Shard) {
 	}
 	if err != nil {
 		os.Remove(path + ".new")
-		r.logger.Warn("cannot save the summaries; after a restart they will be copied or computed again", "err", err)
+		r.logger.Warn("cannot save the summaries; after a restart they will be copied or computed again; check that the disk is sound and has room", "err", err)
 	}
 }
 

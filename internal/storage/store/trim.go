@@ -59,6 +59,6 @@ func (r *replica) trim(ctx context.Context) {
 	if err := r.store.cfg.Log.Trim(limited, r.stream, position); err == nil {
 		r.trimmed = position
 	} else if ctx.Err() == nil {
-		r.logger.Warn("cannot trim the log", "err", err)
+		r.logger.Warn("cannot trim the log, so it keeps growing; if this lasts, see `vouch status`", "err", err)
 	}
 }

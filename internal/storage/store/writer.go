@@ -255,7 +255,7 @@ func (w *writer) send(ctx context.Context, p *recordInFlight) {
 	position, err := w.cfg.Log.Append(limited, w.stream, data)
 	if err != nil {
 		if w.giveUp(p) && ctx.Err() == nil {
-			w.logger.Warn("cannot append to the log; producers will send again", "err", err)
+			w.logger.Warn("cannot append to the log; producers will send again; if this lasts, see `vouch status`", "err", err)
 		}
 		pause.For(ctx, appendBackoff)
 		return

@@ -163,7 +163,7 @@ func (c *Credentials) reread() {
 		err = errors.New("they are another holder's")
 	}
 	if err != nil {
-		slog.Warn("cannot use the new credentials; keeping the old", "folder", c.dir, "err", err)
+		slog.Warn("cannot use the new credentials; keeping the old; copy this node's whole folder from `vouch certs` again", "folder", c.dir, "err", err)
 		return
 	}
 	kept = next
