@@ -234,7 +234,9 @@ func (raftLogger) Infof(string, ...any)    {}
 func (raftLogger) Warning(...any)          {}
 func (raftLogger) Warningf(string, ...any) {}
 
-func (l raftLogger) Error(v ...any)            { l.log.Error("Raft reports a problem; if `vouch status` is not settled and this recurs, report it as a bug", "text", fmt.Sprint(v...)) }
+func (l raftLogger) Error(v ...any) {
+	l.log.Error("Raft reports a problem; if `vouch status` is not settled and this recurs, report it as a bug", "text", fmt.Sprint(v...))
+}
 func (l raftLogger) Errorf(f string, v ...any) { l.Error(fmt.Sprintf(f, v...)) }
 func (raftLogger) Fatal(v ...any)              { panic(fmt.Sprint(v...)) }
 func (raftLogger) Fatalf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
