@@ -338,7 +338,8 @@ func (s *oldSite) query(base string, form url.Values) (reply client.Reply, err e
 		path += "_range"
 	}
 	argv := []string{"curl", "--silent", "--show-error", "--fail-with-body", "--data", form.Encode(), base + path}
-	if token, _ := os.ReadFile("certs/read/token"); base == gateway {
+	token, _ := os.ReadFile("certs/read/token")
+	if base == gateway {
 		argv = append(argv, "--cacert", "certs/read/ca.crt", "--user", "grafana:"+strings.TrimSpace(string(token)))
 	}
 	output, err := harness.Run(s.t, argv...)
@@ -363,7 +364,8 @@ func (s *oldSite) ask(base string, form url.Values) (map[string][]model.SamplePa
 func (s *oldSite) targets(base string, after time.Time) (list string) {
 	harness.Eventually(s.t, func() error {
 		series, err := s.ask(base, url.Values{"query": {"up == 1 and timestamp(up) > " + seconds(after)}})
-		if list = fmt.Sprint(slices.Sorted(maps.Keys(series))); err == nil && len(series) != 3 {
+		list = fmt.Sprint(slices.Sorted(maps.Keys(series)))
+		if err == nil && len(series) != 3 {
 			err = fmt.Errorf("%s has only the targets %s", base, list)
 		}
 		return err
