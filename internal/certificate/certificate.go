@@ -1,5 +1,3 @@
-// Package certificate holds the checks that an answer must pass, and the record of them that
-// travels with it.
 package certificate
 
 import (

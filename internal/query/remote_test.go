@@ -228,7 +228,7 @@ func TestShardsThatAreElsewhereAreAskedTogether(t *testing.T) {
 			if arrived.Add(1) == shards-1 {
 				close(all)
 			}
-			select { // One shard alone has too few holders to get past this.
+			select { // One shard alone has too few owners to get past this.
 			case <-all:
 			case <-time.After(10 * time.Second):
 				t.Errorf("%s wait for one shard before they ask the next", name)

@@ -48,7 +48,7 @@ func Start(ctx context.Context, cfg Config, log *slog.Logger) (_ *Cluster, err e
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w); stop the `vouch up` that runs there, or choose another --dir", cfg.Dir, err)
 	}
-	m := cfg.layout()
+	m := cfg.manifest()
 	c := &Cluster{Manifest: m, dir: cfg.Dir, log: log, lock: lock, died: make(chan *child, len(m.Processes))}
 	if err := c.start(ctx, cfg); err != nil {
 		c.Stop()

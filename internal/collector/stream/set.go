@@ -1,8 +1,3 @@
-// Package stream turns scraped samples into each producer's sequence of sealed batches, and delivers it.
-//
-// A stream is one goroutine around a Sequencer, which has three parts. The window holds recent
-// samples and cuts batches, the planner knows which partials go with them, and the outbox decides
-// what to send next.
 package stream
 
 import (

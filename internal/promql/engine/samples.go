@@ -15,8 +15,8 @@ type FloatAppender interface {
 // AppendFloats uses up a fresh iterator, whose Err the caller then checks. If all is false, the
 // series may have histograms too, and what was appended is of no use.
 func AppendFloats(dst []promql.FPoint, it chunkenc.Iterator) (_ []promql.FPoint, all bool) {
-	if bulk, ok := it.(FloatAppender); ok {
-		return bulk.AppendFloats(dst)
+	if appender, ok := it.(FloatAppender); ok {
+		return appender.AppendFloats(dst)
 	}
 	kind := it.Next()
 	for ; kind == chunkenc.ValFloat; kind = it.Next() {

@@ -1,5 +1,3 @@
-// Package partial evaluates definitions over one producer's samples. Collectors and servers both
-// run this code, which is why one can stand in for the other.
 package partial
 
 import (

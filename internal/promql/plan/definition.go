@@ -1,13 +1,3 @@
-// Package plan turns PromQL into definitions that one producer can evaluate alone, and keeps
-// numbered sets of them.
-//
-//	sum by (code) (rate(x{depot="d7"}[5m])) > 10     a query
-//	placeholder > 10                                 what is left for the query node
-//	Sum by (code) of rate(x{depot="d7"}[5m])         its part
-//	Sum by (code) of rate(x[5m]), per depot, 15s     the part's definition, shared by all depots
-//	that definition for depot="d7"                   the view that is computed and stored
-//
-// All times are milliseconds.
 package plan
 
 import (

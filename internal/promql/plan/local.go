@@ -104,9 +104,9 @@ func faultless(e parser.Expr) error {
 		}
 		return nil
 	})
-	_, notes, err := engine.Eval(context.Background(), e, engine.Grid{}, engine.Input{})
-	if err == nil && len(notes) > 0 {
-		err = notes[slices.Min(slices.Collect(maps.Keys(notes)))]
+	_, annos, err := engine.Eval(context.Background(), e, engine.Grid{}, engine.Input{})
+	if err == nil && len(annos) > 0 {
+		err = annos[slices.Min(slices.Collect(maps.Keys(annos)))]
 	}
 	return err
 }

@@ -19,7 +19,7 @@ type state struct {
 	Deleted uint64 // the position of the last delete, which counts as a write to every set not in Sets
 	Learned map[keyID]learned
 
-	// The plan's content is the keys of holders. The values count the sets and keys that want each.
+	// The plan's content is the keys of wanted. The values count the sets and keys that want each.
 	owners       map[plan.Query]int
 	learnedBytes int
 	before       map[plan.Query]bool // for queries that the current record has touched: were they held?

@@ -115,7 +115,7 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 	if !t.started && t.lane == firstTimers && ctx.Err() == nil {
 		b.floodedAt = time.Now()
 	}
-	if t.hopeless {
+	if t.refusedOnArrival {
 		return nil, refusal.New(refusal.Overloaded,
 			"too many queries are reading raw samples (%d running, %d waiting) for this one to get a turn soon; "+
 				"retry shortly, narrow it, or declare it in a plan set so that summaries answer it", s.running, s.waiting())

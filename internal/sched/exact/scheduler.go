@@ -21,9 +21,9 @@ type waiter struct {
 	cost int64
 	due  time.Time // a lane is served in this order
 
-	decided  chan struct{} // closed once it is started, or pushed out of a full lane
-	started  bool
-	hopeless bool // it was refused on arrival
+	decided          chan struct{} // closed once it is started, or pushed out of a full lane
+	started          bool
+	refusedOnArrival bool // it was refused on arrival
 }
 
 func newWaiter(class Class, firstTime bool, samples int64, now time.Time, wait time.Duration) *waiter {
@@ -61,7 +61,7 @@ func (s *scheduler) arrive(t *waiter) {
 	s.lanes[t.lane] = slices.Insert(queue, at, t)
 	s.dispatch()
 
-	if t.hopeless = !t.started && s.waitFor(t) > s.Wait/2; t.hopeless {
+	if t.refusedOnArrival = !t.started && s.waitFor(t) > s.Wait/2; t.refusedOnArrival {
 		s.withdraw(t)
 		close(t.decided)
 	} else if queue = s.lanes[t.lane]; len(queue) > s.Queue {

@@ -11,12 +11,12 @@ func TestAProducerIsHeldToItsOwnUsualRate(t *testing.T) {
 	for _, interval := range []time.Duration{time.Second, 15 * time.Second, 2 * time.Minute} {
 		var m Meter
 		now := time.Duration(0)
-		scrape := func(producer string, crowded bool) (bulk bool) {
+		scrape := func(producer string, crowded bool) (overQuota bool) {
 			for range 10 {
 				now += time.Millisecond
-				bulk = m.Charge(producer, large/10, now, crowded).OverQuota
+				overQuota = m.Charge(producer, large/10, now, crowded).OverQuota
 			}
-			return bulk
+			return overQuota
 		}
 		if !scrape("old", false) {
 			t.Error("a unknown sender's megabyte is usual")

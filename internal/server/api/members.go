@@ -66,8 +66,8 @@ func lessUnreachable(h placement.Health, servers []apiv1.ServerStatus) placement
 		return slices.ContainsFunc(servers, func(s apiv1.ServerStatus) bool { return s.Name == name && s.State == apiv1.Unreachable })
 	}
 	h.Up = slices.DeleteFunc(h.Up, gone)
-	for stream, holders := range h.Whole {
-		h.Whole[stream] = slices.DeleteFunc(holders, gone)
+	for stream, owners := range h.Whole {
+		h.Whole[stream] = slices.DeleteFunc(owners, gone)
 	}
 	return h
 }

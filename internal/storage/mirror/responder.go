@@ -67,7 +67,7 @@ func decodeGrid(d *codec.Decoder) engine.Grid {
 // A Responder answers questions from this server's shards. It keeps its memory from one to the next,
 // and is for one goroutine.
 type Responder struct {
-	// Open returns this server's copy of a shard if that has published a position, or does in a moment.
+	// Open returns this server's replica of a shard if that has published a position, or does in a moment.
 	Open func(shard.Place) *shard.Shard
 
 	response tables.ReadResponse

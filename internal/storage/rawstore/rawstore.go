@@ -1,18 +1,3 @@
-// Package rawstore keeps one shard's raw samples, with checkpoints that survive a power cut, are
-// repaired from other replicas, and can be sent to one. It has no write-ahead log: the shard's log is that.
-//
-// The newest samples are in a head, in memory. At a checkpoint, or when it has grown large, the head
-// is written out as a segment, and small segments are merged in the background. The catalog has the
-// series' labels. Long windows are answered from the aggregates in segments, with a window cache for those that
-// recur, and what is damaged is borrowed from other replicas. A shard's folder holds:
-//
-//	segment-X   samples, or a cold index of the labels of series that have ended;
-//	            synced when written, and never changed
-//	manifest    the checkpoint: its segments' sizes and checksums, the catalog, the owner's state
-//	damaged/    files whose damage could not be repaired, for a person to look at
-//
-// Open deletes the segments that the manifest does not list, so a crash, a clean stop and a peer's
-// snapshot all take one path, and the DB then holds exactly the samples that it held at the Mark.
 package rawstore
 
 import (

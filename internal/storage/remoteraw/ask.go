@@ -19,8 +19,8 @@ const (
 	tick = 50 * time.Millisecond
 	// suspectTicks of silence bring in the next owner. The silent one may still answer first.
 	suspectTicks = 8
-	// hopelessTicks of silence from all of them end the request.
-	hopelessTicks = 60
+	// giveUpTicks of silence from all of them end the request.
+	giveUpTicks = 60
 )
 
 type outcome struct {
@@ -54,7 +54,7 @@ func (c *Client) ask(ctx context.Context, op operation, req request, room *room)
 				outcomes <- outcome{r, err}
 			})
 			asked, silence = asked+1, 0
-		} else if idle || silence >= hopelessTicks {
+		} else if idle || silence >= giveUpTicks {
 			return nil, failed.verdict(req.Shard, len(owners))
 		}
 		select {

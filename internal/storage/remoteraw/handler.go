@@ -26,7 +26,7 @@ type handler struct {
 }
 
 // NewHandler serves the paths under PathPrefix, within a budget of its own. The zero Config is
-// the usual one. open returns this server's copy of a shard once that has published a position, or
+// the usual one. open returns this server's replica of a shard once that has published a position, or
 // gives up after a moment, and the client then asks another owner.
 func NewHandler(open func(ctx context.Context, shard int, position uint64) (*shard.Shard, error), limits exact.Config) http.Handler {
 	return &handler{open, exact.NewBudget(limits)}

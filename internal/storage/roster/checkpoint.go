@@ -69,7 +69,7 @@ func (r *Roster) checkpointSize() (size int) {
 }
 
 func (p *Producer) encode(e *encoding.Encbuf) {
-	for _, n := range []uint64{p.revisedAt, uint64(p.speaker), uint64(p.delay), uint64(p.lateDelay)} {
+	for _, n := range []uint64{p.revisedAt, uint64(p.lastCollector), uint64(p.delay), uint64(p.lateDelay)} {
 		e.PutUvarint64(n)
 	}
 	e.PutByte(byte(p.state)<<3 | bit(p.lacking)<<2 | bit(p.untimed)<<1 | bit(p.partly))
@@ -162,7 +162,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 }
 
 func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {
-	p.revisedAt, p.speaker, p.delay, p.lateDelay = d.Uvarint64(), batch.Stream(d.Uvarint32()), centis(d.Uvarint()), centis(d.Uvarint())
+	p.revisedAt, p.lastCollector, p.delay, p.lateDelay = d.Uvarint64(), batch.Stream(d.Uvarint32()), centis(d.Uvarint()), centis(d.Uvarint())
 	head := d.Byte()
 	p.lacking, p.untimed, p.partly = head&4 != 0, head&2 != 0, head&1 != 0
 	d.Require(State(head>>3) <= Retired)

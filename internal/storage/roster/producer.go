@@ -31,13 +31,13 @@ type Producer struct {
 	foreign   int64 // the newest sample that the collector's epoch and the shard may disagree on
 	forgotten int64 // the newest sample of any series that the roster has dropped
 
-	streams  []stream
-	speaker  batch.Stream // the collector that sent its last sealed batch
-	names    shape.Set
-	series   []series
-	lists    []seriesList // newest last
-	failures []failure
-	absences []*Absence // the closed ones; replaced, never changed
+	streams       []stream
+	lastCollector batch.Stream // the collector that sent its last sealed batch
+	names         shape.Set
+	series        []series
+	lists         []seriesList // newest last
+	failures      []failure
+	absences      []*Absence // the closed ones; replaced, never changed
 	haState
 	refused []refusedSeries // in order
 

@@ -162,9 +162,9 @@ func (v *review) readMarker(i int32) bool {
 	return false
 }
 
-// standing says whether a series that is due at a time is well in time, and whether it is overdue. One
+// timeliness says whether a series that is due at a time is well in time, and whether it is overdue. One
 // that is waited for, or new to a live producer, is not blamed for the time in which we were not listening. Any other must catch up.
-func (v *review) standing(s *series, due int64, live bool) (timely, late bool) {
+func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool) {
 	if !live || s.status == overdue && s.added != v.position {
 		timely = v.now < due+v.overdue*3/4
 		return timely, !timely
@@ -177,7 +177,7 @@ func (v *review) standing(s *series, due int64, live bool) (timely, late bool) {
 
 func (v *review) weigh(s *series) {
 	_, due := v.expect(s)
-	timely, late := v.standing(s, due, v.state == Live)
+	timely, late := v.timeliness(s, due, v.state == Live)
 	v.timely = v.timely || timely
 	if s.status != overdue {
 		v.late, v.waiting = v.late || late, v.waiting+1
@@ -197,7 +197,7 @@ func (v *review) seal() {
 			continue
 		}
 		mark, due := p.expect(s)
-		_, late := v.standing(s, due, wasLive)
+		_, late := v.timeliness(s, due, wasLive)
 		if !live {
 			late = v.behind(s)
 			if mark == batch.Never { // Its collector died before it had sealed anything, which is no fault of earlier steps.

@@ -82,8 +82,8 @@ func (r *Roster) join(in *Intake) {
 	if b.Seq == 1 || b.Seal > in.stream.sealed+p.times.Overdue.Milliseconds() {
 		p.eachOf(in.number, func(_ int32, s *series) { s.flags |= unsealed })
 	}
-	if p.speaker != b.Stream { // This collector's partials lack what another has sent.
-		p.speaker, p.foreign = b.Stream, max(p.foreign, p.through)
+	if p.lastCollector != b.Stream { // This collector's partials lack what another has sent.
+		p.lastCollector, p.foreign = b.Stream, max(p.foreign, p.through)
 	}
 }
 

@@ -383,9 +383,9 @@ func describeResult(r *partial.Result, g engine.Grid) []string {
 // checkSummaries compares a frame that asks the store with one that has every sample, as a collector's does.
 func checkSummaries(t *testing.T, r *replica, q question, names []labels.Labels, series []promql.Series) {
 	for _, task := range tasksOf("sum by (n) ("+q.text+")", q.grid.Step, names) {
-		var whole, lean partial.Frame
+		var whole, sparse partial.Frame
 		whole.Load(shape.Of(names...), series)
-		got := evaluate(&lean, &task, q.grid, must(r.Samples(q.position, "a", shape.Of(names...), nil)), names, make([]promql.Series, len(names)))
+		got := evaluate(&sparse, &task, q.grid, must(r.Samples(q.position, "a", shape.Of(names...), nil)), names, make([]promql.Series, len(names)))
 		wantSame(t, fmt.Sprintf("the summaries of %+v", q), describeResult(got, q.grid), describeResult(whole.Evaluate(&task, q.grid), q.grid))
 	}
 }

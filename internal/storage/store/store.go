@@ -49,7 +49,7 @@ type Config struct {
 	Peers func() map[string]string // each store's base URL by name, this node's included
 	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.
 	Answering func(name string) context.Context
-	// LacksMajority, if not nil, says whether most of a stream's holders seem to be gone.
+	// LacksMajority, if not nil, says whether most of a stream's owners seem to be gone.
 	LacksMajority func(stream string) bool
 	Client        *http.Client // for fetching from peers; nil for the default
 

@@ -63,7 +63,7 @@ const (
 	// uncompressed, so that its batch exceeds MaxBytes and the sender splits it.
 	maxInflated = 2 * MaxBytes
 	// maxRatio keeps the work of decoding in proportion to the bytes that queues and the log count.
-	// Every holder decodes a batch, again on each replay. A block that shrinks more is left uncompressed.
+	// Every replica decodes a batch, again on each replay. A block that shrinks more is left uncompressed.
 	maxRatio = 256
 )
 

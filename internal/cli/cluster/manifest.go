@@ -108,8 +108,8 @@ func nameOf(role string, i int) string { return fmt.Sprintf("%s-%d", role, i) }
 
 func (c Config) hostBinary() string { return filepath.Join(filepath.Dir(c.Binary), "vouch-host") }
 
-// layout is the manifest without pids, its processes in the order to start them in.
-func (c Config) layout() Manifest {
+// manifest is the manifest without pids, its processes in the order to start them in.
+func (c Config) manifest() Manifest {
 	m := Manifest{Push: []string{}}
 	scheme := "http://"
 	if c.Secure {
