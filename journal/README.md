@@ -29,6 +29,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [recovery](recovery.md): draining a whole fleet's backlog after an outage
 - [collecting](collecting.md): service discovery within the collector's budget, reloading, and why a target is down
 - [import](import.md): a Prometheus's history as marked pushes, and dashboards without their variables
+- [moving-over](moving-over.md): the order of the guide's steps, and a test that follows them
 - [bad-input](bad-input.md): the worst input that fits each limit
 
 ## Keeping them
