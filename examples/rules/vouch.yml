@@ -68,11 +68,11 @@ groups:
           runbook_url: "{{ $externalURL }}/runbook/VouchStepsLost"
 
       - alert: VouchArchiveFailing
-        expr: max(vouch_rule_archives_failing) > 0
+        expr: max(vouch_rule_archives_failing) > 0 or max(vouch_rule_archive_files_missing) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: A recording rule's steps are not being archived, and will go with their samples. Its lastError in /api/v1/rules says why.
+          summary: A recording rule's steps are not being archived, or a server lacks some that were. Its lastError in /api/v1/rules, or the log, says why.
           runbook_url: "{{ $externalURL }}/runbook/VouchArchiveFailing"
 
       - alert: VouchQueriesRefused

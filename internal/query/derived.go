@@ -33,6 +33,8 @@ type Derived interface {
 	Expand(ctx context.Context, expr string) (string, error)
 	// Archived replaces just the recorded names that have no archive. archives is nil if the query then mentions none that has.
 	Archived(ctx context.Context, expr string) (expanded string, archives archive.Set, err error)
+	// ArchiveFile is an archive.Loader.
+	ArchiveFile(ctx context.Context, name string) ([]byte, error)
 	// Salvage expands a query that has failed without the recording rules that fail, where others record
 	// the same name, and has a warning for each. try evaluates a query at the same times.
 	Salvage(expr string, try func(expr string) error) (expanded string, warnings []string, err error)

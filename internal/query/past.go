@@ -34,9 +34,8 @@ var errArchived = errors.New("it reads a recording rule's archive, which can no 
 
 // A past is the archives that a query reads.
 type past struct {
-	selectors       map[string]*archivedSelector // by alias
-	beyondRetention bool
-	extended        bool // some selector is anchored or smoothed
+	selectors map[string]*archivedSelector // by alias
+	extended  bool                         // some selector is anchored or smoothed
 }
 
 type archivedSelector struct {
@@ -71,7 +70,8 @@ func (a *attempt) expandOrAlias(ctx context.Context) (string, error) {
 	if p.extended {
 		return "", Invalid{errors.New("a recording rule cannot be anchored or smoothed; apply that inside the rule")}
 	}
-	if resolved, err := engine.Resolve(expr, a.req.Grid); err != nil || !p.aim(resolved, a.req.Grid, 0) {
+	if resolved, err := engine.Resolve(expr, a.req.Grid); err != nil || !p.aim(resolved, a.req.Grid, 0) && !a.req.pastRetention {
+		a.unarchived = err == nil
 		return a.expand(ctx, a.req.Expr)
 	}
 	a.past, a.answer.Certificate.Verifiable = p, new(false)
@@ -179,7 +179,7 @@ func (a *attempt) recall(ctx context.Context) error {
 		}
 	}
 	for _, one := range a.past.selectors {
-		if err := one.fill(ctx); err != nil {
+		if err := one.fill(ctx, a.derived.ArchiveFile); err != nil {
 			return err
 		}
 	}
@@ -200,7 +200,7 @@ func (a *attempt) askView(ctx context.Context, one *archivedSelector) error {
 	if err != nil {
 		return err
 	}
-	one.view, a.past.beyondRetention = view, a.past.beyondRetention || answer.BeyondRetention
+	one.view = view
 	watermark := int64(math.Round(answer.Certificate.Watermark * 1000))
 	if watermark >= g.End { // Its last step stands until the next.
 		watermark = max(watermark, a.grid.End)
@@ -209,8 +209,8 @@ func (a *attempt) askView(ctx context.Context, one *archivedSelector) error {
 	return nil
 }
 
-func (one *archivedSelector) fill(ctx context.Context) error {
-	if err := one.Read(ctx, one.archive); err != nil || one.view == nil {
+func (one *archivedSelector) fill(ctx context.Context, load archive.Loader) error {
+	if err := one.Read(ctx, one.archive, load); err != nil || one.view == nil {
 		return err
 	}
 	for _, p := range one.view.Absent { // A view names who is absent now, whatever the steps.
@@ -314,8 +314,7 @@ func (p *past) gaps() (all []string) {
 }
 
 // readsRawBefore is readsBefore for a query of which some selectors need no raw samples.
-func (a *attempt) readsRawBefore(t int64) bool {
-	before := a.past.beyondRetention
+func (a *attempt) readsRawBefore(t int64) (before bool) {
 	expr, _ := engine.Resolve(a.query.expr, a.req.Grid) // It has been evaluated.
 	eachSelector(expr, a.req.Grid, func(whole parser.Expr, s *parser.VectorSelector, g engine.Grid) {
 		if !strings.HasPrefix(s.Name, aliasPrefix) {

@@ -108,6 +108,10 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		a.noteFallback()
 	}
 	a.warnOfRetention()
+	if a.answer.BeyondRetention && a.unarchived {
+		req.pastRetention = true // Archiving is stuck, and has lost steps. They must be withheld like any other gap.
+		return e.answer(ctx, req)
+	}
 	if a.past != nil {
 		a.answer.Warnings = append(a.answer.Warnings, a.past.warnings()...)
 	}
@@ -127,15 +131,16 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 // An attempt is one request on its way to an answer.
 type attempt struct {
 	*Engine
-	req      Request
-	now      int64
-	answer   *Answer
-	metered  meter.Context
-	query    *prepared
-	plan     *plan.Plan
-	doubt    *Doubt            // nil unless the answer may be unconfirmed
-	past     *past             // nil unless it reads an archive
-	recorded *archive.Contents // taken out of req, which the canary may ask again
+	req        Request
+	now        int64
+	answer     *Answer
+	metered    meter.Context
+	query      *prepared
+	plan       *plan.Plan
+	doubt      *Doubt            // nil unless the answer may be unconfirmed
+	past       *past             // nil unless it reads an archive
+	recorded   *archive.Contents // taken out of req, which the canary may ask again
+	unarchived bool              // it names a rule that has an archive, but reads only later steps
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.
 	alerting *Options
 

@@ -26,8 +26,9 @@ type Request struct {
 	// be, and Answer.Assessment what can be concluded there. And `up` is 0 for targets that died with their collectors.
 	Alerting bool
 
-	prefetch bool              // only the results cache is wanted
-	record   *archive.Contents // to be filled in for Engine.Record
+	prefetch      bool              // only the results cache is wanted
+	record        *archive.Contents // to be filled in for Engine.Record
+	pastRetention bool              // it is known to read from beyond the retention
 }
 
 // Options are what a client may demand of an answer.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"sort"
 	"strings"
 
 	"vouch/internal/promql/engine"
@@ -30,6 +31,13 @@ func (a *attempt) warnOfRetention() {
 		a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
 			"Vouch: the query reads from before %s, which is beyond the retention, so points that need those samples may be missing or wrong.",
 			timeText(horizon)))
+		if a.recorded != nil {
+			g := a.req.Grid
+			a.recorded.Expired = sort.Search(g.Len(), func(i int) bool {
+				from, _ := engine.Span(a.query.expr, engine.Grid{Start: g.At(i), End: g.At(i)}, a.req.Lookback)
+				return from >= horizon
+			})
+		}
 	}
 }
 

@@ -35,8 +35,8 @@ const (
 
 	blockSteps    = 240
 	maxBlockBytes = 4 << 20
-	// maxArchiveBytes bounds all archives together, since they are in every server's memory and in each snapshot of the ledger.
-	maxArchiveBytes = 128 << 20
+	// listWithin is the time that a file has to get into the ledger, in milliseconds.
+	listWithin = 5 * 60_000
 )
 
 // archived is what a query needs to know of the archives.
@@ -124,10 +124,11 @@ func (r *Ruler) archive(ctx context.Context) {
 // advance reports whether it has added a block.
 func (a *archiving) advance(ctx context.Context) bool {
 	a.mu.RLock()
-	rules, add := a.ledger.Rules().Recordings, alert.Addition{Name: a.name, After: a.ledger.Archives[a.name].Through(), Basis: a.ledger.Edited()}
+	l := new(*a.ledger) // It has no need of the maps that a clone would copy.
 	a.mu.RUnlock()
-	if add.After != a.through {
-		a.through, a.notBefore = add.After, time.Time{}
+	rules := l.Rules().Recordings
+	if through := l.Archives[a.name].Through(); through != a.through {
+		a.through, a.notBefore = through, time.Time{}
 		a.unarchived.Delete(a.name)
 	}
 	if rules.Retention(a.name) == 0 || a.cfg.Clock.Doubt() != nil || time.Now().Before(a.notBefore) {
@@ -135,18 +136,32 @@ func (a *archiving) advance(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
-	due, err := a.due(rules, add.After)
+	due, err := a.due(rules, a.through)
 	if err == nil && (due.Len() == 0 || a.yields()) {
 		return false
 	}
+	var add alert.Addition
 	if err == nil {
-		add.Block, err = a.block(ctx, rules, due, add.After)
+		add, err = a.save(ctx, l, due)
 	}
 	if err == nil {
 		_, err = a.write(ctx, alert.Record{Addition: &add})
 	}
 	a.note(err)
 	return err == nil
+}
+
+// save evaluates some steps and writes them to a file, which the addition lists.
+func (a *archiving) save(ctx context.Context, l *alert.Ledger, g engine.Grid) (add alert.Addition, err error) {
+	old := l.Archives[a.name]
+	b, err := a.block(ctx, l.Rules().Recordings, g, old.Through())
+	if err != nil {
+		return add, err
+	}
+	whole, file := old.Pack(ctx, b, a.ArchiveFile)
+	add = alert.Addition{Name: a.name, After: old.Through(), Basis: l.Edited(), Deadline: max(l.Now, a.now()) + listWithin, Block: whole}
+	add.Block.File, err = a.cfg.ArchiveFiles.Put(ctx, add.Deadline, file)
+	return add, err
 }
 
 // note takes the outcome of an attempt at a block.
@@ -255,8 +270,6 @@ func (a *archiving) block(ctx context.Context, rules *rule.Recordings, g engine.
 	b = archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step, Data: c.Encode()}
 	if len(b.Data) > maxBlockBytes {
 		return b, errors.New("it has too many series; aggregate further")
-	} else if a.archives().Bytes()+int64(len(b.Data)) > maxArchiveBytes {
-		return b, fmt.Errorf("the archives are at their limit of %d MiB; shorten some rule's %s", maxArchiveBytes>>20, rule.RetentionOption)
 	}
 	return b, nil
 }

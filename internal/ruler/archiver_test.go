@@ -3,6 +3,7 @@ package ruler
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sort"
 	"strings"
@@ -53,12 +54,11 @@ func (d *desk) archiveAll() (last alert.Addition) {
 	rules := d.rules.Load().Recordings
 	for _, name := range rules.Retained() {
 		for a := (&archiving{Ruler: d.Ruler, name: name, steps: 7}); ; {
-			add := alert.Addition{Name: name, After: d.ledger.Archives[name].Through(), Basis: d.ledger.Edited()}
-			g := must(a.due(rules, add.After))
+			g := must(a.due(rules, d.ledger.Archives[name].Through()))
 			if g.Len() == 0 {
 				break
 			}
-			add.Block = must(a.block(d.t.Context(), rules, g, add.After))
+			add := must(a.save(d.t.Context(), d.ledger, g))
 			d.record(alert.Record{Addition: &add})
 			last = add
 		}
@@ -164,8 +164,55 @@ func TestStepsThatWereNeverArchivedAreNotShownAsEmpty(t *testing.T) {
 	}
 	d.Jump(epoch + 31*24*60*archiveMinute)
 	d.record(alert.Record{})
-	if len(d.ledger.Archives) > 0 {
+	if len(d.ledger.Archives.Files()) > 0 {
 		t.Error("the archives outlast their retention")
+	}
+}
+
+// Archiving stops, before its first block or after some, and the samples of the next steps expire.
+func TestStepsThatExpireWhileArchivingIsStuckAreWithheld(t *testing.T) {
+	for _, begun := range []bool{false, true} {
+		d := newArchiveDesk(t)
+		if begun {
+			d.archiveAll()
+		}
+		d.Retain(time.Hour)
+		d.Jump(epoch + 180*archiveMinute)
+		for range 8 * 60 {
+			d.Advance(time.Second)
+			for _, h := range newHosts(3, 3) {
+				d.Push(h.scrape(d.Now(), 1, 1)...)
+			}
+		}
+		d.Retain(time.Hour) // The horizon moves past the first hour.
+		for _, expr := range []string{`r`, `sum(r) or vector(0)`, `count_over_time(r[3m])`} {
+			for _, g := range []engine.Grid{minutes(55, 55, 0), minutes(54, 58, time.Minute)} {
+				if _, err := d.Ask(expr, g); err == nil || !strings.Contains(err.Error(), "lacks steps") {
+					t.Errorf("%s on %v: %v", expr, g, err)
+				}
+			}
+			if alerting := must(d.Ask(expr, minutes(55, 55, 0), func(r *query.Request) { r.Alerting = true })); len(alerting.Withheld) == 0 {
+				t.Errorf("a rule would decide %s", expr)
+			}
+		}
+		if answer, err := d.Ask(`sum_over_time(r[150m])`, minutes(187, 187, 0)); err == nil {
+			t.Errorf("a window over the lost steps gives %v", answer.Value)
+		}
+		if answer := must(d.Ask(`r`, minutes(187, 187, 0))); len(vectorOf(answer)) != 3 || answer.Certificate.Verifiable != nil {
+			t.Errorf("a step that the view still has gives %v, %+v", answer.Value, answer.Certificate)
+		}
+	}
+}
+
+func TestAFileThatNoServerHasIsAGap(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	if n := len(d.ledger.Archives["r"].Blocks); n != 1 {
+		t.Errorf("half an hour is in %d files", n)
+	}
+	must(0, os.RemoveAll(d.cfg.ArchiveFiles.Dir))
+	if _, err := d.Ask(`sum(r) or vector(0)`, minutes(8, 8, 0)); err == nil || !strings.Contains(err.Error(), "lacks steps") {
+		t.Error(err)
 	}
 }
 
@@ -175,6 +222,9 @@ func TestABlockIsAddedOnceAndOnlyByTheCurrentRule(t *testing.T) {
 	blocks := d.ledger.Archives[last.Name].Blocks
 	d.record(alert.Record{Addition: &last})
 	last.After, last.Block.From, last.Block.To = last.Block.To, last.Block.To+archiveMinute, last.Block.To+archiveMinute
+	late := last
+	late.Deadline = d.Now() - 1
+	d.record(alert.Record{Addition: &late})
 	d.load("rules", retainedRule("5m", "sum by (depot) (load)"))
 	d.record(alert.Record{Addition: &last})
 	if got := d.ledger.Archives[last.Name].Blocks; len(got) != len(blocks) {
@@ -184,8 +234,7 @@ func TestABlockIsAddedOnceAndOnlyByTheCurrentRule(t *testing.T) {
 	d.cfg.Late = 0
 	d.Advance(5 * time.Second)
 	a := &archiving{Ruler: d.Ruler, name: "r", steps: 1}
-	add := alert.Addition{Name: "r", After: d.ledger.Archives["r"].Through(), Basis: d.ledger.Edited()}
-	add.Block = must(a.block(t.Context(), d.rules.Load().Recordings, must(a.due(d.rules.Load().Recordings, add.After)), add.After))
+	add := must(a.save(t.Context(), d.ledger, must(a.due(d.rules.Load().Recordings, d.ledger.Archives["r"].Through()))))
 	d.record(alert.Record{Addition: &add})
 	g := minutes(40, 58, 10*time.Second)
 	if m := engine.ToMatrix(must(d.Ask(`r`, g)).Value); len(m) != 3 || len(m[0].Floats) != g.Len() {

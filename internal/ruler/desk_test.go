@@ -26,6 +26,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/shard"
 )
 
@@ -50,10 +51,14 @@ type desk struct {
 	told  []string // what fired and resolved
 }
 
+func alone(t testing.TB) *filestore.Store {
+	return &filestore.Store{Dir: t.TempDir(), Peers: func() []string { return nil }}
+}
+
 func newDesk(t testing.TB, start int64) *desk {
 	rig := querytest.New(t, 2, start)
 	r := &Ruler{
-		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet},
+		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t)},
 		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
 	r.alerting, r.metrics = must(Settings{Alertmanagers: []string{"http://nobody"}}.alertingConfig()), newMetrics(r)

@@ -44,10 +44,7 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	effects := r.ledger.Apply(raw.Position, e.Time, &e.Record)
-	r.backlog += len(e.Decisions) + recordWeight
-	if e.Addition == nil { // A block would be as large in the snapshot.
-		r.backlog += recordWeight * (len(raw.Data) >> 10)
-	}
+	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)
 	if e.Part != nil {
 		r.backlog = 0
 	}
@@ -90,15 +87,6 @@ func (r *Ruler) publish() {
 func (r *Ruler) snapshot(ctx context.Context) (position uint64, err error) {
 	l := r.Ledger()
 	return l.Position, r.stream.WriteSnapshot(ctx, l.Position, statelog.EncodeQuickly(l))
-}
-
-// Export returns a snapshot with all that was committed before the call.
-func (r *Ruler) Export(ctx context.Context) (position uint64, snapshot []byte, err error) {
-	l, err := r.Current(ctx)
-	if err != nil {
-		return 0, nil, err
-	}
-	return l.Position, statelog.EncodeQuickly(l), nil
 }
 
 // load replaces the ledger with a snapshot.

@@ -77,7 +77,7 @@ func (r *Ruler) listRecorded(ctx context.Context, recordings *rule.Recordings, m
 	if err != nil {
 		return nil, err
 	}
-	if a := r.archives()[engine.MetricName(matchers)]; a != nil {
+	if a := r.archives()[engine.MetricName(matchers)]; a.Through() > 0 {
 		earliest = min(earliest, a.Blocks[0].From)
 	}
 	interval := recordings.Interval(engine.MetricName(matchers))

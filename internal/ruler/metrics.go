@@ -19,7 +19,9 @@ func newMetrics(r *Ruler) metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rules_owned", Help: "Alerting rules that this server evaluates."},
 		func() float64 { return float64(len(*r.share.Load())) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archive_bytes", Help: "The size of the recording rules' archives."},
-		func() float64 { return float64(r.archives().Bytes()) })
+		func() float64 { return float64(r.ArchiveBytes()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archive_files_missing", Help: "Files of those archives that this server cannot get a sound copy of."},
+		func() float64 { return float64(r.cfg.ArchiveFiles.Missing()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archives_failing", Help: "Recorded names whose steps this server has failed to archive."},
 		func() (n float64) {
 			for range r.unarchived.Range {

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/storage/filestore"
 	"vouch/internal/wire/refusal"
 )
 
@@ -39,13 +40,14 @@ type Settings struct {
 // Config ties a ruler to its server. All of it is required.
 type Config struct {
 	Settings
-	Name    string
-	Members func() []string // all servers' names
-	Log     statelog.Log
-	Control *control.Control
-	Engine  *query.Engine
-	Options query.Options // the cluster's defaults
-	Overdue time.Duration // of a producer
+	Name         string
+	Members      func() []string // all servers' names
+	Log          statelog.Log
+	ArchiveFiles *filestore.Store
+	Control      *control.Control
+	Engine       *query.Engine
+	Options      query.Options // the cluster's defaults
+	Overdue      time.Duration // of a producer
 	// Late and Retention are --max-late and --retention, and Horizon is as for the engine.
 	Late, Retention time.Duration
 	Horizon         func() int64
@@ -75,7 +77,8 @@ type Ruler struct {
 	refused    atomic.Pointer[alert.Alert] // nil unless samples were refused lately
 	health     sync.Map                    // of recording rules: a Health by healthKey
 	archived   atomic.Pointer[archived]    // nil while no name has an archive
-	unarchived sync.Map                    // by recorded name, why its steps are not being archived
+	tended     atomic.Bool
+	unarchived sync.Map // by recorded name, why its steps are not being archived
 
 	fast, slow, late chan *slot
 	decided          chan *slot
@@ -133,7 +136,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.watchRefusals} {
+	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
 		wg.Go(func() { loop(ctx) })
 	}
 }

@@ -40,7 +40,7 @@ func start(t *testing.T, log *shardlog.Log, name string, files ...string) (_ *Ru
 	ctx, cancel := context.WithCancel(t.Context())
 	c := control.New(control.Config{Log: log, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: quiet})
 	r := must(New(Config{
-		Settings: Settings{Files: files}, Name: name, Members: func() []string { return []string{"a", "b"} }, Log: log, Control: c,
+		Settings: Settings{Files: files}, Name: name, Members: func() []string { return []string{"a", "b"} }, Log: log, Control: c, ArchiveFiles: alone(t),
 		Engine: querytest.New(t, 1, time.Now().Add(time.Hour).UnixMilli()).Engine, Options: query.Defaults(),
 		Format: func() int { return format.Archives - 1 }, Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: quiet,
 	}))

@@ -38,7 +38,7 @@ func (r *Ruler) upkeep(ctx context.Context) {
 		if !r.cfg.Control.Ready() || len(rules.Alerting) > 0 && !r.notifying() {
 			continue
 		}
-		round, cancel := context.WithTimeout(ctx, editTimeout+time.Duration(r.archives().Bytes()/statelog.PartBytes)*time.Second)
+		round, cancel := context.WithTimeout(ctx, editTimeout)
 		err := r.compact(round)
 		if err == nil && (rules != declaredRules || p != declaredPlan) {
 			if err = r.declare(round); err == nil {

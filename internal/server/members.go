@@ -10,8 +10,10 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/log/shardlog"
+	"vouch/internal/ruler"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/store"
+	"vouch/internal/wire/apiv1"
 )
 
 // members is the cluster's servers: at first those of --members, and then those of the log's placement.
@@ -73,6 +75,13 @@ func (m *members) others() []*peer {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.peers
+}
+
+func (m *members) otherURLs() (urls []string) {
+	for _, p := range m.others() {
+		urls = append(urls, p.url)
+	}
+	return urls
 }
 
 func (m *members) isRemoved() bool {
@@ -143,13 +152,17 @@ func (s *server) watchMembers(ctx context.Context) error {
 
 // stateMachines tells the log's rebalancer how far the stores are.
 type stateMachines struct {
-	members *members
-	store   *store.Store
-	shards  []string // their streams
+	*server
+	store  *store.Store
+	shards []string // their streams
 }
 
 // Ready implements shardlog.StateMachines. Every server follows the streams that are no shard's.
 func (k stateMachines) Ready(stream, member string) bool {
+	if stream == ruler.Stream && k.Backend().Ruler.ArchiveBytes() > 0 { // Or the last servers that have their files could be drained.
+		state, _ := k.stateOf(member)
+		return state == apiv1.Backfilling || state == apiv1.Ready
+	}
 	shard := slices.Index(k.shards, stream)
 	return shard < 0 || slices.Contains(k.store.Replicas(shard), member)
 }

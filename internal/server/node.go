@@ -29,7 +29,7 @@ func (s *server) state() apiv1.State {
 	switch b := s.Backend(); {
 	case b == nil:
 		return apiv1.Starting
-	case !b.Log.Votes() || !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.Ready():
+	case !b.Log.Votes() || !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.HasArchives():
 		if s.outages() != nil {
 			return apiv1.NoMajority
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
@@ -51,7 +52,8 @@ func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
 }
 
 // restoreStates gives the plan's and the rules' streams the snapshots that they start from.
-func restoreStates(ctx context.Context, b *backup.Backup, log *shardlog.Log) error {
+func (s *server) restoreStates(ctx context.Context, log *shardlog.Log) error {
+	b := s.restore
 	if b == nil {
 		return nil
 	}
@@ -64,7 +66,15 @@ func restoreStates(ctx context.Context, b *backup.Backup, log *shardlog.Log) err
 		if first > piece.Position+1 { // The stream has a newer one.
 			continue
 		}
-		state, err := b.ReadAll(piece)
+		var state []byte
+		err = b.Read(piece, func(r io.Reader) (err error) {
+			if stream == ruler.Stream {
+				state, err = ruler.Import(r, s.archives)
+			} else {
+				state, err = io.ReadAll(r)
+			}
+			return err
+		})
 		if err == nil {
 			err = statelog.Stream{Log: log, Name: stream}.WriteSnapshot(ctx, piece.Position, state)
 		}

@@ -36,6 +36,7 @@ import (
 	"vouch/internal/sched/spare"
 	"vouch/internal/server/api"
 	"vouch/internal/storage/backup"
+	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
 )
@@ -47,6 +48,7 @@ type server struct {
 	clock    *clock.Clock
 	memory   memory.HeapMonitor
 	registry *prometheus.Registry
+	archives *filestore.Store
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
 
@@ -84,6 +86,7 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	}
 	defer lock.Release()
 	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), registry: prometheus.NewRegistry()}
+	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, Client: cfg.Port.Credentials.Client()}
 	s.format.current.Store(int64(folderFormat))
 	s.memory.Size, s.memory.Requests = cfg.Memory, s.requestBytes
 	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
@@ -143,7 +146,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.cfg.Port.Credentials.Export(s.registry)
 	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Retention: s.cfg.Retention, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags,
-		ReplyBytes: s.cfg.Memory.Replies()})
+		Files: s.archives, ReplyBytes: s.cfg.Memory.Replies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
 		port = port.Named(m.Addr)
@@ -157,7 +160,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
 	defer func() { err = errors.Join(err, b.Log.Close()) }()
-	if err := restoreStates(ctx, s.restore, b.Log); errors.Is(err, shardlog.ErrClosed) {
+	if err := s.restoreStates(ctx, b.Log); errors.Is(err, shardlog.ErrClosed) {
 		return errSuperseded
 	} else if err != nil {
 		return err
@@ -195,14 +198,14 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	})
 	b.Ruler, err = ruler.New(ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
-		Members: s.members.voters,
-		Engine:  b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: cfg.Retention, Horizon: b.Store.Horizon,
+		Members: s.members.voters, ArchiveFiles: s.archives,
+		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: cfg.Retention, Horizon: b.Store.Horizon,
 		Format: s.Format, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err
 	}
-	b.Keepers = stateMachines{s.members, b.Store, store.Streams(cfg.Shards)}
+	b.Keepers = stateMachines{s, b.Store, store.Streams(cfg.Shards)}
 	s.backend.Store(b)
 
 	var running sync.WaitGroup

@@ -90,6 +90,25 @@ func TestARuleWithARetentionOutlivesItsSamples(t *testing.T) {
 	c.Restart("server-1")
 	askAll()
 
+	// The wiped server has fetched the archive's files. The others' copies rot, and are replaced with its.
+	files := func(server string) []string {
+		found, _ := filepath.Glob(filepath.Join(c.Process(server).Dir, "archives", "*-????????"))
+		return found
+	}
+	harness.Eventually(t, func() error {
+		reply, _ := harness.Do(t.Context(), "GET", c.Query[1]+"/-/ready", nil)
+		return lacks(reply.Text, "ready\n")
+	})
+	if len(files("server-1")) == 0 {
+		t.Fatal("a server is ready without the archive's files")
+	}
+	for _, path := range files("server-1") {
+		for _, other := range []string{"server-0", "server-2"} {
+			harness.Must(t, os.WriteFile(strings.Replace(path, "server-1", other, 1), []byte("rot"), 0o600))
+		}
+	}
+	askAll()
+
 	dir := filepath.Join(t.TempDir(), "backup")
 	succeeds(t, c, []string{"backup", dir}, "is whole")
 	c.Kill("server-1") // It is no child of `up`.

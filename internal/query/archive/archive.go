@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"bytes"
+	"context"
+	"encoding/gob"
 	"slices"
 	"sort"
 )
@@ -9,11 +12,49 @@ import (
 type Block struct {
 	From, To, Step int64 // its first and last step, and the time between two
 	// Follows is set if no step was skipped since the block before.
-	Follows bool   `json:",omitempty"`
-	Data    []byte // its Contents, encoded
+	Follows bool `json:",omitempty"`
+	// Data is its Contents, encoded. An archive has none in memory: each of its blocks stands for those in a File.
+	Data []byte `json:"-"`
+	File string
+	Size int64
 }
 
-// An Archive is the past of one recorded name. It has at least one block, and is replaced, never changed.
+// A file takes further blocks while it is this small, and spans at most so much time, or a sixteenth of the
+// retention. That keeps the files few, a rewrite cheap, and expiry close to its time.
+const (
+	openFileBytes = 512 << 10
+	mostFileTime  = 7 * 24 * 3600_000
+)
+
+// A Loader returns the contents of a file, or nil if those are lost for good.
+type Loader func(ctx context.Context, file string) ([]byte, error)
+
+func (load Loader) blocks(ctx context.Context, file string) (blocks []Block, _ error) {
+	data, err := load(ctx, file)
+	if err != nil || data == nil {
+		return nil, err
+	}
+	err = gob.NewDecoder(bytes.NewReader(data)).Decode(&blocks)
+	return blocks, err
+}
+
+// Pack returns the file in which to save a new block, and the block that stands for that file. It begins with
+// the blocks of the archive's last file, if that has room.
+func (a *Archive) Pack(ctx context.Context, b Block, load Loader) (whole Block, file []byte) {
+	var blocks []Block
+	if n := len(a.Blocks) - 1; n >= 0 && b.Follows && b.Step == a.Blocks[n].Step &&
+		a.Blocks[n].Size < openFileBytes && b.To-a.Blocks[n].From <= min(a.Retention/16, mostFileTime) {
+		if earlier, err := load.blocks(ctx, a.Blocks[n].File); err == nil { // Or else a new file does as well.
+			blocks = earlier
+		}
+	}
+	blocks = append(blocks, b)
+	var out bytes.Buffer
+	_ = gob.NewEncoder(&out).Encode(blocks) // Plain values cannot fail.
+	return Block{From: blocks[0].From, To: b.To, Step: b.Step, Follows: blocks[0].Follows, Size: int64(out.Len())}, out.Bytes()
+}
+
+// An Archive is the past of one recorded name. It is replaced, never changed.
 type Archive struct {
 	// These are the rule's, as they last were.
 	Retention, Interval int64
@@ -23,9 +64,9 @@ type Archive struct {
 // A Set has archives by their recorded names. It is replaced, never changed.
 type Set map[string]*Archive
 
-// Through is the last step that is archived, or 0 for a nil archive.
+// Through is the last step that is archived, or 0.
 func (a *Archive) Through() int64 {
-	if a == nil {
+	if a == nil || len(a.Blocks) == 0 {
 		return 0
 	}
 	return a.Blocks[len(a.Blocks)-1].To
@@ -36,7 +77,7 @@ func (a *Archive) Next() int64 { return a.Through() - a.Through()%a.Interval + a
 
 // Unexpired returns the blocks that have a step within the retention.
 func (a *Archive) Unexpired(now int64) []Block {
-	if a.Blocks[0].To >= now-a.Retention {
+	if len(a.Blocks) == 0 || a.Blocks[0].To >= now-a.Retention {
 		return a.Blocks
 	}
 	first := sort.Search(len(a.Blocks), func(i int) bool { return a.Blocks[i].To >= now-a.Retention })
@@ -58,11 +99,21 @@ func (a *Archive) until(i int) int64 {
 
 // Bytes is the size of all the blocks.
 func (s Set) Bytes() (total int64) {
-	const overhead = 64
 	for _, a := range s {
 		for _, b := range a.Blocks {
-			total += int64(overhead + len(b.Data))
+			total += b.Size
 		}
 	}
 	return total
+}
+
+// Files lists those of all the blocks, in order.
+func (s Set) Files() (names []string) {
+	for _, a := range s {
+		for _, b := range a.Blocks {
+			names = append(names, b.File)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -32,8 +34,9 @@ func TestABlockKeepsEveryBit(t *testing.T) {
 // BenchmarkFourHundredDays has 100 series at 5m, whose values do not compress.
 func BenchmarkFourHundredDays(b *testing.B) {
 	const step, steps, blocks, series = 300_000, 240, 480, 100
-	a := &Archive{Interval: step}
-	for from := int64(0); len(a.Blocks) < blocks; from += steps * step {
+	a, files := &Archive{Interval: step, Retention: blocks * steps * step}, map[string][]byte{}
+	load := func(_ context.Context, name string) ([]byte, error) { return files[name], nil }
+	for from := int64(0); from < a.Retention; from += steps * step {
 		var c Contents
 		for i := range series {
 			s := promql.Series{Metric: labels.FromStrings("__name__", "r", "depot", fmt.Sprint("d", i))}
@@ -42,14 +45,16 @@ func BenchmarkFourHundredDays(b *testing.B) {
 			}
 			c.Series = append(c.Series, s)
 		}
-		a.Blocks = append(a.Blocks, Block{From: from, To: from + (steps-1)*step, Step: step, Follows: true, Data: c.Encode()})
+		whole, file := a.Pack(b.Context(), Block{From: from, To: from + (steps-1)*step, Step: step, Follows: true, Data: c.Encode()}, load)
+		whole.File = fmt.Sprint(whole.From)
+		files[whole.File], a.Blocks = file, append(slices.DeleteFunc(a.Blocks, func(b Block) bool { return b.From == whole.From }), whole)
 	}
 	for _, depots := range []string{"d1", ".*"} {
 		b.Run("graph of "+depots, func(b *testing.B) {
 			for b.Loop() {
 				s := Selection{Instant: true, Times: engine.Grid{End: a.Through(), Step: 100 * step},
 					Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "depot", depots)}}
-				if err := s.Read(b.Context(), a); err != nil || len(s.Series[0].Floats) != s.Times.Len() {
+				if err := s.Read(b.Context(), a, load); err != nil || len(s.Series[0].Floats) != s.Times.Len() {
 					b.Fatal(err)
 				}
 			}
@@ -59,6 +64,7 @@ func BenchmarkFourHundredDays(b *testing.B) {
 		for b.Loop() {
 			statelog.EncodeQuickly(a)
 		}
+		b.ReportMetric(float64(len(a.Blocks)), "files")
 		b.ReportMetric(float64(Set{"r": a}.Bytes())/(steps*blocks*series), "B/point")
 	})
 }

@@ -15,7 +15,9 @@ import (
 type Contents struct {
 	Series   promql.Matrix `json:"-"` // over all saved samples, with nothing withheld
 	Required int
-	Absent   []Absence `json:",omitempty"`
+	// Expired counts the first steps, which read from beyond the retention. Such contents are never archived.
+	Expired int       `json:"-"`
+	Absent  []Absence `json:",omitempty"`
 	// Usual is what is withheld at a min_coverage of Least, and Strict what is at 1.
 	Least         float64
 	Usual, Strict []coverage.Withheld `json:",omitempty"`

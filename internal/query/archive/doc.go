@@ -18,6 +18,7 @@
 // What must hold:
 //
 //   - A block never changes, and is added only at the end. It goes only when it is older than the retention.
-//   - A time that no block covers is a gap, which is not the same as a time without series.
+//   - A time that no block covers is a gap, which is not the same as a time without series. So is a step that
+//     lost its samples while archiving was stuck, and one whose file no server has.
 //   - No request is shown a group that the raw samples would have withheld from it. It may be shown fewer.
 package archive

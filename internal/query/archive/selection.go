@@ -36,13 +36,40 @@ type Selection struct {
 type Span struct{ From, To int64 }
 
 // Read adds what an archive has. It charges the context's meter.
-func (s *Selection) Read(ctx context.Context, a *Archive) error {
+func (s *Selection) Read(ctx context.Context, a *Archive, load Loader) error {
 	covered := s.Times.Start
-	for i, b := range a.Blocks {
+	for i, whole := range a.Blocks {
 		until := a.until(i)
-		s.addGap(covered, b.From-1)
+		s.addGap(covered, whole.From-1)
 		covered = max(covered, until)
-		if until <= s.Times.Start || b.From > s.Times.End {
+		if !s.reads(whole.From, until) {
+			continue
+		}
+		blocks, err := load.blocks(ctx, whole.File)
+		if err != nil {
+			return err
+		} else if blocks == nil {
+			s.addGap(whole.From, until-1)
+		}
+		if err := s.readBlocks(ctx, blocks, until); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Selection) reads(from, until int64) bool {
+	return until > s.Times.Start && from <= s.Times.End
+}
+
+// readBlocks takes those of one file, which follow one another.
+func (s *Selection) readBlocks(ctx context.Context, blocks []Block, end int64) error {
+	for i, b := range blocks {
+		until := end
+		if i+1 < len(blocks) {
+			until = blocks[i+1].From
+		}
+		if !s.reads(b.From, until) {
 			continue
 		}
 		c, err := decode(b.Data, func(l labels.Labels) bool { return engine.Matches(s.Matchers, l) })
@@ -57,7 +84,7 @@ func (s *Selection) Read(ctx context.Context, a *Archive) error {
 }
 
 func (s *Selection) addGap(from, to int64) {
-	if to = min(to, s.Times.End); from > to {
+	if from, to = max(from, s.Times.Start), min(to, s.Times.End); from > to {
 		return
 	}
 	s.Gaps = append(s.Gaps, Span{from, to})
@@ -78,6 +105,7 @@ func (s *Selection) Add(ctx context.Context, c *Contents, b Block, until int64) 
 		span := Span{max(from, s.Times.Start), min(to, s.Times.End)}
 		return span, span.From <= span.To
 	}
+	s.addGap(b.From, b.From+int64(c.Expired)*b.Step-1)
 	for _, a := range c.Absent {
 		if _, read := reach(a.From, a.To); read {
 			s.Absent = append(s.Absent, a.Absent)

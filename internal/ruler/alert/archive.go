@@ -14,24 +14,34 @@ type Addition struct {
 	// several servers wins, and none can add steps by a rule that has been edited since.
 	After int64
 	Basis uint64
-	Block archive.Block
+	// It is also void after its file's deadline, by which servers may have deleted that.
+	Deadline int64
+	Block    archive.Block
 }
 
-func (l *Ledger) add(a *Addition) {
-	old, retention := l.Archives[a.Name], l.rules.Recordings.Retention(a.Name)
-	if a.Basis != l.Edited() || a.After != old.Through() || a.Block.From <= a.After || retention == 0 {
+func (l *Ledger) add(add *Addition) {
+	if l.rules.Recordings.Retention(add.Name) == 0 || add.Basis != l.Edited() || l.Now > add.Deadline {
 		return
 	}
-	var blocks []archive.Block
-	if old != nil {
-		blocks = slices.Clip(old.Blocks)
+	a, b := *l.Archives[add.Name], add.Block
+	if add.After != a.Through() || b.To <= add.After {
+		return
 	}
-	l.setArchive(a.Name, archive.Archive{Retention: retention, Interval: l.rules.Recordings.Interval(a.Name), Blocks: append(blocks, a.Block)})
+	if n := len(a.Blocks) - 1; n >= 0 && b.From == a.Blocks[n].From { // Its file has taken over the last one's steps.
+		a.Blocks = a.Blocks[:n]
+	}
+	a.Blocks = append(slices.Clip(a.Blocks), b)
+	l.setArchive(add.Name, a)
 }
 
 // adjustArchives follows an edit. An archive whose rule or setting has gone stays until it expires,
 // so that a file which was deleted by mistake costs nothing.
 func (l *Ledger) adjustArchives() {
+	for _, name := range l.rules.Recordings.Retained() {
+		if l.Archives[name] == nil {
+			l.setArchive(name, archive.Archive{})
+		}
+	}
 	for name, old := range l.Archives {
 		a, rules := *old, l.rules.Recordings
 		if rules.Has(name) {
@@ -56,7 +66,7 @@ func (l *Ledger) setArchive(name string, a archive.Archive) {
 	all := archive.Set{}
 	maps.Copy(all, l.Archives)
 	all[name] = &a
-	if len(a.Blocks) == 0 {
+	if len(a.Blocks) == 0 && l.rules.Recordings.Retention(name) == 0 {
 		delete(all, name)
 	}
 	l.Archives = all

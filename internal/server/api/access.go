@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/server/web"
+	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
@@ -26,7 +27,7 @@ func roleFor(pattern string) access.Role {
 		return access.Host
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone
-	case "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix:
+	case "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
 		return access.Member
 	case backupRoute:
 		return access.Admin

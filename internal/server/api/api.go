@@ -18,6 +18,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
 	"vouch/internal/server/web"
+	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
@@ -60,6 +61,7 @@ type Config struct {
 	Timeout    time.Duration // of any read; a request may ask for less
 	Retention  time.Duration // 0 for ever
 	Registry   *prometheus.Registry
+	Files      *filestore.Store
 	Port       access.Port
 	ReplyBytes int64    // that clients have yet to read; zero for the most
 	Flags      []string // the tuning that servers take over when they join
@@ -153,6 +155,7 @@ func New(cfg Config) *API {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
+	mux.Handle(filestore.PathPrefix, cfg.Files)
 	mux.HandleFunc(store.PathPrefix, a.store)
 	mux.HandleFunc(remoteraw.PathPrefix, a.store)
 

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
+	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -26,7 +27,7 @@ func (a *API) backup(c *call) error {
 	case control.Stream:
 		return sendState(c, b.Control.Export)
 	case ruler.Stream:
-		return sendState(c, b.Ruler.Export)
+		return sendRules(c, b.Ruler)
 	default:
 		c.w.Header()["Content-Type"] = binaryType
 		if err := b.Store.Backup(c.r.Context(), stream, c.w); err != nil {
@@ -45,5 +46,18 @@ func sendState(c *call, export func(context.Context) (uint64, []byte, error)) er
 	}
 	c.w.Header().Set(apiv1.PositionHeader, strconv.FormatUint(position, 10))
 	c.send(http.StatusOK, binaryType, state)
+	return nil
+}
+
+func sendRules(c *call, r *ruler.Ruler) error {
+	l, err := r.Current(c.r.Context())
+	if err != nil {
+		return err
+	}
+	c.w.Header()["Content-Type"] = binaryType
+	c.w.Header().Set(apiv1.PositionHeader, strconv.FormatUint(l.Position, 10))
+	if r.Export(c.r.Context(), l, store.StallWriter(c.w)) != nil {
+		panic(http.ErrAbortHandler) // The client must not take what it has for the whole.
+	}
 	return nil
 }

@@ -3,12 +3,11 @@
 //
 //	shard-N       a shard's checkpoint, as package rawstore sends it to a peer
 //	control       the plan's sets and learned queries
-//	alerts        the rule files and the state of their alerts
+//	alerts        the rule files, the state of their alerts, and the archives of recording rules
 //	backup.json   the Manifest; written last, so a folder without it is not a backup
 package backup
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -105,13 +104,6 @@ func (b *Backup) Read(p Piece, use func(io.Reader) error) error {
 		return fmt.Errorf("cannot use %s: %w", f.Name(), err)
 	}
 	return nil
-}
-
-// ReadAll returns a small piece.
-func (b *Backup) ReadAll(p Piece) ([]byte, error) {
-	var all bytes.Buffer
-	err := b.Read(p, func(r io.Reader) error { _, err := all.ReadFrom(r); return err })
-	return all.Bytes(), err
 }
 
 type checkedReader struct {

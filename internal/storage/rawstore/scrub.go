@@ -21,7 +21,7 @@ func (db *DB) Scrub(ctx context.Context, pace func(bytes int)) error {
 	if s == nil {
 		return nil
 	}
-	sum, err := checksum(ctx, s.path, pace)
+	sum, err := Checksum(ctx, s.path, pace)
 	if errors.Is(asDamage(err), ErrDamaged) || err == nil && sum != s.CRC {
 		s.damaged.Store(true) // If it has been merged away meanwhile, nobody looks.
 		return nil
@@ -41,9 +41,9 @@ func (db *DB) nextToScrub() *stored {
 	return next
 }
 
-// checksum goes past the page cache where it can: a copy in memory says nothing of the disk, and old
+// Checksum returns the CRC-32C of a file. It goes past the page cache where it can: a copy in memory says nothing of the disk, and old
 // data should not push out what queries read.
-func checksum(ctx context.Context, path string, pace func(bytes int)) (sum uint32, _ error) {
+func Checksum(ctx context.Context, path string, pace func(bytes int)) (sum uint32, _ error) {
 	f, err := os.OpenFile(path, os.O_RDONLY|uncached, 0)
 	if errors.Is(err, unix.EINVAL) {
 		f, err = os.Open(path)

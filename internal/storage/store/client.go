@@ -119,6 +119,9 @@ func (r *stallReader) Read(p []byte) (int, error) {
 // for the whole reply. It is generous, because the receiver of a snapshot stops to fsync.
 type stallWriter struct{ w http.ResponseWriter }
 
+// StallWriter is for a reply that may take long as a whole.
+func StallWriter(w http.ResponseWriter) io.Writer { return stallWriter{w} }
+
 func (w stallWriter) Write(p []byte) (int, error) {
 	controller := http.NewResponseController(w.w)
 	// A wrapped ResponseWriter may not support deadlines, and then goes without.
