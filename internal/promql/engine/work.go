@@ -14,6 +14,8 @@ import (
 const (
 	// LongWindow is where aggregates become cheaper than samples, in milliseconds.
 	LongWindow = 20 * 60_000
+	// LongStep is where they do so whatever the window.
+	LongStep = LongWindow / 4
 	// An edge of a window has up to edgeSamples decoded, and each of those takes a share of the time
 	// of a sample that Prometheus's engine reads.
 	edgeSamples, decodedShare = 1024, 16
@@ -22,9 +24,9 @@ const (
 // aggregatedBy returns the function by which aggregates should answer a call, or nil. The call is nil for a bare selector.
 func aggregatedBy(call *parser.Call, width, step int64) *window.Function {
 	switch {
-	case call != nil && (width >= LongWindow || step >= LongWindow/4):
+	case call != nil && (width >= LongWindow || step >= LongStep):
 		return window.Functions[call.Func.Name]
-	case step >= LongWindow/4:
+	case step >= LongStep:
 		return window.Functions[""]
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
+	"vouch/internal/promql/window"
 )
 
 // An Annotation is one of the engine's annotations.
@@ -58,7 +59,7 @@ func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
 		}
 	}()
 	f.resetResult(t)
-	f.far.in = f.far.rawStore != nil && isLong(t.View.Def)
+	f.far.in = f.far.rawStore != nil && t.View.Def.Long()
 	floats := f.far.in || !slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Histograms) > 0 })
 	if t.kernel == nil || !floats || !f.runKernel(t, g) {
 		f.resetResult(t)
@@ -69,29 +70,35 @@ func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
 
 func (f *Frame) resetResult(t *Task) {
 	clear(f.result.histograms)
-	f.result = Result{view: t.View, cells: f.result.cells[:0], histograms: f.result.histograms[:0]}
+	f.result = Result{view: t.View, cells: f.result.cells[:0], histograms: f.result.histograms[:0], points: f.result.points[:0], ends: f.result.ends[:0]}
 }
 
 // runKernel reports false if it met something that the engine would annotate.
 func (f *Frame) runKernel(t *Task, g engine.Grid) bool {
 	r := &f.result
-	r.keys, r.groupOf, r.items = t.Groups.keys, t.groupOf, t.Groups.items
+	r.keys, r.groupOf, r.items, r.step = t.Groups.keys, t.groupOf, t.Groups.items, g.Step
 	f.grid, f.call.annotated, f.watch = g, false, stopwatch{task: t}
-	for at := g.Start; at <= g.End; at += g.Step {
-		f.cells = f.cells[:0]
-		r.cells = append(r.cells, t.kernel.eval(f, at)...)
-		if f.call.annotated {
-			return false
-		}
-		if !f.spend(len(f.cells)) {
-			return true
-		}
+	if k, plain := t.kernel.(*rangeKernel); plain && f.far.in && g.Len() >= manySteps && window.Functions[k.call.Func.Name] != nil {
+		f.pointsFromRawStore(k, window.Functions[k.call.Func.Name], g)
+	} else {
+		f.evalSteps(t.kernel, g)
 	}
-	if len(t.Annotations) > 0 && (f.far.in && slices.ContainsFunc(r.cells, func(c cell) bool { return c.ok }) ||
+	if f.call.annotated || r.Err != nil {
+		return !f.call.annotated
+	}
+	if len(t.Annotations) > 0 && (len(r.points) > 0 || f.far.in && slices.ContainsFunc(r.cells, func(c cell) bool { return c.ok }) ||
 		slices.ContainsFunc(t.Series, func(i int32) bool { return len(f.series[i].Floats) > 1 })) {
 		r.Annotations = t.Annotations
 	}
 	return true
+}
+
+func (f *Frame) evalSteps(k kernel, g engine.Grid) {
+	for at, more := g.Start, true; at <= g.End && more; at += g.Step {
+		f.cells = f.cells[:0]
+		f.result.cells = append(f.result.cells, k.eval(f, at)...)
+		more = !f.call.annotated && f.spend(len(f.cells))
+	}
 }
 
 func (f *Frame) runEngine(t *Task, g engine.Grid) error {

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
 	"vouch/internal/wire/batch"
@@ -26,12 +25,10 @@ type RawStore interface {
 	Aggregate(series []int32, into *window.Series, visit func(series int32, ok bool)) error
 }
 
-func isLong(def *plan.Definition) bool { return def.Reach-def.Lag >= engine.LongWindow }
-
 // Want lowers after[i] for each series whose samples the task needs loaded on a grid, if the frame has
 // a raw store. It returns the time through which it needs them, or batch.Never.
 func (t *Task) Want(after []int64, g engine.Grid) (through int64) {
-	if isLong(t.View.Def) {
+	if t.View.Def.Long() {
 		return batch.Never
 	}
 	for _, i := range t.Series {
@@ -89,6 +86,19 @@ func (f *Frame) fromRawStore(k *rangeKernel, function *window.Function, t int64)
 		}
 	}
 	return out
+}
+
+// manySteps is from where a kernel that is one function gives its results as points. Over weeks most series have come and gone, and
+// a cell for each at every step would cost more than reading them.
+const manySteps = 16
+
+// pointsFromRawStore is all the steps of such a kernel.
+func (f *Frame) pointsFromRawStore(k *rangeKernel, function *window.Function, g engine.Grid) {
+	r := &f.result
+	f.slide(k, function, k.series, g, func(_ int32, points []promql.FPoint) {
+		r.points = append(r.points, points...)
+		r.ends = append(r.ends, len(r.points))
+	})
 }
 
 func (f *Frame) slide(k *rangeKernel, function *window.Function, series []int32, g engine.Grid, take func(int32, []promql.FPoint)) {

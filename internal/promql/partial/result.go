@@ -24,6 +24,10 @@ type Result struct {
 	items      []uint64                    // likewise, in a distinct count
 	cells      []cell                      // by step, then output
 	histograms []*histogram.FloatHistogram // like cells, or empty if all are floats
+
+	points []promql.FPoint // in place of cells, by output
+	ends   []int           // of each output's
+	step   int64
 }
 
 // take lays out the engine's result as a kernel's would be.
@@ -66,27 +70,36 @@ func (r *Result) AddTo(sink Sink, first int64) {
 	if r.Err != nil {
 		return
 	}
-	filter, width := r.view.Filter, len(r.groupOf)
+	filter, width, from := r.view.Filter, len(r.groupOf), 0
 	var states []summary.State
+	add := func(output, step int, v float64, h *histogram.FloatHistogram) {
+		if filter.Op != 0 && h == nil && !compare(filter.Op, v, filter.Threshold) {
+			return
+		}
+		if states == nil {
+			states = sink.States(r.keys[r.groupOf[output]], first)
+		}
+		switch {
+		case r.items != nil:
+			states[step].AddItem(r.items[output])
+		case h != nil:
+			states[step].AddHistogram(h)
+		default:
+			states[step].Add(v)
+		}
+	}
 	for output, group := range r.groupOf {
 		if output > 0 && group != r.groupOf[output-1] {
 			states = nil
 		}
+		for ; len(r.ends) > 0 && from < r.ends[output]; from++ {
+			add(output, int((r.points[from].T-first)/r.step), r.points[from].F, nil)
+		}
 		for step, i := 0, output; i < len(r.cells); step, i = step+1, i+width {
-			c, isHistogram := r.cells[i], len(r.histograms) > 0 && r.histograms[i] != nil
-			if !c.ok || filter.Op != 0 && !isHistogram && !compare(filter.Op, c.v, filter.Threshold) {
-				continue
-			}
-			if states == nil {
-				states = sink.States(r.keys[group], first)
-			}
-			switch {
-			case r.items != nil:
-				states[step].AddItem(r.items[output])
-			case isHistogram:
-				states[step].AddHistogram(r.histograms[i])
-			default:
-				states[step].Add(c.v)
+			if c := r.cells[i]; c.ok && len(r.histograms) > 0 {
+				add(output, step, c.v, r.histograms[i])
+			} else if c.ok {
+				add(output, step, c.v, nil)
 			}
 		}
 	}

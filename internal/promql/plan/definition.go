@@ -134,6 +134,11 @@ type Definition struct {
 	Selectors  [][]*labels.Matcher
 }
 
+// Long reports whether its windows are so long, or its steps so far apart, that stored aggregates are cheaper than samples.
+func (d *Definition) Long() bool {
+	return d.Reach-d.Lag >= engine.LongWindow || d.Step >= engine.LongStep
+}
+
 // Name is the definition's ID, as people see it.
 func (d *Definition) Name() string { return hex.EncodeToString(d.ID[:6]) }
 

@@ -41,7 +41,6 @@ type Entry struct {
 type Plan struct {
 	Version uint64
 	Entries []Entry
-	Depth   int64 // the age of the oldest sample that any entry reads
 
 	producerLabel string
 	definitions   map[ID]*Definition
@@ -97,7 +96,6 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 
 func (p *Plan) add(n need) {
 	p.definitions[n.Def.ID], p.shapes[n.shape] = n.Def, true
-	p.Depth = max(p.Depth, n.History+n.Def.Step+n.Def.Reach)
 	entries := p.byPart[n.key]
 	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.ID == n.ID }); i >= 0 {
 		entries[i].History, entries[i].Urgent = max(entries[i].History, n.History), entries[i].Urgent || n.Urgent

@@ -116,6 +116,9 @@ func (s *Series) Widest() (widest Pane) {
 	return widest
 }
 
+// HasHistograms reports whether it has been given any.
+func (s *Series) HasHistograms() bool { return s.histograms }
+
 // Bytes is about the memory that the aggregates take.
 func (s *Series) Bytes() int { return 64*cap(s.Aggregates) + 160*cap(s.Sums) + 2000*len(s.Ends) }
 

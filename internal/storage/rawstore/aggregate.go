@@ -41,6 +41,8 @@ type aggregator struct {
 	encoder   chunk.Encoder // these are for window caches
 	encoded   []byte
 	replaying chunk.Cursor
+	decoder   chunk.Decoder
+	near      bundle.Points
 }
 
 // A mergeInput is a cursor, or the heads.

@@ -7,16 +7,19 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/chunk"
 )
 
 const (
-	// A window is remembered if it is at least so long, for up to windowCacheReach of its sliding.
-	leastWindowCacheWindow, windowCacheReach = hour, hour / 2
-	mostWindowCacheBytes                     = 64 << 20
-	windowCacheSeriesBytes                   = 320 // besides its samples and aggregates
+	// A window is remembered for up to windowCacheReach of its sliding, and half its length.
+	windowCacheReach = hour / 2
+	// nearSteps are those that a window's start moves before it is time for other near samples.
+	nearSteps              = 10
+	mostWindowCacheBytes   = 64 << 20
+	windowCacheSeriesBytes = 320 // besides its samples and aggregates
 	// idleSweeps is how many calls of Compact a window cache outlasts unused: a few minutes.
 	idleSweeps = 48
 )
@@ -24,9 +27,10 @@ const (
 // A windowCache is what one step of a long window leaves for the next, for some series of a bundle. Without it
 // each step visits every segment in the window. With it, a step reads only the samples that are new.
 //
-//	from        split                                    through
-//	  | samples  |               aggregates                 |  new
-//	     ^ the window's start moves along here                   ^ and its end here
+//	from                    split                        through
+//	  |        samples       |         middle               |  new
+//	      | near |   rest    |
+//	         ^ the window's start moves along here               ^ and its end here
 type windowCache struct {
 	through atomic.Int64 // raised before the samples up to it are read
 	spoiled atomic.Bool  // a sample has come at or before through
@@ -36,12 +40,16 @@ type windowCache struct {
 	mu          sync.Mutex // guards the rest
 	slots       bundle.Slots
 	from, split int64
+	near        bundle.Span
 	series      [bundle.Size]*windowCacheSeries
 }
 
 type windowCacheSeries struct {
 	samples []byte // encoded
 	middle  window.Series
+	// These stand for the samples, so that a step decodes only a few. A counter's ends are found quickly without them.
+	near []byte
+	rest *window.Series
 }
 
 type windowCacheKey struct {
@@ -113,7 +121,8 @@ func (ms *windowCaches) sweep() {
 func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *window.Series, through int64) *windowCache {
 	from, widest := into.Span().First, into.Widest()
 	through = min(through, widest.Last)
-	if into.Recurring.Width < leastWindowCacheWindow || into.Recurring.Step > windowCacheReach/6 || through < widest.First+windowCacheReach {
+	reach := min(windowCacheReach, into.Recurring.Width/2)
+	if into.Recurring.Width < engine.LongWindow || into.Recurring.Step > reach/6 || through < widest.First+reach {
 		return nil
 	}
 	m := db.windowCaches.find(id, windowCacheKey{into.Needs, into.Recurring}, wanted.Len())
@@ -129,9 +138,13 @@ func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *win
 	m.through.Store(through)
 	ok := true
 	if m.spoiled.Swap(false) || wanted&^m.slots != 0 || widest.First > m.split+1 {
-		// Each is a little shorter than windowCacheReach, so that they do not all run out at once.
-		m.slots, m.from, m.split = m.slots|wanted, from, widest.First+windowCacheReach-1-int64(id)*37_000%(windowCacheReach/3)
-		ok, known = a.begin(db, id, m, into.Needs), m.split
+		// Each is a little shorter than its reach, so that they do not all run out at once.
+		m.slots, m.from, m.split = m.slots|wanted, from, widest.First+reach-1-int64(id)*37_000%(reach/3)
+		ok, known, m.near = a.begin(db, id, m, into.Needs), m.split, bundle.Never
+	}
+	if ok && (from < m.near.First || widest.First > m.near.Last+1) {
+		m.near = bundle.Span{First: from, Last: min(m.split, widest.First+nearSteps*max(into.Recurring.Step, 15_000))}
+		ok = a.divide(m, into.Needs)
 	}
 	if !ok || through > known && !a.extend(db, id, m, bundle.Span{First: known + 1, Last: through}) {
 		m.slots = 0
@@ -162,6 +175,35 @@ func (a *aggregator) begin(db *DB, id bundle.ID, m *windowCache, needs window.Ne
 	return err == nil && len(r.LostSpans) == 0
 }
 
+// divide makes each series' near samples and the aggregates of the rest.
+func (a *aggregator) divide(m *windowCache, needs window.Needs) (ok bool) {
+	const cheapBytes = 1 << 10
+	rest := []window.Pane{{First: m.near.Last + 1, Last: m.split}}
+	for slot := range m.slots.All() {
+		s := m.series[slot]
+		if needs == window.Rising && len(s.samples) < cheapBytes && !s.middle.HasHistograms() {
+			s.near, s.rest = s.samples, nil
+			continue
+		} else if s.rest == nil {
+			s.near, s.rest = nil, new(window.Series)
+		}
+		a.near.Reset()
+		s.rest.Start(needs, rest)
+		err := a.decoder.Decode(&a.near, s.samples, 0, m.near)
+		if err == nil {
+			s.near, err = a.encoder.Append(s.near[:0], 0, &a.near)
+		}
+		if err != nil || !a.feed(s.samples, s.rest) {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *aggregator) feed(encoded []byte, into *window.Series) (ok bool) {
+	return a.replaying.Open(encoded, 0) == nil && a.replaying.Advance(into, chunk.Done-1) == nil
+}
+
 // extend adds the samples of a span to a window cache's aggregates.
 func (a *aggregator) extend(db *DB, id bundle.ID, m *windowCache, span bundle.Span) (ok bool) {
 	a.open(db, id, m.slots, span)
@@ -173,6 +215,9 @@ func (a *aggregator) extend(db *DB, id bundle.ID, m *windowCache, span bundle.Sp
 			return false
 		}
 		bytes += windowCacheSeriesBytes + len(s.samples) + s.middle.Bytes()
+		if s.rest != nil {
+			bytes += windowCacheSeriesBytes + len(s.near) + s.rest.Bytes()
+		}
 	}
 	m.bytes.Store(int64(bytes))
 	return bytes < mostWindowCacheBytes/16
@@ -180,8 +225,10 @@ func (a *aggregator) extend(db *DB, id bundle.ID, m *windowCache, span bundle.Sp
 
 // replay gives a series what a window cache has of it.
 func (a *aggregator) replay(s *windowCacheSeries, into *window.Series) (ok bool) {
-	if a.replaying.Open(s.samples, 0) != nil || a.replaying.Advance(into, chunk.Done-1) != nil {
+	if !a.feed(s.near, into) {
 		return false
+	} else if s.rest != nil {
+		into.AddSeries(s.rest)
 	}
 	into.AddSeries(&s.middle)
 	return true

@@ -95,13 +95,13 @@ func room(series []promql.Series) (points int) {
 }
 
 // seriesOf lists those of a producer's series that may have samples in a span. Any goroutine may call it.
-func (s *Shard) seriesOf(producer string, span batch.Span) (names []labels.Labels, _ error) {
+func (s *Shard) seriesOf(producer string, span batch.Span, matchers ...*labels.Matcher) (names []labels.Labels, _ error) {
 	q, err := s.raw.store.Querier(span.From+1, span.To)
 	if err != nil {
 		return nil, fmt.Errorf("cannot list series: %w", err)
 	}
 	defer q.Close()
-	set := q.Select(context.Background(), false, nil, labels.MustNewMatcher(labels.MatchEqual, s.label, producer))
+	set := q.Select(context.Background(), false, nil, append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, s.label, producer))...)
 	for set.Next() {
 		names = append(names, set.At().Labels())
 	}

@@ -118,7 +118,10 @@ func (t *Tables) review(clock int64) {
 	for _, tb := range t.inOrder() {
 		reads := tb.reads.Load()
 		tb.reads.Add(-(reads + 3) / 4)
-		tb.shed, earliest = false, min(earliest, tb.earliestRead(clock))
+		tb.shed = false
+		if tb.reach() <= sharedReach {
+			earliest = min(earliest, clock-tb.reach())
+		}
 		cores := float64(tb.cost.Load()) / 1e6 / float64(tb.step())
 		if tb.eager(clock) && !tb.closed {
 			claims, total = append(claims, claim{tb, cores, cores / float64(reads+1)}), total+cores

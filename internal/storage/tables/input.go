@@ -8,21 +8,27 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
+	"vouch/internal/wire/batch"
 )
 
 // An input is the series that feed a view. Views that differ only in their grid or threshold share
 // one, so zooming in matches and compiles nothing.
 type input struct {
-	view      *plan.View  // any of them
-	rehearsed atomic.Bool // its feeders have been bound once
-	tables    int         // that use it; guarded by Tables.mu
+	view      *plan.View   // any of them
+	rehearsed atomic.Bool  // its feeders have been bound once
+	reach     atomic.Int64 // of the furthest of its tables, if that is beyond sharedReach
+	count     engine.SeriesCounter
+	tables    int // that use it; guarded by Tables.mu
 
 	mu        sync.Mutex // guards the rest
 	selectors [][]*labels.Matcher
+	listed    int64     // the reach that its feeders have
 	seen      int       // of the producer list's changes
 	feeders   []*feeder // by producer; replaced, and never changed
 }
@@ -40,6 +46,9 @@ type feeder struct {
 func (t *Tables) feedersOf(in *input) ([]*feeder, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if reach := in.reach.Load(); reach > in.listed {
+		in.listed, in.seen = reach, -1
+	}
 	changed, horizon, seen := t.roster.since(in.seen)
 	feeders, shared := in.feeders, true
 	for _, p := range changed {
@@ -47,6 +56,9 @@ func (t *Tables) feedersOf(in *input) ([]*feeder, error) {
 			continue
 		}
 		list, err := t.seriesOf(p, horizon)
+		if err == nil && in.listed > 0 {
+			list, err = t.withOlderSeries(list, p, in)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -71,6 +83,24 @@ func (t *Tables) feedersOf(in *input) ([]*feeder, error) {
 	}
 	in.feeders, in.seen = feeders, seen
 	return feeders, nil
+}
+
+// withOlderSeries returns a producer's list, or a longer one if the input reaches series that have ended before its horizon.
+func (t *Tables) withOlderSeries(list *seriesList, p *producer, in *input) (*seriesList, error) {
+	span := batch.Span{From: t.clock() - in.listed - horizonMargin, To: min(list.horizon, list.catalog.forgotten)}
+	var older []labels.Labels
+	for i := 0; span.From < span.To && i < len(in.view.Def.Selectors); i++ {
+		found, err := t.cfg.Series(p.id, span, in.view.Selectors()[i]...)
+		if err != nil {
+			return nil, err
+		}
+		older = append(older, without(found, shape.Of(older...))...)
+	}
+	if older = without(older, list.names); len(older) == 0 {
+		return list, nil
+	}
+	names := list.names.After(older)
+	return &seriesList{names: names, common: names.Common(), lineage: t.lineages.Add(1), refs: make([]storage.SeriesRef, names.Len())}, nil
 }
 
 func find(feeders []*feeder, producer int32) (at int, found bool) {
@@ -146,4 +176,17 @@ func (s *labelCache) expand(list *seriesList, series []int32) []labels.Labels {
 		}
 	}
 	return s.expanded
+}
+
+// shareAlive is the share of the input's series that have samples at an average moment between two times.
+func (in *input) shareAlive(from, to int64) float64 {
+	var series, alive int64
+	for i := 0; in.count != nil && to-from > sharedReach && i < len(in.view.Def.Selectors); i++ {
+		n, time := in.count(in.view.Selectors()[i], from, to)
+		series, alive = series+n, alive+time
+	}
+	if series == 0 {
+		return 1
+	}
+	return float64(alive) / float64(series) / float64(to-from)
 }

@@ -338,7 +338,9 @@ func (r *reader) give(extents []extent) {
 // takeNeeds splits off as much as one job should take: its states are all in memory at once, and so are
 // one producer's samples. The newest steps of each need go first. The caller holds the lock.
 func takeNeeds(needs []need) (some, rest []need) {
-	const mostValues, mostSteps, longest = 1 << 20, 256, 6 * 3600_000
+	const mostValues, mostSteps = 1 << 20, 256
+	// A long view reads aggregates, but may have to fall back on samples: about ten million in seriesTime.
+	const usualTime, seriesTime = 6 * 3600_000, 1000 * 24 * 3600_000
 	states := 0
 	for i, n := range needs {
 		if states >= mostStates {
@@ -352,6 +354,10 @@ func takeNeeds(needs []need) (some, rest []need) {
 			if n.table.groups == 0 { // It has yet to show how many it has.
 				groups = max(groups, series*len(n.feeders)/8)
 			}
+		}
+		longest := int64(usualTime)
+		if n.table.view.Def.Long() {
+			longest = max(longest, seriesTime/int64(series))
 		}
 		steps := int64(max(1, min(mostSteps, mostStates/groups, mostValues/series, int(longest/n.grid.Step))))
 		if first := n.grid.End - (steps-1)*n.grid.Step; first > n.grid.Start {

@@ -30,8 +30,10 @@ type Config struct {
 	Roster        *roster.Roster // for its deletions
 	// Samples reads a producer's series as they were at a position. It keeps refs up to date.
 	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error)
-	// Series lists those of a producer's that may have samples in a span.
-	Series func(producer string, span batch.Span) ([]labels.Labels, error)
+	// Series lists those of a producer's that may have samples in a span, and pass any matchers.
+	Series func(producer string, span batch.Span, matchers ...*labels.Matcher) ([]labels.Labels, error)
+	// CountSeries may be nil.
+	CountSeries engine.SeriesCounter
 }
 
 // Tables are one shard's summaries. The goroutine that applies the log calls Added, Offered, Observe
@@ -148,7 +150,6 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ordered = nil
-	t.reachBack(clock - p.Depth)
 	for _, e := range p.Entries {
 		tb := t.tables[e.ID]
 		if tb != nil && tb.closed && (clock > tb.closedAt+retryClosed || tb.class >= learned && classOf(e) < learned) {
@@ -162,6 +163,7 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 			t.markUnfilled(tb)
 		}
 		tb.history, tb.class = e.History, classOf(e)
+		t.reachBack(tb, clock)
 	}
 	for id, tb := range t.tables {
 		if !planned[id] && tb.class != unplanned {
@@ -176,10 +178,18 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 // Under churn, the labels of every series that has ended in that time stay in memory.
 const horizonMargin = 15 * 60_000
 
-// reachBack prepares for a table that reads samples after a time. The caller holds the lock.
-func (t *Tables) reachBack(earliest int64) {
-	if earliest < t.roster.horizon {
-		t.roster.reachBack(earliest - horizonMargin)
+// sharedReach is how far back the lists of series go that all tables share. A table that reads older samples has its own, or else one
+// look at last month would have every table bind and evaluate a month of ended series.
+const sharedReach = 26 * 3600_000
+
+func (tb *table) reach() int64 { return tb.history + tb.step() + tb.view.Def.Reach }
+
+// reachBack has the series listed that a table reads. The caller holds the lock.
+func (t *Tables) reachBack(tb *table, clock int64) {
+	if tb.reach() > sharedReach {
+		tb.input.reach.Store(max(tb.input.reach.Load(), tb.reach()))
+	} else if clock-tb.reach() < t.roster.horizon {
+		t.roster.reachBack(clock - tb.reach() - horizonMargin)
 	}
 }
 
@@ -195,7 +205,7 @@ func (t *Tables) Propose(e plan.Entry) bool {
 	}
 	if tb != nil && tb.class == unplanned {
 		tb.history = max(tb.history, e.History)
-		t.reachBack(tb.earliestRead(t.clock()))
+		t.reachBack(tb, t.clock())
 	}
 	return tb != nil && !tb.closed
 }
@@ -203,7 +213,7 @@ func (t *Tables) Propose(e plan.Entry) bool {
 func (t *Tables) create(view *plan.View) *table {
 	in := t.inputs[view.Input]
 	if in == nil {
-		in = &input{view: view, seen: -1}
+		in = &input{view: view, count: t.cfg.CountSeries, seen: -1}
 		t.inputs[view.Input] = in
 	}
 	in.tables++
@@ -289,8 +299,6 @@ func (tb *table) step() int64 { return tb.every }
 
 // oldest is the first step that the table should have at a time.
 func (tb *table) oldest(clock int64) int64 { return partial.Floor(clock-tb.history, tb.step()) }
-
-func (tb *table) earliestRead(clock int64) int64 { return tb.oldest(clock) - tb.view.Def.Reach }
 
 // steps returns the table's from one time to another.
 func (tb *table) steps(from, to int64) engine.Grid { return partial.Steps(from-1, to, tb.step()) }
