@@ -117,6 +117,8 @@ func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle
 	for slot := range wanted.All() {
 		a.heads.Want(slot, span)
 	}
+	_, err := db.readEarlier(&a.heads) // Few series have come back, so those do without aggregates for the time before.
+	a.blocked = a.blocked || err != nil || len(a.heads.LostSpans) > 0
 	for _, h := range heads {
 		_ = h.Read(&a.heads) // It never fails.
 	}

@@ -1,7 +1,6 @@
 package rawstore
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -35,7 +34,6 @@ type appender struct {
 	db      *DB
 	pending []bundle.Sample
 	small   int
-	failed  error // for good: the caller may take it for a fault of the sample, which other replicas accept
 }
 
 func (a *appender) Append(ref storage.SeriesRef, l labels.Labels, t int64, f float64) (storage.SeriesRef, error) {
@@ -52,14 +50,13 @@ func (a *appender) AppendHistogram(ref storage.SeriesRef, l labels.Labels, t int
 	return a.add(l, bundle.Sample{Ref: ref, T: t, H: chunk.Plain(fh.Copy())})
 }
 
-func (a *appender) add(l labels.Labels, s bundle.Sample) (_ storage.SeriesRef, err error) {
-	if n := a.db.names.Load(); !n.live.Has(s.Ref) {
+func (a *appender) add(l labels.Labels, s bundle.Sample) (storage.SeriesRef, error) {
+	if live := a.db.names.Load().live; !live.Has(s.Ref) {
 		if l.IsEmpty() { // The caller had hoped to do without them.
 			return 0, storage.ErrNotFound
 		}
-		if s.Ref, err = n.enter(l); err != nil {
-			a.failed = err
-			return 0, err
+		if s.Ref = live.Find(l); s.Ref == 0 {
+			s.Ref = live.Add(l)
 		}
 	}
 	a.pending = append(a.pending, s)
@@ -71,7 +68,7 @@ func (a *appender) add(l labels.Labels, s bundle.Sample) (_ storage.SeriesRef, e
 func (a *appender) Commit() error {
 	defer a.Rollback()
 	db := a.db
-	if err := cmp.Or(a.failed, db.spillOver(db.closing, db.fullHead()*3/2)); err != nil {
+	if err := db.spillOver(db.closing, db.fullHead()*3/2); err != nil {
 		return err
 	}
 	db.names.Load().live.Note(a.pending)

@@ -2,7 +2,6 @@ package rawstore
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -10,47 +9,27 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 
 	"vouch/internal/storage/rawstore/catalog"
-	"vouch/internal/wire/codec"
 )
 
 // A coldIndex is a catalog of series that have ended, in a file. It is in memory only while queries
-// reach back to it. Otherwise a series costs the four bytes of its fingerprint, by which a new series is
-// told from one that has come back without a look at the disk. The file has this twice:
+// reach back to it. The file has this twice:
 //
-//	| number of fingerprints | fingerprints | the catalog, compressed | checksum |
+//	| the catalog, compressed | checksum |
 type coldIndex struct {
 	*stored // which has no samples
 	label   string
 
 	mu      sync.Mutex // guards the rest
-	prints  []uint32   // sorted; nil until it has been written
+	onDisk  bool
 	catalog *catalog.Catalog
 	idle    int // sweeps since that was used
 }
 
 func newColdIndex(dir string, c *catalog.Catalog) *coldIndex {
 	return &coldIndex{stored: newStored(dir, file{ID: rand.Uint64(), Span: c.Span(), Names: true}), label: c.Label(), catalog: c}
-}
-
-func openColdIndex(dir, producerLabel string, f file) (*coldIndex, error) {
-	a := &coldIndex{stored: newStored(dir, f), label: producerLabel}
-	body, err := a.read()
-	if err != nil {
-		return nil, err
-	}
-	a.prints, _ = splitColdIndex(body)
-	return a, nil
-}
-
-func splitColdIndex(body []byte) (prints []uint32, compressed []byte) {
-	d := codec.NewDecoder(body)
-	prints = make([]uint32, d.CountOf(4))
-	_, _ = binary.Decode(d.Take(uint64(4*len(prints))), binary.LittleEndian, prints) // CountOf has checked the size.
-	return prints, d.Rest()
 }
 
 // read returns a sound copy, less its checksum.
@@ -70,14 +49,7 @@ func (a *coldIndex) read() ([]byte, error) {
 	return nil, fmt.Errorf("%w: both copies of the names in %s", ErrDamaged, a.path)
 }
 
-func (a *coldIndex) mayHave(print uint32) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	_, found := slices.BinarySearch(a.prints, print)
-	return found || a.prints == nil
-}
-
-// load does not hold the lock while it waits for the disk, as appends need that.
+// load does not hold the lock while it waits for the disk, as checkpoints need that.
 func (a *coldIndex) load() (*catalog.Catalog, error) {
 	a.opening.Lock()
 	defer a.opening.Unlock()
@@ -90,8 +62,7 @@ func (a *coldIndex) load() (*catalog.Catalog, error) {
 	}
 	body, err := a.read()
 	if err == nil {
-		_, compressed := splitColdIndex(body)
-		body, err = decompress(compressed)
+		body, err = decompress(body)
 	}
 	if err == nil {
 		c, err = catalog.Decode(a.label, body)
@@ -106,7 +77,7 @@ func (a *coldIndex) sweep() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.idle++
-	if a.idle > idleSweeps && a.prints != nil {
+	if a.idle > idleSweeps && a.onDisk {
 		a.catalog = nil
 	}
 }
@@ -116,9 +87,7 @@ func (a *coldIndex) write() error {
 	if a.Size > 0 {
 		return nil
 	}
-	prints := a.catalog.Fingerprints()
-	body, _ := binary.Append(binary.AppendUvarint(nil, uint64(len(prints))), binary.LittleEndian, prints) // Plain numbers cannot fail.
-	out := bytes.NewBuffer(body)
+	out := new(bytes.Buffer)
 	series, _ := a.catalog.Snapshot(math.MinInt64, nil)
 	if err := compress(out, series.Encode); err != nil {
 		return err
@@ -129,14 +98,14 @@ func (a *coldIndex) write() error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.prints, a.Size, a.CRC = prints, int64(len(contents)), crc32.Checksum(contents, castagnoli)
+	a.onDisk, a.Size, a.CRC = true, int64(len(contents)), crc32.Checksum(contents, castagnoli)
 	return nil
 }
 
 func (a *coldIndex) written() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.prints != nil
+	return a.onDisk
 }
 
 func (a *coldIndex) replace(contents []byte) error {

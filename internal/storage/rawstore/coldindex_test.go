@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +58,11 @@ func TestEndedSeriesLeaveMemoryAndComeBack(t *testing.T) {
 		t.Error("new series were looked for on disk")
 	}
 	for round := range int64(2) { // The second time, two cold indexes have it.
+		f.forget()
 		f.add(point{5, (13 + 2*round) * hour}, point{6, 2 + round})
+		if slices.ContainsFunc(f.db.names.Load().coldIndexes, func(c *coldIndex) bool { return c.catalog != nil }) {
+			t.Error("a series that came back was looked for on disk")
+		}
 		f.check()
 		f.churn(14+2*round, 15+2*round)
 		f.crash()

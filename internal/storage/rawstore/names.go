@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -25,13 +26,20 @@ var (
 
 // names are the labels of all series: those that have lately had samples, and cold indexes of the rest.
 //
-// A series has one reference for life. When a cold one gets a sample, its bundle is copied back to the
-// live catalog, and may later go cold again. So of the copies of a bundle the first counts, and a
-// selection that finds a series in an older copy finds it in every newer one.
+// A cold series that gets a sample is given a new reference, so ingest needs nothing of the cold indexes, on disk
+// or in memory. Readers go by a series' newest reference, and find its earlier ones once they reach back that far.
 type names struct {
 	live        *catalog.Catalog
 	coldIndexes []*coldIndex // newest first
 	dropped     int64        // a series with no sample from this time on is gone, though a cold index may have it
+
+	earlier *sync.Map // an earlierRefs by live reference, so that a long window does not keep the cold indexes loaded
+}
+
+// earlierRefs are those under which a series has samples from a time on, oldest first.
+type earlierRefs struct {
+	from int64
+	refs []storage.SeriesRef
 }
 
 // during visits the catalogs that may have series with samples in a span, with the part of it that counts.
@@ -49,27 +57,35 @@ func (n *names) during(span bundle.Span, visit func(*catalog.Catalog, bundle.Spa
 	return err
 }
 
-func (n *names) selectSeries(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) (all []catalog.Series, _ error) {
-	var seen map[storage.SeriesRef]bool
+// selectRefs returns a series once for each of its references, the newest first.
+func (n *names) selectRefs(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) (all []catalog.Series, catalogs int, _ error) {
 	err := n.during(span, func(c *catalog.Catalog, span bundle.Span) error {
 		found, err := c.Select(ctx, span, matchers)
-		if len(all) == 0 || len(found) == 0 {
-			all = append(found, all...)
-			return err
-		} else if seen == nil {
-			seen = map[storage.SeriesRef]bool{}
-			for _, s := range all {
-				seen[s.Ref] = true
-			}
+		if all == nil {
+			all = found
+		} else {
+			all = append(all, found...)
 		}
-		for _, s := range found {
-			if !seen[s.Ref] {
-				all, seen[s.Ref] = append(all, s), true
-			}
-		}
+		catalogs += min(1, len(found))
 		return err
 	})
-	return all, err
+	return all, catalogs, err
+}
+
+func (n *names) selectSeries(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) ([]catalog.Series, error) {
+	all, catalogs, err := n.selectRefs(ctx, span, matchers)
+	if catalogs < 2 {
+		return all, err
+	}
+	places, kept := make(map[labels.Labels]int, len(all)), all[:0]
+	for _, s := range all {
+		if i, seen := places[s.Labels]; seen {
+			kept[i].Span = kept[i].Span.Union(s.Span)
+		} else {
+			places[s.Labels], kept = len(kept), append(kept, s)
+		}
+	}
+	return kept, err
 }
 
 // list returns in order what each catalog lists.
@@ -106,57 +122,73 @@ func (n *names) bundles(span bundle.Span) (all []bundle.ID, _ error) {
 }
 
 // resolve is catalog.Resolve, but may leave zero for a series that has no samples from a time on.
-func (n *names) resolve(refs []storage.SeriesRef, series shape.List, wanted iter.Seq[int], from int64) (err error) {
+func (n *names) resolve(refs []storage.SeriesRef, series shape.List, wanted iter.Seq[int], from int64) error {
 	n.live.Resolve(refs, series.At, wanted)
-	if len(n.coldIndexes) == 0 {
+	if from > n.coldUntil() {
 		return nil
 	}
 	for i := range wanted {
-		if refs[i] == 0 && err == nil {
-			_, refs[i], err = n.findCold(series.At(i), from)
-		}
-	}
-	return err
-}
-
-// findCold finds a series in the newest cold index that has it, if it has samples from a time on.
-func (n *names) findCold(l labels.Labels, from int64) (*catalog.Catalog, storage.SeriesRef, error) {
-	span, print := bundle.Span{First: max(from, n.dropped), Last: math.MaxInt64}, catalog.Fingerprint(l)
-	for _, a := range n.coldIndexes {
-		if !a.Span.Overlaps(span) || !a.mayHave(print) {
+		if refs[i] != 0 {
 			continue
 		}
-		c, err := a.load()
+		found, err := n.coldRefs(series.At(i), from)
 		if err != nil {
-			return nil, 0, err
-		}
-		if ref := c.FindDuring(l, span); ref != 0 {
-			return c, ref, nil
+			return err
+		} else if len(found) > 0 {
+			refs[i] = found[len(found)-1]
 		}
 	}
-	return nil, 0, nil
+	return nil
 }
 
-// enter returns the reference of a series in the live catalog, to which it adds it if need be.
-func (n *names) enter(l labels.Labels) (storage.SeriesRef, error) {
-	if ref := n.live.Find(l); ref != 0 {
-		return ref, nil
+// coldUntil is the time of the newest sample of any cold series.
+func (n *names) coldUntil() int64 {
+	until := int64(math.MinInt64)
+	for _, c := range n.coldIndexes {
+		until = max(until, c.Span.Last)
 	}
-	from, ref, err := n.findCold(l, math.MinInt64)
-	if err != nil {
-		return 0, err
-	} else if ref == 0 {
-		return n.live.Add(l), nil
+	return until
+}
+
+// coldRefs returns those under which a series has samples from a time on, oldest first.
+func (n *names) coldRefs(l labels.Labels, from int64) (refs []storage.SeriesRef, _ error) {
+	err := n.during(bundle.Span{First: from, Last: math.MaxInt64}, func(c *catalog.Catalog, span bundle.Span) error {
+		if ref := c.FindDuring(l, span); ref != 0 && c != n.live {
+			refs = append(refs, ref)
+		}
+		return nil
+	})
+	slices.Reverse(refs)
+	return refs, err
+}
+
+// before returns the references that a series had before one, and under which it has samples from a time on.
+func (n *names) before(ref storage.SeriesRef, from int64) ([]storage.SeriesRef, error) {
+	if known, ok := n.earlier.Load(ref); ok && known.(earlierRefs).from <= from {
+		return known.(earlierRefs).refs, nil
 	}
-	id, _ := bundle.Of(ref)
-	n.live.Adopt(from, id, n.dropped)
-	return ref, nil
+	l, live := n.live.Labels(ref)
+	known, err := live, error(nil)
+	for _, span := range []bundle.Span{{First: from, Last: math.MaxInt64}, bundle.Always} { // It may have gone cold only just now.
+		if !known && err == nil {
+			l, known, err = n.labels(ref, span)
+		}
+	}
+	if !known || err != nil {
+		return nil, err
+	}
+	refs, err := n.coldRefs(l, from)
+	refs = slices.DeleteFunc(refs, func(other storage.SeriesRef) bool { return other >= ref }) // References only grow.
+	if live && err == nil {
+		n.earlier.Store(ref, earlierRefs{from, refs})
+	}
+	return refs, err
 }
 
 // next returns the names for a checkpoint, and a snapshot of their live catalog. It drops the series with
 // no sample since a time, and moves the idle bundles to a cold index, once there are enough.
 func (n *names) next(dir string, dropped int64, idle catalog.Choice) (*names, *catalog.Snapshot) {
-	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.coldIndexes), func(a *coldIndex) bool { return a.Span.Last < dropped }), dropped}
+	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.coldIndexes), func(a *coldIndex) bool { return a.Span.Last < dropped }), dropped, n.earlier}
 	var staying catalog.Choice
 	if n.live.Weigh(idle) >= max(leastCold, n.live.Len()/4) {
 		old, _ := n.live.Snapshot(dropped, idle)
@@ -166,7 +198,7 @@ func (n *names) next(dir string, dropped int64, idle catalog.Choice) (*names, *c
 	series, whole := n.live.Snapshot(dropped, staying)
 	if !whole {
 		rest, _ := n.live.Snapshot(dropped, staying)
-		next.live = rest.Catalog()
+		next.live, next.earlier = rest.Catalog(), new(sync.Map)
 	}
 	return next, series
 }

@@ -114,20 +114,15 @@ func (db *DB) restore() (State, error) {
 	db.horizon.Store(m.Horizon)
 	db.tombstones = m.Tombstones
 	db.dropped = slices.Max(append(m.Dropped, math.MinInt64))
-	n := &names{live: series, dropped: db.dropped}
+	n := &names{live: series, dropped: db.dropped, earlier: new(sync.Map)}
 	for _, f := range m.Files {
 		if f.Names {
-			var a *coldIndex
-			a, err = openColdIndex(dir, db.cfg.ProducerLabel, f)
-			n.coldIndexes = append(n.coldIndexes, a)
+			n.coldIndexes = append(n.coldIndexes, &coldIndex{stored: newStored(dir, f), label: db.cfg.ProducerLabel, onDisk: true})
 		} else if s, unopened := openStored(dir, f); unopened == nil {
 			db.spilled++
 			s.spill, db.segments = db.spilled, append(db.segments, s)
 		} else {
-			err = unopened
-		}
-		if err != nil {
-			return State{}, err
+			return State{}, unopened
 		}
 	}
 	db.names.Store(n)

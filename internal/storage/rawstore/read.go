@@ -3,6 +3,7 @@ package rawstore
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -82,6 +83,54 @@ func (db *DB) read(ctx context.Context, r *bundle.ReadBuffer, check func() error
 
 // readLocal leaves lost spans in the read buffer. through is the last log record that they may lack samples of.
 func (db *DB) readLocal(r *bundle.ReadBuffer, check func() error) (through uint64, _ error) {
+	earlier, err := db.readEarlier(r)
+	if err == nil {
+		through, err = db.readBundle(r, check)
+	}
+	return max(earlier, through), err
+}
+
+// readEarlier adds the samples that the wanted series have from before they went cold and came back.
+func (db *DB) readEarlier(r *bundle.ReadBuffer) (through uint64, _ error) {
+	n := db.names.Load()
+	if len(n.coldIndexes) == 0 {
+		return 0, nil
+	}
+	for slot := range r.During(bundle.Span{First: math.MinInt64, Last: n.coldUntil()}).All() {
+		refs, err := n.before(r.ID.Ref(slot), r.Spans[slot].First)
+		for i := 0; i < len(refs) && err == nil; i++ {
+			var last uint64
+			last, err = db.readAs(r, slot, refs[i])
+			through = max(through, last)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return through, nil
+}
+
+// readAs adds another reference's samples to a slot.
+func (db *DB) readAs(r *bundle.ReadBuffer, slot int, ref storage.SeriesRef) (through uint64, err error) {
+	old := readBuffers.Get().(*bundle.ReadBuffer)
+	defer readBuffers.Put(old)
+	id, at := bundle.Of(ref)
+	old.Start(id)
+	old.Want(at, r.Spans[slot])
+	through, err = db.readBundle(old, func() error { return nil })
+	for _, p := range old.Points[at].Floats {
+		r.Points[slot].AddFloat(p.T, p.F)
+	}
+	for _, p := range old.Points[at].Histograms {
+		r.Points[slot].AddHistogram(p.T, p.H)
+	}
+	for _, lost := range old.LostSpans {
+		r.Miss(1<<slot, lost.Span)
+	}
+	return through, err
+}
+
+func (db *DB) readBundle(r *bundle.ReadBuffer, check func() error) (through uint64, _ error) {
 	span := bundle.Never
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])

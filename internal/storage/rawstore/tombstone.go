@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/rawstore/bundle"
-	"vouch/internal/storage/rawstore/catalog"
 )
 
 // A tombstone hides deleted samples until their segments have been written anew. It holds only for what had
@@ -26,27 +25,24 @@ type tombstones []tombstone
 // series, it first shows them to announce. The appending goroutine must call it, between commits.
 func (db *DB) Delete(matchers []*labels.Matcher, first, last int64, announce func([]labels.Labels)) error {
 	t, n := tombstone{Span: bundle.Span{First: first, Last: last}, Series: map[bundle.ID]bundle.Slots{}}, db.names.Load()
-	found, err := n.selectSeries(context.Background(), t.Span, matchers)
+	found, _, err := n.selectRefs(context.Background(), t.Span, matchers)
 	if err != nil || len(found) == 0 {
 		return err
 	}
-	names, oldest := make([]labels.Labels, len(found)), make([]bundle.Sample, len(found))
+	names := make([]labels.Labels, len(found))
 	for i, s := range found {
 		id, slot := bundle.Of(s.Ref)
 		t.Series[id] |= 1 << slot
-		names[i], oldest[i] = s.Labels, bundle.Sample{Ref: s.Ref, T: s.Span.First}
+		names[i] = s.Labels
 	}
 	announce(names)
 	db.mu.Lock()
 	t.LastHead = db.freeze()
 	db.tombstones = append(slices.Clip(db.tombstones), t)
 	db.mu.Unlock()
-	db.windowCaches.spoil(oldest)
+	db.windowCaches.spoilAll()
 	for _, s := range found {
-		// A cold index never changes, and the live catalog must have whatever one has of its bundles.
-		if !slices.ContainsFunc(n.coldIndexes, func(c *coldIndex) bool { return c.mayHave(catalog.Fingerprint(s.Labels)) }) {
-			n.live.Unlist(s.Ref, t.Span)
-		}
+		n.live.Unlist(s.Ref, t.Span)
 	}
 	return nil
 }

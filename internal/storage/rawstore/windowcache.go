@@ -99,6 +99,17 @@ func (ms *windowCaches) spoil(samples []bundle.Sample) {
 	}
 }
 
+// spoilAll follows a deletion. A series' window cache may have its samples under earlier references too.
+func (ms *windowCaches) spoilAll() {
+	ms.mu.RLock()
+	defer ms.mu.RUnlock()
+	for _, all := range ms.byBundle {
+		for _, m := range all {
+			m.spoiled.Store(true)
+		}
+	}
+}
+
 func (ms *windowCaches) sweep() {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()

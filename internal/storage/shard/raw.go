@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -106,4 +107,20 @@ func (s *Shard) seriesOf(producer string, span batch.Span, matchers ...*labels.M
 		names = append(names, set.At().Labels())
 	}
 	return names, set.Err()
+}
+
+// Prefetch reads the saved samples in a span that admitting a batch may look up, and keeps none. Any goroutine may call it.
+func (s *Shard) Prefetch(ctx context.Context, b *batch.Batch, span batch.Span) error {
+	const fewSeries, together = 4096, 64
+	names, err := b.Samples.SeriesList.Decode()
+	if c := s.roster.Catalog(b.Producer); len(names) == 0 && c != nil && c.Names().Len() <= fewSeries { // The batch has only a digest.
+		names, err = c.Names().All(), nil
+	}
+	series, after := make([]promql.Series, together), slices.Repeat([]int64{span.From}, together)
+	for some := range slices.Chunk(names, together) {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = s.raw.store.Read(series[:len(some)], shape.Of(some...), make([]storage.SeriesRef, len(some)), after[:len(some)], span.To)
+		}
+	}
+	return err
 }

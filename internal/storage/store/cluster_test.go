@@ -40,12 +40,13 @@ var eventually = testkit.Within(timeout)
 
 // A node is a member of the log, and a store that can be stopped and started beside it.
 type node struct {
-	t         testing.TB
-	cfg       Config
-	store     atomic.Pointer[Store]
-	link      link
-	snapshots atomic.Int32 // requests for them
-	pace      atomic.Int64 // how long it takes to send each byte of one
+	t          testing.TB
+	cfg        Config
+	store      atomic.Pointer[Store]
+	link       link
+	snapshots  atomic.Int32 // requests for them
+	prefetches atomic.Int32
+	pace       atomic.Int64 // how long it takes to send each byte of one
 }
 
 // startCluster returns once every node is ready. adjust may be nil.
@@ -98,6 +99,9 @@ func (n *node) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	if strings.HasSuffix(req.URL.Path, "/snapshot") {
 		n.snapshots.Add(1)
 		w = slowWriter{w, time.Duration(n.pace.Load())}
+	}
+	if strings.HasSuffix(req.URL.Path, "/prefetch") {
+		n.prefetches.Add(1)
 	}
 	if s := n.store.Load(); s != nil {
 		s.ServeHTTP(w, req)

@@ -36,6 +36,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/snapshot", s.ofShard(serveSnapshot))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/backup", s.ofShard(serveBackup))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/lend", s.ofShard(serveRepair))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/prefetch", s.ofShard(servePrefetch))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/extents", s.ofShard(serveExtents))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/wire/batch"
 )
@@ -60,7 +63,11 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		readers = *s.readers.Load()
 		distant []int
 		waiting sync.WaitGroup
+
+		held        []string // producers
+		prefetching errgroup.Group
 	)
+	prefetching.SetLimit(16)
 	for i, encoded := range encodedBatches {
 		h, err := headerOf(encoded)
 		if err != nil {
@@ -71,12 +78,21 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		r.shards[i], r.verdicts[i].Outcome = index, batch.Unknown
 		if _, mirrored := readers[index].(*watcher); mirrored || !s.handles[index].kept.Load() {
 			distant = append(distant, i)
+			continue
+		}
+		replica := s.handles[index].replica
+		if rereads := replica.rereads(h.Producer, encoded); how.promptly && (rereads || slices.Contains(held, h.Producer)) {
+			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
 		} else {
+			if rereads {
+				prefetching.Go(func() error { replica.prefetch(ctx, encoded); return nil })
+			}
 			batches[i] = pendingBatch{encoded: encoded, producer: h.Producer, kind: h.Kind, probe: batch.IsProbe(h, encoded), waiting: &waiting}
 			byShard[index] = append(byShard[index], &batches[i])
 		}
 	}
 
+	_ = prefetching.Wait() // None fails.
 	taken, turnedAway := false, len(distant) > 0
 	for index, chosen := range byShard {
 		if len(chosen) > 0 {

@@ -127,3 +127,21 @@ func (s *Samples) decodeTimes(r *codec.Decoder) {
 		}
 	}
 }
+
+// SpanOf returns the times of an encoded batch's samples, without decoding those. From is after To if it has none.
+func SpanOf(encoded []byte) Span {
+	r, span, t := codec.NewDecoder(encoded), Span{From: Forever, To: Never}, int64(0)
+	readHeader(&r)
+	r.Uvarint64()
+	if r.Err() == nil && encoded[0] != firstVersion {
+		r.Uvarint64()
+	}
+	_, _, _ = r.Take(uint64(len(Digest{}))), r.Uvarint64(), r.Bytes()
+	for run := r.Count(); run > 0; run = r.Count() {
+		for range r.Count() {
+			t += r.Varint64()
+			span = Span{From: min(span.From, t-1), To: max(span.To, t)}
+		}
+	}
+	return span
+}

@@ -1,30 +1,11 @@
 package catalog
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	labelset "vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore/bundle"
 )
-
-// Fingerprint is only a hint that a series may be somewhere: anybody can make two the same.
-func Fingerprint(l labels.Labels) uint32 { return uint32(labels.StableHash(l)) }
-
-// Fingerprints returns those of all series, sorted. The catalog must not be changing.
-func (c *Catalog) Fingerprints() []uint32 {
-	var builder labels.ScratchBuilder
-	prints := make([]uint32, 0, c.series)
-	for _, p := range c.producers {
-		for _, e := range p.byShape {
-			prints = append(prints, Fingerprint(labelset.Join(&builder, c.shapes[e.shape], p.Common)))
-		}
-	}
-	slices.Sort(prints)
-	return prints
-}
 
 // Label is the producer label.
 func (c *Catalog) Label() string { return c.label }
@@ -71,23 +52,4 @@ func (c *Catalog) FindDuring(l labels.Labels, span bundle.Span) storage.SeriesRe
 		return 0
 	}
 	return ref
-}
-
-// Adopt copies a bundle that this catalog lacks from one that never changes, less the series with no
-// sample from a time on.
-func (c *Catalog) Adopt(from *Catalog, id bundle.ID, since int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	old := from.bundles[id]
-	m := &members{ID: id, Shapes: make([]shape, len(old.Shapes)), Spans: slices.Clone(old.Spans)}
-	for slot, s := range old.Shapes {
-		if s == vacant || old.Spans[slot].Last < since {
-			continue
-		}
-		p, rest := c.prepare(labelset.Join(new(labels.ScratchBuilder), from.shapes[s], old.owner.Common))
-		if m.owner == nil {
-			m.owner, p.Bundles, c.bundles[id] = p, slices.Insert(p.Bundles, 0, m), m
-		}
-		c.place(m, slot, rest)
-	}
 }

@@ -27,7 +27,7 @@ type shape uint32
 // vacant is the shape of a slot whose series has been dropped. No other ever takes the slot.
 const vacant shape = 0
 
-// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Adopt, Note, Unlist, Weigh and Snapshot.
+// A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Note, Unlist, Weigh and Snapshot.
 type Catalog struct {
 	label string
 

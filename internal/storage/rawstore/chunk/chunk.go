@@ -70,13 +70,17 @@ func (e *Encoder) emit(h header, body []byte) {
 	e.previous = h.span.Last
 }
 
+// readHeader does without the decoder's own varints, which would be a fifth of the time of a long window.
 func readHeader(r *codec.Decoder, base int64) (h header, body []byte) {
-	h.kind, h.count = r.Byte(), int(r.Byte())
-	h.span.First = base + r.Varint64()
-	h.span.Last = h.span.First + r.Varint64()
-	body = take(r, uint64(r.Varint64()))
-	r.Require(0 < h.count && h.count <= maxSamples)
-	return h, body
+	data := r.Rest()
+	first, at := varint(data, 2)
+	length, at := varint(data, at)
+	size, at := varint(data, at)
+	if !r.Require(at <= len(data) && 0 < data[1] && data[1] <= maxSamples) {
+		return h, nil
+	}
+	r.Take(uint64(at))
+	return header{data[0], int(data[1]), bundle.Span{First: base + first, Last: base + first + length}}, take(r, uint64(size))
 }
 
 // Slack is the capacity beyond encoded data with which decoding is quickest.
