@@ -90,7 +90,7 @@ func (f *Frame) fromRawStore(k *rangeKernel, function *window.Function, t int64)
 
 // manySteps is from where a kernel that is one function gives its results as points. Over weeks most series have come and gone, and
 // a cell for each at every step would cost more than reading them.
-const manySteps = 16
+const manySteps = 8
 
 // pointsFromRawStore is all the steps of such a kernel.
 func (f *Frame) pointsFromRawStore(k *rangeKernel, function *window.Function, g engine.Grid) {

@@ -13,6 +13,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/promql/window"
 )
 
 // coldSoon moves to a cold index any series that has been idle for twenty minutes.
@@ -166,5 +169,28 @@ func BenchmarkOpenAfterChurn(b *testing.B) {
 			}
 			b.ReportMetric(float64(with.HeapAlloc-without.HeapAlloc)/1e6, "MB")
 		})
+	}
+}
+
+func TestAWindowCoversASeriesFromBeforeItWentCold(t *testing.T) {
+	coldSoon(t)
+	f := start(t)
+	names, refs := shape.Of(labels.FromStrings("__name__", "m", "n", "0")), make([]storage.SeriesRef, 1)
+	var want int32
+	for h := int64(0); h < 12; h += 2 {
+		f.add(point{0, h * hour}, point{0, h + 1}) // The second is late, and lies among those of another reference.
+		f.churn(h+1, h+2)
+		want += 2
+		for step := range int64(2) { // The second is from the window cache.
+			var c window.Call
+			c.Start(window.Functions["count_over_time"], 13*hour+step*60_000, 13*hour+step*60_000, 60_000, 14*hour)
+			c.Recur(0)
+			all := &Selection{Names: names, Refs: refs, Through: 14 * hour, Hidden: func(int32) ([]window.Pane, error) { return nil, nil }}
+			f.must(f.db.Aggregate(all, []int32{0}, &c.Series, func(_ int32, ok bool) {
+				if points, _ := c.Slide(nil, 0); !ok || len(points) != 1 || points[0].F != float64(want) {
+					t.Fatalf("after %d hours the count is %v, want %d", h, points, want)
+				}
+			}))
+		}
 	}
 }

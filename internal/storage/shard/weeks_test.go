@@ -268,7 +268,7 @@ func newQuestion(rng *rand.Rand) question {
 }
 
 func FuzzLongWindowsAreAsFromSamples(f *testing.F) {
-	for seed := range uint64(6) {
+	for seed := range uint64(8) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -279,6 +279,10 @@ func FuzzLongWindowsAreAsFromSamples(f *testing.F) {
 			if q := newQuestion(rng); q.grid.Step < minute && q.window > 60*minute {
 				q.grid.End, rules = start-pastDays*day/8, append(rules, q)
 			}
+		}
+		if seed >= 6 { // The shortest window that is cached.
+			rules[0].text = strings.Replace(rules[0].text, fmt.Sprint("[", rules[0].window), fmt.Sprint("[", 20*minute+15_000), 1)
+			rules[0].window = 20*minute + 15_000
 		}
 		// Rules step on while samples come under their windows and after them, and now and then look back.
 		p.replay(t, rng, r, func(record uint64) {
