@@ -2,10 +2,12 @@ package query_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
@@ -43,10 +45,12 @@ func TestAFirstZoomOutLeavesSummariesWithTheSeriesThatHaveEnded(t *testing.T) {
 				for t := from + 15_000; t <= from+9*hour; t += 15_000 {
 					s.Floats = append(s.Floats, promql.FPoint{T: t, F: float64((t - from) / 1000 * (t - from) / hour)})
 				}
-				r.Push(s, promql.Series{Metric: labels.FromStrings("__name__", "up", "instance", host), Floats: s.Floats})
+				r.Push(promql.Series{Metric: labels.FromStrings("__name__", "up", "instance", host), Floats: s.Floats})
+				s.Floats[len(s.Floats)-1].F = math.Float64frombits(value.StaleNaN)
+				r.Push(s)
 			}
 		}
-		r.Advance(2 * time.Second)
+		r.Advance(2 * time.Minute)
 	}
 	if n := r.Shards[0].Roster().Catalog("a"); n != nil && n.Names().Len() > 6*6 {
 		t.Fatalf("the roster still has %d series of a host", n.Names().Len())
