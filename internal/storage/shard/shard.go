@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 
@@ -68,7 +69,7 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 		db.SetForgotten(r.Forgotten)
 	}
 	s.collectors.plans = map[*roster.Producer]uint64{}
-	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r, CountSeries: s.CountSeries(),
+	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r, CountSeries: s.CountSeries(context.Background()),
 		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error) {
 			return s.Samples(position, producer, names, refs)
 		}}, r.Position(), r.Clock())
