@@ -33,7 +33,7 @@ func (r *Roster) Distrust(through int64) {
 func (r *Roster) Delete(series []labels.Labels, span batch.Span) {
 	d := deletion{position: r.position, span: span}
 	for _, l := range series {
-		d.series = d.series.include(l)
+		d.series = d.series.include(abridged(l))
 	}
 	r.deleting = append(r.deleting, d)
 	r.deletedAt.Store(r.position)
