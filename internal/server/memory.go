@@ -24,11 +24,15 @@ func (s *server) requestBytes() int64 {
 	return 0
 }
 
+// shardsHeld is by one of so many servers.
+func (t Tuning) shardsHeld(servers int) int {
+	return min(t.Shards, (t.Shards*placement.Replicas+servers-1)/servers)
+}
+
 // planBudget divides the summaries' share of memory among the shards that one of so many servers holds.
 func (t Tuning) planBudget(servers int) tables.Budget {
-	held := min(t.Shards, (t.Shards*placement.Replicas+servers-1)/servers)
 	b := t.PlanBudget
-	b.ShardBytes = min(b.ShardBytes, t.Memory.Summaries()/int64(held))
+	b.ShardBytes = min(b.ShardBytes, t.Memory.Summaries()/int64(t.shardsHeld(servers)))
 	b.ViewBytes = min(b.ViewBytes, b.ShardBytes)
 	return b
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // counts is a number of samples.
-type counts struct{ floats, histograms int }
+type counts struct{ floats, histograms, exemplars int }
 
 // refusals collects the reasons why parts of a push were not taken.
 type refusals struct {
@@ -142,6 +142,7 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 func (r *result) countSaved(b pending, v batch.Verdict) {
 	// A verdict does not say which kind of sample it refused. The total is right either way.
 	floats := min(v.Refused, b.floats)
+	r.saved.exemplars += b.exemplars
 	r.saved.floats += b.floats - floats
 	r.saved.histograms += b.histograms - (v.Refused - floats)
 	if v.Refused > 0 {

@@ -188,6 +188,7 @@ func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64,
 	if err := p.addSeries([]byte(set.Get(p.label)), []byte(set.Get(p.replicaLabel)), wire, from); err != nil {
 		return 0, err
 	}
+	p.addExemplars([]byte(set.Get(p.replicaLabel)), wire, options.Exemplars)
 	meta := options.Metadata
 	p.current.describe(batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: meta.Help})
 	return 0, nil

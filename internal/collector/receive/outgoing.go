@@ -41,13 +41,12 @@ func (o *outgoing) addByDigest(p *push, g *group, digest batch.Digest) bool {
 func (o *outgoing) addWithSeriesList(p *push, g *group) {
 	b := p.newBatch(g)
 	var (
-		parser     = labelParser{drop: p.replicaLabel}
 		seriesList batch.SeriesList
 		distinct   [][]series // Prometheus repeats a series for each of its samples
 		index      = make(map[string]int, len(g.series))
 	)
 	for i, s := range g.series {
-		set, err := parser.parse(s.labels)
+		set, err := p.parser.parse(s.labels)
 		if err != nil {
 			o.refusals.add("%s: %v", describe(s.labels), err)
 			continue
@@ -85,7 +84,7 @@ func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
 	b.Stream = 0 // Neither half is a whole export.
 	first, second := *b, *b
 	first.Samples, second.Samples = b.Samples.Halves()
-	second.Metadata = nil
+	second.Metadata, second.Exemplars = nil, nil
 	for _, half := range []*batch.Batch{&first, &second} {
 		if !o.add(p, half, pending{}) {
 			o.addInHalves(p, half)
@@ -103,7 +102,7 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 			note.histograms++
 		}
 	}
-	note.producer, note.floats = b.Producer, len(b.Samples.Times)-note.histograms
+	note.producer, note.floats, note.exemplars = b.Producer, len(b.Samples.Times)-note.histograms, len(b.Exemplars)
 	o.encoded, o.batches = append(o.encoded, slices.Clone(p.encoded)), append(o.batches, note)
 	o.bytes += len(p.encoded)
 	return true
@@ -111,7 +110,7 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 
 func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
-	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata = g.producer, batch.Push, g.replica, g.stream, g.metadata
+	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
 	b.Samples.Reset()
 	return b
 }

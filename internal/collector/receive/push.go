@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"vouch/internal/wire/access"
@@ -17,6 +18,8 @@ const (
 	maxProducers      = 100_000
 	maxSamples        = 2_000_000 // more than fit in maxInflatedBytes, with real times and values
 	maxHistograms     = 200_000
+	maxExemplars      = 50_000    // beyond it they are left out
+	maxExemplarBytes  = 1 << 10   // of one, on the wire
 	maxBuckets        = 4_000_000 // and spans, of all histograms
 	maxHistogramBytes = 1 << 20   // of one, on the wire
 	maxMetadataBytes  = 1 << 20   // for each producer; metadata beyond it is left out
@@ -37,11 +40,13 @@ type push struct {
 	histograms int
 	buckets    int
 	series     int
+	exemplars  int
 	groups     []group
 	byProducer map[groupKey]int // index in groups
 	stream     batch.Stream     // of the series that are being added
 	current    *group           // of the latest series; the next is usually the same producer's
 
+	parser  labelParser
 	scratch batch.Batch // for encoding
 	encoded []byte
 }
@@ -61,6 +66,9 @@ type group struct {
 	metadata      []batch.Metadata
 	described     map[string]bool
 	metadataBytes int
+
+	exemplars     []batch.Exemplar
+	exemplarBytes int
 }
 
 type series struct {
@@ -72,13 +80,13 @@ type series struct {
 var seed = maphash.MakeSeed()
 
 func newPush(replicaLabel string) *push {
-	return &push{replicaLabel: replicaLabel, byProducer: map[groupKey]int{}}
+	return &push{replicaLabel: replicaLabel, parser: labelParser{drop: replicaLabel}, byProducer: map[groupKey]int{}}
 }
 
 func (p *push) reset(label string) {
 	p.label, p.arena, p.refusals, p.stream = label, p.arena[:0], refusals{}, 0
 	p.samples.Reset()
-	p.histograms, p.buckets, p.series, p.groups, p.current = 0, 0, 0, p.groups[:0], nil
+	p.histograms, p.buckets, p.series, p.exemplars, p.groups, p.current = 0, 0, 0, 0, p.groups[:0], nil
 	clear(p.byProducer)
 }
 
@@ -131,6 +139,30 @@ func (p *push) addSeries(producer, replica, labels []byte, from int) error {
 	return nil
 }
 
+// wantsExemplar counts one that is still encoded, and reports whether it is within the limits.
+func (p *push) wantsExemplar(wire []byte) bool {
+	p.exemplars++
+	return p.exemplars <= maxExemplars && len(wire) <= maxExemplarBytes
+}
+
+// addExemplars takes those of a series that can be stored, as far as there is room. The others are no error,
+// as in Prometheus: the sender would take that to mean that its samples were refused.
+func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
+	if len(all) == 0 {
+		return
+	}
+	series, err := p.parser.parse(wire)
+	if err != nil {
+		return
+	}
+	g := p.groupOf([]byte(series.Get(p.label)), batch.HAReplicaOf(replica))
+	for _, e := range all {
+		if kept, ok := batch.NewExemplar(series, e); ok && g.exemplarBytes+kept.Bytes() <= batch.MaxExemplarBytes {
+			g.exemplars, g.exemplarBytes = append(g.exemplars, kept), g.exemplarBytes+kept.Bytes()
+		}
+	}
+}
+
 func (p *push) groupOf(producer []byte, replica batch.HAReplica) *group {
 	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica && p.current.stream == p.stream {
 		return p.current
@@ -154,7 +186,7 @@ func (p *push) confine(sender access.Grant) {
 	kept := 0
 	for i := range p.groups {
 		g := &p.groups[i]
-		if len(g.series) == 0 {
+		if len(g.series)+len(g.exemplars) == 0 {
 			g.producer = sender.Producer // Remote write 1.0 sends metadata for no producer in particular.
 		}
 		if err := sender.MayWrite(g.producer); err != nil {

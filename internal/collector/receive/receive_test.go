@@ -195,7 +195,7 @@ func TestRemoteWrite2ReportsWhatWasWritten(t *testing.T) {
 	check := func(status int, text string) {
 		t.Helper()
 		header := g.post("/api/v1/write", compress(push), status, text, "Content-Type", contentType2)
-		for kind, want := range map[string]string{"Samples": "2", "Histograms": "1", "Exemplars": "0"} {
+		for kind, want := range map[string]string{"Samples": "2", "Histograms": "1", "Exemplars": "1"} {
 			if got := header.Get("X-Prometheus-Remote-Write-" + kind + "-Written"); got != want {
 				t.Errorf("%s written = %q, want %s", kind, got, want)
 			}

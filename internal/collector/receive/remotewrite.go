@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/prompb"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -59,6 +60,7 @@ const (
 	request1Series   = 1<<3 | nested
 	request1Metadata = 3<<3 | nested
 	seriesSample     = 2<<3 | nested
+	series1Exemplar  = 3<<3 | nested
 	series1Histogram = 4<<3 | nested
 	sampleValue      = 1<<3 | fixed64
 	sampleTime       = 2<<3 | varint
@@ -84,6 +86,7 @@ func (p *push) decodeSeries1(wire []byte) error {
 	producer, replica, skipped := p.skipLabels(wire)
 	labels := wire[:skipped] // It reaches to the end of the last label, which samples normally follow.
 	from := len(p.samples.Times)
+	var exemplars []exemplar.Exemplar
 	m := message{rest: wire[skipped:]}
 	for m.next() {
 		switch m.tag {
@@ -100,11 +103,18 @@ func (p *push) decodeSeries1(wire []byte) error {
 			m.fail(p.decodeSample(m.bytes))
 		case series1Histogram:
 			m.fail(p.decodeHistogram(labels, m.bytes))
+		case series1Exemplar:
+			if p.wantsExemplar(m.bytes) {
+				var e prompb.Exemplar
+				m.fail(e.Unmarshal(m.bytes))
+				exemplars = append(exemplars, e.ToExemplar(&p.parser.builder, nil))
+			}
 		}
 	}
 	if m.err != nil {
 		return m.err
 	}
+	p.addExemplars(replica, labels, exemplars)
 	return p.addSeries(producer, replica, labels, from)
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -22,13 +23,15 @@ const (
 	series2PackedRefs = 1<<3 | nested
 	series2Ref        = 1<<3 | varint
 	series2Histogram  = 3<<3 | nested
+	series2Exemplar   = 4<<3 | nested
 	series2Metadata   = 5<<3 | nested
 )
 
 // maxSymbols and maxRefs bound lists whose items take a byte or two on the wire.
 const (
-	maxSymbols = 2_000_000
-	maxRefs    = 20_000
+	maxSymbols      = 2_000_000
+	maxRefs         = 20_000
+	maxExemplarRefs = 32
 )
 
 var errBadSymbol = errors.New("a series refers to a symbol that is not in the table, or to half a label")
@@ -36,7 +39,7 @@ var errBadSymbol = errors.New("a series refers to a symbol that is not in the ta
 func reportWritten(header http.Header, saved counts) {
 	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(saved.floats))
 	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(saved.histograms))
-	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(saved.exemplars))
 }
 
 type decoder2 struct {
@@ -94,6 +97,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	}
 	labels := d.arena[start:]
 	var meta writev2.Metadata
+	var exemplars []exemplar.Exemplar
 	m := message{rest: wire}
 	for m.next() {
 		switch m.tag {
@@ -103,8 +107,13 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 			m.fail(d.decodeHistogram(labels, m.bytes))
 		case series2Metadata:
 			m.fail(meta.Unmarshal(m.bytes))
+		case series2Exemplar:
+			if e, ok := d.decodeExemplar(m.bytes); ok {
+				exemplars = append(exemplars, e)
+			}
 		}
 	}
+	d.addExemplars([]byte(replica), labels, exemplars)
 	if m.err != nil || len(d.samples.Times) == from {
 		return m.err
 	}
@@ -119,6 +128,17 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 		d.current.describe(batch.Metadata{Metric: familyOf(metric, kind), Type: kind, Unit: d.symbols[meta.UnitRef], Help: d.symbols[meta.HelpRef]})
 	}
 	return nil
+}
+
+func (d *decoder2) decodeExemplar(wire []byte) (_ exemplar.Exemplar, ok bool) {
+	var e writev2.Exemplar
+	// A few bytes of references can stand for any amount of text.
+	long := func(ref uint32) bool { return int(ref) >= len(d.symbols) || len(d.symbols[ref]) > maxExemplarBytes/2 }
+	if !d.wantsExemplar(wire) || e.Unmarshal(wire) != nil || len(e.LabelsRefs) > maxExemplarRefs || slices.ContainsFunc(e.LabelsRefs, long) {
+		return exemplar.Exemplar{}, false
+	}
+	decoded, err := e.ToExemplar(&d.parser.builder, d.symbols)
+	return decoded, err == nil && decoded.Labels.ByteSize() <= maxExemplarBytes
 }
 
 // decodeRefs sets refs to a series' references: a name and a value for each label, all in the table.

@@ -88,7 +88,7 @@ func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, 
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
 	a.timestamper.see(t)
-	sample := stream.Sample{Labels: a.withExternal(set, a.builder), T: t, F: v}
+	sample := stream.Sample{Labels: a.withExternal(set, a.builder), T: t, F: v, Exemplars: slices.Clone(options.Exemplars)}
 	if fh != nil {
 		fh = fh.Copy() // the parser may reuse it
 	}

@@ -37,6 +37,7 @@ func revises(later, earlier *batch.Batch) bool {
 func joinSequenced(first, second batch.Batch) batch.Batch {
 	first.Samples = batch.Join(&first.Samples, &second.Samples)
 	first.Metadata = within(maxMetadataBytes, slices.Concat(first.Metadata, second.Metadata), metadataBytes)
+	first.Exemplars = within(batch.MaxExemplarBytes, slices.Concat(first.Exemplars, second.Exemplars), batch.Exemplar.Bytes)
 	first.Partials = slices.Concat(first.Partials, second.Partials)
 	first.Failing = slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.Failing, second.Failing))))
 	first.Seal, first.Plan = second.Seal, second.Plan

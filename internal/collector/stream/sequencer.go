@@ -105,6 +105,7 @@ func (s *Sequencer) cut(now time.Time, seal int64) {
 	s.seal = max(s.seal, seal) // the clock may have been set back
 	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Plan: s.planner.version, Since: s.window.since}
 	b.Samples, b.Metadata = s.window.cut(now)
+	b.Exemplars, s.window.exemplars = s.window.exemplars, nil
 	if len(s.failing) > 0 {
 		b.Failing = slices.Sorted(maps.Keys(s.failing))
 		maps.DeleteFunc(s.failing, func(_ int64, goesOn bool) bool { return !goesOn })

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -27,10 +28,11 @@ type Cluster interface {
 
 // A Sample is a histogram, or a float if H is nil.
 type Sample struct {
-	Labels labels.Labels
-	T      int64
-	F      float64
-	H      *histogram.FloatHistogram
+	Labels    labels.Labels
+	T         int64
+	F         float64
+	H         *histogram.FloatHistogram
+	Exemplars []exemplar.Exemplar // in order of time
 }
 
 // A Scrape is what one scrape found for one producer.

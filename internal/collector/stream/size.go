@@ -18,15 +18,16 @@ const (
 func (s Sample) Fits() bool { return 2*int(s.Labels.ByteSize())+histogramBytes(s.H) < maxSampleBytes/2 }
 
 // fit returns b as batches that are each within batch.MaxBytes. Only the last moves the seal on
-// from previous. Metadata and partials that do not fit are left out, and the shard repairs the latter.
+// from previous. Metadata, exemplars and partials that do not fit are left out, and the shard repairs the last.
 func fit(b batch.Batch, previous int64) []batch.Batch {
 	b.Metadata = within(maxMetadataBytes, b.Metadata, metadataBytes)
+	b.Exemplars = within(batch.MaxExemplarBytes, b.Exemplars, batch.Exemplar.Bytes)
 	b.Partials = within(maxPartialBytes, b.Partials, partialBytes)
 	if sampleBytes(&b.Samples) <= maxSampleBytes {
 		return []batch.Batch{b}
 	}
 	first := b
-	first.Seal, first.Metadata, first.Partials = previous, nil, nil
+	first.Seal, first.Metadata, first.Exemplars, first.Partials = previous, nil, nil, nil
 	first.Samples, b.Samples = b.Samples.Halves()
 	first.Samples.Digest, b.Samples.Digest = first.Samples.SeriesList.Digest(), b.Samples.SeriesList.Digest()
 	return append(fit(first, previous), fit(b, previous)...)
@@ -46,6 +47,9 @@ func memoryBytes(b *batch.Batch) int {
 	n := sampleBytes(&b.Samples)
 	for _, p := range b.Partials {
 		n += partialBytes(p)
+	}
+	for _, e := range b.Exemplars {
+		n += e.Bytes()
 	}
 	return n
 }

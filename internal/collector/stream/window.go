@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -30,6 +31,7 @@ type window struct {
 	key        []byte
 
 	metadata    []batch.Metadata // for the next batch
+	exemplars   []batch.Exemplar // likewise
 	described   map[batch.Metadata]bool
 	describedAt time.Time
 }
@@ -38,8 +40,10 @@ type seriesState struct {
 	newest int64     // the time of its newest sample
 	cut    int64     // samples after this time are for the next batch
 	seen   time.Time // when it was last scraped
-	stale  bool
-	isUp   bool // a target's up series always ends in a stale marker, however rarely it is scraped
+	// A target shows an exemplar until it has a newer one. The last is known by its time or, if it had none, by a hash.
+	exemplar int64
+	stale    bool
+	isUp     bool // a target's up series always ends in a stale marker, however rarely it is scraped
 }
 
 func (s *seriesState) live(now time.Time) bool {
@@ -69,10 +73,24 @@ func (w *window) add(scrape Scrape, now time.Time) {
 		} else {
 			series.Floats = append(series.Floats, promql.FPoint{T: sample.T, F: sample.F})
 		}
+		w.addExemplars(sample, state)
 	}
 	for _, m := range scrape.Metadata {
 		if !w.described[m] {
 			w.metadata, w.described[m] = append(w.metadata, m), true
+		}
+	}
+}
+
+func (w *window) addExemplars(sample Sample, state *seriesState) {
+	last := state.exemplar
+	for _, e := range sample.Exemplars {
+		state.exemplar = e.Ts
+		if !e.HasTs { // The hash is negative, and so before every time.
+			e.Ts, state.exemplar = sample.T, int64(e.Labels.Hash()^math.Float64bits(e.Value))|math.MinInt64
+		}
+		if kept, ok := batch.NewExemplar(sample.Labels, e); ok && state.exemplar != last && (!e.HasTs || e.Ts > last) {
+			w.exemplars = append(w.exemplars, kept)
 		}
 	}
 }

@@ -53,6 +53,9 @@ func (s Size) Results() int64 { return s.heap() / 10 }
 // Summaries is their share, in all shards together.
 func (s Size) Summaries() int64 { return s.heap() / 5 }
 
+// Exemplars is their share, in all shards together. A query may go through all of it.
+func (s Size) Exemplars() int64 { return min(s.heap()/100, 128<<20) }
+
 // SoftLimit is how much may be kept before ended series are forgotten early.
 func (s Size) SoftLimit() int64 { return s.heap() / 100 * 45 }
 

@@ -88,7 +88,7 @@ func New(cfg Config) *API {
 		"labels":              a.anywhere(labelNames),
 		"label/{name}/values": a.anywhere(labelValues),
 		"format_query":        a.anywhere(formatQuery),
-		"query_exemplars":     handle(constant([]any{})),
+		"query_exemplars":     a.anywhere(queryExemplars),
 	} {
 		mux.Handle("GET /api/v1/"+path, h)
 		mux.Handle("POST /api/v1/"+path, h)

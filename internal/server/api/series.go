@@ -82,20 +82,26 @@ func (p *params) selectors(ctx context.Context) (all [][]*labels.Matcher, _ erro
 	return all, p.err
 }
 
+// span reads start and end, which are all time if they are left out.
+func (p *params) span() batch.Span {
+	span := batch.Span{From: param(p, "start", -apiv1.Farthest, apiv1.ParseTime) - 1, To: param(p, "end", apiv1.Farthest, apiv1.ParseTime)}
+	if span.From >= span.To {
+		p.reject("end", "it must not be before start")
+	}
+	return span
+}
+
 // deleteSeries is that of Prometheus's admin API.
 func (a *API) deleteSeries(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
 	p.require("match[]")
-	span := batch.Span{From: param(&p, "start", -apiv1.Farthest, apiv1.ParseTime) - 1, To: param(&p, "end", apiv1.Farthest, apiv1.ParseTime)}
-	if span.From >= span.To {
-		p.reject("end", "it must not be before start")
-	}
+	span := p.span()
 	if _, err := p.selectors(ctx); err != nil {
 		return err
 	} else if a.Node.Format() < format.Deletions {
 		return refusal.New(refusal.Unavailable, "nothing was deleted, as that needs the cluster in format %d; finish the upgrade first", format.Deletions)
 	}
-	if err := b.Store.Delete(ctx, store.Deletion{Selectors: p.Values["match[]"], Span: span}); err != nil {
+	if err := b.Store.Delete(ctx, store.Selection{Selectors: p.Values["match[]"], Span: span}); err != nil {
 		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)
 	}
 	c.w.WriteHeader(http.StatusNoContent)
@@ -248,9 +254,4 @@ func buildInfo(c *call) error {
 		}
 	}
 	return c.sendData(info)
-}
-
-// constant serves an endpoint that clients expect, and that Vouch has nothing for.
-func constant(data any) func(*call) error {
-	return func(c *call) error { return c.sendData(data) }
 }

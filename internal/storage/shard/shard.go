@@ -36,6 +36,8 @@ type Limits = roster.Limits
 
 // A Shard is the state of one log.
 type Shard struct {
+	Exemplars Exemplars
+
 	label    string
 	roster   *roster.Roster
 	raw      rawSamples
@@ -140,6 +142,11 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 		s.tables.Added(p, position, span)
 	}
 	v, after = s.roster.Finish(in)
+	for _, e := range b.Exemplars {
+		if e.Series.Get(s.label) == p.ID { // Its sender may write no other producer's.
+			s.Exemplars.Add(e)
+		}
+	}
 	if b.Kind == batch.Sequenced {
 		s.tables.Offered(p, position, b)
 		s.collectors.plans[p] = b.Plan
@@ -181,6 +188,7 @@ func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 		// This must not depend on what the raw store finds, as replicas apply the retention at different times.
 		s.roster.Distrust(span.To)
 		s.tables.DropOffers()
+		s.Exemplars.delete(matchers, span)
 		s.err = s.raw.store.Delete(matchers, span.From+1, span.To, func(series []labels.Labels) { s.roster.Delete(series, span) })
 	}
 	return s.err

@@ -65,6 +65,7 @@ func (c *checkpointer) start() error {
 	saving := make(chan error, 1)
 	go func() {
 		c.replica.saveSummaries(c.core)
+		c.replica.saveExemplars(c.core, state.Position)
 		err := mark.Save(state)
 		if err == nil {
 			c.replica.addCheckpoint(state.Position)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/promql/engine"
@@ -13,15 +14,26 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// A Deletion is the samples in a span of the series that any of some selectors matches.
-type Deletion struct {
+// A Selection is a span of the series that any of some selectors matches.
+type Selection struct {
 	Selectors []string
 	Span      batch.Span
 }
 
+func (s Selection) matchers() (all [][]*labels.Matcher, _ error) {
+	for _, text := range s.Selectors {
+		matchers, err := engine.ParseSelector(text)
+		if err != nil {
+			return nil, fmt.Errorf("cannot read a selector: %w", err)
+		}
+		all = append(all, matchers)
+	}
+	return all, nil
+}
+
 // Delete puts a deletion in every shard's log, and returns once no server can answer from before it. After an
 // error, any number of the shards may have it.
-func (s *Store) Delete(ctx context.Context, d Deletion) error {
+func (s *Store) Delete(ctx context.Context, d Selection) error {
 	r := record{flags: isDeletion | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), deletion: d} // It must not move the producers' timers.
 	data := r.appendHeader(nil)
 	var appends errgroup.Group
@@ -40,15 +52,11 @@ func (s *Store) Delete(ctx context.Context, d Deletion) error {
 	return ctx.Err()
 }
 
-func (d Deletion) apply(core *shard.Shard) error {
-	for _, text := range d.Selectors {
-		matchers, err := engine.ParseSelector(text)
-		if err != nil { // Its writer has checked it, so the other replicas may be applying it.
-			return fmt.Errorf("cannot read the selector of a deletion: %w", err)
-		}
-		if err := core.Delete(matchers, d.Span); err != nil {
-			return err
-		}
+// applyDeletion stops the replica at a selector that it cannot read, since the others may be applying it.
+func applyDeletion(core *shard.Shard, d Selection) error {
+	selectors, err := d.matchers()
+	for _, matchers := range selectors {
+		err = core.Delete(matchers, d.Span) // An error stays.
 	}
-	return nil
+	return err
 }

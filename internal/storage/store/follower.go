@@ -137,7 +137,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		return nil
 	}
 	if r.has(isDeletion) {
-		return r.deletion.apply(f.core)
+		return applyDeletion(f.core, r.deletion)
 	}
 	ours := r.writer == f.store.cfg.Name
 	if r.has(isTick) {

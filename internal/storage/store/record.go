@@ -23,7 +23,7 @@ type record struct {
 	time     int64  // when it was sent, by the cluster's clock
 	writer   string
 	limits   shard.Limits
-	deletion Deletion
+	deletion Selection
 	batches  [][]byte
 }
 

@@ -153,6 +153,7 @@ func (r *replica) serve(ctx context.Context) error {
 			r.peers.ticked(name)
 		}
 	}
+	r.loadExemplars(core)
 	r.db.Store(db)
 	r.core.Store(core)
 	if r.mayServe.Load() {

@@ -40,6 +40,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/extents", s.ofShard(serveExtents))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
 	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)
 	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", s.serveBatchesWhileRefusing)

@@ -43,8 +43,9 @@ type Config struct {
 	Budget        tables.Budget // of the plan, in each shard; zero for the default
 	Spare         *spare.Cores  // for backfill; nil if the store need not share them
 
-	Pressure    func() roster.Pressure // on this server's memory; may be nil
-	RemoteBytes int64                  // of other servers' raw samples that queries may hold; zero for the default
+	Pressure      func() roster.Pressure // on this server's memory; may be nil
+	ExemplarBytes int                    // in each shard
+	RemoteBytes   int64                  // of other servers' raw samples that queries may hold; zero for the default
 
 	Peers func() map[string]string // each store's base URL by name, this node's included
 	// Answering, if not nil, returns a context that ends when a peer's HTTP port next fails a probe.

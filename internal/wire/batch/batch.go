@@ -50,8 +50,9 @@ type Batch struct {
 	HAReplica HAReplica // Push: which of several senders of the same series it came from
 	Imported  bool      // Push: it is history from no replica, and may be as old as the retention
 
-	Samples  Samples
-	Metadata []Metadata
+	Samples   Samples
+	Metadata  []Metadata
+	Exemplars []Exemplar
 
 	// The rest belongs to Sequenced batches.
 	Seal     int64      // this epoch will send no further sample at or before this time

@@ -35,6 +35,7 @@ const importedPush = Retire + 2
 //	digest | block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
 //	for each step with partials: step | block(view list) | its digest | rows
+//	block(exemplars), if there are any
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte { return b.appendIn(dst, format.Newest()) }
@@ -66,7 +67,11 @@ func (b *Batch) appendIn(dst []byte, f int) []byte {
 	if v == secondVersion {
 		return append(dst, 0, 0)
 	}
-	return appendPartials(dst, b.Partials)
+	dst = appendPartials(dst, b.Partials)
+	if len(b.Exemplars) > 0 {
+		dst = AppendExemplars(dst, b.Exemplars)
+	}
+	return dst
 }
 
 // Decode replaces b with the batch in src. It reuses b's slices, and the series list and the
@@ -76,7 +81,7 @@ func (b *Batch) Decode(src []byte) error {
 	r := codec.NewDecoder(src)
 	h := readHeader(&r)
 	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
-	b.Imported, b.Stream, b.Failing = h.Imported, 0, b.Failing[:0]
+	b.Imported, b.Stream, b.Failing, b.Exemplars = h.Imported, 0, b.Failing[:0], b.Exemplars[:0]
 	hasStreams := r.Err() == nil && src[0] != firstVersion
 	if hasStreams {
 		b.Stream = Stream(r.UpTo(math.MaxUint32))
@@ -97,6 +102,9 @@ func (b *Batch) Decode(src []byte) error {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()
 	} else {
 		b.Partials = readPartials(&r, b.Partials[:0])
+		if r.Len() > 0 {
+			b.Exemplars = ReadExemplars(&r, b.Exemplars)
+		}
 	}
 	if err := r.End(); err != nil {
 		return fmt.Errorf("cannot decode batch: %w", err)

@@ -91,6 +91,9 @@ func TestEveryBatchSurvivesBitForBit(t *testing.T) {
 	var got Batch // reused, so that anything left over from the batch before shows
 	for seed := range uint64(2000) {
 		want := randomBatch(rand.New(rand.NewPCG(seed, 0)))
+		for i := range int64(seed % 3) {
+			want.Exemplars = append(want.Exemplars, Exemplar{labels.FromStrings("a", "b"), labels.FromStrings([]string{"trace_id", "7"}[:2*i]...), 5 - 9*i, 0.25})
+		}
 		encoded := want.AppendTo([]byte("prefix"))[len("prefix"):]
 		if err := got.Decode(encoded); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

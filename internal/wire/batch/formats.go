@@ -11,9 +11,9 @@ func versionIn(f int) byte {
 }
 
 // oldestVersion is the first that can hold the batch. Writing that one keeps spools, pushes and
-// probes the same bytes for the build before, so that only batches with partials ever need Rewrite.
+// probes the same bytes for the build before, so that only batches with partials or exemplars ever need Rewrite.
 func (b *Batch) oldestVersion() byte {
-	if len(b.Partials) == 0 {
+	if len(b.Partials)+len(b.Exemplars) == 0 {
 		return secondVersion
 	}
 	return version
@@ -23,7 +23,7 @@ func (b *Batch) oldestVersion() byte {
 func Fits(encoded []byte, f int) bool { return len(encoded) == 0 || encoded[0] <= versionIn(f) }
 
 // Rewrite returns an encoded batch as a cluster in a format can read it. It keeps every sample. It may lose
-// the partials, and the servers then compute them. What cannot be decoded is left for the server to refuse.
+// the exemplars, and the partials, and the servers then compute them. What cannot be decoded is left for the server to refuse.
 func Rewrite(encoded []byte, f int) []byte {
 	if Fits(encoded, f) {
 		return encoded

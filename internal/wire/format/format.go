@@ -8,7 +8,7 @@ import (
 
 // The formats, by what each has added.
 const (
-	// Partials has version 3 of a batch, which carries a collector's partials.
+	// Partials has version 3 of a batch, which carries a collector's partials, and exemplars.
 	Partials = 4
 	// Archives, which came with it, has the recording rules' own retentions and their blocks in the ledger.
 	Archives = Partials

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+	"vouch/internal/wire/refusal"
+)
+
+// exemplarsFile is like summariesFile. It has the position of its checkpoint, and the exemplars.
+const exemplarsFile = "exemplars"
+
+// MaxExemplars is the most that one request gets, from all shards in equal parts.
+const MaxExemplars = 50_000
+
+// Exemplars returns the newest that are selected, from one replica of each shard, in no order and with any repeats.
+func (s *Store) Exemplars(ctx context.Context, of Selection) (all []batch.Exemplar, truncated bool, _ error) {
+	selectors, err := of.matchers()
+	if err != nil {
+		return nil, false, err
+	}
+	request, _ := json.Marshal(of) // Plain values cannot fail.
+	found := make([][]batch.Exemplar, len(s.handles))
+	var remote errgroup.Group
+	for i, t := range s.handles {
+		if core := t.replica.core.Load(); core != nil && t.replica.serving() {
+			found[i] = core.Exemplars.Select(selectors, of.Span, s.exemplarsOfShard())
+			continue
+		}
+		remote.Go(func() error {
+			for _, name := range s.route(i) {
+				if reply, err := s.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/exemplars", i), request); err == nil {
+					d := codec.NewDecoder(reply)
+					found[i] = batch.ReadExemplars(&d, nil)
+					return d.End()
+				}
+			}
+			return refusal.New(refusal.Unavailable, "no server that holds shard %d answers; retry shortly", i)
+		})
+	}
+	err = remote.Wait()
+	return slices.Concat(found...), slices.ContainsFunc(found, func(some []batch.Exemplar) bool { return len(some) == s.exemplarsOfShard() }), err
+}
+
+func (s *Store) exemplarsOfShard() int { return MaxExemplars / len(s.handles) }
+
+func serveExemplars(w http.ResponseWriter, req *http.Request, r *replica) {
+	exchanges(func(_ context.Context, request []byte) ([]byte, error) {
+		var of Selection
+		core := r.core.Load()
+		if core == nil || !r.serving() {
+			return nil, errNotHere
+		} else if err := json.Unmarshal(request, &of); err != nil {
+			return nil, err
+		}
+		selectors, err := of.matchers()
+		return batch.AppendExemplars(nil, core.Exemplars.Select(selectors, of.Span, r.store.exemplarsOfShard())), err
+	})(w, req)
+}
+
+// saveExemplars comes before the checkpoint of a position is committed.
+func (r *replica) saveExemplars(core *shard.Shard, position uint64) {
+	all := core.Exemplars.All()
+	if len(all) == 0 {
+		return
+	}
+	saved, path := binary.AppendUvarint(nil, position), filepath.Join(r.dir, exemplarsFile)
+	for some := range slices.Chunk(all, 10_000) {
+		saved = batch.AppendExemplars(saved, some)
+	}
+	err := os.WriteFile(path+".new", saved, 0o666)
+	if err == nil {
+		err = os.Rename(path+".new", path)
+	}
+	if err != nil {
+		r.logger.Warn("cannot save the exemplars; a restart will lose them", "err", err)
+	}
+}
+
+// loadExemplars passes over a file from before the checkpoint, as a deletion may lie between the two.
+func (r *replica) loadExemplars(core *shard.Shard) {
+	core.Exemplars.Limit = r.store.cfg.ExemplarBytes
+	saved, _ := os.ReadFile(filepath.Join(r.dir, exemplarsFile)) // Mostly there is none.
+	d := codec.NewDecoder(saved)
+	for current := d.Uvarint64() >= core.Position(); current && d.Len() > 0 && d.Err() == nil; {
+		some := batch.ReadExemplars(&d, nil)
+		if d.Err() == nil {
+			core.Exemplars.Add(some...)
+		}
+	}
+}
