@@ -279,8 +279,8 @@ func hostPush(samples int64) *prompb.WriteRequest {
 }
 
 func BenchmarkRemoteWrite1(b *testing.B) {
-	run := func(name string, samples int64, forget bool) {
-		r, body := newReceiver(clusterFunc(saveAll), DefaultReplicaLabel, memoryBudget), compress(hostPush(samples))
+	run := func(name string, push *prompb.WriteRequest, forget bool) {
+		r, body := newReceiver(clusterFunc(saveAll), DefaultReplicaLabel, memoryBudget), compress(push)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if forget {
@@ -294,9 +294,14 @@ func BenchmarkRemoteWrite1(b *testing.B) {
 			}
 		})
 	}
-	run("known series list", 1, false)
-	run("new series list", 1, true)
-	run("history", 20, false)
+	run("known series list", hostPush(1), false)
+	run("new series list", hostPush(1), true)
+	run("history", hostPush(20), false)
+	traced := hostPush(1)
+	for i := 0; i < len(traced.Timeseries); i += 10 {
+		traced.Timeseries[i].Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: fmt.Sprintf("%032x", i)}}}}
+	}
+	run("an exemplar for every tenth series", traced, false)
 	b.Run("only unmarshalling with prompb", func(b *testing.B) {
 		body := compress(hostPush(1))
 		for b.Loop() {

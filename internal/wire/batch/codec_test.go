@@ -299,7 +299,7 @@ func BenchmarkCodec(b *testing.B) {
 				encoded = in.AppendTo(encoded[:0])
 			}
 			b.ReportMetric(float64(len(encoded)), "bytes")
-			b.ReportMetric(float64(len(in.Samples.SeriesList)), "series list-bytes")
+			b.ReportMetric(float64(len(in.Samples.SeriesList)), "series-list-bytes")
 		})
 		b.Run("decode/"+c.name, func(b *testing.B) {
 			var out Batch
