@@ -11,12 +11,10 @@ import (
 	"vouch/tools/harness"
 )
 
-// TestBreakingTheDemo follows an outage of one depot through every page. Of the three hosts, host-1
-// alone is in saltmarsh.
-func TestBreakingTheDemo(t *testing.T) {
-	t.Parallel()
+// openDemo shows three hosts, of which host-1 alone is in saltmarsh.
+func openDemo(t *testing.T, flags ...string) (tab, *harness.Cluster) {
 	b := newTab(t)
-	c := harness.Up(t, "--hosts", "3", "--shards", "2", "--overdue", "15s") // It is late for long enough to be seen.
+	c := harness.Up(t, append(flags, "--hosts", "3", "--shards", "2")...)
 	harness.Eventually(t, func() error {
 		_, err := harness.Do(t.Context(), http.MethodGet, c.Demo, nil)
 		return err
@@ -26,12 +24,27 @@ func TestBreakingTheDemo(t *testing.T) {
 	b.expectCount(".panel .badge.good", 6)
 	b.expect(".panel:first-child", "saltmarsh", "From summaries", "3 hosts complete")
 	b.screenshot("demo")
+	return b, c
+}
 
+// The host stays late for longer than the test can take, so that a slow browser cannot miss it.
+func TestALateHostIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	b, c := openDemo(t, "--nodes", "1", "--overdue", "10m", "--max-staleness", "10m")
 	b.press(`[aria-label="Cut off saltmarsh"]`)
 	b.expect(".headline", "waiting for saltmarsh")
 	b.open(c.Demo + "/#/fleet?by=depot")
 	b.expect(".headline", "1 of 3 producers is late", "held back by host-1.")
 	b.screenshot("fleet-late")
+}
+
+// TestBreakingTheDemo follows an outage of one depot through every page.
+func TestBreakingTheDemo(t *testing.T) {
+	t.Parallel()
+	b, c := openDemo(t, "--overdue", "15s")
+	b.press(`[aria-label="Cut off saltmarsh"]`)
+	b.expect(`[aria-label="Reconnect saltmarsh"]`)
+	b.open(c.Demo + "/#/fleet?by=depot")
 	b.expect(".headline", "1 of 3 producers is missing", "Nobody holds it back")
 	b.press(`a[href*=saltmarsh]`)
 	b.expect(".headline", "1 of 1 matching producer is missing")
