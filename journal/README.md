@@ -30,6 +30,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [collecting](collecting.md): service discovery within the collector's budget, reloading, and why a target is down
 - [import](import.md): a Prometheus's history as marked pushes, and dashboards without their variables
 - [moving-over](moving-over.md): the order of the guide's steps, and a test that follows them
+- [exemplars](exemplars.md): through the log, into a queue that is bounded by bytes
 - [bad-input](bad-input.md): the worst input that fits each limit
 
 ## Keeping them
@@ -42,6 +43,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [scrubbing](scrubbing.md): repairing a damaged file from replicas whose files are all different
 - [long-windows](long-windows.md): weeks of samples from stored aggregates, with the same bits
 - [checkpoints](checkpoints.md): trimming the log, and how checkpoints were made with the TSDB
+- [deletion](deletion.md): deleting series, when every cache assumes that samples are only added
 - [backup](backup.md): backup and restore
 - [histories](histories.md): telling apart two uses of the same log positions
 - [lost-majority](lost-majority.md): what is still answered, and what is said, when most of a shard's servers are gone

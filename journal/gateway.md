@@ -57,7 +57,7 @@ servers, so about every two minutes each goes back to its own, chosen at random.
 
 A 400 says that the rest is saved, so it is given only when every batch has a verdict. Any doubt is a 503, even if the push
 also had a bad series. OTLP deltas are refused: adding them up needs state, and then it would matter which gateway got a
-push, and how often. Exemplars are dropped, and remote write 2.0's header says so.
+push, and how often. Exemplars were dropped, and [are now kept](exemplars.md).
 
 ## Where the rest of the process goes
 

@@ -57,7 +57,7 @@
 //  1. Replicas at one position have the same roster. The only clock is the log's.
 //  2. Summaries may hold a producer up to Producer.Settled. A value at or before a watermark changes only
 //     by a Revision, or for a slow sender that a request chose not to wait for, which Completeness.Unsummarized
-//     sends to raw samples. The acks of both wait for every query node.
+//     sends to raw samples. The acks of both wait for every query node. So does that of a deletion, which Roster.Deleted reports.
 //  3. No sample that was due is missing under a seal, unless an absence covers it. Merging absences, and
 //     keeping only the common labels of series that are forgotten, only ever covers more.
 //  4. The time in which the log was away, or senders were turned away, is held against nobody.

@@ -40,7 +40,7 @@
 //
 //  1. Every batch that adds a sample is in the change log before its position is published.
 //  2. An extent has no step later than the log's time at its position.
-//  3. An extent whose position is before the start of the change log is never used.
+//  3. An extent whose position is before the start of the change log is never used, nor one that read samples which have since been deleted.
 //
 // The package has no goroutines, disk or network. Its only clock measures what work costs.
 package tables
