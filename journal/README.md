@@ -35,6 +35,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 
 ## Keeping them
 
+- [old-snapshots](old-snapshots.md): a volume that was rolled back, and which of two promises had to give way
 - [raft](raft.md): the log on etcd's Raft: a new identity for a doubtful disk, recovery, and both logs measured
 - [log](log.md): the first log, on JetStream, and its guard
 - [membership](membership.md): three copies on any number of servers, and moving them

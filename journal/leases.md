@@ -55,7 +55,7 @@ The barrier stays in the tree, as `--barrier-reads` (first in `de29806`).
 
 ## What leases cost
 
-- When a server dies, revisions wait for up to 6.25 s, once. Other batches do not. `Submit` waits 8 s, so that the first
+- When a server died, revisions waited for up to 6.25 s, once; the last section says how that became 1.7 s. Other batches do not wait. `Submit` waits 8 s, so that the first
   attempt can still succeed. A shorter term would cut this, but the term must cover a tick's interval plus an election.
 - Each server adds one append a second to each shard when idle. Under load the tick rides on a data record.
 - Clocks must run at nearly the same rate (250 ms in 6 s). They need not agree on the time. A machine whose monotonic
@@ -75,3 +75,21 @@ The barrier stays in the tree, as `--barrier-reads` (first in `de29806`).
 `internal/lease` holds the rule, with no clock, and is tested against a seeded reader that lags, restarts and loses
 reports. With the wait halved, seed 0 fails. `TestAcknowledgedRevisionsAreOnEveryNodeThatAnswers` stalls a real follower,
 and requires that it refuse queries by the time of the ack.
+
+## Ending a silent server's lease early
+
+With a server frozen, the acks of revisions took over 5 s, since they waited out its lease. We wanted 2 s.
+
+| option | why or why not |
+| --- | --- |
+| A term of 1.5 s | Ticks would have to be three times as frequent, on every shard and from every server. Every election, and every shard that fell a second behind, would then stop queries. Not built. |
+| Barriers | Measured above: they make the dashboards' p99 seven times as long. |
+| Revoke a lease when its holder's connection closes | A closed connection does not prove that the process has ended, and a frozen one closes nothing. |
+| A majority of the shard's owners renews a short lease | The holder and the server that acknowledges may disagree about the owners during a move. |
+| **A long lease, which also needs unbroken contact with any one other server** | Chosen. Heartbeats go beside the log, five a second for each server and not for each shard, so an election or a backlog does not touch them. |
+
+Each heartbeat echoes the last one that its sender heard from each peer, which is a promise not to give that peer up for 1.5 s. A server acknowledges without a holder once *all* the others have said, since the holder's tick, that they have given it up.
+When they hear it again they begin a new session, and the holder counts only ticks that it sent after it saw that. "Any one" against "all" needs no agreement on a quorum. With two servers silent it falls back on the full term.
+A server with no contact at all still answers a query once a tick that it sent *after* the query began has come back, as with a barrier.
+
+On paper we first had the session begin at the time in the first heartbeat that was heard. That heartbeat may have lain in a buffer since before the tick that was revoked. `contact_test.go` holds links up for seconds to find such cases.

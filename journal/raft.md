@@ -80,7 +80,7 @@ touched, and several times a second with that of all. So a flipped bit costs one
 | **New IDs for a doubtful disk** | Chosen. Raft's own change of members does the rest, and it is the same code as a move and as the founding. |
 
 What remains is to notice. An empty disk is plain. A copy is known by a stamp file that holds its own inode and birth time. A snapshot of the volume is known by the count of writes that peers remember,
-or by a leader's heartbeat that is ahead of it. **Not noticed:** a snapshot no older than what the peers in reach have heard, while the one server that knows better is away. No protocol can tell that from a crash.
+or by a leader's heartbeat that is ahead of it. If the one server that knows better is away, it takes [the machine's memory, or a wait](old-snapshots.md).
 Two or three copies that are all in touch, none known to be old, go on from the best of their logs. If all are in fact old, nobody can know.
 
 ## Recovery
