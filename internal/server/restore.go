@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"vouch/internal/log/shardlog"
-	"vouch/internal/log/statelog"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
 	"vouch/internal/storage/backup"
@@ -51,36 +50,32 @@ func (c Config) openBackup() (*backup.Backup, map[string]uint64, error) {
 	return b, bases, nil
 }
 
-// restoreStates gives the plan's and the rules' streams the snapshots that they start from.
-func (s *server) restoreStates(ctx context.Context, log *shardlog.Log) error {
-	b := s.restore
-	if b == nil {
-		return nil
+// readStates returns the snapshots that the plan's and the rules' streams start from, unless they have newer ones.
+func (s *server) readStates(ctx context.Context, log *shardlog.Log) (map[string][]byte, error) {
+	if s.restore == nil {
+		return nil, nil
 	}
+	states := map[string][]byte{}
 	for _, stream := range []string{control.Stream, ruler.Stream} {
-		piece := b.Piece(stream)
+		piece := s.restore.Piece(stream)
 		first, err := log.First(ctx, stream)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if first > piece.Position+1 { // The stream has a newer one.
+		if first > piece.Position+1 {
 			continue
 		}
-		var state []byte
-		err = b.Read(piece, func(r io.Reader) (err error) {
+		err = s.restore.Read(piece, func(r io.Reader) (err error) {
 			if stream == ruler.Stream {
-				state, err = ruler.Import(r, s.archives)
+				states[stream], err = ruler.Import(r, s.archives)
 			} else {
-				state, err = io.ReadAll(r)
+				states[stream], err = io.ReadAll(r)
 			}
 			return err
 		})
-		if err == nil {
-			err = statelog.Stream{Log: log, Name: stream}.WriteSnapshot(ctx, piece.Position, state)
-		}
 		if err != nil {
-			return fmt.Errorf("cannot restore %s: %w", stream, err)
+			return nil, fmt.Errorf("cannot restore %s: %w", stream, err)
 		}
 	}
-	return nil
+	return states, nil
 }

@@ -26,6 +26,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/log/placement"
 	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/canary"
@@ -160,7 +161,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
 	defer func() { err = errors.Join(err, b.Log.Close()) }()
-	if err := s.restoreStates(ctx, b.Log); errors.Is(err, shardlog.ErrClosed) {
+	restored, err := s.readStates(ctx, b.Log)
+	if errors.Is(err, shardlog.ErrClosed) {
 		return errSuperseded
 	} else if err != nil {
 		return err
@@ -213,6 +215,14 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer running.Wait()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	for stream, state := range restored {
+		running.Go(func() { // This needs a majority, and a server must be able to say that it has none.
+			err := statelog.Stream{Log: b.Log, Name: stream}.WriteSnapshot(ctx, s.bases[stream], state)
+			if err != nil && !errors.Is(err, shardlog.ErrClosed) {
+				stop(fmt.Errorf("cannot restore %s: %w", stream, err))
+			}
+		})
+	}
 	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })

@@ -38,7 +38,7 @@ type handle struct {
 	former  []former
 }
 
-// A former reader is kept for the cuts that it gave out, since its pending reader's roster starts later.
+// A former reader is kept for the cuts that it gave out, since the next reader's roster starts later.
 type former struct {
 	*mirror.Shard
 	until time.Duration
@@ -80,7 +80,9 @@ func (t *handle) vacate(r shard.Reader) {
 	case t.pending:
 		t.pending = nil
 	case t.reader:
-		t.confirmed.Store(int64(never))
+		if t.confirmed.Swap(int64(never)) != int64(never) { // Otherwise it has given out no cut.
+			t.keepFormer()
+		}
 		t.confirmation.raise()
 		t.floor = max(t.floor, r.Position())
 		t.setReader(nil)
@@ -96,14 +98,18 @@ func (t *handle) has(r shard.Reader) bool {
 
 func (t *handle) serves(r shard.Reader) bool {
 	if r == t.pending && r.Position() >= t.floor {
-		frozen := mirror.Frozen(t.mirrorConfig(), t.reader.Roster(), t.reader.Position())
-		t.former = append(t.former, former{frozen, now() + roster.CutLife})
+		t.keepFormer()
 		t.setReader(r)
 	}
 	return r == t.reader && t.pending == nil
 }
 
-// Former returns a reader that this node had for a shard before it moved, if one keeps the position.
+func (t *handle) keepFormer() {
+	frozen := mirror.Frozen(t.mirrorConfig(), t.reader.Roster(), t.reader.Position())
+	t.former = append(t.former, former{frozen, now() + roster.CutLife})
+}
+
+// Former returns a reader that this node had for a shard before it moved or was reopened, if one keeps the position.
 func (s *Store) Former(p shard.Place) shard.Reader {
 	t := s.handles[p.Shard]
 	t.mu.Lock()
