@@ -192,6 +192,8 @@ func (f *follower) settle() {
 		if p != nil && (p.header.has(isTick) || f.store.cfg.BarrierReads) {
 			f.caughtUp = true
 			f.ticked.Store(int64(p.sent))
+		}
+		if p != nil && (p.header.has(claimsLease) || f.store.cfg.BarrierReads) {
 			f.handle.confirm(f.core, p.sent)
 		}
 	}

@@ -241,7 +241,8 @@ func (w *writer) tickFlags(t time.Duration) recordFlags {
 	if w.writeQueue.refusing(t) {
 		flags |= isRefusing
 	}
-	if !w.cfg.BarrierReads {
+	// A replica that has just opened or woken may have much to replay, and its lease would hold up revisions meanwhile.
+	if !w.cfg.BarrierReads && t < w.writeQueue.settled+lease.Term {
 		flags |= claimsLease
 	}
 	return flags
@@ -301,7 +302,7 @@ func (w *writer) abandon(parcels ...*recordInFlight) {
 func (w *writer) start(base uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.active, w.base = true, base
+	w.active, w.base, w.writeQueue.settled = true, base, never
 	pause.Nudge(w.wake)
 }
 
@@ -328,6 +329,9 @@ func (w *writer) settle(a applied, hold lease.Hold) *recordInFlight {
 	w.writeQueue.settled = now()
 	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
 	close(p.done)
+	if p.header.has(isTick) && !p.header.has(claimsLease) && !w.cfg.BarrierReads {
+		w.lastTick = never // It has caught up, so the next tick can claim one.
+	}
 	if p.header.has(isTick) || w.writeQueue.queue.Len() > 0 {
 		pause.Nudge(w.wake)
 	}

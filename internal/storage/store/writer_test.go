@@ -19,6 +19,7 @@ func withWriter(t *testing.T, f func(t *testing.T, w *writer)) {
 		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
 		w := newWriter(&Config{Name: "a"}, "s", &peers{}, new(groupCommit), func(p string) bool { return p == "absent" }, nil)
 		w.start(0)
+		settle(w, wantSent(t, w, isTick, 0))
 		settle(w, wantSent(t, w, isTick|claimsLease, 0))
 		f(t, w)
 	})
@@ -176,13 +177,23 @@ func TestFailedAppendCannotBeOvertaken(t *testing.T) {
 	})
 }
 
+func TestAWriterThatWasAwayCatchesUpBeforeItClaimsALease(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		time.Sleep(time.Minute)
+		replaying := wantSent(t, w, isTick, 0)
+		time.Sleep(time.Minute)
+		settle(w, replaying)
+		wantSent(t, w, isTick|claimsLease, 0)
+	})
+}
+
 func TestTickFromBeforeAReopeningGivesNoLease(t *testing.T) {
 	withWriter(t, func(t *testing.T, w *writer) {
 		time.Sleep(tickEvery)
 		old := wantSent(t, w, isTick|claimsLease, 0)
 		w.stop()
 		w.start(0)
-		wantSent(t, w, isTick|claimsLease, 0)
+		wantSent(t, w, isTick, 0)
 		if settle(w, old) != nil {
 			t.Fatal("the old tick was recognized")
 		}
@@ -355,6 +366,7 @@ func TestWritersAppendInOneGroupCommit(t *testing.T) {
 	withWriter(t, func(t *testing.T, a *writer) {
 		b := newWriter(a.cfg, "other", &peers{}, a.groupCommit, a.writeQueue.absent, nil)
 		b.start(0)
+		settle(b, wantSent(t, b, isTick, 0))
 		settle(b, wantSent(t, b, isTick|claimsLease, 0))
 		offer(a, []byte("1"))
 		offer(b, []byte("2"))
