@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"vouch/internal/wire/access"
@@ -53,6 +54,9 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 	if err != nil {
 		return counts{}, err
 	}
+	if out.newest > 0 && len(out.batches) > 0 {
+		defer r.backlogs.await(ctx, out.batches[0].producer, out.newest, pushOverhead+len(body)+out.bytes)()
+	}
 	result := result{refusals: out.refusals}
 	if err := r.send(ctx, out, held, &result); err != nil {
 		return result.saved, err
@@ -88,6 +92,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	}
 	p.confine(access.GrantOf(ctx))
 	out := &outgoing{refusals: p.refusals}
+	if len(p.samples.Times) > 0 {
+		out.newest = slices.Max(p.samples.Times)
+	}
 	for i := range p.groups {
 		switch g := &p.groups[i]; {
 		case only == nil:

@@ -14,6 +14,7 @@ type outgoing struct {
 	encoded [][]byte
 	batches []pending
 	bytes   int
+	newest  int64 // the time of its newest sample
 }
 
 // pending is what the verdict on a batch has to be matched with.

@@ -66,6 +66,7 @@ type receiver struct {
 	memory      *share.Room
 	decoders    *decoders
 	seriesLists *seriesLists
+	backlogs    backlogs
 }
 
 // DefaultReplicaLabel is the external label that tells a pair of Prometheus servers apart.
@@ -83,6 +84,7 @@ func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
 		memory:      &share.Room{Bytes: memory},
 		decoders:    newDecoders(replicaLabel),
 		seriesLists: newSeriesLists(),
+		backlogs:    backlogs{maxBytes: int(memory / 2)},
 	}
 }
 

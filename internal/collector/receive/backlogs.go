@@ -1,0 +1,108 @@
+package receive
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"vouch/internal/sched/share"
+)
+
+const (
+	// backlogTurns is how many such pushes are with the cluster at once. Each takes some 30 ms.
+	backlogTurns = 48
+	// A push is part of a backlog if it is this much later than its sender's usually are. The cluster has then
+	// declared its producers absent, so a further wait holds back no watermark.
+	backlogAfter = 15 * time.Second
+	// longestBacklogWait is well within the 30 s for which Prometheus waits for a reply.
+	longestBacklogWait = 20 * time.Second
+	// A sender's usual delay falls at once, and rises by one second in this many.
+	delayRisesSlower = 10
+)
+
+// backlogs has senders catch up a few at a time, each as fast as it can.
+//
+// When a region returns, each of its hosts sends what it has kept, one push after another. Every push changes
+// steps that dashboards are showing, and the next answer must include it. If all hosts advance together, each
+// refresh has to evaluate all of them again. If they go one after another, it evaluates the few that have
+// moved since the last, and a backlog costs about what it would have cost on time.
+//
+// So the push that is least late goes first. Its sender's next is less late still, and keeps the lead until
+// there is none left. Nobody is refused here: a push that cannot wait any longer goes without a turn.
+type backlogs struct {
+	maxBytes int // of the pushes that wait
+
+	mu      sync.Mutex       // guards the rest
+	senders map[uint64]delay // by their first producers
+	sending int
+	waiting share.Queue[chan struct{}]
+}
+
+// A delay is how late a sender's pushes usually are, as of a time.
+type delay struct {
+	usual time.Duration
+	at    int64
+}
+
+// await returns when a push may be sent. The caller calls done once it has its verdicts.
+func (b *backlogs) await(ctx context.Context, producer string, newest int64, bytes int) (done func()) {
+	now, turn := time.Now().UnixMilli(), make(chan struct{})
+	b.mu.Lock()
+	late := b.lateness(producer, now, newest)
+	if late < backlogAfter {
+		b.mu.Unlock()
+		return func() {}
+	}
+	b.waiting.Push(turn, share.Rank{Bytes: -float64(newest)}, bytes)
+	b.waiting.Shed(b.maxBytes, b.start)
+	b.dispatch()
+	b.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, longestBacklogWait)
+	defer cancel()
+	select {
+	case <-turn:
+	case <-ctx.Done():
+		b.mu.Lock()
+		b.waiting.Remove(func(other chan struct{}) bool {
+			if other == turn {
+				b.start(turn)
+			}
+			return other == turn
+		})
+		b.mu.Unlock()
+	}
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.sending--
+		b.dispatch()
+	}
+}
+
+// lateness is zero for a sender's first push. So neither an import nor a sender that is always late has to wait.
+func (b *backlogs) lateness(producer string, now, newest int64) time.Duration {
+	if b.senders == nil || len(b.senders) >= maxRemembered {
+		b.senders = map[uint64]delay{}
+	}
+	const far = int64(365 * 24 * time.Hour / time.Millisecond)
+	key, age := maphash.String(seed, producer), time.Duration(now-min(max(newest, now-far), now))*time.Millisecond
+	usual := age
+	if d, known := b.senders[key]; known {
+		usual = min(age, d.usual+time.Duration(now-d.at)*time.Millisecond/delayRisesSlower)
+	}
+	b.senders[key] = delay{usual, now}
+	return age - usual
+}
+
+func (b *backlogs) dispatch() {
+	for b.sending < backlogTurns && b.waiting.Len() > 0 {
+		b.start(b.waiting.Pop())
+	}
+}
+
+func (b *backlogs) start(turn chan struct{}) {
+	b.sending++
+	close(turn)
+}
