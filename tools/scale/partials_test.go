@@ -16,6 +16,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/tables"
 	"vouch/internal/wire/batch"
 	"vouch/tools/scale/world"
 )
@@ -23,14 +24,22 @@ import (
 // BenchmarkPartials plays one of the eight shards of 5,000 hosts, with their whole plan, once with the
 // collectors' partials and once without. An operation is 15 s. The times are of the processor, for one host
 // and all three replicas, so they leave out only the log, the network and the garbage collector.
+//
+// By depot, a depot's hosts in the shard send one batch with their partials merged, as a gateway that
+// never had to wait for any of them would.
 func BenchmarkPartials(b *testing.B) {
+	b.Run("host", func(b *testing.B) { benchmarkPartials(b, "instance", func(h world.Host) string { return h.Name }) })
+	b.Run("depot", func(b *testing.B) { benchmarkPartials(b, "depot", func(h world.Host) string { return h.Depot }) })
+}
+
+func benchmarkPartials(b *testing.B, label string, producerOf func(world.Host) string) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	r := newRace(b, world.NewFleet(1, 0.125))
+	r := newRace(b, world.NewFleet(1, 0.125), label, producerOf)
 	for b.Loop() {
 		r.step()
 	}
-	each := float64(b.N * len(r.hosts))
+	each := float64(b.N * r.hosts)
 	for _, s := range r.sides {
 		for name, spent := range map[string]time.Duration{"apply": s.applying, "compute": s.computing, "copy": s.copying} {
 			b.ReportMetric(spent.Seconds()*1e6/each, s.name+"-"+name+"-µs")
@@ -46,13 +55,16 @@ func BenchmarkPartials(b *testing.B) {
 type race struct {
 	*testing.B
 	now        int64
-	hosts      []*racer
+	label      string
+	hosts      int
+	producers  []*racer
 	sides      [2]*side // without partials, and with
 	collecting time.Duration
 }
 
 type racer struct {
-	world.Host
+	id             string
+	hosts          []world.Host
 	series         []promql.Series
 	evaluator      *partial.Evaluator
 	viewListFilter partial.ViewListFilter
@@ -69,18 +81,25 @@ type side struct {
 	bytes                        int
 }
 
-func newRace(b *testing.B, f *world.Fleet) *race {
+func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.Host) string) *race {
 	const history = 30 * 60_000
-	r := &race{B: b, now: 1_800_000_000_000}
+	r := &race{B: b, label: label, now: 1_800_000_000_000}
 	for i, name := range []string{"samples", "partials"} {
 		s := &side{name: name}
 		s.first, s.second = r.open(s), r.open(s)
 		r.sides[i] = s
 	}
 	for _, h := range f.Hosts(world.All) {
-		if batch.ShardOf(h.Name, 8) == 0 {
-			r.hosts = append(r.hosts, &racer{Host: h, seal: r.now - history, series: make([]promql.Series, len(world.Metrics))})
+		if batch.ShardOf(h.Name, 8) != 0 {
+			continue
 		}
+		i := slices.IndexFunc(r.producers, func(p *racer) bool { return p.id == producerOf(h) })
+		if i < 0 {
+			i, r.producers = len(r.producers), append(r.producers, &racer{id: producerOf(h), seal: r.now - history})
+		}
+		p := r.producers[i]
+		p.hosts, p.series = append(p.hosts, h), append(p.series, make([]promql.Series, len(world.Metrics))...)
+		r.hosts++
 	}
 	r.now -= history
 	for range history / 60_000 {
@@ -94,8 +113,8 @@ func newRace(b *testing.B, f *world.Fleet) *race {
 		s.first.Tables().Tend(false, 0)
 		s.second.Tables().Tend(true, 0)
 	}
-	for _, h := range r.hosts {
-		_, views := r.sides[1].first.Views(h.Name)
+	for _, h := range r.producers {
+		_, views := r.sides[1].first.Views(h.id)
 		h.evaluator = partial.NewEvaluator(views)
 	}
 	r.step()
@@ -113,11 +132,14 @@ func (r *race) check(err error) {
 }
 
 func (r *race) open(s *side) *shard.Shard {
-	db, _, err := rawstore.Open(rawstore.Config{Dir: r.TempDir(), ProducerLabel: "instance"})
+	db, _, err := rawstore.Open(rawstore.Config{Dir: r.TempDir(), ProducerLabel: r.label})
 	r.check(err)
 	r.Cleanup(func() { db.Close() })
 	s.stores = append(s.stores, db)
-	return shard.New("instance", db)
+	core, budget := shard.New(r.label, db), tables.DefaultBudget()
+	budget.CollectorSeries *= 100
+	core.Tables().SetBudget(budget)
+	return core
 }
 
 func planOf(f *world.Fleet) *plan.Plan {
@@ -163,9 +185,9 @@ func (r *race) copy(s *side) {
 func (r *race) send(millis int64) {
 	r.now += millis
 	var records [2][][]byte
-	for _, h := range r.hosts {
+	for _, h := range r.producers {
 		if h.epoch == 0 {
-			open := (&batch.Batch{Producer: h.Name, Kind: batch.Open, Seq: 1}).AppendTo(nil)
+			open := (&batch.Batch{Producer: h.id, Kind: batch.Open, Seq: 1}).AppendTo(nil)
 			records[0], records[1], h.epoch = append(records[0], open), append(records[1], open), 1
 		}
 		b := h.cut(r.now)
@@ -205,16 +227,17 @@ func (r *race) apply(s *shard.Shard, record [][]byte) {
 // cut returns a batch of the scrapes up to a time. Like a collector's, it names its series only once.
 func (h *racer) cut(now int64) *batch.Batch {
 	h.seq++
-	b := &batch.Batch{Producer: h.Name, Kind: batch.Sequenced, Epoch: h.epoch, Seq: h.seq, Seal: now, Plan: 1, Since: batch.Never}
-	for i := 0; i < len(h.series) && h.ScrapeAt(now) > h.ScrapeAt(h.seal); i++ {
-		s, held := h.Series(&world.Metrics[i]), &h.series[i]
+	b := &batch.Batch{Producer: h.id, Kind: batch.Sequenced, Epoch: h.epoch, Seq: h.seq, Seal: now, Plan: 1, Since: batch.Never}
+	first := h.hosts[0] // The others are scraped with it.
+	for i := 0; i < len(h.series) && first.ScrapeAt(now) > first.ScrapeAt(h.seal); i++ {
+		host, held := h.hosts[i/len(world.Metrics)], &h.series[i]
+		s, had := host.Series(&world.Metrics[i%len(world.Metrics)]), len(held.Floats)
 		if h.seq == 1 {
-			held.Metric = labels.FromStrings(append([]string{"__name__", s.Name, "instance", h.Name,
-				"region", h.Region, "depot", h.Depot, "service", h.Service}, s.Labels(0)...)...)
+			held.Metric = labels.FromStrings(append([]string{"__name__", s.Name, "instance", host.Name,
+				"region", host.Region, "depot", host.Depot, "service", host.Service}, s.Labels(0)...)...)
 		}
-		had := len(held.Floats)
-		for scrape := h.ScrapeAt(h.seal) + 1; scrape <= h.ScrapeAt(now); scrape++ {
-			held.Floats = append(held.Floats, promql.FPoint{T: h.TimeOf(scrape), F: s.Value(scrape)})
+		for scrape := first.ScrapeAt(h.seal) + 1; scrape <= first.ScrapeAt(now); scrape++ {
+			held.Floats = append(held.Floats, promql.FPoint{T: first.TimeOf(scrape), F: s.Value(scrape)})
 		}
 		b.Samples.Add(held.Metric, held.Floats[had:], nil)
 	}
