@@ -58,8 +58,8 @@ type Manifest struct {
 	Credentials string    `json:"credentials,omitempty"` // their folder, if the cluster is secure
 }
 
-// leastCores leaves a server room for queries while each of its shards is backfilling.
-const leastCores = 12
+// leastCores leaves a server room for queries while it computes summaries and collects its garbage.
+const leastCores = 4
 
 // A Process is one node. Running its Argv, from any folder, brings it back.
 type Process struct {

@@ -14,21 +14,21 @@ import (
 )
 
 // Nearly all of a server's heap is series and summaries, which stay. Go's default would keep as much again
-// free for garbage, and we keep a little over a quarter. Only a burst gets as much as Go would give, since that room is
-// slow to come back: what the burst allocates to last is scattered over all of it.
+// free for garbage, and we keep a third.
 //
-// Most garbage comes just after each step, when the cores are busiest, and Go would collect it then.
-// So a collection that is due before the next trough is made in this one, if a step's garbage fits.
+// But Go starts a collection as late as it dares. If garbage then comes faster, as it does at each step, it has
+// every goroutine that allocates help with the marking, and all queries stall until that is done. So we start each
+// collection ourselves, and leave Go a goal so far off that it is in no hurry. That goal and the memory limit still hold.
 const (
-	collectEvery                    = 4 * time.Second
-	burstShare                      = 0.7 // of the live heap, as garbage in one step
-	burstSpareHeap                  = 1536 << 20
-	leastSpareHeap                  = 64 << 20
-	leastSpareShare, mostSpareShare = 0.25, 0.3 // of the live heap
-	// usableShare of that room is sure to be filled before Go starts a collection.
-	usableShare = 0.75
+	spareShare     = 1.0 / 3 // of the live heap
+	leastSpareHeap = 64 << 20
+	lookEvery      = 100 * time.Millisecond
+	// While garbage comes faster than that room lasts for collectEvery, it may grow to the size of the live heap.
+	// Collecting more often would take the cores just when they are short.
+	collectEvery  = 4 * time.Second
+	mostSpareHeap = 1536 << 20
 
-	looksInStep, trough = 6, 3 // the trough is at that look
+	looksInStep = 6
 )
 
 // A HeapMonitor sizes the room for garbage, times its collection, and measures what stays.
@@ -51,56 +51,49 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(k.Size.heap())
 	}
-	var (
-		period    = step / looksInStep
-		allocated [looksInStep]float64 // by each look of the last step
-		kept      [looksInStep]int64
-		pacer     = pacer{percent: 100}
-	)
-	for {
-		next := time.Now().Truncate(period).Add(period)
-		if !pause.For(ctx, time.Until(next)) {
-			return
-		}
-		h, look := readHeap(), next.Sub(next.Truncate(step))/period
+	var kept [looksInStep]int64
+	pacer := pacer{percent: 100}
+	for pause.For(ctx, lookEvery) {
+		h, look := readHeap(), time.Duration(time.Now().UnixNano())%step/(step/looksInStep)%looksInStep
 		kept[look] = max(0, int64(h.live)-k.Requests())
 		k.kept.Store(slices.Min(kept[:]))
 		if os.Getenv("GOGC") == "" {
-			pacer.pace(h, h.allocated-allocated[look], step, look == trough)
+			pacer.pace(h)
 		}
-		allocated[look] = h.allocated
 	}
 }
 
-type heap struct{ live, allocated, used, free float64 }
+type heap struct{ live, used, free float64 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
-	return heap{max(1, value(0)), value(1), value(2), value(3)}
+	return heap{max(1, value(0)), value(1), value(2)}
 }
 
-type pacer struct{ percent int }
+type pacer struct {
+	percent   int
+	collected time.Time
+}
 
-// pace is given the garbage of the last step.
-func (p *pacer) pace(h heap, garbage float64, step time.Duration, inTrough bool) {
-	spare := max(leastSpareHeap, h.live*leastSpareShare, min(garbage*collectEvery.Seconds()/step.Seconds(), h.live*mostSpareShare))
-	if garbage > h.live*burstShare { // Collecting would take the cores just when they are short. The memory limit still holds.
-		spare = max(spare, min(h.live, burstSpareHeap))
-	}
-	if percent := int(min(400, 100*spare/h.live)); percent > p.percent+2 || percent < p.percent-2 { // Setting it stops the world.
+func (p *pacer) pace(h heap) {
+	spare := max(leastSpareHeap, h.live*spareShare)
+	most := max(spare, min(h.live, mostSpareHeap))
+	if percent := int(min(400, 100*(most+spare)/h.live)); percent > p.percent+10 || percent < p.percent-10 { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 		p.percent = percent
 	}
-	switch room := usableShare * spare; {
-	case !inTrough:
-	case h.free > 2*spare: // Left alone, the runtime takes a minute to give back what a backfill has used.
+	garbage := h.used - h.live
+	if garbage < spare || garbage < most && time.Since(p.collected) < collectEvery {
+		return
+	}
+	if h.free > spare { // Left alone, the runtime takes a minute to give back what a backfill has used.
 		debug.FreeOSMemory()
-	case garbage < spare && h.used-h.live+garbage > room:
+	} else {
 		runtime.GC()
 	}
+	p.collected = time.Now()
 }
