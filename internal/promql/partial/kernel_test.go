@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -62,6 +63,40 @@ func TestKernelsAgreeWithTheEngine(t *testing.T) {
 	t.Logf("%d views had a kernel", compared)
 	if compared < 1000 {
 		t.Error("that is too few to show anything")
+	}
+}
+
+func TestABindingFitsAnotherHostOnlyIfCompilingWouldGiveTheSame(t *testing.T) {
+	fitted := map[bool]int{}
+	for seed := range uint64(20) {
+		rng, pool := rand.New(rand.NewPCG(seed, 0)), new(shape.Pool)
+		own, other := shape.NewSet(pool), shape.NewSet(pool)
+		for _, s := range querytest.RandomHost(rng, "h1", querytest.Epoch, querytest.Epoch+60_000) {
+			own.Add(s.Metric)
+		}
+		for _, l := range own.All() {
+			b := labels.NewBuilder(l).Set(querytest.Label, "h2")
+			own.Common().Range(func(common labels.Label) {
+				if seed%2 == 1 {
+					b.Set(common.Name, common.Value+"0")
+				}
+			})
+			other.Add(b.Labels())
+		}
+		var queries []plan.Query
+		for range 200 {
+			queries = append(queries, plan.Query{Expr: querytest.RandomExpr(rng, 1+rng.IntN(3)), Step: 15 * time.Second})
+		}
+		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(own.All()) {
+			first := bind(m, own.All())
+			fits := first.Fits(m.View.Def, own.List, other.List, m.Series)
+			if fitted[fits]++; fits && !strings.Contains(m.View.Text, "NaN") && !reflect.DeepEqual(first, bind(m, other.All())) { // No NaN equals another.
+				t.Fatalf("seed %d: the binding of %s is said to fit", seed, m.View.Text)
+			}
+		}
+	}
+	if min(fitted[true], fitted[false]) < 100 {
+		t.Errorf("%d fitted and %d did not, which is too few to show anything", fitted[true], fitted[false])
 	}
 }
 

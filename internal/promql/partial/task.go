@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
 	"vouch/internal/promql/summary"
 	"vouch/internal/wire/batch"
 )
@@ -89,6 +90,26 @@ func (b *Binder) Bind(m plan.Match, series []labels.Labels) Binding {
 	g := new(Groups)
 	g.keys, p.groupOf, g.items = groupOutputs(m.View.Def.Merge, outputs)
 	return Binding{b.shareProgram(m.View.Def.ID, p), b.shareGroups(g)}
+}
+
+// Fits reports whether a binding that was made for one producer's list serves the same series of another's too.
+// Hosts of one kind differ only in the values of labels that all of a host's series have. Those cannot change how
+// its series pair up or fall into groups, so they matter only to a matcher, and where they name a group.
+func (b Binding) Fits(def *plan.Definition, own, other shape.List, series []int32) bool {
+	differing, alike := own.Differences(other, series)
+	if !alike || !slices.Equal(series, b.Series) || def.Merge.Kind == summary.Distinct || slices.Contains(differing, labels.BucketLabel) {
+		return false
+	}
+	for _, name := range differing {
+		matched := func(matchers []*labels.Matcher) bool {
+			return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == name })
+		}
+		named := func(key string) bool { return strings.Contains(key, name) }
+		if slices.ContainsFunc(def.Selectors, matched) || b.Groups != nil && slices.ContainsFunc(b.Groups.keys, named) {
+			return false
+		}
+	}
+	return true
 }
 
 func groupOutputs(merge plan.Merge, outputs []labels.Labels) (keys []string, groupOf []int32, items []uint64) {

@@ -23,6 +23,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/spare"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
@@ -87,8 +88,7 @@ type Store struct {
 
 	plan           atomic.Pointer[plan.Plan]
 	overQuotaTurns chan struct{} // held while a record with over-quota batches is applied
-	summaryTurns   chan struct{} // held while a shard computes new steps
-	readTurns      chan struct{} // for the summaries that reads compute in passing
+	summaryTurns   *turns.Queue  // for new steps, and for those that reads lack
 	verdicts       [len(outcomeNames)]atomic.Uint64
 	refusingUntil  atomic.Int64 // one of our gateways has lately turned senders away
 
@@ -129,7 +129,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if err := adoptFolder(cfg); err != nil {
 		return nil, errors.Join(err, lock.Release())
 	}
-	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns(), readTurns: newSummaryTurns()}
+	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))

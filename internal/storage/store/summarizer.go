@@ -16,6 +16,7 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 )
@@ -41,10 +42,8 @@ type summarizer struct {
 	tables *tables.Tables
 }
 
-// newSummaryTurns leaves most cores to queries, since every shard's steps fall due at the same moment.
-func newSummaryTurns() chan struct{} {
-	return make(chan struct{}, max(min(2, runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0)/4))
-}
+// newSummaryTurns leaves half of the cores to answering and saving, since every shard's steps fall due at the same moment.
+func newSummaryTurns() *turns.Queue { return turns.New(max(2, (runtime.GOMAXPROCS(0)+1)/2)) }
 
 func (s *summarizer) run(ctx context.Context) {
 	for s.ticked.Load() == int64(never) || s.store.plan.Load() == nil { // Replaying the log comes first.
@@ -52,7 +51,7 @@ func (s *summarizer) run(ctx context.Context) {
 			return
 		}
 	}
-	s.tables.SetHelp(tables.Help{Consult: s.copyFromAny, Turns: s.store.readTurns})
+	s.tables.SetHelp(tables.Help{Consult: s.copyFromAny, Turns: s.store.summaryTurns})
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { s.keepHistory(ctx) })
@@ -84,12 +83,6 @@ func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	if work.Empty() {
 		return rest
 	}
-	select {
-	case s.store.summaryTurns <- struct{}{}:
-		defer func() { <-s.store.summaryTurns }()
-	case <-ctx.Done():
-		return rest
-	}
 	for !work.Empty() && ctx.Err() == nil {
 		s.finish(ctx, work.Start(), func(step func()) { step() })
 	}
@@ -105,7 +98,7 @@ func (s *Store) coresForShard() float64 {
 			computing++
 		}
 	}
-	return busyShare * float64(cap(s.summaryTurns)) / float64(max(1, computing))
+	return busyShare * float64(s.summaryTurns.Cores()) / float64(max(1, computing))
 }
 
 // keepHistory fills tables' older steps, on the cores that the server can spare.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/tables"
 )
 
@@ -59,14 +60,24 @@ func TestSummariesAreComputedOnceAndOutliveTheirServer(t *testing.T) {
 func TestAcknowledgementsDoNotWaitForSummaries(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Limits.Overdue = 200 * time.Millisecond })
-	for _, n := range nodes { // No new step is computed in the background from now on.
-		for turns := n.store.Load().summaryTurns; len(turns) < cap(turns); {
-			turns <- struct{}{}
+	var held []*turns.Task
+	for _, n := range nodes { // No summary is computed from now on.
+		queue := n.store.Load().summaryTurns
+		for range queue.Cores() {
+			held = append(held, queue.Task(t.Context()))
+			held[len(held)-1].Yield()
 		}
 	}
+	release := func() {
+		for _, task := range held {
+			task.Stop()
+		}
+	}
+	defer release()
 	saved := nodes[0].save("host-", 16)
+	release()
 	for _, n := range nodes {
-		eventually(t, "a query computes what it lacks", func() bool {
+		eventually(t, "the summaries catch up", func() bool {
 			got, err := n.count()
 			return err == nil && got == uint64(len(saved))
 		})

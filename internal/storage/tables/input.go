@@ -20,9 +20,10 @@ import (
 // An input is the series that feed a view. Views that differ only in their grid or threshold share
 // one, so zooming in matches and compiles nothing.
 type input struct {
-	view      *plan.View   // any of them
-	rehearsed atomic.Bool  // its feeders have been bound once
-	reach     atomic.Int64 // of the furthest of its tables, if that is beyond sharedReach
+	view      *plan.View            // any of them
+	bound     atomic.Pointer[bound] // the last that was compiled
+	rehearsed atomic.Bool           // its feeders have been bound once
+	reach     atomic.Int64          // of the furthest of its tables, if that is beyond sharedReach
 	count     engine.SeriesCounter
 	tables    int // that use it; guarded by Tables.mu
 
@@ -31,6 +32,12 @@ type input struct {
 	listed    int64     // the reach that its feeders have
 	seen      int       // of the producer list's changes
 	feeders   []*feeder // by producer; replaced, and never changed
+}
+
+// A bound is a binding, with the list that it was made for.
+type bound struct {
+	*partial.Binding
+	names shape.List
 }
 
 // A feeder is one producer's series in an input.
@@ -152,7 +159,12 @@ func (in *input) match(series []int32, list *seriesList) []int32 {
 func (t *Tables) bind(in *input, f *feeder, s *labelCache) partial.Binding {
 	if f.binding.Load() == nil {
 		series := in.match(make([]int32, 0, f.count), f.list)
-		f.binding.Store(new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(f.list, series))))
+		last := in.bound.Load()
+		if last == nil || !last.Fits(in.view.Def, last.names, f.list.names, series) {
+			last = &bound{new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(f.list, series))), f.list.names}
+			in.bound.Store(last)
+		}
+		f.binding.Store(last.Binding)
 	}
 	return *f.binding.Load()
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/summary"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )
@@ -41,8 +41,7 @@ type Job struct {
 	tooWide       []need // have more groups than was thought, and are to be met in shorter pieces
 	states, bytes int64  // that the pieces hold, the latter as they would be stored
 	err           error
-	yielded       time.Duration
-	urgent        bool
+	turns         *turns.Task
 	discard       bool // they are only for the caller
 }
 
@@ -79,8 +78,8 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (t *Tables) newJob(position uint64, needs []need) *Job {
-	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), yielded: elapsed()}
+func (t *Tables) newJob(position uint64, needs []need, task *turns.Task) *Job {
+	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), turns: task}
 	j.frame.MaxBytes = 2 * j.budget.ShardBytes
 	pieces := make([]piece, len(needs))
 	for i, n := range needs {
@@ -164,6 +163,7 @@ func sortByProducer(units []unit) {
 
 // Step does one producer's work, or stores the results and reports that there is no more.
 func (j *Job) Step() (more bool) {
+	j.turns.Yield()
 	if j.next == len(j.units) {
 		if j.finish() {
 			return true
@@ -183,10 +183,6 @@ func (j *Job) Step() (more bool) {
 		p.helped.Store(!slices.ContainsFunc(left, isNew))
 	}
 	j.evaluate(left)
-	if !j.urgent && elapsed()-j.yielded > time.Millisecond { // Go has no priorities, and would let a job keep a core for 10 ms at a time.
-		runtime.Gosched()
-		j.yielded = elapsed()
-	}
 	return true
 }
 
@@ -195,6 +191,7 @@ func (j *Job) Err() error { return j.err }
 
 // Abandon ends a job that has more to do.
 func (j *Job) Abandon() {
+	j.turns.Stop()
 	j.arena.Release()
 	clear(j.units)
 	points := 0
@@ -351,6 +348,7 @@ func (j *Job) finish() (again bool) {
 	for pieces := range slices.Chunk(j.pieces, together) {
 		var extents [together]extent
 		for i, p := range pieces {
+			j.turns.Yield()
 			if b, ok := j.blockOf(p); ok {
 				extents[i] = extent{b, j.position}
 			} else if p.overBudget == "" && p.err == nil {

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
@@ -110,54 +111,30 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	}
 	if help := t.help.Load(); help != nil {
 		r.askPeers(ctx, help)
-		if req.MayWork <= ShardWork && workOf(r.needs) > QuickWork {
-			r.turn.among = help.Turns
-		}
 	}
-	defer r.turn.end()
 	r.supply(ctx)
 	return r.err
 }
 
-// A turn is a read's hold on a core. It is passed on every moment, so that a long repair does not hold up short ones.
-type turn struct {
-	among chan struct{} // nil if it needs none
-	held  bool
-	since time.Duration
-}
-
-func (t *turn) keep(ctx context.Context) error {
-	const longest = 2 * time.Millisecond
-	if t.among == nil || t.held && elapsed()-t.since < longest {
-		return ctx.Err()
-	}
-	t.end()
-	select {
-	case t.among <- struct{}{}:
-		t.held, t.since = true, elapsed()
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-func (t *turn) end() {
-	if t.held {
-		<-t.among
-	}
-	t.held = false
-}
-
-// Help is what a server lends to the reads that find steps missing.
+// Help is what a server lends to its tables.
 type Help struct {
 	// Consult asks the shard's other replicas for what they have of some work, and has it adopt their replies.
 	Consult func(context.Context, *Work)
-	// Turns bounds how many reads do small work at once. If the background falls behind, every read has
-	// some, and together they would take the very cores that it needs to catch up.
-	Turns chan struct{}
+	// Turns is shared by all that computes new steps or what reads lack, in all the server's shards.
+	Turns *turns.Queue
 }
 
 // SetHelp may be called at any time.
 func (t *Tables) SetHelp(h Help) { t.help.Store(&h) }
+
+// newTask returns one that takes turns with the server's others.
+func (t *Tables) newTask(ctx context.Context) *turns.Task {
+	var queue *turns.Queue
+	if help := t.help.Load(); help != nil {
+		queue = help.Turns
+	}
+	return queue.Task(ctx)
+}
 
 // askPeers waits for no longer than it would take to do the work here.
 func (r *reader) askPeers(ctx context.Context, help *Help) {
@@ -205,7 +182,6 @@ type reader struct {
 	table *table
 	sound []extent
 	needs []need
-	turn  turn
 	ahead bool // the table has extents from a later position, which ours must not replace
 	err   error
 }
@@ -299,15 +275,16 @@ func (r *reader) supply(ctx context.Context) {
 	r.counts.onDemand.Add(uint64(min(1, len(r.needs))))
 	r.table.supplying.Store(true)
 	defer r.table.supplying.Store(false)
+	task := r.newTask(ctx)
 	for needs := r.needs; len(needs) > 0 && r.err == nil; {
 		var some []need
 		r.mu.RLock()
 		some, needs = takeNeeds(needs)
 		r.mu.RUnlock()
-		j := r.newJob(r.position, some)
+		j := r.newJob(r.position, some, task)
 		j.discard = r.ahead
 		for more := true; more; {
-			if r.err = r.turn.keep(ctx); r.err != nil {
+			if r.err = ctx.Err(); r.err != nil {
 				j.Abandon()
 				return
 			}

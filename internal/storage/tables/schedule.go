@@ -2,11 +2,14 @@ package tables
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )
@@ -21,12 +24,15 @@ const (
 	copyFor        = 8000
 	restAfterError = 5000
 	// A step that is older than lateAfter no longer gives way to queries.
-	lateAfter = 8000
+	lateAfter = 12_000
 	tidyEvery = 30_000
 	scanEvery = 1000
 	// A view that nobody has declared is idle once it has not been read for so long. It then catches up only now and then.
 	idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
 )
+
+// stepRank has new steps give way to the reads that have computed for less than this, and go before the others.
+const stepRank = 50 * time.Millisecond
 
 // mostChanges bounds the repairs that go with a step, counted by table and producer. However late the
 // fleet is, new steps then still come out on time. The other repairs wait for the next step, or for a read.
@@ -126,11 +132,23 @@ func (w *Work) Start() *Job {
 	w.t.mu.RLock()
 	some, rest := takeNeeds(w.needs)
 	w.needs = rest
-	late := w.purpose == forNewSteps && slices.ContainsFunc(some, func(n need) bool { return n.stale == nil && w.now.clock > n.grid.Start+lateAfter })
 	w.t.mu.RUnlock()
-	j := w.t.newJob(w.now.position, some)
-	j.urgent = late && len(some) > manyTables
-	return j
+	if w.purpose != forNewSteps { // History goes by the cores that are spare, and must not hold a turn while it rests.
+		return w.t.newJob(w.now.position, some, (*turns.Queue)(nil).Task(context.Background()))
+	}
+	task, late := w.t.newTask(context.Background()), w.now.clock+lateAfter
+	for _, n := range some {
+		if n.stale == nil {
+			late = min(late, n.grid.Start+lateAfter)
+		}
+	}
+	task.Rank = func(ran time.Duration) time.Duration {
+		if w.t.clock() > late {
+			return -1
+		}
+		return min(ran, stepRank)
+	}
+	return w.t.newJob(w.now.position, some, task)
 }
 
 // NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
@@ -265,11 +283,14 @@ func inPriority(a, b *table) int {
 }
 
 func (w *Work) validate() *validator {
-	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}}
+	task := w.t.newTask(context.Background())
+	task.Rank = func(ran time.Duration) time.Duration { return min(ran, stepRank) }
+	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}, turns: task}
 }
 
 // refresh works out what the tables need, and notes which of them need nothing.
 func (w *Work) refresh(s *validator) {
+	defer s.turns.Stop()
 	if w.purpose == forRead {
 		w.reader.validate(s.published)
 		w.needs = w.reader.worthAsking()
@@ -327,6 +348,9 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 		return needs
 	}
 	tb.waiting = false
+	if tb.class >= learned && tb.unfilled && len(tb.extents) == 0 { // Its history comes first, which may show that it costs too much.
+		return nil
+	}
 	kept := needs[:0]
 	for _, n := range needs {
 		if n.stale == nil && !isNew(n) {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
@@ -31,6 +32,7 @@ type validator struct {
 	published uint64
 	// Most tables were computed together, and so ask the change log the same.
 	asked map[question][]change
+	turns *turns.Task // nil unless it is for many tables
 }
 
 type question struct {
@@ -45,14 +47,12 @@ func (s *validator) changesSince(position uint64, through int64, feeders func() 
 		return nil, position == s.position
 	}
 	q := search{min(position, s.position), max(position, s.position), through}
-	changes, known = s.asked[question{position, through}]
-	if known && len(changes) <= few {
+	if changes, known = s.asked[question{position, through}]; known {
 		return changes, true
-	}
-	if all, each := s.changeLog.costs(q); all > few && each*len(feeders()) < all {
-		return s.changeLog.of(feeders(), q)
-	} else if known {
-		return changes, true
+	} else if s.asked == nil {
+		if all, each := s.changeLog.costs(q); all > few && each*len(feeders()) < all {
+			return s.changeLog.of(feeders(), q)
+		}
 	}
 	changes, known = s.changeLog.all(q)
 	if known && s.asked != nil {
@@ -64,6 +64,9 @@ func (s *validator) changesSince(position uint64, through int64, feeders func() 
 // sort appends, in order, the parts of the extents that hold between two times, and a need for each part that does
 // not, or is missing. A table that no producer here feeds needs nothing.
 func (s *validator) sort(tb *table, extents []extent, from, to int64, sound []extent, needs []need) ([]extent, []need, error) {
+	if s.turns != nil {
+		s.turns.Yield()
+	}
 	var feeders []*feeder
 	var err error
 	fedBy := func() []*feeder { // Most reads find every step sound, and never ask.
