@@ -51,8 +51,17 @@ func (s *Samples) Read(into []promql.Series, after []int64, through int64) error
 	if err := s.raw.Read(into, s.names, s.refs, after, min(through, s.mask.Through)); err != nil {
 		return err
 	}
-	for i := range into {
-		series := &into[i]
+	return s.Hide(into)
+}
+
+// Hide implements tables.Samples.
+func (s *Samples) Hide(read []promql.Series) error {
+	for i := range read {
+		series := &read[i]
+		for n := len(series.Floats); n > 0 && series.Floats[n-1].T > s.mask.Through; n-- {
+			series.Floats = series.Floats[:n-1]
+		}
+		series.Histograms = slices.DeleteFunc(series.Histograms, func(p promql.HPoint) bool { return p.T > s.mask.Through })
 		if len(series.Floats)+len(series.Histograms) == 0 {
 			continue
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/promql/partial"
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
@@ -72,7 +71,7 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 	}
 	s.collectors.plans = map[*roster.Producer]uint64{}
 	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r, CountSeries: s.CountSeries(context.Background()),
-		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error) {
+		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (tables.Samples, error) {
 			return s.Samples(position, producer, names, refs)
 		}}, r.Position(), r.Clock())
 	s.show()

@@ -212,10 +212,11 @@ func (j *Job) task(u unit) partial.Task {
 func (j *Job) evaluate(units []unit) {
 	pass := func(u unit) int64 { return (j.opened - u.grid.End + u.piece.table.view.Def.Lag) / passWidth }
 	order := func(a, b unit) int {
-		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.feeder.list.lineage, b.feeder.list.lineage), cmp.Compare(pass(a), pass(b)))
+		return cmp.Or(cmp.Compare(a.feeder.list.lineage, b.feeder.list.lineage), cmp.Compare(pass(a), pass(b)))
 	}
-	if !slices.IsSortedFunc(units, order) {
-		slices.SortStableFunc(units, order)
+	newestFirst := func(a, b unit) int { return cmp.Or(order(a, b), cmp.Compare(b.position, a.position)) }
+	if !slices.IsSortedFunc(units, newestFirst) {
+		slices.SortStableFunc(units, newestFirst)
 	}
 	for len(units) > 0 {
 		n := 1
@@ -227,6 +228,7 @@ func (j *Job) evaluate(units []unit) {
 	}
 }
 
+// evaluateTogether reads the samples once, as of the first unit's position. Those of an earlier position are among them.
 func (j *Job) evaluateTogether(units []unit) {
 	list := units[0].feeder.list
 	for _, u := range units { // In one lineage, the longest list has all the others.
@@ -249,7 +251,15 @@ func (j *Job) evaluateTogether(units []unit) {
 	}
 	loaded := elapsed()
 	share := (loaded - began) / time.Duration(len(units))
-	for _, u := range units {
+	for i, u := range units {
+		if i > 0 && u.position != units[i-1].position {
+			if err := j.goBack(u, list); err != nil {
+				for _, u := range units[i:] {
+					j.fail(u, err)
+				}
+				return
+			}
+		}
 		j.run(u)
 		began, loaded = loaded, elapsed()
 		u.piece.took += share + loaded - began
@@ -294,6 +304,17 @@ func (j *Job) load(units []unit, list *seriesList) error {
 	}
 	err = rawStore.Read(j.samples, j.after, through)
 	j.frame.LoadFrom(list.names, j.samples, rawStore)
+	return err
+}
+
+// goBack leaves in the frame only the samples that had come by a unit's position.
+func (j *Job) goBack(u unit, list *seriesList) error {
+	samples, err := j.cfg.Samples(u.position, u.feeder.id, list.names, list.refs)
+	if err != nil {
+		return err
+	}
+	err = samples.Hide(j.samples)
+	j.frame.LoadFrom(list.names, j.samples, samples)
 	return err
 }
 

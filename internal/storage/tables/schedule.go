@@ -23,16 +23,11 @@ const (
 	// copyFor is how long a step that is due is left to the replica that should compute it.
 	copyFor        = 8000
 	restAfterError = 5000
-	// A step that is older than lateAfter no longer gives way to queries.
-	lateAfter = 12_000
-	tidyEvery = 30_000
-	scanEvery = 1000
+	tidyEvery      = 30_000
+	scanEvery      = 1000
 	// A view that nobody has declared is idle once it has not been read for so long. It then catches up only now and then.
 	idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
 )
-
-// stepRank has new steps give way to the reads that have computed for less than this, and go before the others.
-const stepRank = 50 * time.Millisecond
 
 // mostChanges bounds the repairs that go with a step, counted by table and producer. However late the
 // fleet is, new steps then still come out on time. The other repairs wait for the next step, or for a read.
@@ -136,19 +131,21 @@ func (w *Work) Start() *Job {
 	if w.purpose != forNewSteps { // History goes by the cores that are spare, and must not hold a turn while it rests.
 		return w.t.newJob(w.now.position, some, (*turns.Queue)(nil).Task(context.Background()))
 	}
-	task, late := w.t.newTask(context.Background()), w.now.clock+lateAfter
-	for _, n := range some {
-		if n.stale == nil {
-			late = min(late, n.grid.Start+lateAfter)
-		}
-	}
+	return w.t.newJob(w.now.position, some, w.t.backgroundTask())
+}
+
+// backgroundTask gives way to the reads that have computed for less than a moment, and goes before the others. However
+// many reads there are, it gets a third of a core: were new steps late, every read would have to compute its own.
+func (t *Tables) backgroundTask() *turns.Task {
+	const moment = 50 * time.Millisecond
+	task, began := t.newTask(context.Background()), elapsed()
 	task.Rank = func(ran time.Duration) time.Duration {
-		if w.t.clock() > late {
-			return -1
+		if 3*ran < elapsed()-began {
+			return 0
 		}
-		return min(ran, stepRank)
+		return min(ran, moment)
 	}
-	return w.t.newJob(w.now.position, some, task)
+	return task
 }
 
 // NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
@@ -283,9 +280,7 @@ func inPriority(a, b *table) int {
 }
 
 func (w *Work) validate() *validator {
-	task := w.t.newTask(context.Background())
-	task.Rank = func(ran time.Duration) time.Duration { return min(ran, stepRank) }
-	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}, turns: task}
+	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}, turns: w.t.backgroundTask()}
 }
 
 // refresh works out what the tables need, and notes which of them need nothing.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
@@ -29,11 +30,18 @@ type Config struct {
 	ProducerLabel string
 	Roster        *roster.Roster // for its deletions
 	// Samples reads a producer's series as they were at a position. It keeps refs up to date.
-	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (partial.RawStore, error)
+	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (Samples, error)
 	// Series lists those of a producer's that may have samples in a span, and pass any matchers.
 	Series func(producer string, span batch.Span, matchers ...*labels.Matcher) ([]labels.Labels, error)
 	// CountSeries may be nil.
 	CountSeries engine.SeriesCounter
+}
+
+// Samples are one producer's, as they were at a position.
+type Samples interface {
+	partial.RawStore
+	// Hide takes what came after the position out of samples that were read as of a later one.
+	Hide([]promql.Series) error
 }
 
 // Tables are one shard's summaries. The goroutine that applies the log calls Added, Offered, Observe
