@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// backlogTurns is how many such pushes are with the cluster at once. Each takes some 30 ms.
-	backlogTurns = 48
+	// backlogTurns is how many such pushes are with the cluster at once. It doubles each time that the line has not
+	// been empty for widenEvery, so senders catch up however many they are and however far away the cluster is.
+	backlogTurns, widenEvery = 40, 15 * time.Second
 	// A push is part of a backlog if it is this much later than its sender's usually are. The cluster has then
 	// declared its producers absent, so a further wait holds back no watermark.
 	backlogAfter = 15 * time.Second
@@ -37,6 +38,7 @@ type backlogs struct {
 	senders map[uint64]delay // by their first producers
 	sending int
 	waiting share.Queue[chan struct{}]
+	since   time.Time // the line was last empty
 }
 
 // A delay is how late a sender's pushes usually are, as of a time.
@@ -46,14 +48,16 @@ type delay struct {
 }
 
 // await returns when a push may be sent. The caller calls done once it has its verdicts.
-func (b *backlogs) await(ctx context.Context, producer string, newest int64, bytes int) (done func()) {
-	now, turn := time.Now().UnixMilli(), make(chan struct{})
+func (b *backlogs) await(ctx context.Context, producer string, now, newest int64, bytes int) (done func()) {
 	b.mu.Lock()
-	late := b.lateness(producer, now, newest)
-	if late < backlogAfter {
+	if b.lateness(producer, now, newest) < backlogAfter {
 		b.mu.Unlock()
 		return func() {}
 	}
+	if b.waiting.Len() == 0 {
+		b.since = time.Now()
+	}
+	turn := make(chan struct{})
 	b.waiting.Push(turn, share.Rank{Bytes: -float64(newest)}, bytes)
 	b.waiting.Shed(b.maxBytes, b.start)
 	b.dispatch()
@@ -97,7 +101,7 @@ func (b *backlogs) lateness(producer string, now, newest int64) time.Duration {
 }
 
 func (b *backlogs) dispatch() {
-	for b.sending < backlogTurns && b.waiting.Len() > 0 {
+	for b.sending < backlogTurns<<min(time.Since(b.since)/widenEvery, 20) && b.waiting.Len() > 0 {
 		b.start(b.waiting.Pop())
 	}
 }

@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-const scrapeEvery, roundTrip = 6 * time.Second, 30 * time.Millisecond
+const scrapeEvery, near = 6 * time.Second, 30 * time.Millisecond
 
 // returning has hosts push once, fall silent, and then all send a scrape at a time until they are as late as they
 // were. It returns the most that were part of the way through at once, and the longest that a push took.
-func returning(t *testing.T, b *backlogs, hosts int, delay, silence time.Duration) (most int, longest time.Duration) {
+func returning(t *testing.T, b *backlogs, hosts int, roundTrip, delay, silence time.Duration) (most int, longest time.Duration) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	underWay := 0
@@ -20,12 +20,12 @@ func returning(t *testing.T, b *backlogs, hosts int, delay, silence time.Duratio
 		all.Go(func() {
 			time.Sleep(time.Duration(host) * time.Millisecond)
 			scraped := time.Now().Add(-delay)
-			b.await(t.Context(), fmt.Sprint(host), scraped.UnixMilli(), 1)()
+			b.await(t.Context(), fmt.Sprint(host), time.Now().UnixMilli(), scraped.UnixMilli(), 1)()
 			time.Sleep(silence)
-			for sent := 0; time.Since(scraped) > delay+scrapeEvery; sent++ {
+			for sent := 0; time.Since(scraped) > delay+scrapeEvery && sent < 1000; sent++ {
 				scraped = scraped.Add(scrapeEvery)
 				began := time.Now()
-				done := b.await(t.Context(), fmt.Sprint(host), scraped.UnixMilli(), 1)
+				done := b.await(t.Context(), fmt.Sprint(host), time.Now().UnixMilli(), scraped.UnixMilli(), 1)
 				mu.Lock()
 				if sent == 0 {
 					underWay++
@@ -47,21 +47,31 @@ func returning(t *testing.T, b *backlogs, hosts int, delay, silence time.Duratio
 
 func TestHostsThatReturnTogetherCatchUpAFewAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if most, _ := returning(t, &backlogs{maxBytes: 1 << 20}, 900, 0, 2*time.Minute); most > 4*backlogTurns {
+		if most, _ := returning(t, &backlogs{maxBytes: 1 << 20}, 900, near, 0, 2*time.Minute); most > 4*backlogTurns {
 			t.Errorf("%d hosts were catching up at once", most)
+		}
+	})
+}
+
+func TestAFleetCatchesUpThoughItsUsualPushesNeedMoreThanTheTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		returning(t, &backlogs{maxBytes: 1 << 20}, 600, time.Second, 0, time.Minute)
+		if took := time.Since(began) - time.Minute; took > 2*time.Minute {
+			t.Errorf("it took %s", took)
 		}
 	})
 }
 
 func TestNoPushWaitsLongOrForBeingAsLateAsUsual(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, 0, 30*time.Minute); longest != longestBacklogWait {
+		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, near, 0, 10*time.Minute); longest != longestBacklogWait {
 			t.Errorf("after a long outage the longest wait was %s", longest)
 		}
-		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, 4*time.Minute, 2*scrapeEvery); longest != 0 {
+		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, near, 4*time.Minute, 2*scrapeEvery); longest != 0 {
 			t.Errorf("a sender that is always late waited for %s", longest)
 		}
-		if _, longest := returning(t, &backlogs{}, 300, 0, time.Minute); longest > time.Second {
+		if _, longest := returning(t, &backlogs{}, 300, near, 0, time.Minute); longest > time.Second {
 			t.Errorf("with no room to wait in, a push waited for %s", longest)
 		}
 	})

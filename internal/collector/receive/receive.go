@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/batch"
@@ -34,6 +35,7 @@ type Cluster interface {
 	Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error)
 	ProducerLabel() string
 	TurnedAway()
+	Clock() *clock.Clock
 }
 
 // A protocol is one way of pushing.

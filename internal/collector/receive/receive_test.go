@@ -22,6 +22,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"vouch/internal/clock"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/batch"
@@ -116,6 +117,8 @@ func TestAPushTooLargeForOneBatchIsSplit(t *testing.T) {
 type clusterFunc func(encoded [][]byte) ([]batch.Verdict, error)
 
 func (clusterFunc) TurnedAway() {}
+
+func (clusterFunc) Clock() *clock.Clock { return nil }
 
 func (clusterFunc) ProducerLabel() string { return "instance" }
 

@@ -90,7 +90,8 @@ func TestABindingFitsAnotherHostOnlyIfCompilingWouldGiveTheSame(t *testing.T) {
 		for _, m := range plan.Build(1, queries, querytest.Label, nil).Index().Match(own.All()) {
 			first := bind(m, own.All())
 			fits := first.Fits(m.View.Def, own.List, other.List, m.Series)
-			if fitted[fits]++; fits && !strings.Contains(m.View.Text, "NaN") && !reflect.DeepEqual(first, bind(m, other.All())) { // No NaN equals another.
+			fitted[fits]++
+			if fits && !strings.Contains(m.View.Text, "NaN") && !reflect.DeepEqual(first, bind(m, other.All())) { // No NaN equals another.
 				t.Fatalf("seed %d: the binding of %s is said to fit", seed, m.View.Text)
 			}
 		}

@@ -53,8 +53,8 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	}
 	var kept [looksInStep]int64
 	pacer := pacer{percent: 100}
-	for pause.For(ctx, lookEvery) {
-		h, look := readHeap(), time.Duration(time.Now().UnixNano())%step/(step/looksInStep)%looksInStep
+	for began := time.Now(); pause.For(ctx, lookEvery); {
+		h, look := readHeap(), time.Since(began)/(step/looksInStep)%looksInStep
 		kept[look] = max(0, int64(h.live)-k.Requests())
 		k.kept.Store(slices.Min(kept[:]))
 		if os.Getenv("GOGC") == "" {

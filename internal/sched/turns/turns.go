@@ -68,7 +68,8 @@ func (t *Task) wait() {
 	if q == nil {
 		return
 	}
-	if t.rank = t.ran; t.Rank != nil {
+	t.rank = t.ran
+	if t.Rank != nil {
 		t.rank = t.Rank(t.ran)
 	}
 	if t.granted == nil {

@@ -51,7 +51,7 @@ func (s *summarizer) run(ctx context.Context) {
 			return
 		}
 	}
-	s.tables.SetHelp(tables.Help{Consult: s.copyFromAny, Turns: s.store.summaryTurns})
+	s.tables.SetHelp(tables.Help{Consult: s.copyFromAny, Turns: s.store.summaryTurns, Supplied: s.summarized.raise})
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { s.keepHistory(ctx) })
@@ -191,7 +191,7 @@ func serveExtents(w http.ResponseWriter, req *http.Request, r *replica) {
 			return nil, errNotHere
 		}
 		*buffer, err = core.Tables().Reply((*buffer)[:0], request, func() bool {
-			pause.Until(ctx, summarized, lookEvery/10) // A query that computes steps raises no signal.
+			pause.Until(ctx, summarized, deadline-now())
 			summarized = r.summarized.next()
 			return now() < deadline && ctx.Err() == nil
 		})

@@ -111,6 +111,7 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 	}
 	if help := t.help.Load(); help != nil {
 		r.askPeers(ctx, help)
+		defer help.Supplied()
 	}
 	r.supply(ctx)
 	return r.err
@@ -122,6 +123,8 @@ type Help struct {
 	Consult func(context.Context, *Work)
 	// Turns is shared by all that computes new steps or what reads lack, in all the server's shards.
 	Turns *turns.Queue
+	// Supplied is called when a read has computed what it lacked, which another replica may be waiting for.
+	Supplied func()
 }
 
 // SetHelp may be called at any time.
