@@ -184,6 +184,20 @@ func TestAPushOutOfTurnIsNoNewInterval(t *testing.T) {
 	f("two short gaps are a new interval", "incomplete; a absent", 235, 195, 210)
 }
 
+func TestAnExportOutOfTurnIsNoIntervalForItsYoungSeries(t *testing.T) {
+	s, by := newScene(t), &sender{series: `x{instance="a"} 1`, every: 60, stream: 1}
+	s.senders["a"] = by
+	s.until(120)
+	by.series += "\ny{instance='a'} 1"
+	s.until(180)
+	by.series += "\nz{instance='a'} 1"
+	s.until(247)
+	s.send(by, 247, by.series)
+	delete(s.senders, "a")
+	s.until(300)
+	s.want(`sum(y) + sum(z)`, 300, "2")
+}
+
 func TestTwoScrapesAtOnceAfterAFreezeAreNoInterval(t *testing.T) {
 	s := newScene(t)
 	by := &sender{scrapes: true, stream: 1}

@@ -44,6 +44,7 @@ type Intake struct {
 	stream   *stream // nil for remote write
 	number   uint8   // of the stream
 	ending   int     // series that the batch ends, or -1 until a limit makes it matter
+	early    bool    // a sample has come out of turn
 	filled   bool    // a sample has shrunk an absence
 	news     bool    // a sample is the newest of its series
 	revision bool
@@ -319,7 +320,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 			r.resume(in, sample)
 		}
 		// A collector that has changed its schedule around a restore may have taken the lost samples at any time.
-		if restored := int64(r.epochFloor); s.last < restored && b.Kind != batch.Push && s.status != ended && !s.keepsTime(gap) {
+		if restored := int64(r.epochFloor); max(s.last, p.arrived) < restored && b.Kind != batch.Push && s.status != ended && !s.keepsTime(gap) {
 			r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.last, To: min(sample.T-1, restored)}}, sample.Series)
 		}
 		switch {
@@ -331,8 +332,11 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 			s.gaps = [2]int32{s.gaps[1], s.gaps[0]}
 		case b.Kind != batch.Push && !s.has(early) && s.gaps[0] > s.gaps[1] && s.gaps[1] >= oneRound && gap < oneRound/10: // It may scrape twice as it thaws.
 			s.gaps[0] += int32(gap)
+		case export && in.early && s.gaps[1] == 0 && gap < cmp.Or(int64(s.gaps[0]), p.interval): // It is too young to tell for itself.
+			s.gaps, s.flags = [2]int32{cmp.Or(s.gaps[0], int32(p.interval)), int32(gap)}, s.flags|early
 		case s.status != ended || !s.has(leftOut):
 			s.learnGap(gap, b.Kind == batch.Push && p.steady(s) && p.missingUntil <= s.last-2*s.interval())
+			in.early = in.early || s.has(early)
 		}
 	}
 	// A sample under its collector's seal has the target's own timestamp, and the next may well too.

@@ -55,8 +55,12 @@ func (r *Roster) review(p *Producer, news bool) {
 			continue
 		}
 		v.weigh(s)
-		if s.gaps[0] != 0 && s.status != overdue {
-			shortest = min(shortest, s.usual(0))
+		switch usual := s.usual(0); {
+		case usual == 0 || s.status == overdue:
+		case usual < s.interval(): // That was a pause, and says nothing of how soon a new series is due.
+			shortest = min(shortest, firstInterval)
+		default:
+			shortest = min(shortest, usual)
 		}
 	}
 	if shortest != batch.Forever {

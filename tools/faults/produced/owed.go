@@ -116,6 +116,11 @@ func (c *check) wasLate(s *Series, hole span) bool {
 	due := hole.from + s.Every
 	if first == 0 {
 		due = hole.from
+	} else if first > 1 && !s.Scraped && !slices.ContainsFunc(s.producer.series, func(other *Series) bool {
+		before, _ := other.search(hole.from)
+		return before > 2
+	}) { // Its producer has yet to show an interval twice, so an export out of turn may be taken for one.
+		due = min(due, 2*hole.from-s.samples[first-2].t)
 	}
 	// A usual delay takes a few samples to learn.
 	if s.steady(first) {
