@@ -222,8 +222,12 @@ func TestAFailingScrapeDoesNotEndItsSeries(t *testing.T) {
 			a.series = up + "1" + x + "1"
 			s.until(1230)
 			s.want(`sum(x)`, 1230, "2")
-			s.want(`sum(y)`, 1230, "0 series")
 			s.want(`sum(count_over_time(x[1m]))`, 1230, `18; a failing`)
+			if !a.scrapes { // Its sample may be in a queue that has stalled.
+				s.want(`sum(y)`, 1230, `0 series; a gap {__name__="y"}`)
+				s.until(1510)
+			}
+			s.want(`sum(y)`, int(s.Now()-epoch)/1000, "0 series")
 			s.want(`sum(y)`, 90, "incomplete; a failing")
 		})
 	}

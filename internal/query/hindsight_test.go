@@ -21,6 +21,16 @@ func TestEveryOutageOfASenderThatFlapsIsAGap(t *testing.T) {
 	s.want(`sum(x)`, 390, "1")
 }
 
+func TestEveryOtherRequestLostTwiceIsNoNewInterval(t *testing.T) {
+	s, by := newScene(t), &sender{series: `x{instance="a"} 1`}
+	for _, at := range []int{60, 120, 180, 300, 420} {
+		s.until(at)
+		s.send(by, at, by.series)
+	}
+	s.until(500)
+	s.want(`sum(x)`, 500, "incomplete; a absent")
+}
+
 func TestTheThirdSampleOfASeriesIsMissed(t *testing.T) {
 	s := newScene(t)
 	by := &sender{series: `x{instance="a"} 1`}

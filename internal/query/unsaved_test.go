@@ -119,10 +119,10 @@ func TestRefusedSeriesCountAgainstTheirGroupsThroughAnOutage(t *testing.T) {
 			s.until(800)
 			s.want(`sum by (container) (x)`, 700, named)
 			s.senders["a"].series = up + "y{instance='a'} 1"
-			s.until(850)
+			s.until(1150)
 			s.Restart()
 			s.want(`sum by (container) (x)`, 700, named)
-			s.want(`sum by (container) (x)`, 850, "2 series")
+			s.want(`sum by (container) (x)`, 1150, "2 series")
 		})
 	}
 }

@@ -335,7 +335,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		case export && in.early && s.gaps[1] == 0 && gap < cmp.Or(int64(s.gaps[0]), p.interval): // It is too young to tell for itself.
 			s.gaps, s.flags = [2]int32{cmp.Or(s.gaps[0], int32(p.interval)), int32(gap)}, s.flags|early
 		case s.status != ended || !s.has(leftOut):
-			s.learnGap(gap, b.Kind == batch.Push && p.steady(s) && p.missingUntil <= s.last-2*s.interval())
+			s.learnGap(gap, b.Kind == batch.Push, p.steady(s) && p.missingUntil <= s.last-2*s.interval())
 			in.early = in.early || s.has(early)
 		}
 	}
@@ -365,7 +365,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	} else {
 		s.stream, s.pushes = in.number, 0
 	}
-	s.last, s.flags, s.replica = sample.T, flags|s.flags&early, b.HAReplica
+	s.last, s.flags, s.replica = sample.T, flags|s.flags&(early|skipping), b.HAReplica
 	s.hear(r.clock)
 	p.through, in.news = max(p.through, sample.T), true
 }

@@ -161,6 +161,9 @@ func (v *review) readMarker(i int32) bool {
 		return false
 	default:
 		v.noted.add(s.missing(Failing, recovered-1), i)
+		if c == nil && len(v.targets()) > 0 { // Its queue may have stalled. But most have ended with a restart, so it is only named.
+			v.noted.add(absenceSpan{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, untimed: true}, i)
+		}
 	}
 	v.setStatus(s, ended)
 	return false

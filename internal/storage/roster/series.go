@@ -69,6 +69,7 @@ const (
 	leftOut                           // the newest OTLP export of its stream did not have it
 	inherited                         // its newest sample is the first from its replica
 	early                             // its newest sample came out of turn, so gaps has its interval, and then that short gap
+	skipping                          // its last two gaps each skipped some samples, and gaps still has the interval from before
 )
 
 // flagsOf returns those that a series starts with.
@@ -122,14 +123,17 @@ func (s *series) returnsToSchedule(gap int64) bool {
 	return s.gaps[0] > s.gaps[1] && gap < int64(s.gaps[1]) && s.keepsTime(int64(s.gaps[0])+gap)
 }
 
-// learnGap takes the gap before a new sample. steady says that the series is pushed, and has shown its interval. One
+// learnGap takes the gap before a new sample. steady says that the series has shown its interval. One
 // sample out of turn, as from a flush, is then no new interval, and neither is the next if it is back on schedule.
-func (s *series) learnGap(gap int64, steady bool) {
+func (s *series) learnGap(gap int64, pushed, steady bool) {
 	interval, before, wasEarly := s.interval(), int64(s.gaps[1]), s.has(early)
 	short, alike := gap < interval-jitter(interval), func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
-	s.flags &^= early
+	skipsAgain := pushed && !s.has(early|skipping) && before >= oneRound && alike(gap, int64(s.gaps[0])) && alike(gap, 2*before)
+	s.flags &^= early | skipping
 	switch {
-	case !wasEarly && short && steady:
+	case skipsAgain: // Two lost requests are likelier than an interval that has doubled. A third such gap makes it that.
+		s.flags |= skipping
+	case !wasEarly && short && pushed && steady:
 		s.gaps, s.flags = [2]int32{int32(interval), int32(gap)}, s.flags|early
 	case wasEarly && alike(before+gap, interval) && !alike(before, gap):
 		s.gaps[1] = s.gaps[0]
