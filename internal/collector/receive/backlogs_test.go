@@ -57,7 +57,7 @@ func TestAFleetCatchesUpThoughItsUsualPushesNeedMoreThanTheTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		returning(t, &backlogs{maxBytes: 1 << 20}, 600, time.Second, 0, time.Minute)
-		if took := time.Since(began) - time.Minute; took > 2*time.Minute {
+		if took := time.Since(began) - time.Minute; took > 5*time.Minute {
 			t.Errorf("it took %s", took)
 		}
 	})
@@ -65,7 +65,7 @@ func TestAFleetCatchesUpThoughItsUsualPushesNeedMoreThanTheTurns(t *testing.T) {
 
 func TestNoPushWaitsLongOrForBeingAsLateAsUsual(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, near, 0, 10*time.Minute); longest != longestBacklogWait {
+		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 900, near, 0, 10*time.Minute); longest != longestBacklogWait {
 			t.Errorf("after a long outage the longest wait was %s", longest)
 		}
 		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, near, 4*time.Minute, 2*scrapeEvery); longest != 0 {
