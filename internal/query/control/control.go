@@ -46,6 +46,10 @@ type Control struct {
 	dropped   atomic.Pointer[map[keyID]string] // why
 	published atomic.Uint64                    // the position that plan and dropped reflect
 
+	publishing sync.Mutex // guards the next two, and is taken before mu
+	waiting    int        // learned queries that are not in the plan yet
+	builtAt    time.Time
+
 	mu      sync.Mutex // guards the rest; only the follower changes state
 	state   *state
 	backlog backlog

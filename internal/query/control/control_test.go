@@ -225,3 +225,16 @@ func TestLearning(t *testing.T) {
 		return p.Version >= deleted && p.Covers(declared)
 	})
 }
+
+func TestALargePlanTakesInLearnedQueriesInAQuietStream(t *testing.T) {
+	c := startNode(t, openLog(t))
+	queries := make([]plan.Query, 3*upkeepEvery/2/restPerQuery)
+	for i := range queries {
+		queries[i] = sum(i)
+	}
+	must(c.Put(t.Context(), "set", queries))
+	for i := range 3 {
+		must(c.append(t.Context(), add(keyID(i), sum(-1-i))))
+	}
+	eventually(t, "the plan has the last of them", func() bool { return c.Plan().Covers(sum(-3)) })
+}

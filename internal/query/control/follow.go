@@ -2,11 +2,16 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 )
+
+// Each new plan costs every server and collector work in proportion to the whole of it, and in a large cluster some
+// query is learned every second. So those wait for restPerQuery for each in the plan, unless manyLearned have gathered.
+const restPerQuery, manyLearned = 500 * time.Microsecond, 64
 
 // follow applies the stream. It is the only writer of c.state, and so reads it without the lock.
 func (c *Control) follow(ctx context.Context) {
@@ -18,6 +23,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 	var (
 		answers   = map[chan<- outcome]outcome{}
 		anyEdited bool
+		urgency   int
 	)
 	for _, entry := range entries {
 		var r record
@@ -35,8 +41,13 @@ func (c *Control) apply(entries []shardlog.Entry) {
 		}
 		c.mu.Unlock()
 		anyEdited = anyEdited || edited
+		if r.Edit != nil || r.Learn != nil && len(r.Learn.Drop) > 0 {
+			urgency += manyLearned
+		} else if r.Learn != nil {
+			urgency += len(r.Learn.Add)
+		}
 	}
-	c.publish()
+	c.publish(urgency)
 	if anyEdited {
 		c.watcher.reconsider() // What a set covered until now may have to be learned.
 	}
@@ -45,13 +56,43 @@ func (c *Control) apply(entries []shardlog.Entry) {
 	}
 }
 
-// publish builds the plan of the current state. Versions met while catching up are never built.
-func (c *Control) publish() {
-	s, previous, wasReady := c.state, c.Plan(), c.Ready()
-	if s.Position < c.barrier.Load() {
+// publish builds the plan of the current state, if that is due. Versions met while catching up are never built.
+func (c *Control) publish(urgency int) {
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	c.waiting += urgency
+	previous, wasReady := c.Plan(), c.Ready()
+	position, version, queries, due := c.nextPlan(previous, wasReady)
+	if !due {
 		return
 	}
-	defer c.published.Store(s.Position)
+	defer c.published.Store(position)
+	c.waiting = 0
+	if wasReady && version == previous.Version {
+		return
+	}
+	p := plan.Build(version, queries, c.cfg.ProducerLabel, previous)
+	c.builtAt = c.cfg.Clock.Now()
+	c.plan.Store(p)
+	c.cfg.OnPlan(p)
+	c.cfg.Logger.Debug("new plan", "plan", version, "queries", len(queries))
+
+	if !wasReady {
+		close(c.ready)
+	}
+}
+
+// nextPlan returns the queries if they differ from those of the previous plan.
+func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, version uint64, queries []plan.Query, due bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.state
+	changed, rest := !wasReady || s.Version != previous.Version, time.Duration(len(s.owners))*restPerQuery
+	// All servers go by the same periods, and so change their plans together.
+	resting := wasReady && changed && c.waiting < manyLearned && rest > upkeepEvery && c.cfg.Clock.Now().Truncate(rest.Round(time.Second)).Before(c.builtAt)
+	if s.Position < c.barrier.Load() || wasReady && s.Position == c.published.Load() || resting {
+		return 0, 0, nil, false
+	}
 	known, dropped := make(map[keyID]bool, len(s.Learned)), map[keyID]string{}
 	for id, l := range s.Learned {
 		known[id] = true
@@ -61,15 +102,8 @@ func (c *Control) publish() {
 	}
 	c.watcher.known.Store(&known)
 	c.dropped.Store(&dropped)
-	if wasReady && s.Version == previous.Version {
-		return
+	if changed {
+		queries = s.ranked()
 	}
-	p := plan.Build(s.Version, s.ranked(), c.cfg.ProducerLabel, previous)
-	c.plan.Store(p)
-	c.cfg.OnPlan(p)
-	c.cfg.Logger.Debug("new plan", "plan", s.Version, "sets", len(s.Sets), "learned", len(s.Learned))
-
-	if !wasReady {
-		close(c.ready)
-	}
+	return s.Position, s.Version, queries, true
 }

@@ -28,6 +28,7 @@ func (c *Control) upkeep(ctx context.Context) {
 		if !c.Ready() {
 			continue
 		}
+		c.publish(0)
 		round, cancel := context.WithTimeout(ctx, upkeepTimeout)
 		err := errors.Join(c.propose(round), c.compact(round, &pending))
 		if time.Since(audited) >= auditEvery {
