@@ -45,7 +45,12 @@ type recurring struct {
 
 	askedAt atomic.Int64
 	next    atomic.Int64 // the first step that prefetching has yet to try
-	retryAt int64        // belongs to the prefetcher
+
+	// The rest belongs to the prefetcher.
+	retryAt int64
+	// positions is the cut of the last step's prefetching. It is nil once that has been done again for a revision: in a
+	// returning backlog, each further time would repair for nobody.
+	positions []uint64
 }
 
 type prefetcher struct {
@@ -122,11 +127,8 @@ func (e *Engine) Prefetch(ctx context.Context) {
 	}
 	ready, due := max(summarized(shards, now), now-summariesWait), make(chan *recurring, len(queries))
 	for _, r := range queries {
-		if next := r.next.Load(); next <= ready && r.retryAt <= now {
-			r.retryAt = now + prefetchRetry
-			if r.watch.Complete(shards, next) {
-				due <- r
-			}
+		if r.retryAt <= now && r.due(shards, ready, now) {
+			due <- r
 		}
 	}
 	close(due)
@@ -141,6 +143,16 @@ func (e *Engine) Prefetch(ctx context.Context) {
 	workers.Wait()
 }
 
+// due reports whether the query has a step to fetch, or one to fetch again.
+func (r *recurring) due(shards []shard.Reader, ready, now int64) bool {
+	next := r.next.Load()
+	if next > ready && r.positions == nil {
+		return false
+	}
+	r.retryAt = now + prefetchRetry
+	return next <= ready && r.watch.Complete(shards, next) || r.positions != nil && r.watch.FirstRevised(shards, r.positions) < next
+}
+
 func summarized(shards []shard.Reader, limit int64) int64 {
 	for _, s := range shards {
 		limit = min(limit, s.Status().Summarized)
@@ -150,14 +162,18 @@ func summarized(shards []shard.Reader, limit int64) int64 {
 
 func (e *Engine) prefetchOne(ctx context.Context, r *recurring, ready int64) {
 	req, next := r.req, r.next.Load()
-	step := next + partial.Floor(ready-next, r.every)
+	step := next + partial.Floor(max(ready-next, -r.every), r.every)
 	shift := step - req.Grid.At(req.Grid.Len()-1)
 	req.Grid.Start, req.Grid.End, req.Encode = req.Grid.Start+shift, req.Grid.End+shift, []byte{}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	a := e.newAttempt(req)
+	r.positions = nil
 	if a.run(ctx) == nil { // After a failure, clients do their own reading, and hear of any refusal.
 		step = a.grid.End
+		if step >= next {
+			r.positions = a.cut.positions
+		}
 	}
 	r.next.Store(max(next, step+r.every))
 }
