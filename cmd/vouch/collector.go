@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/collector"
 	"vouch/internal/collector/receive"
+	"vouch/internal/sched/memory"
 )
 
 func collectorCommand() *cobra.Command {
@@ -28,6 +29,9 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 			}
 			cfg.Logger, cfg.SpoolLimit = logs.logger(cmd), spoolMiB<<20
 			cfg.Reload = hangups()
+			if cfg.ConfigFile == "" { // A host's collector must stay small.
+				go memory.SpaceCollections(cmd.Context()) // It ends with the process.
+			}
 			return collector.Run(cmd.Context(), cfg)
 		},
 	}

@@ -48,8 +48,8 @@ type recurring struct {
 
 	// The rest belongs to the prefetcher.
 	retryAt int64
-	// positions is the cut of the last step's prefetching. It is nil once that has been done again for a revision: in a
-	// returning backlog, each further time would repair for nobody.
+	// positions is how far each shard is known to have no revision of the last step. It is nil once that step has been
+	// fetched a second time: in a returning backlog, each further time would repair for nobody.
 	positions []uint64
 }
 
@@ -126,8 +126,12 @@ func (e *Engine) Prefetch(ctx context.Context) {
 		return
 	}
 	ready, due := max(summarized(shards, now), now-summariesWait), make(chan *recurring, len(queries))
+	revised := make([]uint64, len(shards))
+	for i, s := range shards {
+		revised[i] = s.Roster().LastRevision()
+	}
 	for _, r := range queries {
-		if r.retryAt <= now && r.due(shards, ready, now) {
+		if r.retryAt <= now && r.due(shards, revised, ready, now) {
 			due <- r
 		}
 	}
@@ -143,14 +147,25 @@ func (e *Engine) Prefetch(ctx context.Context) {
 	workers.Wait()
 }
 
-// due reports whether the query has a step to fetch, or one to fetch again.
-func (r *recurring) due(shards []shard.Reader, ready, now int64) bool {
+// due reports whether the query has a step to fetch, or one to fetch again. revised has each shard's last revision.
+func (r *recurring) due(shards []shard.Reader, revised []uint64, ready, now int64) bool {
 	next := r.next.Load()
-	if next > ready && r.positions == nil {
-		return false
+	if next <= ready {
+		r.retryAt = now + prefetchRetry
+		if r.watch.Complete(shards, next) {
+			return true
+		}
 	}
-	r.retryAt = now + prefetchRetry
-	return next <= ready && r.watch.Complete(shards, next) || r.positions != nil && r.watch.FirstRevised(shards, r.positions) < next
+	for i, checked := range r.positions {
+		if revised[i] <= checked {
+			continue
+		}
+		if shards[i].Roster().FirstRevised(r.watch.query.scopesFor(len(shards))[i], checked) < next {
+			return true
+		}
+		r.positions[i] = revised[i]
+	}
+	return false
 }
 
 func summarized(shards []shard.Reader, limit int64) int64 {
@@ -172,7 +187,7 @@ func (e *Engine) prefetchOne(ctx context.Context, r *recurring, ready int64) {
 	if a.run(ctx) == nil { // After a failure, clients do their own reading, and hear of any refusal.
 		step = a.grid.End
 		if step >= next {
-			r.positions = a.cut.positions
+			r.positions = slices.Clone(a.cut.positions)
 		}
 	}
 	r.next.Store(max(next, step+r.every))

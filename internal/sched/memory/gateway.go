@@ -1,0 +1,29 @@
+package memory
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"vouch/internal/sched/pause"
+)
+
+// SpaceCollections has a gateway collect its garbage about every ten seconds, until ctx ends. Its heap is small and
+// its garbage is not, so Go would do that every second, and the queries passing through would wait each time. An idle one takes no more memory.
+func SpaceCollections(ctx context.Context) {
+	const every, mostSpare = 10 * time.Second, 256 << 20
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	for before, percent := samples[0].Value.Uint64(), uint64(100); os.Getenv("GOGC") == "" && pause.For(ctx, time.Second); {
+		metrics.Read(samples)
+		allocated, live := samples[0].Value.Uint64(), max(1, samples[1].Value.Uint64())
+		spare := min((allocated-before)*uint64(every/time.Second), mostSpare, 6*live)
+		before = allocated
+		if wanted := max(100, 100*spare/live); wanted > percent*5/4 || wanted < percent*2/3 { // Setting it stops the world.
+			debug.SetGCPercent(int(wanted))
+			percent = wanted
+		}
+	}
+}
