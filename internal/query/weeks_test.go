@@ -3,6 +3,7 @@ package query_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 )
 
@@ -68,5 +70,44 @@ func TestAFirstZoomOutLeavesSummariesWithTheSeriesThatHaveEnded(t *testing.T) {
 		if got.Certificate.Source != certificate.Summary || len(m[0].Floats) < g.Len()-12 || got.Value.String() != want.Value.String() {
 			t.Errorf("%s: %d points from %s, %+v", expr, len(m[0].Floats), got.Certificate.Source, got.Certificate.Checks)
 		}
+	}
+}
+
+// Each day has twenty pods of its own, each a producer, and samples are kept for a day.
+func TestProducersThatHaveLeftMakeRoomForNewOnes(t *testing.T) {
+	const expr, day = `sum by (instance) (count_over_time(x[1m]))`, 24 * 60 * minute
+	r := querytest.New(t, 2, epoch)
+	r.Limits.Keep = 24 * time.Hour
+	r.Declare(plan.Query{Expr: expr})
+	for d := range int64(20) {
+		r.Jump(epoch + d*day)
+		r.Advance(3 * time.Minute)
+		var want []string
+		for pod := range 20 {
+			name := fmt.Sprint("pod-", d%13, "-", pod) // Some names come back.
+			want = append(want, name)
+			r.Push(querytest.Series(t, r.Now()-minute, 15*time.Second, fmt.Sprintf(`x{instance=%q} 1 1 1 1 stale`, name))...)
+		}
+		at := r.Now() - r.Now()%15_000
+		r.Advance(time.Minute)
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			answer, err := r.Ask(expr, querytest.At(at), querytest.From(source))
+			if err != nil {
+				t.Fatal(d, err)
+			}
+			var got []string
+			for _, s := range engine.ToMatrix(answer.Value) {
+				got = append(got, s.Metric.Get("instance"))
+			}
+			if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) || answer.Certificate.Producers.AbsentCount > 0 {
+				t.Fatalf("on day %d, %s has %v, with %+v", d, source, got, answer.Certificate.Producers)
+			}
+		}
+		if d%7 == 6 {
+			r.Restart()
+		}
+	}
+	if n := len(r.Shards[0].Roster().Producers()) + len(r.Shards[1].Roster().Producers()); n > 6*20 {
+		t.Errorf("the rosters have %d producers", n)
 	}
 }

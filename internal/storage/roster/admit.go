@@ -23,7 +23,7 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		case b.Kind == batch.Retire || b.Kind == batch.Sequenced:
 			return nil, batch.Verdict{Outcome: batch.Gap}, 0
 		}
-		p = r.add(b.Producer)
+		p = r.add(b.Producer, r.indexFor(b.Producer))
 		p.heard, p.arrived = r.clock, r.clock
 	}
 	v.Outcome = batch.Saved

@@ -147,7 +147,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.metadata[m.Metric] = m
 	}
 	for range d.Count() {
-		p := r.add(d.Text())
+		p := r.add(d.Text(), len(r.producers))
 		decode(p, readNames(), &d.Decoder)
 		if d.Err() != nil {
 			return nil, errDamaged

@@ -18,7 +18,7 @@ import (
 type Delta []byte
 
 const (
-	deltaFormat = 4
+	deltaFormat = 5
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
 	maxDeltaBytes = 16 << 20
@@ -87,10 +87,10 @@ func (b *update) encode(after uint64, has []published) Delta {
 	e.PutUvarint(len(b.items))
 	for _, item := range b.items {
 		var old *Catalog
-		e.PutUvarint(item.producer.Index)
-		if item.producer.Index < len(has) {
+		if isPublished(has, item.producer) {
 			old = has[item.producer.Index].catalog
 		}
+		e.PutUvarint(item.producer.Index<<1 | int(bit(old == nil)))
 		if old == nil {
 			e.PutUvarintStr(item.producer.ID)
 		}

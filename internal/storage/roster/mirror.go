@@ -56,6 +56,9 @@ func (m *Mirror) Apply(delta Delta) error {
 		r.metadata[one.Metric] = one
 	}
 	for _, item := range b.items {
+		if i := item.producer.Index; i < len(r.published) && !isPublished(r.published, item.producer) {
+			delete(r.byID, r.published[i].producer.ID)
+		}
 		r.byID[item.producer.ID] = item.producer
 	}
 	r.show(&b)
@@ -70,11 +73,11 @@ func (d *labelDecoder) update(has []published) (b update) {
 	known := uint64(len(has))
 	for range d.Count() {
 		var item published
-		if index := d.Uvarint64(); index < uint64(len(has)) {
+		head := d.Uvarint64()
+		if index, isNew := head>>1, head&1 == 1; !isNew && index < uint64(len(has)) {
 			item = has[index]
-		} else if d.Require(index == known) {
-			item.producer = &Producer{ID: d.Text(), Index: int(index)}
-			known++
+		} else if d.Require(isNew && (index < uint64(len(has)) || index == known)) {
+			item.producer, known = &Producer{ID: d.Text(), Index: int(index)}, max(known, index+1)
 		} else {
 			return b
 		}

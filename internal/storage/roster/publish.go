@@ -94,7 +94,7 @@ func (r *Roster) Publish() {
 	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.described, r.deleting}
 	for _, p := range r.touched {
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
-		if p.Index < len(r.published) {
+		if isPublished(r.published, p) {
 			item.catalog = r.published[p.Index].catalog
 		}
 		if p.recatalog {
@@ -119,6 +119,11 @@ func (r *Roster) Publish() {
 	r.items, r.touched, r.revised, r.described, r.deleting = b.items, r.touched[:0], r.revised[:0], nil, nil
 }
 
+// isPublished is false of a new producer, also one that has taken over another's index.
+func isPublished(all []published, p *Producer) bool {
+	return p.Index < len(all) && all[p.Index].producer == p
+}
+
 // show applies an update to what readers see. The caller holds the lock.
 func (r *Roster) show(b *update) {
 	if len(r.publications) == 0 {
@@ -137,8 +142,10 @@ func (r *Roster) show(b *update) {
 		p := item.producer
 		if p.Index == len(r.published) {
 			r.published = append(r.published, published{})
-		} else {
+		} else if isPublished(r.published, p) {
 			p.history.add(&r.published[p.Index].Progress, &item.Progress)
+		} else {
+			r.published[p.Index] = published{}
 		}
 		r.derive(&r.published[p.Index], &item, b.position)
 		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.forgotten)

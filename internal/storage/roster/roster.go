@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 )
@@ -46,7 +48,7 @@ type Roster struct {
 	clock        int64
 	pressedUntil [PressureCritical + 1]int64 // by pressure
 	listening    int64                       // timers count from here at the earliest
-	epochFloor   uint64                      // the time of the last restore. Every new epoch is above it
+	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
 	producers    []*Producer
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
@@ -137,20 +139,44 @@ func (r *Roster) Position() uint64 { return r.position }
 // Clock is the log's time.
 func (r *Roster) Clock() int64 { return r.clock }
 
-// Producers lists everyone who has ever sent a batch, by Producer.Index.
+// Producers lists everyone who has sent a batch, by Producer.Index, until another takes that over.
 func (r *Roster) Producers() []*Producer { return r.producers }
 
 // Touched lists the producers that have changed since the last Publish.
 func (r *Roster) Touched() []*Producer { return r.touched }
 
-func (r *Roster) add(id string) *Producer {
-	p := newProducer(id, len(r.producers), &r.shapes)
-	r.producers = append(r.producers, p)
+// indexFor returns that of a producer of which nothing is left within the retention, or else the next. Without this, pods that
+// come and go would fill the memory for good. It tries only a few, and the same ones on every replica.
+func (r *Roster) indexFor(id string) int {
+	const tries = 32
+	first, before := xxhash.Sum64String(id), r.clock-r.limits.Keep.Milliseconds()-2*maxGap
+	for i := uint64(0); r.limits.Keep > 0 && i < min(tries, uint64(len(r.producers))); i++ {
+		p := r.producers[(first+i*2654435761)%uint64(len(r.producers))]
+		if max(p.heard, p.through) < before && p.state == Retired && len(p.series)+len(p.absences) == 0 {
+			return p.Index
+		}
+	}
+	return len(r.producers)
+}
+
+func (r *Roster) add(id string, index int) *Producer {
+	p := newProducer(id, index, &r.shapes)
+	if index == len(r.producers) {
+		r.producers = append(r.producers, p)
+	}
+	old := r.producers[index]
+	if old != p {
+		r.producers[index], r.touched = p, slices.DeleteFunc(r.touched, func(t *Producer) bool { return t == old })
+		for _, s := range old.streams { // Its collector may yet wake up, and must not find its epoch given out again.
+			r.epochFloor = max(r.epochFloor, s.epoch)
+		}
+	}
 	p.override = len(r.overrides) - 1
 	r.classify(p, p.names.List)
 	r.touch(p)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	delete(r.byID, old.ID)
 	r.byID[id] = p
 	return p
 }

@@ -151,7 +151,7 @@ func (t *Tables) Observe(from *roster.Producer) {
 
 func (t *Tables) producerFor(from *roster.Producer) *producer {
 	r := &t.roster
-	if from.Index < len(r.producers) && r.producers[from.Index] != nil { // Only this goroutine changes the list.
+	if from.Index < len(r.producers) && r.producers[from.Index] != nil && r.producers[from.Index].id == from.ID { // Only this goroutine changes the list.
 		return r.producers[from.Index]
 	}
 	p := &producer{id: from.ID, index: int32(from.Index)}
