@@ -36,7 +36,7 @@ so a flood cannot push out queries that have been in use for two minutes. A read
 A query that has expired is remembered for 15 days. One use brings it back, and it is then kept for four times the pause that it came back from: a daily dashboard survives a weekend, and a weekly one a missed week.
 It is waiting from the third visit on, or the fourth if each visit asks only once. At most 5,000 are kept like that, since each costs its work at every step.
 
-A view reaches up to the present, so a question about last Tuesday at 15 s costs 40,000 steps of backfill. It is learned up to 50,000 steps back. Beyond that, the refusal says that it will not be, and why.
+A view reaches up to the present, so a question about last Tuesday at 15 s costs 40,000 steps of backfill. It was learned up to 50,000 steps back. Now [only the steps that are asked for are filled](long-windows.md), and there is no limit.
 
 ## What it costs
 

@@ -15,9 +15,6 @@ const (
 	recent = 10 * time.Minute
 	// finest is the finest grid that is learned from a start that is off the query's own step.
 	finest = 5 * time.Second
-	// maxPastSteps bounds a view for a question about the past, since a view reaches up to the
-	// present. It is over eight days at 15 s.
-	maxPastSteps = 50_000
 )
 
 // learn tells the planner what a client like this one will ask next. It returns the check that
@@ -83,9 +80,6 @@ func (a *attempt) recurrence() (q plan.Query, why string) {
 		}
 	case a.offGrid() && g.End%finest.Milliseconds() == 0:
 		q.Step = finest
-	}
-	if past && (a.now-g.Start)/q.Step.Milliseconds() > maxPastSteps {
-		return q, "it starts more than 50,000 of its steps ago"
 	}
 	return q, ""
 }

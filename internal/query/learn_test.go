@@ -252,7 +252,7 @@ func TestAQuestionAboutThePastIsLearnedOrToldThatItWillNotBe(t *testing.T) {
 		f("sum(requests_total)", engine.Grid{Start: then - 600_000, End: then, Step: 15_000}, "<nil>")
 		f("max(requests_total)", querytest.At(then), "<nil>")
 		f("min(requests_total)", querytest.At(then+1), "not a multiple")
-		f("min(requests_total)", querytest.At(then-10*24*3600_000), "steps ago")
+		f("count(requests_total)", querytest.At(then-10*24*3600_000), "<nil>")
 		f("min(requests_total) #"+strings.Repeat("y", plan.MaxLearned), querytest.At(then), "longer than")
 	})
 }

@@ -16,7 +16,7 @@ const (
 	// worthKeeping is the estimate, in samples, from which a query's work is kept in case it comes again.
 	// Below it, the exact path takes a few milliseconds.
 	worthKeeping = 200_000
-	// longestUnplanned bounds how far back such a query starts, unless it is answered from stored aggregates.
+	// longestUnplanned bounds the range of such a query, unless it is answered from stored aggregates.
 	longestUnplanned = 24 * time.Hour
 )
 
@@ -39,7 +39,7 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 	}
 	q.Expr, q.Variant = a.variant.query.Expr, a.variant.query.Variant
 	p := a.adHocPlanFor(q)
-	if q.Range > longestUnplanned && slices.ContainsFunc(p.Entries, func(e plan.Entry) bool { return !e.Def.Long() }) {
+	if millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned && slices.ContainsFunc(p.Entries, func(e plan.Entry) bool { return !e.Def.Long() }) {
 		return false, nil
 	}
 	for i, s := range a.shards {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,6 +15,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 )
 
@@ -110,4 +112,27 @@ func TestProducersThatHaveLeftMakeRoomForNewOnes(t *testing.T) {
 	if n := len(r.Shards[0].Roster().Producers()) + len(r.Shards[1].Roster().Producers()); n > 6*20 {
 		t.Errorf("the rosters have %d producers", n)
 	}
+}
+
+func TestAViewOfLastTuesdayFillsOnlyWhatIsAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLearner(t)
+		l.Limits.Late = 7 * 24 * time.Hour
+		l.wait()
+		then := l.Now() - l.Now()%minute - 6*24*60*minute
+		l.Push(querytest.Series(t, then-5*minute, time.Minute, `x{instance="a"} 1 2 3 4 5 stale`)...)
+		var answer *query.Answer
+		for range 4 {
+			answer, _ = l.Ask("sum(x)", engine.Grid{Start: then - 10*minute, End: then - minute, Step: 15_000}, querytest.From(certificate.Summary))
+			l.wait()
+		}
+		if answer.Certificate.Source != certificate.Summary || len(engine.ToMatrix(answer.Value)) != 1 {
+			t.Fatalf("it gives %v, %+v", answer.Value, answer.Certificate)
+		}
+		for _, s := range l.Shards {
+			if status := s.Status(); status.Backfilling || status.Bytes > 10_000 {
+				t.Errorf("a shard has %+v", status)
+			}
+		}
+	})
 }

@@ -263,6 +263,7 @@ func (r *reader) affordable() bool {
 		return true
 	}
 	r.x.Work += work
+	r.table.asked.Store(new(r.req.Grid))
 	for _, n := range r.needs {
 		if n.stale == nil {
 			r.x.Lacking = min(r.x.Lacking, n.grid.Start)

@@ -334,6 +334,9 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 				return isNew(n) && len(tb.extents) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
 			})
 		}
+		if tb.class >= learned && tb.history > mostLearnedSteps*tb.step() {
+			needs = lastAsked(tb, needs)
+		}
 		if tb.class >= learned && workOf(needs) > mostLearnedHistory {
 			w.t.close(tb, "filling its history would take too long for a query that nobody has declared")
 			return nil
@@ -353,6 +356,23 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 		}
 		if n.grid.Start <= n.grid.End {
 			kept, tb.waiting = append(kept, n), tb.waiting || n.stale == nil
+		}
+	}
+	return kept
+}
+
+// mostLearnedSteps is more than one request can have. A learned view with more is for a question about the past, and
+// nobody wants the steps between then and now.
+const mostLearnedSteps = 13_000
+
+// lastAsked narrows some needs to the steps that a read has last found missing.
+func lastAsked(tb *table, needs []need) (kept []need) {
+	asked := tb.asked.Load()
+	for i := 0; asked != nil && i < len(needs); i++ {
+		n := needs[i]
+		n.grid, n.stale = tb.steps(max(n.grid.Start, asked.Start), min(n.grid.End, asked.End)), nil
+		if n.grid.Start <= n.grid.End {
+			kept = append(kept, n)
 		}
 	}
 	return kept
