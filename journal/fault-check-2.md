@@ -63,6 +63,6 @@ After eight minutes a server passed the bound of 6 GiB, with a `--memory` of 28.
 The fault suite has not been run in full on the two commits that came after `7d6870c` and `98086ca`: that limit, and reads waiting longer for a late step.
 
 A further reader went through the changed tests that had had none.
-- **The correction in 5 was not accepted, and is taken back.** The promise says that `through` is a producer's newest saved sample, live or not. So a live producer that is named for an old gap can fail that check again, when a server has yet to apply its newest acknowledged batch. The system has still to be mended.
-- **`blameless` is too lenient since `639a109`.** One kill of a collector excuses all its later gaps, where it should excuse only those of the restart. Other checks still require each gap to be true.
-- `expectHonestPartials` no longer notices missing or unplanned views, and no browser test now sees the headline "cannot be read".
+- **The correction in 5 was not accepted, and is taken back.** The promise says that `through` is a producer's newest saved sample, live or not. So a live producer that is named for an old gap can fail that check again, when a server has yet to apply its newest acknowledged batch. [The system has since been mended](refused-samples.md#a-named-producers-newest-sample).
+- **`blameless` is too lenient since `639a109`.** One kill of a collector excuses all its later gaps, where it should excuse only those of the restart. It now excuses only the answers that read the hole in which the collector was killed.
+- `expectHonestPartials` had ceased to notice missing or unplanned views. It now compares every byte with those of the batch's own plan. No browser test now sees the headline "cannot be read".

@@ -22,7 +22,6 @@ Only a collector's silence is declared, since that need not coincide with any sa
 
 - A series that the cluster has not seen, or has seen only once, so that it has no usual interval.
 - At steps after a series has ended by one of [the rules](../docs/absence.md#when-a-series-has-ended), what it lacked before.
-- A series that a limit never took is missed for its samples, and not for five minutes of lookback after them.
 
 As causes for naming and withholding it accepts a little more than what is missing, because the cluster cannot know better: the namesakes of a refused series, a stale marker whose `up` is still on its way,
 a pause without a marker, and a usual delay that has not been shown three times. It does not demand that a group *is* withheld. The older oracles and `tools/absence` do.

@@ -41,8 +41,17 @@ by that much when a host does die. [A healthy fleet](produced.md) at 15 s had al
 A producer that is silent for over a day and a quarter of an hour is forgotten but for an outline of what it lacked, and no backlog can fill an outline. So that day stays named even if its samples come after all.
 Keeping the series for as long as their samples could be taken would double the memory of every pod that ends without a marker.
 
-Seed 1059 of the fleets still fails. Two senders write the very same series, each every 10 s and a third of that apart. The samples are those of one sender on 3.3 s that skips every third, and are named as gaps.
+## The seeds that failed later
 
-**Eleven of the 10,000 seeds of `TestSeeds` fail again**, since refusals were made to outlast a retirement and the scheduling of summaries changed the seeds' courses. All name or withhold too much, and none shows a wrong value.
-Seeds 2037, 3048, 3837, 7344, 7959, 8370, 9237 and 9948 name a producer that the oracle takes for retired; in those that we read, it is `limited` and has no saved sample. Whether the roster or the oracle is wrong there has yet to be decided.
-Seed 7383 names a limited producer without cause, and 3421 and 7301 withhold a step at which all were complete.
+Twelve more failed once refusals outlasted a retirement. The roster was wrong in all of them, and the oracle in none.
+
+| seeds | cause |
+| --- | --- |
+| 2037 and seven others | A producer whose only samples were refused for their age was taken to have fallen silent, and so was named for a day. |
+| 7383 | A refusal was named for too long. It went with [the guessing of intervals](refused-samples.md). |
+| 3421 | Between a series' only two samples, a gap was noted if they came in the wrong order, and none if they came in the right one. |
+| 7301 | A late stale marker did not end a gap. It does now, if its batch shows that its scrape succeeded. |
+| fleets, 1059 | Two senders wrote the very same series, a third of an interval apart. Each extra sample is now one out of turn, and the interval stays. |
+
+Sweeps of 2,500 fleets, and of as many worlds with restores and on Raft, then found three more. Two lost requests with one sample between them passed for a doubled interval (fleets, 575), which now takes three.
+Asking that of *any* long gap, and of collectors too, named healthy hosts in the default seeds. A pause was taken for the interval of a new series (restores, 1492), and a host that came after a restore was given a gap for it (Raft, 2114).

@@ -34,6 +34,8 @@
 //	2:00  x is back with 2:00   {x, 1:14 to 2:00, Gap}
 //	2:05  x's 1:15 turns up     {x, 1:29 to 2:00, Gap}
 //
+// A series that a limit refuses is in no catalog and has no interval, so refused.go has a rule that needs none.
+//
 // A query names the absences that its selectors and windows touch. Only the steps inside one count against
 // coverage, and only the first Limits.Down of them.
 //
@@ -57,7 +59,8 @@
 //  1. Replicas at one position have the same roster. The only clock is the log's.
 //  2. Summaries may hold a producer up to Producer.Settled. A value at or before a watermark changes only
 //     by a Revision, or for a slow sender that a request chose not to wait for, which Completeness.Unsummarized
-//     sends to raw samples. The acks of both wait for every query node. So does that of a deletion, which Roster.Deleted reports.
+//     sends to raw samples. The acks of both wait for every query node. So do those of a deletion, which Roster.Deleted reports,
+//     and of any producer that has an absence, since a certificate that names it gives its newest sample.
 //  3. No sample that was due is missing under a seal, unless an absence covers it. Merging absences, and
 //     keeping only the common labels of series that are forgotten, only ever covers more.
 //  4. The time in which the log was away, or senders were turned away, is held against nobody.
