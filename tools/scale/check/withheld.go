@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/tools/scale/api"
 	"vouch/tools/scale/world"
@@ -37,7 +38,7 @@ func (a *answer) withheldRightly() error {
 	return nil
 }
 
-// underCovered applies min_coverage to a group. Every host has every metric, so a group's
+// underCovered applies min_coverage to a group, at each time that the query reads. Every host has every metric, so a group's
 // producers are the feeders that agree with its labels.
 func (a *answer) underCovered(group labels.Labels, t int64, lacks func(p *producer, through, t int64) bool) bool {
 	if len(a.through) == 0 || a.aboutPresence() {
@@ -47,17 +48,30 @@ func (a *answer) underCovered(group labels.Labels, t int64, lacks func(p *produc
 	group.Range(func(l labels.Label) {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
-	var lacking, all int
-	for _, p := range a.feeders {
-		if !p.matches(matchers) {
-			continue
+	offsets, matchesAcross := []int64{}, false
+	parser.Inspect(a.expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			offsets = append(offsets, n.OriginalOffset.Milliseconds())
+		case *parser.BinaryExpr:
+			matchesAcross = matchesAcross || n.Op.IsSetOperator() && n.VectorMatching.On && !slices.Contains(n.VectorMatching.MatchingLabels, "instance") && !aggregates(n)
 		}
-		all++
-		if through, absent := a.through[p.Name]; absent && lacks(p, through, t) {
-			lacking++
+		return nil
+	})
+	return slices.ContainsFunc(offsets, func(offset int64) bool {
+		var lacking, all int
+		for _, p := range a.feeders {
+			if !p.matches(matchers) {
+				continue
+			}
+			all++
+			if through, absent := a.through[p.Name]; absent && lacks(p, through, t-offset) {
+				lacking++
+			}
 		}
-	}
-	return world.UnderCovered(lacking, all)
+		// Without an aggregation each series is a group, and whatever is matched with a withheld one is withheld too.
+		return world.UnderCovered(lacking, all) || matchesAcross && lacking > 0
+	})
 }
 
 func (a *answer) surelyLacks(_ *producer, through, t int64) bool {

@@ -28,18 +28,20 @@ type Machine struct {
 func (m Machine) dirOf(h world.Host) string   { return filepath.Join(m.Dir, h.Name) }
 func (m Machine) pidFile(h world.Host) string { return m.dirOf(h) + ".pid" }
 
-// Supervise keeps the hosts running until ctx ends, up to `together` of them in a process. One that a
-// run kills or freezes has a process to itself. argv is followed by the indexes of a process's hosts.
+// Supervise keeps the hosts running until ctx ends, up to `together` of them in a process. Those that a
+// run kills, and those that it freezes, have processes of their own. argv is followed by the indexes of a process's hosts.
 func (m Machine) Supervise(ctx context.Context, argv []string, together int, spread time.Duration) error {
 	if err := os.MkdirAll(m.Dir, 0o755); err != nil {
 		return err
 	}
-	alone := func(h world.Host) bool { return h.Dies() || h.Restarts() }
-	groups := slices.Collect(slices.Chunk(slices.DeleteFunc(slices.Clone(m.Hosts), alone), together))
-	for i, h := range m.Hosts {
-		if alone(h) {
-			groups = append(groups, m.Hosts[i:i+1])
-		}
+	byFate := map[[2]bool][]world.Host{}
+	for _, h := range m.Hosts {
+		fate := [2]bool{h.Dies(), h.Restarts()}
+		byFate[fate] = append(byFate[fate], h)
+	}
+	var groups [][]world.Host
+	for _, hosts := range byFate {
+		groups = slices.AppendSeq(groups, slices.Chunk(hosts, together))
 	}
 	all, ctx := errgroup.WithContext(ctx)
 	for i, hosts := range groups {

@@ -69,7 +69,7 @@ func (e *exporter) due(now time.Time) (first, last int64) {
 		e.live = true
 	case e.fed.IsZero(): // What comes before the collector has its plan is dropped from its window.
 		last, e.fed = first, now
-	case e.acked() == first-1 || now.Sub(e.fed) > giveUpAfter:
+	case e.acked() >= first-1-e.pace || now.Sub(e.fed) > giveUpAfter:
 		last, e.fed = first+e.pace-1, now
 	default: // More would only pile up, and a busy cluster serves the largest requests last.
 		last = first - 1
