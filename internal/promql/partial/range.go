@@ -52,8 +52,10 @@ func (k *rangeKernel) labels(i int, series []labels.Labels) labels.Labels {
 }
 
 func (k *rangeKernel) eval(f *Frame, t int64) []cell {
-	if f.far.in {
-		return f.fromRawStore(k, window.Functions[k.call.Func.Name], t)
+	if function := window.Functions[k.call.Func.Name]; f.far.in && function != nil {
+		return f.fromRawStore(k, function, t)
+	} else if f.far.in {
+		return f.fromRawSamples(k, t)
 	}
 	out, g := f.take(len(k.series)), f.grid
 	ends, steps, left := f.functionCache(k.signature), g.Len(), int32((g.End-t)/g.Step)+1
@@ -78,12 +80,12 @@ func (k *rangeKernel) over(dst []cell, f *Frame, series int32, g engine.Grid) []
 	if k.per != 0 {
 		return k.rates(dst, f, series, g)
 	}
-	return k.calls(dst, f, series, g)
+	return k.calls(dst, f, series, f.withoutMarkers(series), g)
 }
 
 // calls is over by way of Prometheus's function.
-func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, g engine.Grid) []cell {
-	c, function, points := &f.call, engine.Function(k.call.Func.Name), f.withoutMarkers(series)
+func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, points []promql.FPoint, g engine.Grid) []cell {
+	c, function := &f.call, engine.Function(k.call.Func.Name)
 	c.window[0].Metric, c.helper.LookbackDelta = f.names.Shapes()[series], engine.Lookback // Functions read only the metric's name and type.
 	from, to := through(points, g.Start-k.offset-k.span), through(points, g.Start-k.offset)
 	for t := g.Start; t <= g.End; t += g.Step {
@@ -126,11 +128,15 @@ func (f *Frame) functionCache(signature unique.Handle[string]) []int32 {
 
 func (f *Frame) withoutMarkers(series int32) []promql.FPoint {
 	if f.live[series] == nil {
-		points, marker := f.series[series].Floats, func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
-		if slices.ContainsFunc(points, marker) {
-			points = slices.DeleteFunc(slices.Clone(points), marker)
-		}
-		f.live[series] = points
+		f.live[series] = withoutMarkers(f.series[series].Floats)
 	}
 	return f.live[series]
+}
+
+func withoutMarkers(points []promql.FPoint) []promql.FPoint {
+	marker := func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
+	if slices.ContainsFunc(points, marker) {
+		return slices.DeleteFunc(slices.Clone(points), marker)
+	}
+	return points
 }

@@ -44,7 +44,7 @@ func (k *rangeKernel) rates(dst []cell, f *Frame, series int32, g engine.Grid) [
 			dst = append(dst, cell{})
 			continue
 		} else if resets && hasReset(points[w.first:w.last+1]) {
-			dst = k.calls(dst, f, series, engine.Grid{Start: g.At(step), End: g.At(step), Step: g.Step})
+			dst = k.calls(dst, f, series, points, engine.Grid{Start: g.At(step), End: g.At(step), Step: g.Step})
 			continue
 		}
 		oldest, factor := points[w.first], w.factor

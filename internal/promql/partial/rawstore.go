@@ -49,13 +49,14 @@ type rawAccess struct {
 	in       bool     // the present task uses it
 	call     window.Call
 	missing  []int32
+	samples  []promql.Series
 	points   []promql.FPoint
 }
 
 // fromRawStore is a kernel's eval by aggregates. If those are not enough, it leaves the task to the engine.
 func (f *Frame) fromRawStore(k *rangeKernel, function *window.Function, t int64) []cell {
 	out, g := f.take(len(k.series)), f.grid
-	if function == nil || f.call.annotated || f.result.Err != nil {
+	if f.call.annotated || f.result.Err != nil {
 		f.call.annotated = f.result.Err == nil
 		return out
 	}
@@ -83,6 +84,30 @@ func (f *Frame) fromRawStore(k *rangeKernel, function *window.Function, t int64)
 	for i, s := range k.series {
 		if ends[s] > 0 {
 			out[i] = f.shared[ends[s]-int32((g.End-t)/g.Step)-1]
+		}
+	}
+	return out
+}
+
+// fromRawSamples is a kernel's eval for a function that has no aggregates, such as predict_linear. That is
+// still several times faster than leaving the whole expression to the engine, as it does on a longer grid.
+func (f *Frame) fromRawSamples(k *rangeKernel, t int64) []cell {
+	const longestRead = 6 * 3600_000 // The frame keeps the memory.
+	out, n := f.take(len(k.series)), f.names.Len()
+	if f.grid.Len() > 1 || k.span > longestRead || f.call.annotated || f.result.Err != nil {
+		f.call.annotated = f.result.Err == nil
+		return out
+	}
+	after := slices.Repeat([]int64{batch.Forever}, n)
+	for _, s := range k.series {
+		after[s] = t - k.offset - k.span
+	}
+	f.far.samples = slices.Grow(f.far.samples[:0], n)[:n]
+	f.result.Err = unread(f.far.rawStore.Read(f.far.samples, after, t-k.offset))
+	for i, s := range k.series {
+		if f.result.Err == nil {
+			f.call.annotated = f.call.annotated || len(f.far.samples[s].Histograms) > 0
+			k.calls(out[i:i], f, s, withoutMarkers(f.far.samples[s].Floats), f.grid)
 		}
 	}
 	return out
