@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// The window keeps what the views reach back to, within these bounds. With minKeep, most
+	// The window keeps as much of each series as the views read, within these bounds. With minKeep, most
 	// new definitions get partials at once; beyond maxKeep, the shard repairs.
 	minKeep, maxKeep = 6 * time.Minute, time.Hour
 
@@ -42,13 +42,23 @@ func (p *planner) load(encoded []byte) error {
 	return nil
 }
 
-// keep is how far back from the seal the window has to reach, in milliseconds.
-func (p *planner) keep() int64 { return max(minKeep.Milliseconds(), p.reach) }
+// trim drops what no view will read after the seal. Most series are read for minutes or not at all, so one
+// rule over an hour should not have an hour of every series kept.
+func (p *planner) trim(w *window, seal int64, now time.Time) {
+	longest, reaches := max(minKeep.Milliseconds(), p.reach), p.evaluator.Reaches(w.generation)
+	w.trim(seal-longest, now, func(series int) int64 {
+		if reaches == nil {
+			return seal - longest
+		}
+		return seal - min(longest, max(minKeep.Milliseconds(), reaches[series]))
+	})
+}
 
 func (p *planner) partials(w *window, after, through int64) []batch.Partials {
 	if p.evaluator == nil || through == after {
 		return nil
 	}
+	p.evaluator.Trimmed = w.trimmed
 	partials := p.evaluator.Partials(w.series, w.generation, w.since, after, through)
 	p.viewListFilter.Abridge(partials)
 	return partials

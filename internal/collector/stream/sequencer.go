@@ -113,7 +113,7 @@ func (s *Sequencer) cut(now time.Time, seal int64) {
 	if !s.outbox.diverting(now) {
 		b.Partials = s.planner.partials(s.window, previous, s.seal)
 	}
-	s.window.trim(s.seal-s.planner.keep(), now)
+	s.planner.trim(s.window, s.seal, now)
 	s.outbox.add(fit(b, previous), now)
 }
 

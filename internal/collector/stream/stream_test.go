@@ -69,6 +69,25 @@ func TestTheShardTakesTheCollectorsPartials(t *testing.T) {
 	})
 }
 
+func TestALongWindowKeepsOnlyItsOwnSeries(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.cluster.Declare(`min(min_over_time(up[20m]))`)
+		h.run(25 * time.Minute)
+		if h.cluster.Repaired() {
+			h.Error("the collector has not kept the series that its plan reads")
+		}
+		h.cluster.Declare(`min(min_over_time(up[20m]))`, `max(max_over_time(parcels_total[20m]))`)
+		h.run(13 * time.Minute)
+		if !h.cluster.Repaired() {
+			h.Error("the collector kept 20 minutes of a series that nothing read, or vouches for what it has trimmed")
+		}
+		h.run(2 * time.Minute)
+		if h.cluster.Repaired() {
+			h.Error("the series' window has not grown with the plan")
+		}
+	})
+}
+
 func TestAHangingScrapeHoldsBackOnlyItsOwnSeal(t *testing.T) {
 	withHost(t, func(h *host) {
 		other := &host{T: h.T, cluster: h.cluster, name: "h2", set: h.set}

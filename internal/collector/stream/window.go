@@ -27,7 +27,8 @@ type window struct {
 	states     []seriesState   // one for each of series
 	index      map[string]int  // by labels
 	generation uint64          // changes with the list of series
-	since      int64           // the newest sample that trim has dropped
+	trimmed    []int64         // for each of series, the newest sample that trim has dropped
+	since      int64           // the newest of those that are older than all that the window keeps
 	key        []byte
 
 	metadata    []batch.Metadata // for the next batch
@@ -104,7 +105,7 @@ func (w *window) find(sample Sample) (i int, ok bool) {
 			return 0, false
 		}
 		i, w.index[string(w.key)] = len(w.series), len(w.series)
-		w.series = append(w.series, promql.Series{Metric: sample.Labels})
+		w.series, w.trimmed = append(w.series, promql.Series{Metric: sample.Labels}), append(w.trimmed, batch.Never)
 		w.states = append(w.states, seriesState{newest: batch.Never, cut: batch.Never, isUp: sample.Labels.Get(model.MetricNameLabel) == "up"})
 		w.generation++
 	}
@@ -129,26 +130,30 @@ func (w *window) cut(now time.Time) (samples batch.Samples, metadata []batch.Met
 	return samples, metadata
 }
 
-// trim follows a cut. It drops the samples up to a time, and the series that have ended and have none left.
-func (w *window) trim(through int64, now time.Time) {
+// trim follows a cut. It drops each series' samples up to a time of its own, which is not before the horizon.
+// A series that has ended goes once its last sample is behind the horizon, and since then answers for it.
+func (w *window) trim(horizon int64, now time.Time, through func(series int) int64) {
 	kept := 0
 	for i, series := range w.series {
-		rest := after(series, through)
+		rest, trimmed := after(series, through(i)), w.trimmed[i]
 		if n := len(series.Floats) - len(rest.Floats); n > 0 {
-			w.since = max(w.since, series.Floats[n-1].T)
+			trimmed = max(trimmed, series.Floats[n-1].T)
 		}
 		if n := len(series.Histograms) - len(rest.Histograms); n > 0 {
-			w.since = max(w.since, series.Histograms[n-1].T)
+			trimmed = max(trimmed, series.Histograms[n-1].T)
 		}
-		if len(rest.Floats)+len(rest.Histograms) > 0 || w.states[i].live(now) {
-			w.series[kept], w.states[kept] = rest, w.states[i]
+		if trimmed <= horizon {
+			w.since = max(w.since, trimmed)
+		}
+		if len(rest.Floats)+len(rest.Histograms) > 0 || trimmed > horizon || w.states[i].live(now) {
+			w.series[kept], w.states[kept], w.trimmed[kept] = rest, w.states[i], trimmed
 			kept++
 		}
 	}
 	if kept == len(w.series) {
 		return
 	}
-	w.series, w.states = slices.Delete(w.series, kept, len(w.series)), w.states[:kept]
+	w.series, w.states, w.trimmed = slices.Delete(w.series, kept, len(w.series)), w.states[:kept], w.trimmed[:kept]
 	w.generation++
 	clear(w.index)
 	for i, series := range w.series {
@@ -160,7 +165,7 @@ func (w *window) trim(through int64, now time.Time) {
 // forget drops the samples that have been cut, which belong to an earlier epoch.
 func (w *window) forget() {
 	for i, series := range w.series {
-		w.series[i] = after(series, w.states[i].cut)
+		w.series[i], w.trimmed[i] = after(series, w.states[i].cut), batch.Never
 	}
 	w.since = batch.Never
 	clear(w.described)

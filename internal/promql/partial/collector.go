@@ -25,11 +25,15 @@ const (
 
 // An Evaluator computes the partials that a collector sends for one producer.
 type Evaluator struct {
+	// Trimmed, unless it is nil, has for each series the newest sample that it lacks. Views that would read one are left out.
+	Trimmed []int64
+
 	index *plan.Index
 
 	generation uint64
 	names      []labels.Labels
-	tasks      []Task // in the order of their views' IDs
+	tasks      []Task  // in the order of their views' IDs
+	reaches    []int64 // for each series, how far back the tasks read it
 	viewList   []byte
 	digest     uint64
 	frame      Frame
@@ -57,7 +61,10 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 	steps := map[int64]*stepWriter{}
 	for i := range e.tasks {
 		t := &e.tasks[i]
-		def := t.View.Def
+		def, since := t.View.Def, since
+		for i := 0; e.Trimmed != nil && i < len(t.Series); i++ {
+			since = max(since, e.Trimmed[t.Series[i]])
+		}
 		g := Steps(max(after, since+def.Reach-1, through-maxCatchUp), through, def.Step)
 		if g.End < g.Start || e.overrun[t.View.ID] {
 			continue
@@ -80,6 +87,14 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 	return partials
 }
 
+// Reaches returns how far back the views read each series, or nil if Partials has not seen that generation.
+func (e *Evaluator) Reaches(generation uint64) []int64 {
+	if e == nil || generation != e.generation {
+		return nil
+	}
+	return e.reaches
+}
+
 // write adds a task's partial to each of its steps, unless that is too large.
 func (e *Evaluator) write(steps map[int64]*stepWriter, task int, g engine.Grid) {
 	for i := range g.Len() {
@@ -100,7 +115,11 @@ func (e *Evaluator) bind(series []promql.Series, generation uint64) {
 		e.names[i] = s.Metric
 	}
 	var binder Binder
+	e.reaches = make([]int64, len(series))
 	for _, m := range e.index.Match(e.names) {
+		for _, i := range m.Series {
+			e.reaches[i] = max(e.reaches[i], m.View.Def.Reach)
+		}
 		e.tasks = append(e.tasks, Task{m.View, binder.Bind(m, e.names)})
 	}
 	slices.SortFunc(e.tasks, func(a, b Task) int { return slices.Compare(a.View.ID[:], b.View.ID[:]) })

@@ -59,7 +59,7 @@ type Batch struct {
 	Lost     []Span     // times whose samples the collector dropped unsent
 	Failing  []int64    // the times of the stale markers that scrapes left which are still failing
 	Plan     uint64     // the plan version that the collector runs
-	Since    int64      // the partials saw every sample of this epoch after this time
+	Since    int64      // the partials saw every sample of this epoch that they read after this time
 	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's
 }
 
