@@ -37,9 +37,9 @@ func hostFlags(f *flag.FlagSet) (*record.Run, func() host.Config) {
 	f.StringVar(&cfg.Dir, "dir", "hosts", "the `folder` for spools and logs; a host that finds its own there loads no history")
 	f.DurationVar(&cfg.History, "history", 30*time.Minute, "how much history to load; under an hour")
 	f.Int64Var(&cfg.Pace, "pace", 12, "how many `times` the live rate to load it at, if the cluster keeps up")
-	gateways := f.String("gateways", "", "the `URLs` of gateways, separated by commas, to push to in place of running collectors")
+	gateways := gatewaysFlag(f, "to push to in place of running collectors")
 	return run, func() host.Config {
-		cfg.Servers, cfg.Gateways = *servers, strings.FieldsFunc(*gateways, func(r rune) bool { return r == ',' })
+		cfg.Servers, cfg.Gateways = *servers, gateways()
 		cfg.Credentials = f.Lookup("credentials").Value.String()
 		return *cfg
 	}
@@ -139,13 +139,13 @@ func watchCommand(f *flag.FlagSet) func(context.Context) error {
 func loadCommand(f *flag.FlagSet) func(context.Context) error {
 	run, servers, share, out := runFlags(f), serversFlag(f), shareFlag(f), outFlag(f)
 	corpusFlag(f, run)
-	cfg := load.Config{Progress: os.Stdout}
+	cfg, gateways := load.Config{Progress: os.Stdout}, gatewaysFlag(f, "to ask through in place of asking the servers")
 	f.DurationVar(&cfg.Warmup, "warmup", 30*time.Second, "how long before the start to begin; with 0, the opening of every dashboard is measured")
 	f.DurationVar(&cfg.Timeout, "patience", 500*time.Millisecond, "how long a server may be silent before a panel asks another too")
 	f.Float64Var(&cfg.OneOffs, "one-offs", 70, "how many `queries` a second, at scale 1, are asked once and never again")
 	f.IntVar(&cfg.Checks, "checks", 2000, "about how many `answers` all machines draw uniformly; more are drawn near faults")
 	return func(ctx context.Context) error {
-		cfg.Run, cfg.Servers, cfg.Share = *run, *servers, *share
+		cfg.Run, cfg.Servers, cfg.Share, cfg.Gateways = *run, *servers, *share, gateways()
 		return load.Run(ctx, cfg).Write(*out, fmt.Sprintf("load-%d", share.Index))
 	}
 }

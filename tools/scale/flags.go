@@ -56,6 +56,11 @@ func serversFlag(f *flag.FlagSet) *api.Cluster {
 	return servers
 }
 
+func gatewaysFlag(f *flag.FlagSet, use string) func() []string {
+	urls := f.String("gateways", "", "the `URLs` of gateways, separated by commas, "+use)
+	return func() []string { return strings.FieldsFunc(*urls, func(r rune) bool { return r == ',' }) }
+}
+
 func shareFlag(f *flag.FlagSet) *world.Share {
 	share := new(world.All)
 	f.Var(share, "share", "this machine's `index/count` among those that run this command")

@@ -79,7 +79,7 @@ func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Rec
 	programs := []*harness.Program{start("meter", append(run, "-server", c.Query[0], "-dir", filepath.Join(c.Dir, "server-0"))...)}
 	for _, share := range shares {
 		programs = append(programs,
-			start("load", append(run, "-servers", c.Query[0], "-share", share, "-checks", "400", "-one-offs", oneOffs)...),
+			start("load", append(run, "-servers", c.Query[0], "-share", share, "-gateways", strings.Join(c.Push, ","), "-checks", "400", "-one-offs", oneOffs)...),
 			start("watch", append(run, "-servers", c.Query[0], "-share", share, "-dir", dir)...))
 	}
 	finish(programs...)

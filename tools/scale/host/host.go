@@ -25,6 +25,7 @@ import (
 	"vouch/internal/collector"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/access"
+	"vouch/tools/scale/api"
 	"vouch/tools/scale/world"
 )
 
@@ -146,12 +147,5 @@ func dial(h world.Host, cfg Config) (http.RoundTripper, error) {
 		return base, nil
 	}
 	credentials, err := access.Load(filepath.Join(cfg.Credentials, access.ForHost(h.Name).Folder))
-	if err != nil {
-		return nil, err
-	}
-	wire := credentials.Transport(base)
-	if len(cfg.Gateways) > 0 {
-		base.TLSClientConfig.VerifyConnection = nil // That check is for a server's certificate.
-	}
-	return wire, nil
+	return api.Transport(credentials, base), err
 }

@@ -24,6 +24,7 @@ import (
 type Config struct {
 	record.Run
 	Servers  api.Cluster
+	Gateways []string // if there are any, queries go through them
 	Share    world.Share
 	Warmup   time.Duration // before the start; it is not measured
 	Timeout  time.Duration // after which a panel is sent to another server as well
@@ -48,7 +49,10 @@ type load struct {
 
 // Run returns when the last refresh has ended, or ctx has.
 func Run(ctx context.Context, cfg Config) *record.Record {
-	l := &load{Config: cfg, fleet: cfg.Fleet(), client: newClient(cfg.Servers, cfg.Timeout), record: record.New(cfg.Run)}
+	if len(cfg.Gateways) == 0 {
+		cfg.Gateways = cfg.Servers
+	}
+	l := &load{Config: cfg, fleet: cfg.Fleet(), client: newClient(cfg.Gateways, cfg.Timeout), record: record.New(cfg.Run)}
 	l.hosts, l.dashboards = l.fleet.Hosts(world.All), l.fleet.Dashboards()
 	l.scopes = map[world.Scope][]*world.Host{}
 	for i, h := range l.hosts {

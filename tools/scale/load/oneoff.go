@@ -48,7 +48,7 @@ func (l *load) askOneOff(ctx context.Context, some oneOffs, due time.Time, d dra
 	ctx, cancel := context.WithDeadline(ctx, due.Add(world.Refresh))
 	defer cancel()
 	scope, panel := some.draw(l.fleet)
-	o := l.ask(ctx, queryOf(panel, some.pace, due), rand.N(len(l.Servers)), d)
+	o := l.ask(ctx, queryOf(panel, some.pace, due), rand.N(len(l.Gateways)), d)
 	o.excused = o.claims.Refused == "incomplete" && l.cutOff(scope, due)
 	l.keep(&o)
 	l.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
 
@@ -26,16 +27,16 @@ func Prepare(ctx context.Context, cluster api.Cluster, f *world.Fleet, progress 
 	say := func(format string, args ...any) {
 		fmt.Fprintf(progress, "%4.0f s: %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
-	// A collector keeps as much history as its plan reaches back. With the real plan in place, the
-	// servers would revise every summary for every piece of history.
-	if err := declare(ctx, cluster, "scale", world.Usual, []world.Panel{{Expr: "count(last_over_time(up[1h]))", Instant: true}}); err != nil {
+	panels, rules := panelsOf(f.Dashboards()), f.Rules()
+	// A collector keeps as much of a series as its plan reads. With the real plan in place, the servers
+	// would revise every summary for every piece of history. This one reads as much, once a day.
+	if err := declare(ctx, cluster, "scale", world.Pace{Step: 24 * time.Hour}, standIns(panels, rules)); err != nil {
 		return err
 	}
 	history := history{cluster: cluster, hosts: f.Size, say: say}
 	if err := history.await(ctx, f.Size-f.Size/100); err != nil {
 		return err
 	}
-	panels, rules := panelsOf(f.Dashboards()), f.Rules()
 	say("declaring %d distinct panels and %d rules", len(panels), len(rules))
 	if err := declare(ctx, cluster, "scale", world.Usual, panels); err != nil {
 		return err
@@ -48,6 +49,23 @@ func Prepare(ctx context.Context, cluster api.Cluster, f *world.Fleet, progress 
 	}
 	say("summaries cover the plan")
 	return history.await(ctx, f.Size) // One that is still loading calls itself complete, and would spoil the run.
+}
+
+var longWindow = regexp.MustCompile(`(\w+){[^}]*}(\[\d\dm|\[1h|(\[\w+\])? offset)`)
+
+// standIns returns a query over an hour of each metric that some panel or rule reads far back.
+func standIns(panels []world.Panel, rules []world.Rule) []world.Panel {
+	all := slices.Clone(panels)
+	for _, r := range rules {
+		all = append(all, world.Panel{Expr: r.Expr})
+	}
+	var d world.Dashboard
+	for _, p := range all {
+		for _, match := range longWindow.FindAllStringSubmatch(p.Expr, -1) {
+			d.Panels = append(d.Panels, world.Panel{Expr: "count(last_over_time(" + match[1] + "[1h]))", Instant: true})
+		}
+	}
+	return panelsOf([]world.Dashboard{d})
 }
 
 // A history follows the hosts as they load theirs.
