@@ -154,6 +154,9 @@ func (b bookmark) run(cmd *cobra.Command, file string, source *importer.Source, 
 		}
 		cmd.PrintErrf("%d%%: %s, up to %s.\n", 100*(p.Through-job.From)/max(1, job.To-job.From), render.Count(p.Saved, "sample"), timeText(p.Through))
 	})
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("the import was interrupted")
+	}
 	if err != nil {
 		return p, fmt.Errorf("%w; run the same command again to carry on", err)
 	}

@@ -48,7 +48,7 @@ func rulesCommand() *cobra.Command {
 				}
 			}
 			if err := errors.Join(errs...); err != nil {
-				return fmt.Errorf("%w (%s loaded all the same)", err, render.Count(len(loaded), "file"))
+				return fmt.Errorf("%w\nLoaded %d of %s. Correct the rest, and apply them again", err, len(loaded), render.Count(len(paths), "file"))
 			}
 			return showFiles(cmd, r, "Loaded", loaded)
 		},

@@ -41,7 +41,7 @@ func (r *Ruler) Put(ctx context.Context, name string, content []byte) error {
 	}
 	file, err := rule.Parse(content)
 	if err != nil {
-		return Invalid{fmt.Errorf("%s: %w", name, err)}
+		return Invalid{inFile(name, err)}
 	}
 	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: map[string]rule.File{name: file}} })
 }
@@ -176,7 +176,7 @@ func readFiles(patterns []string) (map[string]rule.File, error) {
 			f, err = rule.Parse(content)
 		}
 		if err != nil {
-			errs = append(errs, errors.New(path+": "+strings.ReplaceAll(err.Error(), "\n", "\n"+path+": ")))
+			errs = append(errs, inFile(path, err))
 			continue
 		}
 		absolute, _ := filepath.Abs(path)
@@ -187,6 +187,11 @@ func readFiles(patterns []string) (map[string]rule.File, error) {
 		return nil, Invalid{errors.Join(append(errs, check(rule.NewSet(files)))...)}
 	}
 	return files, nil
+}
+
+// inFile puts a file's name before each of its mistakes.
+func inFile(name string, err error) error {
+	return errors.New(name + ": " + strings.ReplaceAll(err.Error(), "\n", "\n"+name+": "))
 }
 
 // watchFiles reloads at the start, and whenever the files have changed and then stood still: one

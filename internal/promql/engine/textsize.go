@@ -17,7 +17,7 @@ import (
 // depth or worse. And parsing compiles regular expressions, in which [ab]{1000} is a thousand
 // instructions. So an expression's size is checked first, on the tokens alone.
 const (
-	maxOperations = 500
+	maxOperations = 600 // Kubernetes's usual rules come to 557, once their recorded names are replaced.
 	maxTokens     = 20_000
 	// maxText has room for a list of 40,000 hosts' names, four times.
 	maxText = 8 << 20

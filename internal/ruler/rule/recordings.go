@@ -1,6 +1,7 @@
 package rule
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -127,6 +128,9 @@ func (v *Recordings) Expand(text string) (string, error) {
 	expanded = text
 	if x.count > 0 {
 		expanded = expr.String()
+		if _, err := engine.ParseCost(expanded); err != nil {
+			return "", fmt.Errorf("once its recorded names are replaced by their rules, %w", err)
+		}
 	}
 	v.remember(text, expanded)
 	return expanded, nil

@@ -99,6 +99,10 @@ func TestEndlessExpansionsAreRefused(t *testing.T) {
 	if err := recording(doubling...).Check(); err == nil || !strings.Contains(err.Error(), "shorten the chain") {
 		t.Errorf("a chain that doubles: %v", err)
 	}
+	// The plan would refuse such an expansion, and every other rule's with it.
+	if err := recording("a", "b + b + b", "b", "x"+strings.Repeat(" + x", 250)).Check(); err == nil || !strings.Contains(err.Error(), "once its recorded names") {
+		t.Errorf("an expansion that is too large to parse: %v", err)
+	}
 }
 
 func TestMatchersReachTheSelectors(t *testing.T) {

@@ -84,7 +84,7 @@ func (r *replica) saveExemplars(core *shard.Shard, position uint64) {
 		err = os.Rename(path+".new", path)
 	}
 	if err != nil {
-		r.logger.Warn("cannot save the exemplars; a restart will lose them", "err", err)
+		r.logger.Warn("cannot save the exemplars; a restart will lose them; check that the disk is sound and has room", "err", err)
 	}
 }
 
