@@ -32,7 +32,7 @@ With 24 shards a depot has four hosts in each, and copying may be the dearer way
 
 - **A budget.** Each view's steps are timed. If they do not fit the cores set aside, rules are kept, then declared views, then learned ones, in each class by reads for their cost. A view that is shed is computed when it is read.
 - **The first answer is the backfill.** A costly range query that the plan lacks has its views made on the spot. They stay for its refreshes, other servers copy them, and the plan finds them filled when it learns the query.
-- **Summaries are saved** with each checkpoint, without a sync. Each view has a checksum, and the file names its history of the log. Whatever is sound is used, and the journal says what has changed since.
+- **Summaries are saved** with each checkpoint. At first that was without a sync, and on real machines every power cut then took the file. Each view has a checksum, and the file names its history of the log. Whatever is sound is used, and the journal says what has changed since.
 - **A step that is about to be ready is waited out, not computed.** The answer stops one step earlier, as it would have a moment before.
 
 ## Wrong guesses

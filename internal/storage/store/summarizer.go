@@ -199,8 +199,8 @@ func serveExtents(w http.ResponseWriter, req *http.Request, r *replica) {
 	})(w, req)
 }
 
-// saveSummaries comes before a checkpoint is committed, so that the file is never older than that. It is
-// not synced: whatever a power cut leaves of it is either sound or found to be damaged.
+// saveSummaries comes before a checkpoint is committed, so that the file is never older than that. It could
+// be lost at no cost but time. But that time is what a cluster needs to come back from a power cut, so it is synced.
 func (r *replica) saveSummaries(core *shard.Shard) {
 	if core.Tables().Version() == 0 { // What it loaded is still waiting for a plan.
 		return
@@ -208,7 +208,7 @@ func (r *replica) saveSummaries(core *shard.Shard) {
 	path := filepath.Join(r.dir, summariesFile)
 	f, err := os.Create(path + ".new")
 	if err == nil {
-		err = errors.Join(core.Tables().Save(f, r.store.history), f.Close())
+		err = errors.Join(core.Tables().Save(f, r.store.history), f.Sync(), f.Close())
 	}
 	if err == nil {
 		err = os.Rename(f.Name(), path)
