@@ -63,5 +63,6 @@ func (s *server) outageOf(log placement.Stream) (o apiv1.Outage) {
 // shards go on. A server that sees no peer in the same plight may be the one that is cut off.
 func (s *server) ableForRules() bool {
 	state := s.state()
-	return state == apiv1.Ready || state == apiv1.NoMajority && len(s.peersIn(apiv1.Ready)) == 0 && len(s.peersIn(apiv1.NoMajority)) > 0
+	return state == apiv1.Ready || state == apiv1.Backfilling && !s.relieved() ||
+		state == apiv1.NoMajority && len(s.peersIn(apiv1.Ready)) == 0 && len(s.peersIn(apiv1.NoMajority)) > 0
 }

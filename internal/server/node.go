@@ -15,9 +15,8 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-// A restarted server leaves its queries to its peers while it rebuilds its summaries, or they would
-// all go to the exact path. It waits longer if the cluster has been serving without it.
-const firstBackfill, relievedBackfill = 2 * time.Minute, 30 * time.Minute
+// longestBackfill keeps a view that can never be filled, as over samples that are lost, from holding a server back for good.
+const longestBackfill = 30 * time.Minute
 
 // Backend implements api.Node.
 func (s *server) Backend() *api.Backend { return s.backend.Load() }
@@ -62,10 +61,19 @@ func shardsOf(b *api.Backend) func(context.Context) ([]shard.Reader, error) {
 	}
 }
 
+// relieved reports whether enough peers are ready to do the work of those that are backfilling, this server among them.
+// After an outage of all, the first to be ready must not be given everybody's queries and rules.
+func (s *server) relieved() bool {
+	return len(s.peersIn(apiv1.Ready)) > len(s.peersIn(apiv1.Backfilling))
+}
+
 // Peers implements api.Node. Those that are backfilling will do if this server cannot answer at all.
 func (s *server) Peers() []api.Peer {
+	if s.state() == apiv1.Backfilling && !s.relieved() {
+		return nil
+	}
 	peers := s.peersIn(apiv1.Ready)
-	if len(peers) == 0 && s.state() != apiv1.Backfilling {
+	if len(peers) == 0 {
 		peers = s.peersIn(apiv1.Backfilling)
 	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
@@ -132,21 +140,28 @@ func (s *server) warmUp(ctx context.Context, b *api.Backend) {
 	s.reviewFormat()
 	s.log.Info("caught up with the log", "took", time.Since(began))
 
-	version := b.Control.Plan().Version
-	caughtUp, relieved := time.Now(), false
-	for {
-		if r, err := b.Engine.Rollout(ctx); err == nil && r.Active >= version && !r.Backfilling {
-			break
-		}
-		waited, others := time.Since(caughtUp), len(s.peersIn(apiv1.Ready)) > 0
-		relieved = relieved || others && waited < firstBackfill/2 // Later, a peer may only have given up waiting.
-		if waited > relievedBackfill || waited > firstBackfill && !(relieved && others) {
-			break
-		}
+	version, deadline := b.Control.Plan().Version, time.Now().Add(longestBackfill)
+	for !s.canAnswer(ctx, b, version) && time.Now().Before(deadline) {
 		if !pause.For(ctx, 4*poll) {
 			return
 		}
 	}
 	s.backfilled.Store(true)
 	s.log.Info("ready", "took", time.Since(began), "plan", version)
+}
+
+// canAnswer reports whether a dashboard would be answered from summaries, and not be refused as stale. After an outage of
+// all servers, that waits for the producers' backlogs. If a peer is ready, stale producers are no fault of this server's.
+func (s *server) canAnswer(ctx context.Context, b *api.Backend, planVersion uint64) bool {
+	if r, err := b.Engine.Rollout(ctx); err != nil || r.Active < planVersion || r.Backfilling {
+		return false
+	} else if len(s.peersIn(apiv1.Ready)) > 0 {
+		return true
+	}
+	shards, err := b.Engine.Shards(ctx)
+	if err != nil {
+		return false
+	}
+	fleet, err := b.Engine.Watch(shards, "up")
+	return err == nil && fleet.Complete(shards, b.Engine.Now()-fleet.MaxStaleness.Milliseconds())
 }

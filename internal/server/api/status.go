@@ -65,9 +65,9 @@ func healthy(c *call) error {
 	return nil
 }
 
-// ready passes a server that is backfilling: its answers are right, only costlier or forwarded.
+// ready fails a server that is backfilling. It does answer, and rightly, but at a far higher cost or through a peer.
 func (a *API) ready(c *call) error {
-	if state := a.describe().State; state != apiv1.Ready && state != apiv1.Backfilling {
+	if state := a.describe().State; state != apiv1.Ready {
 		return a.explain(refusal.New(refusal.Unavailable, "this server is %s; ask another, or see `vouch status`", state))
 	}
 	c.send(http.StatusOK, textType, []byte("ready\n"))
