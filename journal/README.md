@@ -88,7 +88,9 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [beat](beat.md): a server's shards append to the log together
 - [partials-that-pay](partials-that-pay.md): what collectors' partials save, for how many bytes, and why gateways do not merge them
 - [incident](incident.md): a dark region, a rush of viewers and a backlog, change by change
-- [whole-fleet](whole-fleet.md): 40,000 pushers through gateways, which we hold, but slowly
+- [whole-fleet](whole-fleet.md): 40,000 pushers through gateways, when we first held them
+- [prefetching](prefetching.md): twelve servers, of which a dashboard waits for only one
+- [ten-fleets](ten-fleets.md): a plan for 400,000 hosts, of which nothing is built
 - [scale](scale.md): showing the fleet on real machines
 
 ## How we know

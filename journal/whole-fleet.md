@@ -30,11 +30,4 @@ Run 1 had 55 answers that were too stale by the judge's clock, which is [fixed](
 - **Our own test throttled the pushes.** With 2,000 connections and acks of half a second, the judge could send 4,000 pushes a second of the 6,667 that were due. All were then late, and each late one is a repair. We took that for a fault of the servers for three runs.
   It is one too: acks should not take that long, and hosts were declared absent for a delay that we had caused.
 
-## What is next
-
-1. Both gateways of one run sent everything through the same server, which relays it to the shards' leaders. They should spread their requests, or send each to its leader.
-2. A depot has four hosts in each shard, so a server keeps 170,000 small tables, and a query asks nearly every shard. Placing a depot's hosts in one shard would cut both twentyfold.
-3. With so few hosts in a table, computing a step costs no more than copying it. The choice should follow the size of the table.
-4. Every server still mirrors every roster and caches every query.
-
-`tools/judge/workloads/rich.yaml`, TLS, collectors, faults, and the limit of the cluster have not been run at this size.
+[prefetching.md](prefetching.md) has what came next.

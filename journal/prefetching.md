@@ -1,0 +1,45 @@
+# Twelve servers, and no dashboard waits for more than one
+
+On twelve servers every panel asked three others for its newest step, so a dashboard waited for the slowest of sixty calls, and those calls took a quarter of the cores.
+Now a gateway sends each expression to one server, and that server fetches the new step of all its recurring queries ahead of their clients, many to a request.
+With the whole fleet that took the servers from 20.3 cores to 13.9, and the share of queries that took them over 4 ms from 23% to 1.4%.
+
+[The file's comment](../internal/query/prefetch.go) has the mechanism. This entry also has the other changes of the same day, since each was measured on top of the last.
+
+## Measured
+
+Each row is the judge at full size for 100 s, on the same twelve virtual machines of five cores, with four gateways, `--brief 0.98`, three minutes of history and no TLS.
+Cores are those of the server processes over 45 s. **Each row is one run.** No checked answer was wrong, and no acknowledged sample was lost.
+
+| `fleet.yaml` | queries go to | cores | dashboard p50 / p99, ms | the judge's own lag, p99 | ack p50 / p99, ms | cores that the hypervisor took away |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1. `bfccb0c`, 24 shards, 4,800 connections for pushes | servers | 29.8 | 20 / 1,030 | 197 | 5,470 / 12,400 | 0.9 |
+| 2. the same with 12 shards, and 10,000 connections | servers | 21.1 | 22 / 296 | 79 | 54 / 343 | 3.6 |
+| 3. gateways send each batch to an owner of its shard | gateways | 20.3 | 12 / 94 | 36 | 33 / 85 | 1.2 |
+| 4. prefetching, and warming only a server's own queries | gateways | **13.9** | 6.5 / **63** | 19 | 30 / 75 | 0.7 |
+| 5. the plan changes less often, and revised steps are prefetched | gateways | 14.6 | 8.9 / 123 | 39 | 32 / 147 | 2.7 |
+
+The p99 follows the last column and the judge's lag as much as anything of ours. Inside the servers, 0.17% of queries took over 16 ms in row 4, and the same in row 5.
+Row 5 is no gain by these figures. In its profile, building plans had gone from 8% of a server to under 2%, but looking for revisions had cost 4% (it was then made cheaper), and the smaller heap was collected more often.
+
+## What each change is for
+
+- **One shard for each server, not two.** A view has a table in every shard, and a depot had four hosts in each of 24. Deciding which tables were due took 13% of a server in row 1, and computing them on time only 11%.
+- **A gateway has a route to each set of owners.** It used to send everything to one server, which passed it on, so each request waited for the slowest of all shards.
+  In row 1 that took 0.4 s, the judge ran out of connections, every push was late, and late pushes made acks slower still. That state lasted once a backfill had begun it.
+- **Prefetching** turns 16,000 calls from each server in each step into about a thousand. It asks the query just as its last client did, so there is no second way to an answer that would need its own proof. Instant queries now have a results cache for it to fill.
+- **Under a large plan a client leaves the newest step to the prefetcher**, and gets the step before, as it would have a moment earlier. Otherwise the clients of the first seconds would all fetch it themselves. The watermark's age had a p99 of 20.3 s, against 19.7 before.
+- **A large plan takes in learned queries a few times a minute.** Eight one-off queries a second were enough for some to recur, and each made a new plan of 28,000 views on every server, every 1.4 s.
+
+## What we weighed
+
+| design | why or why not |
+| --- | --- |
+| Every server gets every view's merged newest steps | It would help clients that ask the servers directly too. But each server would hold and receive more as the fleet grows. Not built. |
+| A server passes a query to its expression's home | [Built before](home-servers.md), and it cost a fifth more for each query. A gateway makes that hop anyway, and knows how to avoid a frozen server. |
+| A cheaper protocol than HTTP between servers | We estimate half of the calls' cost, and none of the waiting. Not built. |
+| **Prefetch at the home that the gateway chooses** | Chosen. A client that asks the servers in turn gains only on its most popular panels, and is otherwise served as before. |
+
+## What is still the whole fleet's
+
+Every server mirrors every roster. That took 290 MB of a live heap of 1,340 MB, and 1 to 2% of its CPU. [ten-fleets.md](ten-fleets.md) says what would replace it.
