@@ -50,6 +50,9 @@ type Config struct {
 	// Slots is how many queries run at once: a quarter of the cores, at least 2. Costly queries
 	// leave one slot to cheap ones.
 	Slots int
+	// FirstTimers, if not zero, limits the cheap first-time queries that run at once. It is for a server with no more
+	// cores than slots: Go looks at the network mostly when a core is idle, so a flood must leave one.
+	FirstTimers int
 	// Reserve is how many more cores queries may borrow, but only while the queue is short: a quarter.
 	Reserve int
 	// Samples limits the estimates of the costly queries in flight, added up: 250 million a slot,

@@ -1,6 +1,7 @@
 package exact
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -42,6 +43,8 @@ func newWaiter(class Class, firstTime bool, samples int64, now time.Time, wait t
 
 func (t *waiter) costly() bool { return t.cost > cheapCost }
 
+func (t *waiter) cheapAndNew() bool { return t.lane == firstTimers && !t.costly() }
+
 // scheduler is the budget's policy, without its lock and clock.
 type scheduler struct {
 	Config
@@ -49,6 +52,7 @@ type scheduler struct {
 
 	running       int
 	costlyRunning int
+	newRunning    int // cheap first-timers
 	costlySamples int64
 	owed          int64          // samples that first-timers may read out of turn, for having been passed over
 	pace          float64        // how many times its estimate a query has lately taken; 0 until one has
@@ -91,6 +95,8 @@ func (s *scheduler) waitFor(t *waiter) time.Duration {
 	slots, ahead := s.Slots, own+above
 	if t.costly() {
 		slots, ahead = max(1, s.Slots-1), ahead+s.costlySamples/2
+	} else if t.cheapAndNew() {
+		slots = min(slots, cmp.Or(s.FirstTimers, slots))
 	}
 	return time.Duration(s.pace * float64(ahead) * float64(sampleTime) / float64(slots))
 }
@@ -110,6 +116,9 @@ func (s *scheduler) withdraw(t *waiter) {
 
 func (s *scheduler) finish(t *waiter) {
 	s.running--
+	if t.cheapAndNew() {
+		s.newRunning--
+	}
 	if t.costly() {
 		s.costlyRunning--
 		s.costlySamples -= t.cost
@@ -156,7 +165,9 @@ func (s *scheduler) next() *waiter {
 			continue
 		}
 		for _, t := range s.lanes[l] {
-			if !t.costly() || !reserved && s.costlySamples+t.cost <= s.Samples {
+			if t.cheapAndNew() && s.newRunning == cmp.Or(s.FirstTimers, s.Slots) {
+				break
+			} else if !t.costly() || !reserved && s.costlySamples+t.cost <= s.Samples {
 				return t
 			}
 			reserved = true
@@ -175,6 +186,9 @@ func (s *scheduler) start(t *waiter) {
 	s.remove(t)
 
 	s.running++
+	if t.cheapAndNew() {
+		s.newRunning++
+	}
 	if t.costly() {
 		s.costlyRunning++
 		s.costlySamples += t.cost
