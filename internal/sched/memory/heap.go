@@ -49,7 +49,7 @@ func (k *HeapMonitor) Kept() int64 {
 // if they are set, have the last word.
 func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(k.Size.heap())
+		debug.SetMemoryLimit(k.Size.heap() / 100 * 92) // It is soft, and a burst of large allocations passes it by up to 5%.
 	}
 	var kept [looksInStep]int64
 	pacer := pacer{percent: 100}

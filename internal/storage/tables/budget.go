@@ -100,6 +100,23 @@ func (b Budget) full() string {
 	return fmt.Sprintf("the plan's summaries have filled a shard's budget of %d KiB; drop other queries, or raise it", b.ShardBytes>>10)
 }
 
+// plainCost is the most that one step of an ordinary view takes, in nanoseconds, with a wide margin. A step that is
+// shorter than the usual one gets its part of that.
+func plainCost(n *need) (cost int64) {
+	const producerTime, seriesTime = 200_000, 10_000
+	for _, f := range n.feeders {
+		cost += producerTime + seriesTime*int64(f.count)
+	}
+	return cost * min(n.grid.Step, plan.BaseStep.Milliseconds()) / plan.BaseStep.Milliseconds()
+}
+
+// costly reports whether a table takes far longer than its series explain, as deep subqueries and huge labels do.
+// Each evaluation is within its limits, but anybody can add such views until they fill whatever room there is.
+func (tb *table) costly() bool { return tb.cost.Load() > tb.plainCost }
+
+// costlyShare is what the costly tables get together, of the cores for new steps.
+const costlyShare = 0.1
+
 // review shares out the cores for new steps, by what each table has been measured to cost. Rules are
 // always kept up. Then come declared views and then learned ones, in each class those with the most reads
 // for their cost first. What does not fit is computed only when it is read, within the budget of queries.
@@ -114,7 +131,7 @@ func (t *Tables) review(clock int64) {
 		table        *table
 		cores, price float64
 	}
-	claims, total, earliest := make([]claim, 0, len(t.tables)), 0.0, clock
+	claims, total, costly, earliest := make([]claim, 0, len(t.tables)), 0.0, 0.0, clock
 	for _, tb := range t.inOrder() {
 		reads := tb.reads.Load()
 		tb.reads.Add(-(reads + 3) / 4)
@@ -125,20 +142,31 @@ func (t *Tables) review(clock int64) {
 		cores := float64(tb.cost.Load()) / 1e6 / float64(tb.step())
 		if tb.eager(clock) && !tb.closed {
 			claims, total = append(claims, claim{tb, cores, cores / float64(reads+1)}), total+cores
+			if tb.costly() {
+				costly += cores
+			}
 		}
 	}
 	t.schedule.reviewAt, t.schedule.shed = clock+every, 0
 	if earliest-horizonMargin > t.roster.horizon {
 		t.roster.reachBack(earliest - horizonMargin)
 	}
-	if t.copying.Load() || t.schedule.cores == 0 || total <= t.schedule.cores {
+	if t.copying.Load() || t.schedule.cores == 0 || total <= t.schedule.cores && costly <= costlyShare*t.schedule.cores {
 		return
 	}
 	slices.SortFunc(claims, func(a, b claim) int {
 		return cmp.Or(cmp.Compare(a.table.class, b.table.class), cmp.Compare(a.price, b.price))
 	})
-	left := t.schedule.cores
+	left, leftForCostly := t.schedule.cores, costlyShare*t.schedule.cores
 	for _, c := range claims {
+		limited := c.table.class != forRule && c.table.costly()
+		if limited && c.cores > leftForCostly {
+			c.table.shed = true
+			t.schedule.shed++
+			continue
+		} else if limited {
+			leftForCostly -= c.cores
+		}
 		if left -= c.cores; left < 0 && c.table.class != forRule {
 			c.table.shed = true
 			t.schedule.shed++

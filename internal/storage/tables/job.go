@@ -429,7 +429,7 @@ func (j *Job) keep(p *piece, r extent) {
 		j.results = append(j.results, r)
 	}
 	if r.Data != nil && !p.repairing {
-		tb.groups = p.fresh.Groups()
+		tb.groups, tb.plainCost = p.fresh.Groups(), plainCost(&p.need)
 		// It is single steps that the budget is about. Several cost less each, but a view that is too slow to keep up has no others.
 		if each := int64(p.took) / int64(p.grid.Len()); p.grid.Len() == 1 || each > tb.cost.Load() {
 			old := cmp.Or(tb.cost.Load(), each)

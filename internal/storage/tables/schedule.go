@@ -329,7 +329,9 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 	const mostNew = 8
 	isNew := func(n need) bool { return n.stale == nil && n.grid.End == due && n.grid.Len() <= mostNew }
 	if w.purpose == forHistory {
-		if tb.eager(w.now.clock) { // Its new steps and their repairs are seen to anyway.
+		if tb.shed && tb.costly() { // Its history would take hours, and be out of date at once.
+			needs = nil
+		} else if tb.eager(w.now.clock) { // Its new steps and their repairs are seen to anyway.
 			needs = slices.DeleteFunc(needs, func(n need) bool {
 				return isNew(n) && len(tb.extents) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
 			})

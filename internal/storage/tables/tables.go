@@ -93,12 +93,13 @@ type table struct {
 	cost      atomic.Int64                // of one step, in nanoseconds
 
 	// The rest is guarded by Tables.mu.
-	history int64
-	class   class
-	extents []extent // in order, and apart; replaced, and never changed
-	edits   uint64
-	bytes   int64
-	groups  int // in its newest extent
+	history   int64
+	class     class
+	extents   []extent // in order, and apart; replaced, and never changed
+	edits     uint64
+	bytes     int64
+	groups    int   // in its newest extent
+	plainCost int64 // what cost may be before the table counts as costly
 
 	closed   bool
 	closedAt int64

@@ -122,6 +122,18 @@ func TestWithoutTimeRulesAreKeptUpAndTheRestIsComputedWhenRead(t *testing.T) {
 	}
 }
 
+func TestCostlyViewsShareATenthOfTheCores(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`), panel(`max(x)`), panel(`min(x)`))
+	// The three take half of the cores either way. A millisecond is ordinary for a hundred series, and a second is not.
+	for took, want := range map[time.Duration]int{time.Millisecond: 0, time.Second: 3} {
+		f.tables().Tend(false, 6*took.Seconds()/15)
+		f.tables().ReviewAsIf(took)
+		if shed := f.tables().Status().Shed; shed != want {
+			t.Errorf("at %s for a step, %d views are shed, want %d", took, shed, want)
+		}
+	}
+}
+
 func TestSavedSummariesAreUsedAsFarAsTheyAreSound(t *testing.T) {
 	exprs := []string{`sum(x)`, `max by (n) (x)`, `count(x)`}
 	f := newFleet(t, panel(exprs[0]), panel(exprs[1]), panel(exprs[2]))
