@@ -21,6 +21,9 @@ func roomBytes() int64 {
 // RequestBytes is the memory that requests hold now.
 func (e *Engine) RequestBytes() int64 { return e.room.Used() }
 
+// CacheBytes is that of prepared queries and their results.
+func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() }
+
 // Metered returns a context for a request other than a query, such as a lookup, whose work is then
 // inside the same budget. The caller calls done when the work has ended.
 func (e *Engine) Metered(ctx context.Context) (_ context.Context, done func()) {

@@ -2,13 +2,14 @@ package server
 
 import (
 	"vouch/internal/log/placement"
+	"vouch/internal/promql/partial"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables"
 )
 
 // pressure is what this server's ticks tell its shards.
 func (s *server) pressure() roster.Pressure {
-	switch kept := s.memory.Kept(); {
+	switch kept := s.memory.Pressing(); {
 	case kept > s.cfg.Memory.HardLimit():
 		return roster.PressureCritical
 	case kept > s.cfg.Memory.SoftLimit():
@@ -19,7 +20,14 @@ func (s *server) pressure() roster.Pressure {
 
 func (s *server) requestBytes() int64 {
 	if b := s.Backend(); b != nil {
-		return b.Engine.RequestBytes()
+		return b.Engine.RequestBytes() + partial.Working.Used()
+	}
+	return 0
+}
+
+func (s *server) cacheBytes() int64 {
+	if b := s.Backend(); b != nil {
+		return b.Engine.CacheBytes() + b.Store.SummaryBytes()
 	}
 	return 0
 }

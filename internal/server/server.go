@@ -90,7 +90,7 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), registry: prometheus.NewRegistry()}
 	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, Client: cfg.Port.Credentials.Client()}
 	s.format.current.Store(int64(folderFormat))
-	s.memory.Size, s.memory.Requests = cfg.Memory, s.requestBytes
+	s.memory.Size, s.memory.Requests, s.memory.Caches = cfg.Memory, s.requestBytes, s.cacheBytes
 	if s.restore, s.bases, err = cfg.openBackup(); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/meter"
+	"vouch/internal/sched/share"
 )
 
 // The limits on one evaluation of one view for one producer. Nobody waits for it who could cancel it.
@@ -30,6 +31,10 @@ const (
 	// longestCheck is the most that counts between two looks. The rest is taken for a pause of the process.
 	longestCheck = 200 * time.Millisecond
 )
+
+// Working counts what views hold while they are evaluated, so that it is not taken for the memory of series.
+// It is of the process, as its memory is, and sets no limit.
+var Working = share.Room{Bytes: 1 << 60}
 
 // ErrOverrun is in the error of an evaluation that passed a limit. Whoever gets it must drop the view,
 // since the next step would cost as much.
@@ -80,10 +85,12 @@ func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v par
 	allowed := f.allowance(t, g)
 	for range 2 {
 		limit := meter.Cost{Bytes: max(leastBytes, min(cmp.Or(f.MaxBytes, maxBytes), maxBytes)), Work: 2 * allowed.Nanoseconds() / 30}
-		ctx, cancel := context.WithTimeout(&meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit}}, allowed)
+		metered := &meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit, Room: &Working}}
+		ctx, cancel := context.WithTimeout(metered, allowed)
 		v, annos, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples})
 		late := err != nil && ctx.Err() != nil
 		cancel()
+		metered.Meter.Close()
 		if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany || errors.Is(err, meter.ErrLimit) {
 			return nil, nil, overrun(err)
 		} else if !late {

@@ -34,15 +34,38 @@ const (
 // A HeapMonitor sizes the room for garbage, times its collection, and measures what stays.
 type HeapMonitor struct {
 	Size     Size
-	Requests func() int64 // the memory that they hold now
+	Requests func() int64 // the memory that they, and the making of summaries, hold now
+	Caches   func() int64 // that of summaries and cached results
 
-	kept atomic.Int64
+	kept, requests, caches atomic.Int64
 }
 
 // Kept is the memory of series, summaries and caches: the live heap without that of requests. It is the least
 // of the last step, so that a checkpoint or a merge costs no sample. Only a rise too steep for those counts at once.
 func (k *HeapMonitor) Kept() int64 {
-	return max(k.kept.Load(), int64(readHeap().live)-k.Requests()-k.Size.heap()/12)
+	return max(k.kept.Load(), int64(readHeap().live)-max(k.Requests(), k.requests.Load())-k.Size.heap()/12)
+}
+
+// Pressing is what counts against the soft and the hard limit. That is Kept, but for what summaries and caches take beyond
+// a third of it. Otherwise a reader could fill those, and so have a server with few series refuse new ones.
+func (k *HeapMonitor) Pressing() int64 {
+	kept := k.Kept()
+	return min(kept, (kept-k.caches.Load())/2*3)
+}
+
+// A requestPeak is the most that requests can have had in the live heap. That was measured by the last
+// collection, and the requests that it saw may have ended since.
+type requestPeak struct {
+	collections   float64
+	before, since int64 // that collection's end
+}
+
+func (p *requestPeak) note(collections float64, held int64) int64 {
+	if collections != p.collections {
+		p.collections, p.before, p.since = collections, p.since, 0
+	}
+	p.since = max(p.since, held)
+	return max(p.before, p.since)
 }
 
 // Run is for one goroutine of a process, until ctx ends. GOGC and GOMEMLIMIT,
@@ -52,10 +75,13 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 		debug.SetMemoryLimit(k.Size.heap() / 100 * 92) // It is soft, and a burst of large allocations passes it by up to 5%.
 	}
 	var kept [looksInStep]int64
+	var peak requestPeak
 	pacer := pacer{percent: 100}
 	for began := time.Now(); pause.For(ctx, lookEvery); {
 		h, look := readHeap(), time.Since(began)/(step/looksInStep)%looksInStep
-		kept[look] = max(0, int64(h.live)-k.Requests())
+		k.requests.Store(peak.note(h.collections, k.Requests()))
+		k.caches.Store(k.Caches())
+		kept[look] = max(0, int64(h.live)-k.requests.Load())
 		k.kept.Store(slices.Min(kept[:]))
 		if os.Getenv("GOGC") == "" {
 			pacer.pace(h)
@@ -63,15 +89,16 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	}
 }
 
-type heap struct{ live, used, free float64 }
+type heap struct{ live, used, free, collections float64 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"},
 	}
 	metrics.Read(samples)
 	value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
-	return heap{max(1, value(0)), value(1), value(2)}
+	return heap{max(1, value(0)), value(1), value(2), value(3)}
 }
 
 type pacer struct {

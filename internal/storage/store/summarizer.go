@@ -89,6 +89,16 @@ func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	return lookEvery
 }
 
+// SummaryBytes is the memory of the summaries on this server.
+func (s *Store) SummaryBytes() (bytes int64) {
+	for _, t := range s.handles {
+		if core := t.replica.core.Load(); core != nil {
+			bytes += core.Tables().Status().Bytes
+		}
+	}
+	return bytes
+}
+
 // coresForShard divides what a server may spend on new steps among the shards that it computes for.
 func (s *Store) coresForShard() float64 {
 	const busyShare = 0.7 // of the turns, so that a step is done well before the next

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/summary"
+	"vouch/internal/sched/share"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
@@ -23,8 +24,8 @@ const (
 	passWidth = int64(time.Hour / time.Millisecond)
 	// keptPoints bounds the memory that a job leaves for the next.
 	keptPoints = 1 << 19
-	// mostStates is what a job is meant to hold, at some 150 bytes each. It stops at three times that.
-	mostStates = 200_000
+	// mostStates is what a job is meant to hold. It stops at three times that.
+	mostStates, stateBytes = 200_000, 150
 )
 
 // A Job meets some needs, as of one position. It goes producer by producer, so that each series is read
@@ -40,6 +41,8 @@ type Job struct {
 	results       []extent
 	tooWide       []need // have more groups than was thought, and are to be met in shorter pieces
 	states, bytes int64  // that the pieces hold, the latter as they would be stored
+	claim         share.Claim
+	claimed       int64
 	err           error
 	turns         *turns.Task
 	discard       bool // they are only for the caller
@@ -80,7 +83,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (t *Tables) newJob(position uint64, needs []need, task *turns.Task) *Job {
 	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), turns: task}
-	j.frame.MaxBytes = 2 * j.budget.ShardBytes
+	j.frame.MaxBytes, j.claim = 2*j.budget.ShardBytes, partial.Working.Claim()
 	pieces := make([]piece, len(needs))
 	for i, n := range needs {
 		pieces[i] = piece{need: n, repairing: n.repairable() && retractable(n, position)}
@@ -192,6 +195,7 @@ func (j *Job) Err() error { return j.err }
 // Abandon ends a job that has more to do.
 func (j *Job) Abandon() {
 	j.turns.Stop()
+	j.claim.Release()
 	j.arena.Release()
 	clear(j.units)
 	points := 0
@@ -357,6 +361,10 @@ func (j *Job) add(p *piece, r *partial.Result, first int64) {
 	groups, bytes := p.fresh.Groups(), p.fresh.LeastSize()
 	r.AddTo(&p.fresh, first)
 	j.states, j.bytes = j.states+int64((p.fresh.Groups()-groups)*p.grid.Len()), j.bytes+p.fresh.LeastSize()-bytes
+	if held := stateBytes*j.states + 2*j.bytes; held > j.claimed+1<<20 { // A group's key is in the builder, and then in its block.
+		j.claim.Grow(int(held - j.claimed))
+		j.claimed = held
+	}
 	if j.bytes/2 > j.budget.ShardBytes && p.fresh.LeastSize() > j.budget.ViewBytes/16 {
 		p.overBudget = j.budget.full()
 	}

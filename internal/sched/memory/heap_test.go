@@ -1,0 +1,28 @@
+package memory
+
+import "testing"
+
+func TestReadersCannotBringAServerToRefuseSeries(t *testing.T) {
+	const size = Size(1 << 40) // so that the test's own heap is nothing
+	percent := size.heap() / 100
+	for _, c := range []struct {
+		series, caches int64
+		refuses        bool
+	}{{35, 35, false}, {45, 35, true}, {55, 0, false}, {55, 10, true}} {
+		k := HeapMonitor{Size: size, Requests: func() int64 { return 0 }}
+		k.kept.Store((c.series + c.caches) * percent)
+		k.caches.Store(c.caches * percent)
+		if got := k.Pressing() > size.HardLimit(); got != c.refuses {
+			t.Errorf("%+v: got %t", c, got)
+		}
+	}
+}
+
+func TestARequestCountsUntilACollectionHasRunWithoutIt(t *testing.T) {
+	var p requestPeak
+	for i, c := range []struct{ collections, held, want int64 }{{1, 0, 0}, {1, 500, 500}, {2, 0, 500}, {2, 7, 500}, {3, 0, 7}, {4, 0, 0}} {
+		if got := p.note(float64(c.collections), c.held); got != c.want {
+			t.Errorf("at look %d: %d, want %d", i, got, c.want)
+		}
+	}
+}
