@@ -171,11 +171,11 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 
 	var budget *exact.Budget
 	cores := spare.New(func() bool {
-		return budget.Usage().Waiting > 0 || !s.backfilled.Load() && len(s.peersIn(apiv1.Ready)) == 0
+		return budget.RecurringWait() || !s.backfilled.Load() && len(s.peersIn(apiv1.Ready)) == 0
 	})
 	// Where a server has every shard, a recurring query makes its own summaries, and need not give way to the backfill.
 	cfg.Exact.Backfilling = func() bool { return cores.Wanted() && len(s.members.all()) > placement.Replicas }
-	cfg.Exact.FirstTimers = max(1, runtime.GOMAXPROCS(0)-1)
+	cfg.Exact.FirstTimers, cfg.Exact.Busy = max(1, runtime.GOMAXPROCS(0)-1), cores.Busy
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,

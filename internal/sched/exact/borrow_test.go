@@ -6,6 +6,12 @@ import (
 	"testing/synctest"
 )
 
+func TestABusyServerLendsNothing(t *testing.T) {
+	if _, ok := NewBudget(Config{Slots: 3, Reserve: 2, Busy: func() bool { return true }}).Borrow(); ok {
+		t.Error("it has lent a core")
+	}
+}
+
 func TestTheReserveIsLentOnlyWhileTheQueueIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget(Config{Slots: 3, Reserve: 2})

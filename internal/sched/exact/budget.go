@@ -64,6 +64,8 @@ type Config struct {
 	Wait time.Duration
 	// Backfilling, if not nil, reports whether summaries are being built.
 	Backfilling func() bool
+	// Busy, if not nil, reports whether the server has no core to lend.
+	Busy func() bool
 }
 
 // A Budget decides when exact queries run. It is safe for concurrent use.
@@ -187,7 +189,9 @@ func (b *Budget) acquireSpare(samples int64) (release func(), err error) {
 // Borrow lends a core to a query that is running, for one piece of its work. It never waits. The
 // reserve gets a new dashboard done sooner, and is closed in a flood, which would never give it back.
 func (b *Budget) Borrow() (release func(), ok bool) {
-	if release, ok = b.takeIdle(); ok {
+	if busy := b.scheduler.Busy; busy != nil && busy() {
+		return nil, false
+	} else if release, ok = b.takeIdle(); ok {
 		return release, true
 	}
 	b.mu.Lock()

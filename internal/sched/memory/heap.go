@@ -117,7 +117,9 @@ func (p *pacer) pace(h heap) {
 	if garbage < spare || garbage < most && time.Since(p.collected) < collectEvery {
 		return
 	}
-	if h.free > spare { // Left alone, the runtime takes a minute to give back what a backfill has used.
+	if garbage >= most { // Giving memory back keeps a core for some 100 ms without a break, and a burst would take it again at once.
+		runtime.GC()
+	} else if h.free > spare { // Left alone, the runtime takes a minute to give back what a backfill has used.
 		debug.FreeOSMemory()
 	} else {
 		runtime.GC()

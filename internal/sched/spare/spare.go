@@ -39,6 +39,7 @@ type Cores struct {
 	credit  time.Duration
 	paid    time.Duration // when credit was last settled
 	running int
+	busy    bool
 	wanted  time.Duration // until when somebody is taken to have more work
 
 	measured, usedThen time.Duration
@@ -90,20 +91,34 @@ func (c *Cores) begin() (rest time.Duration) {
 	defer c.mu.Unlock()
 	now := c.settle()
 	c.wanted = now + wantedFor
-	if elapsed := now - c.measured; elapsed >= measureEvery {
-		used := c.used()
-		others := float64(used-c.usedThen-c.spent) / float64(elapsed)
-		c.rate = max(least*c.cores, most*c.cores-max(0, others))
-		if c.pressed != nil && c.pressed() {
-			c.rate = max(c.rate, leastIfPressed*c.cores)
-		}
-		c.measured, c.usedThen, c.spent = now, used, 0
-	}
+	c.measure(now)
 	if c.credit < 0 || float64(c.running) >= c.rate {
 		return max(shortestRest, scale(-c.credit, 1/c.rate))
 	}
 	c.running++
 	return 0
+}
+
+func (c *Cores) measure(now time.Duration) {
+	elapsed := now - c.measured
+	if elapsed < measureEvery {
+		return
+	}
+	used := c.used()
+	others := float64(used-c.usedThen-c.spent) / float64(elapsed)
+	c.rate, c.busy = max(least*c.cores, most*c.cores-max(0, others)), others > most*c.cores
+	if c.pressed != nil && c.pressed() {
+		c.rate = max(c.rate, leastIfPressed*c.cores)
+	}
+	c.measured, c.usedThen, c.spent = now, used, 0
+}
+
+// Busy reports whether the process has lately had no core to spare, even without the turns.
+func (c *Cores) Busy() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.measure(c.settle())
+	return c.busy
 }
 
 func (c *Cores) end() {
