@@ -99,10 +99,10 @@ The fault scenarios `flip`, `full-disk`, `old-disk`, `wipe-trimmed`, `second-fai
 
 ## Limits
 
-- The catalog had every series within retention in memory, until [archives](long-windows.md#names-and-indexes-on-disk).
+- The catalog had every series within retention in memory, until [cold indexes](long-windows.md#names-and-indexes-on-disk).
 - A series is listed for any time between its first sample and its last, gaps included.
 - One series is read whole, and over 512 MiB of it, about 33 million floats, fails the query.
 - Damage cost a whole replica, until [scrubbing](scrubbing.md).
-- Reads from a cold disk are not measured, and ingest now waits for them if the page cache has lost the last half hour.
+- A batch with old samples made the whole shard wait for a cold disk, until [they were read beforehand](long-windows.md#ingest-and-a-cold-disk).
 - Folders of the TSDB's format are refused, not converted.
 - Rules do not heed the warning about retention.
