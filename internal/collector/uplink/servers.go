@@ -44,6 +44,7 @@ type servers struct {
 	mu        sync.Mutex // guards the rest
 	list      []*server  // replaced, never modified
 	members   int        // how many, from the first, the cluster has named
+	holders   int        // how many, from the first, hold the shard of the first producer
 	preferred *server
 	owners    [][]string // by shard; the first is the one that gathers its writes
 	producer  *string
@@ -121,6 +122,7 @@ func (s *servers) forProducer(producer string) *servers {
 }
 
 func (s *servers) arrange() {
+	s.holders = 0
 	if s.producer == nil || len(s.owners) == 0 {
 		return
 	}
@@ -133,6 +135,9 @@ func (s *servers) arrange() {
 	}
 	s.list = slices.Clone(s.list)
 	slices.SortStableFunc(s.list[:s.members], func(a, b *server) int { return rank(a) - rank(b) })
+	for s.holders < s.members && rank(s.list[s.holders]) < 2 {
+		s.holders++
+	}
 }
 
 func (s *servers) prefer(answered *server) {
@@ -158,6 +163,18 @@ func (s *servers) fromPreferred() []*server {
 	defer s.mu.Unlock()
 	i := max(0, slices.Index(s.list, s.preferred))
 	return slices.Concat(s.list[i:], s.list[:i])
+}
+
+// holdersFirst is fromPreferred, but from one that holds the shard it goes on to the others that do. A server
+// that must relay is no help when they are merely slow, and a fleet that drifted to those would double its load.
+func (s *servers) holdersFirst() []*server {
+	s.mu.Lock()
+	i, list, n := max(0, slices.Index(s.list, s.preferred)), s.list, s.holders
+	s.mu.Unlock()
+	if i >= n {
+		n = len(list)
+	}
+	return slices.Concat(list[i:n], list[:i], list[n:])
 }
 
 // label is the cluster's producer label, which never changes.

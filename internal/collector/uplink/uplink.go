@@ -184,7 +184,11 @@ var errUndecided = errors.New("some batches got no verdict in time")
 
 func (r *route) deliver(ctx context.Context, body []byte, batches int, hedgeDelay time.Duration, promptly bool) (verdicts []batch.Verdict, err error) {
 	began, allowance := time.Now(), time.Duration(r.allowance.Load())
-	err = r.exchange(ctx, r.servers.fromPreferred(), request{r.batchesPath(promptly), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
+	order := r.servers.holdersFirst()
+	if r.failing.Load() {
+		order = r.servers.fromPreferred()
+	}
+	err = r.exchange(ctx, order, request{r.batchesPath(promptly), body, hedgeDelay, silentAfter + allowance}, func(reply []byte) error {
 		decoded, err := batch.DecodeVerdicts(reply)
 		if err != nil {
 			return err

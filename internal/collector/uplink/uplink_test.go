@@ -453,3 +453,18 @@ func TestAHostTurnsFirstToTheOwnersOfItsShard(t *testing.T) {
 		t.Errorf("when the first owners fail, all hosts go to %v", seconds)
 	}
 }
+
+func TestAHostGoesRoundItsShardsOwnersBeforeAnyOtherServer(t *testing.T) {
+	all := []string{"a", "b", "c", "d", "e"}
+	s := newServers(all)
+	s.serve("host")
+	s.learn(all, [][]string{{"e", "b", "d"}})
+	for _, preferred := range s.list[:3] {
+		s.prefer(preferred)
+		order := s.holdersFirst()
+		first := []string{order[0].url, order[1].url, order[2].url}
+		if slices.Sort(first); order[0] != preferred || len(order) != len(all) || !slices.Equal(first, []string{"b", "d", "e"}) {
+			t.Errorf("from %s it tries %v first", preferred.url, first)
+		}
+	}
+}

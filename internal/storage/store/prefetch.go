@@ -19,6 +19,8 @@ const (
 	likelyCached = 2 * 60_000
 	// prefetchWait bounds what a replica that is stuck can cost the sender.
 	prefetchWait = 4 * time.Second
+	// maxPrefetches bounds the connections that they take, as maxRelays does. Further batches go without.
+	maxPrefetches = 32
 )
 
 // rereads reports whether a batch has samples that must be looked for in older segments.
@@ -34,6 +36,10 @@ func (r *replica) rereads(producer string, encoded []byte) bool {
 // prefetch has every replica that is in touch read the saved samples that a batch may repeat. The batch
 // is no worse off if that fails.
 func (r *replica) prefetch(ctx context.Context, encoded []byte) {
+	defer r.store.prefetches.Add(-1)
+	if r.store.prefetches.Add(1) > maxPrefetches {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, prefetchWait)
 	defer cancel()
 	var peers sync.WaitGroup

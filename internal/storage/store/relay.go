@@ -10,6 +10,10 @@ import (
 	"vouch/internal/wire/batch"
 )
 
+// maxRelays bounds the requests that a store is passing on. Each takes a connection. If slow verdicts had thousands
+// opened, their handshakes would make verdicts slower still, and the process would run out of descriptors.
+const maxRelays = 256
+
 // A relay passes batches on to the stores that hold their shards, for senders that have producers
 // in many. A batch that reaches two stores does no harm.
 type relay struct {
@@ -44,6 +48,14 @@ func (r *relay) pass(ctx context.Context, chosen []int, tried []string) (taken b
 }
 
 func (r *relay) send(ctx context.Context, name string, group []int) bool {
+	defer r.relays.Add(-1)
+	if r.relays.Add(1) > maxRelays {
+		r.TurnedAway()
+		for _, i := range group {
+			r.verdicts[i].Outcome = batch.Busy
+		}
+		return true
+	}
 	var request []byte
 	for _, i := range group {
 		request = batch.AppendRequest(request, r.encoded[i:i+1])

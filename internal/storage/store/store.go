@@ -86,11 +86,12 @@ type Store struct {
 	mux     *http.ServeMux
 	lock    fileutil.Releaser
 
-	plan           atomic.Pointer[plan.Plan]
-	overQuotaTurns chan struct{} // held while a record with over-quota batches is applied
-	summaryTurns   *turns.Queue  // for new steps, and for those that reads lack
-	verdicts       [len(outcomeNames)]atomic.Uint64
-	refusingUntil  atomic.Int64 // one of our gateways has lately turned senders away
+	plan               atomic.Pointer[plan.Plan]
+	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
+	summaryTurns       *turns.Queue  // for new steps, and for those that reads lack
+	relays, prefetches atomic.Int32  // under way
+	verdicts           [len(outcomeNames)]atomic.Uint64
+	refusingUntil      atomic.Int64 // one of our gateways has lately turned senders away
 
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements

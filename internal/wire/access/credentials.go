@@ -279,7 +279,7 @@ func (c *Credentials) Anonymous(base *http.Transport) http.RoundTripper {
 // Client reaches the cluster's servers as the holder.
 func (c *Credentials) Client() *http.Client {
 	base := http.DefaultTransport.(*http.Transport).Clone()
-	base.MaxIdleConnsPerHost = 64
+	base.MaxIdleConnsPerHost, base.MaxIdleConns = 128, 0 // The default is 100 for all servers together.
 	return &http.Client{Transport: c.Transport(base)}
 }
 
