@@ -13,21 +13,21 @@ import (
 	"vouch/tools/scale/world"
 )
 
-// giveUpAfter is how long history waits for the ack of its last piece, which a failed scrape never gets.
-const giveUpAfter = 2 * time.Minute
+// againAfter is when a piece of history that has not been sent is served again, since its scrape may have failed.
+const againAfter = 15 * time.Second
 
 // An exporter serves history through the collector, several scrapes at a time. So the collector
 // ends up with the same window, in one epoch, as if it had been running all along. Only `up` has no history.
 type exporter struct {
-	host  world.Host
-	log   *log
-	pace  int64
-	acked func() int64 // the newest scrape that the cluster has saved
+	host world.Host
+	pace int64
+	link *link
 
 	mu    sync.Mutex // guards the rest
 	lines []line
 	next  int64     // the first scrape that has not been served
 	fed   time.Time // when history was last served
+	piece int64     // and from which scrape
 	live  bool      // the history is behind it
 }
 
@@ -37,8 +37,8 @@ type line struct {
 	prefix     string
 }
 
-func newExporter(h world.Host, cfg Config, log *log, acked func() int64) *exporter {
-	e := &exporter{host: h, log: log, pace: cfg.Pace, acked: acked, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
+func newExporter(h world.Host, cfg Config, link *link) *exporter {
+	e := &exporter{host: h, link: link, pace: cfg.Pace, next: h.ScrapeAt(time.Now().Add(-cfg.History).UnixMilli()), live: cfg.History == 0}
 	for i := range world.Metrics {
 		e.lines = append(e.lines, line{Series: h.Series(&world.Metrics[i]), generation: -1})
 	}
@@ -52,7 +52,7 @@ func (e *exporter) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	out := bufio.NewWriterSize(w, 32<<10)
 	defer out.Flush()
 	for scrape, last := e.due(time.Now()); scrape <= last; scrape++ {
-		e.log.add(Served, scrape)
+		e.link.log.add(Served, scrape)
 		for i := range e.lines {
 			out.Write(e.lines[i].appendTo(out.AvailableBuffer(), scrape, e.host.TimeOf(scrape)))
 		}
@@ -62,15 +62,18 @@ func (e *exporter) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 // due returns the scrapes to serve. Once live, one whose time has passed is missed, as a real one would be.
 func (e *exporter) due(now time.Time) (first, last int64) {
 	first, last = e.next, e.host.ScrapeAt(now.Add(world.Lead).UnixMilli())
+	sent := e.link.sent.Load()
 	switch {
 	case e.live:
 		first = max(first, e.host.ScrapeAt(now.UnixMilli())+1)
-	case last < first+e.pace:
-		e.live = true
 	case e.fed.IsZero(): // What comes before the collector has its plan is dropped from its window.
-		last, e.fed = first, now
-	case e.acked() >= first-1-e.pace || now.Sub(e.fed) > giveUpAfter:
-		last, e.fed = first+e.pace-1, now
+		last, e.fed, e.piece = first, now, first
+	case sent < first-1 && now.Sub(e.fed) > againAfter:
+		first, last, e.fed = e.piece, first-1, now
+	case sent == first-1 && last < first+e.pace:
+		e.live = true
+	case sent == first-1 && e.link.acked.Load() >= first-1-e.pace:
+		last, e.fed, e.piece = first+e.pace-1, now, first
 	default: // More would only pile up, and a busy cluster serves the largest requests last.
 		last = first - 1
 	}

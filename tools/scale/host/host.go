@@ -129,7 +129,7 @@ func (n *network) run(ctx context.Context, h world.Host, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: newExporter(h, cfg, log, link.acked.Load), ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Handler: newExporter(h, cfg, link), ReadHeaderTimeout: time.Minute}
 	defer server.Close()
 	wg.Go(func() { server.Serve(listener) }) // If it fails, the ledger shows the scrapes missed.
 

@@ -25,11 +25,11 @@ const (
 // A link is a host's way to the servers.
 type link struct {
 	*network
-	host    world.Host
-	log     *log
-	wire    http.RoundTripper
-	replays chan replay
-	acked   atomic.Int64 // the newest scrape
+	host        world.Host
+	log         *log
+	wire        http.RoundTripper
+	replays     chan replay
+	sent, acked atomic.Int64 // the newest scrapes
 }
 
 type replay struct {
@@ -52,6 +52,7 @@ func (l *link) RoundTrip(req *http.Request) (*http.Response, error) {
 	l.log.add(Requested, int64(len(body)))
 	for _, scrapes := range batches {
 		l.log.add(Sent, scrapes...)
+		l.sent.Store(slices.Max(append(scrapes, l.sent.Load())))
 	}
 	resp, err := l.wire.RoundTrip(req)
 	if err != nil {
