@@ -463,7 +463,8 @@ func TestAHostGoesRoundItsShardsOwnersBeforeAnyOtherServer(t *testing.T) {
 		s.prefer(preferred)
 		order := s.holdersFirst()
 		first := []string{order[0].url, order[1].url, order[2].url}
-		if slices.Sort(first); order[0] != preferred || len(order) != len(all) || !slices.Equal(first, []string{"b", "d", "e"}) {
+		slices.Sort(first)
+		if order[0] != preferred || len(order) != len(all) || !slices.Equal(first, []string{"b", "d", "e"}) {
 			t.Errorf("from %s it tries %v first", preferred.url, first)
 		}
 	}
