@@ -18,6 +18,9 @@ import (
 const (
 	// A step waits this long at most for the shard's slowest few producers, so that its tables are computed together.
 	gatherFor = 4000
+	// The last few collectors of a large fleet are mostly just a moment behind the others. Their partials spare
+	// the shard a read of their samples now, and another for the repair.
+	stragglersWait = 300
 	// recent is how far back steps are repaired along with each new one.
 	recent = 5 * 60_000
 	// copyFor is how long a step that is due is left to the replica that should compute it.
@@ -43,7 +46,9 @@ type schedule struct {
 	shed     int
 	unbound  []*input
 
-	late            []int64 // for sealedEnough
+	late            []int64  // for sealedEnough
+	nearly          [2]int64 // the times up to which nearly all producers were complete, at nearlyAt and once before
+	nearlyAt        int64
 	pending         []*table
 	nextDue, scanAt int64 // of the tables that are not pending
 	historyAt       int64 // when to look at their history again, unless some have yet to be filled
@@ -209,7 +214,14 @@ func (t *Tables) gathered(clock int64) (limit, sealed int64) {
 			late = append(late, p.seal.Load())
 		}
 	}
-	return max(clock-gatherFor, sealedBut(late, len(all)/32, clock)), sealedBut(late, 0, clock)
+	nearly, sealed := sealedBut(late, len(all)/32, clock), sealedBut(late, 0, clock)
+	if s := &t.schedule; t.tended.Load() {
+		if clock >= s.nearlyAt+stragglersWait {
+			s.nearly, s.nearlyAt = [2]int64{s.nearly[1], nearly}, clock
+		}
+		nearly = min(nearly, s.nearly[0])
+	}
+	return max(clock-gatherFor, nearly, sealed), sealed
 }
 
 // sealedBut returns the time up to which all but so many producers are complete, given the seals before a limit.
