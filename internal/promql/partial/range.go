@@ -111,8 +111,12 @@ func (k *rangeKernel) calls(dst []cell, f *Frame, series int32, points []promql.
 
 // functionCache returns the ends of a call's function cache on the present grid, or nil if there is no room for one.
 func (f *Frame) functionCache(signature unique.Handle[string]) []int32 {
+	g := f.grid
+	if g.Start == g.End { // The views of every grid that has this step share it.
+		g.Step = 0
+	}
 	for i := range f.functionCaches {
-		if s := &f.functionCaches[i]; s.signature == signature && s.grid == f.grid {
+		if s := &f.functionCaches[i]; s.signature == signature && s.grid == g {
 			return s.ends
 		}
 	}
@@ -122,7 +126,7 @@ func (f *Frame) functionCache(signature unique.Handle[string]) []int32 {
 		return nil
 	}
 	f.functionCaches = slices.Grow(f.functionCaches, 1)[:n+1]
-	f.functionCaches[n] = functionCache{signature, f.grid, append(f.functionCaches[n].ends[:0], make([]int32, len(f.series))...)}
+	f.functionCaches[n] = functionCache{signature, g, append(f.functionCaches[n].ends[:0], make([]int32, len(f.series))...)}
 	return f.functionCaches[n].ends
 }
 

@@ -14,18 +14,18 @@ import (
 )
 
 // Nearly all of a server's heap is series and summaries, which stay. Go's default would keep as much again
-// free for garbage, and we keep a third.
+// free for garbage, and we keep a quarter.
 //
 // But Go starts a collection as late as it dares. If garbage then comes faster, as it does at each step, it has
 // every goroutine that allocates help with the marking, and all queries stall until that is done. So we start each
 // collection ourselves, and leave Go a goal so far off that it is in no hurry. That goal and the memory limit still hold.
 const (
-	spareShare     = 1.0 / 3 // of the live heap
+	spareShare     = 0.25 // of the live heap
 	leastSpareHeap = 64 << 20
 	lookEvery      = 100 * time.Millisecond
 	// While garbage comes faster than that room lasts for collectEvery, it may grow to the size of the live heap.
 	// Collecting more often would take the cores just when they are short.
-	collectEvery  = 4 * time.Second
+	collectEvery  = 7 * time.Second
 	mostSpareHeap = 1536 << 20
 
 	looksInStep = 6
@@ -117,9 +117,9 @@ func (p *pacer) pace(h heap) {
 	if garbage < spare || garbage < most && time.Since(p.collected) < collectEvery {
 		return
 	}
-	if garbage >= most { // Giving memory back keeps a core for some 100 ms without a break, and a burst would take it again at once.
-		runtime.GC()
-	} else if h.free > spare { // Left alone, the runtime takes a minute to give back what a backfill has used.
+	// Left alone, the runtime takes a minute to give back what a backfill has used. But doing so keeps a core
+	// for some 100 ms without a break, and a burst would take the memory again at once.
+	if h.free > spare/2 && garbage < 1.5*spare {
 		debug.FreeOSMemory()
 	} else {
 		runtime.GC()

@@ -5,6 +5,8 @@
 // offers its core to the others every millisecond, and the one that has run for the least time so far goes next.
 // Nobody has to know its cost beforehand: the repair of one host overtakes the first load of a dashboard,
 // which overtakes a scan of the whole fleet.
+//
+// Half of the cores belong to such tasks, and half to those in the background. Each kind uses what the other leaves.
 package turns
 
 import (
@@ -22,9 +24,13 @@ const slice = time.Millisecond
 type Queue struct {
 	cores int
 
-	mu      sync.Mutex // guards the rest
+	mu               sync.Mutex // guards the rest
+	read, background line
+}
+
+type line struct {
 	running int
-	waiting []*Task // in order of rank
+	waiting []*Task // in their order
 }
 
 // New returns a queue for so many cores.
@@ -35,19 +41,29 @@ func (q *Queue) Cores() int { return q.cores }
 
 // A Task is some work of one goroutine. Between Yield and Stop it must not wait for another task.
 type Task struct {
-	// Rank, if not nil, gives its place in line in place of the time that it has run. The lowest goes first.
-	Rank func(ran time.Duration) time.Duration
-
-	queue     *Queue
-	ctx       context.Context
-	ran, rank time.Duration
-	since     time.Time // zero unless it is running
-	held      bool
-	granted   chan struct{}
+	queue      *Queue
+	ctx        context.Context
+	background bool
+	ran        time.Duration
+	since      time.Time // zero unless it is running
+	held       bool
+	granted    chan struct{}
 }
 
 // Task returns one that is not running. Once ctx has ended, it no longer waits for turns.
 func (q *Queue) Task(ctx context.Context) *Task { return &Task{queue: q, ctx: ctx} }
+
+// Background returns a task that nobody waits for. Those take their turns in a circle.
+func (q *Queue) Background() *Task {
+	return &Task{queue: q, ctx: context.Background(), background: true}
+}
+
+func (t *Task) line() *line {
+	if t.background {
+		return &t.queue.background
+	}
+	return &t.queue.read
+}
 
 // Yield comes before each small piece of work. It waits for a turn, unless the task's last one has only just begun.
 func (t *Task) Yield() {
@@ -68,15 +84,12 @@ func (t *Task) wait() {
 	if q == nil {
 		return
 	}
-	t.rank = t.ran
-	if t.Rank != nil {
-		t.rank = t.Rank(t.ran)
-	}
 	if t.granted == nil {
 		t.granted = make(chan struct{}, 1)
 	}
 	q.mu.Lock()
-	q.waiting = slices.Insert(q.waiting, sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].rank > t.rank }), t)
+	l := t.line()
+	l.waiting = slices.Insert(l.waiting, sort.Search(len(l.waiting), func(i int) bool { return !t.background && l.waiting[i].ran > t.ran }), t)
 	q.release(t)
 	q.mu.Unlock()
 	select {
@@ -84,8 +97,8 @@ func (t *Task) wait() {
 	case <-t.ctx.Done():
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if i := slices.Index(q.waiting, t); i >= 0 {
-			q.waiting = slices.Delete(q.waiting, i, i+1)
+		if i := slices.Index(l.waiting, t); i >= 0 {
+			l.waiting = slices.Delete(l.waiting, i, i+1)
 		} else {
 			<-t.granted
 		}
@@ -109,11 +122,18 @@ func (t *Task) Stop() {
 func (q *Queue) release(t *Task) {
 	if t.held {
 		t.held = false
-		q.running--
+		t.line().running--
 	}
-	for ; q.running < q.cores && len(q.waiting) > 0; q.running++ {
-		next := q.waiting[0]
-		q.waiting, next.held = slices.Delete(q.waiting, 0, 1), true
+	for q.read.running+q.background.running < q.cores {
+		l := &q.read
+		if len(l.waiting) == 0 || len(q.background.waiting) > 0 && q.background.running <= l.running {
+			l = &q.background
+		}
+		if len(l.waiting) == 0 {
+			return
+		}
+		next := l.waiting[0]
+		l.waiting, l.running, next.held = slices.Delete(l.waiting, 0, 1), l.running+1, true
 		next.granted <- struct{}{}
 	}
 }

@@ -20,29 +20,28 @@ func work(task *turns.Task, millis int) {
 	}
 }
 
-func TestShortTasksOvertakeLongOnesUnlessThoseRankFirst(t *testing.T) {
-	for _, urgent := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			q, began := turns.New(2), time.Now()
-			var long sync.WaitGroup
-			for range 10 {
-				task := q.Task(t.Context())
-				if urgent {
-					task.Rank = func(time.Duration) time.Duration { return -1 }
-				}
-				long.Go(func() { work(task, 100) })
-			}
-			time.Sleep(100 * time.Millisecond)
-			work(q.Task(t.Context()), 5)
-			if took := time.Since(began) - 100*time.Millisecond; urgent && took < 400*time.Millisecond || !urgent && took > 6*time.Millisecond {
-				t.Errorf("5 ms of work took %s; were the others urgent? %t", took, urgent)
-			}
-			long.Wait()
-			if took := time.Since(began); took < 500*time.Millisecond || took > 520*time.Millisecond {
-				t.Errorf("a second of work took %s on two cores", took)
-			}
-		})
-	}
+func TestAShortTaskOvertakesLongOnesAndTheBackgroundKeepsItsHalf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, began := turns.New(2), time.Now()
+		var reads, background sync.WaitGroup
+		for range 10 {
+			reads.Go(func() { work(q.Task(t.Context()), 100) })
+			background.Go(func() { work(q.Background(), 30) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		work(q.Task(t.Context()), 5)
+		if took := time.Since(began) - 100*time.Millisecond; took > 7*time.Millisecond {
+			t.Errorf("5 ms of work took %s", took)
+		}
+		background.Wait()
+		if took := time.Since(began); took < 295*time.Millisecond || took > 305*time.Millisecond {
+			t.Errorf("300 ms of work in the background took %s", took)
+		}
+		reads.Wait()
+		if took := time.Since(began); took < 650*time.Millisecond || took > 660*time.Millisecond {
+			t.Errorf("1.3 s of work took %s on two cores", took)
+		}
+	})
 }
 
 func TestATaskThatIsCancelledLeavesTheLineAndLosesNoCore(t *testing.T) {

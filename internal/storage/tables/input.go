@@ -20,12 +20,11 @@ import (
 // An input is the series that feed a view. Views that differ only in their grid or threshold share
 // one, so zooming in matches and compiles nothing.
 type input struct {
-	view      *plan.View            // any of them
-	bound     atomic.Pointer[bound] // the last that was compiled
-	rehearsed atomic.Bool           // its feeders have been bound once
-	reach     atomic.Int64          // of the furthest of its tables, if that is beyond sharedReach
-	count     engine.SeriesCounter
-	tables    int // that use it; guarded by Tables.mu
+	view   *plan.View            // any of them
+	bound  atomic.Pointer[bound] // the last that was compiled
+	reach  atomic.Int64          // of the furthest of its tables, if that is beyond sharedReach
+	count  engine.SeriesCounter
+	tables int // that use it; guarded by Tables.mu
 
 	mu        sync.Mutex // guards the rest
 	selectors [][]*labels.Matcher

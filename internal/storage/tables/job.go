@@ -430,7 +430,7 @@ func (j *Job) keep(p *piece, r extent) {
 	case p.err != nil:
 		tb.restUntil = j.clock() + restAfterError
 	case r.Data == nil:
-	case !j.discard:
+	case !j.discard && (p.stale == nil || improves(tb.extents, r)): // A read may have repaired them further meanwhile.
 		j.store(tb, r)
 		fallthrough
 	default:

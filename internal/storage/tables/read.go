@@ -130,13 +130,12 @@ type Help struct {
 // SetHelp may be called at any time.
 func (t *Tables) SetHelp(h Help) { t.help.Store(&h) }
 
-// newTask returns one that takes turns with the server's others.
-func (t *Tables) newTask(ctx context.Context) *turns.Task {
-	var queue *turns.Queue
+// queue is nil until the tables have help.
+func (t *Tables) queue() *turns.Queue {
 	if help := t.help.Load(); help != nil {
-		queue = help.Turns
+		return help.Turns
 	}
-	return queue.Task(ctx)
+	return nil
 }
 
 // askPeers waits for no longer than it would take to do the work here.
@@ -279,7 +278,10 @@ func (r *reader) supply(ctx context.Context) {
 	r.counts.onDemand.Add(uint64(min(1, len(r.needs))))
 	r.table.supplying.Store(true)
 	defer r.table.supplying.Store(false)
-	task := r.newTask(ctx)
+	if r.tended.Load() && slices.ContainsFunc(r.needs, func(n need) bool { return n.stale != nil }) {
+		r.table.repairedAt.Store(r.clock())
+	}
+	task := r.queue().Task(ctx)
 	for needs := r.needs; len(needs) > 0 && r.err == nil; {
 		var some []need
 		r.mu.RLock()

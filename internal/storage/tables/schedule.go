@@ -2,10 +2,8 @@ package tables
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
@@ -23,6 +21,8 @@ const (
 	stragglersWait = 300
 	// recent is how far back steps are repaired along with each new one.
 	recent = 5 * 60_000
+	// A table that a read has repaired is left to its readers for so long. They will be back before the job has ended.
+	leaveToReads = 3000
 	// copyFor is how long a step that is due is left to the replica that should compute it.
 	copyFor        = 8000
 	restAfterError = 5000
@@ -44,7 +44,6 @@ type schedule struct {
 	reviewAt int64
 	unfilled int // tables
 	shed     int
-	unbound  []*input
 
 	late            []int64  // for sealedEnough
 	nearly          [2]int64 // the times up to which nearly all producers were complete, at nearlyAt and once before
@@ -133,24 +132,11 @@ func (w *Work) Start() *Job {
 	some, rest := takeNeeds(w.needs)
 	w.needs = rest
 	w.t.mu.RUnlock()
-	if w.purpose != forNewSteps { // History goes by the cores that are spare, and must not hold a turn while it rests.
-		return w.t.newJob(w.now.position, some, (*turns.Queue)(nil).Task(context.Background()))
+	var queue *turns.Queue // History goes by the cores that are spare, and must not hold a turn while it rests.
+	if w.purpose == forNewSteps {
+		queue = w.t.queue()
 	}
-	return w.t.newJob(w.now.position, some, w.t.backgroundTask())
-}
-
-// backgroundTask gives way to the reads that have computed for less than a moment, and goes before the others. However
-// many reads there are, it gets a third of a core: were new steps late, every read would have to compute its own.
-func (t *Tables) backgroundTask() *turns.Task {
-	const moment = 50 * time.Millisecond
-	task, began := t.newTask(context.Background()), elapsed()
-	task.Rank = func(ran time.Duration) time.Duration {
-		if 3*ran < elapsed()-began {
-			return 0
-		}
-		return min(ran, moment)
-	}
-	return task
+	return w.t.newJob(w.now.position, some, queue.Background())
 }
 
 // NewSteps returns the steps that have become due, and the recent ones that late samples have changed.
@@ -158,6 +144,9 @@ func (t *Tables) backgroundTask() *turns.Task {
 func (t *Tables) NewSteps() *Work {
 	w := &Work{t: t, now: t.now.Load(), purpose: forNewSteps}
 	t.review(w.now.clock)
+	if t.nothingDue(w.now.clock) {
+		return w
+	}
 	limit, sealed := t.gathered(w.now.clock)
 	candidates, untidy := t.scan(limit, w.now.clock)
 	s, joiner := w.validate(), new(block.Joiner)
@@ -174,6 +163,14 @@ func (t *Tables) NewSteps() *Work {
 		t.summarized.Store(limit)
 	}
 	return w
+}
+
+// nothingDue spares most calls a look at every producer.
+func (t *Tables) nothingDue(clock int64) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	s := &t.schedule
+	return t.ordered != nil && len(s.pending) == 0 && clock < min(s.nextDue, s.scanAt) && t.tended.Load()
 }
 
 // scan returns the tables that may have a step due by a limit, and those to be tidied. Most calls find
@@ -292,7 +289,7 @@ func inPriority(a, b *table) int {
 }
 
 func (w *Work) validate() *validator {
-	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}, turns: w.t.backgroundTask()}
+	return &validator{Tables: w.t, position: w.now.position, published: w.now.position, asked: map[question][]change{}, turns: w.t.queue().Background()}
 }
 
 // refresh works out what the tables need, and notes which of them need nothing.
@@ -312,7 +309,7 @@ func (w *Work) refresh(s *validator) {
 		w.t.mu.RUnlock()
 		if w.purpose == forNewSteps {
 			from = max(from, due-recent)
-			if changes > mostChanges && len(extents) > 0 {
+			if (changes > mostChanges || w.now.clock < tb.repairedAt.Load()+leaveToReads) && len(extents) > 0 {
 				from = max(from, extents[len(extents)-1].Grid.End+1)
 			}
 		}
@@ -455,9 +452,6 @@ func (s *validator) tidy(tb *table, clock int64, joiner *block.Joiner) {
 	case err == nil && edits == tb.edits && !tb.closed:
 		s.setExtents(tb, extents)
 		tb.tidyAt, tb.behind = clock+tidyEvery, tb.behind || behind && tb.class != unplanned
-		if s.copying.Load() && tb.eager(clock) && !tb.input.rehearsed.Load() && len(s.schedule.unbound) < len(s.inputs) {
-			s.schedule.unbound = append(s.schedule.unbound, tb.input)
-		}
 	default:
 		tb.tidyAt = clock + tidyEvery/10
 	}
@@ -477,6 +471,10 @@ func join(extents []extent, clock int64, joiner *block.Joiner) (joined []extent)
 			}
 			blocks = append(blocks, next.Block)
 		}
+		// A long extent waits until half as much has come after it, or each of its steps would be copied thirty times.
+		if own := blocks[0].Grid; 2*(blocks[len(blocks)-1].Grid.End-own.End) < own.End-own.Start {
+			blocks = blocks[:1]
+		}
 		// An extent that is a small part of its block is copied, so that the rest can be freed.
 		if len(blocks) == 1 && 2*extents[0].Size() > len(extents[0].Data) {
 			joined = append(joined, extents[0])
@@ -486,33 +484,6 @@ func join(extents []extent, clock int64, joiner *block.Joiner) (joined []extent)
 		extents = extents[len(blocks):]
 	}
 	return slices.Clip(joined)
-}
-
-// Unrehearsed reports whether Rehearse has anything to do.
-func (t *Tables) Unrehearsed() bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return len(t.schedule.unbound) > 0
-}
-
-// Rehearse compiles one view for the producers here. A replica that copies its steps does so in its spare
-// time, so that it can take over from another without a pause.
-func (t *Tables) Rehearse() {
-	t.mu.Lock()
-	n := len(t.schedule.unbound)
-	if n == 0 {
-		t.mu.Unlock()
-		return
-	}
-	in := t.schedule.unbound[n-1]
-	t.schedule.unbound = slices.Delete(t.schedule.unbound, n-1, n)
-	t.mu.Unlock()
-	feeders, _ := t.feedersOf(in)
-	var s labelCache
-	for _, f := range feeders {
-		t.bind(in, f, &s)
-	}
-	in.rehearsed.Store(true)
 }
 
 // CatchUp does all the work that is due, here and now.

@@ -81,16 +81,17 @@ type publication struct {
 
 // A table is one view's summaries in this shard.
 type table struct {
-	view      *plan.View
-	input     *input
-	every     int64                       // its view's step
-	rank      uint64                      // a hash of its first selector's metric, and then of its ID
-	busy      chan struct{}               // held by a query that repairs it, so that others use the result
-	supplying atomic.Bool                 // that query is computing, so other replicas had better wait too
-	asked     atomic.Pointer[engine.Grid] // by the last read that found steps missing
-	used      atomic.Int64                // when it was last read
-	reads     atomic.Int32                // since the last review of the budget
-	cost      atomic.Int64                // of one step, in nanoseconds
+	view       *plan.View
+	input      *input
+	every      int64                       // its view's step
+	rank       uint64                      // a hash of its first selector's metric, and then of its ID
+	busy       chan struct{}               // held by a query that repairs it, so that others use the result
+	supplying  atomic.Bool                 // that query is computing, so other replicas had better wait too
+	asked      atomic.Pointer[engine.Grid] // by the last read that found steps missing
+	used       atomic.Int64                // when it was last read
+	repairedAt atomic.Int64                // when a read last repaired it
+	reads      atomic.Int32                // since the last review of the budget
+	cost       atomic.Int64                // of one step, in nanoseconds
 
 	// The rest is guarded by Tables.mu.
 	history   int64
