@@ -18,6 +18,8 @@ const (
 	backlogAfter = 15 * time.Second
 	// longestBacklogWait is well within the 30 s for which Prometheus waits for a reply.
 	longestBacklogWait = 20 * time.Second
+	// A push that the cluster keeps for so long may leave its sender behind.
+	clusterSlow = 3 * time.Second
 	// A sender's usual delay falls at once, and rises by one second in this many.
 	delayRisesSlower = 10
 )
@@ -98,6 +100,16 @@ func (b *backlogs) lateness(producer string, now, newest int64) time.Duration {
 	}
 	b.senders[key] = delay{usual, now}
 	return age - usual
+}
+
+// sent follows every push. If the cluster has failed it or been slow, the backlogs to come are our own doing, and
+// their producers are not absent. They must not become so by waiting here.
+func (b *backlogs) sent(took time.Duration, failed bool) {
+	if failed || took > clusterSlow {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.senders = nil
+	}
 }
 
 func (b *backlogs) dispatch() {

@@ -76,3 +76,13 @@ func TestNoPushWaitsLongOrForBeingAsLateAsUsual(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogThatTheClusterHasCausedDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &backlogs{maxBytes: 1 << 20}
+		time.AfterFunc(30*time.Second, func() { b.sent(near, true) })
+		if _, longest := returning(t, b, 300, near, 0, time.Minute); longest != 0 {
+			t.Errorf("a push waited for %s", longest)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
@@ -119,7 +120,9 @@ func (r *receiver) send(ctx context.Context, out *outgoing, held *reservation, r
 	if err := held.grow(out.bytes); err != nil {
 		return err
 	}
+	began := time.Now()
 	verdicts, err := r.cluster.Send(ctx, out.encoded)
+	defer func() { r.backlogs.sent(time.Since(began), err != nil && ctx.Err() == nil) }()
 	if err != nil {
 		return fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
 	}

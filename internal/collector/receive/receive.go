@@ -113,6 +113,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		}
 		if errors.Is(err, errBusy) {
 			r.cluster.TurnedAway()
+			r.backlogs.sent(0, true)
 		}
 		if proto.report != nil {
 			proto.report(w.Header(), saved)
