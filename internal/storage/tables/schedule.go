@@ -212,7 +212,8 @@ func (t *Tables) gathered(clock int64) (limit, sealed int64) {
 		}
 	}
 	nearly, sealed := sealedBut(late, len(all)/32, clock), sealedBut(late, 0, clock)
-	if s := &t.schedule; t.tended.Load() {
+	s := &t.schedule
+	if t.tended.Load() {
 		if clock >= s.nearlyAt+stragglersWait {
 			s.nearly, s.nearlyAt = [2]int64{s.nearly[1], nearly}, clock
 		}
