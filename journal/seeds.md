@@ -54,4 +54,6 @@ Twelve more failed once refusals outlasted a retirement. The roster was wrong in
 | fleets, 1059 | Two senders wrote the very same series, a third of an interval apart. Each extra sample is now one out of turn, and the interval stays. |
 
 Sweeps of 2,500 fleets, and of as many worlds with restores and on Raft, then found three more. Two lost requests with one sample between them passed for a doubled interval (fleets, 575), which now takes three.
-Asking that of *any* long gap, and of collectors too, named healthy hosts in the default seeds. A pause was taken for the interval of a new series (restores, 1492), and a host that came after a restore was given a gap for it (Raft, 2114).
+Asking that of *any* long gap, and of collectors too, named healthy hosts in the default seeds. So did asking it of a series that had not been regular, in four of 10,000: one stray sample halfway between two had halved its interval. A pause was taken for the interval of a new series (restores, 1492), and a host that came after a restore was given a gap for it (Raft, 2114).
+
+All 10,000 seeds now pass, and so do 2,500 each of the fleets, the restores and the worlds on Raft.

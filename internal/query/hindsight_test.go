@@ -23,7 +23,7 @@ func TestEveryOutageOfASenderThatFlapsIsAGap(t *testing.T) {
 
 func TestEveryOtherRequestLostTwiceIsNoNewInterval(t *testing.T) {
 	s, by := newScene(t), &sender{series: `x{instance="a"} 1`}
-	for _, at := range []int{60, 120, 180, 300, 420} {
+	for _, at := range []int{1, 60, 120, 180, 300, 420} {
 		s.until(at)
 		s.send(by, at, by.series)
 	}

@@ -365,7 +365,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	} else {
 		s.stream, s.pushes = in.number, 0
 	}
-	s.last, s.flags, s.replica = sample.T, flags|s.flags&(early|skipping), b.HAReplica
+	s.last, s.flags, s.replica = sample.T, flags|s.flags&(early|regular), b.HAReplica
 	s.hear(r.clock)
 	p.through, in.news = max(p.through, sample.T), true
 }

@@ -69,7 +69,7 @@ const (
 	leftOut                           // the newest OTLP export of its stream did not have it
 	inherited                         // its newest sample is the first from its replica
 	early                             // its newest sample came out of turn, so gaps has its interval, and then that short gap
-	skipping                          // its last two gaps each skipped some samples, and gaps still has the interval from before
+	regular                           // it has had three gaps alike, and since then at most one that skipped a sample
 )
 
 // flagsOf returns those that a series starts with.
@@ -128,11 +128,13 @@ func (s *series) returnsToSchedule(gap int64) bool {
 func (s *series) learnGap(gap int64, pushed, steady bool) {
 	interval, before, wasEarly := s.interval(), int64(s.gaps[1]), s.has(early)
 	short, alike := gap < interval-jitter(interval), func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
-	skipsAgain := pushed && !s.has(early|skipping) && before >= oneRound && alike(gap, int64(s.gaps[0])) && alike(gap, 2*before)
-	s.flags &^= early | skipping
+	even, skipped := !wasEarly && alike(int64(s.gaps[0]), before), pushed && s.has(regular) && alike(gap, 2*interval)
+	s.flags &^= early | regular
+	if even && (skipped || alike(gap, interval)) {
+		s.flags |= regular
+	}
 	switch {
-	case skipsAgain: // Two lost requests are likelier than an interval that has doubled. A third such gap makes it that.
-		s.flags |= skipping
+	case skipped && !even: // Two lost requests are likelier than an interval that has doubled. A third such gap makes it that.
 	case !wasEarly && short && pushed && steady:
 		s.gaps, s.flags = [2]int32{int32(interval), int32(gap)}, s.flags|early
 	case wasEarly && alike(before+gap, interval) && !alike(before, gap):
