@@ -19,7 +19,7 @@ These were weighed on paper, and only the last was built. Streams remain where a
 
 Open absences are derived from the series' states when a catalog is published, so there is nothing to keep in step. A producer that falls silent as a whole gets no record at all, only a state:
 stragglers come and go many times a second in a large fleet, and each new catalog must be matched by every query's scope. Closed absences are bitmaps over the producer's series. Beyond 128, the two
-most alike are merged, old ones first. When series are forgotten, or were refused and never listed, an *outline* stands for them: their common labels and the hashes of their metric names.
+most alike are merged, old ones first. When series are forgotten, or were refused and never listed, an *outline* stands for them: the values of their labels and the hashes of their metric names.
 
 Caching each scope's matching absences was rejected by arithmetic. After a restore all 40,000 producers have one for as long as samples are kept, which is 3 GB over 2,000 fleet-wide scopes.
 Instead each producer publishes when its last absence ended, and a query that reads only later times pays one comparison.
@@ -64,7 +64,16 @@ The reference workload at 3% of the fleet, with the builds before and after runn
 | watermark age at the median and p99, s | 0.60, 17.4 | 0.59, 18.0 |
 | answers that named nobody | 65.6% | 65.7% |
 
-A whole fleet, and one in which everybody has a gap, are not measured.
+With all of this version's other changes too, at an eighth of the fleet, the two builds ran in turn on one machine of 8 cores. All 3,000 checked answers were right.
+
+| three runs each | version 0.1 (`50974e4`) | `f8f74bd` |
+| --- | --- | --- |
+| cores | 2.43, 2.21, 2.30 | 1.53, 1.63, 1.54 |
+| watermark age at the median, s | 0.60, 0.60, 0.60 | 0.59, 0.59, 0.59 |
+| the same at p99 | 19.1, 19.9, 20.1 | 19.8, 19.0, 18.9 |
+| acks at p99, ms | 97, 83, 104 | 38, 40, 42 |
+
+A fleet in which everybody has a gap, so that [every ack waits for all servers](refused-samples.md#a-named-producers-newest-sample), is not measured.
 
 ## Left open
 
