@@ -44,6 +44,7 @@ type notifyLoop struct {
 	*Ruler
 	sender      *sender
 	resentAt    time.Time            // zero while another server notifies
+	plainAt     time.Time            // when plain notifications were last looked through
 	plainSentAt map[string]time.Time // by alert
 	longUnknown *notifier.Alert
 	unknownAt   time.Time // when that was sent
@@ -87,9 +88,12 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	switch since := now.Sub(s.resentAt); {
 	case notifying && since > retryEvery && s.sender.failed.Swap(false):
 		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-validFor))...), now
-	case notifying && since > retryEvery && s.cfg.Plain:
-		occurrences, s.resentAt = append(occurrences, s.plainlyDue(now)...), now
-	case notifying && since > resendEvery:
+	case notifying && s.cfg.Plain && now.Sub(s.plainAt) > retryEvery:
+		occurrences, s.plainAt = append(occurrences, s.plainlyDue(now)...), now
+		if since > resendEvery { // Vouch's own alerts keep to their usual times.
+			s.resentAt = now
+		}
+	case notifying && !s.cfg.Plain && since > resendEvery:
 		occurrences, s.resentAt = append(occurrences, activeOccurrences(s.ledger, now.Add(-resendEnded))...), now
 	}
 	unknownRules, mismatch := s.ledger.UnknownRules(now.UnixMilli()), s.ledger.Mismatch
