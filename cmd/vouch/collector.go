@@ -29,8 +29,10 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 			}
 			cfg.Logger, cfg.SpoolLimit = logs.logger(cmd), spoolMiB<<20
 			cfg.Reload = hangups()
-			if cfg.ConfigFile == "" { // A host's collector must stay small.
+			if cfg.ConfigFile == "" {
 				go memory.SpaceCollections(cmd.Context()) // It ends with the process.
+			} else { // A host's collector must stay small.
+				go memory.ShedCode(cmd.Context())
 			}
 			return collector.Run(cmd.Context(), cfg)
 		},

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package memory
+
+import "context"
+
+// ShedCode needs Linux.
+func ShedCode(context.Context) {}
