@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/notifier"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/ruler/alert"
 )
 
@@ -117,5 +118,16 @@ func TestAThawedServerIsNotUnknownUnlessItStaysCutOff(t *testing.T) {
 	s.round(t.Context(), time.UnixMilli(d.Now()))
 	if s.unknownAt.IsZero() {
 		t.Error("it is cut off, and does not say so")
+	}
+}
+
+func TestAlertsAreReadAtTheTimeAskedFor(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
+	d.Advance(15 * time.Second)
+	d.catchUp()
+	d.AdvanceWithoutTick()
+	if m := engine.ToMatrix(must(d.Ask("ALERTS", engine.Grid{Start: d.Now(), End: d.Now()})).Value); len(m) != 1 || m[0].Floats[0].T != d.Now() {
+		t.Errorf("at %d it gives %v", d.Now(), m)
 	}
 }

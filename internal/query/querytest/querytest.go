@@ -120,6 +120,9 @@ func (r *Rig) Jump(to int64) {
 	}
 }
 
+// AdvanceWithoutTick lets less time pass than lies between two ticks.
+func (r *Rig) AdvanceWithoutTick() { r.now.Add(tickEvery.Milliseconds() / 2) }
+
 // Advance lets time pass, with ticks all along, so that silent producers become absent.
 func (r *Rig) Advance(d time.Duration) {
 	for ; d > 0; d -= tickEvery {
