@@ -26,7 +26,7 @@ we wrote by hand the worst input that fits each cap, and measured all that decod
 - **A batch's block** may inflate 256 times at most; the encoder stores what shrinks more as it is. This one mattered most: queues count
   encoded bytes, and every server decodes a logged batch again at each replay.
 - **PromQL** may have 500 operators, parentheses and ranges, counted by the lexer. Parsing and planning precede the exact budget, and are worse than
-  linear: `up+up+...` took 0.04 s with 250 terms, 0.18 s with 500, and over 4 s with 2,000.
+  linear: `up+up+...` took 0.04 s with 250 terms, 0.18 s with 500, and over 4 s with 2,000. It is now 600, [for the sake of Kubernetes's rules](import.md#real-rule-trees).
 - **Lookups** of series and labels take a turn in the exact budget, at an assumed 30 samples a series, and list 500,000 items at most. The turn is
   given back before the reply is written, or a slow reader could hold it.
 

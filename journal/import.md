@@ -20,3 +20,9 @@ cannot tell that from an outage. Adding markers was rejected: one could land amo
 Most published dashboards save no value for their variables, so `plan explain` skipped their queries. It now puts in a stand-in that fits the place: a name in a string,
 `5m` in a range, a matcher in braces, and elsewhere a number or a name. In the 322 dashboards of the monitoring mixins it then reads 6,265 queries, and skips 30:
 most are Loki's, and the rest are not PromQL once filled in. Of a third of those dashboards, `plan explain` failed on 28 of 108 before, and on 7 now. Those that still have no query are of logs or traces. `plan apply` still asks for `--var`, since nobody will send a made-up value.
+
+## Real rule trees
+
+Loading all 212 rule files of the monitoring mixins into a running cluster found what `vouch check` had passed. Kubernetes's `apiserver_request:availability30d` comes to 557 operators once its recorded names are
+replaced, and the limit was 500. The plan refused it, and with it the queries of every other rule. The limit is now 600, and an expansion beyond it is an error of that one rule or query.
+Leaving out needless parentheses saved only 40. All 1,131 rules now load and are healthy, though on a cluster with few of their series.
