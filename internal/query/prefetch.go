@@ -45,12 +45,7 @@ type recurring struct {
 
 	askedAt atomic.Int64
 	next    atomic.Int64 // the first step that prefetching has yet to try
-
-	// The rest belongs to the prefetcher.
-	retryAt int64
-	// positions is how far each shard is known to have no revision of the last step. It is nil once that step has been
-	// fetched a second time: in a returning backlog, each further time would repair for nobody.
-	positions []uint64
+	retryAt int64        // belongs to the prefetcher
 }
 
 type prefetcher struct {
@@ -126,13 +121,12 @@ func (e *Engine) Prefetch(ctx context.Context) {
 		return
 	}
 	ready, due := max(summarized(shards, now), now-summariesWait), make(chan *recurring, len(queries))
-	revised := make([]uint64, len(shards))
-	for i, s := range shards {
-		revised[i] = s.Roster().LastRevision()
-	}
 	for _, r := range queries {
-		if r.retryAt <= now && r.due(shards, revised, ready, now) {
-			due <- r
+		if next := r.next.Load(); next <= ready && r.retryAt <= now {
+			r.retryAt = now + prefetchRetry
+			if r.watch.Complete(shards, next) {
+				due <- r
+			}
 		}
 	}
 	close(due)
@@ -147,27 +141,6 @@ func (e *Engine) Prefetch(ctx context.Context) {
 	workers.Wait()
 }
 
-// due reports whether the query has a step to fetch, or one to fetch again. revised has each shard's last revision.
-func (r *recurring) due(shards []shard.Reader, revised []uint64, ready, now int64) bool {
-	next := r.next.Load()
-	if next <= ready {
-		r.retryAt = now + prefetchRetry
-		if r.watch.Complete(shards, next) {
-			return true
-		}
-	}
-	for i, checked := range r.positions {
-		if revised[i] <= checked {
-			continue
-		}
-		if shards[i].Roster().FirstRevised(r.watch.query.scopesFor(len(shards))[i], checked) < next {
-			return true
-		}
-		r.positions[i] = revised[i]
-	}
-	return false
-}
-
 func summarized(shards []shard.Reader, limit int64) int64 {
 	for _, s := range shards {
 		limit = min(limit, s.Status().Summarized)
@@ -177,18 +150,14 @@ func summarized(shards []shard.Reader, limit int64) int64 {
 
 func (e *Engine) prefetchOne(ctx context.Context, r *recurring, ready int64) {
 	req, next := r.req, r.next.Load()
-	step := next + partial.Floor(max(ready-next, -r.every), r.every)
+	step := next + partial.Floor(ready-next, r.every)
 	shift := step - req.Grid.At(req.Grid.Len()-1)
 	req.Grid.Start, req.Grid.End, req.Encode = req.Grid.Start+shift, req.Grid.End+shift, []byte{}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	a := e.newAttempt(req)
-	r.positions = nil
 	if a.run(ctx) == nil { // After a failure, clients do their own reading, and hear of any refusal.
 		step = a.grid.End
-		if step >= next {
-			r.positions = slices.Clone(a.cut.positions)
-		}
 	}
 	r.next.Store(max(next, step+r.every))
 }

@@ -52,10 +52,9 @@ func (v *viewer) nextStep() {
 // refresh holds the answer to the raw samples, and says how far it goes and how many distant reads it took.
 func (v *viewer) refresh() (watermark, distant int64) {
 	v.t.Helper()
-	end := v.Now() - v.Now()%step
-	g, before := engine.Grid{Start: end - minute, End: end, Step: step}, v.distant.Load()
+	g, before := engine.Grid{Start: v.Now() - minute, End: v.Now(), Step: step}, v.distant.Load()
 	if v.instant {
-		g = querytest.At(end)
+		g = querytest.At(v.Now())
 	}
 	got, err := v.Ask(`sum(x)`, g, querytest.From(certificate.Summary), func(r *query.Request) { r.Encode = []byte{} })
 	if err != nil {
@@ -74,13 +73,6 @@ func TestAViewerOfAPrefetchedQueryWaitsForNoOtherServer(t *testing.T) {
 		v.Engine.Prefetch(t.Context())
 		if watermark, distant := v.refresh(); watermark < v.Now() || distant > 0 {
 			t.Errorf("the answer is %d ms old, and took %d distant reads", v.Now()-watermark, distant)
-		}
-
-		v.Push(querytest.Series(t, v.Now()-second, time.Second, `x{instance="h0",late="1"} 1e9 1e9`)...)
-		v.Advance(time.Second)
-		v.Engine.Prefetch(t.Context())
-		if _, distant := v.refresh(); distant > 0 {
-			t.Error("the viewer had to fetch a revision")
 		}
 
 		for range 3 {
