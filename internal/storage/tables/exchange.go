@@ -109,6 +109,7 @@ func (t *Tables) Reply(dst, request []byte, wait func() bool) ([]byte, error) {
 }
 
 func (t *Tables) parseWanted(d *codec.Decoder, inUse bool) (all []wanted) {
+	all = make([]wanted, 0, d.Len()/len(plan.ID{}))
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for d.Len() > 0 {

@@ -56,12 +56,15 @@ type ReadResponse struct {
 	Annotations []partial.Annotation
 	Kind        summary.Kind
 	Blocks      []block.Block // to be merged; they never change
+
+	sound []extent // memory for Read
 }
 
 // Reset empties the response, and keeps its memory.
 func (x *ReadResponse) Reset() {
 	clear(x.Blocks)
-	*x = ReadResponse{Lacking: batch.Forever, Stale: batch.Forever, Deferred: batch.Forever, Blocks: x.Blocks[:0]}
+	clear(x.sound)
+	*x = ReadResponse{Lacking: batch.Forever, Stale: batch.Forever, Deferred: batch.Forever, Blocks: x.Blocks[:0], sound: x.sound[:0]}
 }
 
 // Add takes in what other shards say.
@@ -95,7 +98,8 @@ func (x *ReadResponse) note(n block.Annotation) {
 // than the log's time there. An error means that the raw samples could not be read.
 func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x *ReadResponse) error {
 	x.Shards++
-	r := reader{Tables: t, req: req, position: position, x: x}
+	r := reader{Tables: t, req: req, position: position, x: x, sound: x.sound}
+	defer func() { x.sound = r.sound }()
 	if !r.look(false) {
 		return r.err
 	}

@@ -111,8 +111,9 @@ type Work struct {
 	tables  []*table
 	needs   []need
 	// peerBusy means that the replica which was asked has yet to finish its own history.
-	peerBusy bool
-	reader   *reader // if it is for one
+	peerBusy  bool
+	confirmed bool    // its tables' extents were brought to a position a moment ago
+	reader    *reader // if it is for one
 }
 
 type purpose byte
@@ -327,11 +328,14 @@ func (w *Work) refresh(s *validator) {
 		if err != nil {
 			w.needs, tb.restUntil = w.needs[:first], w.now.clock+restAfterError
 		} else {
-			tb.confirm(extents, sound)
+			if !w.confirmed {
+				tb.confirm(extents, sound)
+			}
 			w.needs = append(w.needs[:first], w.narrow(tb, due, w.needs[first:])...)
 		}
 		w.t.mu.Unlock()
 	}
+	w.confirmed = w.purpose == forNewSteps
 }
 
 // narrow keeps the needs that belong to this kind of work. The caller holds the lock.
@@ -436,8 +440,8 @@ func (s *validator) tidy(tb *table, clock int64, joiner *block.Joiner) {
 	s.mu.RLock()
 	extents, edits, oldest, due := tb.extents, tb.edits, tb.oldest(clock), tb.due
 	s.mu.RUnlock()
-	sound, needs, err := s.sort(tb, extents, oldest, clock, nil, nil)
-	extents = join(sound, clock, joiner)
+	sound, needs, err := s.sort(tb, extents, oldest, clock, s.sound[:0], nil)
+	s.sound, extents = sound, join(sound, clock, joiner)
 	behind := false
 	for _, n := range needs {
 		for _, r := range n.stale {
@@ -459,9 +463,9 @@ func (s *validator) tidy(tb *table, clock int64, joiner *block.Joiner) {
 }
 
 // join makes longer extents of those that follow one another, but for the newest, which are the ones that get repaired.
-func join(extents []extent, clock int64, joiner *block.Joiner) (joined []extent) {
+func join(extents []extent, clock int64, joiner *block.Joiner) []extent {
 	const longest, settledAfter = 64, 45_000
-	var blocks []block.Block
+	blocks, joined := make([]block.Block, 0, 8), make([]extent, 0, 32)
 	for len(extents) > 0 {
 		blocks = append(blocks[:0], extents[0].Block)
 		for steps := extents[0].Grid.Len(); len(blocks) < len(extents); {
@@ -484,7 +488,7 @@ func join(extents []extent, clock int64, joiner *block.Joiner) (joined []extent)
 		}
 		extents = extents[len(blocks):]
 	}
-	return slices.Clip(joined)
+	return slices.Clone(joined)
 }
 
 // CatchUp does all the work that is due, here and now.

@@ -96,7 +96,7 @@ type table struct {
 	// The rest is guarded by Tables.mu.
 	history   int64
 	class     class
-	extents   []extent // in order, and apart; replaced, and never changed
+	extents   []extent // in order, and apart; appended to or replaced, and never changed
 	edits     uint64
 	bytes     int64
 	groups    int   // in its newest extent
@@ -273,10 +273,15 @@ const runBytes = 64
 
 // store puts an extent in the place of whatever the table has for its steps. The caller holds the lock.
 func (t *Tables) store(tb *table, r extent) {
-	if !tb.closed {
-		t.setExtents(tb, replace(tb.extents, r))
-		t.enforceBudget(tb)
+	if tb.closed {
+		return
 	}
+	if n := len(tb.extents); n > 0 && tb.extents[n-1].Grid.End < r.Grid.Start {
+		t.setExtents(tb, append(tb.extents, r)) // Those who hold the old list do not look beyond its end.
+	} else {
+		t.setExtents(tb, replace(tb.extents, r))
+	}
+	t.enforceBudget(tb)
 }
 
 func replace(extents []extent, r extent) []extent {

@@ -32,6 +32,7 @@ type validator struct {
 	published uint64
 	// Most tables were computed together, and so ask the change log the same.
 	asked map[question][]change
+	sound []extent    // memory for tidy
 	turns *turns.Task // nil unless it is for many tables
 }
 
@@ -155,7 +156,7 @@ func (tb *table) confirm(validated, sound []extent) {
 		}
 		if len(sound) > 0 && sound[0].Grid == r.Grid && sound[0].position > r.position {
 			if &tb.extents[0] == &validated[0] {
-				tb.extents = slices.Clone(validated)
+				tb.extents = append(make([]extent, 0, len(validated)+1), validated...) // The next step is about to follow.
 			}
 			tb.extents[i].position = sound[0].position
 		}
