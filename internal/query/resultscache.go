@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -29,6 +30,8 @@ const resultsShare = 16
 // and copies the rest. It holds the answer over all saved samples: what is withheld depends on the
 // request, and is left out while copying. Of an instant query it keeps the newest value.
 type resultsCache struct {
+	failures atomic.Int64 // of requests that held the lock
+
 	mu        sync.Mutex
 	positions []uint64                     // the cut at which its points were last known to hold; nil if they are not to be kept
 	taken     int64                        // when that cut was
@@ -131,18 +134,33 @@ func (a *attempt) resultsCache() *resultsCache {
 
 // lock waits for the other viewers of a panel. If one of them has meanwhile fixed a cut that has all that this
 // request must see, the request takes that cut too. So late samples cost a crowd one repair, not one each.
-func (a *attempt) lock(m *resultsCache) {
+//
+// If one of them has failed, it reports false and holds no lock. The request will most likely fail too, and
+// viewers who did so one after another would come faster than they left.
+func (a *attempt) lock(m *resultsCache) bool {
 	if m.mu.TryLock() {
-		return
+		return true
 	}
-	arrived := a.positions()
+	arrived, failures := a.positions(), m.failures.Load()
 	m.mu.Lock()
+	if m.failures.Load() != failures {
+		m.mu.Unlock()
+		return false
+	}
 	for i, now := range a.positions() {
 		if m.positions == nil || m.positions[i] < arrived[i] || m.positions[i] > now {
-			return
+			return true
 		}
 	}
 	a.sharedCut = m.positions
+	return true
+}
+
+func (m *resultsCache) unlock(failed bool) {
+	if failed {
+		m.failures.Add(1)
+	}
+	m.mu.Unlock()
 }
 
 // trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks.

@@ -29,9 +29,11 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 // try is fromSummaries in one variant.
 func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	m := a.resultsCache()
-	if m != nil {
-		a.lock(m) // Before the cut is fixed, so that a results cache's cuts only move forward.
-		defer m.mu.Unlock()
+	if m != nil && a.lock(m) { // Before the cut is fixed, so that a results cache's cuts only move forward.
+		held := m
+		defer func() { held.unlock(failure != nil || err != nil && !a.evidence.Blank) }()
+	} else {
+		m = nil
 	}
 	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
 	if err := a.look(ctx, certificate.Summary); err != nil {

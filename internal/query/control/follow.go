@@ -10,8 +10,9 @@ import (
 )
 
 // Each new plan costs every server and collector work in proportion to the whole of it, and in a large cluster some
-// query is learned every second. So those wait for restPerQuery for each in the plan, unless manyLearned have gathered.
-const restPerQuery, manyLearned = 500 * time.Microsecond, 64
+// query is learned every second. So those wait for restPerQuery for each in the plan, or an eighth
+// of that once manyLearned have gathered. What an operator changes counts as atOnce, and does not wait.
+const restPerQuery, manyLearned, atOnce = 500 * time.Microsecond, 64, 1 << 20
 
 // follow applies the stream. It is the only writer of c.state, and so reads it without the lock.
 func (c *Control) follow(ctx context.Context) {
@@ -42,7 +43,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 		c.mu.Unlock()
 		anyEdited = anyEdited || edited
 		if r.Edit != nil || r.Learn != nil && len(r.Learn.Drop) > 0 {
-			urgency += manyLearned
+			urgency += atOnce
 		} else if r.Learn != nil {
 			urgency += len(r.Learn.Add)
 		}
@@ -88,8 +89,11 @@ func (c *Control) nextPlan(previous *plan.Plan, wasReady bool) (position, versio
 	defer c.mu.Unlock()
 	s := c.state
 	changed, rest := !wasReady || s.Version != previous.Version, time.Duration(len(s.owners))*restPerQuery
+	if c.waiting >= manyLearned {
+		rest /= 8
+	}
 	// All servers go by the same periods, and so change their plans together.
-	resting := wasReady && changed && c.waiting < manyLearned && rest > upkeepEvery && c.cfg.Clock.Now().Truncate(rest.Round(time.Second)).Before(c.builtAt)
+	resting := wasReady && changed && c.waiting < atOnce && rest > upkeepEvery && c.cfg.Clock.Now().Truncate(rest.Round(time.Second)).Before(c.builtAt)
 	if s.Position < c.barrier.Load() || wasReady && s.Position == c.published.Load() || resting {
 		return 0, 0, nil, false
 	}

@@ -56,6 +56,12 @@ func (t *Tables) feedersOf(in *input) ([]*feeder, error) {
 		in.listed, in.seen = reach, -1
 	}
 	changed, horizon, seen := t.roster.since(in.seen)
+	if in.seen < 0 && in.listed == 0 {
+		var err error
+		if changed, horizon, seen, err = t.candidates(in.view); err != nil {
+			return nil, err
+		}
+	}
 	feeders, shared := in.feeders, true
 	for _, p := range changed {
 		if p == nil {

@@ -72,6 +72,9 @@ func (tb *table) use(clock int64) {
 	tb.reads.Add(1)
 }
 
+// popular reports whether a table is read every second or so. If it lacks history, each of those reads goes to raw samples.
+func (tb *table) popular() bool { return tb.reads.Load() >= 32 }
+
 func (tb *table) idle(clock int64) bool {
 	return tb.class >= learned && clock-tb.used.Load() > max(idleAfter, 4*tb.step())
 }
@@ -411,7 +414,8 @@ func (t *Tables) History() *Work {
 		}
 	}
 	t.mu.Unlock()
-	for w.tables = range slices.Chunk(tables, mostTables) {
+	popular := slices.DeleteFunc(slices.Clone(tables), func(tb *table) bool { return !tb.popular() })
+	for _, w.tables = range slices.AppendSeq([][]*table{popular}, slices.Chunk(tables, mostTables)) {
 		w.refresh(w.validate())
 		if !w.Empty() {
 			break
@@ -427,10 +431,11 @@ func (w *Work) Overdue() {
 	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
 		if w.purpose == forNewSteps {
 			return n.stale != nil || n.table.shed || w.now.clock < n.table.dueAt+copyFor
-		} else if w.peerBusy {
-			n.table.askAfter = w.now.clock + 300
+		} else if !w.peerBusy || n.table.popular() { // The replica that computes may not know that it is.
+			return false
 		}
-		return w.peerBusy
+		n.table.askAfter = w.now.clock + 300
+		return true
 	})
 }
 

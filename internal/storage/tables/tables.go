@@ -51,6 +51,7 @@ type Tables struct {
 	opened    int64
 	changeLog changeLog
 	roster    changedProducers
+	index     producerIndex
 	binder    partial.Binder
 
 	now        atomic.Pointer[publication]
