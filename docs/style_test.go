@@ -15,7 +15,9 @@ import (
 func TestAnIfHeaderHoldsOnlyWhatItsConditionTests(t *testing.T) {
 	files := token.NewFileSet()
 	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".go") {
+		if path == "../vendor" {
+			return fs.SkipDir
+		} else if err != nil || !strings.HasSuffix(path, ".go") {
 			return err
 		}
 		file, err := parser.ParseFile(files, path, nil, parser.SkipObjectResolution)
