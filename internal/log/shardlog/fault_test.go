@@ -1,6 +1,10 @@
 package shardlog
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/record"
 )
 
 // TestFaults runs each scenario on three processes under load. Afterwards all
@@ -211,7 +217,7 @@ var scenarios = map[string]func(cl *cluster, a, b, c *process){
 	"second failure: an empty disk": secondFailure(func(b *process) func() { return b.wipe }),
 	"second failure: an old copy":   secondFailure(func(b *process) func() { return b.backUp(false) }),
 	"second failure: a bit flipped in its last write": secondFailure(func(b *process) func() {
-		return func() { b.damage(segments, func(f *os.File, size int64) error { return flipBit(f, 2*size-2) }) }
+		return func() { b.damage(segments, b.flipLastFinishedWrite) }
 	}),
 	"second failure: its log cut short": secondFailure(func(b *process) func() {
 		return func() { b.damage(segments, cutToATenth) }
@@ -351,6 +357,23 @@ func flipBit(f *os.File, size int64) error {
 	b[0] ^= 4
 	_, err := f.WriteAt(b[:], size/2)
 	return err
+}
+
+// flipLastFinishedWrite first drops a write that the kill has interrupted. That one was never acknowledged,
+// so damage to it is a torn write like any other, and rightly costs no vote.
+func (p *process) flipLastFinishedWrite(f *os.File, size int64) error {
+	counted, err := os.ReadFile(filepath.Join(p.cfg.Dir, sentinel))
+	must(p.t, err)
+	trailer := binary.AppendUvarint([]byte{2}, binary.BigEndian.Uint64(counted)) // See consensus/disk.go.
+	for records := record.NewReader(f, 0); ; {
+		r, err := records.Next()
+		if err != nil {
+			return flipBit(f, 2*size-2) // An earlier file.
+		}
+		if data, _ := io.ReadAll(r); bytes.HasPrefix(data, trailer) {
+			return errors.Join(f.Truncate(records.Offset()), flipBit(f, 2*records.Offset()-2))
+		}
+	}
 }
 
 func cutToATenth(f *os.File, size int64) error { return f.Truncate(size / 10) }
