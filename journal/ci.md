@@ -14,3 +14,13 @@ Only one of the six had found a bug, and it failed on a quiet machine too.
 | `TestABadBackupIsNeverTakenForAWholeOne` | It read a slow backup's progress, on standard error, as JSON. | It skips that. |
 
 The wrong guess was that load explained all of `TestTheInterface`. Load hid the bug, by changing the message from `limited` to `absent`.
+
+## Ten minutes on four cores
+
+On a virtual machine of four cores, every test under the race detector took 1,715 s from an empty build cache, of which about 350 were compiling and linting. The tests without real processes alone
+kept the cores busy for over eight minutes, so no order of running them would fit. So `./test` without arguments now runs every test without the detector, and more of them at once.
+That took **455 s** with a warm cache, and 731 s with an empty one, in one run each and without Chromium. CI, and `./test` with packages named, still use the detector.
+
+The warm run showed two tests that depended on luck. One was `TestASmallFleet`. The other flips a bit in the last write of a killed server's log, and demands that the server loses its vote.
+If the kill came during that write's sync, the write was never acknowledged, and the server rightly kept its vote. With 15 ms added there, the test failed 8 times of 8.
+It now drops such a write and damages the one before. It then passes 8 of 8, and still fails 8 of 8 if the server ignores a missing end.

@@ -51,7 +51,7 @@ func (r *Ruler) tendFiles(ctx context.Context) {
 		r.mu.RUnlock()
 		err := r.cfg.ArchiveFiles.Tend(ctx, archives.Files(), now)
 		if err != nil && !failing && ctx.Err() == nil {
-			r.cfg.Logger.Error("cannot keep up the files of the recording rules' archives; retrying", "err", err)
+			r.cfg.Logger.Error("cannot keep up the files of the recording rules' archives; retrying; check that the disk is sound and has room", "err", err)
 		}
 		if failing = err != nil; !failing || tries >= catchUpTries {
 			r.tended.Store(true)
