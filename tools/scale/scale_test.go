@@ -102,6 +102,9 @@ func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Rec
 			r := read()
 			r.Answers = slices.DeleteFunc(r.Answers, func(a record.Answer) bool { return !s.suits(a) })
 			r.Answers = r.Answers[:min(len(r.Answers), 10)]
+			if len(r.Answers) == 0 {
+				t.Skip("this run drew no answer of that kind")
+			}
 			for i := range r.Answers {
 				s.spoil(&r.Answers[i])
 			}
@@ -142,10 +145,7 @@ var spoilers = []spoiler{
 		return a.Certificate.Error.Kind == "relative" && hasPoints(a) && newest(&a).V > 0
 	}, func(a *record.Answer) { newest(a).V *= 1.03 }},
 	{"the answer is stale", "fresh", isSum, func(a *record.Answer) { a.End = int64(a.Certificate.Watermark) + 61_000 }},
-	{"an absent host is not named", "named", hasAbsent, func(a *record.Answer) {
-		p := &a.Certificate.Producers
-		p.Absent, p.AbsentCount = p.Absent[1:], p.AbsentCount-1
-	}},
+	{"an absent host is not named", "named", hasSilent, func(a *record.Answer) { a.Certificate.Producers.Absent, a.Certificate.Producers.AbsentCount = nil, 0 }},
 	{"acknowledged samples of the absent are left out", "named", hasAbsent, func(a *record.Answer) { a.Certificate.Producers.Absent[0].Through -= 30_000 }},
 	{"a complete group is withheld", "withheld", isSum, func(a *record.Answer) {
 		t := api.Millis(a.Asked.UnixMilli() - 60_001)
@@ -157,6 +157,11 @@ func hasPoints(a record.Answer) bool {
 	return len(a.Data.Result) > 0 && len(a.Data.Result[0].Values) > 0
 }
 func hasAbsent(a record.Answer) bool { return a.Certificate.Producers.AbsentCount > 0 }
+
+// hasSilent leaves out a host that is back after a gap. That one is also counted among the required, so no count would miss it.
+func hasSilent(a record.Answer) bool {
+	return slices.ContainsFunc(a.Certificate.Producers.Absent, func(p api.Absent) bool { return p.State == "absent" && len(p.Labels) == 0 })
+}
 
 func isSum(a record.Answer) bool {
 	return strings.HasPrefix(a.Expr, "sum by") && strings.HasSuffix(a.Expr, ")") && hasPoints(a)

@@ -47,6 +47,7 @@ type Certificate struct {
 // An Absent is a producer that an answer does not wait for.
 type Absent struct {
 	ID, State string
+	Labels    map[string]string // of the series that are meant, if not all are
 	Through   Millis
 }
 

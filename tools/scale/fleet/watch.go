@@ -34,6 +34,7 @@ func (m Machine) Watch(ctx context.Context, cluster api.Cluster, run record.Run)
 		return nil, err
 	}
 	m.signal(host.Reload, everyHost)
+	m.Mend() // The last run may have been killed.
 	var wg sync.WaitGroup
 	wg.Go(func() { m.measure(ctx, r) })
 	m.disturb(ctx, run, &wg)
