@@ -18,8 +18,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// refreshEvery is about how often the list of servers is fetched again.
-const refreshEvery = 2 * time.Minute
+// refreshEvery is about how often the list of servers is fetched again, and ownersEvery while a starting cluster has yet to say who owns what.
+const refreshEvery, ownersEvery = 2 * time.Minute, 5 * time.Second
 
 type server struct {
 	url       string
@@ -83,7 +83,10 @@ func (s *servers) learn(urls []string, owners [][]string) {
 	add(members, 0)
 	s.members = len(list)
 	add(seeds, s.members)
-	s.list, s.owners = list, owners
+	s.list = list
+	if len(owners) > 0 { // A server that is starting does not know them.
+		s.owners = owners
+	}
 	s.arrange()
 }
 
@@ -110,6 +113,12 @@ func (s *servers) holdAlso(producer string) bool {
 	}
 	ours, theirs := s.owners[batch.ShardOf(*s.producer, len(s.owners))], s.owners[batch.ShardOf(producer, len(s.owners))]
 	return !slices.ContainsFunc(theirs, func(url string) bool { return !slices.Contains(ours, url) })
+}
+
+func (s *servers) knowOwners() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.owners) > 0
 }
 
 // forProducer returns the same servers, with those of another producer first.
@@ -224,7 +233,10 @@ func (r *route) discover(ctx context.Context) {
 		if r.label.name != "" && r.ProducerLabel() == "" {
 			close(r.label.known) // Not sooner, or the first batch could go to the seed, which would then stay preferred.
 		}
-		if r.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
+		if r.ProducerLabel() != "" && err != nil && !r.servers.knowOwners() { // Meanwhile most batches have to be passed on.
+			pause.For(ctx, Jitter(ownersEvery))
+			continue
+		} else if r.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
 			r.awaitRefresh(ctx)
 			continue
 		}

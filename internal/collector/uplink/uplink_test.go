@@ -39,6 +39,7 @@ type condition struct {
 	largeDelay time.Duration // in its place, for a large request
 	status     int
 	outcome    batch.Outcome
+	starting   bool   // it describes the cluster, but is not serving yet
 	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
 }
 
@@ -83,7 +84,7 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 	case c.status != 0:
 		w.WriteHeader(c.status)
 	case req.Method == http.MethodGet:
-		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": true, "servers": servers, "turnover": len(servers), "owners": owners})
+		_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": !c.starting, "servers": servers, "turnover": len(servers), "owners": owners})
 	default:
 		body, _ := io.ReadAll(req.Body)
 		encoded, err := batch.SplitRequest(body)
@@ -117,8 +118,12 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 
 // run gives the test an uplink that was told of host a only, and the host that it sends to.
 func run(t *testing.T, test func(t *testing.T, u *Uplink, n *network, preferred string)) {
+	runFrom(t, condition{}, test)
+}
+
+func runFrom(t *testing.T, first condition, test func(t *testing.T, u *Uplink, n *network, preferred string)) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &network{conditions: map[string]condition{}}
+		n := &network{conditions: map[string]condition{"a": first, "b": first, "c": first}}
 		u, err := New([]string{"http://a/"}, &http.Client{Transport: n}, slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
@@ -404,11 +409,12 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 }
 
 func TestAGatewaySendsEachBatchToAnOwnerOfItsShard(t *testing.T) {
-	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+	runFrom(t, condition{starting: true}, func(t *testing.T, u *Uplink, n *network, _ string) {
+		n.set(condition{}, "a", "b", "c")
 		n.mu.Lock()
 		n.joined, n.owners = []string{"http://d", "http://e", "http://f"}, [][]int{{0, 1, 2}, {3, 4, 5}, {1, 2, 0}, {4, 5, 3}}
 		n.mu.Unlock()
-		time.Sleep(2 * refreshEvery)
+		time.Sleep(2 * ownersEvery)
 		load(t, u, 2*manyProducers)
 		n.relayed = 0
 		n.take()
