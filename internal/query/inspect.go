@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -13,6 +14,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // inspect chooses a view for each placeholder, and gathers the shards' evidence on it, with their rows
@@ -78,6 +80,10 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 			annos, deferred, err = a.readViews(ctx, candidates, mayDefer)
 			return err
 		})
+		if err == nil && deferred < mayDefer { // The exact path would take the cores that end this.
+			err = refusal.New(refusal.Stale, "the summaries are %s behind, and are catching up after an outage; retry shortly, raise max_staleness or ask with source=exact",
+				(time.Duration(e.Asked-deferred) * time.Millisecond).Round(time.Second))
+		}
 		if deferred != batch.Forever || err != nil {
 			return deferred, err
 		}

@@ -42,6 +42,9 @@ type summarizer struct {
 	tables *tables.Tables
 }
 
+// longestResume bounds how long reads are put off after an outage, should the summaries never be filled.
+const longestResume = 3 * time.Minute
+
 // newSummaryTurns leaves half of the cores to answering and saving, since every shard's steps fall due at the same moment.
 func newSummaryTurns() *turns.Queue { return turns.New(max(2, (runtime.GOMAXPROCS(0)+1)/2)) }
 
@@ -55,12 +58,13 @@ func (s *summarizer) run(ctx context.Context) {
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { s.keepHistory(ctx) })
-	rest := lookEvery
+	rest, began := lookEvery, now()
 	for kept := (*plan.Plan)(nil); ctx.Err() == nil; pause.Until(ctx, s.planChanged, rest) {
 		if p := s.store.plan.Load(); p != kept {
 			s.tables.SetPlan(p)
 			kept = p
 		}
+		s.tables.Resuming(!s.filled.Load() && now() < began+longestResume)
 		rest = s.addNewSteps(ctx)
 	}
 }
@@ -124,9 +128,15 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		if s.order()[0] != s.store.cfg.Name {
 			work.Overdue()
 		}
-		if !work.Empty() {
-			s.finish(ctx, work.Start(), func(step func()) { s.store.cfg.Spare.Do(ctx, step) })
+		parts := 1
+		if !s.filled.Load() { // Until then the server is not ready.
+			parts = s.store.summaryTurns.Cores() + 1
 		}
+		var jobs sync.WaitGroup
+		for _, part := range work.Split(parts) {
+			jobs.Go(func() { s.finish(ctx, part.Start(), func(step func()) { s.store.cfg.Spare.Do(ctx, step) }) })
+		}
+		jobs.Wait()
 	}
 }
 

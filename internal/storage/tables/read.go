@@ -225,6 +225,10 @@ func (r *reader) look(again bool) (work bool) {
 		r.give(r.sound)
 		return false
 	}
+	if i := slices.IndexFunc(r.needs, func(n need) bool { return n.stale == nil }); i >= 0 && r.resuming.Load() && tb.class < learned && r.req.MayDefer != batch.Forever {
+		r.x.Deferred = min(r.x.Deferred, r.needs[i].grid.Start)
+		return false
+	}
 	last := r.needs[len(r.needs)-1]
 	earliest := r.req.MayDefer
 	if !many {

@@ -24,7 +24,9 @@ const (
 	// A table that a read has repaired is left to its readers for so long. They will be back before the job has ended.
 	leaveToReads = 3000
 	// copyFor is how long a step that is due is left to the replica that should compute it.
-	copyFor        = 8000
+	copyFor = 8000
+	// A table whose next step is older than backlogAfter is waiting for its producers' backlogs.
+	backlogAfter   = 30_000
 	restAfterError = 5000
 	tidyEvery      = 30_000
 	scanEvery      = 1000
@@ -106,6 +108,15 @@ func (t *Tables) Tend(copying bool, cores float64) {
 	t.schedule.cores = cores
 }
 
+// Resuming says whether the shard is making up for an outage of all its replicas. Every table then lacks the same steps,
+// and the background fills them at a fraction of what it would cost each read, and each replica, to compute its own.
+// So if there are manyTables, reads leave that to it, and the replicas that copy wait for the one that computes.
+func (t *Tables) Resuming(so bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	t.resuming.Store(so && len(t.tables) > manyTables)
+}
+
 // Work is what some tables need, as of one position. It is for one goroutine.
 type Work struct {
 	t       *Tables
@@ -129,6 +140,15 @@ const (
 
 // Empty reports whether there is nothing to do.
 func (w *Work) Empty() bool { return len(w.needs) == 0 }
+
+// Split takes the work's needs away, in parts that may be started side by side.
+func (w *Work) Split(most int) (parts []*Work) {
+	for needs := range slices.Chunk(w.needs, len(w.needs)/most+1) {
+		parts = append(parts, &Work{t: w.t, now: w.now, purpose: w.purpose, needs: needs})
+	}
+	w.needs = nil
+	return parts
+}
 
 // Start returns a job for as much of the work as one should take. The rest stays in the work, and comes up again if it is dropped.
 func (w *Work) Start() *Job {
@@ -359,7 +379,7 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 		if tb.class >= learned && workOf(needs) > mostLearnedHistory {
 			w.t.close(tb, "filling its history would take too long for a query that nobody has declared")
 			return nil
-		} else if len(needs) == 0 {
+		} else if len(needs) == 0 && (!w.t.resuming.Load() || due+tb.step() > w.now.clock-backlogAfter) {
 			w.t.markFilled(tb)
 		}
 		return needs
@@ -399,8 +419,10 @@ func lastAsked(tb *table, needs []need) (kept []need) {
 
 // History returns what the most valuable tables lack of their older steps. One goroutine at a time may call it.
 func (t *Tables) History() *Work {
-	const mostTables = 512
-	w := &Work{t: t, now: t.now.Load(), purpose: forHistory}
+	w, mostTables := &Work{t: t, now: t.now.Load(), purpose: forHistory}, 512
+	if t.resuming.Load() && !t.copying.Load() {
+		mostTables *= 4 // The work is split, and the tables of each part share their reads.
+	}
 	var tables []*table
 	t.mu.Lock()
 	if s := &t.schedule; s.unfilled > 0 || w.now.clock >= s.historyAt || !t.tended.Load() {
@@ -430,8 +452,8 @@ func (w *Work) Overdue() {
 	defer w.t.mu.Unlock()
 	w.needs = slices.DeleteFunc(w.needs, func(n need) bool {
 		if w.purpose == forNewSteps {
-			return n.stale != nil || n.table.shed || w.now.clock < n.table.dueAt+copyFor
-		} else if !w.peerBusy || n.table.popular() { // The replica that computes may not know that it is.
+			return n.stale != nil || n.table.shed || w.now.clock < n.table.dueAt+copyFor || w.t.resuming.Load()
+		} else if !w.peerBusy || n.table.popular() && !w.t.resuming.Load() { // The replica that computes may not know that it is.
 			return false
 		}
 		n.table.askAfter = w.now.clock + 300

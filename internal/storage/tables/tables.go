@@ -60,6 +60,7 @@ type Tables struct {
 	summarized atomic.Int64 // see Status
 	copying    atomic.Bool  // another replica computes the new steps
 	tended     atomic.Bool  // somebody is calling NewSteps
+	resuming   atomic.Bool  // see Resuming
 	help       atomic.Pointer[Help]
 	counts     counts
 

@@ -166,3 +166,24 @@ func TestSavedSummariesAreUsedAsFarAsTheyAreSound(t *testing.T) {
 		t.Error("a file from before a late sample was taken as it is")
 	}
 }
+
+func TestAfterAnOutageReadsLeaveTheMissedStepsToTheBackground(t *testing.T) {
+	var many []plan.Query
+	for i := range 1100 {
+		many = append(many, panel(fmt.Sprintf(`sum(x{n!="other-%d"})`, i)))
+	}
+	f := newFleet(t, many...)
+	for range 12 {
+		f.scrape()
+	}
+	f.tables().Resuming(true)
+	before := f.tables().Counts()
+	_, err := f.Ask(many[0].Expr, engine.Grid{Start: f.Now() - 15*step, End: f.Now() - step, Step: step})
+	if err == nil || !strings.Contains(err.Error(), "behind") || f.tables().Counts() != before {
+		t.Fatalf("the read got %v, and took the counts from %+v to %+v", err, before, f.tables().Counts())
+	}
+	f.Backfill()
+	if f.expectRight(many[0].Expr) != 0 {
+		t.Error("the background has left steps out")
+	}
+}
