@@ -25,7 +25,7 @@ JetStream's first run is the commit before the change, and the others are `50974
 | ack p99 over 20 s in which one is frozen | **2,771 ms** | 3,885 ms |
 | longest wait of one steady pusher, frozen | 2.1 s | **0.8 s** |
 
-That freeze was a miss, and not the log's. A late sample's ack waits about 5 s for the frozen server's lease, with either log. A gateway's request was answered as a whole, so its other
+That freeze was a miss, and not the log's; [leases.md](leases.md#ending-a-silent-servers-lease-early) has how it was ended. A late sample's ack waited about 5 s for the frozen server's lease, with either log. A gateway's request was answered as a whole, so its other
 batches waited too, and the requests after a stall are large. Now a server says after 200 ms that such a verdict is *held*, and the gateway sends that batch again in a lane of its own.
 The second request waits, so nothing is held twice. In two more pairs, at a load of 160, the revisions themselves still took up to 5.3 s:
 
@@ -50,12 +50,28 @@ The second request waits, so nothing is held twice. In two more pairs, at a load
 We expected to own fewer lines, and own a third more: transport, files, repair and recovery were NATS's or missing. None of them reaches past a public API, and 3,000 have no clock, disk or network.
 In a profile the log is a third of a server that only ingests, and most of that is system calls. Raft itself is 4%.
 
-## Which library (reasoned, but for the figures of the first choice)
+## Which library
+
+We measured HashiCorp's Raft afterwards, on the load of "the log alone", with its two usual stores and a leader timeout of 800 ms, like ours. The runs alternated, three times, on a quiet machine of eight cores whose disk syncs in well under a millisecond.
+The program is in the history, in the commit "bench: the log's load on HashiCorp's Raft". Its leaders make their own appends, whereas two thirds of ours are forwarded, and it has no guard, scrubbing or shared files.
+
+| three runs each | ours, on etcd's Raft | HashiCorp's, with `raft-wal` | with BoltDB |
+| --- | --- | --- | --- |
+| cores a member, idle | **0.012, 0.017, 0.016** | 0.09, 0.08, 0.10 | |
+| cores a member, loaded | 0.41, 0.36, 0.38 | **0.27, 0.29, 0.30** | 0.38, 0.42, 0.44 |
+| peak memory, MiB | **48, 47, 47** | 53, 53, 55 | 210, 210, 214 |
+| ack p50, ms | 1.7, 1.3, 1.4 | **1.1, 1.2, 1.2** | 2.0, 2.2, 2.4 |
+| ack p99, ms | 7.7, 3.1, 4.5 | **1.8, 4.1, 3.1** | 3.7, 8.6, 8.8 |
+| longest stall when one is killed, ms | **40, 37, 49** | 1,895, 1,741, 1,708 | |
+| longest stall when one is frozen, ms | **836, 848, 851** | 2,365, 2,286, 1,627 | |
+
+We had guessed that a sync for each group would make it the dearer. On this disk it is a quarter cheaper under load. We keep etcd's for the time to fail over, which HashiCorp's misses or barely meets with no time left for a lease, and for the simulation.
+
 
 | option | for | against |
 | --- | --- | --- |
 | **etcd's Raft** | A state machine with no goroutines, so 35 groups share one sync and one connection, and a simulation can run it. Pre-vote, learners, joint changes. | Storage, transport and membership are ours. |
-| HashiCorp's Raft | Brings transport, snapshots and stores. | Each group has its own goroutines, timers, connections and sync. It cannot run from a seed, and sharing a sync would mean a store that blocks all groups on each other. Not measured. |
+| HashiCorp's Raft | Brings transport, snapshots and stores. | Each group has its own goroutines, timers, connections and sync. It cannot run from a seed, and sharing a sync would mean a store that blocks all groups on each other. |
 | JetStream, the first choice | Lost none of 246,827 acks to power cuts. | Failed over in 6 s unless its private timers were patched, had no pre-vote, wrote everything twice, and forked in 2 of 2 runs with an old disk. |
 | dragonboat | In the first comparison, a p99 of 27 ms against JetStream's 80 to 100. | No release since 2023, and a wiped node panics. |
 | embedded etcd | 0.6 ms a put. | One group, and a second membership to guard. It was only ever a candidate for the plan. |
@@ -109,4 +125,4 @@ believed by a member that has no cluster yet or has lost all its peers.
 old seeds, and runs a quarter as many again on the real one (`TestOnRaft`).
 
 **Open.** A leader reads old entries for a lagging peer while it holds the log's one lock, which a cold, slow disk could stretch into an election. Seed 363 of `TestOnRaft` once had a query refused as stale
-for longer than the oracle allows, after two recoveries in 15 s. It passes since other changes to the roster, and we did not find the cause. Power cuts and partitions have not been repeated on separate machines.
+for longer than the oracle allows, after two recoveries in 15 s. It passes since other changes to the roster, and we did not find the cause.

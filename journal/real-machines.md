@@ -87,3 +87,14 @@ Of 7,945 answers none broke a promise, and no acknowledged sample was lost. The 
 
 The control was the same build without its log's `fdatasync`. One power loss took the logs of all three. One server refused to start, since its samples were of a cluster that its log no longer knew, and the others waited for it.
 So the power losses do drop what is not synced. This control never came back, so it does not show, as the first did, that the checker would count the lost samples. The seeded bug `no-fsync` covers that on one machine.
+
+## With reboots, and a control that comes back
+
+Commit `8dd31d7`, on the same kind of machines, with 50,000 more samples a second, each run once. Each power loss now also emptied the machine's shared memory, as a reboot does, so that [the wait after one](old-snapshots.md) was in play.
+
+| run | faults | result |
+| --- | --- | --- |
+| 200 s | power of one server; of all three, twice; one cut off; one unable to send; one cut off while the other two lose power and return 10 s apart; all cut off from one another | **Passed.** 9,191 answers checked, nobody named, and every steady sample there. The longest wait was 18.6 s, while a rebooted server waited for the other. |
+| **control**, 60 s | `--unsafe-no-sync`; the disks are flushed, and 10 s later all three lose power | The cluster came back, and **the checker counted the loss**: `saved` 771, `values` 1,769, `named` 10,853, `withheld` 441, `cut` 169, `plans` 3. |
+
+The first run also showed that every power cut took the files of summaries, which were not synced. That changed no answer, but a large cluster would have had to compute them all again, so now they are.
