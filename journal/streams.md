@@ -66,7 +66,7 @@ The reference workload at 3% of the fleet, with the builds before and after runn
 
 With all of this version's other changes too, at an eighth of the fleet, the two builds ran in turn on one machine of 8 cores. All 3,000 checked answers were right.
 
-| three runs each | version 0.1 (`50974e4`) | `f8f74bd` |
+| three runs each | version 0.1 (`50974e4`) | just before `f8f74bd` |
 | --- | --- | --- |
 | cores | 2.43, 2.21, 2.30 | 1.53, 1.63, 1.54 |
 | watermark age at the median, s | 0.60, 0.60, 0.60 | 0.59, 0.59, 0.59 |
