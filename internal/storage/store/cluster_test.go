@@ -21,6 +21,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
@@ -230,16 +231,24 @@ func (n *node) samples() map[sample]bool {
 // wantAtOnce waits only until the node agrees to answer queries. It must then hold the samples.
 func (n *node) wantAtOnce(want []sample) {
 	n.t.Helper()
-	eventually(n.t, n.cfg.Name+" answers queries", func() bool {
-		_, err := n.store.Load().Shards(n.t.Context())
-		return err == nil
-	})
+	n.readers()
 	found := n.samples()
 	for _, s := range want {
 		if !found[s] {
 			n.t.Fatalf("%s answers queries without %v, which was acknowledged", n.cfg.Name, s)
 		}
 	}
+}
+
+// readers waits until the node answers queries, and returns what it would answer one from.
+func (n *node) readers() (readers []shard.Reader) {
+	n.t.Helper()
+	eventually(n.t, n.cfg.Name+" answers queries", func() bool {
+		var err error
+		readers, err = n.store.Load().Shards(n.t.Context())
+		return err == nil
+	})
+	return readers
 }
 
 // awaitTrimmed waits until no stream has what follows the given status's positions.

@@ -17,7 +17,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 	"vouch/internal/storage/tables/block"
-	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
 
@@ -138,9 +137,11 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 		}
 	}
 
-	before := map[*node]apiv1.StoreStatus{}
+	cuts := map[*node][]uint64{}
 	for _, n := range nodes {
-		before[n] = n.store.Load().Status()
+		for _, r := range n.readers() {
+			cuts[n] = append(cuts[n], r.Position())
+		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var balancing sync.WaitGroup
@@ -163,9 +164,10 @@ func TestShardsMoveWhileEveryNodeAnswers(t *testing.T) {
 			t.Errorf("%s has not got both shards", n.cfg.Name)
 		}
 	}
-	for n, status := range before {
+	for n, cut := range cuts {
 		for i, r := range *n.store.Load().readers.Load() {
-			if at := status.Shards[i].Position; !r.Roster().Keeps(at) && n.store.Load().Former(shard.Place{Shard: i, Position: at}) == nil {
+			at := cut[i]
+			if (r == nil || !r.Roster().Keeps(at)) && n.store.Load().Former(shard.Place{Shard: i, Position: at}) == nil {
 				t.Errorf("%s has lost its cut at %d of shard %d", n.cfg.Name, at, i)
 			}
 		}
