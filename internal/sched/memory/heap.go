@@ -25,7 +25,7 @@ const (
 	lookEvery      = 100 * time.Millisecond
 	// While garbage comes faster than that room lasts for collectEvery, it may grow to the size of the live heap.
 	// Collecting more often would take the cores just when they are short.
-	collectEvery  = 7 * time.Second
+	collectEvery  = 4 * time.Second
 	mostSpareHeap = 1536 << 20
 
 	looksInStep = 6

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/chunk"
@@ -16,6 +15,8 @@ import (
 const (
 	// A window is remembered for up to windowCacheReach of its sliding, and half its length.
 	windowCacheReach = hour / 2
+	// Shorter windows span few segments, and rules have them over so many series that caches would add a quarter to the heap.
+	leastCachedWindow = hour
 	// nearSteps are those that a window's start moves before it is time for other near samples.
 	nearSteps              = 10
 	mostWindowCacheBytes   = 64 << 20
@@ -133,7 +134,7 @@ func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *win
 	from, widest := into.Span().First, into.Widest()
 	through = min(through, widest.Last)
 	reach := min(windowCacheReach, into.Recurring.Width/2)
-	if into.Recurring.Width < engine.LongWindow || into.Recurring.Step > reach/6 || through < widest.First+reach {
+	if into.Recurring.Width < leastCachedWindow || into.Recurring.Step > reach/6 || through < widest.First+reach {
 		return nil
 	}
 	m := db.windowCaches.find(id, windowCacheKey{into.Needs, into.Recurring}, wanted.Len())
