@@ -18,6 +18,9 @@ const (
 	// spacingPerOrder is added for each caller of the last request, up to crowdedSpacing. That is longer than a
 	// server's group commit, so the batches of a busy gateway wait here once, and not there again.
 	spacingPerOrder, crowdedSpacing = 3 * time.Millisecond, 24 * time.Millisecond
+	// busySpacing takes its place for the usual pushes, whose senders have nothing more to send for seconds. The log's
+	// cost follows the number of records, so this spares the servers a twentieth of their work.
+	busySpacing = 42 * time.Millisecond
 	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
 	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
 	spacingPerRequest = 2 * time.Millisecond
@@ -33,12 +36,13 @@ type limits struct {
 	queueBytes   int           // beyond it, the last in line are turned away
 	wait         time.Duration // in the queue, after which an order is turned away
 	hedgeDelay   time.Duration // see request
+	spacing      time.Duration // the most between two requests, if that is not crowdedSpacing
 	prompt       bool          // a request of several orders asks for prompt verdicts, and some may be batch.Held
 }
 
 var (
 	// The usual lane turns nobody away: its callers bound it.
-	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, prompt: true}
+	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: busySpacing, prompt: true}
 	// What was held waits in a lane of its own, where it keeps nobody waiting who would not wait anyway.
 	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter}
 	// A server may keep over-quota batches waiting for two seconds, and a second request would only add to the load.
@@ -140,7 +144,7 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		if p == nil {
 			return
 		}
-		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, crowdedSpacing)
+		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, max(crowdedSpacing, l.spacing))
 		earliest = time.Now().Add(gap + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
 			p.finish(deliver(ctx, p.body, p.batches, l.hedgeDelay, l.prompt && len(p.orders) > 1))

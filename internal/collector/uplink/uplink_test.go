@@ -171,7 +171,7 @@ func TestAnIdleUplinkSendsAtOnceAndABusyOneCoalesces(t *testing.T) {
 			t.Errorf("an idle uplink waited %s", took)
 		}
 		load(t, u, 1500)
-		if requests := len(n.take()); requests < 63 || requests > 66 {
+		if requests := len(n.take()); requests < 37 || requests > 40 {
 			t.Errorf("1.5s of batches took %d requests", requests)
 		}
 	})

@@ -16,9 +16,6 @@ import (
 const (
 	// A step waits this long at most for the shard's slowest few producers, so that its tables are computed together.
 	gatherFor = 4000
-	// The last few collectors of a large fleet are mostly just a moment behind the others. Their partials spare
-	// the shard a read of their samples now, and another for the repair.
-	stragglersWait = 300
 	// recent is how far back steps are repaired along with each new one.
 	recent = 5 * 60_000
 	// A table that a read has repaired is left to its readers for so long. They will be back before the job has ended.
@@ -47,9 +44,7 @@ type schedule struct {
 	unfilled int // tables
 	shed     int
 
-	late            []int64  // for sealedEnough
-	nearly          [2]int64 // the times up to which nearly all producers were complete, at nearlyAt and once before
-	nearlyAt        int64
+	late            []int64 // for sealedEnough
 	pending         []*table
 	nextDue, scanAt int64 // of the tables that are not pending
 	historyAt       int64 // when to look at their history again, unless some have yet to be filled
@@ -235,15 +230,7 @@ func (t *Tables) gathered(clock int64) (limit, sealed int64) {
 			late = append(late, p.seal.Load())
 		}
 	}
-	nearly, sealed := sealedBut(late, len(all)/32, clock), sealedBut(late, 0, clock)
-	s := &t.schedule
-	if t.tended.Load() {
-		if clock >= s.nearlyAt+stragglersWait {
-			s.nearly, s.nearlyAt = [2]int64{s.nearly[1], nearly}, clock
-		}
-		nearly = min(nearly, s.nearly[0])
-	}
-	return max(clock-gatherFor, nearly, sealed), sealed
+	return max(clock-gatherFor, sealedBut(late, len(all)/32, clock)), sealedBut(late, 0, clock)
 }
 
 // sealedBut returns the time up to which all but so many producers are complete, given the seals before a limit.
