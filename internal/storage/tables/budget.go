@@ -107,6 +107,9 @@ func plainCost(n *need) (cost int64) {
 	for _, f := range n.feeders {
 		cost += producerTime + seriesTime*int64(f.count)
 	}
+	if n.table.view.Def.Long() { // Its windows are put together from what is on disk.
+		cost *= 4
+	}
 	return cost * min(n.grid.Step, plan.BaseStep.Milliseconds()) / plan.BaseStep.Milliseconds()
 }
 

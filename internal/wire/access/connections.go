@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 const (
@@ -53,6 +54,9 @@ func newConnections(l *net.TCPListener) *connections {
 }
 
 func (cs *connections) Accept() (net.Conn, error) {
+	for tries := 100; tries > 0 && cs.behind(); tries-- { // Newcomers can wait in the kernel's queue.
+		time.Sleep(time.Millisecond)
+	}
 	tcp, err := cs.AcceptTCP()
 	if err != nil {
 		return nil, err
@@ -63,6 +67,22 @@ func (cs *connections) Accept() (net.Conn, error) {
 	cs.mu.Unlock()
 	c.charge(anonymousCost)
 	return c, nil
+}
+
+// behind reports whether the pool is nearly full, and its oldest connection has sent something that we have yet to
+// read. It is then this process that is slow, and that connection may well have credentials.
+func (cs *connections) behind() bool {
+	cs.mu.Lock()
+	oldest, crowded := cs.anonymous.Front(), cs.anonymousBytes > cs.maxAnonymousBytes/4*3
+	cs.mu.Unlock()
+	if !crowded {
+		return false
+	}
+	unread := 0
+	if raw, err := oldest.Value.(*connection).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { unread, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) }) // It never blocks.
+	}
+	return unread > 0
 }
 
 // Read charges an anonymous connection for what it sends, since headers are held until they end.

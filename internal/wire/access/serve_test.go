@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 // A smallPort is a secure port with room for two known connections and eight anonymous ones.
@@ -111,6 +113,27 @@ func TestStrangersPushOutOnlyEachOther(t *testing.T) {
 	wordy := p.dial()
 	io.WriteString(wordy, "GET /"+strings.Repeat("x", 9*anonymousCost))
 	p.wantClosed(wordy, "a connection with endless headers")
+}
+
+func TestNewcomersWaitWhileWeHaveYetToReadTheOldest(t *testing.T) {
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tcp.Close()
+	p := &smallPort{T: t, addr: tcp.Addr().String(), read: new(Credentials), pools: &connections{TCPListener: tcp, maxAnonymousBytes: anonymousCost + 100}}
+	client := p.dial().NetConn()
+	accepted, _ := p.pools.Accept()
+	defer accepted.Close()
+	if p.pools.behind() {
+		t.Error("a silent connection holds up the others")
+	}
+	client.Write([]byte("G"))
+	testkit.Within(time.Minute)(t, "the port is behind", p.pools.behind)
+	accepted.Read(make([]byte, 1))
+	if p.pools.behind() {
+		t.Error("it is still behind once it has read everything")
+	}
 }
 
 func TestAStrangerHasNoBody(t *testing.T) {
