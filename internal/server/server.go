@@ -28,6 +28,7 @@ import (
 	"vouch/internal/log/placement"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
+	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/canary"
@@ -229,6 +230,10 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	running.Go(func() { b.Control.Run(ctx) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })
 	running.Go(func() { s.memory.Run(ctx, plan.BaseStep) })
+	running.Go(func() {
+		const largeView = 16 << 20 // bytes at work
+		spare.AddThreads(ctx, func() bool { return budget.Usage().Samples > 0 || partial.Working.Used() > largeView })
+	})
 	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { s.reloadOnSignal(ctx, b.Ruler) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
