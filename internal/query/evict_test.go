@@ -79,3 +79,23 @@ func TestANewRuleTakesTheRoomOfADashboard(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyClosesASmallDashboardByFillingTheShard(t *testing.T) {
+	t.Parallel()
+	const end = epoch + 3600_000
+	large, small := plan.Query{Expr: "sum by (n) (x)", Range: time.Hour}, plan.Query{Expr: "sum(x)", Range: time.Hour}
+	var series strings.Builder
+	for n := range 100 {
+		fmt.Fprintf(&series, "x{instance=\"a\", n=\"%d\"} %d.1+1x240\n", n, n)
+	}
+	rig, budget := querytest.New(t, 1, end), tables.DefaultBudget()
+	rig.Push(querytest.Series(t, epoch, 15*time.Second, series.String())...)
+	rig.Declare(large)
+	rig.Advance(time.Second)
+	budget.ShardBytes = rig.Shards[0].Status().Bytes / 8 * 7
+	rig.Shards[0].Tables().SetBudget(budget)
+	rig.Declare(large, small)
+	if _, err := rig.Ask(small.Expr, querytest.At(end), querytest.From(certificate.Summary)); err != nil {
+		t.Error(err)
+	}
+}

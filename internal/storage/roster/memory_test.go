@@ -118,3 +118,15 @@ func TestAProducerThatHasLeftKeepsNoPast(t *testing.T) {
 		t.Errorf("it has %d bytes of history and %d old catalogs", len(p.history.entries), len(p.undos))
 	}
 }
+
+// A server that lags reads at earlier positions, in hundreds of scopes.
+func TestAllScopesShareAnEarlierCatalog(t *testing.T) {
+	r := New("instance")
+	minute(r, PressureNone, "a", "old")
+	then := r.Position()
+	minute(r, PressureNone, "a", "new")
+	p := &r.published[0]
+	if c := p.catalogAt(then); c == p.catalog || c != p.catalogAt(then) || c.names.Len() != 2 {
+		t.Errorf("it has %d series, or is made anew for each reader", c.names.Len())
+	}
+}

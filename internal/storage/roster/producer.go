@@ -2,6 +2,7 @@ package roster
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -57,6 +58,7 @@ type Producer struct {
 	history        history // published, guarded by the roster's lock, like the next three
 	lastTransition uint64  // the position at which its state last changed
 	undos          []catalogUndo
+	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
 	late           lateLog
 }
 

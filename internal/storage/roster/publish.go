@@ -190,6 +190,7 @@ func (p *Producer) expire(oldest uint64) {
 	p.history.expire(oldest)
 	for len(p.undos) > 0 && p.undos[0].replaced <= oldest {
 		p.undos[0], p.undos = catalogUndo{}, p.undos[1:]
+		p.rebuilt.Store(nil)
 	}
 }
 

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -41,27 +42,37 @@ func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 		endings: endings(old.entries, now.entries), absences: old.absences, times: old.times}
 }
 
-// catalogAt returns the producer's catalog as it was at a position. The caller holds the lock.
+// A rebuiltCatalog is the one that was replaced at a position.
+type rebuiltCatalog struct {
+	replaced uint64
+	*Catalog
+}
+
+// catalogAt returns the producer's catalog as it was at a position. Every scope keeps the one that it is given, so all
+// get the same one, and it shares the entries unless they differ. The caller holds the lock.
 func (p *published) catalogAt(position uint64) *Catalog {
-	c, copied := p.catalog, false
-	if p.position <= position {
-		return c
+	undos := p.producer.undos
+	undos = undos[sort.Search(len(undos), func(i int) bool { return undos[i].replaced > position }):]
+	if p.position <= position || len(undos) == 0 {
+		return p.catalog
+	} else if last := p.producer.rebuilt.Load(); last != nil && last.replaced == undos[0].replaced {
+		return last.Catalog
 	}
-	for _, e := range slices.Backward(p.producer.undos) {
-		if e.replaced <= position {
-			break
-		} else if e.whole != nil {
+	c, copied := p.catalog, false
+	for _, e := range slices.Backward(undos) {
+		if e.whole != nil {
 			c, copied = e.whole, false
 			continue
 		}
-		if !copied {
-			c, copied = &Catalog{ID: c.ID, names: c.names, entries: slices.Clone(c.entries)}, true
+		c = &Catalog{ID: c.ID, names: c.names.Slice(0, e.series), entries: c.entries[:e.series], absences: e.absences, times: e.times, Common: e.common, Born: e.born}
+		if !copied && len(e.endings) > 0 {
+			c.entries, copied = slices.Clone(c.entries), true
 		}
-		c.names, c.entries, c.absences, c.times, c.Common, c.Born = c.names.Slice(0, e.series), c.entries[:e.series], e.absences, e.times, e.common, e.born
 		for _, was := range e.endings {
 			c.entries[was.series].ended = was.ended
 		}
 	}
+	p.producer.rebuilt.Store(&rebuiltCatalog{undos[0].replaced, c})
 	return c
 }
 

@@ -67,14 +67,17 @@ func (b Budget) CheckView(bytes int64) string {
 	return ""
 }
 
-// enforceBudget follows the growth of a table, under the lock. Rules go last: one that finds the shard full takes the
-// room of the largest other tables, whether or not those are growing.
+// enforceBudget follows the growth of a table, under the lock. A rule that finds the shard full takes the room of
+// the largest other tables, whether or not those are growing. A small table likewise takes that of larger ones,
+// unless they go before it, so that nobody can close others' tables by filling the shard.
 func (t *Tables) enforceBudget(tb *table) {
-	if tb.class == forRule && t.bytes > t.budget.limitFor(tb) && tb.bytes <= t.budget.ViewBytes {
-		for _, other := range slices.SortedStableFunc(slices.Values(t.inOrder()), func(a, b *table) int { return cmp.Compare(b.bytes, a.bytes) }) {
-			if t.bytes > t.budget.ShardBytes && other.class != forRule && other.bytes > 0 {
-				t.close(other, t.budget.full())
-			}
+	if t.bytes > t.budget.limitFor(tb) && (tb.class == forRule && tb.bytes <= t.budget.ViewBytes || tb.bytes <= t.budget.ViewBytes/16) {
+		others := slices.DeleteFunc(slices.Clone(t.inOrder()), func(o *table) bool {
+			return o.class == forRule || o.class < tb.class || o.bytes == 0 || tb.class != forRule && o.bytes <= tb.bytes
+		})
+		slices.SortStableFunc(others, func(a, b *table) int { return cmp.Compare(b.bytes, a.bytes) })
+		for ; len(others) > 0 && t.bytes > t.budget.ShardBytes; others = others[1:] {
+			t.close(others[0], t.budget.full())
 		}
 	}
 	if t.bytes > t.budget.limitFor(tb) {
