@@ -88,7 +88,7 @@ func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 		return rest
 	}
 	for !work.Empty() && ctx.Err() == nil {
-		s.finish(ctx, work.Start(), func(step func()) { step() })
+		s.do(ctx, work, func(step func()) { step() })
 	}
 	return lookEvery
 }
@@ -128,16 +128,23 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		if s.order()[0] != s.store.cfg.Name {
 			work.Overdue()
 		}
-		parts := 1
-		if !s.filled.Load() { // Until then the server is not ready.
-			parts = s.store.summaryTurns.Cores() + 1
-		}
-		var jobs sync.WaitGroup
-		for _, part := range work.Split(parts) {
-			jobs.Go(func() { s.finish(ctx, part.Start(), func(step func()) { s.store.cfg.Spare.Do(ctx, step) }) })
-		}
-		jobs.Wait()
+		s.do(ctx, work, func(step func()) { s.store.cfg.Spare.Do(ctx, step) })
 	}
+}
+
+// do runs a job for as much of the work as one should take, or several while the server is waiting for its summaries to be ready.
+func (s *summarizer) do(ctx context.Context, work *tables.Work, inTurn func(step func())) {
+	parts := []*tables.Work{work}
+	if !s.filled.Load() {
+		parts = work.Split(s.store.summaryTurns.Cores() + 1)
+	}
+	var jobs sync.WaitGroup
+	for _, part := range parts {
+		if !part.Empty() {
+			jobs.Go(func() { s.finish(ctx, part.Start(), inTurn) })
+		}
+	}
+	jobs.Wait()
 }
 
 // finish runs a job, with each of its steps in a turn.

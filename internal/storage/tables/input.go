@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -148,8 +149,9 @@ func (in *input) match(series []int32, list *seriesList) []int32 {
 			continue
 		}
 		metric := engine.MetricName(open)
+		hash, hashes := hashOfMetric(metric), list.metricHashes()
 		for i, l := range list.names.Shapes() {
-			if (metric == "" || l.Get(model.MetricNameLabel) == metric) && engine.Matches(open, l) {
+			if (metric == "" || hashes[i] == hash) && engine.Matches(open, l) {
 				series = append(series, int32(i))
 			}
 		}
@@ -158,6 +160,20 @@ func (in *input) match(series []int32, list *seriesList) []int32 {
 		slices.Sort(series)
 	}
 	return slices.Compact(series)
+}
+
+func hashOfMetric(name string) byte { return byte(xxhash.Sum64String(name)) }
+
+// metricHashes has a byte for each series. After a start every view is matched with every producer, and need
+// then look only at the few series that may be of its metric.
+func (s *seriesList) metricHashes() []byte {
+	s.hashed.Do(func() {
+		s.hashes = make([]byte, s.names.Len())
+		for i, l := range s.names.Shapes() {
+			s.hashes[i] = hashOfMetric(l.Get(model.MetricNameLabel))
+		}
+	})
+	return s.hashes
 }
 
 // bind compiles the view for a feeder, the first time.

@@ -65,6 +65,9 @@ type seriesList struct {
 	// lineage is shared by the lists of which each only adds to the one before.
 	lineage uint64
 
+	hashed sync.Once
+	hashes []byte
+
 	mu   sync.Mutex // held while the samples are read
 	refs []storage.SeriesRef
 }
