@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -215,8 +216,15 @@ func (j *Job) task(u unit) partial.Task {
 // evaluate computes one producer's units from its raw samples.
 func (j *Job) evaluate(units []unit) {
 	pass := func(u unit) int64 { return (j.opened - u.grid.End + u.piece.table.view.Def.Lag) / passWidth }
+	// Long windows load nothing, and their caches only go forward. So their repairs come first, and the oldest of those.
+	turn := func(u unit) uint64 {
+		if u.piece.repairing && u.piece.table.view.Def.Long() {
+			return u.position
+		}
+		return math.MaxUint64
+	}
 	order := func(a, b unit) int {
-		return cmp.Or(cmp.Compare(a.feeder.list.lineage, b.feeder.list.lineage), cmp.Compare(pass(a), pass(b)))
+		return cmp.Or(cmp.Compare(a.feeder.list.lineage, b.feeder.list.lineage), cmp.Compare(turn(a), turn(b)), cmp.Compare(pass(a), pass(b)))
 	}
 	newestFirst := func(a, b unit) int { return cmp.Or(order(a, b), cmp.Compare(b.position, a.position)) }
 	if !slices.IsSortedFunc(units, newestFirst) {
