@@ -65,7 +65,7 @@ func (a *aggregator) close() {
 func (a *aggregator) aggregate(db *DB, ref storage.SeriesRef, ahead func() bundle.Slots, into *window.Series, mask SeriesMask) (ok bool, _ error) {
 	id, slot := bundle.Of(ref)
 	if span := bundle.Span(into.Span()); id != a.id || !a.wanted.Has(slot) || span != a.span {
-		a.open(db, id, ahead(), span)
+		a.open(db, id, ahead(), span, readsThrough(into))
 	}
 	into.Rewind()
 	if mask != nil {
@@ -91,10 +91,26 @@ func slotsOf[S any](series []S, ref func(S) storage.SeriesRef) (slots bundle.Slo
 	return slots, n
 }
 
-func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle.Span) {
+// readsThrough reports whether a series has panes over days, with edges in every segment, as a zoom out has.
+func readsThrough(into *window.Series) bool {
+	all := into.Span()
+	if all.Last-all.First < 48*hour {
+		return false
+	}
+	widest := into.Widest()
+	return widest.Last-widest.First < 24*hour
+}
+
+// open with readAhead asks the disk for all the segments at once. Otherwise a cold one is waited for three times in each.
+func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle.Span, readAhead bool) {
 	a.close()
 	segments, heads, _, deleted := db.sources(a.held, span)
 	a.id, a.wanted, a.span, a.blocked = id, wanted, span, deleted.touch(id, wanted, span)
+	for i := 0; readAhead && i < len(segments); i++ {
+		if index, err := segments[i].load(); err == nil {
+			segments[i].willRead(index.Front(id, wanted))
+		}
+	}
 	a.held = segments[:0]
 	for i, s := range segments {
 		if len(a.cursors) == len(a.held) {
@@ -107,6 +123,9 @@ func (a *aggregator) open(db *DB, id bundle.ID, wanted bundle.Slots, span bundle
 		}
 		a.note(s, err)
 		a.blocked = a.blocked || err != nil || len(s.Lost) > 0 && s.lacks(id)
+		if found && readAhead {
+			s.willRead(a.cursors[len(a.held)].Locate())
+		}
 		if found {
 			a.held = append(a.held, s)
 		} else {
@@ -240,14 +259,14 @@ func (a *aggregator) aggregateBundle(db *DB, from *Selection, chosen []int32, sl
 		defer m.mu.Unlock()
 		rest.First = m.through.Load() + 1
 	}
-	a.open(db, id, slots, rest)
+	a.open(db, id, slots, rest, m == nil && readsThrough(into))
 	for n := 0; n < len(chosen); n++ {
 		hidden, err := from.Hidden(chosen[n])
 		if err != nil {
 			return err
 		} else if m != nil && len(hidden) > 0 { // A window cache hides nothing, so do without.
 			m, n = nil, n-1
-			a.open(db, id, slots, all)
+			a.open(db, id, slots, all, false)
 			continue
 		}
 		_, slot := bundle.Of(from.Refs[chosen[n]])

@@ -218,7 +218,7 @@ func (a *aggregator) feed(encoded []byte, into *window.Series) (ok bool) {
 
 // extend adds the samples of a span to a window cache's aggregates.
 func (a *aggregator) extend(db *DB, id bundle.ID, m *windowCache, span bundle.Span) (ok bool) {
-	a.open(db, id, m.slots, span)
+	a.open(db, id, m.slots, span, false)
 	bytes := 0
 	for slot := range m.slots.All() {
 		s := m.series[slot]

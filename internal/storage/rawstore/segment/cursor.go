@@ -30,10 +30,7 @@ func (s *Segment) Start(c *Cursor, id bundle.ID, wanted bundle.Slots, span bundl
 	if !found || s.parts[i].Slots&wanted == 0 || !s.parts[i].Span.Overlaps(span) {
 		return false, nil
 	}
-	p, start := &s.parts[i], int64(0)
-	if i > 0 {
-		start = s.parts[i-1].End
-	}
+	p, start := &s.parts[i], s.synopsesAt(i)
 	c.base, c.wanted, c.places, c.synopses = s.base, p.Slots&wanted, c.places[:0], c.synopses[:0]
 	c.lastRead = lastRead{file: s.file, part: p, data: c.lastRead.data[:0]}
 	if p.Start-start < crc32.Size {
@@ -50,6 +47,30 @@ func (s *Segment) Start(c *Cursor, id bundle.ID, wanted bundle.Slots, span bundl
 		c.synopsis[slot].start, c.synopsis[slot].end = uint32(end-size), uint32(end)
 	}
 	return true, check(c.synopses[crc32.Size:], order.Uint32(sum))
+}
+
+func (s *Segment) synopsesAt(part int) int64 {
+	if part == 0 {
+		return 0
+	}
+	return s.parts[part-1].End
+}
+
+// Front returns where in the file a bundle's synopses and directory are, if it has wanted series here.
+func (s *Segment) Front(id bundle.ID, wanted bundle.Slots) (start, end int64) {
+	i, found := s.find(id)
+	if !found || s.parts[i].Slots&wanted == 0 {
+		return 0, 0
+	}
+	return s.synopsesAt(i), s.parts[i].Start + int64(s.parts[i].Slots.Len()*entryBytes)
+}
+
+// Locate returns where in the file the wanted series are. It leaves any error for Select or Advance to meet.
+func (c *Cursor) Locate() (start, end int64) {
+	if c.places, _ = c.lastRead.locate(c.places[:0], c.wanted); len(c.places) == 0 {
+		return 0, 0
+	}
+	return c.lastRead.part.Start + c.places[0].start, c.lastRead.part.Start + c.places[len(c.places)-1].end
 }
 
 // Select starts on one of the wanted series.

@@ -3,3 +3,5 @@
 package rawstore
 
 const uncached = 0
+
+func (*stored) willRead(_, _ int64) {}

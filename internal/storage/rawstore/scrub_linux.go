@@ -1,5 +1,0 @@
-package rawstore
-
-import "syscall"
-
-const uncached = syscall.O_DIRECT
