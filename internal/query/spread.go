@@ -97,11 +97,15 @@ func borrow(helper *exact.Budget, jobs chan int, allTaken <-chan struct{}, worke
 // helperFor lends cores only to work that they can finish while somebody is still looking.
 func (a *attempt) helperFor(work int64) *exact.Budget {
 	most := int64(60_000_000)
-	if millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned { // People wait longer for weeks, and do not refresh them every few seconds.
+	if a.looksAtWeeks() { // People wait longer for weeks, and do not refresh them every few seconds.
 		most *= 4
 	}
 	if work > most {
 		return nil
 	}
 	return a.cfg.Budget
+}
+
+func (a *attempt) looksAtWeeks() bool {
+	return millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned
 }

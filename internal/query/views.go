@@ -167,13 +167,31 @@ func (a *attempt) supply(ctx context.Context, work int64) error {
 		s.responses[i].Reset()
 	}
 	each := make([]tables.ReadResponse, len(a.shards)*len(s.requests))
-	err := spread(ctx, len(each), func(int) bool { return false }, a.helperFor(work), func(ctx context.Context, i int) error {
+	delegated := make([]bool, len(each))
+	for i := range each {
 		each[i].Reset()
-		if index := i % len(a.shards); s.matched[index] {
-			return a.shards[index].(*shard.Shard).Tables().Read(ctx, &s.requests[i/len(a.shards)], a.cut.positions[index], &each[i])
-		}
-		return nil
-	})
+		index := i % len(a.shards)
+		delegated[i] = a.looksAtWeeks() && s.matched[index] && a.shards[index].(*shard.Shard).Tables().Copying()
+	}
+	// The shards that other servers compute for are read last, when those have done so.
+	pass := func(first bool) error {
+		return spread(ctx, len(each), func(i int) bool { return first && delegated[i] }, a.helperFor(work), func(ctx context.Context, i int) error {
+			index := i % len(a.shards)
+			if !s.matched[index] || !first && !delegated[i] {
+				return nil
+			}
+			t, request, position := a.shards[index].(*shard.Shard).Tables(), &s.requests[i/len(a.shards)], a.cut.positions[index]
+			if first && delegated[i] {
+				t.Delegate(ctx, request, position)
+				return nil
+			}
+			return t.Read(ctx, request, position, &each[i])
+		})
+	}
+	err := pass(true)
+	if err == nil && slices.Contains(delegated, true) {
+		err = pass(false)
+	}
 	for i := 0; i < len(each) && err == nil; i++ {
 		s.responses[i/len(a.shards)].Add(&each[i])
 	}

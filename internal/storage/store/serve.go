@@ -39,6 +39,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/prefetch", s.ofShard(servePrefetch))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/extents", s.ofShard(serveExtents))
+	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/compute", s.ofShard(serveCompute))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))

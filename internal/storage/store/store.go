@@ -89,6 +89,7 @@ type Store struct {
 	plan               atomic.Pointer[plan.Plan]
 	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
 	summaryTurns       *turns.Queue  // for new steps, and for those that reads lack
+	delegated          chan struct{} // has one for each job that is being done for another server
 	relays, prefetches atomic.Int32  // under way
 	verdicts           [len(outcomeNames)]atomic.Uint64
 	refusingUntil      atomic.Int64 // one of our gateways has lately turned senders away
@@ -131,6 +132,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, errors.Join(err, lock.Release())
 	}
 	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
+	s.delegated = make(chan struct{}, 2*s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))

@@ -54,7 +54,7 @@ func (s *summarizer) run(ctx context.Context) {
 			return
 		}
 	}
-	s.tables.SetHelp(tables.Help{Consult: s.copyFromAny, Turns: s.store.summaryTurns, Supplied: s.summarized.raise})
+	s.tables.SetHelp(tables.Help{Consult: s.copyFromAny, Delegate: s.delegate, Turns: s.store.summaryTurns, Supplied: s.summarized.raise})
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { s.keepHistory(ctx) })
@@ -187,9 +187,19 @@ func (s *summarizer) copyFromAny(ctx context.Context, work *tables.Work) {
 
 // copyFrom takes what another replica has of the work. If it fails, the work stays as it was.
 func (s *summarizer) copyFrom(ctx context.Context, name string, work *tables.Work) {
+	s.adopt(ctx, name, "extents", work.Request(), work)
+}
+
+func (s *summarizer) delegate(ctx context.Context, work *tables.Work, message []byte) {
+	if first := s.order()[0]; first != s.store.cfg.Name {
+		s.adopt(ctx, first, "compute", append(message, work.Request()...), work)
+	}
+}
+
+func (s *summarizer) adopt(ctx context.Context, name, path string, request []byte, work *tables.Work) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	reply, err := s.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/extents", s.handle.index), work.Request())
+	reply, err := s.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/%s", s.handle.index, path), request)
 	if err == nil {
 		err = work.Adopt(reply, func(position uint64) { awaitPosition(ctx, s.core, &s.advanced, position, copyWait) })
 	}
@@ -214,6 +224,27 @@ func serveExtents(w http.ResponseWriter, req *http.Request, r *replica) {
 			return now() < deadline && ctx.Err() == nil
 		})
 		return *buffer, err
+	})(w, req)
+}
+
+// serveCompute works for another server's query, in turns like any read. Each job holds memory, so only a few begin at once.
+func serveCompute(w http.ResponseWriter, req *http.Request, r *replica) {
+	exchanges(func(ctx context.Context, message []byte) ([]byte, error) {
+		select {
+		case r.store.delegated <- struct{}{}:
+			defer func() { <-r.store.delegated }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		core := r.core.Load()
+		if core == nil {
+			return nil, errNotHere
+		}
+		request, err := core.Tables().Compute(ctx, message)
+		if err != nil {
+			return nil, err
+		}
+		return core.Tables().Reply(nil, request, nil)
 	})(w, req)
 }
 

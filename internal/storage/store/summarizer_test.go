@@ -1,12 +1,20 @@
 package store
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
+	"vouch/internal/promql/summary"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/tables"
+	"vouch/internal/storage/tables/block"
+	"vouch/internal/wire/batch"
 )
 
 func (n *node) counts(producer string) tables.Counts {
@@ -55,6 +63,41 @@ func TestSummariesAreComputedOnceAndOutliveTheirServer(t *testing.T) {
 		n, err := first.count()
 		return err == nil && n == uint64(len(saved))
 	})
+}
+
+func TestALongReadIsComputedByTheShardsFirstReplicaOrElseHere(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Limits.Overdue = 200 * time.Millisecond })
+	at := nodes[0].save("host-", 1)[0].t
+	first, others := awaitRoles(t, nodes, "host-0")
+	// read reports whether the other replica has left it nothing to compute. No plan has these views.
+	read := func(window int) (delegated bool) {
+		core, expr := others[0].replicaOf("host-0").core.Load(), fmt.Sprintf("sum(count_over_time(m[%ds]))", window)
+		e := plan.Build(1, []plan.Query{{Expr: expr, Step: time.Second, Range: 10 * time.Hour}}, "instance", nil).Entries[0]
+		end := partial.Floor(at, 1000) + 1000
+		req := tables.ReadRequest{View: e.ID, Grid: engine.Grid{Start: end - 9*3600_000, End: end, Step: 1000}, MayWork: math.MaxInt64, MayDefer: batch.Forever}
+		core.Tables().Propose(e)
+		core.Tables().Delegate(t.Context(), &req, core.Position())
+		var x tables.ReadResponse
+		for _, req.MayWork = range []int64{0, math.MaxInt64} {
+			x.Reset()
+			must(t, core.Tables().Read(t.Context(), &req, core.Position(), &x))
+			delegated = delegated || req.MayWork == 0 && x.Whole()
+		}
+		var m block.Merger
+		m.Reset(summary.Sum, engine.Grid{Start: end, End: end})
+		for _, b := range x.Blocks {
+			must(t, m.Add(b, nil))
+		}
+		if states, err := m.Step(0); err != nil || !x.Whole() || len(states) != 1 || states[0].Count() != 1 {
+			t.Fatalf("%s gave %v, %v", expr, states, err)
+		}
+		return delegated
+	}
+	window := 60
+	eventually(t, "the first replica answers in time", func() bool { window++; return read(window) })
+	first.stop()
+	read(window + 1)
 }
 
 func TestAcknowledgementsDoNotWaitForSummaries(t *testing.T) {

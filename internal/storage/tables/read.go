@@ -125,6 +125,8 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 type Help struct {
 	// Consult asks the shard's other replicas for what they have of some work, and has it adopt their replies.
 	Consult func(context.Context, *Work)
+	// Delegate is Consult of the replica that computes for the shard, which is first given a message for Compute.
+	Delegate func(_ context.Context, _ *Work, message []byte)
 	// Turns is shared by all that computes new steps or what reads lack, in all the server's shards.
 	Turns *turns.Queue
 	// Supplied is called when a read has computed what it lacked, which another replica may be waiting for.
