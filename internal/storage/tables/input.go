@@ -21,11 +21,12 @@ import (
 // An input is the series that feed a view. Views that differ only in their grid or threshold share
 // one, so zooming in matches and compiles nothing.
 type input struct {
-	view   *plan.View            // any of them
-	bound  atomic.Pointer[bound] // the last that was compiled
-	reach  atomic.Int64          // of the furthest of its tables, if that is beyond sharedReach
-	count  engine.SeriesCounter
-	tables int // that use it; guarded by Tables.mu
+	view     *plan.View            // any of them
+	bound    atomic.Pointer[bound] // the last that was compiled
+	reach    atomic.Int64          // of the furthest of its tables, if that is beyond sharedReach
+	count    engine.SeriesCounter
+	measured atomic.Pointer[measuredShare]
+	tables   int // that use it; guarded by Tables.mu
 
 	mu        sync.Mutex // guards the rest
 	selectors [][]*labels.Matcher
@@ -211,15 +212,28 @@ func (s *labelCache) expand(list *seriesList, series []int32) []labels.Labels {
 	return s.expanded
 }
 
-// shareAlive is the share of the input's series that have samples at an average moment between two times.
-func (in *input) shareAlive(from, to int64) float64 {
+// A measuredShare is what shareAlive found for a span. One read asks several times.
+type measuredShare struct {
+	from, to int64
+	share    float64
+}
+
+// shareAlive is the share of the input's series that have samples at an average moment that some steps read.
+func (in *input) shareAlive(g engine.Grid) float64 {
+	m := measuredShare{g.Start - in.view.Def.Reach, g.End - in.view.Def.Lag, 1}
+	if in.count == nil || m.to-m.from <= sharedReach {
+		return 1
+	} else if known := in.measured.Load(); known != nil && known.from == m.from && known.to == m.to {
+		return known.share
+	}
 	var series, alive int64
-	for i := 0; in.count != nil && to-from > sharedReach && i < len(in.view.Def.Selectors); i++ {
-		n, time := in.count(in.view.Selectors()[i], from, to)
+	for _, selector := range in.view.Selectors() {
+		n, time := in.count(selector, m.from, m.to)
 		series, alive = series+n, alive+time
 	}
-	if series == 0 {
-		return 1
+	if series > 0 {
+		m.share = float64(alive) / float64(series) / float64(m.to-m.from)
 	}
-	return float64(alive) / float64(series) / float64(to-from)
+	in.measured.Store(new(m))
+	return m.share
 }

@@ -349,8 +349,9 @@ func takeNeeds(needs []need) (some, rest []need) {
 			}
 		}
 		longest := int64(usualTime)
-		if n.table.view.Def.Long() {
-			longest = max(longest, seriesTime/int64(series))
+		if n.table.view.Def.Long() && n.grid.Len() > 1 { // Each piece looks up all the series, even those that have ended.
+			alive := float64(series) * max(n.table.input.shareAlive(n.grid), 1.0/8)
+			longest = max(longest, int64(seriesTime/alive))
 		}
 		steps := int64(max(1, min(mostSteps, mostStates/groups, mostValues/series, int(longest/n.grid.Step))))
 		if first := n.grid.End - (steps-1)*n.grid.Step; first > n.grid.Start {

@@ -216,7 +216,7 @@ func (n *need) work() (work int64) {
 	}
 	def := n.table.view.Def
 	if def.Long() && n.grid.Len() > 8 {
-		series = max(1, int64(float64(series)*n.table.input.shareAlive(n.grid.Start-def.Reach, n.grid.End-def.Lag)))
+		series = max(1, int64(float64(series)*n.table.input.shareAlive(n.grid)))
 		always := func(_ []*labels.Matcher, from, to int64) (int64, int64) { return series, series * (to - from) }
 		samples, points := engine.Work(def.Expr, n.grid, engine.Input{}, always, assumedInterval)
 		return (samples + points) / int64(len(def.Selectors))
