@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	// A window is remembered for up to windowCacheReach of its sliding, and half its length.
-	windowCacheReach = hour / 2
+	// A window is remembered for so much of its sliding. One of many days is remembered for longer, since starting afresh
+	// visits more segments.
+	usualReach, longestReach = hour / 2, 3 * hour
 	// Shorter windows span few segments, and rules have them over so many series that caches would add a quarter to the heap.
 	leastCachedWindow = hour
 	// nearSteps are those that a window's start moves before it is time for other near samples.
-	nearSteps              = 10
+	nearSteps              = 20
 	mostWindowCacheBytes   = 64 << 20
 	windowCacheSeriesBytes = 320 // besides its samples and aggregates
 	// idleSweeps is how many calls of Compact a window cache outlasts unused: a few minutes.
@@ -133,7 +134,7 @@ func (ms *windowCaches) sweep() {
 func (a *aggregator) recall(db *DB, id bundle.ID, wanted bundle.Slots, into *window.Series, through int64) *windowCache {
 	from, widest := into.Span().First, into.Widest()
 	through = min(through, widest.Last)
-	reach := min(windowCacheReach, into.Recurring.Width/2)
+	reach := min(max(usualReach, into.Recurring.Width/128), longestReach)
 	if into.Recurring.Width < leastCachedWindow || into.Recurring.Step > reach/6 || through < widest.First+reach {
 		return nil
 	}
@@ -189,7 +190,7 @@ func (a *aggregator) begin(db *DB, id bundle.ID, m *windowCache, needs window.Ne
 
 // divide makes each series' near samples and the aggregates of the rest.
 func (a *aggregator) divide(m *windowCache, needs window.Needs) (ok bool) {
-	const cheapBytes = 1 << 10
+	const cheapBytes = 400 // about a chunk
 	rest := []window.Pane{{First: m.near.Last + 1, Last: m.split}}
 	for slot := range m.slots.All() {
 		s := m.series[slot]
