@@ -17,7 +17,8 @@ import (
 var ofRecoveries = []scenario{
 	{name: "blackout", about: "all of four servers are down for three minutes, with rules and 400 heavy panels", script: withAlerts(blackout), servers: 4, demands: healthyFleet},
 	{name: "rollout", about: "those panels are asked before they are backfilled, beside the others", script: rollout, demands: overloaded},
-	{name: "power-cut", about: "all lose power and two return, three times", script: powerCut, flags: []string{"--trust-volume"}, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
+	{name: "power-cut", about: "all lose power and two return, three times", script: func(s *stage) { powerCut(s, false) }, flags: []string{"--trust-volume"}, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
+	{name: "power-cut-all", about: "likewise without --trust-volume, so the two wait for the third", script: func(s *stage) { powerCut(s, true) }, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
 	{name: "silent-third", about: "one server stays silent while the other two restart, three times", script: silentThird, demands: healthyFleet},
 	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true},
 	{name: "backlogs", about: "collectors, and then servers, are killed as joined backlogs are delivered", script: backlogs, needsRoot: true},
@@ -55,7 +56,7 @@ func rollout(s *stage) {
 }
 
 // powerCut comes as a log has just been trimmed, with 100,000 samples a second on their way to the disks.
-func powerCut(s *stage) {
+func powerCut(s *stage, thirdFollows bool) {
 	var steady sync.WaitGroup
 	defer steady.Wait()
 	pushing, giveUp := context.WithCancel(s.ctx)
@@ -73,6 +74,10 @@ func powerCut(s *stage) {
 		s.Reboot()
 		s.load.Dismiss(lost.URL)
 		s.Start(slices.Concat(s.Servers[:i], s.Servers[i+1:])...)
+		if thirdFollows {
+			s.wait(10)
+			s.Start(lost)
+		}
 		if !s.load.AwaitRecovery(s.ctx) {
 			return
 		}
