@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/sched/meter"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
@@ -117,6 +118,12 @@ func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x 
 		r.askPeers(ctx, help)
 		defer help.Supplied()
 	}
+	// A job keeps its scratch memory between its turns, and a server that has fallen behind has thousands under way.
+	const scratchBytes = 512 << 10
+	if err := meter.Charge(ctx, meter.Cost{Bytes: scratchBytes}); err != nil {
+		return err
+	}
+	defer meter.Of(ctx).Refund(scratchBytes)
 	r.supply(ctx)
 	return r.err
 }

@@ -2,6 +2,7 @@ package tables_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/tables"
 )
 
@@ -119,6 +121,20 @@ func TestWithoutTimeRulesAreKeptUpAndTheRestIsComputedWhenRead(t *testing.T) {
 	}
 	if f.tables().Status().Shed != 0 || f.expectRight(learned.Expr) != 0 {
 		t.Error("with time to spare again, every view should be kept up")
+	}
+}
+
+func TestWhatAReadComputesIsInsideItsBudget(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`))
+	f.scrape()
+	f.scrape()
+	ctx := &meter.Context{Context: t.Context(), Meter: meter.Meter{Limit: meter.Cost{Bytes: 1000, Work: 1 << 40}}}
+	view := plan.Build(1, []plan.Query{panel(`sum(x)`)}, querytest.Label, nil).Entries[0].ID
+	req := tables.ReadRequest{View: view, Grid: engine.Grid{Start: f.Now() - step, End: f.Now() - step, Step: step}, MayWork: tables.SmallWork, MayDefer: f.Now()}
+	var x tables.ReadResponse
+	x.Reset()
+	if err := f.tables().Read(ctx, &req, f.Shards[0].Position(), &x); !errors.Is(err, meter.ErrLimit) {
+		t.Errorf("got %v, and %+v", err, x)
 	}
 }
 
