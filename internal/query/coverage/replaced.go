@@ -17,6 +17,8 @@ const (
 	handover = 2 * 60_000
 	// generation is the least time between the first samples of two producers that did not start together.
 	generation = 15_000
+	// longestDeploy bounds how far back pods are paired for the sake of later ones.
+	longestDeploy = 30 * 60_000
 )
 
 // personal matches the labels that a deploy may change: those of a pod, its machine or its version.
@@ -88,7 +90,14 @@ func Replacements(r *roster.Completeness, producerLabel string) map[string]Repla
 			}
 		}
 	}
-	pool := newPool(r, since, producerLabel)
+	// Those that signed off earlier in the same deploy must find their own successors, or they would take the others'.
+	first := since
+	for _, a := range leavers {
+		if a.Through >= since-longestDeploy {
+			first = min(first, firstSuccessor(a))
+		}
+	}
+	pool := newPool(r, first, producerLabel)
 	if len(pool.kinds) == 0 {
 		return nil
 	}

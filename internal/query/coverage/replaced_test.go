@@ -65,6 +65,8 @@ func TestOnlyASuccessorExcusesAnAbsentee(t *testing.T) {
 		"the others came long before":       {[]pods{old, newcomers(4, shop, 11)}, "21-40"},
 		"the others started alongside":      {[]pods{{name: "old", n: 4, labels: shop, first: 16, last: 22}, newcomers(4, shop, 17)}, "23-40"},
 		"they replace pods that signed off": {[]pods{old, {name: "done", n: 4, labels: shop, first: 1, last: 17, signOff: true}, newcomers(4, shop, 18)}, "21-40"},
+		"the last round of a long deploy": {[]pods{old, {name: "done", n: 4, labels: shop, first: 1, last: 15, signOff: true},
+			{name: "early", n: 4, labels: shop, first: 10, last: toTheEnd}, newcomers(4, shop, 19)}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
