@@ -18,7 +18,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// refreshEvery is about how often the list of servers is fetched again, and ownersEvery while a starting cluster has yet to say who owns what.
+// refreshEvery is about how often the list of servers is fetched again, and ownersEvery at first while a starting cluster has yet to say who owns what.
 const refreshEvery, ownersEvery = 2 * time.Minute, 5 * time.Second
 
 type server struct {
@@ -224,17 +224,23 @@ func (u *Uplink) ProducersPerServer() int { return int(u.producersPerServer.Load
 // discover asks this process's own server first. That takes each collector back to it after a
 // failover, at a moment of its own; otherwise a rolling restart would leave them all on the same one.
 func (r *route) discover(ctx context.Context) {
+	forOwners := Backoff{First: ownersEvery, Limit: refreshEvery / 4}
 	for backoff := (Backoff{First: 100 * time.Millisecond, Limit: 2 * time.Second}); ctx.Err() == nil; {
 		own := r.servers.own()
-		err := r.exchange(ctx, r.servers.fromOwn(), request{path: "/internal/v1/cluster", hedgeDelay: silentAfter}, r.learn)
+		var described atomic.Bool
+		err := r.exchange(ctx, r.servers.fromOwn(), request{path: "/internal/v1/cluster", hedgeDelay: silentAfter}, func(reply []byte) error {
+			described.Store(true)
+			return r.learn(reply)
+		})
 		if newOwn := r.servers.own(); newOwn != own {
 			r.servers.prefer(newOwn) // Else a whole fleet would stay with the seeds that told it of the rest.
 		}
 		if r.label.name != "" && r.ProducerLabel() == "" {
 			close(r.label.known) // Not sooner, or the first batch could go to the seed, which would then stay preferred.
 		}
-		if r.ProducerLabel() != "" && err != nil && !r.servers.knowOwners() { // Meanwhile most batches have to be passed on.
-			pause.For(ctx, Jitter(ownersEvery))
+		starting := err != nil && described.Load() && !r.servers.knowOwners()
+		if r.ProducerLabel() != "" && starting { // Until the owners are known, most batches have to be passed on.
+			pause.For(ctx, forOwners.Next())
 			continue
 		} else if r.ProducerLabel() != "" { // From now on it is the batches that find out who is up.
 			r.awaitRefresh(ctx)
