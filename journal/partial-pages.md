@@ -17,7 +17,7 @@ A newcomer stands for one absentee, if it is of the same kind, started no more t
 - *Pairing within each group* was the obvious reading, and fails on the commonest rule. A new pod has no `code="500"` series until its first error, so it is in no group of an
   error ratio's numerator. Pairing is done over all that a query selects, and for rules over the whole fleet, at most once a second.
 - Pods that signed off use up their successors too. Otherwise an orderly deploy would excuse an outage in the next two minutes.
-  At first only the newcomers of the last two minutes were there to be taken, so in a longer deploy the early pods took those of the last. That withheld 17 of a [healthy fleet](produced.md)'s 18,190 answers without cause, in one run of three.
+  At first only the newcomers of the last two minutes were there to be taken, so in a longer deploy the early pods took those of the last. That withheld 17 of a [healthy fleet](produced.md)'s 18,190 answers without cause. Pods that signed off in the last 30 minutes now find their own.
 
 It cannot tell a deploy from the same service growing just as part of it goes dark. Those hosts are then named, but not held against coverage.
 A new pod that reuses the address of one seen in the last day is not known to be new. And a graph of errors alone still has its hole, until a new pod has had one.

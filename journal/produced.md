@@ -59,6 +59,8 @@ The SDK's pods just stop, so they stay named, and answers about them are right b
 | 7 minutes at 2 s | 25 | 513 | 11,105 | all | 0 | 4,712 | 0 |
 | 11 minutes at 15 s | 8 | 144 | 17,674 | all | 0 | 7,780 | 0 |
 | the same, under [the stricter oracle](refused-samples.md#a-sample-out-of-turn) | 8 | 144 | 18,157 | all | 0 | 8,027 | 0 |
+| the same again, which found [a flaw in pairing](partial-pages.md#who-has-been-replaced) | 8 | 144 | 18,190 | all but 9 | 8 | 8,442 | 17 |
+| three runs after its fix | 24 | 432 | 54,144 | all | 0 | 24,243 | 0 |
 
 The first run failed, with 2.4% refused: at an interval of 2 s, series that an export left out were taken for gaps. **The SDK's services have 20 pods or more on purpose.** By the promise, a scale-down without
 stale markers of more than one pod and more than a tenth withholds the service's sum for 15 minutes. That is withholding with cause, but a small service that autoscales would miss the 99.9%, unless `--absence-for` shortens its `down-after`.
