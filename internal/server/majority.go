@@ -2,6 +2,8 @@ package server
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"vouch/internal/log/placement"
 	"vouch/internal/wire/apiv1"
@@ -10,7 +12,26 @@ import (
 // Whether a log has lost its majority is judged from the probes of its servers, which work when the log
 // does not. It only chooses words, spares waits and shares out rules: no answer is certified on it.
 
-func (s *server) outages() (all apiv1.Outages) {
+// recentOutages is what outages last found. Every refusal asks, and looking takes the log's lock for each
+// stream, so an overloaded server would otherwise slow its log with its own refusals.
+type recentOutages struct {
+	mu    sync.Mutex
+	at    time.Time
+	found apiv1.Outages
+}
+
+func (s *server) outages() apiv1.Outages {
+	const keptFor = 20 * time.Millisecond
+	r := &s.recentOutages
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.at) > keptFor {
+		r.found, r.at = s.findOutages(), time.Now()
+	}
+	return r.found
+}
+
+func (s *server) findOutages() (all apiv1.Outages) {
 	for _, log := range s.members.logs() {
 		outage := s.outageOf(log)
 		if outage.Needed <= 0 {

@@ -59,6 +59,8 @@ type server struct {
 	backend    atomic.Pointer[api.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
 	backfilled atomic.Bool
+
+	recentOutages recentOutages
 }
 
 var errSuperseded = errors.New("the cluster has begun another history")
