@@ -106,8 +106,12 @@ func TestRestores(t *testing.T) {
 func TestOnRaft(t *testing.T) {
 	var mu sync.Mutex
 	reached := map[string]int{}
+	run := []uint64{4789, 7385, 7408} // These once failed.
+	for i := range max(1, *seeds/4) {
+		run = append(run, *first+i)
+	}
 	t.Run("seed", func(t *testing.T) {
-		for seed := *first; seed < *first+max(1, *seeds/4); seed++ {
+		for _, seed := range run {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				setup := setupOf(seed, t.TempDir())

@@ -230,7 +230,7 @@ func (r *Roster) decodeOldProducer(p *Producer, names []labels.Labels, d *codec.
 	}
 	p.complete = p.seal
 	for _, l := range names {
-		s := series{first: p.earliest, last: p.through - d.Varint64(), added: d.Uvarint64(), gaps: [2]int32{int32(d.Varint64()), int32(d.Varint64())}, flags: flagsOf(l)}
+		s := series{first: p.earliest, last: p.through - d.Varint64(), added: d.Uvarint64(), gaps: [2]int32{int32(min(d.Varint64(), maxGap)), int32(min(d.Varint64(), maxGap))}, flags: flagsOf(l)}
 		old := d.Byte()
 		d.Require(min(s.gaps[0], s.gaps[1]) >= 0)
 		if old&(wasStale|wasGone) != 0 || state == Retired {

@@ -331,7 +331,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		case b.Kind != batch.Push && !s.has(early) && s.returnsToSchedule(gap):
 			s.gaps = [2]int32{s.gaps[1], s.gaps[0]}
 		case b.Kind != batch.Push && !s.has(early) && s.gaps[0] > s.gaps[1] && s.gaps[1] >= oneRound && gap < oneRound/10: // It may scrape twice as it thaws.
-			s.gaps[0] += int32(gap)
+			s.gaps[0] = min(s.gaps[0]+int32(gap), maxGap)
 		case export && in.early && s.gaps[1] == 0 && gap < cmp.Or(int64(s.gaps[0]), p.interval): // It is too young to tell for itself.
 			s.gaps, s.flags = [2]int32{cmp.Or(s.gaps[0], int32(p.interval)), int32(gap)}, s.flags|early
 		case s.status != ended || !s.has(leftOut):
@@ -349,7 +349,9 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	if flags&unsealed == 0 {
 		s.delay, s.lastDelay = 0, 0
 	} else if first && b.Kind != batch.Resend && r.clock > r.listening+p.times.Overdue.Milliseconds() {
-		s.learnDelay(r.clock - sample.T) // Just after an outage, the delay is ours.
+		s.learnDelay(r.clock - sample.T)
+	} else if first && b.Kind != batch.Resend { // Just after an outage, the delay is ours. Those before and after it are not two in a row.
+		s.lastDelay = s.delay
 	}
 	if sample.isMarker() {
 		flags |= stale

@@ -198,12 +198,17 @@ func (c *check) checkWatermark() error {
 // checkDebts looks for a sample, from a time on, that the query reads and the producer lacks.
 func (c *check) checkDebts(v *view, debts []debt, from int64) error {
 	for _, d := range debts {
+		if d.t > c.lastStep() && v.wentPast(d) { // A hole is named only to queries that read it.
+			continue
+		}
 		if d.t >= max(c.Start, from) && d.t <= c.End && selected(c.selectors, d.labels) && v.lacks(d) {
 			return fmt.Errorf("%s passes for complete without its sample of %s at %d", v.id, d.labels, d.t)
 		}
 	}
 	return nil
 }
+
+func (c *check) lastStep() int64 { return c.End - (c.End-c.Start)%max(1, c.Step) }
 
 // readsPresent reports false for queries that may be shifted in time.
 func (c *check) readsPresent() bool { return c.Judged != Loosely }

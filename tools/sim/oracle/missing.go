@@ -33,8 +33,10 @@ func (s series) closest() int64 {
 func (s series) holes() (all []batch.Span) {
 	closest := min(s.closest(), firstRhythm*2/3)
 	for i, x := range s.samples[:len(s.samples)-1] {
-		if next := s.samples[i+1].t; !x.marker() && next-x.t > closest*3/2 {
-			all = append(all, batch.Span{From: x.t, To: next - 1})
+		next := s.samples[i+1]
+		ends := x.marker() && (i > 0 || x.position <= next.position) // One from before the series' first may be that of a failed scrape.
+		if !ends && next.t-x.t > closest*3/2 {
+			all = append(all, batch.Span{From: x.t, To: next.t - 1})
 		}
 	}
 	if !s.last().marker() {
@@ -53,14 +55,32 @@ func (v *view) mayLack(among []series, span batch.Span) bool {
 			lost = batch.Span{From: min(lost.From, s.From), To: max(lost.To, s.To)}
 		}
 		for _, d := range a.tooOld {
-			lost.To = max(lost.To, v.missedUntil(d))
+			lost.To = max(lost.To, v.silentUntil(batch.Span{From: d.t, To: v.missedUntil(d)}))
 		}
 	}
 	return overlaps(lost) || slices.ContainsFunc(among, func(s series) bool {
 		return slices.ContainsFunc(s.holes(), func(hole batch.Span) bool {
-			return overlaps(hole) && (hole.To != batch.Forever || hole.From < v.through || v.mayBeRetired() || !v.punctual())
+			return overlaps(hole) && v.mayBeReal(hole)
 		})
 	})
+}
+
+func (v *view) mayBeReal(hole batch.Span) bool {
+	return hole.To != batch.Forever || hole.From < v.through || v.mayBeRetired() || !v.punctual()
+}
+
+// silentUntil extends the time for which a refused sample is missing. No refusal can show its series while its
+// producer's other series are missing too.
+func (v *view) silentUntil(missed batch.Span) int64 {
+	until := missed.To
+	for _, s := range v.saved {
+		for _, hole := range s.holes() {
+			if hole.From <= missed.To && hole.To > until && v.mayBeReal(hole) {
+				until = hole.To
+			}
+		}
+	}
+	return until
 }
 
 // missedUntil is the last step at which a selector would have seen a refused sample.

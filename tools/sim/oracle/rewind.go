@@ -76,9 +76,8 @@ func (p *producer) resume(clock int64) {
 // unpaid returns what a restore lost after an arrival, as far as the answer's last step. Nobody knows
 // the times of those samples any more, so another in the same turn makes one good.
 func (c *check) unpaid(v *view, a arrival) []debt {
-	last := c.End - (c.End-c.Start)%max(1, c.Step)
 	return slices.DeleteFunc(slices.Clone(a.givenUp), func(d debt) bool {
-		return d.t > last || slices.ContainsFunc(v.find(d.labels).samples, func(x sample) bool {
+		return d.t > c.lastStep() || slices.ContainsFunc(v.find(d.labels).samples, func(x sample) bool {
 			return x.pushed && x.position > a.position && max(x.t-d.t, d.t-x.t) < usualTurn
 		})
 	})

@@ -209,6 +209,11 @@ func (v *view) lacks(d debt) bool {
 		v.rhythm == d.every && max(v.now().clock, v.through) <= d.t+v.limits.Overdue
 }
 
+// wentPast reports whether a debt's series has a later sample.
+func (v *view) wentPast(d debt) bool {
+	return slices.ContainsFunc(v.saved, func(s series) bool { return labels.Equal(s.labels, d.labels) && s.last().t > d.t })
+}
+
 // lapsed reports whether a sample came overdue, after its producer had sent others as new. The
 // producer was then sealed by those alone, and a seal does not go back.
 func (v *view) lapsed(late sample) bool {
