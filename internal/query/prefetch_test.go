@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -125,4 +126,31 @@ func TestAStepThatIsRevisedOnItsWayIsNotKept(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFirstLoadsTakeTurnsAndRefreshesDoNot(t *testing.T) {
+	eachViewer(t, 0, func(v *viewer) {
+		v.Declare(plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Hour})
+		v.nextStep()
+		ask := func(ctx context.Context) error {
+			req := query.Request{Expr: `sum(x)`, Grid: engine.Grid{Start: v.Now() - 20*step, End: v.Now(), Step: step}, Options: query.Defaults(), Encode: []byte{}}
+			_, err := v.Engine.Query(ctx, req)
+			return err
+		}
+		release := v.Engine.HoldFirstLoads()
+		brief, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		if before := v.distant.Load(); ask(brief) == nil || v.distant.Load() != before {
+			t.Error("a first load did not wait for its turn")
+		}
+		release()
+		if err := ask(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		defer v.Engine.HoldFirstLoads()()
+		v.nextStep()
+		if err := ask(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -64,6 +65,7 @@ type Engine struct {
 	fallbacks    exact.FallbackTracker
 	replacements fleetReplacements
 	prefetcher   prefetcher
+	firstLoads   chan struct{} // holds one for each that is under way
 
 	scatterCost int64
 	room        share.Room // for the memory of requests
@@ -75,7 +77,7 @@ func New(cfg Config) *Engine {
 		cfg.Now = time.Now
 	}
 	size := cmp.Or(cfg.Memory, math.MaxInt64)
-	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost,
+	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, firstLoads: make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
 		cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
 }
 

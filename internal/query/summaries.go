@@ -3,11 +3,13 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/wire/refusal"
 )
 
@@ -35,6 +37,14 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	} else {
 		m = nil
 	}
+	if a.isFirstLoad(m) {
+		select {
+		case a.firstLoads <- struct{}{}:
+			defer func() { <-a.firstLoads }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	a.answer.Warnings, a.answer.Infos, a.withheld = nil, nil, nil
 	if err := a.look(ctx, certificate.Summary); err != nil {
 		return nil, err
@@ -57,6 +67,14 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		a.noteRecurrence(m)
 	}
 	return failure, nil
+}
+
+// isFirstLoad reports whether a whole graph has to be fetched from other servers. That costs them all many times what a
+// refresh does. So few run at once: thousands would starve the feeds and the log, and then no answer would be fresh.
+func (a *attempt) isFirstLoad(m *resultsCache) bool {
+	const fewSteps = 16
+	return (m == nil || m.grid.Len() <= 1) && a.req.Grid.Len() > fewSteps && a.variant != nil && slices.ContainsFunc(a.shards, elsewhere) &&
+		slices.ContainsFunc(a.variant.Placeholders, func(h *plan.Placeholder) bool { return len(a.plan.Lookup(h.Part)) > 0 })
 }
 
 func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
