@@ -9,6 +9,13 @@ const (
 	probeAfter = 20 * time.Millisecond
 	// probeWait is how long a probe may take, beyond twice what those of that server usually do.
 	probeWait = 40 * time.Millisecond
+	// Moving requests has a price: each needs a connection, and its graph is in no other server's cache. If that
+	// made the next server pause too, soon every request would be at every server. So a probe gets probePerRequest
+	// more for each request beyond a few that would be moved, up to crowdedWait. And it gets all of that for crowdedFor after
+	// two servers have been silent for a moment, since the others are then most likely just busy too.
+	fewRequests             = 20
+	probePerRequest         = 2 * time.Millisecond
+	crowdedWait, crowdedFor = 500 * time.Millisecond, 10 * time.Second
 	// goneAfter is the silence after which requests that have nowhere else to go are given up.
 	goneAfter = 5 * time.Second
 	// maxProbation is how long a server that was away must answer before it is used again.
@@ -39,11 +46,13 @@ type health struct {
 
 	probed    time.Time // when the last probe was sent
 	probing   bool
+	allowance time.Duration // what it may take beyond the usual
 	roundTrip time.Duration // of its probes, smoothed
 
 	failedSince time.Time // zero unless the last news was bad
 	usableFrom  time.Time
 	slowUntil   time.Time
+	paused      time.Time // when it last answered a probe for which it had been taken to be silent
 }
 
 func (h *health) owes() bool { return h.waiting > 0 || h.probing }
@@ -80,7 +89,7 @@ func (h *health) startProbe(now time.Time) bool {
 	if !h.owes() && h.failedSince.IsZero() {
 		h.quiet = now
 	}
-	h.probing, h.probed = true, now
+	h.probing, h.probed, h.allowance = true, now, min(time.Duration(max(0, h.waiting-fewRequests))*probePerRequest, crowdedWait)
 	return true
 }
 
@@ -93,6 +102,9 @@ func (h *health) endProbe(now time.Time, ready bool) {
 		return
 	}
 	h.roundTrip += (min(now.Sub(h.probed), 2*h.roundTrip+probeWait) - h.roundTrip) / 8
+	if h.failedSince.After(h.probed) && now.Sub(h.probed) < maxProbation {
+		h.paused = now
+	}
 	if !h.failedSince.IsZero() {
 		h.usableFrom, h.failedSince = now.Add(min(now.Sub(h.failedSince), maxProbation)), time.Time{}
 	}
@@ -100,7 +112,7 @@ func (h *health) endProbe(now time.Time, ready bool) {
 
 // judge returns the server's state.
 func (h *health) judge(now time.Time) state {
-	timeout := probeWait + 2*h.roundTrip
+	timeout := probeWait + 2*h.roundTrip + h.allowance
 	switch {
 	case h.owes() && !h.failedSince.IsZero() && now.Sub(h.quiet) >= goneAfter:
 		return gone
@@ -113,6 +125,19 @@ func (h *health) judge(now time.Time) state {
 		return slow
 	}
 	return answering
+}
+
+// allowForLoad gives every probe the longest wait while two servers have lately paused.
+func allowForLoad(servers []*server, now time.Time) {
+	paused := 0
+	for _, s := range servers {
+		if now.Sub(s.paused) < crowdedFor {
+			paused++
+		}
+	}
+	for i := 0; paused > 1 && i < len(servers); i++ {
+		servers[i].allowance = crowdedWait
+	}
 }
 
 // markSlow passes over a server that alone is slow. If several are, the load is the cause, and moving

@@ -37,7 +37,27 @@ func TestOnlyASilentServerIsPassedOver(t *testing.T) {
 	f("a frozen server", story(never, never, health{probed: time.Unix(1e9, 0)}), 60*ms)
 	f("a server with one slow query", story(5*ms, never, health{}), 0)
 	f("a busy server whose probes wait too", story(500*ms, 30*ms, health{}), 0)
+	f("a frozen server with 70 requests", story(never, never, health{probed: time.Unix(1e9, 0), quiet: time.Unix(1e9, 0), waiting: 69}), 160*ms)
 	f("a distant server", story(150*ms, never, health{roundTrip: 140 * ms}), 0)
+}
+
+func TestOnceTwoServersHavePausedTheNextGetsLonger(t *testing.T) {
+	for pauses, want := range map[int]state{1: silent, 2: answering} {
+		now, servers := time.Unix(1e9, 0), []*server{{}, {}, {}}
+		pause := func(s *server) state {
+			s.startProbe(now)
+			now = now.Add(100 * time.Millisecond)
+			allowForLoad(servers, now)
+			defer s.endProbe(now, true)
+			return s.judge(now)
+		}
+		for _, s := range servers[:pauses] {
+			pause(s)
+		}
+		if got := pause(servers[2]); got != want {
+			t.Errorf("after %d pauses, the next server's state is %d, want %d", pauses, got, want)
+		}
+	}
 }
 
 func TestProbationLastsAsLongAsTheAbsence(t *testing.T) {

@@ -87,6 +87,7 @@ func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (reading bool
 		p.relist()
 	}
 	markSlow(p.servers, now)
+	allowForLoad(p.servers, now)
 	for _, s := range p.servers {
 		if s.startProbe(now) {
 			probes.Go(func() { p.probe(ctx, s) })
