@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/share"
 )
 
@@ -49,12 +50,12 @@ type delay struct {
 	at    int64
 }
 
-// await returns when a push may be sent. The caller calls done once it has its verdicts.
-func (b *backlogs) await(ctx context.Context, producer string, now, newest int64, bytes int) (done func()) {
+// await returns when a push may be sent, with the context for that. The caller calls done once it has its verdicts.
+func (b *backlogs) await(ctx context.Context, producer string, now, newest int64, bytes int) (sending context.Context, done func()) {
 	b.mu.Lock()
 	if b.lateness(producer, now, newest) < backlogAfter {
 		b.mu.Unlock()
-		return func() {}
+		return ctx, func() {}
 	}
 	if b.waiting.Len() == 0 {
 		b.since = time.Now()
@@ -65,11 +66,11 @@ func (b *backlogs) await(ctx context.Context, producer string, now, newest int64
 	b.dispatch()
 	b.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, longestBacklogWait)
+	waiting, cancel := context.WithTimeout(ctx, longestBacklogWait)
 	defer cancel()
 	select {
 	case <-turn:
-	case <-ctx.Done():
+	case <-waiting.Done():
 		b.mu.Lock()
 		b.waiting.Remove(func(other chan struct{}) bool {
 			if other == turn {
@@ -79,7 +80,7 @@ func (b *backlogs) await(ctx context.Context, producer string, now, newest int64
 		})
 		b.mu.Unlock()
 	}
-	return func() {
+	return uplink.AsBacklog(ctx), func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.sending--

@@ -20,12 +20,13 @@ func returning(t *testing.T, b *backlogs, hosts int, roundTrip, delay, silence t
 		all.Go(func() {
 			time.Sleep(time.Duration(host) * time.Millisecond)
 			scraped := time.Now().Add(-delay)
-			b.await(t.Context(), fmt.Sprint(host), time.Now().UnixMilli(), scraped.UnixMilli(), 1)()
+			_, done := b.await(t.Context(), fmt.Sprint(host), time.Now().UnixMilli(), scraped.UnixMilli(), 1)
+			done()
 			time.Sleep(silence)
 			for sent := 0; time.Since(scraped) > delay+scrapeEvery && sent < 1000; sent++ {
 				scraped = scraped.Add(scrapeEvery)
 				began := time.Now()
-				done := b.await(t.Context(), fmt.Sprint(host), time.Now().UnixMilli(), scraped.UnixMilli(), 1)
+				_, done := b.await(t.Context(), fmt.Sprint(host), time.Now().UnixMilli(), scraped.UnixMilli(), 1)
 				mu.Lock()
 				if sent == 0 {
 					underWay++

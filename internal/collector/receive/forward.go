@@ -56,7 +56,9 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 		return counts{}, err
 	}
 	if out.newest > 0 && len(out.batches) > 0 {
-		defer r.backlogs.await(ctx, out.batches[0].producer, r.cluster.Clock().Now().UnixMilli(), out.newest, pushOverhead+len(body)+out.bytes)()
+		var done func()
+		ctx, done = r.backlogs.await(ctx, out.batches[0].producer, r.cluster.Clock().Now().UnixMilli(), out.newest, pushOverhead+len(body)+out.bytes)
+		defer done()
 	}
 	result := result{refusals: out.refusals}
 	if err := r.send(ctx, out, held, &result); err != nil {

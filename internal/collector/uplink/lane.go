@@ -43,7 +43,7 @@ type limits struct {
 var (
 	// The usual lane turns nobody away: its callers bound it.
 	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: busySpacing, prompt: true}
-	// What was held waits in a lane of its own, where it keeps nobody waiting who would not wait anyway.
+	// What was held, and backlogs, wait in a lane of their own, where they keep nobody waiting who would not wait anyway.
 	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter}
 	// A server may keep over-quota batches waiting for two seconds, and a second request would only add to the load.
 	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 8 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second}

@@ -89,6 +89,13 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	return u, nil
 }
 
+type backlogKey struct{}
+
+// AsBacklog marks a Send whose caller has more to send at once. It is spared the usual lane's spacing.
+func AsBacklog(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backlogKey{}, true)
+}
+
 func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 	verdicts := make([]batch.Verdict, 0, len(encoded))
 	for len(encoded) > 0 {
@@ -96,6 +103,8 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		rank, lane := r.charge(o.encoded), r.usual
 		if rank.OverQuota {
 			lane = r.overQuota
+		} else if ctx.Value(backlogKey{}) != nil {
+			lane = r.held
 		}
 		got, err := lane.send(ctx, o, rank, r.stopped)
 		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {

@@ -177,6 +177,24 @@ func TestAnIdleUplinkSendsAtOnceAndABusyOneCoalesces(t *testing.T) {
 	})
 }
 
+func TestABacklogDoesNotWaitForTheNextRequestOfABusyUplink(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, _ *network, _ string) {
+		var busy sync.WaitGroup
+		defer busy.Wait()
+		busy.Go(func() { load(t, u, 1000) })
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		for seq := range uint64(10) {
+			if _, err := u.Send(AsBacklog(t.Context()), [][]byte{numbered(seq)}); err != nil {
+				t.Error(err)
+			}
+		}
+		if took := time.Since(began); took > 10*spacing {
+			t.Errorf("ten pushes, one after another, took %s", took)
+		}
+	})
+}
+
 func TestManyLargeBatchesKeepTheirOrder(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
 		var encoded [][]byte
