@@ -13,12 +13,13 @@ import (
 const (
 	// backlogTurns is how many such pushes are with the cluster at once. It doubles each time that the line has not
 	// been empty for widenEvery, so senders catch up however many they are and however far away the cluster is.
-	backlogTurns, widenEvery = 40, 15 * time.Second
+	// Not sooner: a line that lasts may mean a cluster that is short of cores, and more turns then only add repairs.
+	backlogTurns, widenEvery = 40, 30 * time.Second
 	// A push is part of a backlog if it is this much later than its sender's usually are. The cluster has then
 	// declared its producers absent, so a further wait holds back no watermark.
 	backlogAfter = 15 * time.Second
-	// longestBacklogWait is well within the 30 s for which Prometheus waits for a reply.
-	longestBacklogWait = 20 * time.Second
+	// longestBacklogWait is within the 30 s for which Prometheus waits for a reply.
+	longestBacklogWait = 25 * time.Second
 	// A push that the cluster keeps for so long may leave its sender behind.
 	clusterSlow = 3 * time.Second
 	// A sender's usual delay falls at once, and rises by one second in this many.
