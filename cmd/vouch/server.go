@@ -65,7 +65,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.StringVar(&advertise, "advertise", "", "with --join: the `host:port` at which the others reach this server (default: --listen)")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
 	portFlags(f, &cfg.Port)
-	f.IntVar(&cores, "cores", 0, "the most cores to use at once, on a machine that is shared (default: all)")
+	f.IntVar(&cores, "cores", 0, "the cores to plan its work for, on a machine that is shared; during long queries it runs twice as many threads (default: all)")
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
 	f.BoolVar(&cfg.HoldFormat, "hold-format", false, "keep the cluster in its format even once every server knows the next, so that all can still go back to the version before")
 	f.BoolVar(&cfg.TrustVolume, "trust-volume", false, "promise that the volume of --dir is never rolled back to a snapshot, so that after a reboot this server votes without first hearing from all the other owners of its logs")

@@ -6,4 +6,5 @@
 // slower than in peace, or if a server's memory passes a bound, at which it kills the cluster.
 //
 //	taskset -c 0-7 go test ./tools/hostile -v -timeout 20m -attack 10m
+//	taskset -c 0-7 go test ./tools/hostile -v -timeout 20m -attack 10m -limited -memory 2048
 package hostile
