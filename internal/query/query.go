@@ -77,7 +77,7 @@ func New(cfg Config) *Engine {
 		cfg.Now = time.Now
 	}
 	size := cmp.Or(cfg.Memory, math.MaxInt64)
-	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, firstLoads: make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
+	return &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost, firstLoads: make(chan struct{}, 4*runtime.GOMAXPROCS(0)),
 		cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
 }
 

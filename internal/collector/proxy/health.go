@@ -162,3 +162,23 @@ func markSlow(servers []*server, now time.Time) {
 		suspect.slowUntil, suspect.late = now.Add(slowFor), 0.4 // A few more late replies will do next time.
 	}
 }
+
+// A retryBudget bounds the requests that go to a second server. A failed server costs a few, since new requests
+// avoid it. But when all are overloaded, each request would visit most of them, and they would never recover.
+type retryBudget struct {
+	spent float64
+	at    time.Time
+}
+
+const retryBurst, retriesPerSecond, retriesPerRequest = 256, 100, 0.1
+
+func (b *retryBudget) earn() { b.spent = max(0, b.spent-retriesPerRequest) }
+
+func (b *retryBudget) spend(now time.Time) bool {
+	b.spent, b.at = max(0, b.spent-retriesPerSecond*now.Sub(b.at).Seconds()), now
+	if b.spent+1 > retryBurst {
+		return false
+	}
+	b.spent++
+	return true
+}

@@ -91,3 +91,25 @@ func TestAServerIsSlowOnlyBesidePromptOnes(t *testing.T) {
 	f(false, 0.8, 0.8, 0.8)
 	f(false, 0.8)
 }
+
+func TestRetriesAreBoundedUntilRequestsOrTimeEarnMore(t *testing.T) {
+	var b retryBudget
+	now := time.Unix(1e9, 0)
+	expect := func(want int) {
+		t.Helper()
+		got := 0
+		for b.spend(now) {
+			got++
+		}
+		if got != want {
+			t.Errorf("%d retries were allowed, want %d", got, want)
+		}
+	}
+	expect(retryBurst)
+	now = now.Add(time.Second)
+	expect(retriesPerSecond)
+	for range 35 {
+		b.earn()
+	}
+	expect(3)
+}

@@ -44,6 +44,7 @@ type Proxy struct {
 	servers  []*server
 	listed   time.Time
 	lastRead time.Time
+	retries  retryBudget
 	changed  chan struct{} // closed and replaced when a server's state changes
 }
 
@@ -109,6 +110,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 type routing struct {
 	*request
 	key     uint64
+	free    bool // its last attempt reached nobody, so the next adds no load
 	asked   []*server
 	pending []*server // those that have yet to reply
 	replies chan *reply
@@ -130,6 +132,7 @@ func (p *Proxy) pass(ctx context.Context, q *request) (last *reply) {
 			return last
 		case got := <-a.replies:
 			a.pending = slices.DeleteFunc(a.pending, func(s *server) bool { return s == got.from })
+			a.free = neverSent(got.err)
 			done := got.final() || !q.read && !neverSent(got.err)
 			if done || last == nil || last.err != nil {
 				last, got = got, last
@@ -168,10 +171,11 @@ func (p *Proxy) advance(ctx context.Context, a *routing) (changed <-chan struct{
 	switch {
 	case next == nil:
 	case len(a.asked) == 0:
+		p.retries.earn()
 		hope = p.start(ctx, a, next, p.first)
-	case len(a.pending) == 0 && next.state < silent:
+	case len(a.pending) == 0 && next.state < silent && (a.free || p.retries.spend(now)):
 		hope = p.start(ctx, a, next, p.retried)
-	case a.read && next.state < min(hope, silent):
+	case len(a.pending) > 0 && a.read && next.state < min(hope, silent) && (hope == gone || p.retries.spend(now)):
 		hope = p.start(ctx, a, next, p.hedged)
 	}
 	if hope == gone {
