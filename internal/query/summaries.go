@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -15,6 +16,9 @@ import (
 
 // errCheck means that the evidence now holds a reason not to use summaries.
 var errCheck = errors.New("a check failed")
+
+// firstLoadWait is short, since those that wait hold connections that refreshes need. Each first load that ends makes the next round cheaper.
+const firstLoadWait = 1500 * time.Millisecond
 
 // fromSummaries answers, or returns the check that failed.
 func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, err error) {
@@ -41,6 +45,8 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 		select {
 		case a.firstLoads <- struct{}{}:
 			defer func() { <-a.firstLoads }()
+		case <-time.After(firstLoadWait):
+			return nil, refusal.New(refusal.Overloaded, "too many graphs are being loaded for the first time; retry shortly")
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

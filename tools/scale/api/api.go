@@ -45,13 +45,13 @@ const patience = 10 * time.Minute
 // Credentials are those with which this process calls the cluster. They are nil if it has no TLS.
 var Credentials *access.Credentials
 
-// maxConnections to one server or gateway. Further requests wait for one, and that counts in their latency. Without
-// a bound, a slow second has the load's own machine spend its cores on handshakes, and the run measures those.
-const maxConnections = 2048
+// MaxInFlight bounds a process's queries. Without a bound, a slow second has the load's own machine spend its
+// cores on handshakes, and the run measures those.
+const MaxInFlight = 4096
 
 // Client is for all of a process's calls, but a host's.
 var Client = sync.OnceValue(func() *http.Client {
-	return &http.Client{Transport: Transport(Credentials, &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true})}
+	return &http.Client{Transport: Transport(Credentials, &http.Transport{MaxIdleConnsPerHost: MaxInFlight, DisableCompression: true})}
 })
 
 // Transport makes base reach servers and gateways with some credentials, which may be nil.
