@@ -7,8 +7,11 @@ import (
 )
 
 const (
-	// outboxBytes bounds the replies that are being sent. Only one that is alone may be larger.
+	// outboxBytes bounds the replies that are being sent. The largest is not counted while all are being read,
+	// or one huge reply and the dashboards beside it would cut each other off.
 	outboxBytes = 512 << 20
+	// readingPause is how long a reader may take nothing, and still be said to read.
+	readingPause = time.Second
 	// A reader must take a piece of its reply in pieceTimeout, or is cut off.
 	pieceBytes, pieceTimeout = 256 << 10, 20 * time.Second
 	// smallReply is what a socket takes without waiting for its reader.
@@ -63,10 +66,15 @@ func (o *outbox) enter(d *delivery) {
 	defer o.mu.Unlock()
 	for len(o.sending) > 0 && o.bytes+d.bytes > o.limit {
 		var slowest *delivery
+		largest := d.bytes
 		for other := range o.sending {
+			largest = max(largest, other.bytes)
 			if slowest == nil || other.movedAt.Before(slowest.movedAt) {
 				slowest = other
 			}
+		}
+		if time.Since(slowest.movedAt) < readingPause && o.bytes+d.bytes-largest <= o.limit {
+			break
 		}
 		o.remove(slowest)
 		_ = slowest.conn.SetWriteDeadline(time.Unix(1, 0))

@@ -27,6 +27,7 @@ func TestWhoDoesNotReadIsCutOffForWhoDoes(t *testing.T) {
 	defer server.CloseClientConnections()
 	open("/idle")
 	open("/idle")
+	time.Sleep(readingPause)
 	if n, err := io.Copy(io.Discard, open("/reading")); err != nil || int(n) != len(body) {
 		t.Fatalf("read %d bytes: %v", n, err)
 	}
@@ -36,5 +37,22 @@ func TestWhoDoesNotReadIsCutOffForWhoDoes(t *testing.T) {
 		case <-time.After(pieceTimeout / 2):
 			t.Fatal("an idle reader has kept its reply beyond the limit")
 		}
+	}
+}
+
+func TestAHugeReplyAndASmallOneDoNotCutEachOtherOff(t *testing.T) {
+	o := outbox{limit: 1 << 20}
+	reply := func(bytes int) *delivery {
+		d := &delivery{conn: http.NewResponseController(httptest.NewRecorder()), bytes: bytes}
+		o.enter(d)
+		return d
+	}
+	before, huge, after := reply(1<<10), reply(8<<20), reply(1<<10)
+	if !o.renew(before) || !o.renew(huge) || !o.renew(after) {
+		t.Error("a reply was cut off while it was being read")
+	}
+	reply(8 << 20)
+	if o.renew(huge) {
+		t.Error("two replies beyond the limit are held at once")
 	}
 }
