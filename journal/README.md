@@ -107,5 +107,6 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [seeds](seeds.md): what forty times as many seeds found once the rewritten parts met
 - [fault-check-2](fault-check-2.md): the independent check after the log, the roster and the summaries were rewritten
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
+- [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
 - [ci](ci.md): tests that pass on a busy machine
 - [bugs](bugs.md): each bug that mattered, how it was found, and its fix
