@@ -103,6 +103,6 @@ The fault scenarios `flip`, `full-disk`, `old-disk`, `wipe-trimmed`, `second-fai
 - A series is listed for any time between its first sample and its last, gaps included.
 - One series is read whole, and over 512 MiB of it, about 33 million floats, fails the query.
 - Damage cost a whole replica, until [scrubbing](scrubbing.md).
-- A batch with old samples made the whole shard wait for a cold disk, until [they were read beforehand](long-windows.md#ingest-and-a-cold-disk).
+- A batch with old samples made the whole shard wait for a cold disk, until [they were read beforehand](long-windows.md).
 - Folders of the TSDB's format are refused, not converted.
 - Rules do not heed the warning about retention.
