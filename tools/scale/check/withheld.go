@@ -78,8 +78,13 @@ func (a *answer) surelyLacks(_ *producer, through, t int64) bool {
 	return through+sealAfter < t && t < through+downAfter-sealBefore
 }
 
-// mayLack allows for a host that is sending its spool, and is complete only to where it stopped.
+// mayLack allows for a host that is sending its spool, and is complete only to where it stopped, and for the gap
+// around a scrape that is missing or a collector that was killed.
 func (a *answer) mayLack(p *producer, through, t int64) bool {
-	late := func(scrape int64) bool { return p.ledger.Late[scrape] != 0 || !p.ledger.Has(scrape) }
-	return t > through-sealBefore || late(p.ScrapeAt(t)) || late(p.ScrapeAt(t+sealBefore))
+	for scrape := p.ScrapeAt(t); scrape <= p.ScrapeAt(t+sealBefore); scrape++ {
+		if p.ledger.Late[scrape] != 0 || !p.ledger.Has(scrape) {
+			return true
+		}
+	}
+	return t > through-sealBefore || slices.ContainsFunc(p.ledger.Restarts, func(at int64) bool { return at-sealBefore-sealAfter < t && t < at+sealBefore })
 }
