@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -57,9 +58,10 @@ scrape_configs:
 		{"instant", c.Query[0], cpus},
 		{"range", "--step=1s", c.Query[0], cpus},
 	} {
-		output, err := harness.Run(t, append([]string{promtool, "query"}, args...)...)
-		harness.Must(t, lacks(output, "{} =>", fmt.Sprintf("%d @[", want)))
-		harness.Must(t, err)
+		harness.Eventually(t, func() error { // At first, no step may lie between the first scrape and this server's watermark.
+			output, err := harness.Run(t, append([]string{promtool, "query"}, args...)...)
+			return errors.Join(err, lacks(output, "{} =>", fmt.Sprintf("%d @[", want)))
+		})
 	}
 	output, _ := harness.Run(t, promtool, "query", "labels", c.Query[1], "mode")
 	harness.Must(t, lacks(output, "idle", "user"))

@@ -27,6 +27,8 @@ import (
 type Peers interface {
 	// Position is the last log record that this replica has published. At most the next is in the DB too.
 	Position() uint64
+	// Through is the time of the newest sample that a series' producer had at that position. Peers are asked for none later.
+	Through(series labels.Labels, position uint64) (int64, error)
 	// Ask has one peer after another Lend, as of a position, until take has had enough or all have
 	// answered. It fails if neither comes about.
 	Ask(ctx context.Context, position uint64, request []byte, take func(reply []byte) (enough bool, _ error)) error
@@ -35,6 +37,8 @@ type Peers interface {
 type alone struct{}
 
 func (alone) Position() uint64 { return math.MaxUint64 - 1 }
+
+func (alone) Through(labels.Labels, uint64) (int64, error) { return math.MaxInt64, nil }
 
 func (alone) Ask(context.Context, uint64, []byte, func([]byte) (bool, error)) error { return nil }
 
@@ -63,8 +67,9 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 	asked := slices.DeleteFunc(r.LostSpans, func(h bundle.LostSpan) bool {
 		_, slot := bundle.Of(h.Ref)
 		l, known, err := db.names.Load().labels(h.Ref, h.Span)
-		unnamed = cmp.Or(unnamed, err)
-		span := h.Span.Within(bundle.Span{First: db.Horizon(), Last: math.MaxInt64})
+		newest, unknown := db.cfg.Peers.Through(l, position)
+		unnamed = cmp.Or(unnamed, err, unknown)
+		span := h.Span.Within(bundle.Span{First: db.Horizon(), Last: newest})
 		if !known || span.Empty() || !r.Wanted.Has(slot) {
 			return true
 		}

@@ -85,6 +85,8 @@ func (r *testReplica) must(err error) {
 
 func (r *testReplica) Position() uint64 { return r.position }
 
+func (r *testReplica) Through(labels.Labels, uint64) (int64, error) { return math.MaxInt64, nil }
+
 func (r *testReplica) Ask(_ context.Context, position uint64, request []byte, take func([]byte) (bool, error)) error {
 	for _, peer := range r.set.replicas {
 		if peer == r {

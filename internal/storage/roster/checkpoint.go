@@ -155,7 +155,11 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		p.decodeLists(&d.Decoder)
 		r.classify(p, p.names.List)
 	}
-	if r.decodeHA(&d.Decoder) != nil || d.End() != nil {
+	if r.decodeHA(&d.Decoder) != nil {
+		return nil, errDamaged
+	}
+	r.decodeLate(&d)
+	if d.End() != nil {
 		return nil, errDamaged
 	}
 	return r, nil

@@ -80,12 +80,16 @@ func (d *labelDecoder) labels() labels.Labels {
 	return d.spelled[len(d.spelled)-1]
 }
 
-func (d *labelDecoder) names() []labels.Labels {
+func (d *labelDecoder) list() shape.List {
 	common, shapes := d.labels(), make([]labels.Labels, d.Count())
 	for i := range shapes {
 		shapes[i] = d.labels()
 	}
-	names := shape.NewList(common, shapes).All()
+	return shape.NewList(common, shapes)
+}
+
+func (d *labelDecoder) names() []labels.Labels {
+	names := d.list().All()
 	for _, l := range names {
 		_, twice := l.HasDuplicateLabelNames()
 		d.Require(!twice && !l.IsEmpty())

@@ -37,6 +37,7 @@ func (r *Roster) Delete(series []labels.Labels, span batch.Span) {
 	}
 	r.deleting = append(r.deleting, d)
 	r.deletedAt.Store(r.position)
+	r.lendsFrom.Store(r.position)
 }
 
 // listDeletions publishes some. The caller holds the lock.

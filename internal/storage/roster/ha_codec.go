@@ -45,7 +45,9 @@ func (r *Roster) encodeHA(e *encoding.Encbuf) {
 func (r *Roster) decodeHA(d *codec.Decoder) error {
 	for d.Len() > 0 && d.Err() == nil {
 		index := d.Uvarint64()
-		if index >= uint64(len(r.producers)) {
+		if index == uint64(len(r.producers)) && d.Len() > 0 { // See AppendLate.
+			break
+		} else if index >= uint64(len(r.producers)) {
 			return errDamaged
 		}
 		p := r.producers[index]

@@ -149,7 +149,7 @@ func (r *Roster) trimLate(limit int) {
 	}
 	var largest *lateLog
 	for _, p := range r.producers {
-		r.dropLate(&p.late, func(b *lateBatch) bool { return b.position <= r.oldest })
+		r.dropLate(&p.late, func(b *lateBatch) bool { return b.position <= min(r.oldest, r.lateWanted) })
 		if largest == nil || p.late.bytes > largest.bytes {
 			largest = &p.late
 		}

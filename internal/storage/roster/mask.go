@@ -20,6 +20,7 @@ type Mask struct {
 	roster   *Roster
 	producer *Producer
 	position uint64
+	lends    bool                     // see LateMask
 	seen     uint64                   // of the producer's late batches
 	series   map[string]*maskedSeries // by the bytes of its labels, as no hash may stand for a series
 	key      []byte
@@ -85,7 +86,12 @@ func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 }
 
 // Err is Roster.Retains, for a reader that has found no samples to ask about.
-func (m *Mask) Err() error { return m.roster.Retains(m.position) }
+func (m *Mask) Err() error {
+	if m.lends {
+		return nil
+	}
+	return m.roster.Retains(m.position)
+}
 
 func (m *Mask) catchUp() error {
 	l := &m.producer.late

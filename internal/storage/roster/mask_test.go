@@ -121,6 +121,48 @@ func FuzzAMaskHidesExactlyWhatCameLater(f *testing.F) {
 	})
 }
 
+func FuzzALenderKnowsWhatCameLaterAfterRestarts(f *testing.F) {
+	for seed := range uint64(50) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng, d := rand.New(rand.NewPCG(seed, 0)), newDated()
+		through, trimmed, clock := map[uint64]int64{}, uint64(1), int64(start)
+		d.AppendLate(nil, trimmed)
+		for i := range int64(30) {
+			times := make([][]int64, 1+i/8)
+			for n := range times {
+				times[n] = spaced(start-300+rng.Int64N(10*i+10), 1+rng.Int64N(5), 1+rng.IntN(8))
+			}
+			clock += rng.Int64N(2 * tidyEvery) // In all, longer than a cut lasts.
+			d.record(clock, "a", times...)
+			through[d.Position()] = d.Producers()[0].through
+			if rng.IntN(4) == 0 {
+				var err error
+				trimmed = min(trimmed+rng.Uint64N(2), d.Position())
+				d.Roster, err = Restore("instance", d.AppendLate(d.Checkpoint(), trimmed))
+				if err != nil {
+					t.Fatal(err)
+				}
+				d.Publish()
+				if _, err := d.LateMask("a", trimmed-1); !errors.Is(err, ErrExpired) {
+					t.Fatalf("seed %d: it lends from before what it saved", seed)
+				}
+			}
+			for position := trimmed; position <= d.Position(); position++ {
+				m, err := d.LateMask("a", position)
+				if err == nil {
+					m.Through = through[position]
+					err = d.check(m, seriesOf("a", rng.IntN(len(times))))
+				}
+				if err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			}
+		}
+	})
+}
+
 func TestLateSamplesExpireNoCut(t *testing.T) {
 	const n, early = 70_000, start - 80_000_000
 	d := newDated()

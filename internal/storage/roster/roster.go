@@ -2,6 +2,7 @@ package roster
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,8 @@ type Roster struct {
 	refusedBytes int // see maxRefusedBytes
 	refusal      atomic.Pointer[Refusal]
 	deletedAt    atomic.Uint64 // the position of the last deletion, published or not
+	lendsFrom    atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
+	lateWanted   uint64        // another replica may borrow as of this position, or a later one
 
 	// Since the last Publish.
 	touched   []*Producer
@@ -93,7 +96,7 @@ type publication struct {
 
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
-	r := &Roster{label: label, forgotten: batch.Never,
+	r := &Roster{label: label, forgotten: batch.Never, lateWanted: math.MaxUint64,
 		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}, unsteady: map[*Producer]struct{}{}}
 	r.setLimits(DefaultLimits())
 	return r

@@ -16,15 +16,15 @@ import (
 	"vouch/internal/storage/roster"
 )
 
-// MaskAt says which of the samples that have been read so far had come by a published position.
+// MaskAt says which of the samples that have been read so far had come by a published position, among those up to their producer's Through there.
 func (s *Shard) MaskAt(position uint64) rawstore.Mask {
 	return func(l labels.Labels) (func(int64) bool, error) {
-		mask, err := s.roster.Mask(l.Get(s.label), position)
+		mask, err := s.roster.LateMask(l.Get(s.label), position)
 		if err != nil {
 			return nil, err
 		}
 		hidden, err := mask.Hidden(l)
-		return func(t int64) bool { return t <= mask.Through && !hidden.Has(t) }, err
+		return func(t int64) bool { return !hidden.Has(t) }, err
 	}
 }
 

@@ -61,7 +61,7 @@ func (c *checkpointer) start() error {
 	if err != nil {
 		return err
 	}
-	state := rawstore.State{Position: c.core.Position(), Data: c.core.Checkpoint()}
+	state := rawstore.State{Position: c.core.Position(), Data: c.core.Roster().AppendLate(c.core.Checkpoint(), c.replica.trimmed.Load())}
 	saving := make(chan error, 1)
 	go func() {
 		c.replica.saveSummaries(c.core)

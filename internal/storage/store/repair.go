@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
@@ -75,6 +77,18 @@ func (l repairPeers) Position() uint64 {
 		return core.Position()
 	}
 	return 0
+}
+
+func (l repairPeers) Through(series labels.Labels, position uint64) (int64, error) {
+	core := l.core.Load()
+	if core == nil || core.Position() < position {
+		return 0, errNotHere
+	}
+	mask, err := core.Roster().Mask(series.Get(l.store.cfg.ProducerLabel), position)
+	if err != nil {
+		return 0, err
+	}
+	return mask.Through, nil
 }
 
 func (l repairPeers) Ask(ctx context.Context, position uint64, request []byte, take func([]byte) (bool, error)) error {

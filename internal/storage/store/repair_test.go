@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,6 +13,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/shape"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
@@ -69,6 +74,73 @@ func TestDamageOnEveryReplicaStopsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// After a crash of all, two replicas must look up samples that only the third has, and that one starts from a later checkpoint.
+func TestAReplicaLendsFromBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, nil)
+	start := time.Now().Add(-time.Hour).UnixMilli()
+	var saved []sample
+	send := func(offsets ...int64) {
+		push := batch.Batch{Producer: "h", Kind: batch.Push}
+		var points []promql.FPoint
+		for _, offset := range offsets {
+			points, saved = append(points, promql.FPoint{T: start + offset, F: float64(start + offset)}), append(saved, sample{"h", start + offset})
+		}
+		push.Samples.Add(labels.FromStrings("__name__", "m", "instance", "h"), points, nil)
+		eventually(t, "the push is saved", func() bool {
+			verdicts, err := nodes[2].store.Load().Submit(t.Context(), [][]byte{push.AppendTo(nil)})
+			return err == nil && verdicts[0].Outcome == batch.Saved
+		})
+		for _, n := range nodes {
+			n.wantAtOnce(saved)
+		}
+	}
+	send(0, 10_000, 20_000, 30_000)
+	early := t.TempDir()
+	snapshot, err := nodes[0].replicaOf("h").freshSnapshot(t.Context())
+	must(t, err)
+	var encoded bytes.Buffer
+	must(t, snapshot.Send(&encoded))
+	snapshot.Close()
+	must(t, rawstore.Install(early, &encoded))
+	segments, _ := filepath.Glob(filepath.Join(early, "segment-*"))
+	must(t, os.Remove(segments[0]))
+
+	send(10_000, 15_000) // A replay, and a late sample that must not be taken for one.
+	send(25_000, 40_000)
+	var dirs []string
+	for _, n := range nodes {
+		dirs = append(dirs, n.replicaOf("h").dir)
+		n.stop()
+	}
+	for _, dir := range dirs[:2] {
+		must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(early))))
+	}
+	for _, n := range nodes {
+		n.start()
+	}
+	for _, n := range nodes {
+		n.wantAtOnce(saved)
+		if asked := n.snapshots.Load(); asked > 0 {
+			t.Errorf("%s was asked for %d snapshots, which damage of its own would have kept it from giving", n.cfg.Name, asked)
+		}
+	}
+	for _, n := range nodes[:2] {
+		r := n.replicaOf("h")
+		if got := shown(t, r.core.Load(), snapshot.Position); got != 4 {
+			t.Errorf("%s shows %d samples at a cut that had 4", n.cfg.Name, got)
+		}
+	}
+}
+
+func shown(t *testing.T, core *shard.Shard, position uint64) int {
+	samples, err := core.Samples(position, "h", shape.Of(labels.FromStrings("__name__", "m", "instance", "h")), nil)
+	must(t, err)
+	into := make([]promql.Series, 1)
+	must(t, samples.Read(into, []int64{0}, batch.Forever))
+	return len(into[0].Floats)
 }
 
 // flip changes a bit of a shard's only segment in place.

@@ -57,8 +57,8 @@ type replica struct {
 	samples, refused   atomic.Uint64 // for operators
 	wanted             atomic.Uint64 // a backup waits for a checkpoint of this position
 
-	trimmed uint64 // belongs to the goroutine that trims
-	source  string // the peer that gave the last snapshot; belongs to run
+	trimmed atomic.Uint64 // the log is known to be trimmed behind this position
+	source  string        // the peer that gave the last snapshot; belongs to run
 
 	mu          sync.Mutex // guards the rest
 	state       apiv1.ShardState

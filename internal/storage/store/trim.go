@@ -51,13 +51,13 @@ func (r *replica) trim(ctx context.Context) {
 	}
 	grace, _ := r.checkpointRange()
 	position := trimPosition(claims, grace)
-	if position <= r.trimmed {
+	if position <= r.trimmed.Load() {
 		return
 	}
 	limited, cancel := context.WithTimeout(ctx, trimWait)
 	defer cancel()
 	if err := r.store.cfg.Log.Trim(limited, r.stream, position); err == nil {
-		r.trimmed = position
+		r.trimmed.Store(position)
 	} else if ctx.Err() == nil {
 		r.logger.Warn("cannot trim the log, so it keeps growing; if this lasts, see `vouch status`", "err", err)
 	}

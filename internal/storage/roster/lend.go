@@ -1,0 +1,85 @@
+package roster
+
+import (
+	"bytes"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/wire/batch"
+)
+
+// A replica with damaged samples borrows them from another, as of its own position. That may be from before the
+// lender last started, or older than any cut: after an outage, each replica replays the log from a checkpoint of its own.
+// The borrower knows each producer's Through at its position, so the lender has only the late batches to hide. It
+// keeps those for as long as the log has their records, and saves them with its checkpoint.
+
+// maxSavedLate bounds what that adds to a checkpoint. A producer that does not fit is lent only as of later positions.
+const maxSavedLate = 8 << 20
+
+// LateMask returns a mask that hides only a producer's late samples since a position, which need not be kept.
+// Like any mask, it holds for the samples that have been read by the time it is made.
+func (r *Roster) LateMask(id string, position uint64) (*Mask, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if position < r.lendsFrom.Load() {
+		return nil, ErrExpired
+	}
+	return &Mask{Through: batch.Forever, roster: r, producer: r.byID[id], position: position, lends: true}, nil
+}
+
+// AppendLate adds to a Checkpoint what LateMask needs for the positions from one on, and keeps that in memory too.
+// Unlike the checkpoint, it differs from one replica to the next.
+func (r *Roster) AppendLate(checkpoint []byte, from uint64) []byte {
+	r.lateWanted = from
+	e := labelEncoder{Encbuf: encoding.Encbuf{B: checkpoint}}
+	e.PutUvarint(len(r.producers)) // No producer has this index, so it ends the checkpoint's last list.
+	e.PutUvarint64(max(from, r.lendsFrom.Load()))
+	for _, p := range r.producers {
+		batches, dropped, size := p.late.batches, p.late.dropped, p.late.bytes
+		for len(batches) > 0 && (batches[0].position <= from || e.Len()-len(checkpoint)+size > maxSavedLate) {
+			batches, dropped, size = batches[1:], batches[0].position, size-batches[0].size()
+		}
+		e.PutUvarint64(dropped)
+		e.PutUvarint(len(batches))
+		var names shape.List
+		for i, b := range batches {
+			e.PutUvarint64(b.position)
+			e.PutVarint64(b.clock)
+			e.PutVarint64(b.from)
+			e.PutUvarintBytes(b.holes)
+			renamed := i == 0 || !names.Extends(b.names)
+			e.PutByte(bit(renamed))
+			if renamed {
+				names = b.names
+				e.putNames(names)
+			}
+		}
+	}
+	return e.Get()
+}
+
+// decodeLate reads what AppendLate added, if it was called.
+func (r *Roster) decodeLate(d *labelDecoder) {
+	if d.Len() == 0 {
+		r.lendsFrom.Store(r.position)
+		return
+	}
+	d.spelled, r.lateWanted = nil, d.Uvarint64()
+	r.lendsFrom.Store(r.lateWanted)
+	for _, p := range r.producers {
+		l := &p.late
+		l.dropped = d.Uvarint64()
+		var names shape.List
+		for range d.Count() {
+			b := lateBatch{position: d.Uvarint64(), clock: d.Varint64(), from: d.Varint64(), holes: bytes.Clone(d.Bytes())}
+			if d.Byte() == 1 {
+				names = d.list()
+			}
+			b.names = names
+			l.batches, l.bytes = append(l.batches, b), l.bytes+b.size()
+		}
+		r.lateBytes += l.bytes
+		l.count.Store(uint64(len(l.batches)) + min(l.dropped, 1)) // A mask looks at dropped only once it has some to catch up with.
+	}
+}
