@@ -18,7 +18,20 @@ answers as of **our** published position, through the masks that it keeps for cu
 - A repaired file joins the list only while no checkpoint is under way, since that one may be of an earlier position.
 - A file that may hold samples of the record in hand is not repaired until that is published.
 
-A replica that is so far behind that its peers have no mask for its position fetches a whole snapshot, as it did before.
+### A lender that has restarted
+
+At first a peer had masks only for the last 15 minutes since it started, and a replica further behind was to fetch a whole snapshot. The fault scenario `rot` found the hole in that, in 2 runs of 11.
+All three servers crashed. Two replayed the log from an early checkpoint, and came to a late batch whose series was damaged on both. The third had the series, but had started from a later checkpoint and so had no mask.
+Its snapshot was refused for damage elsewhere, which it could not repair before the other two had caught up. No answer was wrong and every sample was on some disk, but the shard stayed down for good.
+
+| option | why or why not |
+| --- | --- |
+| Lend without a mask, and look for the later samples in the log | A sample in a later record may be new or a replay, and only the verdict says which |
+| Install the damaged snapshot, and fill it from the receiver's old files | Those lack the records between the two checkpoints |
+| Lend only for producers with no late batch since | The record that needs the loan is often just such a batch |
+| **The borrower cuts at its own newest time for the producer, and the lender saves its list of late batches with each checkpoint** | Chosen. The list is kept for as long as the log has those records, so a long outage does not expire it either |
+
+[lend.go](../internal/storage/roster/lend.go) has it. The list adds at most 8 MiB to a checkpoint. A replica still needs a snapshot if its position is before a deletion, or before what fitted in that list.
 
 ## What was weighed
 

@@ -118,9 +118,10 @@ func TestAReplicaLendsFromBeforeItsCheckpoint(t *testing.T) {
 	for _, dir := range dirs[:2] {
 		must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(early))))
 	}
-	for _, n := range nodes {
-		n.start()
-	}
+	nodes[2].start()
+	eventually(t, "the lender is open", func() bool { return nodes[2].replicaOf("h").core.Load() != nil })
+	nodes[0].start()
+	nodes[1].start()
 	for _, n := range nodes {
 		n.wantAtOnce(saved)
 		if asked := n.snapshots.Load(); asked > 0 {
