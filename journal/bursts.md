@@ -4,6 +4,8 @@ Every 15 s all hosts report at once, and that work, garbage collection and backf
 We made the burst cheaper, moved garbage collection to the quiet part of each step, and gave backfill only the cores that are spare.
 For the whole fleet, the 99th percentile of a dashboard fell from 462 ms to 39.
 
+The collection has since left the quiet part of the step: [the server now starts each one early](incident.md#the-second-round), which needs less room.
+
 **Problem.** The whole fleet's first run ([scale.md](scale.md)) used under half of its cores and had a p99 of 462 ms: 598 ms in the five seconds after each step, and 42 ms in the
 last five. Then a plan change brought it down. Both are work that is not answering taking every core for a while. Go has no priorities, and a query that asks
 several servers waits in line on each.

@@ -2,9 +2,10 @@
 
 A collector's partials tripled the bytes that its host sent, and saved the servers 7 to 15% of their CPU.
 Now a collector names its views and groups once and then sends only values, and every replica can use them.
-With 5,000 hosts, the servers' CPU for summaries is **0.51 to 0.53** of what it is without partials, for 1.97 times the bytes; the aim was a half, for twice the bytes.
+With 5,000 hosts, the servers' CPU for summaries is about **0.6** of what it is without partials, for 1.95 times the bytes; the aim was a half, for twice the bytes.
 
-That is a saving on summaries, which are about 30% of what these servers do without partials. Their whole CPU falls by 15%.
+That is a saving on summaries, which are 20 to 30% of what these servers do without partials. Their whole CPU falls by at most 15%.
+The ratio was 0.51 to 0.53 at first. It rose when [computing from samples got cheaper](incident.md); see [the last runs](#the-last-runs).
 
 ## How it is measured
 
@@ -84,7 +85,7 @@ It is the better bargain for each byte, though: long windows alone give 60% of t
 In the profiles, the log's share with partials is no larger than without (5.2 and 5.3 s against 5.8 and 4.7), since its cost is in system calls and not in bytes.
 It would save disk writes and the traffic between servers, both of which partials nearly double.
 
-**Merging in a depot's gateway.** We counted the rows that would be left, and did not build it.
+**Merging in a depot's gateway.** We counted the rows that would be left, and then built the merge in the benchmark, but not in the gateway.
 
 | rows left after merging | 5,000 hosts, 8 shards | 40,000 hosts, 24 shards |
 | --- | --- | --- |
@@ -95,10 +96,32 @@ A depot's hundred hosts are spread over all shards and many services, so little 
 Against that, a merged partial holds only if every host in it has had exactly its samples saved, so one late host voids it or the gateway must wait.
 A gateway would also speak for all of its hosts, where now a host can lie only about its own groups. It would cut bytes by about a quarter at 5,000 hosts, and less in a larger fleet.
 
+`BenchmarkPartials/depot` sends a depot's hosts in a shard as one batch, with their partials merged. No host is ever late there, so this is the best case.
+
+| for one host and step | bytes, against none | computing, copying and added applying, µs | the same without partials | ratio |
+| --- | --- | --- | --- | --- |
+| a partial from each host | 1.96 x | 91 + 44 + 14 | 439 + 43 | 0.31 |
+| merged by depot | 1.58 x | 65 + 52 | 484 + 55 | 0.22 |
+
+The merge saves some 30 µs for a host and step, which is 0.01 cores for 5,000 hosts, of the 1.2 that their servers use. That does not pay for a gateway that waits for its slowest host.
+
+## The last runs
+
+Each has 5,000 hosts, a virtual machine of eight cores and two pairs of turns. The servers changed between them, and the bytes stayed at 1.95 times.
+
+| servers | history | CPU for summaries, with partials against without |
+| --- | --- | --- |
+| with turns, and shared bindings | 10 min | 0.58, 0.62 |
+| with less bookkeeping | 10 min | 0.57, 0.57 |
+| with a step waiting 300 ms more for the last collectors | 30 min | 0.51, 0.68 |
+| `a66a256`, without that wait | 10 min | 0.41, 0.62 |
+
+The 0.41 had a slow first turn without partials, and we do not believe it. In the other pair, the whole servers took the same CPU with partials as without.
+
 ## What is left
 
-**With 5,000 hosts, 12% of the partials are still computed by the servers**, which is 18% of the CPU for summaries and more than the aim is missed by.
-The likely cause is that a large fleet's collectors spread their batches over 2 to 4 s, while a shard starts a step after 2 s, once it has seven eighths of a view's producers.
+**With 5,000 hosts, 4 to 12% of the partials are still computed by the servers.** We guessed that a shard starts a step just before its last collectors report.
+But waiting 300 ms more for them left 4.0% against 4.2%, so we took the wait out again.
 
 With partials, three fifths or more of the CPU for summaries is not computing at all. It is scheduling, copying, tidying and reading tables, which cost the same either way.
 
