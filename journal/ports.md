@@ -18,6 +18,9 @@ The old bound had one pool, and closed the longest idle. A socket that never spe
 The anonymous pool is counted in bytes, not connections. Headers may be 1 MiB, because a dashboard's regex in a GET can be long, and 4,096 unfinished
 ones would hold 4 GiB. Counted as they arrive, all strangers together are charged 128 MiB at most. The 32 KiB for each connection is an estimate.
 
+A server that was short of cores closed 145 honest connections in one run of `alerts-flood`. They had sent their requests, but it accepted new ones faster than it read the old.
+Now, when the pool is three quarters full and its oldest connection has unread bytes, the port waits up to 100 ms before it accepts another.
+
 What remains: a flood that opens 4,096 connections in the time of one real handshake closes that one too. Connections that are already known are not touched.
 On an open port everybody has credentials, so there only silent connections are held back.
 

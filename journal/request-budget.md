@@ -67,9 +67,9 @@ After the ten minutes, the whole cluster is killed and started again. Following 
 took 83 s to return, and a tenth of the acks still failed.
 
 **Limits on one evaluation do not bound the sum.** We had hoped that they would do for now. Hundreds of views, each within its limits, add up in the goroutine that applies the log, and their tables may take a GiB in each shard.
-Only a budget for all views together, away from that goroutine, can end that.
+Only a budget for all views together, away from that goroutine, could end that, and summaries now have one. The [later runs](#keeping-acks-fast-under-attack) are below.
 
-It also found these, which are fixed:
+The fuzzer also found these, which are fixed:
 
 - Some sixty nested subqueries [panic in Prometheus's engine](bugs.md).
 - A `label_replace` with hundreds of captures, and `sort_by_label` on long labels, ran 40 to 90 s past their timeout. The engine cannot be stopped inside either, so each is bounded beforehand.
@@ -79,6 +79,55 @@ It also found these, which are fixed:
 
 Reading the bound again showed the opposite mistake: it took each point of a `count_values` for a series, and would have refused ordinary panels. It now counts the groups.
 
-**Still open:** a selector's regular expression is tried on each series with no charge and few looks at the context. One with thousands of wildcards outlasted its timeout by 22 s. More than 1,000 at once are now refused,
-which bounds a match at some 20 µs for each byte of a value, but not the number of values.
-And one query, a `label_replace` with hundreds of captures over a subquery of 30 days, held its request for over two minutes in two runs. After the change to coverage, and with the pushers absent, it took 20 s against a timeout of 10. The cause of that is not known.
+## Work that was not charged
+
+A selector's regular expression was tried on each series with no charge, and one with thousands of wildcards outlasted its timeout by 22 s. What a match costs depends on the values, and ranges over five powers of ten,
+so no estimate would do. A long expression is now charged by the time that it takes (`meter.Timer`), and the raw store matches outside its lock. In the test, an `explain` that took over two minutes is now stopped at its timeout.
+Two places are still only capped by the size of the expression: binding a view to new series, and telling which absent producers a query could have read.
+
+- Each `label_replace` in a chain was within its bound, and the chain was not. Their costs are now added up, with the memory of their captures.
+- A view's text does not say how many groups it has, since `count_values` can make new ones at every step. One backfill held 1.4 GB. A job now stops at 600,000 states, and goes on in shorter pieces.
+- Each read that computes steps has 512 KiB of scratch memory, and 800 of them ran at once when all dashboards opened. That is now charged to the request.
+- A learned view whose expression returned an error was kept, and evaluated for ever. It is now closed like one that overruns, and so leaves the collectors' plan too.
+
+## Keeping acks fast under attack
+
+These runs had a machine of eight cores to themselves. Each row is one run. In peace, acks took 3 ms at the median, and 5 to 12 ms at the p99. The test allows three times that, and 100 ms more.
+
+| build | minutes | p99 of acks; of refreshes, ms | largest process, MiB | verdict |
+| --- | --- | --- | --- | --- |
+| before; eight threads for each server | 5.5 | 57; 47 | 6,147 | killed at the bound |
+| with the section above, and `--memory 2GiB` | 5 | 64; 51 | 1,992 | failed after the crash |
+| the same, later | | 107; 56 | 1,989 | passed |
+| four threads for each server, in three builds | | 139; 70, 146; 70, 122; 56 | | all failed |
+| the same, with one-off queries alone | | 104; 44 | | |
+| two more threads | | 79; 46 | | passed |
+| four more threads | | 35; 26 | | the dashboard did not return after the crash |
+| `fb0d2c6` | 10 | 34; 26 | 5,641 | passed |
+| the same, with `--memory 2GiB` and another seed | 10 | 57; 47 | 1,856 | the restart found its port taken |
+| `9253a43` | 10 | 42; 34 | 5,220 | one attacker's reply was cut short |
+| the same, with `--memory 2GiB` | 10 | 49; 45 | 1,835 | passed |
+
+**The wait was in Go's scheduler.** We first tightened the budgets: a busy server lends no core to an exact query, first-time queries cannot hurry the backfill, and views that cost far more than their series
+explain share a tenth of the cores for summaries. The p99 hardly moved. Traces then showed all four of Go's threads busy for 7 to 55% of the time, with evaluations and the garbage collector, and an ack waiting 10 ms at each of its hops.
+So while long evaluations run, a server doubles its threads (`spare.AddThreads`), and the kernel chooses who goes next. No budget grows with them. **This has not been measured under a CPU quota**, which more threads can use up sooner.
+
+| option | why not |
+| --- | --- |
+| Having Prometheus's engine give up its core | It has no place to do that inside one series, and we would have to fork it. |
+| A lower priority in the kernel for evaluations | A goroutine would have to stay on its thread, and would still hold one of Go's. Not built. |
+| Twice the threads at all times | A collection takes every thread that it finds idle. |
+
+The runs also found these, which are fixed:
+
+- `vouch up` let each of its servers believe that it had the whole machine's memory. It now divides it.
+- Giving memory back to the kernel held a thread for 87 ms. It is no longer done in a burst.
+- When hostile views had filled a shard's room for summaries, the next table to grow was closed, and after a crash that was the dashboard's. The largest tables now go first.
+- A reply that was larger than the room for unread replies cut off all others, and the next one cut it off, though all were being read. The largest is now not counted while every reader has taken something in the last second.
+  We take this for the cause of the reply that was cut short, from reading the code.
+
+**What remains.** The median is at most twice its usual value, but the p99 is three to seven times that in peace, and the slowest refresh took 2 s. With the hostile plan in place, the dashboard
+returns 46 to 89 s after a crash of the whole cluster.
+
+The fault scenario `alerts-flood` allows a p99 of 100 ms. Before these changes it had 79, 67 and 22 ms on such a machine, and one earlier run had 120. After them it had 61, 22 and 5, and on `9253a43` 85, 6 and 101, which passed only because the bystander's 3 ms are added to the limit.
+The spread between runs is larger than the gain, so **it may still fail now and then**.
