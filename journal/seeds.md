@@ -56,4 +56,18 @@ Twelve more failed once refusals outlasted a retirement. The roster was wrong in
 Sweeps of 2,500 fleets, and of as many worlds with restores and on Raft, then found three more. Two lost requests with one sample between them passed for a doubled interval (fleets, 575), which now takes three.
 Asking that of *any* long gap, and of collectors too, named healthy hosts in the default seeds. So did asking it of a series that had not been regular, in four of 10,000: one stray sample halfway between two had halved its interval. A pause was taken for the interval of a new series (restores, 1492), and a host that came after a restore was given a gap for it (Raft, 2114).
 
-All 10,000 seeds now pass, and so do 2,500 each of the fleets, the restores and the worlds on Raft.
+All 10,000 seeds then passed, and so did 2,500 each of the fleets, the restores and the worlds on Raft.
+
+## Ten thousand worlds on Raft
+
+Eight failed. None was the log's fault, and none gave a wrong value, but one would have kept a shard from starting.
+
+| seeds | cause | wrong was |
+| --- | --- | --- |
+| 7385 | A collector that was frozen for over a day scraped twice as it thawed. The second gap was added to the first, past the most that a checkpoint may hold, and **that checkpoint could not be read**. | the roster |
+| 2993, 4789, 7408 | Two late samples passed for two in a row, and so for a usual delay, although one had come between them just after an outage. The watermark waited up to 45 s too long. | the roster |
+| 5730 | A hole after the query's last step was not named. | the oracle |
+| 2554, 9753 | A refused series stayed missing while its producer was silent, as `docs/absence.md` says. | the oracle |
+| 3007 | A stale marker that was older than its series' first sample was followed by a gap, likewise. | the oracle |
+
+We changed the oracle after seeing those four fail, so each allowance is as narrow as the sentence in the docs.
