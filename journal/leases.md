@@ -93,3 +93,17 @@ When they hear it again they begin a new session, and the holder counts only tic
 A server with no contact at all still answers a query once a tick that it sent *after* the query began has come back, as with a barrier.
 
 On paper we first had the session begin at the time in the first heartbeat that was heard. That heartbeat may have lain in a buffer since before the tick that was revoked. `contact_test.go` holds links up for seconds to find such cases.
+
+A killed server that came back still held acks for 4 s, since it claimed a lease while it was replaying its log. It now claims none until it has caught up.
+
+The judge ran an eighth of the fleet against three servers on one machine of eight cores. The steady runs alternated. Each figure is one run.
+
+| | `50974e4`, with the first log | now |
+| --- | --- | --- |
+| the slowest ack with a server frozen | 6.06 s | 1.44, 1.40 s |
+| and killed | 4.58 s | 1.39, 1.08 s |
+| steady: cores | 2.28, 2.34, 2.29 | 1.42, 1.42, 1.34 |
+| steady: p99 of acks | 84, 114, 75 ms | 57, 62, 67 ms |
+| steady: p99 of the acks of revisions and replays alone, under 1% of all | 174, 339, 147 ms | **371, 370, 385 ms** |
+
+Much besides the log has changed between those builds, so the cores say only that the whole is no dearer. We did not find why the slowest revisions take longer.

@@ -81,6 +81,28 @@ Six shards' guests were more than one core could serve in two seconds, so many c
 No panel was refused but as `incomplete`. Still, **the others did not keep their speed**: their acks had taken 0.05 and 1 s. A server with one core has none to keep from bulk.
 The median dashboard went from 14 ms to 73 in the drain's last 15 s, and to 323 with the fixed door. We have not measured this on more cores.
 
+## The third collapse, and saying when a server is ready
+
+With real dashboards' expressions, tens of thousands of views must be brought up to date. Every panel computed its own missing steps, and so took the cores from the job that computes them together.
+A shard that is filling many views after a restart now refuses reads as `stale`, for at most three minutes, and fills on several cores. `/-/ready` used to mean that the log was replayed.
+It now also waits for the summaries and for the producers' backlogs.
+
+Each row is one run of `tools/scale` on separate machines, with TLS, and every server killed for three minutes. Times are from the restart. **The aim of 60 s is not met.**
+
+| collectors | servers × cores | log replayed | ready | dashboards are back |
+| --- | --- | --- | --- | --- |
+| 10,000, before | 3 × 5 | | | half still failed at 125 s |
+| 6,668 | 3 × 4 | 5 s | 55 s | by 64 s |
+| 10,000 | 3 × 5 | 9-15 s | 57 s | by 65 s |
+| 20,000 | 6 × 5 | 10-16 s | 101 s | by 108 s |
+
+At 10,000, the backlogs were in after about 25 s, and the rest went to the summaries, much of it to matching views with producers again.
+
+That run's check of 74 million samples found nothing. **The other two failed their audits**, because 5,262 and 6,101 collectors never delivered a few scrapes that their exporters had served.
+Each machine ran 6,667 collectors on eight cores. In the smaller run it had no idle time, scrapes took up to 24 s against a timeout of 10, and every one of those hosts had reported `up` as 0.
+The larger was gone before we could ask it. Neither lost an acknowledged sample or gave a wrong value. In the smaller, three answers withheld a host's group that the checker did not expect them to.
+Two of those hosts had just failed a scrape, and the third had only scraped late.
+
 ## What is left
 
 - After an outage of everything, no fleet-wide query is answered until the last host is back **and** the summaries are rebuilt. The second takes longer.

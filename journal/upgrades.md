@@ -48,8 +48,23 @@ The checker now allows a restarted collector a gap, if the target's own record s
 
 As a control, the new build was made to send and take version 3 regardless. Old replicas then stopped at the first such record, and `upgrade` could get no further.
 
+## At half of the fleet
+
+One run had 20,000 collectors and 2,000 panels a second through a gateway, on six servers of five cores, with TLS. Each step began as soon as `vouch status --wait` allowed.
+
+| step | took | dashboards |
+| --- | --- | --- |
+| six servers restart on the next format | 80 s | None failed in the first three restarts. Then **20-54% timed out, for 75 s** |
+| a seventh joins; the first is drained | 18 s; 30 s | still in that time |
+| one is destroyed with its disk, and another replaces it | 53 s | under 1% failed; a p99 of 3.8 s |
+| later, two restarts, 55 s apart | | none failed; a p99 of at most 418 ms |
+
+None of 767 checked answers was wrong, and no acknowledged sample was lost, but [the run's audit failed](recovery.md#the-third-collapse-and-saying-when-a-server-is-ready) for another reason.
+`status --wait` knows when the data is safe, and not when a server is quick again. In a profile, computing new steps took 38% of the servers' time. We take the cause to be that each restart
+moves that work to a replica that has only been copying, and back to one that has just started. Leaving it where it is was not tried. The docs now say to leave a minute between restarts.
+
 ## What is not shown
 
 - Both builds come from one source, and no release has format 3. A change that forgets to raise the format is in both, and passes. From the next release on, the scenarios should begin on the last release's binary.
 - Only batches exist in two versions. Whoever first changes another encoding has to hand the cluster's format to its writer, and keep its old reader.
-- It was run with 5 servers and 15 producers, on one machine, without TLS.
+- Collectors of the older format were run only in the fault suite: 5 servers and 15 producers, on one machine, without TLS.
