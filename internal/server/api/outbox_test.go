@@ -27,7 +27,14 @@ func TestWhoDoesNotReadIsCutOffForWhoDoes(t *testing.T) {
 	defer server.CloseClientConnections()
 	open("/idle")
 	open("/idle")
-	time.Sleep(readingPause)
+	for moving := true; moving; time.Sleep(readingPause / 10) { // Their sockets take some of the reply first.
+		o.mu.Lock()
+		moving = false
+		for d := range o.sending {
+			moving = moving || time.Since(d.movedAt) < readingPause
+		}
+		o.mu.Unlock()
+	}
 	if n, err := io.Copy(io.Discard, open("/reading")); err != nil || int(n) != len(body) {
 		t.Fatalf("read %d bytes: %v", n, err)
 	}
