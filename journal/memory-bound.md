@@ -52,9 +52,9 @@ What readers cause gets fixed shares. Series cannot, as a shard's replicas must 
 - **Forgetting ended series early at first made things worse.** With 15,000 new series a minute and 768 MiB, the heap rose by 10 MB a minute until it was tight, then by 50, and the process reached 875 MiB.
   Each producer forgot a few series every minute, and each time its whole old catalog was kept for cuts, and the labels that the pool had dropped were copied. It now forgets a quarter at a time, and keeps its shapes.
 
-## Churn: bounded, and not shown to be level
+## Churn, in short runs
 
-There was no two-hour run. In its place, a build whose cuts live for 2 minutes and not 15 played 1,200 hosts for 12 minutes, with two producers coming and going each second.
+At first there was no long run. In its place, a build whose cuts live for 2 minutes and not 15 played 1,200 hosts for 12 minutes, with two producers coming and going each second.
 
 | | new series a minute | `--memory` | the highest RSS | new series were refused from |
 | --- | --- | --- | --- | --- |
@@ -67,3 +67,23 @@ reaches back. So both runs became full, and stayed near that until the end. Go's
 **One of the 200 answers that were checked in the second run was wrong, and that is not explained.** A step at which 42 of 218 hosts were missing was not withheld, though all were named.
 Their pods' new series had been refused, and the judge then sends nothing else until that push is taken. From reading, the old series had ended and the new ones were never known, so
 after the refusal's own span nothing counted against the group. Forgetting after 2 minutes may also be to blame.
+
+## Churn, in longer runs
+
+Memory stays nearly level while the series fit, but **a server that is full does not keep its bound under heavy churn.** These runs played `fleet.yaml` at `--scale 0.05`, which is 450,000 series, with pods replaced every 4 or 16 minutes.
+That makes about 6,000 new series a minute. Three servers, a gateway and the judge shared four cores. Each row is one run.
+
+| build | `--memory`, MiB | minutes | the highest RSS, MiB | what happened |
+| --- | --- | --- | --- | --- |
+| `bfccb0c` | 1,024 | 85 | **1,756** | It refused new series from the 52nd minute, and then fell behind. Every query's scope held its own copy of an earlier catalog. They now share it. |
+| `aced8d0` | 1,400 | 104 | 1,341 | It refused no series, and was [nearly level](../docs/performance.md#two-hours-with-churn) from the 25th minute. |
+| `fb0d2c6` | 1,024 | a few | **1,376** | It fell behind as the dashboards opened. Their reads' scratch memory was outside every budget, and is now charged. |
+| `9253a43` | 1,024 | 36 | **1,576** | It stayed under 890 MiB until it was full, in the 15th minute. Then it grew for 15 minutes more, fell behind, and had not recovered when we stopped it. |
+
+The first run had 15 minutes of history, and the others an hour, which is why they filled sooner.
+
+**Refusing a series is not free.** A certificate must say whose samples were refused, so a producer's catalog describes the series that it was not allowed to add. Each version of the catalog builds that description anew,
+and every version is kept for the 15 minutes that a cut lives. Eight minutes after the server was full, those descriptions took 115 MB of the 326 by which its heap had grown. Forgetting series early, which also copies catalogs, took the place of what it had freed.
+Once the live heap was near Go's limit, collecting garbage took over half of the server's time. **This is not fixed.** Sharing one description among the versions of a catalog is the first thing to try.
+
+**Readers could make a server refuse series.** The pressure went by the whole live heap, so a flood of queries or of learned views counted as if it were series. It now leaves out what requests hold, and counts summaries and cached results for at most a third.

@@ -107,6 +107,9 @@ These runs had a machine of eight cores to themselves. Each row is one run. In p
 | the same, with `--memory 2GiB` and another seed | 10 | 57; 47 | 1,856 | the restart found its port taken |
 | `9253a43` | 10 | 42; 34 | 5,220 | one attacker's reply was cut short |
 | the same, with `--memory 2GiB` | 10 | 49; 45 | 1,835 | passed |
+| `727336f` | 10 | 45; 37 | 5,427 | the restart found its port taken |
+
+A port was taken because that machine gave outgoing connections ports from the range that the test listens on.
 
 **The wait was in Go's scheduler.** We first tightened the budgets: a busy server lends no core to an exact query, first-time queries cannot hurry the backfill, and views that cost far more than their series
 explain share a tenth of the cores for summaries. The p99 hardly moved. Traces then showed all four of Go's threads busy for 7 to 55% of the time, with evaluations and the garbage collector, and an ack waiting 10 ms at each of its hops.
