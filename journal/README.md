@@ -106,6 +106,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [final-check](final-check.md): the checks repeated after the last fixes
 - [seeds](seeds.md): what forty times as many seeds found once the rewritten parts met
 - [fault-check-2](fault-check-2.md): the independent check after the log, the roster and the summaries were rewritten
+- [fault-check-3](fault-check-3.md): the independent check of prefetching, deletion and the reboot guard, and what is still open
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
 - [ci](ci.md): tests that pass on a busy machine
