@@ -29,7 +29,7 @@ The judge ran on `d797bbc`, once for each workload, and shared its 8 cores with 
 | `weeks.yaml` at 0.3 | 817; 0 | 0 | 10 ms | 0.40 |
 | `weeks.yaml` at 0.15, through the gateway, with two freezes, a kill and a lost disk | 776; 0 | 0 | 17 ms, and none failed | 0.43 |
 
-The other 39 seeded bugs were caught on `172a9f0`, in a run by an author. `-long`, `tools/alerts -long` and `tools/hostile` were not part of this check.
+The other 39 seeded bugs were caught in a run by an author, shortly before the fix for 1. `-long`, `tools/alerts -long` and `tools/hostile` were not part of this check.
 
 ## What failed
 
