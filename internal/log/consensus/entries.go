@@ -218,11 +218,29 @@ func (l *entries) Term(index uint64) (uint64, error) {
 		return 0, raft.ErrCompacted
 	case index == l.Base.Index:
 		return l.Base.Term, nil
-	case s == nil || s.term == 0:
+	case s == nil:
 		return 0, raft.ErrUnavailable
+	case s.term == 0:
+		return l.termAround(index)
 	default:
 		return s.term, nil
 	}
+}
+
+// termAround returns a damaged entry's term if those on both sides have the same, as terms never fall. A leader needs it to
+// tell a follower that the entry is committed, and until then that follower would not supply what may be the only sound copy.
+func (l *entries) termAround(index uint64) (uint64, error) {
+	before, after := index, index
+	for before > l.Base.Index && l.slot(before).term == 0 {
+		before--
+	}
+	for after < l.Last.Index && l.slot(after).term == 0 {
+		after++
+	}
+	if term := l.point(before).Term; term != 0 && term == l.point(after).Term {
+		return term, nil
+	}
+	return 0, raft.ErrUnavailable
 }
 
 func (l *entries) LastIndex() (uint64, error)  { return l.Last.Index, nil }
