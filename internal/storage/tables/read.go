@@ -298,7 +298,11 @@ func (r *reader) supply(ctx context.Context) {
 	if r.tended.Load() && slices.ContainsFunc(r.needs, func(n need) bool { return n.stale != nil }) {
 		r.table.repairedAt.Store(r.clock())
 	}
-	task := r.queue().Task(ctx)
+	queue := r.queue()
+	if workOf(r.needs) <= QuickWork { // It would wait far longer for its first turn, behind every new heavy read, than it runs.
+		queue = nil
+	}
+	task := queue.Task(ctx)
 	for needs := r.needs; len(needs) > 0 && r.err == nil; {
 		var some []need
 		r.mu.RLock()
