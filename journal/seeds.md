@@ -70,5 +70,6 @@ Eight failed. None was the log's fault, and none gave a wrong value, but one wou
 | 2554, 9753 | A refused series stayed missing while its producer was silent, as `docs/absence.md` says. | the oracle |
 | 3007 | A stale marker that was older than its series' first sample was followed by a gap, likewise. | the oracle |
 
-All 10,000 then passed. But we changed the oracle after seeing four of them fail, and one allowance is wider than the docs: if a producer has a refused sample
-and a series that stops without a marker, the oracle lets it be named for ever, and not for 5 minutes. That can hide too much naming, never too little.
+All 10,000 then passed. But we changed the oracle after seeing four of them fail, and one allowance was wider than the docs: if a producer had a refused sample
+and a series that stopped without a marker, the oracle let it be named for ever. The second reading did not accept that, so it now ends after 5 minutes, if the producer has carried on.
+With that bound we ran the default seeds, the two that needed the allowance and 1,000 new ones, but not the 10,000 again.

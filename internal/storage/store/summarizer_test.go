@@ -104,23 +104,19 @@ func TestAcknowledgementsDoNotWaitForSummaries(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Limits.Overdue = 200 * time.Millisecond })
 	var held []*turns.Task
-	for _, n := range nodes { // No summary is computed from now on.
+	for _, n := range nodes { // No new step is computed in the background from now on.
 		queue := n.store.Load().summaryTurns
 		for range queue.Cores() {
 			held = append(held, queue.Task(t.Context()))
 			held[len(held)-1].Yield()
 		}
 	}
-	release := func() {
-		for _, task := range held {
-			task.Stop()
-		}
+	for _, task := range held {
+		defer task.Stop()
 	}
-	defer release()
 	saved := nodes[0].save("host-", 16)
-	release()
 	for _, n := range nodes {
-		eventually(t, "the summaries catch up", func() bool {
+		eventually(t, "a query computes what it lacks", func() bool {
 			got, err := n.count()
 			return err == nil && got == uint64(len(saved))
 		})

@@ -75,8 +75,12 @@ func (v *view) silentUntil(missed batch.Span) int64 {
 	until := missed.To
 	for _, s := range v.saved {
 		for _, hole := range s.holes() {
-			if hole.From <= missed.To && hole.To > until && v.mayBeReal(hole) {
-				until = hole.To
+			end := hole.To
+			if end == batch.Forever && v.through > hole.From+endAfter { // The producer has carried on without it.
+				end = hole.From + endAfter
+			}
+			if hole.From <= missed.To && v.mayBeReal(hole) {
+				until = max(until, end)
 			}
 		}
 	}
