@@ -90,6 +90,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [incident](incident.md): a dark region, a rush of viewers and a backlog, change by change
 - [whole-fleet](whole-fleet.md): 40,000 pushers through gateways, when we first held them
 - [prefetching](prefetching.md): twelve servers, of which a dashboard waits for only one
+- [wide-fleet](wide-fleet.md): the whole fleet with 400 shapes and TLS, and what collapsed
 - [ten-fleets](ten-fleets.md): a plan for 400,000 hosts, of which nothing is built
 - [scale](scale.md): showing the fleet on real machines
 

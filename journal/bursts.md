@@ -38,7 +38,7 @@ much to be put off until the lull. More threads did nothing for the p99, and wer
 With the burst gone, the slowest panels were all histogram quantiles. A counter reset on one host puts the summed buckets out of order for a step or two, and Prometheus's engine
 remarks on that. **A remark made the memo keep nothing**, for the hour that the step stayed on the graph: 12% of all garbage came from unpacking old cells for those panels. A memo now keeps remarks by step.
 
-On real machines the whole fleet's p99 went from 462 ms to 39, and its cores from 27.8 to 20.6 over the same first minutes ([docs/scale.md](../docs/scale.md)). The worst second of a step is now the collection's, at 73 ms.
+On real machines the whole fleet's p99 went from 462 ms to 39, and its cores from 27.8 to 20.6 over the same first minutes ([scale.md](scale.md#the-second)). The worst second of a step is now the collection's, at 73 ms.
 The price is memory: three servers on the yardstick went from 4.8 GiB to 7.1 at their peak.
 
 ## Backfill

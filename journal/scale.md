@@ -5,7 +5,7 @@ So every sample is a function of its host, series and time, and only which scrap
 That record is 32 kB for 100 hosts and 15 minutes, and 4,532 answers were checked in 58 s.
 
 **Problem.** 40,000 real collectors on 400 machines take billions of samples in a run. No record of those can be carried to one place,
-yet answers have to be checked against them. And a run cannot spend half an hour on gathering history. The results are in [docs/scale.md](../docs/scale.md).
+yet answers have to be checked against them. And a run cannot spend half an hour on gathering history. The latest results are in [docs/scale.md](../docs/scale.md), and those of version 0.1 in its history, as of `78dd8a2`.
 
 ## Samples that can be computed again
 
