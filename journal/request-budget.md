@@ -108,6 +108,7 @@ These runs had a machine of eight cores to themselves. Each row is one run. In p
 | `9253a43` | 10 | 42; 34 | 5,220 | one attacker's reply was cut short |
 | the same, with `--memory 2GiB` | 10 | 49; 45 | 1,835 | passed |
 | `727336f` | 10 | 45; 37 | 5,427 | the restart found its port taken |
+| the same, with the machine's range of ports moved | 10 | 45; 31 | 5,694 | passed |
 
 A port was taken because that machine gave outgoing connections ports from the range that the test listens on.
 
@@ -129,7 +130,7 @@ The runs also found these, which are fixed:
 - A reply that was larger than the room for unread replies cut off all others, and the next one cut it off, though all were being read. The largest is now not counted while every reader has taken something in the last second.
   We take this for the cause of the reply that was cut short, from reading the code.
 
-**What remains.** The median is at most twice its usual value, but the p99 is three to seven times that in peace, and the slowest refresh took 2 s. With the hostile plan in place, the dashboard
+**What remains.** The median is at most twice its usual value, but the p99 is three to nine times that in peace, and the slowest refresh took 2 s. With the hostile plan in place, the dashboard
 returns 46 to 89 s after a crash of the whole cluster.
 
 The fault scenario `alerts-flood` allows a p99 of 100 ms. Before these changes it had 79, 67 and 22 ms on such a machine, and one earlier run had 120. After them it had 61, 22 and 5, and on `9253a43` 85, 6 and 101, which passed only because the bystander's 3 ms are added to the limit.
