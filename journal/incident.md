@@ -69,12 +69,16 @@ At that point the gateway doubled its turns, and at 20 s it let everybody go. Wh
 Backlogs are now spared that spacing, and those two limits come at 30 and 25 s.
 
 [docs/performance.md](../docs/performance.md#version-02-against-01) has the last runs.
+Turns had a cost that we did not see: the fault suite's `rollout` showed small reads waiting behind a backfill. The smallest now take no turn, which those runs do not include.
 
 ## What is left
 
 **There is little slack.** Our processes need 2.5 cores on average, and about 6 in the rush and while the backlog returns. The bad runs were on machines whose host took one to three cores away in those seconds.
 Then large reads wait behind small ones until the burst is over, and some wait for seconds before they are refused. Samples were still all taken, and every answer that was checked was right.
 The next thing to try is a gateway that narrows its turns when the servers' reads are waiting. That needs senders who wait for longer than 30 s, or a refusal that they retry.
+
+**`fleet.yaml` takes 0.55 of the old memory, where the aim was a half.** A server's live heap is about 690 MB, and no one thing is over 15% of it. Less room for garbage cost too many cores.
+The next things to try are the gateway's room for garbage, which is some 130 MiB, and the roster's counts, which are 73 MB on each server.
 
 **A zoom is not yet work already done.** A range function is shared by the views and grids of one job, and then forgotten. We did not keep it, because it is only 23% of a first load, and reading the samples is 55%.
 A first look at another range or depot takes 0.1 to 1 s.
