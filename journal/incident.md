@@ -70,6 +70,9 @@ Backlogs are now spared that spacing, and those two limits come at 30 and 25 s.
 
 [docs/performance.md](../docs/performance.md#version-02-against-01) has the last runs.
 Turns had a cost that we did not see: the fault suite's `rollout` showed small reads waiting behind a backfill. The smallest now take no turn, which those runs do not include.
+Serving the least-served first favours every new task, so a read of 0.2 ms stood behind the first slices of 200 heavy panels a second. Our first guess, the doubled threads, was wrong: builds from before those failed too.
+With the fix, `rollout` had a p99 of 19, 19 and 19 ms, against 276 and 27 without. We feared for the incident, whose many small repairs now run unchecked, and ran it once with each build, side by side on 8 cores each:
+all dashboards had a p99 of 29 ms against 45, rules 6 against 8, and acks 84 against 81. One pair shows no harm, but is too few to show a gain.
 
 ## What is left
 
