@@ -36,7 +36,8 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 	switch {
 	case b.Kind == batch.Open:
 		if c.nonce != b.Seq || c.epoch == 0 {
-			c.epoch, c.seq, c.nonce, p.foreign = max(c.epoch, r.epochFloor)+1, 0, b.Seq, p.through
+			c.epoch, c.seq, c.nonce = max(c.epoch, r.epochFloor)+1, 0, b.Seq
+			p.foreign = max(p.foreign, p.through) // Another stream's partials may still count a sample that was refused as too far ahead.
 		}
 	case b.Kind == batch.Push || b.Kind == batch.Resend:
 		take = p
