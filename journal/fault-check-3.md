@@ -3,7 +3,7 @@
 Prefetching, deletion, shorter leases and a guard against old snapshots were all new, and their authors had changed about twenty tests to match.
 So a reviewer who wrote none of the code listed the promises afresh, added three scenarios, read the changed tests, and ran everything before and after the last fix.
 None of 361,858 answers on `d797bbc` was wrong and no acknowledged sample was lost, but 2 of 80 scenarios missed their limit on speed, and the log stuck in 2 of 1,000 new simulated storms.
-Two fixes followed, and a second reviewer [repeated the check](#the-check-repeated). Both fixes held, but two floods missed their limit on speed, and one new simulated seed gave a wrong summary.
+Two fixes followed, and a second reviewer [repeated the check](#the-check-repeated). Both fixes held, but two floods missed their limit on speed, and one new simulated seed gave a wrong summary, which a third fix mended.
 
 ## What was run
 
@@ -57,8 +57,8 @@ A second reviewer, who also wrote none of the code, ran these on `21c98d6`, on v
 | the log's `TestRandomFaults`: the two seeds above, and 3,000 new ones | passed |
 | `tools/sim`: seeds 0 to 9,999 | passed |
 | `tools/sim`: 1,000 new seeds | **1 failed** (6) |
-| with the trial fix for 6: those 1,000, and 5,000 more | the 1,000 passed, and **4 of the others failed** (7) |
-| with the trial fix for 6: six scenarios about collectors | **`twins` failed** (8) |
+| with the fix for 6: those 1,000, and 5,000 more | the 1,000 passed, and **4 of the others failed** (7) |
+| with the fix for 6: six scenarios about collectors | **`twins` failed** (8) |
 
 The untimed scenarios were restarted once, before any had ended, because their machines lacked `nft`. The two upgrades could not build their older versions at first, and were run again with the whole source.
 The judge, the 30 reproductions, the seeded bugs and the simulation on Raft were not repeated.
@@ -73,12 +73,12 @@ The judge, the 30 reproductions, the seeded bugs and the simulation on Raft were
    | `alerts-flood` | 76, 51, 54 | 100, 25, 16 |
 
    Two of the nine runs without the fix broke `explicit`: three one-off queries in all had their connection reset, and so got no reason. We did not find out why, and nothing in the fix concerns connections.
-6. **A summary can include a sample that was refused. This is still open.** Run `go test ./tools/sim -run Seeds -v -seeds 1 -first 8300071`. Three points from summaries differ from the exact answer at the same cut, by up to 3%.
+6. **A summary could include a sample that was refused. This is fixed in `3d56f2f`.** In seed 8300071 of `tools/sim`, which now always runs, three points from summaries differed from the exact answer at the same cut, by up to 3%.
    A collector's scrape was refused for being 3 minutes ahead, so its partials were rightly distrusted up to that time. Then a second collector opened the same producer, which set that time back, in `roster/admit.go`.
    The first collector's later partials were accepted, though they had read the refused scrape. The seed fails without the fix for 2 as well.
-   The trial fix never lowers `foreign` when a collector opens. The seed passes with it, and so do the tests of the roster, the tables and queries. Its price is that servers compute that producer's summaries until the refused time has passed.
-7. **Four seeds name or withhold more than the oracle allows. This is still open.** They are 8400686, 8401408, 8401574 and 8402661, and they fail without the trial fix too. None shows a wrong value. We have not settled whether the system or the oracle is wrong.
-8. **`twins` named a gap where no scrape was missing. This is still open.** It did so in one answer, and again at the same cut from raw samples. It had passed in the full run. The trial fix decides only which partials are accepted, so it is an unlikely cause.
+   The fix never lowers that time when a collector opens. The second reviewer proposed it, and ran the seeds and the six scenarios with the same change before it was committed. The seed passes with it, and so do the tests of the roster, the tables and queries. Its price is that servers compute that producer's summaries until the refused time has passed.
+7. **Four seeds name or withhold more than the oracle allows. This is still open.** They are 8400686, 8401408, 8401574 and 8402661, and they fail without the fix for 6 too. None shows a wrong value. We have not settled whether the system or the oracle is wrong.
+8. **`twins` named a gap where no scrape was missing. This is still open.** It did so in one answer, and again at the same cut from raw samples. It had passed in the full run. The fix for 6 decides only which partials are accepted, so it is an unlikely cause.
 
 The second reviewer also read these.
 
