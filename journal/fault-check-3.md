@@ -59,6 +59,7 @@ A second reviewer, who also wrote none of the code, ran these on `21c98d6`, on v
 | `tools/sim`: 1,000 new seeds | **1 failed** (6) |
 | with the fix for 6: those 1,000, and 5,000 more | the 1,000 passed, and **4 of the others failed** (7) |
 | with the fix for 6: six scenarios about collectors | **`twins` failed** (8) |
+| `3d56f2f`, which is that fix: 24 other scenarios | passed. The remaining 50 were not run again |
 
 The untimed scenarios were restarted once, before any had ended, because their machines lacked `nft`. The two upgrades could not build their older versions at first, and were run again with the whole source.
 The judge, the 30 reproductions, the seeded bugs and the simulation on Raft were not repeated.
