@@ -26,6 +26,9 @@ Inside the servers, 0.17% of queries took over 16 ms in rows 4 and 5, and 0.09% 
 
 Row 5 tried prefetching a query again when a late sample had revised one of its steps (`5a20ecc`). Looking for revisions cost 2 to 4% of a server and saved less, so `6234430` removed it.
 Row 6 found a bug: a gateway that started together with its servers had no list of owners for one to three minutes, so it sent everything through one server, and 108 queries were refused as stale.
+Our first fix asked for the list every 5 s after any failure. `TestAFleetDoesNotStampede` caught that: in an outage, those requests came to 2.4 times the steady load, against a limit of 0.6.
+Now only a cluster that says that it is starting is asked again soon, and the worst of 80 runs was 0.4.
+A collapsed server also spent 3 to 8% of its CPU in wording refusals, each of which took the log's lock for every stream. They now share one look for 20 ms. We did not measure that change by itself.
 Transparent huge pages gained nothing (2.56 cores against 2.565).
 
 ## A richer day, and an incident
