@@ -44,6 +44,7 @@ func leftOut(t trial) {
 		return 1, []string{strconv.FormatInt(part.Load(), 10)}
 	})
 	t.await(`sum(count_over_time(lo[3s]))`, "3")
+	t.until(t.now() + 16) // A learned instant query is answered at the last step of its grid, which must have a sample.
 	part.Add(1)
 	for end := t.now() + 15; t.now() < end; t.until(t.now() + 1) {
 		t.want(`max(lo)`, "1", strict)
