@@ -184,7 +184,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
 		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
-		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
+		Budget: cfg.planBudget(len(s.members.all())), Format: s.Format, Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		Retention:     cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
 	})

@@ -23,7 +23,7 @@ func TestAHeldFormatKeepsNewerBatchesOutAndARisenOneStays(t *testing.T) {
 		status, err := harness.Run(t, harness.Vouch(), "status", "--server", address, "--wait", "1m")
 		harness.Must(t, err)
 		harness.Must(t, lacks(status, says))
-		reply, err := harness.Do(t.Context(), http.MethodPost, "http://"+address+"/internal/v1/batches", newest)
+		reply, err := harness.Do(t.Context(), http.MethodPost, "http://"+address+"/internal/v1/batches", newest, format.Header, fmt.Sprint(format.Newest()))
 		harness.Must(t, err)
 		if got := reply.Header.Get(format.Header); got != fmt.Sprint(wantFormat) || reply.StatusCode != wantStatus {
 			t.Errorf("with %q, the format is %s, and the newest batch gets %d: %s", flags, got, reply.StatusCode, reply.Text)

@@ -14,7 +14,10 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-const checkpointFormat = 8
+const (
+	checkpointFormat         = 9
+	unmendedCheckpointFormat = 8
+)
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
@@ -29,7 +32,11 @@ func (l *Limits) durations() []*time.Duration {
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
 func (r *Roster) Checkpoint() []byte {
 	e := labelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
-	e.PutByte(checkpointFormat)
+	if r.mended() {
+		e.PutByte(checkpointFormat)
+	} else {
+		e.PutByte(unmendedCheckpointFormat)
+	}
 	e.PutUvarintStr(r.label)
 	e.PutUvarint64(r.position)
 	e.PutVarint64(r.clock)
@@ -124,9 +131,10 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	r := New(label)
 	d := labelDecoder{Decoder: codec.NewDecoder(checkpoint), pool: &r.shapes}
 	format := d.Byte()
-	if format != checkpointFormat && format != oldCheckpointFormat {
+	if format != checkpointFormat && format != unmendedCheckpointFormat && format != oldCheckpointFormat {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
+	r.unmended = format != checkpointFormat
 	if had := d.Text(); had != label {
 		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}
@@ -136,7 +144,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		*field = time.Duration(d.Varint64())
 	}
 	limits.MaxSeries = d.Uvarint()
-	if format == checkpointFormat {
+	if format != oldCheckpointFormat {
 		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
 		r.pressedUntil[PressureHigh], r.pressedUntil[PressureCritical] = d.Varint64(), d.Varint64()
 		r.epochFloor, readNames, decode = d.Uvarint64(), d.names, r.decodeProducer

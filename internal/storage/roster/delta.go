@@ -18,7 +18,8 @@ import (
 type Delta []byte
 
 const (
-	deltaFormat = 5
+	deltaFormat         = 6
+	unmendedDeltaFormat = 5
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
 	maxDeltaBytes = 16 << 20
@@ -76,7 +77,11 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 // encode writes the update for a mirror that has the given producers, as they were at a position.
 func (b *update) encode(after uint64, has []published) Delta {
 	e := labelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, 32+24*len(b.items))}}
-	e.PutByte(deltaFormat)
+	if b.mended {
+		e.PutByte(deltaFormat)
+	} else {
+		e.PutByte(unmendedDeltaFormat)
+	}
 	e.PutUvarint64(after)
 	e.PutUvarint64(b.position)
 	e.PutVarint64(b.clock)

@@ -38,14 +38,15 @@ func (m *Mirror) Position() uint64 { return m.roster.position }
 // Apply publishes a delta. After an error, nothing has changed.
 func (m *Mirror) Apply(delta Delta) error {
 	d := labelDecoder{Decoder: codec.NewDecoder(delta), pool: &m.shapes}
-	if format := d.Byte(); format != deltaFormat {
+	format := d.Byte()
+	if format != deltaFormat && format != unmendedDeltaFormat {
 		return fmt.Errorf("a peer sends its roster in format %d, and this version of Vouch reads %d", format, deltaFormat)
 	}
 	r, after := m.roster, d.Uvarint64()
 	if after == 0 {
 		r = New(m.label)
 	}
-	b := d.update(r.published)
+	b := d.update(r.published, format == deltaFormat)
 	if d.End() != nil || after != r.position || b.position <= m.Position() {
 		return errDelta
 	}
@@ -65,8 +66,8 @@ func (m *Mirror) Apply(delta Delta) error {
 	return nil
 }
 
-func (d *labelDecoder) update(has []published) (b update) {
-	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64()}
+func (d *labelDecoder) update(has []published, mended bool) (b update) {
+	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64(), mended: mended}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
 	}

@@ -91,7 +91,7 @@ type update struct {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock}, r.items[:0], r.revised, r.described, r.deleting}
+	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.described, r.deleting}
 	for _, p := range r.touched {
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
 		if isPublished(r.published, p) {

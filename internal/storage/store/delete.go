@@ -34,7 +34,7 @@ func (s Selection) matchers() (all [][]*labels.Matcher, _ error) {
 // Delete puts a deletion in every shard's log, and returns once no server can answer from before it. After an
 // error, any number of the shards may have it.
 func (s *Store) Delete(ctx context.Context, d Selection) error {
-	r := record{flags: isDeletion | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), deletion: d} // It must not move the producers' timers.
+	r := record{mended: s.cfg.mended(), flags: isDeletion | fromMirror, time: s.cfg.Clock.Now().UnixMilli(), deletion: d} // It must not move the producers' timers.
 	data := r.appendHeader(nil)
 	var appends errgroup.Group
 	for _, t := range s.handles {

@@ -122,6 +122,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if errors.Is(err, format.ErrNewer) {
 		return err
 	}
+	if r.mended {
+		f.core.Mend()
+	}
 	if slices.Contains(f.breaks, e.Position-1) {
 		f.core.Restored(r.time)
 	}

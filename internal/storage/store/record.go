@@ -18,6 +18,7 @@ import (
 //
 // A record with no batches that is not a tick is a barrier. A deletion has a field of JSON in place of the limits.
 type record struct {
+	mended   bool // its writer was in format.Mended, which only the version shows
 	flags    recordFlags
 	nonce    uint64 // random; by it a writer knows its own records from an earlier incarnation's
 	time     int64  // when it was sent, by the cluster's clock
@@ -39,9 +40,10 @@ const (
 )
 
 const (
-	recordVersion = 2
-	fixedHeader   = 18
-	headerRoom    = 4 << 10 // what a record leaves free for all that precedes its batches
+	recordVersion         = 3
+	unmendedRecordVersion = 2
+	fixedHeader           = 18
+	headerRoom            = 4 << 10 // what a record leaves free for all that precedes its batches
 )
 
 var errBadRecord = errors.New("not a record of this version")
@@ -55,7 +57,11 @@ func isOverQuota(src []byte) bool {
 
 // appendHeader appends all but the batches.
 func (r *record) appendHeader(dst []byte) []byte {
-	dst = append(dst, recordVersion, byte(r.flags))
+	version := byte(unmendedRecordVersion)
+	if r.mended {
+		version = recordVersion
+	}
+	dst = append(dst, version, byte(r.flags))
 	dst = binary.BigEndian.AppendUint64(dst, r.nonce)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(r.time))
 	dst = appendField(dst, []byte(r.writer))
@@ -75,11 +81,11 @@ func (r *record) decode(src []byte) error {
 	if len(src) > 0 && src[0] == recordVersion+1 {
 		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
 	}
-	if len(src) < fixedHeader || src[0] != recordVersion {
+	if len(src) < fixedHeader || src[0] != recordVersion && src[0] != unmendedRecordVersion {
 		return errBadRecord
 	}
 	r.flags, r.nonce = recordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
-	r.time = int64(binary.BigEndian.Uint64(src[10:]))
+	r.mended, r.time = src[0] == recordVersion, int64(binary.BigEndian.Uint64(src[10:]))
 	d := codec.NewDecoder(src[fixedHeader:])
 	r.writer = d.Text()
 	if r.has(isTick) {

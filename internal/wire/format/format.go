@@ -14,8 +14,11 @@ const (
 	Archives = Partials
 	// Deletions, which did too, has the record that deletes series.
 	Deletions = Partials
+	// Mended changes what a shard makes of its log, where format 4 lost samples or left missing ones unnamed. It has
+	// version 3 of a shard's record, from the first of which those rules hold. CHANGELOG.md lists the rest.
+	Mended = 5
 
-	newest = Partials
+	newest = Mended
 )
 
 // Header is in a collector's requests, with the format that it writes, and in the replies, with the cluster's.
