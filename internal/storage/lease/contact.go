@@ -120,9 +120,13 @@ func (c *Contacts) Revoked(members []string, now time.Duration, f func(name stri
 	if now < c.started+Silence {
 		return
 	}
-	candidates := slices.Clone(members)
-	for name := range c.peers {
+	// One that has been removed may not know it, and so may keep up a contact that another still counts on.
+	candidates, members := slices.Clone(members), slices.Clone(members)
+	for name, p := range c.peers {
 		candidates = append(candidates, name)
+		if now < p.heard+Term+Margin {
+			members = append(members, name)
+		}
 	}
 	slices.Sort(candidates)
 	for _, name := range slices.Compact(candidates) {

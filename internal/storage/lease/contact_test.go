@@ -132,3 +132,22 @@ func TestARevokedTickNeverGivesALease(t *testing.T) {
 		t.Fatalf("%d reads under a lease and %d revocations: the test proves nothing", leases, revocations)
 	}
 }
+
+func TestNodesThatAreRemovedAsTheyAreCutOffKeepTheirLeases(t *testing.T) {
+	n := newNetwork(1, 4)
+	for n.now < 2*Silence {
+		n.step()
+	}
+	tick, members := n.now, []string{"writer", "c"}
+	n.delay = func(from, to int) time.Duration { return -time.Duration((from + to) % 2) } // The reader still hears d.
+	for ; n.leased(tick); n.step() {
+		n.nodes[0].Revoked(members, n.now, func(name string, through time.Duration) {
+			if name == "reader" && tick <= through {
+				t.Fatalf("after %v the tick is revoked, and gives a lease", n.now-tick)
+			}
+		})
+	}
+	if n.now < tick+Term {
+		t.Fatal("the lease ended early: the test proves nothing")
+	}
+}
