@@ -27,6 +27,9 @@ type shape uint32
 // vacant is the shape of a slot whose series has been dropped. No other ever takes the slot.
 const vacant shape = 0
 
+// maxCommon bounds how often a sender can have its producer narrowed. Each time leaves a shape behind for every series.
+const maxCommon = 24
+
 // A Catalog is changed by one goroutine, which alone may call Has, Find, Add, Note, Unlist, Weigh and Snapshot.
 type Catalog struct {
 	label string
@@ -191,7 +194,11 @@ func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 	p := c.byID[l.Get(c.label)]
 	if p == nil {
 		p = &producer{ID: l.Get(c.label)}
-		l.Range(func(label labels.Label) { p.Common = append(p.Common, label) })
+		l.Range(func(label labels.Label) {
+			if len(p.Common) < maxCommon || label.Name == c.label {
+				p.Common = append(p.Common, label)
+			}
+		})
 		c.producers, c.byID[p.ID], c.indexes = append(c.producers, p), p, nil
 	}
 	if !labelset.Split(&c.builder, l, p.Common) {

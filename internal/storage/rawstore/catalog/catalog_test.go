@@ -50,3 +50,22 @@ func FuzzDecodeNeverPanics(f *testing.F) {
 		c.Snapshot(0, nil)
 	})
 }
+
+func TestSeriesThatEachLackAnotherLabelLeaveFewShapes(t *testing.T) {
+	const series = 200
+	b := labels.NewBuilder(labels.FromStrings("zone", "h"))
+	for i := range series {
+		b.Set("l"+strconv.Itoa(i), "v")
+	}
+	c, all := New("zone"), b.Labels()
+	for i := range series {
+		b.Reset(all)
+		l := b.Del("l" + strconv.Itoa(i)).Labels()
+		if ref := c.Add(l); c.Find(l) != ref {
+			t.Fatalf("series %d is not found", i)
+		}
+	}
+	if len(c.shapes) > 25*series {
+		t.Errorf("%d series left %d shapes", series, len(c.shapes))
+	}
+}

@@ -55,7 +55,7 @@ type Encoder struct {
 }
 
 // Append appends the encoding of points that are in order. Decode needs the same base, and it
-// saves space if that is near their times. Histograms may gain empty buckets.
+// saves space if that is near their times.
 func (e *Encoder) Append(dst []byte, base int64, p *bundle.Points) ([]byte, error) {
 	e.out, e.previous = dst, base
 	e.blocks(p.Floats)

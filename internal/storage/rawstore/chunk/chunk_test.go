@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/storage/rawstore/bundle"
@@ -129,4 +130,41 @@ func TestSingleValuesAreThoseOfTheWholeColumn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestHistogramsAreNotPaddedOutOfProportion(t *testing.T) {
+	f := func(name string, layout func(i int) histogram.Span) {
+		var p bundle.Points
+		own := 0
+		for i := range maxSamples {
+			span := layout(i)
+			p.AddHistogram(int64(i), &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Schema: 8, Count: float64(span.Length),
+				PositiveSpans: []histogram.Span{span}, PositiveBuckets: slices.Repeat([]float64{1}, int(span.Length))})
+			own += int(span.Length)
+		}
+		data, err := new(Encoder).Append(nil, 0, &p)
+		var got bundle.Points
+		if err != nil || new(Decoder).Decode(&got, data, 0, bundle.Always) != nil || got.Len() != p.Len() {
+			t.Fatalf("%s: %d histograms came back: %v", name, got.Len(), err)
+		}
+		for i, point := range got.Histograms {
+			if !point.H.Equals(p.Histograms[i].H) {
+				t.Fatalf("%s: histogram %d differs from what the encoder left of it", name, i)
+			}
+		}
+		if most := 16*own + 64*maxSamples; len(data) > most {
+			t.Errorf("%s: %d buckets take %d bytes, want at most %d", name, own, len(data), most)
+		}
+	}
+	wideAt := func(at int) func(int) histogram.Span {
+		return func(i int) histogram.Span {
+			if i == at {
+				return histogram.Span{Length: 20_000}
+			}
+			return histogram.Span{Length: 1}
+		}
+	}
+	f("no bucket in common", func(i int) histogram.Span { return histogram.Span{Offset: int32(i * 50), Length: 50} })
+	f("a wide one first", wideAt(0))
+	f("a wide one last", wideAt(maxSamples-1))
 }

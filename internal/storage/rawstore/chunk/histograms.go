@@ -26,19 +26,30 @@ func Plain(h *histogram.FloatHistogram) *histogram.FloatHistogram {
 	return h.Compact(0)
 }
 
-// histograms emits as many of the points as go into one chunk, which a reset or a new schema ends.
+// Prometheus's appender pads each histogram to all the buckets of its chunk, and writes the chunk anew for each
+// new bucket. So each histogram allows for only so much of that work, which is counted in buckets.
+const workPerBucket, workPerHistogram = 8, 256
+
+// histograms emits as many of the points as go into one chunk. A reset or a new schema ends that, and so do
+// layouts that differ too much.
 func (e *Encoder) histograms(points []promql.HPoint) (n int, err error) {
 	var c chunkenc.Chunk = chunkenc.NewFloatHistogramChunk()
 	app, err := c.Appender()
 	if err != nil {
 		return 0, err
 	}
-	for ; n < len(points); n++ {
-		next, recoded, nextApp, err := app.AppendFloatHistogram(nil, 0, points[n].T, points[n].H, false)
+	for width, allowed, rewritten := 0, 0, 0; n < len(points); n++ {
+		h := *points[n].H // The appender pads what it is given, and the aggregates go on to compare with the original.
+		allowed += workPerHistogram + workPerBucket*buckets(&h)
+		if rewritten+(n+1)*max(width, buckets(&h)) > allowed {
+			break
+		}
+		next, recoded, nextApp, err := app.AppendFloatHistogram(nil, 0, points[n].T, &h, false)
+		width = buckets(&h)
 		if err != nil {
 			return 0, err
 		} else if recoded {
-			c, app = next, nextApp
+			c, app, rewritten = next, nextApp, rewritten+n*width
 		} else if next != nil {
 			break
 		}
@@ -46,6 +57,8 @@ func (e *Encoder) histograms(points []promql.HPoint) (n int, err error) {
 	e.emit(header{histograms, n, bundle.Span{First: points[0].T, Last: points[n-1].T}}, c.Bytes())
 	return n, nil
 }
+
+func buckets(h *histogram.FloatHistogram) int { return len(h.PositiveBuckets) + len(h.NegativeBuckets) }
 
 // decodeHistograms trusts the body as Prometheus does, on the strength of a checksum.
 func decodeHistograms(p *bundle.Points, body []byte, within bundle.Span) bool {
@@ -134,7 +147,8 @@ func addDescribedHistograms(into *window.Series, span bundle.Span, description [
 		return false, r.Err()
 	}
 	ends, err := batch.DecodeHistograms(encoded, 2)
-	if err != nil || into.Needs&window.Rising != 0 && ends[0].CounterResetHint == histogram.GaugeType {
+	// Files from before version 0.3 may count too many changes of a gauge histogram, so its samples are read for that too.
+	if err != nil || into.Needs&(window.Rising|window.Steps) != 0 && ends[0].CounterResetHint == histogram.GaugeType {
 		return false, err
 	}
 	a.First, a.Last = promql.FPoint{T: span.First, F: ends[0].Count}, promql.FPoint{T: span.Last, F: ends[1].Count}
