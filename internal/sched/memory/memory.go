@@ -53,6 +53,9 @@ func (s Size) Results() int64 { return s.heap() / 10 }
 // Summaries is their share, in all shards together.
 func (s Size) Summaries() int64 { return s.heap() / 5 }
 
+// Windows is the share of what long windows remember from one step to the next, in all shards together.
+func (s Size) Windows() int64 { return s.heap() / 10 }
+
 // Exemplars is their share, in all shards together. A query may go through all of it.
 func (s Size) Exemplars() int64 { return min(s.heap()/100, 128<<20) }
 

@@ -51,11 +51,14 @@ type (
 	repairReply struct {
 		Chunks []byte
 		Holes  []bundle.Span // where the peer's own copy is damaged, or past retention
+		// Unreadable says that the peer may have more on another try.
+		Unreadable bool
 	}
 )
 
 // borrow fills the lost spans of a read buffer from other replicas. Each may have lost spans of its own, so a time is
 // filled once any one of them has none there. After ErrLost, the lost spans are those that all have.
+// If one of them merely could not read, the error is ErrDamaged, as it is if one does not answer.
 func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) error {
 	position := db.cfg.Peers.Position()
 	if position < through {
@@ -88,6 +91,9 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 		return fmt.Errorf("%w in %s, and no other replica can stand in: %v", ErrDamaged, db.cfg.Dir, err)
 	}
 	for i, spans := range open {
+		if len(spans) > 0 && asked[i].Unreadable {
+			return fmt.Errorf("%w in %s, or its disk fails reads just now, and no other replica can stand in", ErrDamaged, db.cfg.Dir)
+		}
 		for _, span := range spans {
 			r.LostSpans = append(r.LostSpans, bundle.LostSpan{Ref: asked[i].Ref, Span: span})
 			err = fmt.Errorf("%w: those of %s from %s to %s", ErrLost, labels.FromMap(wants[i].Labels), timeOf(span.First), timeOf(span.Last))
@@ -120,7 +126,7 @@ func takeReplies(r *bundle.ReadBuffer, asked []bundle.LostSpan, open [][]bundle.
 				}
 			}
 		}
-		open[i] = left
+		open[i], asked[i].Unreadable = left, asked[i].Unreadable || repairReply.Unreadable
 	}
 	return nil
 }
@@ -168,7 +174,7 @@ func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask 
 		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: horizon - 1})
 	}
 	for _, h := range r.LostSpans {
-		into.Holes = append(into.Holes, h.Span)
+		into.Holes, into.Unreadable = append(into.Holes, h.Span), into.Unreadable || h.Unreadable
 	}
 	p := &r.Points[slot]
 	p.Floats = slices.DeleteFunc(p.Floats, func(p promql.FPoint) bool { return !shown(p.T) })

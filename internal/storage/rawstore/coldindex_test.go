@@ -194,3 +194,29 @@ func TestAWindowCoversASeriesFromBeforeItWentCold(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeersSnapshotReplacesALostColdIndexOfTheSameName(t *testing.T) {
+	coldSoon(t)
+	blank := func(path string) error {
+		data, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(path, make([]byte, len(data)), 0o666))
+	}
+	for _, harm := range []func(string) error{os.Remove, blank} {
+		f := start(t)
+		f.churn(0, 3)
+		peer := f.dir
+		f.crash() // It goes on from a copy, as one that was filled by that peer.
+		f.must(harm(f.db.names.Load().coldIndexes[0].path))
+		f.close()
+
+		has, err := Segments(f.dir)
+		f.must(err)
+		snapshot, err := OpenSnapshot(peer)
+		f.must(err)
+		var stream bytes.Buffer
+		f.must(snapshot.Send(&stream, has...))
+		snapshot.Close()
+		f.must(Install(f.dir, &stream, has...))
+		f.open()
+	}
+}

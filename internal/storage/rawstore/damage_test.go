@@ -156,3 +156,20 @@ func TestEveryFlippedBitAmongAggregatesIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasSetAsideOutlastsTheNextTime(t *testing.T) {
+	f := withEverything(t)
+	had := len(f.segmentFiles())
+	for range 2 {
+		f.close()
+		f.must(os.Truncate(filepath.Join(f.dir, manifestFile), 20))
+		if _, _, err := Open(configFor(f.dir)); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("Open returned %v, want ErrDamaged", err)
+		}
+		f.saved, f.position = map[point]bool{}, 0
+		f.open()
+	}
+	if kept, _ := filepath.Glob(filepath.Join(f.dir, damagedDir, "*", segmentPrefix+"*")); len(kept) != had {
+		t.Errorf("%d files of %d are left", len(kept), had)
+	}
+}

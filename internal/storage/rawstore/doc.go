@@ -29,4 +29,5 @@
 //     peer's snapshot all take that one path.
 //  2. A segment is synced before a manifest names it, and is deleted only when no manifest and no read needs it.
 //  3. Damage is never a shorter answer. A read gets the samples from some replica, or fails.
+//  4. A failed read is no proof of damage. Only a wrong checksum, or a file that is missing or short, can make samples lost.
 package rawstore

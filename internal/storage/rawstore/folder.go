@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -131,11 +132,12 @@ func sweep(dir string, listed []file) error {
 	return err
 }
 
-// setAside leaves a shard's folder without a checkpoint, and keeps its files for inspection.
+// setAside leaves a shard's folder without a checkpoint, and keeps its files for inspection. They get a folder of
+// their own, since what was set aside before may be the only copy too.
 func setAside(dir string) error {
-	damaged := filepath.Join(dir, damagedDir)
+	damaged := filepath.Join(dir, damagedDir, fmt.Sprintf("checkpoint-%016x", rand.Uint64()))
 	segments, err := listSegments(dir)
-	if err = errors.Join(err, os.RemoveAll(damaged), os.Mkdir(damaged, 0o777)); err != nil {
+	if err = errors.Join(err, os.MkdirAll(damaged, 0o777)); err != nil {
 		return err
 	}
 	for _, path := range append(segments, filepath.Join(dir, manifestFile)) {

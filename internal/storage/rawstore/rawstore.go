@@ -1,6 +1,7 @@
 package rawstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Config struct {
 	Peers          Peers         // nil if there are no other replicas
 	Clock          *clock.Clock  // for retention
 	LowMemory      func() bool   // reports whether memory is short; may be nil
+	// WindowCacheBytes lowers the memory that long windows may keep from step to step. Zero leaves the usual limit.
+	WindowCacheBytes int64
 }
 
 // State is what the owner keeps in a checkpoint beside the samples.
@@ -80,19 +83,20 @@ type DB struct {
 
 // Open restores the checkpoint in cfg.Dir, or starts empty if there is none. Damaged segments are
 // left to Repair. If neither copy of the manifest is sound, the checkpoint is set aside and reported
-// as ErrDamaged, so the next Open starts empty.
+// as ErrDamaged, so the next Open starts empty. One that the disk failed to read is ErrDamaged too, but stays as it is.
 func Open(cfg Config) (*DB, State, error) {
 	if cfg.Peers == nil {
 		cfg.Peers = alone{}
 	}
 	db := &DB{cfg: cfg, heads: []*head.Head{head.New()}, dropped: math.MinInt64, scrubbed: rand.Uint64()}
 	db.appender.db = db
+	db.windowCaches.limit = min(cmp.Or(cfg.WindowCacheBytes/2, mostWindowCacheBytes), mostWindowCacheBytes)
 	db.closing, db.stop = context.WithCancel(context.Background())
 	state, err := db.restore()
 	if err == nil {
 		return db, state, nil
 	}
-	if err = errors.Join(err, db.Close()); errors.Is(err, ErrDamaged) {
+	if err = errors.Join(err, db.Close()); errors.Is(err, ErrDamaged) && !segment.Unreadable(err) {
 		err = errors.Join(err, setAside(cfg.Dir))
 	}
 	return nil, State{}, fmt.Errorf("cannot open %s: %w", cfg.Dir, err)

@@ -125,7 +125,7 @@ func (db *DB) readAs(r *bundle.ReadBuffer, slot int, ref storage.SeriesRef) (thr
 		r.Points[slot].AddHistogram(p.T, p.H)
 	}
 	for _, lost := range old.LostSpans {
-		r.Miss(1<<slot, lost.Span)
+		r.MissFor(1<<slot, lost.Span, lost.Unreadable)
 	}
 	return through, err
 }

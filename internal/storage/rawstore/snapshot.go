@@ -38,13 +38,29 @@ func OpenSnapshot(dir string) (*Snapshot, error) {
 	return snapshot, nil
 }
 
-// Segments names those of the checkpoint in a shard's folder.
+// Segments names the files of the checkpoint in a shard's folder that a peer need not send again.
 func Segments(dir string) (ids []uint64, _ error) {
 	m, _, err := loadManifest(dir)
+	if errors.Is(err, ErrDamaged) {
+		return nil, nil
+	}
 	for _, f := range m.Files {
-		ids = append(ids, f.ID)
+		if f.usable(dir) {
+			ids = append(ids, f.ID)
+		}
 	}
 	return ids, err
+}
+
+// usable reads a cold index through, as only a snapshot can replace one. Samples are too many for that, and Repair mends them.
+func (f file) usable(dir string) bool {
+	opened, err := os.Open(f.in(dir))
+	if err != nil {
+		return false
+	}
+	defer opened.Close()
+	info, err := opened.Stat()
+	return err == nil && info.Size() == f.Size && (!f.Names || f.copy(io.Discard, opened) == nil)
 }
 
 // Send writes the snapshot to w, once. It leaves out the Segments that the receiver has.

@@ -104,7 +104,10 @@ func (s *stored) load() (index *segment.Segment, err error) {
 	if errors.Is(asDamage(err), ErrDamaged) {
 		s.damaged.Store(true)
 		if s.open != nil && s.SpareIndex > 0 {
-			index, err = segment.Open(s.open, s.SpareIndex)
+			first := err
+			if index, err = segment.Open(s.open, s.SpareIndex); err != nil && segment.Unreadable(first) {
+				err = first
+			}
 		}
 	}
 	if err != nil {
@@ -125,7 +128,7 @@ func (s *stored) Read(r *bundle.ReadBuffer) error {
 	lostSpans := len(r.LostSpans)
 	index, err := s.load()
 	if errors.Is(err, ErrDamaged) {
-		r.Miss(r.Wanted, s.Span)
+		r.MissFor(r.Wanted, s.Span, segment.Unreadable(err))
 	} else if err != nil {
 		return err
 	} else if err := index.Read(r); err != nil {

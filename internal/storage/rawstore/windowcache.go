@@ -19,7 +19,8 @@ const (
 	// Shorter windows span few segments, and rules have them over so many series that caches would add a quarter to the heap.
 	leastCachedWindow = hour
 	// nearSteps are those that a window's start moves before it is time for other near samples.
-	nearSteps              = 20
+	nearSteps = 20
+	// mostWindowCacheBytes is for all of a DB's together. Those that exist may grow to twice the limit.
 	mostWindowCacheBytes   = 64 << 20
 	windowCacheSeriesBytes = 320 // besides its samples and aggregates
 	// idleSweeps is how many calls of Compact a window cache outlasts unused: a few minutes.
@@ -62,7 +63,16 @@ type windowCacheKey struct {
 type windowCaches struct {
 	mu       sync.RWMutex
 	byBundle map[bundle.ID]map[windowCacheKey]*windowCache
-	bytes    int64 // at the last sweep, and some for each since
+	limit    int64        // from which no more are made
+	bytes    atomic.Int64 // the sum of theirs
+}
+
+// WindowCacheBytes is the memory of what long windows remember from one step to the next.
+func (db *DB) WindowCacheBytes() int64 { return db.windowCaches.bytes.Load() }
+
+// resize notes what a window cache takes now.
+func (ms *windowCaches) resize(m *windowCache, bytes int64) {
+	ms.bytes.Add(bytes - m.bytes.Swap(bytes))
 }
 
 // find returns nil if there is no window cache and no room for one.
@@ -70,7 +80,7 @@ func (ms *windowCaches) find(id bundle.ID, key windowCacheKey, series int) *wind
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	m := ms.byBundle[id][key]
-	if m == nil && ms.bytes < mostWindowCacheBytes {
+	if m == nil && ms.bytes.Load() < ms.limit {
 		if ms.byBundle == nil {
 			ms.byBundle = map[bundle.ID]map[windowCacheKey]*windowCache{}
 		}
@@ -78,7 +88,8 @@ func (ms *windowCaches) find(id bundle.ID, key windowCacheKey, series int) *wind
 			ms.byBundle[id] = map[windowCacheKey]*windowCache{}
 		}
 		m = new(windowCache)
-		ms.byBundle[id][key], ms.bytes = m, ms.bytes+int64(series)*2*windowCacheSeriesBytes
+		ms.byBundle[id][key] = m
+		ms.resize(m, int64(series)*2*windowCacheSeriesBytes)
 	}
 	return m
 }
@@ -115,19 +126,20 @@ func (ms *windowCaches) spoilAll() {
 func (ms *windowCaches) sweep() {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
-	ms.bytes = 0
+	var bytes int64
 	maps.DeleteFunc(ms.byBundle, func(_ bundle.ID, all map[windowCacheKey]*windowCache) bool {
 		maps.DeleteFunc(all, func(_ windowCacheKey, m *windowCache) bool {
-			goes := m.idle.Add(1) > idleSweeps || ms.bytes > 2*mostWindowCacheBytes
+			goes := m.idle.Add(1) > idleSweeps || bytes > 2*ms.limit
 			if goes {
 				m.spoiled.Store(true) // Nothing will tell it of late samples any more.
 			} else {
-				ms.bytes += m.bytes.Load()
+				bytes += m.bytes.Load()
 			}
 			return goes
 		})
 		return len(all) == 0
 	})
+	ms.bytes.Store(bytes)
 }
 
 // recall returns a locked window cache that has the wanted series up to a time, or nil.
@@ -232,7 +244,7 @@ func (a *aggregator) extend(db *DB, id bundle.ID, m *windowCache, span bundle.Sp
 			bytes += windowCacheSeriesBytes + len(s.near) + s.rest.Bytes()
 		}
 	}
-	m.bytes.Store(int64(bytes))
+	db.windowCaches.resize(m, int64(bytes))
 	return bytes < mostWindowCacheBytes/16
 }
 

@@ -24,14 +24,16 @@ type contacts struct {
 
 // tickAfter says after when a published tick must have been sent, to answer a query that began at a time.
 func (s *Store) tickAfter(began time.Duration) time.Duration {
-	if len(s.cfg.Log.Members()) == 1 {
-		return began - lease.Term
+	after := began - lease.Term
+	if len(s.cfg.Log.Members()) != 1 {
+		after = s.contacts.spans.Load().TickAfter(began)
 	}
-	return s.contacts.spans.Load().TickAfter(began)
+	return max(after, s.suspensions.last())
 }
 
 func (s *Store) sendHeartbeats(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, lease.HeartbeatEvery) {
+		s.suspensions.last() // So that a query does not wait for one that is long past.
 		s.contacts.mu.Lock()
 		heartbeat := s.contacts.known.Heartbeat(now())
 		s.contacts.mu.Unlock()

@@ -26,6 +26,9 @@ func (s *Store) Shards(ctx context.Context) ([]shard.Reader, error) {
 // ShardsFor is Shards for a read that can do with less. A shard that is neither confirmed nor needed is
 // shard.Omitted. If a needed one is given unconfirmed, doubt says why.
 func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
+	if err := s.suspensions.outlast(ctx); err != nil {
+		return nil, "", err
+	}
 	if err := s.checkClock(); err != nil && !need.Unconfirmed {
 		return nil, "", err
 	} else if err != nil {

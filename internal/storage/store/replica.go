@@ -105,8 +105,9 @@ func (r *replica) run(ctx context.Context) {
 	for {
 		opened := now()
 		err := r.serve(ctx)
-		// A replica that is far behind cannot borrow what it needs to apply the log, so it skips ahead.
-		if errors.Is(err, shardlog.ErrTrimmed) || errors.Is(err, rawstore.ErrDamaged) && r.checkpointed() > 0 {
+		// A replica that is far behind cannot borrow what it needs to apply the log, so it skips ahead. One that cannot
+		// read its checkpoint tries for a while first, as the disk may come back.
+		if errors.Is(err, shardlog.ErrTrimmed) || errors.Is(err, rawstore.ErrDamaged) && (r.checkpointed() > 0 || backoff == maxReopenBackoff) {
 			r.setState(apiv1.ShardFetching, nil)
 			unfetched := r.fetchSnapshot(ctx)
 			if unfetched == nil {
@@ -187,6 +188,8 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
 		Peers:          repairPeers{r},
 		Clock:          cfg.Clock,
+
+		WindowCacheBytes: cfg.WindowBytes,
 	})
 	r.resetCheckpoints(saved.Position)
 	if err != nil {

@@ -48,6 +48,7 @@ type Config struct {
 	Format        func() int             // the cluster's; nil for the newest
 	Pressure      func() roster.Pressure // on this server's memory; may be nil
 	ExemplarBytes int                    // in each shard
+	WindowBytes   int64                  // that long windows may keep from step to step, in each shard; zero for the default
 	RemoteBytes   int64                  // of other servers' raw samples that queries may hold; zero for the default
 
 	Peers func() map[string]string // each store's base URL by name, this node's included
@@ -103,6 +104,7 @@ type Store struct {
 	readersMu sync.Mutex                     // orders those replacements
 
 	contacts    contacts
+	suspensions *suspensions
 	directory   directory
 	routes      atomic.Pointer[routes]
 	client      *http.Client
@@ -142,6 +144,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))
 	}
+	s.suspensions = newSuspensions(clock.Machine())
 	s.contacts.known = lease.NewContacts(cfg.Name, now(), rand.N(time.Duration(1<<62)))
 	s.contacts.spans.Store(new(lease.Spans))
 	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))

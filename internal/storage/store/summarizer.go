@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -93,11 +95,14 @@ func (s *summarizer) addNewSteps(ctx context.Context) (rest time.Duration) {
 	return lookEvery
 }
 
-// SummaryBytes is the memory of the summaries on this server.
+// SummaryBytes is the memory of the summaries on this server, and of the window caches from which they are computed.
 func (s *Store) SummaryBytes() (bytes int64) {
 	for _, t := range s.handles {
 		if core := t.replica.core.Load(); core != nil {
 			bytes += core.Tables().Status().Bytes
+		}
+		if db := t.replica.db.Load(); db != nil {
+			bytes += db.WindowCacheBytes()
 		}
 	}
 	return bytes
@@ -257,7 +262,7 @@ func (r *replica) saveSummaries(core *shard.Shard) {
 	path := filepath.Join(r.dir, summariesFile)
 	f, err := os.Create(path + ".new")
 	if err == nil {
-		err = errors.Join(core.Tables().Save(f, r.store.history), f.Sync(), f.Close())
+		err = errors.Join(core.Tables().Save(f, r.store.history), writeHorizon(f, r.store.Horizon()), f.Sync(), f.Close())
 	}
 	if err == nil {
 		err = os.Rename(f.Name(), path)
@@ -271,9 +276,26 @@ func (r *replica) saveSummaries(core *shard.Shard) {
 func (r *replica) loadSummaries(core *shard.Shard) {
 	saved, err := os.ReadFile(filepath.Join(r.dir, summariesFile))
 	if err == nil {
-		err = core.Tables().Load(saved, r.store.history)
+		err = errors.New("they do not say how far the retention had come")
+		if summaries, horizon, ok := cutHorizon(saved); ok {
+			r.store.directory.raiseHorizon(horizon)
+			err = core.Tables().Load(summaries, r.store.history)
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.logger.Warn("cannot use all the saved summaries; the rest will be copied or computed again", "err", err)
 	}
+}
+
+// writeHorizon ends the file of summaries. They may have been copied from a replica that had dropped more samples than this
+// one, and which is gone by the next start, so they must bring their own horizon. It is written again inverted, as a check.
+func writeHorizon(w io.Writer, horizon int64) error {
+	return binary.Write(w, binary.BigEndian, [2]int64{horizon, ^horizon})
+}
+
+func cutHorizon(saved []byte) (summaries []byte, horizon int64, ok bool) {
+	var end [2]int64
+	at := max(0, len(saved)-binary.Size(end))
+	_, err := binary.Decode(saved[at:], binary.BigEndian, &end)
+	return saved[:at], end[0], err == nil && end[0] == ^end[1]
 }

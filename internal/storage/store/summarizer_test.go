@@ -122,3 +122,18 @@ func TestAcknowledgementsDoNotWaitForSummaries(t *testing.T) {
 		})
 	}
 }
+
+func TestSavedSummariesBringTheHorizonUnderWhichTheyWereComputed(t *testing.T) {
+	t.Parallel()
+	n := startCluster(t, 1, nil)[0]
+	n.save("host-", 1)
+	eventually(t, "it has a plan", func() bool { return n.replicaOf("host-0").core.Load().Tables().Version() > 0 })
+	n.store.Load().directory.raiseHorizon(12345) // As the reply of a replica would, from which it copies summaries.
+	n.save("host-", 1)
+	n.stop()
+	n.start()
+	n.awaitReady()
+	if got := n.store.Load().Horizon(); got != 12345 {
+		t.Errorf("after a restart the horizon is %d", got)
+	}
+}

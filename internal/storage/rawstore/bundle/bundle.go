@@ -96,12 +96,17 @@ type ReadBuffer struct {
 type LostSpan struct {
 	Ref  storage.SeriesRef
 	Span Span
+	// Unreadable says that the disk failed the read. The bytes may be sound, so the span must never be given up.
+	Unreadable bool
 }
 
 // Miss records a lost span in each of some series, as far as the read buffer wants it.
-func (r *ReadBuffer) Miss(slots Slots, span Span) {
+func (r *ReadBuffer) Miss(slots Slots, span Span) { r.MissFor(slots, span, false) }
+
+// MissFor is Miss for a span that may be only unreadable.
+func (r *ReadBuffer) MissFor(slots Slots, span Span, unreadable bool) {
 	for slot := range (slots & r.During(span)).All() {
-		r.LostSpans = append(r.LostSpans, LostSpan{r.ID.Ref(slot), span.Within(r.Spans[slot])})
+		r.LostSpans = append(r.LostSpans, LostSpan{r.ID.Ref(slot), span.Within(r.Spans[slot]), unreadable})
 	}
 }
 

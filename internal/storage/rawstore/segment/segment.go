@@ -136,7 +136,7 @@ func (s *Segment) Read(r *bundle.ReadBuffer) error {
 	var places [bundle.Size]place
 	rest, err := w.locate(places[:0], wanted)
 	if isDamage(err) {
-		r.Miss(wanted, p.Span)
+		r.MissFor(wanted, p.Span, Unreadable(err))
 		return nil
 	} else if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (s *Segment) Read(r *bundle.ReadBuffer) error {
 		slot := rest[0].slot
 		data, err := w.series(rest)
 		if isDamage(err) {
-			r.Miss(1<<slot, p.Span)
+			r.MissFor(1<<slot, p.Span, Unreadable(err))
 		} else if err != nil {
 			return err
 		} else if err := decoder.Decode(&r.Points[slot], data, s.base, r.Spans[slot]); err != nil {
@@ -158,8 +158,12 @@ func (s *Segment) Read(r *bundle.ReadBuffer) error {
 
 // isDamage tells bytes that are wrong, unreadable or gone from a passing trouble.
 func isDamage(err error) bool {
-	return err != nil && (errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF))
+	return err != nil && (errors.Is(err, ErrDamaged) || Unreadable(err) || errors.Is(err, io.EOF))
 }
+
+// Unreadable reports whether the disk failed a read. That may be a bad sector, so it is worth asking another replica. But it
+// may as well be a volume that is away for some seconds, so it is no proof that anything is gone.
+func Unreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // A place is where a series lies in its part.
 type place struct {

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
+)
+
+// leastSuspension is well inside the margins that leases leave for a slow clock.
+const leastSuspension = 30 * time.Millisecond
+
+// suspensions notices that this machine has been paused. Its monotonic clock then stood still, so its leases seem younger than
+// they are. The only sign is that the wall clock has gained on it. A wall clock that is set ahead looks the same, and costs a short wait.
+//
+// now stays monotonic all the same: were it to follow the wall clock, a step would cut short our wait for the others' leases.
+type suspensions struct {
+	mu     sync.Mutex // guards the rest, and orders the readings
+	source clock.Source
+	lead   time.Duration // the least that the wall clock has had over the monotonic one, since the last was noticed
+	ended  time.Duration
+}
+
+func newSuspensions(source clock.Source) *suspensions {
+	wall, monotonic := source()
+	return &suspensions{source: source, lead: wall - monotonic, ended: never}
+}
+
+// last returns a time by which the last suspension had ended, or never.
+func (s *suspensions) last() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wall, monotonic := s.source()
+	if lead := wall - monotonic; lead > s.lead+leastSuspension {
+		s.lead, s.ended = lead, now()
+	} else {
+		s.lead = min(s.lead, lead)
+	}
+	return s.ended
+}
+
+// outlast waits until no contact that was promised before a suspension can seem to hold. By then the cluster's time
+// has been steered again too, or is in doubt.
+func (s *suspensions) outlast(ctx context.Context) error {
+	if wait := s.last() + lease.Silence - now(); wait > 0 && !pause.For(ctx, wait) {
+		return ctx.Err()
+	}
+	return nil
+}
