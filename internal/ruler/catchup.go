@@ -77,6 +77,9 @@ func (e *evaluator) catchUp(ctx context.Context, slot *slot, s *alert.State, sou
 	if engine.DependsOnGrid(expr) {
 		return nil, errTooFar // `@ end()` and the like mean something else in a range.
 	}
+	if strings.Contains(slot.expr, query.Alerts) {
+		return nil, errTooFar // Each step must see what was made of the one before.
+	}
 	for slot.stride = cmp.Or(slot.stride, firstStride); slot.stride > 1; slot.stride = max(1, slot.stride/4) {
 		began := time.Now()
 		g := engine.Grid{Start: r.Next(s.Last), Step: r.Group.Interval}
@@ -124,16 +127,16 @@ func (e *evaluator) decideRange(ctx context.Context, r *rule.Rule, s *alert.Stat
 		return nil, rangeFailure(err, source)
 	}
 	took := time.Since(began).Microseconds() / int64(g.Len())
-	size := 0
+	size, bytes := 0, 0
 	for i, at := range seen {
-		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= maxRecord {
+		if certificate.Seconds(g.At(i)) > answer.Certificate.Watermark || size >= maxRecord || bytes >= maxRecordBytes {
 			break
 		}
 		d := alert.Decision{Rule: r.ID, After: s.Last, Step: g.At(i), Took: took, StalenessBound: e.stalenessBound(answer)}
 		if err := e.observe(ctx, r, s, at, &d); err != nil {
-			d.Refused, d.True = err.Error(), nil
+			d.Refuse(err)
 		}
-		s, size = s.After(r, &d), size+len(d.True)
+		s, size, bytes = s.After(r, &d), size+len(d.True), bytes+d.Size()
 		if last := len(found) - 1; last >= 0 && found[last].Calm() && d.Calm() {
 			found[last].Step = d.Step
 		} else {

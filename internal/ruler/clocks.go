@@ -34,15 +34,24 @@ func (r *Ruler) clockAlerts() (all []alert.Alert) {
 // Its alerts bear no times, which may be just what is wrong. Alertmanager dates them by its own
 // clock, and ends them when they have not been repeated for its resolve_timeout.
 func (r *Ruler) reportOwn(ctx context.Context, s *sender) {
-	sentAt := map[string]time.Time{}
+	sentAt, others := map[string]time.Time{}, notifyLoop{Ruler: r}
 	for pause.For(ctx, time.Second) {
-		previous := sentAt
+		previous, alerts := sentAt, r.ownAlerts()
 		sentAt = map[string]time.Time{}
-		for _, a := range r.ownAlerts() {
+		if r.neverReady() && !others.othersDecide(ctx, time.Now()) { // The cluster's clock stands still until it is set.
+			alerts = append(alerts, alert.Unready(r.cfg.Name, r.cfg.ExternalURL))
+		}
+		for _, a := range alerts {
 			if sentAt[a.Key()] = previous[a.Key()]; time.Since(sentAt[a.Key()]) > resendEvery {
 				s.Send(&notifier.Alert{Labels: a.Labels, Annotations: a.Annotations, GeneratorURL: r.cfg.ExternalURL + "/api/v1/alerts"})
 				sentAt[a.Key()] = time.Now()
 			}
 		}
 	}
+}
+
+// neverReady reports whether the server has long lacked the rules or the time, for both of which it needs
+// a majority. Its notifyLoop waits for them, and so cannot say that rules are unknown.
+func (r *Ruler) neverReady() bool {
+	return time.Since(r.opened) > millis(alert.UnknownAfter) && (!r.Ready() || errors.Is(r.cfg.Clock.Doubt(), clock.ErrUnset))
 }

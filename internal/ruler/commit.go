@@ -16,6 +16,8 @@ const (
 	leaveTimeout  = time.Second
 	// maxRecord bounds the decisions and instances of a record, but for its last rule's.
 	maxRecord = 10_000
+	// maxRecordBytes bounds their bytes likewise.
+	maxRecordBytes = 2 << 20
 )
 
 // commit appends the decisions that have gathered while its last record was on its way. Every record
@@ -24,7 +26,7 @@ func (r *Ruler) commit(ctx context.Context) {
 	defer r.leave(ctx)
 	var batch []*slot
 	for failing := false; r.awaitAlerting(ctx); {
-		record := alert.Record{Server: r.cfg.Name, Able: r.cfg.Able() && !r.sightless.Load()}
+		record := alert.Record{Server: r.cfg.Name, Able: r.cfg.Able() && !r.sightless.Load(), Mute: r.mute()}
 		for _, s := range batch {
 			record.Decisions = append(record.Decisions, s.decisions...)
 		}
@@ -70,12 +72,12 @@ func (r *Ruler) settle(batch []*slot, committed bool) {
 // gather waits for a decision, or until a heartbeat is due.
 func (r *Ruler) gather(ctx context.Context, batch []*slot) []*slot {
 	heartbeat := time.After(heartbeatEvery)
-	for size := 0; size < maxRecord && (size == 0 || len(r.decided) > 0); {
+	for size, bytes := 0, 0; size < maxRecord && bytes < maxRecordBytes && (size == 0 || len(r.decided) > 0); {
 		select {
 		case s := <-r.decided:
 			batch = append(batch, s)
 			for _, d := range s.decisions {
-				size += 1 + len(d.True)
+				size, bytes = size+1+len(d.True), bytes+d.Size()
 			}
 		case <-heartbeat:
 			return batch

@@ -28,6 +28,7 @@ import (
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/format"
 )
 
 const epoch = querytest.Epoch
@@ -71,6 +72,7 @@ func newDesk(t testing.TB, start int64) *desk {
 }
 
 func (d *desk) record(r alert.Record) (bytes int) {
+	r.Format = format.Newest()
 	data := statelog.EncodeQuickly(&entry{Record: r, Time: d.Now()})
 	d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data})
 	for _, e := range d.outbox {

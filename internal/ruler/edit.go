@@ -12,6 +12,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
+
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/query"
@@ -56,9 +58,13 @@ func (r *Ruler) Reload(ctx context.Context) error {
 	if len(r.cfg.Files) == 0 {
 		return Invalid{errors.New("this server was started without --rules; use PUT /api/v1/rules/files/<name>")}
 	}
+	version := fingerprint(r.cfg.Files)
 	files, err := readFiles(r.cfg.Files)
 	if err == nil {
 		err = r.edit(ctx, func(old *rule.Set) alert.Edit { return difference(old.Files, files) })
+	}
+	if err == nil {
+		err = r.noteDisk(ctx, version)
 	}
 	r.metrics.filesRefused.Set(0)
 	if _, refused := errors.AsType[Invalid](err); refused {
@@ -194,17 +200,22 @@ func inFile(name string, err error) error {
 	return errors.New(name + ": " + strings.ReplaceAll(err.Error(), "\n", "\n"+name+": "))
 }
 
-// watchFiles reloads at the start, and whenever the files have changed and then stood still: one
-// that is being written may be valid and lack half its rules.
+// watchFiles reloads whenever the files have changed and then stood still: one that is being written may
+// be valid and lack half its rules.
 func (r *Ruler) watchFiles(ctx context.Context) {
 	if len(r.cfg.Files) == 0 {
 		return
 	}
-	loaded, previous := "never", fingerprint(r.cfg.Files)
-	for now := previous; ; previous, now = now, fingerprint(r.cfg.Files) {
+	var loaded uint64
+	first := startup{Ruler: r, version: fingerprint(r.cfg.Files)}
+	for now, previous := first.version, first.version; ; previous, now = now, fingerprint(r.cfg.Files) {
 		if now != loaded && now == previous {
+			load := r.Reload
+			if loaded == 0 && now == first.version {
+				load = first.load
+			}
 			attempt, cancel := context.WithTimeout(ctx, editTimeout)
-			err := r.Reload(attempt)
+			err := load(attempt)
 			cancel()
 			if _, refused := errors.AsType[Invalid](err); refused {
 				loaded = now
@@ -219,13 +230,53 @@ func (r *Ruler) watchFiles(ctx context.Context) {
 	}
 }
 
-func fingerprint(patterns []string) string {
-	var text []byte
-	paths, _ := find(patterns) // Reload reports it.
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil {
-			text = fmt.Appendln(text, path, info.Size(), info.ModTime().UnixNano())
-		}
+// A startup is the rule files that a server finds when it starts.
+type startup struct {
+	*Ruler
+	version uint64
+	changed bool // the server had others when it last ran
+}
+
+// load reloads files that the cluster has never had. Any others are its own, or older ones that a server has kept
+// because it was down or has an old disk. They are taken for a rollback only once every server has them.
+func (s *startup) load(ctx context.Context) error {
+	if _, err := s.write(ctx, alert.Record{}); err != nil {
+		return err
 	}
-	return string(text)
+	before := s.Ledger()
+	if !slices.Contains(before.Versions, s.version) {
+		return s.Reload(ctx)
+	}
+	s.changed = s.changed || before.Disks[s.cfg.Name] != s.version
+	if err := s.noteDisk(ctx, s.version); err != nil {
+		return err
+	}
+	l := s.Ledger()
+	if s.changed && !slices.ContainsFunc(s.cfg.Members(), func(name string) bool { return l.Disks[name] != s.version }) {
+		return s.Reload(ctx)
+	}
+	files, _ := readFiles(s.cfg.Files) // They were sound when the cluster had them.
+	if e := difference(l.Files, files); len(e.Put)+len(e.Remove) > 0 {
+		s.cfg.Logger.Warn("this server's rule files are older than the cluster's rules, which stay; update the files, or reload to go back to them")
+	}
+	return nil
+}
+
+func (r *Ruler) noteDisk(ctx context.Context, version uint64) (err error) {
+	if r.Ledger().Disks[r.cfg.Name] != version {
+		_, err = r.write(ctx, alert.Record{Disk: &alert.Disk{Server: r.cfg.Name, Version: version}})
+	}
+	return err
+}
+
+// fingerprint is the same on all servers that have the same files. It reads them, since an edit may keep a file's size and time.
+func fingerprint(patterns []string) uint64 {
+	digest, top := xxhash.New(), root(patterns)
+	paths, _ := find(patterns) // Reload reports it, and any file that cannot be read.
+	for _, path := range paths {
+		absolute, _ := filepath.Abs(path)
+		content, err := os.ReadFile(path)
+		fmt.Fprintln(digest, strings.TrimPrefix(absolute, top), xxhash.Sum64(content), err == nil)
+	}
+	return digest.Sum64()
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/prometheus/template"
 
 	"vouch/internal/certificate"
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
@@ -25,12 +27,19 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-// maxInstances is the limit of a group that sets none. It keeps a decision within one record.
-const maxInstances = 50_000
+const (
+	// maxInstances is the limit of a group that sets none.
+	maxInstances = 50_000
+	// maxDecisionBytes bounds the memory that a rule's alerts take. maxCompressedDecision keeps a decision
+	// within one record, beside its rule's earlier steps and other rules' decisions.
+	maxDecisionBytes      = 64 << 20
+	maxCompressedDecision = shardlog.MaxEntry - 3*maxRecordBytes
+)
 
 var (
 	errNotYet     = errors.New("the step cannot be decided yet")
 	errNeedsExact = errors.New("summaries cannot decide the step")
+	errTooLarge   = errors.New("the labels and annotations of the rule's alerts are too large; aggregate further, or leave out the series with long labels")
 )
 
 // An evaluator turns certified answers into decisions.
@@ -86,7 +95,7 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 		return d, errNotYet
 	}
 	if err != nil {
-		d.Refused, d.True, d.Unknown, d.Evidence = err.Error(), nil, nil, nil
+		d.Refuse(err)
 	}
 	d.Took = time.Since(began).Microseconds()
 	return d, nil
@@ -97,7 +106,7 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(at.results) > limit {
 		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.results), limit)
 	}
-	seen := make(map[string]bool, len(at.results))
+	seen, bytes := make(map[string]bool, len(at.results)), 0
 	for _, result := range at.results {
 		result, partial, taken := at.weigh(result)
 		if !taken {
@@ -107,6 +116,9 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 		}
 		instance := e.instance(ctx, r, result, d.Step)
 		instance.Partial = partial
+		if bytes += instance.Size(); bytes > maxDecisionBytes {
+			return errTooLarge
+		}
 		if seen[instance.Key()] {
 			return fmt.Errorf("two results become the same alert, %s; keep a label that tells them apart", instance.Labels)
 		}
@@ -122,6 +134,9 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 		if missing := alert.SomeOf(at.assessment.Missing.First, at.assessment.Missing.Count); missing != s.Missing {
 			d.Missing = missing
 		}
+	}
+	if d.Size() > maxCompressedDecision && len(statelog.EncodeQuickly(d)) > maxCompressedDecision {
+		return errTooLarge
 	}
 	c := at.certificate
 	if len(d.True)+len(s.Alerts) > 0 {

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	promconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/common/model"
@@ -71,19 +72,28 @@ func (r *Ruler) notifies() bool { return len(r.alerting.AlertingConfig.Alertmana
 // A sender is Prometheus's notifier, which drops what it fails to deliver, with a note of that.
 type sender struct {
 	*notifier.Manager
-	failed  atomic.Bool
-	running sync.WaitGroup
+	failed      atomic.Bool
+	undelivered *sync.Map // the ruler's
+	running     sync.WaitGroup
 }
 
+// startSender returns a sender even beside an error, after which its start can be tried again.
 func (r *Ruler) startSender() (*sender, error) {
-	s := &sender{}
+	s := &sender{undelivered: &r.undelivered}
 	options := &notifier.Options{QueueCapacity: maxOutbox, Registerer: r.cfg.Registry, Do: s.do}
 	s.Manager = notifier.NewManager(options, model.UTF8Validation, r.cfg.Logger)
-	if err := s.ApplyConfig(r.alerting); err != nil {
-		return nil, err
+	return s, s.start(r.alerting)
+}
+
+// start fails while a file that the configuration names cannot be read.
+func (s *sender) start(alerting *config.Config) error {
+	err := s.ApplyConfig(alerting)
+	s.note("--alerting-config", err)
+	if err != nil {
+		return err
 	}
 	targets := map[string][]*targetgroup.Group{}
-	for name, am := range r.alerting.AlertingConfig.AlertmanagerConfigs.ToMap() {
+	for name, am := range alerting.AlertingConfig.AlertmanagerConfigs.ToMap() {
 		for _, found := range am.ServiceDiscoveryConfigs {
 			targets[name] = append(targets[name], found.(discovery.StaticConfig)...)
 		}
@@ -92,15 +102,30 @@ func (r *Ruler) startSender() (*sender, error) {
 	s.running.Go(func() { s.Run(updates) })
 	updates <- targets
 	updates <- nil // Once this is taken, the targets are in place.
-	return s, nil
+	return nil
 }
 
 func (s *sender) do(ctx context.Context, client *http.Client, req *http.Request) (*http.Response, error) {
 	resp, err := client.Do(req.WithContext(ctx))
-	if err != nil || resp.StatusCode >= http.StatusInternalServerError {
+	failure := err
+	// A 400 says that some alert is invalid. Alertmanager has taken the rest, and no other server would fare better.
+	if err == nil && resp.StatusCode/100 != 2 && resp.StatusCode != http.StatusBadRequest {
+		failure = fmt.Errorf("%s answers %s", req.URL.Host, resp.Status)
+	}
+	s.note(req.URL.Redacted(), failure)
+	if failure != nil {
 		s.failed.Store(true)
 	}
 	return resp, err
+}
+
+// note takes the outcome of an attempt to reach one Alertmanager.
+func (s *sender) note(alertmanager string, failure error) {
+	if failure == nil {
+		s.undelivered.Delete(alertmanager)
+	} else {
+		s.undelivered.Store(alertmanager, deliveryFailure{failure, time.Now()})
+	}
 }
 
 func (s *sender) close() {

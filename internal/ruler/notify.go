@@ -60,14 +60,17 @@ func (r *Ruler) notify(ctx context.Context) {
 		return
 	}
 	sender, err := r.startSender()
-	if err != nil {
-		r.cfg.Logger.Error("cannot notify Alertmanager; correct --alerting-config", "err", err)
-		return
-	}
 	defer sender.close()
-	var clocks sync.WaitGroup
-	defer clocks.Wait()
-	clocks.Go(func() { r.reportOwn(ctx, sender) })
+	if err != nil {
+		r.cfg.Logger.Error("cannot notify Alertmanager; retrying; check the files that --alerting-config names", "err", err)
+	}
+	for ; err != nil; err = sender.start(r.alerting) {
+		if !pause.For(ctx, retryEvery) {
+			return
+		}
+	}
+	var own sync.WaitGroup
+	own.Go(func() { r.reportOwn(ctx, sender) })
 	s := notifyLoop{Ruler: r, sender: sender, plainSentAt: map[string]time.Time{}}
 	busy := func(l *alert.Ledger) bool {
 		return len(l.States)+len(r.outbox) > 0 || s.longUnknown != nil || l.Mismatch.Fires(r.now())
@@ -77,10 +80,11 @@ func (r *Ruler) notify(ctx context.Context) {
 			s.round(ctx, r.cfg.Clock.Now())
 		}
 	}
+	own.Wait() // Deferred, this would hold up a panic for ever, in a server that looks well and pages nobody.
 }
 
 func (s *notifyLoop) round(ctx context.Context, now time.Time) {
-	current, notifying := s.confirmedLately(), s.notifying()
+	current, notifying := s.confirmedLately(), s.notifying() || s.standsIn()
 	s.mu.Lock()
 	occurrences := s.outbox
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
@@ -177,7 +181,8 @@ func activeOccurrences(l *alert.Ledger, since time.Time) (all []*alert.Occurrenc
 }
 
 func (s *notifyLoop) notification(e *alert.Occurrence, now time.Time) *notifier.Alert {
-	v, notes := e.Evidence, labels.NewBuilder(e.Annotations)
+	// The ledger of an earlier release may have lost an alert's evidence.
+	v, notes := cmp.Or(e.Evidence, &alert.Evidence{Step: e.FiredAt}), labels.NewBuilder(e.Annotations)
 	absent := strings.Join(v.Absent, ", ")
 	if more := v.AbsentCount - len(v.Absent); more > 0 {
 		absent += fmt.Sprintf(" and %d more", more)

@@ -74,11 +74,12 @@ type Ruler struct {
 	sightless atomic.Bool              // the shards could not be read at the last try
 	share     atomic.Pointer[[]*slot]  // the rules that it owns
 
-	refused    atomic.Pointer[alert.Alert] // nil unless samples were refused lately
-	health     sync.Map                    // of recording rules: a Health by healthKey
-	archived   atomic.Pointer[archived]    // nil while no name has an archive
-	tended     atomic.Bool
-	unarchived sync.Map // by recorded name, why its steps are not being archived
+	refused     atomic.Pointer[alert.Alert] // nil unless samples were refused lately
+	health      sync.Map                    // of recording rules: a Health by healthKey
+	archived    atomic.Pointer[archived]    // nil while no name has an archive
+	tended      atomic.Bool
+	undelivered sync.Map // by Alertmanager, the last deliveryFailure unless a success has followed
+	unarchived  sync.Map // by recorded name, why its steps are not being archived
 
 	fast, slow, late chan *slot
 	decided          chan *slot
@@ -211,7 +212,7 @@ func (r *Ruler) awaitAlerting(ctx context.Context) bool {
 }
 
 func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
-	e.Time = r.now()
+	e.Time, e.Format = r.now(), r.cfg.Format()
 	return r.stream.Append(ctx, statelog.EncodeQuickly(e))
 }
 

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -108,6 +109,11 @@ func (r *Ruler) compact(ctx context.Context) error {
 		return nil
 	}
 	position, err := r.snapshot(ctx)
+	if errors.Is(err, statelog.ErrTooLarge) { // Trying again at once would only take the memory again.
+		r.mu.Lock()
+		r.backlog = 0
+		r.mu.Unlock()
+	}
 	if err != nil || !pause.For(ctx, statelog.TrimDelay) {
 		return err
 	}

@@ -34,6 +34,15 @@ func encode(compressor *zstd.Encoder, v any) []byte {
 	return compressor.EncodeAll(text, nil)
 }
 
+// ErrTooLarge is the error for a snapshot that Decode would refuse.
+var ErrTooLarge = fmt.Errorf("the state takes over %d MiB, so no server could load it", maxDecoded>>20)
+
+// tooLarge reads the size from the header, which has one unless the text is tiny.
+func tooLarge(data []byte) bool {
+	var h zstd.Header
+	return h.Decode(data) == nil && h.FrameContentSize > maxDecoded
+}
+
 // Decode reads either encoding into v.
 func Decode(data []byte, v any) error {
 	text, err := decompressor.DecodeAll(data, nil)

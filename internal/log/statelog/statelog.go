@@ -119,6 +119,9 @@ func (s Stream) advance(ctx context.Context, m Machine) error {
 // WriteSnapshot appends a snapshot, from which servers can follow the stream once it is trimmed up
 // to position. Other records may come between that position and the parts.
 func (s Stream) WriteSnapshot(ctx context.Context, position uint64, snapshot []byte) error {
+	if tooLarge(snapshot) { // The stream must not be trimmed behind it.
+		return fmt.Errorf("cannot write a snapshot to the %s stream: %w", s.Name, ErrTooLarge)
+	}
 	id, chunks := rand.Uint64(), slices.Collect(slices.Chunk(snapshot, PartBytes))
 	for i, data := range chunks {
 		p := Part{Snapshot: id, Position: position, Index: i, Count: len(chunks), Data: data}

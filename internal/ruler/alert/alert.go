@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -61,6 +62,13 @@ type Decision struct {
 
 // Calm reports whether the step was seen in full, and no alert was concerned.
 func (d *Decision) Calm() bool { return d.Refused == "" && !d.Withheld && d.Evidence == nil }
+
+// Refuse makes it a decision that all is unknown.
+func (d *Decision) Refuse(why error) {
+	const most = 4096 // bytes; the reason may quote a producer's labels
+	d.Refused, d.True, d.Unknown, d.Evidence = why.Error(), nil, nil, nil
+	d.Refused = strings.ToValidUTF8(d.Refused[:min(len(d.Refused), most)], "")
+}
 
 // An Instance is one result of a rule's expression, with the rule's templates expanded.
 type Instance struct {
@@ -184,6 +192,7 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, end
 	}
 	recent := now-r.Group.Offset-r.Next(d.Step) < pagesWithin
 	n.remember(s, d)
+	runs := len(n.Runs)
 	holds := make(map[string]*Instance, len(d.True))
 	for i := range d.True {
 		holds[d.True[i].Key()] = &d.True[i]
@@ -225,6 +234,9 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, end
 			keep(a)
 		}
 	}
+	if len(n.Runs) > runs {
+		n.trimRuns()
+	}
 	return n, fired, ended
 }
 
@@ -248,7 +260,8 @@ func (a *Alert) pause(d *Decision) {
 
 // linger takes a false step, and reports whether the alert keeps firing all the same.
 func (a *Alert) linger(r *rule.Rule, d *Decision) bool {
-	a.Evidence, a.UnknownSince = d.Evidence, 0
+	// A step that was decided ahead, on a state in which the alert had ended, has no evidence.
+	a.Evidence, a.UnknownSince = cmp.Or(d.Evidence, a.Evidence), 0
 	if a.FalseSince == 0 {
 		a.FalseSince = d.Step
 	}

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/query/archive"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -24,13 +25,20 @@ type Record struct {
 	Server  string `json:",omitempty"`
 	Able    bool   `json:",omitempty"`
 	Leaving bool   `json:",omitempty"`
+	// Mute says why the server's notifications do not get through, if they do not.
+	Mute string `json:",omitempty"`
+	// Format is the cluster's, as the writer knew it. All servers apply the record by it, whatever their builds.
+	Format int `json:",omitempty"`
 
 	Edit        *Edit        `json:",omitempty"`
 	Decisions   []Decision   `json:",omitempty"`
 	Corrections []Correction `json:",omitempty"`
 	Mismatch    *Mismatch    `json:",omitempty"`
 	Addition    *Addition    `json:",omitempty"`
+	Disk        *Disk        `json:",omitempty"`
 }
+
+func (r *Record) mended() bool { return r.Format >= format.Mended }
 
 // An Edit changes the rule files.
 type Edit struct {
@@ -71,7 +79,12 @@ type Ledger struct {
 	Servers     map[string]Server
 	Began       int64 // since when there have been alerting rules, and so heartbeats
 
-	rules *rule.Set
+	// The versions of the rule files that servers have had on their disks, oldest first, and the last of each server.
+	Versions []uint64          `json:",omitempty"`
+	Disks    map[string]uint64 `json:",omitempty"`
+
+	rules      *rule.Set
+	endedBytes int
 }
 
 // NewLedger returns the ledger of an empty stream.
@@ -88,7 +101,12 @@ func (l *Ledger) Clone() *Ledger {
 }
 
 // Restored must be called on a NewLedger that a snapshot has been decoded into.
-func (l *Ledger) Restored() { l.rules = rule.NewSet(l.Files) }
+func (l *Ledger) Restored() {
+	l.rules = rule.NewSet(l.Files)
+	for _, e := range l.Ended {
+		l.endedBytes += e.Size()
+	}
+}
 
 // Edited is the position of the last edit.
 func (l *Ledger) Edited() uint64 {
@@ -125,23 +143,27 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	if r.Addition != nil {
 		l.add(r.Addition)
 	}
+	if r.Disk != nil {
+		l.noteDisk(*r.Disk)
+	}
 	l.expireArchives()
-	for i := range r.Decisions {
-		l.decide(&r.Decisions[i], &e)
+	// Each of a rule's decisions was made on the state that the one before would lead to, and so is void if that one is.
+	for i, void := 0, false; i < len(r.Decisions); i++ {
+		if d := &r.Decisions[i]; !void || d.Rule != r.Decisions[i-1].Rule || !r.mended() {
+			void = !l.decide(d, r.mended(), &e)
+		}
 	}
 	for _, c := range r.Corrections {
 		l.correct(c, &e)
 	}
-	for len(l.Ended) > maxEnded || len(l.Ended) > 0 && l.Ended[0].EndedAt < l.Now-keepEnded {
-		l.Ended = l.Ended[1:]
-	}
+	l.trimEnded()
 	return e
 }
 
-func (l *Ledger) decide(d *Decision, e *Effects) {
+func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 	r, s := l.rules.Alerting[d.Rule], l.States[d.Rule]
 	if r == nil || d.After != s.Last || d.Step < s.Last {
-		return
+		return false
 	}
 	if d.StalenessBound < s.StalenessBound { // Its next steps are old through no fault of anybody's.
 		s = new(*s)
@@ -151,9 +173,13 @@ func (l *Ledger) decide(d *Decision, e *Effects) {
 		waiting := *s
 		waiting.StalenessBound = d.StalenessBound
 		l.States[d.Rule] = &waiting
-		return
+		return true
 	}
-	next, fired, ended := s.next(r, d, l.Now)
+	present := l.Now
+	if mended { // A rule that waits for late producers is not behind for that.
+		present -= d.StalenessBound
+	}
+	next, fired, ended := s.next(r, d, present)
 	l.States[d.Rule] = next
 	steps := 1 + int(max(0, d.Step-r.Next(s.Last))/r.Group.Interval)
 	if d.Lost {
@@ -165,13 +191,14 @@ func (l *Ledger) decide(d *Decision, e *Effects) {
 		e.Notify = append(e.Notify, OccurrenceOf(r, a))
 	}
 	l.end(r, ended, d.Step, e)
+	return true
 }
 
 func (l *Ledger) end(r *rule.Rule, alerts []Alert, at int64, e *Effects) {
 	for _, a := range alerts {
 		occurrence := OccurrenceOf(r, a)
 		occurrence.EndedAt = at
-		l.Ended = append(l.Ended, occurrence)
+		l.Ended, l.endedBytes = append(l.Ended, occurrence), l.endedBytes+a.Size()
 		if a.Pages() {
 			e.Notify = append(e.Notify, occurrence)
 		}

@@ -21,6 +21,7 @@ const (
 type Server struct {
 	First, Heard int64
 	Able         bool
+	Mute         string `json:",omitempty"` // see Record
 	Gaps         []Span `json:",omitempty"` // when it was taken for dead
 }
 
@@ -30,6 +31,7 @@ func (l *Ledger) hear(r *Record) {
 		maps.DeleteFunc(l.Servers, func(_ string, s Server) bool { return s.Heard < l.Now-forgetAfter })
 	}
 	s = s.heartbeat(l.Now, r.Able)
+	s.Mute = r.Mute
 	if r.Leaving {
 		s.Heard -= Silence + 1 // The others need not wait for it.
 	}

@@ -109,6 +109,15 @@ var advice = map[Cause]string{
 	Stalled:  "Their steps are not being decided; see /api/v1/status/cluster.",
 }
 
+// Unready is the alert of a server that has long been unable to learn the rules since it started, and so cannot name them.
+func Unready(server, externalURL string) Alert {
+	a := UnknownRules{Cause: Stalled}.Alert(externalURL)
+	a.Annotations = labels.NewBuilder(a.Annotations).Set("vouch_reported_by", server).
+		Set("summary", server+" has not reached most servers since it started, and no rule seems to be decided.").
+		Set("description", "Alerts may neither fire nor resolve. "+advice[Stalled]).Labels()
+	return a
+}
+
 // Alert returns the one alert that stands for all the unknown rules.
 func (b UnknownRules) Alert(externalURL string) Alert {
 	var names []string

@@ -14,7 +14,7 @@ func (a *API) status(c *call) error {
 	if b := a.Node.Backend(); b != nil {
 		status.Placement, status.History = placementOf(b, status), b.Log.History().String()
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
-		status.Exact = new(b.Engine.ExactUsage())
+		status.Exact, status.MuteServers = new(b.Engine.ExactUsage()), b.Ruler.MuteServers()
 	}
 	status.WrongClocks = a.Clock.Faults()
 	if doubt := a.Clock.Doubt(); doubt != nil {

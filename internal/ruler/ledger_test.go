@@ -1,0 +1,135 @@
+package ruler
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
+)
+
+func TestDecisionsThatFollowAVoidOneAreVoid(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: x > 0}]}]`)
+	r, s := d.named("A")
+	step := func(n int64) alert.Decision {
+		return alert.Decision{Rule: r.ID, After: s.Last + (n-1)*15_000, Step: s.Last + n*15_000}
+	}
+	rival := step(1)
+	rival.True, rival.Evidence = []alert.Instance{{Labels: labels.FromStrings("alertname", "A")}}, &alert.Evidence{}
+	d.record(alert.Record{Decisions: []alert.Decision{rival}})
+	d.record(alert.Record{Decisions: []alert.Decision{step(1), step(2), step(3)}})
+	if _, s := d.named("A"); s.Last != rival.Step || len(s.Alerts) != 1 {
+		t.Errorf("steps that knew nothing of the alert have led to %+v", s)
+	}
+}
+
+func TestAnEditDuringACatchUpLosesNoEvidence(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: x > 0}]}]`)
+	d.Advance(3 * time.Minute)
+	d.Push(querytest.Series(t, epoch, 15*time.Second, `x{instance="h"} 0 1 0x10`)...)
+	r, s := d.named("A")
+	decisions := must(d.evaluator.advance(t.Context(), d.slot(r), s, certificate.Auto, d.Now()))
+	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: x > 0, keep_firing_for: 10m}]}]`)
+	d.record(alert.Record{Decisions: decisions})
+	if _, s := d.named("A"); len(s.Alerts) != 1 || s.Alerts[0].Evidence == nil {
+		t.Errorf("the state is %+v", s)
+	}
+	(&notifyLoop{Ruler: d.Ruler}).notification(&alert.Occurrence{}, time.Now()) // as an earlier release may have left one
+}
+
+func TestARuleThatWaitsLongForItsProducersPages(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: x > 0, annotations: {vouch_max_staleness: 30m}}]}]`)
+	r, s := d.named("A")
+	d.Jump(epoch + 17*60_000)
+	d.record(alert.Record{Decisions: []alert.Decision{{
+		Rule: r.ID, After: s.Last, Step: r.Next(s.Last), StalenessBound: 30 * 60_000,
+		True: []alert.Instance{{Labels: labels.FromStrings("alertname", "A")}}, Evidence: &alert.Evidence{},
+	}}})
+	wantTold(t, d.told, "firing A ")
+}
+
+func TestARuleOnItsOwnAlertsCatchesUpAsItRunsLive(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: 'x > 10 or x > 5 and on (instance) ALERTS{alertname="A"}'}]}]`)
+	d.Advance(3 * time.Minute)
+	d.Push(querytest.Series(t, epoch, 15*time.Second, `x{instance="h"} 0 20 7x10`)...)
+	d.catchUp()
+	wantTold(t, d.told, "firing A h")
+}
+
+func TestAlertsTooLargeForTheLogFailTheirRule(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, rules: [{alert: Down, expr: up == 0}]}]`)
+	r, s := d.named("Down")
+	for name, junk := range map[string]func() string{
+		"in memory": func() string { return strings.Repeat("<", 15_000) },
+		"in a record": func() string {
+			b := make([]byte, 9000)
+			must(rand.Read(b))
+			return fmt.Sprintf("%x", b)
+		},
+	} {
+		at := observation{certificate: &certificate.Certificate{}}
+		for i := range 1400 {
+			at.results = append(at.results, promql.Sample{Metric: labels.FromStrings("junk", junk(), "n", fmt.Sprint(i))})
+		}
+		if err := d.evaluator.observe(t.Context(), r, s, at, &alert.Decision{}); err != errTooLarge {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestTheHistoryOfLargeAlertsIsBounded(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, interval: 1s, rules: [{alert: Down, expr: up == 0}]}]`)
+	l := labels.FromStrings("junk", strings.Repeat("<", 200_000))
+	for step := range 100 {
+		r, s := d.named("Down")
+		decision := alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last), Evidence: &alert.Evidence{}}
+		if step%2 == 0 {
+			decision.True = []alert.Instance{{Series: l, Labels: l}}
+		}
+		d.ledger.Apply(d.ledger.Position+1, d.Now(), &alert.Record{Decisions: []alert.Decision{decision}})
+	}
+	if _, s := d.named("Down"); len(d.ledger.Ended) > 30 || len(s.Runs) > 15 || s.Since <= epoch {
+		t.Errorf("of 50 alerts of 2 MB, it keeps %d, and %d runs since %d", len(d.ledger.Ended), len(s.Runs), s.Since)
+	}
+}
+
+func TestARestartTakesTheRulesBackOnlyIfAllServersHaveGoneBack(t *testing.T) {
+	log, dirs := openLog(t), map[string]string{"a": t.TempDir(), "b": t.TempDir()}
+	// restart starts a server on some files, after which the cluster must have so many.
+	restart := func(name string, want int, files ...string) {
+		must(0, os.RemoveAll(dirs[name]))
+		must(0, os.Mkdir(dirs[name], 0o755))
+		for _, file := range files {
+			must(0, os.WriteFile(filepath.Join(dirs[name], file), []byte("groups: []"), 0o644))
+		}
+		r, stop := start(t, log, name, filepath.Join(dirs[name], "*"))
+		defer stop()
+		version := fingerprint(r.cfg.Files)
+		eventually(t, "it has looked at its files", func() bool { return r.Ledger().Disks[name] == version })
+		eventually(t, "the cluster has the right files", func() bool { return len(r.Ledger().Files) == want })
+	}
+	restart("a", 1, "old")
+	restart("b", 1, "old")
+	restart("a", 2, "old", "new")
+	restart("b", 2, "old") // It was down meanwhile.
+	restart("b", 2, "old", "new")
+	restart("b", 2, "old") // It has an old disk.
+	restart("a", 1, "old")
+}

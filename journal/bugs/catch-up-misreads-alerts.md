@@ -1,0 +1,11 @@
+# A rule on `ALERTS` was decided wrongly when it caught up
+
+**How it showed.** A rule with hysteresis stayed firing when live. After an outage the same samples left it inactive.
+
+**Cause.** Many steps were decided from one query, which saw `ALERTS` as it was before the first.
+
+**Fix.** Such a rule catches up one step at a time.
+
+**Test.** `TestARuleOnItsOwnAlertsCatchesUpAsItRunsLive` in `internal/ruler`.
+
+**Cost.** It catches up at no more than 20 steps a second.
