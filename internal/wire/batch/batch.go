@@ -56,8 +56,10 @@ type Batch struct {
 
 	// The rest belongs to Sequenced batches.
 	Seal     int64      // this epoch will send no further sample at or before this time
+	Held     int64      // how far a scrape that is due or in flight holds the seal back
+	Nonce    uint64     // that opened the epoch, or 0. Another cluster may have given out the same epoch
 	Lost     []Span     // times whose samples the collector dropped unsent
-	Failing  []int64    // the times of the stale markers that scrapes left which are still failing
+	Failing  []int64    // the times of the stale markers that scrapes left which are still failing. A Resend has them too
 	Plan     uint64     // the plan version that the collector runs
 	Since    int64      // the partials saw every sample of this epoch that they read after this time
 	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's
@@ -91,6 +93,8 @@ type Samples struct {
 	Times      []int64
 	Floats     []float64
 	Histograms []*histogram.FloatHistogram // nil, or as long as Times with nil for each float
+
+	Notes []Note // from a collector; those on one series are in order of time
 }
 
 // A SeriesList is a list of label sets, encoded.

@@ -14,11 +14,12 @@ const MaxBytes = 4 << 20
 
 // version leads every batch. Batches outlive the program that wrote them, in logs and spools, so
 // any change of format needs a new one.
-const version = 3
+const version = 4
 
-// Earlier versions are still read, so that an upgraded collector can send its spool, and the second is still
-// written. The first had no streams. Both had one block of partials, which is left empty and passed over.
-const firstVersion, secondVersion = 1, 2
+// Earlier versions are still read, so that an upgraded collector can send its spool, and all but the first are still
+// written. The first had no streams. It and the second had one block of partials, which is left empty and passed over.
+// The third lacks what format.Mended added.
+const firstVersion, secondVersion, thirdVersion = 1, 2, 3
 
 // verdictsVersion leads every list of verdicts.
 const verdictsVersion = 2
@@ -34,6 +35,7 @@ const importedPush = Retire + 2
 //	version | producer | kind | replica, if the kind says so | epoch | seq | stream
 //	digest | block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
+//	held | nonce | block(notes)
 //	for each step with partials: step | block(view list) | its digest | rows
 //	block(exemplars), if there are any
 //
@@ -67,11 +69,25 @@ func (b *Batch) appendIn(dst []byte, f int) []byte {
 	if v == secondVersion {
 		return append(dst, 0, 0)
 	}
+	if v > thirdVersion {
+		dst = b.appendMended(dst)
+	}
 	dst = appendPartials(dst, b.Partials)
 	if len(b.Exemplars) > 0 {
 		dst = AppendExemplars(dst, b.Exemplars)
 	}
 	return dst
+}
+
+// appendMended writes what the fourth version added.
+func (b *Batch) appendMended(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.Held), b.Nonce)
+	return appendNotes(dst, b.Samples.Notes)
+}
+
+func (b *Batch) readMended(r *codec.Decoder) {
+	b.Held, b.Nonce = r.Varint64(), r.Uvarint64()
+	b.Samples.Notes = readNotes(r, len(b.Samples.Ends))
 }
 
 // Decode replaces b with the batch in src. It reuses b's slices, and the series list and the
@@ -98,6 +114,10 @@ func (b *Batch) Decode(src []byte) error {
 		}
 	}
 	b.Plan, b.Since = r.Uvarint64(), r.Varint64()
+	b.Held, b.Nonce = 0, 0
+	if r.Err() == nil && src[0] > thirdVersion {
+		b.readMended(&r)
+	}
 	if r.Err() == nil && src[0] <= secondVersion {
 		b.Partials, _, _ = b.Partials[:0], r.Uvarint64(), r.Bytes()
 	} else {

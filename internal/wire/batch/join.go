@@ -1,7 +1,7 @@
 package batch
 
 // Join returns the samples of all the parts, which must have their series lists, with each series once.
-// A series' samples keep the parts' order.
+// A series' samples and notes keep the parts' order.
 func Join(parts ...*Samples) (joined Samples) {
 	type piece struct {
 		part     *Samples
@@ -10,7 +10,7 @@ func Join(parts ...*Samples) (joined Samples) {
 	var pieces [][]piece // by series
 	index := map[string]int{}
 	for _, part := range parts {
-		rest := part.SeriesList
+		rest, places := part.SeriesList, make([]uint32, len(part.Ends))
 		for i := range part.Ends {
 			name := rest[:rest.offset(1)]
 			rest = rest[len(name):]
@@ -21,6 +21,11 @@ func Join(parts ...*Samples) (joined Samples) {
 			}
 			from, to := part.Bounds(i)
 			pieces[series] = append(pieces[series], piece{part, from, to})
+			places[i] = uint32(series)
+		}
+		for _, n := range part.Notes {
+			n.Series = places[n.Series]
+			joined.Notes = append(joined.Notes, n)
 		}
 	}
 	for _, series := range pieces {

@@ -6,11 +6,15 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-// Halves divides two or more samples, which must have their Layout, into two parts that keep their
-// order and share the columns' memory. A series that straddles the middle is in both.
+// Halves divides two or more samples or series, which must have their Layout, into two parts that keep their
+// order and share the columns' memory. A series that straddles the middle is in both, and so are its notes.
 func (s *Samples) Halves() (first, second Samples) {
 	middle := len(s.Times) / 2
 	last, _ := slices.BinarySearch(s.Ends, uint32(middle)) // the last series of the first half
+	if middle == 0 {
+		last = len(s.Ends)/2 - 1
+		middle = int(s.Ends[last])
+	}
 	next := last
 	if int(s.Ends[last]) == middle {
 		next++
@@ -27,6 +31,15 @@ func (s *Samples) Halves() (first, second Samples) {
 	}
 	if s.Histograms != nil {
 		first.Histograms, second.Histograms = s.Histograms[:middle], s.Histograms[middle:]
+	}
+	for _, n := range s.Notes {
+		if int(n.Series) <= last {
+			first.Notes = append(first.Notes, n)
+		}
+		if int(n.Series) >= next {
+			n.Series -= uint32(next)
+			second.Notes = append(second.Notes, n)
+		}
 	}
 	return first, second
 }
