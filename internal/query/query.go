@@ -46,7 +46,9 @@ type Config struct {
 	WhyDropped func(key string) string
 	// Answered, if not nil, sees each answer on its way out, with recorded names expanded. It must keep neither.
 	Answered func(*Request, *Answer)
-	Budget   *exact.Budget
+	// OnBug, if not nil, hears of each query that has panicked.
+	OnBug  func(expr string, _ *Bug)
+	Budget *exact.Budget
 	// IsHome, if not nil, says whether gateways send an expression to this server.
 	IsHome func(expr string) bool
 	// Memory is the server's. If it is zero, requests and the cache get the most that they ever do.
@@ -170,6 +172,14 @@ func (e *Engine) newAttempt(req Request) *attempt {
 }
 
 func (a *attempt) run(ctx context.Context) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = newBug(value)
+		}
+		if bug, ok := errors.AsType[*Bug](err); ok {
+			a.reportBug(bug)
+		}
+	}()
 	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
 	ctx = &a.metered
 	defer a.metered.Meter.Close()

@@ -2,8 +2,6 @@ package query
 
 import (
 	"context"
-	"fmt"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -37,7 +35,7 @@ func spread(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.
 		// net/http recovers only on the request's own goroutine, and no query may end the process.
 		defer func() {
 			if bug := recover(); bug != nil {
-				fail(fmt.Errorf("the query met a bug; please report it: %v\n%s", bug, debug.Stack()))
+				fail(newBug(bug))
 			}
 		}()
 		i, ok := <-jobs

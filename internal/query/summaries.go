@@ -37,7 +37,13 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	m := a.resultsCache()
 	if m != nil && a.lock(m) { // Before the cut is fixed, so that a results cache's cuts only move forward.
 		held := m
-		defer func() { held.unlock(failure != nil || err != nil && !a.evidence.Blank) }()
+		defer func() {
+			if value := recover(); value != nil { // It may have left the points half changed.
+				err = newBug(value)
+				a.empty(held)
+			}
+			held.unlock(failure != nil || err != nil && !a.evidence.Blank)
+		}()
 	} else {
 		m = nil
 	}

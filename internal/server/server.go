@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/clock"
@@ -199,7 +200,13 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)
+	bugs := promauto.With(s.registry).NewCounter(prometheus.CounterOpts{Name: "vouch_query_panics_total", Help: "Queries that have failed on a bug in Vouch, which the log shows."})
 	b.Engine = query.New(query.Config{
+		OnBug: func(expr string, bug *query.Bug) {
+			bugs.Inc()
+			s.log.Error("a query has panicked, and only it has failed; report this as a bug", "expr", fmt.Sprintf("%.1000s", expr), "panic", bug.Value, "stack", string(bug.Stack))
+			b.Control.Blame(expr)
+		},
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
 		Horizon: b.Store.Horizon, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,

@@ -336,9 +336,17 @@ type runCost struct {
 	groups    map[*parser.AggregateExpr]int
 }
 
+// firstOf is nil for a view's selector whose only matchers the plan has lifted out.
+func firstOf(selector []*labels.Matcher) **labels.Matcher {
+	if len(selector) == 0 {
+		return nil
+	}
+	return &selector[0]
+}
+
 func (r *runCost) leaf(s *parser.VectorSelector) (found shape) {
-	if !isPlaceholder(s.LabelMatchers) && len(s.LabelMatchers) > 0 {
-		return r.raw[&s.LabelMatchers[0]]
+	if !isPlaceholder(s.LabelMatchers) && (len(s.LabelMatchers) > 0 || s.Series == nil) {
+		return r.raw[firstOf(s.LabelMatchers)]
 	}
 	for _, series := range s.Series {
 		found.add(series.Labels())
@@ -368,7 +376,7 @@ func (r *runCost) watch(ctx context.Context, set storage.SeriesSet, selector []*
 		if r.raw == nil {
 			r.raw = map[**labels.Matcher]shape{}
 		}
-		r.raw[&selector[0]] = found
+		r.raw[firstOf(selector)] = found
 		return r.raise(ctx)
 	}}
 }

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -19,10 +21,17 @@ var language = parser.NewParser(parser.Options{
 // Parse parses and type-checks a PromQL expression.
 func Parse(text string) (parser.Expr, error) {
 	expr, err := parseWithin(text, language.ParseExpr)
-	if err == nil {
-		parser.Inspect(expr, spellOut)
+	if err != nil {
+		return expr, err
 	}
-	return expr, err
+	parser.Inspect(expr, spellOut)
+	// absent makes labels of its matchers, and we keep the names that are not UTF-8 for marks of our own.
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		if i := slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return !utf8.ValidString(m.Name) }); i >= 0 {
+			return nil, fmt.Errorf("the label name %q is not UTF-8, so no series has it", matchers[i].Name)
+		}
+	}
+	return expr, nil
 }
 
 // ParseSelector parses the match[] parameter of a lookup.

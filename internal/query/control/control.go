@@ -44,6 +44,7 @@ type Control struct {
 	plan      atomic.Pointer[plan.Plan]
 	watcher   watcher
 	dropped   atomic.Pointer[map[keyID]string] // why
+	blamed    chan string                      // expressions that have panicked since the last audit
 	published atomic.Uint64                    // the position that plan and dropped reflect
 
 	publishing sync.Mutex // guards the next two, and is taken before mu
@@ -58,7 +59,7 @@ type Control struct {
 
 // New returns a node that knows nothing until Run.
 func New(cfg Config) *Control {
-	c := &Control{
+	c := &Control{blamed: make(chan string, maxBlamed),
 		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream}, opened: time.Now(), ready: make(chan struct{}),
 		state: newState(), waiters: map[uint64]chan<- outcome{},
 	}

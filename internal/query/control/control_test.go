@@ -44,7 +44,8 @@ func openLog(t *testing.T) *shardlog.Log {
 func startNode(t *testing.T, log statelog.Log) *Control {
 	var last *plan.Plan
 	c := New(Config{
-		Log: log, ProducerLabel: "instance", Logger: slog.New(slog.DiscardHandler),
+		OverBudget: func(context.Context) (func(plan.ID) string, error) { return func(plan.ID) string { return "" }, nil },
+		Log:        log, ProducerLabel: "instance", Logger: slog.New(slog.DiscardHandler),
 		OnPlan: func(p *plan.Plan) {
 			if last != nil && p.Version <= last.Version {
 				t.Errorf("version %d was announced after %d", p.Version, last.Version)
@@ -224,6 +225,17 @@ func TestLearning(t *testing.T) {
 		p := c.Plan()
 		return p.Version >= deleted && p.Covers(declared)
 	})
+}
+
+func TestALearnedQueryThatPanicsIsDropped(t *testing.T) {
+	c, q := startNode(t, openLog(t)), sum(1)
+	eventually(t, "it is learned", func() bool {
+		c.Saw("key", q)
+		return c.Plan().Covers(q)
+	})
+	c.Blame(q.Expr)
+	must(0, c.audit(t.Context()))
+	eventually(t, "it is dropped", func() bool { return c.WhyDropped("key") != "" && !c.Plan().Covers(q) })
 }
 
 func TestALargePlanTakesInLearnedQueriesInAQuietStream(t *testing.T) {

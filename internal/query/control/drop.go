@@ -20,6 +20,7 @@ const (
 	operatorBan, budgetBan = 24 * time.Hour, 30 * time.Minute
 	// auditEvery is how often a node looks for learned queries that have gone over budget.
 	auditEvery = 10 * time.Second
+	maxBlamed  = 64
 )
 
 // A Learned is a query that was planned because it recurred.
@@ -82,11 +83,22 @@ func (c *Control) Drop(ctx context.Context, id string) (version uint64, err erro
 	return c.Plan().Version, nil
 }
 
-// audit drops the learned queries of which a shard has given up some view. They cannot be answered
+// Blame has the learned queries with an expression dropped at the next audit, because answering it panics.
+func (c *Control) Blame(expr string) {
+	select {
+	case c.blamed <- expr:
+	default: // It will be blamed again if it is asked again.
+	}
+}
+
+// audit drops the learned queries that are blamed, or of which a shard has given up some view. They cannot be answered
 // from summaries, and would be tried again at every start.
 func (c *Control) audit(ctx context.Context) error {
-	planned := map[keyID]plan.Query{}
+	planned, blamed := map[keyID]plan.Query{}, map[string]bool{}
 	c.mu.Lock()
+	for range len(c.blamed) {
+		blamed[<-c.blamed] = true
+	}
 	for id, l := range c.state.Learned {
 		if l.Status == Planned {
 			planned[id] = l.Query
@@ -102,6 +114,9 @@ func (c *Control) audit(ctx context.Context) error {
 	}
 	p, drops := c.Plan(), map[keyID]drop{}
 	for id, q := range planned {
+		if blamed[q.Expr] {
+			drops[id] = drop{"answering it meets a bug, which the server's log has", budgetBan}
+		}
 		for view := range p.Views(q) {
 			if why := overBudget(view); why != "" {
 				drops[id] = drop{why, budgetBan}
@@ -111,7 +126,7 @@ func (c *Control) audit(ctx context.Context) error {
 	if len(drops) == 0 {
 		return nil
 	}
-	c.cfg.Logger.Warn("dropping learned queries that are over budget; `vouch plan learned` lists them", "queries", len(drops))
+	c.cfg.Logger.Warn("dropping learned queries that are over budget or meet a bug; `vouch plan learned` lists them", "queries", len(drops))
 	_, err = c.append(ctx, record{Learn: &learn{Drop: drops}})
 	return err
 }
