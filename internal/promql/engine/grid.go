@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -31,6 +33,15 @@ func (g Grid) index(t int64) int {
 		return 0
 	}
 	return int((t - g.Start) / g.Step)
+}
+
+// check refuses the steps that Prometheus's engine would misdate by centuries, since it counts nanoseconds in 64 bits.
+func (g Grid) check() error {
+	const farthest = math.MaxInt64 / int64(time.Millisecond)
+	if min(g.Start, g.End) < -farthest || max(g.Start, g.End) > farthest {
+		return errors.New("PromQL cannot be evaluated before the year 1678 or after 2261; times are in seconds")
+	}
+	return nil
 }
 
 func (g Grid) times() (start, end time.Time, step time.Duration) {

@@ -46,6 +46,9 @@ func (placeholderParser) ParseExpr(string) (parser.Expr, error) { return &parser
 // run executes a prepared expression, whose placeholders are filled, in Prometheus's engine. Calling
 // recycle gives the result's memory back to the engine.
 func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle func(), err error) {
+	if err := g.check(); err != nil {
+		return nil, nil, err
+	}
 	cost := &runCost{meter: ev.meter, expr: expr, grid: g, groups: ev.groups, maxPoints: ev.in.MaxSamples}
 	defer func() { ev.meter.Refund(cost.charged.Bytes) }()
 	if err := cost.raise(ev.ctx); err != nil {
