@@ -20,6 +20,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
@@ -39,7 +40,13 @@ type lists struct {
 
 	mu      sync.Mutex
 	scopes  []*roster.Scope // of the strays, by shard
-	cleared []batch.Span    // in which none of a shard's forgotten series is a stray
+	cleared []clearance     // by shard
+}
+
+// A clearance is a span in which none of a shard's forgotten series was a stray, at a position.
+type clearance struct {
+	batch.Span
+	position uint64
 }
 
 // A list is compiled once for all the panels that send it.
@@ -200,7 +207,7 @@ func (l *lists) scopesFor(shards int) []*roster.Scope {
 		for _, matchers := range l.strays {
 			selectors = append(selectors, roster.NewSelector(matchers))
 		}
-		l.scopes, l.cleared = append(l.scopes, roster.NewScope(selectors)), append(l.cleared, batch.Span{})
+		l.scopes, l.cleared = append(l.scopes, roster.NewScope(selectors)), append(l.cleared, clearance{})
 	}
 	return l.scopes
 }
@@ -213,28 +220,32 @@ func (a *attempt) unlisted(ctx context.Context) bool {
 			return true
 		}
 		stray, forgotten := a.shards[i].Roster().Overlaps(scope, a.cut.positions[i], reads)
-		if stray || !l.clear(ctx, i, a.shards[i].Latest(), batch.Span{From: reads.From, To: min(reads.To, forgotten)}) {
+		if stray || !l.clear(ctx, i, a.shards[i], batch.Span{From: reads.From, To: min(reads.To, forgotten)}) {
 			return true
 		}
 	}
 	return false
 }
 
-// clear reports whether a shard's index has no stray in a span that is too old for its roster. No
-// sample is added there any more, so no time is looked at twice.
-func (l *lists) clear(ctx context.Context, shard int, raw storage.Queryable, span batch.Span) bool {
+// clear reports whether a shard's index has no stray in a span that is too old for its roster. Only
+// a revision adds samples there, such as an import's, so until one comes no time is looked at twice.
+func (l *lists) clear(ctx context.Context, index int, s shard.Reader, span batch.Span) bool {
 	if span.From >= span.To {
 		return true
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	known, rest := l.cleared[shard], span
+	known, rest, position := &l.cleared[index], span, s.Position()
+	if s.Roster().FirstRevised(l.scopes[index], known.position) <= known.To {
+		known.Span = batch.Span{}
+	}
+	known.position = position
 	if known.From <= span.From && span.From <= known.To {
 		if rest.From, span.From = known.To, known.From; rest.From >= rest.To {
 			return true
 		}
 	}
-	querier, err := raw.Querier(rest.From+1, rest.To)
+	querier, err := s.Latest().Querier(rest.From+1, rest.To)
 	if err != nil {
 		return false
 	}
@@ -245,7 +256,7 @@ func (l *lists) clear(ctx context.Context, shard int, raw storage.Queryable, spa
 			return false
 		}
 	}
-	l.cleared[shard] = span
+	known.Span = span
 	return true
 }
 

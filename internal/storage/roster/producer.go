@@ -146,6 +146,9 @@ func (p *Producer) Saved() batch.Span { return batch.Span{From: p.earliest - 1, 
 // Forgotten is the time up to which it has samples in series that are no longer in Names.
 func (p *Producer) Forgotten() int64 { return p.forgotten }
 
+// Renumbered counts the times that Names has lost some.
+func (p *Producer) Renumbered() uint64 { return p.renumbered }
+
 // VouchesAfter returns the time after which the saved samples are exactly those that the producer's
 // collector has sent in its current epoch, so that its partials over them count.
 func (p *Producer) VouchesAfter() int64 { return p.foreign }

@@ -177,6 +177,7 @@ func (r *Roster) derive(was, now *published, position uint64) {
 			p.undos = append(p.undos, newCatalogUndo(position, old, now.catalog))
 			if old.renumbered != now.catalog.renumbered {
 				r.forgotAt = position
+				r.noteOrphans(now)
 			}
 		}
 		now.missingUntil, now.base = lastMissing(now.catalog.absences), now.catalog.Base()

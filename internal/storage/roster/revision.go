@@ -40,6 +40,37 @@ func (r *Roster) listRevisions(more []Revision) {
 	}
 }
 
+// noteOrphans comes when a producer has forgotten some series. A scope finds revisions by their producers' series, so it
+// would now miss one that was of those, as an import's is within a minute. Such a one counts for every scope. The caller holds the lock.
+func (r *Roster) noteOrphans(p *published) {
+	r.orphans = slices.DeleteFunc(r.orphans, func(v Revision) bool { return v.position <= r.unlisted })
+	if p.revisedAt <= r.unlisted {
+		return
+	}
+	for _, v := range r.revisions {
+		covers := func(o Revision) bool { return o.position >= v.position && o.from <= v.from }
+		if int(v.producer) == p.producer.Index && v.from <= p.forgotten && !slices.ContainsFunc(r.orphans, covers) {
+			r.orphans = append(slices.DeleteFunc(r.orphans, func(o Revision) bool { return v.position >= o.position && v.from <= o.from }), v)
+		}
+	}
+}
+
+// firstOrphaned returns the earliest time of the revisions after a position that no scope may find.
+func (r *Roster) firstOrphaned(after uint64) int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if after < r.unlisted {
+		return batch.Never
+	}
+	first := unrevised
+	for _, v := range r.orphans {
+		if v.position > after {
+			first = min(first, v.from)
+		}
+	}
+	return first
+}
+
 // LastRevision returns the position of the newest published revision, or a later one.
 func (r *Roster) LastRevision() uint64 {
 	r.mu.RLock()
@@ -64,6 +95,7 @@ func (r *Roster) FirstRevised(s *Scope, after uint64) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refresh(r)
+	first = min(first, r.firstOrphaned(after)) // After the refresh, which may drop the producer.
 	if len(s.onlyUnlisted) == 0 {
 		return min(first, s.sharedScope.firstRevised(r, after))
 	}

@@ -81,6 +81,7 @@ type Roster struct {
 	lateBytes    int        // of all producers
 	forgotAt     uint64     // the last at which series were forgotten
 	revisions    []Revision // only appended to, or cut from the front
+	orphans      []Revision // in no order: those that may be of series which have been forgotten since
 	unlisted     uint64     // the last position whose revisions may be missing there
 	deletions    []deletion // never empty once there is a publication
 	deltas       deltaLog

@@ -44,7 +44,8 @@ type producer struct {
 type catalog struct {
 	names      shape.List
 	generation uint64
-	forgotten  int64 // up to this time, it has samples in series that the roster has dropped
+	forgotten  int64  // up to this time, it has samples in series that the roster has dropped
+	renumbered uint64 // an old series that comes and goes between two looks changes nothing else
 }
 
 // An offer is the partials of one batch.
@@ -145,7 +146,7 @@ func (t *Tables) Observe(from *roster.Producer) {
 	p.last.Store(saved.To)
 	p.seal.Store(from.Awaited())
 	if names, generation := from.Names(); p.catalog.Load().generation != generation || p.catalog.Load().forgotten != from.Forgotten() {
-		p.catalog.Store(&catalog{names, generation, from.Forgotten()})
+		p.catalog.Store(&catalog{names, generation, from.Forgotten(), from.Renumbered()})
 		t.roster.mu.Lock()
 		defer t.roster.mu.Unlock()
 		t.roster.noteChange(p)
@@ -243,7 +244,7 @@ func (s *seriesList) forgotten() []labels.Labels {
 // continuesInto reports whether a catalog only adds new series to the list's.
 func (s *seriesList) continuesInto(c *catalog) bool {
 	had, forgotten := s.catalog.names, s.forgotten()
-	return c.forgotten == s.catalog.forgotten && c.names.Extends(had) &&
+	return c.forgotten == s.catalog.forgotten && c.renumbered == s.catalog.renumbered && c.names.Extends(had) &&
 		len(without(forgotten, c.names.Slice(had.Len(), c.names.Len()))) == len(forgotten)
 }
 
