@@ -30,7 +30,9 @@ func (e *Engine) Stored(ctx context.Context, selectors [][]*labels.Matcher) (sto
 }
 
 func (e *Engine) lookup(ctx context.Context, selectors [][]*labels.Matcher, derivedIn *batch.Span) (storage.Queryable, error) {
-	shards, err := e.shardsFor(ctx, needOf(selectors, e.cfg.ProducerLabel))
+	need := needOf(selectors, e.cfg.ProducerLabel)
+	need.Timely = true // These replies have no watermark to say where they end.
+	shards, err := e.shardsFor(ctx, need)
 	if err != nil {
 		return nil, err
 	}

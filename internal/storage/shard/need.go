@@ -19,6 +19,8 @@ type Need struct {
 	All       bool
 	Producers []string // if not All: the read can match no others
 
+	// Timely wants the samples after the watermark too. They are acknowledged without waiting for the holders of leases.
+	Timely bool
 	// Unconfirmed takes the needed shards as they are, rather than fail.
 	Unconfirmed bool
 }

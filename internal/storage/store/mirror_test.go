@@ -229,3 +229,26 @@ func TestAPeersReplyBringsItsHorizonAndNeedsItsHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadWithoutAWatermarkHasTheTimelySamplesToo(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 4, nil)
+	mirror, owners := mirrorOf(nodes, "host-0")
+	s := owners[0].save("host-", 1)[0]
+	for range 20 {
+		s.t += 1000 // Ahead of the clock, so that no answer has covered it, and its ack waits for nobody.
+		eventually(t, "a sample is acknowledged", func() bool { return owners[0].offer(s) })
+		for _, n := range []*node{mirror, owners[1]} {
+			acked := owners[0].store.Load().Status().Shards[batch.ShardOf(s.producer, n.cfg.Shards)].Position
+			var readers []shard.Reader
+			eventually(t, n.cfg.Name+" answers", func() bool {
+				var err error
+				readers, _, err = n.store.Load().ShardsFor(t.Context(), shard.Need{All: true, Timely: true})
+				return err == nil
+			})
+			if at := readers[batch.ShardOf(s.producer, len(readers))].Position(); at < acked {
+				t.Fatalf("%s reads at position %d, and the sample was acknowledged by %d", n.cfg.Name, at, acked)
+			}
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 		doubt = s.cfg.Name + " does not know the time"
 	}
 	began := now()
-	readers, behind := s.confirmedSince(s.confirmAfter(began))
+	readers, behind := s.confirmedSince(s.confirmAfter(began, need))
 	if behind == nil {
 		return readers, doubt, nil
 	}
@@ -51,8 +51,8 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 }
 
 // confirmAfter says after when a shard's newest published record of ours must have been sent, for a query that began at a time.
-func (s *Store) confirmAfter(began time.Duration) time.Duration {
-	if s.cfg.BarrierReads {
+func (s *Store) confirmAfter(began time.Duration, need shard.Need) time.Duration {
+	if s.cfg.BarrierReads || need.Timely {
 		return began
 	}
 	return s.tickAfter(began)
@@ -75,12 +75,16 @@ func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, beh
 	}
 }
 
-// awaitConfirmed need not ask for a tick, as one is sent every second. It returns confirmAfter, which a late heartbeat may have lowered.
+// awaitConfirmed need not ask for a tick to renew a lease, as one is sent every second. It returns confirmAfter, which a late heartbeat may have lowered.
 func (s *Store) awaitConfirmed(ctx context.Context, began time.Duration, need shard.Need) (since time.Duration, _ error) {
 	since = began
-	if s.cfg.BarrierReads {
+	if s.cfg.BarrierReads || need.Timely {
 		for _, t := range s.handles {
-			t.replica.writer.wantBarrier(since)
+			if s.cfg.BarrierReads {
+				t.replica.writer.wantBarrier(since)
+			} else {
+				t.replica.writer.wantTick(since)
+			}
 			pause.Nudge(t.barrier)
 		}
 	}
@@ -91,7 +95,7 @@ func (s *Store) awaitConfirmed(ctx context.Context, began time.Duration, need sh
 	}
 	for timeout := time.After(readWait); ; {
 		heartbeat := s.contacts.changed.next()
-		since = min(since, s.confirmAfter(began))
+		since = min(since, s.confirmAfter(began, need))
 		i := slices.IndexFunc(s.handles, awaited)
 		if i < 0 {
 			return since, nil

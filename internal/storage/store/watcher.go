@@ -121,6 +121,9 @@ func (w *watcher) tick(ctx context.Context) {
 			w.handle.confirm(w, sent)
 			w.handle.report(w)
 		}
+		if !cfg.BarrierReads {
+			pause.For(ctx, sent+barrierEvery-now())
+		}
 		pause.Until(ctx, w.handle.barrier, sent+tickEvery-now())
 	}
 }

@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	tickEvery     = time.Second
+	tickEvery = time.Second
+	// barrierEvery is the least time between the ticks that reads ask for, so that readers cannot fill the log.
+	barrierEvery  = 25 * time.Millisecond
 	appendWait    = 5 * time.Second
 	appendBackoff = 100 * time.Millisecond
 
@@ -70,12 +72,13 @@ type writer struct {
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
 	waitingSince                 time.Duration // when the write queue was last found empty
 	barrierAfter                 time.Duration // a query waits for a record sent after this
+	tickAfter                    time.Duration // or for a tick
 }
 
 func newWriter(cfg *Config, stream string, peers *peers, groupCommit *groupCommit, absent func(string) bool, logger *slog.Logger) *writer {
 	return &writer{
 		cfg: cfg, stream: stream, peers: peers, groupCommit: groupCommit, logger: logger, wake: make(chan struct{}, 1),
-		lastSent: never, lastData: never, lastTick: never, barrierAfter: never,
+		lastSent: never, lastData: never, lastTick: never, barrierAfter: never, tickAfter: never,
 		writeQueue: writeQueue{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
 	}
 }
@@ -134,6 +137,14 @@ func (w *writer) wantBarrier(after time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.barrierAfter = max(w.barrierAfter, after)
+	pause.Nudge(w.wake)
+}
+
+// wantTick is wantBarrier under leases. Only a tick will do there, since what confirms a read also renews the lease.
+func (w *writer) wantTick(after time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tickAfter = max(w.tickAfter, after)
 	pause.Nudge(w.wake)
 }
 
@@ -199,7 +210,7 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	if p.overQuota > 0 {
 		p.header.flags, w.window.out = hasOverQuota, append(w.window.out, p)
 	}
-	if t >= w.lastTick+tickEvery && !w.tickInFlight() {
+	if t >= w.nextTick() && !w.tickInFlight() {
 		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
 		if w.cfg.Pressure != nil {
 			p.header.limits.Pressure = w.cfg.Pressure()
@@ -227,9 +238,16 @@ func (w *writer) due(t time.Duration) time.Duration {
 	}
 	// A node that is far behind must not keep ticking: each tick holds up everyone's revisions.
 	if !w.tickInFlight() {
-		due = min(due, w.lastTick+tickEvery)
+		due = min(due, w.nextTick())
 	}
 	return due
+}
+
+func (w *writer) nextTick() time.Duration {
+	if w.tickAfter >= w.lastTick {
+		return w.lastTick + barrierEvery
+	}
+	return w.lastTick + tickEvery
 }
 
 func (w *writer) tickInFlight() bool {
