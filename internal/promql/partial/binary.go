@@ -56,8 +56,11 @@ func (k *joinKernel) labels(i int, series []labels.Labels) labels.Labels {
 	} else if m.Card == parser.CardOneToOne {
 		b.Del(m.MatchingLabels...)
 	}
-	for _, name := range m.Include {
-		b.Set(name, k.right.labels(int(k.pairs[i][1]), series).Get(name))
+	if len(m.Include) > 0 {
+		right := k.right.labels(int(k.pairs[i][1]), series) // Once, or nested joins would take labels to the power of their depth.
+		for _, name := range m.Include {
+			b.Set(name, right.Get(name))
+		}
 	}
 	return b.Labels()
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,6 +22,9 @@ const (
 	maxCatchUp = 60_000
 	// maxRowBytes keeps one view from filling a batch.
 	maxRowBytes = 64 << 10
+	// A batch's samples wait for its partials, and any reader can have views planned. So a collector begins no view
+	// after collectorTime, and gives none longer than that or more than collectorBytes. The shard computes the rest.
+	collectorTime, collectorBytes = 500 * time.Millisecond, 16 << 20
 )
 
 // An Evaluator computes the partials that a collector sends for one producer.
@@ -44,7 +48,7 @@ type Evaluator struct {
 
 // NewEvaluator returns an evaluator of the views.
 func NewEvaluator(slices []*plan.View) *Evaluator {
-	e := &Evaluator{index: plan.NewIndex(), overrun: map[plan.ID]bool{}}
+	e := &Evaluator{index: plan.NewIndex(), overrun: map[plan.ID]bool{}, frame: Frame{MaxBytes: collectorBytes, maxTime: collectorTime}}
 	for _, s := range slices {
 		e.index.Add(s)
 	}
@@ -58,8 +62,8 @@ func (e *Evaluator) Partials(series []promql.Series, generation uint64, since, a
 		e.bind(series, generation)
 	}
 	e.frame.Load(shape.Of(e.names...), series)
-	steps := map[int64]*stepWriter{}
-	for i := range e.tasks {
+	steps, began := map[int64]*stepWriter{}, time.Now()
+	for i := 0; i < len(e.tasks) && time.Since(began) < collectorTime; i++ {
 		t := &e.tasks[i]
 		def, since := t.View.Def, since
 		for i := 0; e.Trimmed != nil && i < len(t.Series); i++ {
@@ -116,7 +120,11 @@ func (e *Evaluator) bind(series []promql.Series, generation uint64) {
 	}
 	var binder Binder
 	e.reaches = make([]int64, len(series))
+	began := time.Now()
 	for _, m := range e.index.Match(e.names) {
+		if time.Since(began) > 2*collectorTime { // This comes only when the plan or the series change.
+			break
+		}
 		for _, i := range m.Series {
 			e.reaches[i] = max(e.reaches[i], m.View.Def.Reach)
 		}

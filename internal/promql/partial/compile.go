@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 	"unique"
 
 	"github.com/prometheus/common/model"
@@ -24,14 +25,15 @@ type compiler struct {
 	fed   []int32
 	nodes int
 	annos []Annotation
+	until time.Time // after which it gives up too
 }
 
-// maxKernels leaves large expressions to the engine, which can be interrupted. Compiling cannot, and
+// maxKernels leaves large expressions to the engine, which can be interrupted. Compiling can only between two kernels, and
 // takes time by the square of their depth.
 const maxKernels = 32
 
 func (c *compiler) compile(e parser.Expr) (k kernel) {
-	if c.nodes++; c.nodes > maxKernels {
+	if c.nodes++; c.nodes > maxKernels || time.Now().After(c.until) {
 		return nil
 	}
 	switch n := engine.Unwrap(e).(type) {
@@ -46,7 +48,7 @@ func (c *compiler) compile(e parser.Expr) (k kernel) {
 	case *parser.AggregateExpr:
 		k = c.aggregate(n)
 	}
-	if k == nil || len(c.keys(k, Key)) < k.width() {
+	if k == nil || time.Now().After(c.until) || len(c.keys(k, Key)) < k.width() {
 		return nil
 	}
 	return k

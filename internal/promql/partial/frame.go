@@ -3,6 +3,7 @@ package partial
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -21,8 +22,9 @@ const Unusual Annotation = ""
 
 // A Frame is one producer's samples, with the scratch memory to evaluate tasks over them.
 type Frame struct {
-	// MaxBytes, if not zero, lowers the memory that one evaluation may take, though not below leastBytes.
+	// MaxBytes, if not zero, lowers the memory that one evaluation may take.
 	MaxBytes int64
+	maxTime  time.Duration // likewise its time
 
 	names  shape.List
 	series []promql.Series

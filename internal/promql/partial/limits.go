@@ -19,12 +19,14 @@ import (
 
 // The limits on one evaluation of one view for one producer. Nobody waits for it who could cancel it.
 const (
-	maxSamples           = 10_000_000
-	leastBytes, maxBytes = 64 << 20, 512 << 20
+	maxSamples = 10_000_000
+	maxBytes   = 512 << 20
 
 	// An evaluation has baseTime, and at each step many times what a plain function of its input takes.
 	baseTime, seriesTime, sampleTime = 500 * time.Millisecond, 3 * time.Microsecond, 5 * time.Nanosecond
 	longestTime                      = 15 * time.Second
+	// Compiling has baseTime too, and this for each series.
+	compileTime = 20 * time.Microsecond
 
 	// A kernel looks at the clock each time that it has handled so many values.
 	checkEvery = 1 << 19
@@ -50,7 +52,7 @@ func (f *Frame) allowance(t *Task, g engine.Grid) time.Duration {
 	for _, i := range t.Series {
 		step += seriesTime + sampleTime*time.Duration(len(f.series[i].Floats)+len(f.series[i].Histograms))
 	}
-	return min(baseTime+step*time.Duration(g.Len()), longestTime)
+	return min(baseTime+step*time.Duration(g.Len()), cmp.Or(f.maxTime, longestTime))
 }
 
 // A stopwatch times a kernel. Nearly all end before its first look at the clock.
@@ -84,7 +86,7 @@ func (f *Frame) checkTime() {
 func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v parser.Value, annos annotations.Annotations, err error) {
 	allowed := f.allowance(t, g)
 	for range 2 {
-		limit := meter.Cost{Bytes: max(leastBytes, min(cmp.Or(f.MaxBytes, maxBytes), maxBytes)), Work: 2 * allowed.Nanoseconds() / 30}
+		limit := meter.Cost{Bytes: min(cmp.Or(f.MaxBytes, maxBytes), maxBytes), Work: 2 * allowed.Nanoseconds() / 30}
 		metered := &meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit, Room: &Working}}
 		ctx, cancel := context.WithTimeout(metered, allowed)
 		v, annos, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples})

@@ -2,7 +2,9 @@ package partial
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,5 +33,59 @@ func TestASlowViewIsGivenUpAndACollectorDoesNotTryAgain(t *testing.T) {
 				t.Fatal("it was evaluated again")
 			}
 		})
+	}
+}
+
+func viewsOf(exprs ...string) (views []*plan.View) {
+	var queries []plan.Query
+	for _, expr := range exprs {
+		queries = append(queries, plan.Query{Expr: expr})
+	}
+	for _, e := range plan.Build(1, queries, "instance", nil).Entries {
+		views = append(views, e.View)
+	}
+	return views
+}
+
+func seriesNamedX(n int) (all []promql.Series) {
+	for i := range n {
+		all = append(all, promql.Series{Metric: labels.FromStrings("__name__", "x", "instance", "a", "n", fmt.Sprint(i)), Floats: []promql.FPoint{{T: 15_000, F: 1}}})
+	}
+	return all
+}
+
+// Without the fix, this takes 8 to the power of 14 calls.
+func TestNestedJoinsBindInTimeByTheirSize(t *testing.T) {
+	expr := "x"
+	for range 14 {
+		expr = "x * on (instance) group_left (a, b, c, d, e, f, g, h) (" + expr + ")"
+	}
+	series := seriesNamedX(1)
+	if b := new(Binder).Bind(plan.Match{View: viewsOf(expr)[0], Series: []int32{0}}, []labels.Labels{series[0].Metric}); b.kernel == nil {
+		t.Error("it was left to the engine")
+	}
+}
+
+func TestACollectorLeavesAViewThatNeedsMuchMemoryToTheShard(t *testing.T) {
+	e := NewEvaluator(viewsOf(`count(label_join(x, "big", "` + strings.Repeat("-", 12_000) + `"` + strings.Repeat(`, "n"`, 500) + `))`))
+	if sent := e.Partials(seriesNamedX(10), 1, -3600_000, 0, 15_000); len(sent) > 0 || !strings.Contains(fmt.Sprint(e.frame.result.Err), "MiB") {
+		t.Errorf("sent %d partials: %v", len(sent), e.frame.result.Err)
+	}
+}
+
+func TestACollectorBeginsNoViewOnceItsTimeIsUp(t *testing.T) {
+	const now = 3600_000
+	series := seriesNamedX(1)
+	for at := int64(20_000); at < now; at += 20 {
+		series[0].Floats = append(series[0].Floats, promql.FPoint{T: at, F: math.Sin(float64(at))})
+	}
+	var exprs []string
+	for i := range 2000 { // Each is well within its own limit, and all take over a minute.
+		exprs = append(exprs, fmt.Sprintf("mad_over_time(x[%ds])", 3600-i))
+	}
+	e, began := NewEvaluator(viewsOf(exprs...)), time.Now()
+	e.Partials(series, 1, -now, now-1, now)
+	if took := time.Since(began); took > 15*time.Second {
+		t.Errorf("the samples waited for %s", took)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -77,7 +78,7 @@ const recentPrograms, maxRemembered = 4, 1 << 14
 // Bind settles everything that depends on labels only, so that a step costs just arithmetic.
 func (b *Binder) Bind(m plan.Match, series []labels.Labels) Binding {
 	p := &Program{Series: m.Series}
-	c := compiler{all: series, fed: m.Series}
+	c := compiler{all: series, fed: m.Series, until: time.Now().Add(baseTime + compileTime*time.Duration(len(m.Series)))}
 	k := c.compile(m.View.Def.Expr)
 	if k == nil {
 		return Binding{Program: p}

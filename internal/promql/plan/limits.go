@@ -39,18 +39,17 @@ func affordable(expr parser.Expr, limit meter.Cost) error {
 	return nil
 }
 
-// maxWildcards bounds the states that a selector's match follows at once. Each costs some 20 ns for each byte of a value.
-const maxWildcards = 300
+// maxWildcards bounds the states that matching a series follows, in all selectors. Each costs some 20 ns for each byte of a value.
+// fewWildcards take about as long as evaluating the series once.
+const maxWildcards, fewWildcards = 300, 8
 
 func wildcards(expr parser.Expr) (n int) {
 	for _, matchers := range parser.ExtractSelectors(expr) {
-		own := 0
 		for _, m := range matchers {
 			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
-				own += engine.PatternSize(m.Value) - len(m.Value) + strings.Count(m.Value, "*") + strings.Count(m.Value, "+") + strings.Count(m.Value, "?")
+				n += engine.PatternSize(m.Value) - len(m.Value) + strings.Count(m.Value, "*") + strings.Count(m.Value, "+") + strings.Count(m.Value, "?")
 			}
 		}
-		n = max(n, own)
 	}
 	return n
 }

@@ -87,7 +87,9 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 	p.index = sync.OnceValue(func() *Index {
 		ix := NewIndex()
 		for _, e := range p.Entries {
-			ix.Add(e.View)
+			if !e.Learned || wildcards(e.Def.Expr) <= fewWildcards {
+				ix.Add(e.View)
+			}
 		}
 		return ix
 	})
@@ -162,7 +164,8 @@ func (p *Plan) QueriesSince(older *Plan) (added []Query) {
 	return added
 }
 
-// Index returns an index of all the views.
+// Index returns an index of the views that collectors may be sent. Matching with it has no deadline, so it leaves
+// out the learned ones that are slow to match: any reader can add those.
 func (p *Plan) Index() *Index { return p.index() }
 
 // Covers reports whether the plan holds everything that q needs.

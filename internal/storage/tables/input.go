@@ -2,9 +2,11 @@ package tables
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -25,6 +27,7 @@ type input struct {
 	bound    atomic.Pointer[bound] // the last that was compiled
 	reach    atomic.Int64          // of the furthest of its tables, if that is beyond sharedReach
 	count    engine.SeriesCounter
+	slow     bool // matching it may be
 	measured atomic.Pointer[measuredShare]
 	tables   int // that use it; guarded by Tables.mu
 
@@ -33,7 +36,38 @@ type input struct {
 	listed    int64     // the reach that its feeders have
 	seen      int       // of the producer list's changes
 	feeders   []*feeder // by producer; replaced, and never changed
+	matching  matchTimer
 }
+
+// A matchTimer times an input's regular expressions. What they cost depends on the values, and so cannot be told from the text.
+type matchTimer struct {
+	leeway time.Duration // how many times the usual allowance it has; zero if the input is not timed
+	tried  time.Duration // series
+	took   time.Duration
+	last   time.Time
+}
+
+// tick comes before a series is tried, and reports whether it may be. A nil timer lets everything go on.
+func (m *matchTimer) tick() bool {
+	// Anything beyond longest, between two looks at the clock, is taken for a pause of the process.
+	const every, longest = 4, 4 * time.Millisecond
+	if m == nil || m.leeway == 0 {
+		return true
+	}
+	if m.tried++; m.tried%every == 0 {
+		now := time.Now()
+		m.took, m.last = m.took+min(now.Sub(m.last), longest), now
+	}
+	return !m.overrun()
+}
+
+// overrun allows for each series about what one step of a plain view may take.
+func (m *matchTimer) overrun() bool {
+	const base, perSeries = 50 * time.Millisecond, 20 * time.Microsecond
+	return m.leeway > 0 && m.took > m.leeway*(base+perSeries*m.tried)
+}
+
+var errSlowMatch = errors.New("its regular expressions take too long to try on every series; use fewer wildcards")
 
 // A bound is a binding, with the list that it was made for.
 type bound struct {
@@ -50,10 +84,31 @@ type feeder struct {
 	count   int32                           // of the series
 }
 
-// feedersOf returns an input's, as of the published position or a later one.
-func (t *Tables) feedersOf(in *input) ([]*feeder, error) {
+// feedersOf returns a table's, as of the published position or a later one. If finding them takes too long, it closes the
+// table, since every other one waits meanwhile. A view that an administrator has asked for has far longer.
+func (t *Tables) feedersOf(tb *table) ([]*feeder, error) {
+	leeway := time.Duration(0)
+	if tb.input.slow {
+		t.mu.RLock()
+		leeway = 1
+		if tb.class < learned {
+			leeway = 25
+		}
+		t.mu.RUnlock()
+	}
+	feeders, err := t.findFeeders(tb.input, leeway)
+	if err == errSlowMatch {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.close(tb, err.Error())
+	}
+	return feeders, err
+}
+
+func (t *Tables) findFeeders(in *input, leeway time.Duration) ([]*feeder, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.matching.leeway = leeway
 	if reach := in.reach.Load(); reach > in.listed {
 		in.listed, in.seen = reach, -1
 	}
@@ -82,6 +137,9 @@ func (t *Tables) feedersOf(in *input) ([]*feeder, error) {
 			old = feeders[at]
 		}
 		f := in.feederOf(p, list, old)
+		if in.matching.overrun() {
+			return nil, errSlowMatch
+		}
 		if f != old && shared {
 			feeders, shared = slices.Clone(feeders), false
 		}
@@ -131,7 +189,10 @@ func (in *input) feederOf(p *producer, list *seriesList, old *feeder) *feeder {
 	if in.selectors == nil {
 		in.selectors = in.view.Selectors()
 	}
-	count := int32(len(in.match(make([]int32, 0, 64), list)))
+	if in.slow {
+		in.matching.last = time.Now()
+	}
+	count := int32(len(in.match(make([]int32, 0, 64), list, &in.matching)))
 	if count == 0 {
 		return nil
 	}
@@ -143,8 +204,11 @@ func (in *input) feederOf(p *producer, list *seriesList, old *feeder) *feeder {
 }
 
 // match appends the positions of the series that any selector selects.
-func (in *input) match(series []int32, list *seriesList) []int32 {
+func (in *input) match(series []int32, list *seriesList, timer *matchTimer) []int32 {
 	for _, matchers := range in.selectors {
+		if !timer.tick() {
+			break
+		}
 		open, possible := list.names.Open(make([]*labels.Matcher, 0, 8), matchers)
 		if !possible {
 			continue
@@ -152,7 +216,7 @@ func (in *input) match(series []int32, list *seriesList) []int32 {
 		metric := engine.MetricName(open)
 		hash, hashes := hashOfMetric(metric), list.metricHashes()
 		for i, l := range list.names.Shapes() {
-			if (metric == "" || hashes[i] == hash) && engine.Matches(open, l) {
+			if (metric == "" || hashes[i] == hash) && timer.tick() && engine.Matches(open, l) {
 				series = append(series, int32(i))
 			}
 		}
@@ -180,7 +244,7 @@ func (s *seriesList) metricHashes() []byte {
 // bind compiles the view for a feeder, the first time.
 func (t *Tables) bind(in *input, f *feeder, s *labelCache) partial.Binding {
 	if f.binding.Load() == nil {
-		series := in.match(make([]int32, 0, f.count), f.list)
+		series := in.match(make([]int32, 0, f.count), f.list, nil)
 		last := in.bound.Load()
 		if last == nil || !last.Fits(in.view.Def, last.names, f.list.names, series) {
 			last = &bound{new(t.binder.Bind(plan.Match{View: in.view, Series: series}, s.expand(f.list, series))), f.list.names}

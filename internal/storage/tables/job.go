@@ -25,6 +25,8 @@ const (
 	passWidth = int64(time.Hour / time.Millisecond)
 	// keptPoints bounds the memory that a job leaves for the next.
 	keptPoints = 1 << 19
+	// leastViewBytes is the memory that evaluating a view may take, however small the shard's budget.
+	leastViewBytes = 64 << 20
 	// mostStates is what a job is meant to hold. It stops at three times that.
 	mostStates, stateBytes = 200_000, 150
 )
@@ -84,7 +86,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (t *Tables) newJob(position uint64, needs []need, task *turns.Task) *Job {
 	j := &Job{Tables: t, scratch: scratches.Get().(*scratch), position: position, budget: t.Budget(), turns: task}
-	j.frame.MaxBytes, j.claim = 2*j.budget.ShardBytes, partial.Working.Claim()
+	j.frame.MaxBytes, j.claim = max(leastViewBytes, 2*j.budget.ShardBytes), partial.Working.Claim()
 	pieces := make([]piece, len(needs))
 	for i, n := range needs {
 		pieces[i] = piece{need: n, repairing: n.repairable() && retractable(n, position)}

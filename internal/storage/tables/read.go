@@ -97,10 +97,15 @@ func (x *ReadResponse) note(n block.Annotation) {
 
 // Read adds this shard, as it was at a published position, to a response. The steps must not be later
 // than the log's time there. An error means that the raw samples could not be read.
-func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x *ReadResponse) error {
+func (t *Tables) Read(ctx context.Context, req *ReadRequest, position uint64, x *ReadResponse) (err error) {
 	x.Shards++
 	r := reader{Tables: t, req: req, position: position, x: x, sound: x.sound}
-	defer func() { x.sound = r.sound }()
+	defer func() {
+		x.sound = r.sound
+		if err == errSlowMatch { // The table has been closed.
+			x.Dropped, x.OverBudget, err = true, err.Error(), nil
+		}
+	}()
 	if !r.look(false) {
 		return r.err
 	}

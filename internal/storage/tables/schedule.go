@@ -267,7 +267,7 @@ func (t *Tables) advanceDue(tb *table, limit, sealed, clock int64) bool {
 // sealedEnough returns the time, up to a step, through which all but an eighth of a table's feeders are complete.
 // When the whole fleet is late, every table waits, and each look must cost it no more than the seal of one producer.
 func (t *Tables) sealedEnough(tb *table, step int64) int64 {
-	feeders, _ := t.feedersOf(tb.input) // The validator meets the same error.
+	feeders, _ := t.feedersOf(tb) // The validator meets the same error.
 	late := t.schedule.late[:0]
 	for _, f := range feeders {
 		if seal := f.seal.Load(); seal < step {

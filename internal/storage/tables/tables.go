@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
@@ -226,7 +227,7 @@ func (t *Tables) Propose(e plan.Entry) bool {
 func (t *Tables) create(view *plan.View) *table {
 	in := t.inputs[view.Input]
 	if in == nil {
-		in = &input{view: view, count: t.cfg.CountSeries, seen: -1}
+		in = &input{view: view, count: t.cfg.CountSeries, slow: slices.ContainsFunc(view.Def.Selectors, meter.MayBeSlow), seen: -1}
 		t.inputs[view.Input] = in
 	}
 	in.tables++

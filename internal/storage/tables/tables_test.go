@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
@@ -202,4 +204,24 @@ func TestAfterAnOutageReadsLeaveTheMissedStepsToTheBackground(t *testing.T) {
 	if f.expectRight(many[0].Expr) != 0 {
 		t.Error("the background has left steps out")
 	}
+}
+
+func TestALearnedViewThatIsSlowToMatchIsClosedAndSentToNoCollector(t *testing.T) {
+	slow := plan.Query{Expr: `count(x{id=~"` + strings.Repeat(".*", 290) + `[x-z]"})`, Learned: true}
+	f := newFleet(t)
+	var text strings.Builder
+	for i := range 2000 {
+		fmt.Fprintf(&text, "x{instance=\"long\",id=\"%0200d\"} 1\n", i)
+	}
+	f.Push(querytest.Series(t, f.Now(), time.Second, text.String())...)
+	f.SetPlan(panel("sum(x)"), slow)
+	matching := querytest.Series(t, 0, time.Second, `x{instance="a",id="z"} 1`)[0].Metric
+	if _, sent := f.tables().ViewsFor([]labels.Labels{matching}); len(sent) != 1 {
+		t.Errorf("a collector is sent %d views", len(sent))
+	}
+	f.Backfill()
+	if _, why := f.tables().Weigh(plan.Build(1, []plan.Query{slow}, querytest.Label, nil).Entries[0].ID); !strings.Contains(why, "regular expressions") {
+		t.Errorf("the view is open, or closed because %q", why)
+	}
+	f.expectRight("sum(x)")
 }

@@ -72,7 +72,7 @@ func (s *validator) sort(tb *table, extents []extent, from, to int64, sound []ex
 	var err error
 	fedBy := func() []*feeder { // Most reads find every step sound, and never ask.
 		if feeders == nil && err == nil {
-			feeders, err = s.feedersOf(tb.input)
+			feeders, err = s.feedersOf(tb)
 		}
 		return feeders
 	}
