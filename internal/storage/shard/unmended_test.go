@@ -33,7 +33,8 @@ func (s *untidySender) scrape(rng *rand.Rand) batch.Batch {
 		s.next += rng.Int64N(40) * s.interval / 2
 	}
 	failed := s.failing == 0 && rng.IntN(15) == 0
-	if s.failing = max(0, s.failing-1); failed {
+	s.failing = max(0, s.failing-1)
+	if failed {
 		s.failing = 1 + rng.IntN(4)
 	}
 	add := func(t int64, v float64, pairs ...string) {
