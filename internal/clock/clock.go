@@ -50,6 +50,7 @@ type Clock struct {
 	since    time.Duration // and have been since this monotonic time,
 	proposed time.Duration // at this origin
 	faults   map[WrongClock]observation
+	leaps    Leaps
 
 	// A collector's.
 	followed bool

@@ -264,3 +264,88 @@ func TestACollectorGoesByTheServers(t *testing.T) {
 	m.started += 30 * time.Second // It was suspended.
 	f(0, 0, 0, 1)
 }
+
+func (c *cluster) skewAll(by time.Duration) {
+	for _, m := range c.machines {
+		m.skew = by
+	}
+}
+
+const day = 24 * time.Hour
+
+func TestAFarJumpIsNotFollowedSoon(t *testing.T) {
+	for _, servers := range []int{1, 3} {
+		for _, rebooted := range []bool{false, true} {
+			c := newCluster(t, servers)
+			c.skewAll(30 * day)
+			if rebooted {
+				c.reboot(c.machines...)
+			}
+			c.run(10 * time.Minute)
+			c.want(errJumped, 0)
+			if servers > 1 { // One that has lost its disk meanwhile must not lead the others there.
+				c.machines[0].saved = Saved{}
+				c.start(c.machines[0])
+				c.run(10 * time.Minute)
+				c.want(errJumped, 0)
+			}
+			c.skewAll(0)
+			c.run(time.Second)
+			c.want(nil, 0)
+		}
+	}
+}
+
+func TestAClusterThatWasOffComesBackWithALeap(t *testing.T) {
+	c := newCluster(t, 3)
+	for _, m := range c.machines {
+		c.stop(m)
+		m.boots++
+	}
+	c.now += 2 * day
+	c.start(c.machines[0])
+	c.start(c.machines[1])
+	c.run(2*time.Minute + time.Second)
+	c.want(nil, 0)
+	c.start(c.machines[2]) // It was not there to see that.
+	c.run(10 * time.Minute)
+	c.reboot(c.machines...)
+	c.run(time.Second)
+	c.want(nil, 0)
+	for _, m := range c.machines {
+		if day, minutes := m.Leapt(day), m.Leapt(5*time.Minute); day.Round(time.Hour) != 48*time.Hour || minutes != 0 {
+			t.Errorf("%s has leapt %s in a day, and %s in five minutes", m.name, day, minutes)
+		}
+	}
+
+	c.stop(c.machines[2]) // The others see this time pass.
+	c.machines[2].boots++
+	c.run(2 * time.Hour)
+	c.start(c.machines[2])
+	c.run(time.Second)
+	c.want(nil, 0)
+	if leapt := c.machines[2].Leapt(time.Hour); leapt != 0 {
+		t.Errorf("one server's absence is a leap of %s", leapt)
+	}
+}
+
+func TestTwoWrongClocksOfFiveThatComeUpFirst(t *testing.T) {
+	c := newCluster(t, 5)
+	for _, m := range c.machines {
+		c.stop(m)
+		m.boots++
+	}
+	for _, m := range c.machines[3:] {
+		m.skew = 30 * time.Minute
+	}
+	for i := range c.machines {
+		c.start(c.machines[(i+3)%5])
+		c.run(10 * time.Minute)
+		for _, m := range c.up() {
+			if m.Doubt() == nil && c.errorOf(m) != 0 {
+				t.Fatalf("%s is sure of a time that is %s ahead", m.name, c.errorOf(m))
+			}
+		}
+	}
+	c.want(nil, 0)
+}

@@ -15,6 +15,7 @@
 //	  and both reboot          C's clock is before a time that has passed, so A's counts. Had it been
 //	                           ahead, nothing would tell who is right, and both would be in doubt
 //	13:00  13:00  13:00        is in doubt for a minute, in case they all come back, and then follows
+//	next month, on all three   likewise, but for twelve hours: see trialOf
 //
 // A collector has no vote. It takes the time from the servers' replies, through Follow.
 //
@@ -24,6 +25,7 @@
 //  2. One wrong wall clock moves the time of a cluster of two or more by no more than Tolerance.
 //  3. A server that has reason to think that its time is wrong says so in Doubt, and must then neither answer
 //     queries nor take samples.
+//  4. A jump that is followed makes no sample older, as far as the retention goes: see Leapt.
 //
 // The package has no goroutine or network, and reads time only from its Source. Only ReadUptime reads a file.
 package clock

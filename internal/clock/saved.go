@@ -30,6 +30,7 @@ type Saved struct {
 	Uptime Uptime        `json:"uptime"` // at that time; zero if the clock had no estimate
 	// Check guards against damage: a wrong digit could have the server wait for years.
 	Check time.Duration `json:"check"`
+	Leaps Leaps         `json:"leaps,omitzero"`
 }
 
 // Save is given the present uptime.
@@ -41,7 +42,7 @@ func (c *Clock) Save(now Uptime) Saved {
 	}
 	_, monotonic := c.source()
 	at := c.at(monotonic)
-	return Saved{at, now, at - now.Elapsed}
+	return Saved{at, now, at - now.Elapsed, c.leaps}
 }
 
 // Resume takes up the saved estimate, unless the machine has rebooted since. Even then, it knows that
@@ -52,7 +53,7 @@ func (c *Clock) Resume(s Saved, now Uptime) {
 	if s.Check != s.Time-s.Uptime.Elapsed {
 		return
 	}
-	c.floor = s.Time
+	c.floor, c.leaps = s.Time, s.Leaps
 	if now.Boot != "" && now.Boot == s.Uptime.Boot && now.Elapsed >= s.Uptime.Elapsed {
 		_, monotonic := c.source()
 		c.origin = s.Time + now.Elapsed - s.Uptime.Elapsed - monotonic

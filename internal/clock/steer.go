@@ -11,9 +11,9 @@ const (
 	readingLife = 3 * time.Second
 	// noise is the difference that may come from measuring alone. Within it, a server goes by its own wall clock.
 	noise = 250 * time.Millisecond
-	// longestWait bounds how long a jump of most clocks must last before it is followed. A jump that is
-	// followed and then taken back costs as much time as it was long, so a short one waits only that long.
-	longestWait = time.Minute
+	// A jump of most clocks that is followed and then taken back costs as much time as it was long. So a short one
+	// must last that long before it is followed, and one of up to farJump must last longestWait. See trialOf for the rest.
+	longestWait, farJump = time.Minute, time.Hour
 	// dispute is how far the courses of two servers may part, with no majority to bring them together.
 	dispute = 5 * Tolerance
 )
@@ -23,6 +23,9 @@ type Reading struct {
 	Wall  int64 `json:"wall"`
 	Time  int64 `json:"time,omitempty"` // the cluster's, if it has an estimate
 	Doubt bool  `json:"doubt,omitempty"`
+	// Passed stands for Time while it has no estimate: the latest time that it knows the cluster to have had.
+	Passed int64 `json:"passed,omitempty"`
+	Leaps  Leaps `json:"leaps,omitzero"`
 	// Hosts is its OwnHosts, for another server only. A collector reports to one server, and all should know.
 	Hosts []Fault `json:"hosts,omitempty"`
 }
@@ -33,6 +36,8 @@ type peer struct {
 	doubts         bool
 	heard          time.Duration
 	hosts          []Fault
+	passed         time.Duration // a time, and no origin
+	leaps          Leaps
 }
 
 // Read returns what to tell the others.
@@ -44,9 +49,11 @@ func (c *Clock) Read() Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
-	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil}
+	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil, Leaps: c.leaps}
 	if c.origin != 0 {
 		r.Time = c.at(monotonic).Milliseconds()
+	} else {
+		r.Passed = c.floor.Milliseconds()
 	}
 	return r
 }
@@ -60,7 +67,7 @@ func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
 	defer c.mu.Unlock()
 	_, monotonic := c.source()
 	taken := monotonic - roundTrip/2
-	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, heard: monotonic, hosts: r.Hosts}
+	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps}
 	if r.Time != 0 {
 		p.estimate = millis(r.Time) - taken
 	}
@@ -78,7 +85,7 @@ func (c *Clock) Steer(servers int) {
 		walls = append(walls, p.wall)
 	}
 	if c.origin == 0 {
-		c.origin, c.doubt = c.findEstimate(walls, servers, monotonic)
+		c.doubt = c.begin(walls, servers, monotonic)
 	} else if voted, ok := vote(walls, servers/2+1); ok {
 		c.doubt = c.approach(voted, servers, monotonic)
 	} else {
@@ -107,21 +114,45 @@ func vote(walls []time.Duration, quorum int) (origin time.Duration, ok bool) {
 	return origin, len(group) >= quorum
 }
 
-// findEstimate is for a clock that has none. Those that are up have to do, or half a cluster could not restart.
+// begin gives a clock its first estimate. A time far past the last that is known may mean that the cluster was off, or that the machines have booted
+// with wrong clocks, and nothing here tells which. So their time service gets a while to speak: a minute for each day.
+func (c *Clock) begin(walls []time.Duration, servers int, monotonic time.Duration) (doubt error) {
+	origin, doubt := c.findEstimate(walls, servers, monotonic)
+	if doubt != nil {
+		c.outvoted = false
+		return doubt
+	}
+	passed := c.floor
+	for _, p := range c.peers {
+		passed = max(passed, p.passed)
+	}
+	var jump time.Duration
+	if passed != 0 {
+		jump = origin + monotonic - passed
+	}
+	if jump > farJump && !c.settled(origin, trialOf(jump/24), monotonic) {
+		return errJumped
+	}
+	c.follow(origin, jump, monotonic)
+	return nil
+}
+
+// findEstimate is for a clock that has none. Half of the servers have to do, or half a cluster could not restart.
 func (c *Clock) findEstimate(walls []time.Duration, servers int, monotonic time.Duration) (origin time.Duration, doubt error) {
 	passed := func(origin time.Duration) bool { return origin+monotonic < c.floor-Tolerance }
-	if voted, ok := vote(walls, max(min(2, servers), len(walls)/2+1)); ok && passed(voted) {
+	least := max(min(2, servers), (servers+1)/2)
+	if voted, ok := vote(walls, max(least, len(walls)/2+1)); ok && passed(voted) {
 		return 0, errSetBack
 	} else if ok {
 		return voted, nil
-	}
-	if len(walls) == 1 {
-		return 0, ErrUnset
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.peers)) {
 		if p := c.peers[name]; p.estimate != 0 && !p.doubts && !passed(p.estimate) {
 			return p.estimate, nil
 		}
+	}
+	if len(walls) < least {
+		return 0, ErrUnset
 	}
 	if possible := slices.DeleteFunc(slices.Clone(walls), passed); len(possible) == 1 && len(walls) == 2 {
 		return possible[0], nil // The other is the one wrong clock.
@@ -132,14 +163,10 @@ func (c *Clock) findEstimate(walls []time.Duration, servers int, monotonic time.
 // approach follows the majority: at once if it is near, and otherwise once it has stayed where it is.
 func (c *Clock) approach(voted time.Duration, servers int, monotonic time.Duration) (doubt error) {
 	jump := voted - c.origin
-	if !c.outvoted || !agree(voted, c.proposed) {
-		c.outvoted, c.since, c.proposed = true, monotonic, voted
-	}
-	// If a peer is there already, it is we who were wrong: a suspended machine's monotonic clock stands still.
-	settled := c.peerIsAt(voted) || monotonic-c.since >= min(jump.Abs(), longestWait)
+	settled := c.settled(voted, min(jump.Abs(), trialOf(jump)), monotonic)
 	switch {
 	case agree(voted, c.origin), jump > 0 && settled:
-		c.origin, c.outvoted = voted, false
+		c.follow(voted, jump, monotonic)
 	case jump > 0:
 		return errJumped // If they are right, our answers are stale and timely samples look early.
 	case servers == 1 && c.steered:
@@ -151,13 +178,36 @@ func (c *Clock) approach(voted time.Duration, servers int, monotonic time.Durati
 	return nil
 }
 
-func (c *Clock) peerIsAt(origin time.Duration) bool {
-	for _, p := range c.peers {
+// trialOf is how long a jump must last. One far ahead can never be taken back, so it waits a minute for each hour.
+func trialOf(jump time.Duration) time.Duration { return max(longestWait, jump/(farJump/longestWait)) }
+
+// settled reports whether the clocks have stayed at an origin for a while. If a peer is there already, it is we who were
+// wrong, and need not wait: a suspended machine's monotonic clock stands still.
+func (c *Clock) settled(origin, while, monotonic time.Duration) bool {
+	if !c.outvoted || !agree(origin, c.proposed) {
+		c.outvoted, c.since, c.proposed = true, monotonic, origin
+	}
+	return c.peerAt(origin) != nil || monotonic-c.since >= while
+}
+
+// follow takes an origin that is so far ahead of the time that was last known.
+func (c *Clock) follow(origin, jump, monotonic time.Duration) {
+	if p := c.peerAt(origin); p != nil && p.leaps[0].End > c.leaps[0].End+longestWait {
+		c.leaps = p.leaps // We were away, and it knows whether the cluster's time ran on meanwhile.
+	} else if p == nil && jump > longestWait {
+		c.leaps.add(Leap{End: origin + monotonic, By: jump})
+	}
+	c.origin, c.outvoted = origin, false
+}
+
+// peerAt returns one that is sure of an origin, or nil.
+func (c *Clock) peerAt(origin time.Duration) *peer {
+	for name, p := range c.peers {
 		if p.estimate != 0 && !p.doubts && agree(p.estimate, origin) {
-			return true
+			return new(c.peers[name])
 		}
 	}
-	return false
+	return nil
 }
 
 // disputed finds whether an estimate that no majority confirms is contradicted by a peer's.

@@ -17,6 +17,13 @@ const (
 // Horizon is the time before which retention may have dropped samples, or math.MinInt64.
 func (db *DB) Horizon() int64 { return db.horizon.Load() }
 
+// SetRetention replaces that of the Config.
+func (db *DB) SetRetention(age time.Duration, bytes int64) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.cfg.Retention, db.cfg.RetentionBytes = age, bytes
+}
+
 // newest is the time by which ages are measured. The caller holds the lock.
 func (db *DB) newest() int64 {
 	newest := int64(math.MinInt64 / 2)
@@ -56,8 +63,14 @@ func (db *DB) doom(now time.Time) {
 			excess += s.Size
 		}
 	}
+	// A leap of the cluster's time may be a mistake, so it deletes nothing. But the horizon goes along, as the roster forgets gaps by that time.
+	surely := now.Add(-db.cfg.Clock.Leapt(db.cfg.Retention)).UnixMilli()
 	for _, s := range db.segments {
 		old := db.cfg.Retention > 0 && s.Span.Last < newest-db.cfg.Retention.Milliseconds()
+		if old {
+			db.horizon.Store(max(db.Horizon(), s.Span.Last+1))
+		}
+		old = old && s.Span.Last < surely-db.cfg.Retention.Milliseconds()
 		over := db.cfg.RetentionBytes > 0 && excess > 0 && s.Span.Last < newest-alwaysKept
 		if (old || over) && !s.obsolete() {
 			db.horizon.Store(max(db.Horizon(), s.Span.Last+1))

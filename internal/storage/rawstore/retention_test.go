@@ -1,0 +1,38 @@
+package rawstore
+
+import (
+	"testing"
+	"time"
+
+	"vouch/internal/clock"
+)
+
+func TestALeapOfTheClockDeletesNothing(t *testing.T) {
+	const day = 24 * time.Hour
+	skew, running := day, time.Duration(0)
+	c := clock.NewServer("a", func() (wall, monotonic time.Duration) { return skew + running, running })
+	f := start(t)
+	f.db.cfg.Clock = c
+	f.db.SetRetention(2*day, 0)
+	run := func(d time.Duration) {
+		c.Steer(1)
+		running += d
+		c.Steer(1)
+		f.add(point{0, c.Now().UnixMilli()})
+		f.spill()
+		f.db.expire(c.Now())
+		f.db.expire(c.Now().Add(notice))
+	}
+	run(time.Minute)
+	first := f.db.segments[0]
+	skew += 30 * day
+	run(day) // By then the jump is followed.
+	f.check()
+	if f.db.Horizon() <= first.Span.Last {
+		t.Error("answers would not warn of the retention")
+	}
+	run(2 * day)
+	if f.db.segments[0] == first {
+		t.Error("the samples outlast the retention")
+	}
+}
