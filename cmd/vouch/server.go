@@ -41,6 +41,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 				}
 				cfg.Members = append(cfg.Members, m)
 			}
+			cfg.Own = given(tuning)
 			if len(join) > 0 {
 				if err := joinCluster(cmd, &cfg, tuning, join, cmp.Or(advertise, cfg.Listen), logs.logger(cmd)); err != nil {
 					return err
@@ -119,7 +120,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&t.Shards, "shards", t.Shards, "shards of the log and the store; fixed once there is data")
 	f.StringVar(&t.ProducerLabel, "producer-label", t.ProducerLabel, "the `label` that names a producer; fixed once there is data")
 	f.Var(&t.Memory, "memory", "the most memory for one server, such as 4GiB; its caches and budgets follow (default: nine tenths of its control group's, or of the machine's)")
-	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever")
+	durationVar(f, &t.Retention, "retention", "how long raw samples are kept; 0 for ever. A cluster keeps a longer one that it has had, until every founder is given this flag")
 	f.Int64Var(&t.ScrubRate, "scrub-rate", t.ScrubRate, "the most bytes a second that a server reads to check its stored samples for damage")
 	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one replica of all raw samples, in equal parts for the shards; 0 for no limit")
 

@@ -40,6 +40,7 @@ type Config struct {
 	// Joined comes from the ticket of a server that did not found its cluster. Members is then only itself.
 	Joined *placement.Map
 	Flags  []string // the Tuning as it was given, for servers that join through this one
+	Own    []string // the part of Flags that is from its own command line
 	Port   access.Port
 	// Reload has the rule files read again.
 	Reload <-chan os.Signal
@@ -85,7 +86,7 @@ func Defaults() Tuning {
 // slow sender's jitter, and for an instant moving back to a step.
 func (t Tuning) limits() roster.Limits {
 	l := t.Limits
-	l.Wait, l.Keep = t.Defaults.MaxStaleness*3/4, t.Retention
+	l.Wait = t.Defaults.MaxStaleness * 3 / 4
 	return l
 }
 
@@ -151,6 +152,17 @@ func (c Config) memberOf(m placement.Member) Member {
 	host, text, _ := net.SplitHostPort(m.Addr) // The log has checked it.
 	port, _ := strconv.Atoi(text)
 	return Member{m.Name, net.JoinHostPort(host, strconv.Itoa(port-logPorts))}
+}
+
+// originOf says where the value of a flag is from.
+func (c Config) originOf(flag string) store.Origin {
+	switch {
+	case slices.ContainsFunc(c.Own, func(given string) bool { return strings.HasPrefix(given, flag+"=") }):
+		return store.Given
+	case c.Joined != nil:
+		return store.Inherited
+	}
+	return store.Defaulted
 }
 
 func (c Config) alone() bool { return len(c.Members) == 1 && c.Joined == nil }

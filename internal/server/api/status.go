@@ -34,7 +34,9 @@ func (a *API) describe() apiv1.Directory {
 			d.State = s.State
 		}
 	}
+	d.Retention = apiv1.Duration(a.Retention)
 	if b := a.Node.Backend(); b != nil {
+		d.Retention = apiv1.Duration(b.Store.Retention())
 		d.Serving, d.Producers = d.State == apiv1.Ready || d.State == apiv1.Backfilling, b.Store.Producers()
 		d.Owned = b.Store.Owned()
 		d.Owners = make([][]int, d.Shards)
@@ -46,7 +48,7 @@ func (a *API) describe() apiv1.Directory {
 			}
 		}
 	}
-	d.Clock, d.Retention = a.Clock.Read(), apiv1.Duration(a.Retention)
+	d.Clock = a.Clock.Read()
 	return d
 }
 

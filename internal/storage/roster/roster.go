@@ -159,6 +159,9 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 // Position is that of the current record.
 func (r *Roster) Position() uint64 { return r.position }
 
+// Keep is the retention of the last tick, or zero for ever.
+func (r *Roster) Keep() time.Duration { return r.limits.Keep }
+
 // Clock is the log's time.
 func (r *Roster) Clock() int64 { return r.clock }
 

@@ -27,6 +27,8 @@ const (
 type inventory struct {
 	Store    string              `json:"store"`
 	Replicas map[int]replicaInfo `json:"replicas"` // those that are open, by shard
+
+	Retention *retentionFlags `json:"retention,omitempty"` // nil from a build before format.Mended
 }
 
 type replicaInfo struct {
@@ -169,7 +171,7 @@ func (s *Store) Replicas(shard int) []string {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
-		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}}
+		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Retention: s.cfg.retentionFlags()}
 		for i, t := range s.handles {
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
 				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}

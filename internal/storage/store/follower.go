@@ -144,6 +144,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	ours := r.writer == f.store.cfg.Name
 	if r.has(isTick) {
+		f.store.retention.saw(r.limits.Keep)
 		f.core.Tick(r.limits, r.has(isRefusing))
 		f.reportDue = true
 	}

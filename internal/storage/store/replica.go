@@ -72,6 +72,7 @@ func newReplica(t *handle) *replica {
 		planChanged: make(chan struct{}, 1), state: apiv1.ShardLoading,
 	}
 	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, &r.store.groupCommit, r.absent, r.logger)
+	r.writer.keep = r.keep
 	r.ticked.Store(int64(never))
 	return r
 }
@@ -154,6 +155,9 @@ func (r *replica) serve(ctx context.Context) error {
 			r.peers.ticked(name)
 		}
 	}
+	if len(core.Roster().Producers()) > 0 { // Otherwise it may never have had a tick.
+		r.store.retention.saw(core.Roster().Keep())
+	}
 	r.loadExemplars(core)
 	r.db.Store(db)
 	r.core.Store(core)
@@ -181,13 +185,11 @@ func (r *replica) serve(ctx context.Context) error {
 func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 	cfg := &r.store.cfg
 	db, saved, err := rawstore.Open(rawstore.Config{
-		Dir:            r.dir,
-		ProducerLabel:  cfg.ProducerLabel,
-		Retention:      cfg.Retention,
-		LowMemory:      func() bool { return cfg.Pressure != nil && cfg.Pressure() >= roster.PressureHigh },
-		RetentionBytes: cfg.RetentionBytes / int64(cfg.Shards),
-		Peers:          repairPeers{r},
-		Clock:          cfg.Clock,
+		Dir:           r.dir,
+		ProducerLabel: cfg.ProducerLabel,
+		LowMemory:     func() bool { return cfg.Pressure != nil && cfg.Pressure() >= roster.PressureHigh },
+		Peers:         repairPeers{r},
+		Clock:         cfg.Clock,
 
 		WindowCacheBytes: cfg.WindowBytes,
 	})
@@ -215,6 +217,7 @@ func (r *replica) compact(ctx context.Context) {
 	if db == nil {
 		return
 	}
+	db.SetRetention(r.retention())
 	if err := db.Compact(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, rawstore.ErrClosed) {
 		r.logger.Error("compaction failed and will be tried again; check that the disk is sound and has room", "err", err)
 	}

@@ -63,6 +63,8 @@ type Config struct {
 	ScrubRate       int64         // bytes a second, for all shards together; zero for the default
 	CheckpointEvery time.Duration // zero for two minutes
 
+	RetentionFrom, RetentionBytesFrom Origin
+
 	Restore *backup.Backup // that the log follows on from, if any
 
 	// BarrierReads makes each query wait for a round trip through the log, and hold no lease.
@@ -103,6 +105,9 @@ type Store struct {
 	readers   atomic.Pointer[[]shard.Reader] // replaced whenever a handle changes hands
 	readersMu sync.Mutex                     // orders those replacements
 
+	retention       retention
+	loggedRetention time.Duration // belongs to the compactions
+
 	contacts    contacts
 	suspensions *suspensions
 	directory   directory
@@ -139,6 +144,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, errors.Join(err, lock.Release())
 	}
 	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
+	s.retention.age, s.loggedRetention = cfg.Retention, cfg.Retention
 	s.delegated = make(chan struct{}, 2*s.summaryTurns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {

@@ -56,6 +56,7 @@ type decision struct {
 // A writer appends this node's records to one shard's log, one at a time.
 type writer struct {
 	cfg         *Config
+	keep        func() time.Duration // the retention for a tick; may be nil
 	stream      string
 	logger      *slog.Logger
 	peers       *peers
@@ -212,6 +213,9 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 	}
 	if t >= w.nextTick() && !w.tickInFlight() {
 		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
+		if w.keep != nil {
+			p.header.limits.Keep = w.keep()
+		}
 		if w.cfg.Pressure != nil {
 			p.header.limits.Pressure = w.cfg.Pressure()
 		}

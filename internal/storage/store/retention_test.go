@@ -1,0 +1,72 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	oneDay  = 24 * time.Hour
+	oneYear = 365 * oneDay
+)
+
+func TestOnlyAnOperatorShortensTheRetention(t *testing.T) {
+	given := func(age time.Duration) *retentionFlags { return &retentionFlags{Age: age} }
+	forgot, joined := &retentionFlags{Age: oneDay, AgeFrom: Defaulted}, &retentionFlags{Age: time.Hour, AgeFrom: Inherited}
+	f := func(name string, had, want time.Duration, members ...*retentionFlags) {
+		if got, _ := (&retention{age: had}).decide(members); got != want {
+			t.Errorf("%s: it went from %s to %s, want %s", name, had, got, want)
+		}
+	}
+	f("a forgotten flag", oneYear, oneYear, forgot)
+	f("one founder without the flag", oneYear, oneYear, given(oneDay), forgot)
+	f("a member that is away", oneYear, oneYear, given(oneDay), nil)
+	f("halfway through a restart", oneYear, oneYear, given(oneDay), given(oneYear))
+	f("only joined servers are left", oneYear, oneYear, joined, joined)
+	f("raised on one", time.Hour, oneYear, joined, nil, given(oneYear))
+	f("raised to for ever", oneDay, 0, given(0), given(oneDay))
+	f("lowered on every founder", 0, oneDay, given(oneDay), given(oneDay), joined)
+}
+
+func TestAServerThatJoinedGoesByTheFoundersLimitOnSize(t *testing.T) {
+	joined := &retentionFlags{Bytes: 1, BytesFrom: Inherited}
+	f := func(want int64, others ...*retentionFlags) {
+		t.Helper()
+		if got := joined.bytesAmong(append(others, joined)); got != want {
+			t.Errorf("its limit is %d, want %d", got, want)
+		}
+	}
+	f(9, &retentionFlags{Bytes: 5}, &retentionFlags{Bytes: 9}, nil)
+	f(0, &retentionFlags{BytesFrom: Defaulted})
+	f(0, nil)
+	f(1, joined)
+}
+
+func TestTheRetentionOutlivesItsFlag(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Retention = oneYear })
+	nodes[0].save("host-", 8)
+	restart := func(age time.Duration, from ...Origin) {
+		for _, n := range nodes {
+			n.stop()
+		}
+		for i, n := range nodes {
+			n.cfg.Retention, n.cfg.RetentionFrom = age, from[i]
+			n.start()
+		}
+	}
+	restart(oneDay, Defaulted, Defaulted, Inherited)
+	for _, n := range nodes {
+		n.awaitReady()
+		if got := n.store.Load().Retention(); got != oneYear {
+			t.Errorf("%s keeps samples for %s", n.cfg.Name, got)
+		}
+	}
+	if r := newReplica(nodes[0].store.Load().handles[0]); r.keep() < oneYear*10 {
+		t.Errorf("a replica that has read nothing would have its shard forget gaps after %s", r.keep())
+	}
+	restart(time.Hour, Given, Given, Inherited)
+	for _, n := range nodes {
+		eventually(t, "an operator's word counts", func() bool { return n.store.Load().Retention() == time.Hour })
+	}
+}
