@@ -190,7 +190,7 @@ func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64,
 	}
 	p.addExemplars([]byte(set.Get(p.replicaLabel)), wire, options.Exemplars)
 	meta := options.Metadata
-	p.current.describe(batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: meta.Help})
+	p.describe(p.current, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: meta.Help})
 	return 0, nil
 }
 

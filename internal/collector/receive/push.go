@@ -23,6 +23,8 @@ const (
 	maxBuckets        = 4_000_000 // and spans, of all histograms
 	maxHistogramBytes = 1 << 20   // of one, on the wire
 	maxMetadataBytes  = 1 << 20   // for each producer; metadata beyond it is left out
+
+	maxPushMetadataBytes, maxPushExemplarBytes = 8 << 20, 32 << 20 // likewise, for all producers together
 )
 
 // A push is one request, decoded and grouped by producer. Its memory is reused for the next.
@@ -36,15 +38,16 @@ type push struct {
 	arena        []byte // the labels of protocols other than remote write 1.0
 	refusals     refusals
 
-	samples    batch.Samples // the columns only
-	histograms int
-	buckets    int
-	series     int
-	exemplars  int
-	groups     []group
-	byProducer map[groupKey]int // index in groups
-	stream     batch.Stream     // of the series that are being added
-	current    *group           // of the latest series; the next is usually the same producer's
+	samples                      batch.Samples // the columns only
+	histograms                   int
+	buckets                      int
+	series                       int
+	exemplars                    int
+	metadataBytes, exemplarBytes int
+	groups                       []group
+	byProducer                   map[groupKey]int // index in groups
+	stream                       batch.Stream     // of the series that are being added
+	current                      *group           // of the latest series; the next is usually the same producer's
 
 	parser  labelParser
 	scratch batch.Batch // for encoding
@@ -87,6 +90,7 @@ func (p *push) reset(label string) {
 	p.label, p.arena, p.refusals, p.stream = label, p.arena[:0], refusals{}, 0
 	p.samples.Reset()
 	p.histograms, p.buckets, p.series, p.exemplars, p.groups, p.current = 0, 0, 0, 0, p.groups[:0], nil
+	p.metadataBytes, p.exemplarBytes = 0, 0
 	clear(p.byProducer)
 }
 
@@ -148,7 +152,7 @@ func (p *push) wantsExemplar(wire []byte) bool {
 // addExemplars takes those of a series that can be stored, as far as there is room. The others are no error,
 // as in Prometheus: the sender would take that to mean that its samples were refused.
 func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
-	if len(all) == 0 {
+	if len(all) == 0 || p.exemplarBytes >= maxPushExemplarBytes {
 		return
 	}
 	series, err := p.parser.parse(wire)
@@ -159,6 +163,7 @@ func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
 	for _, e := range all {
 		if kept, ok := batch.NewExemplar(series, e); ok && g.exemplarBytes+kept.Bytes() <= batch.MaxExemplarBytes {
 			g.exemplars, g.exemplarBytes = append(g.exemplars, kept), g.exemplarBytes+kept.Bytes()
+			p.exemplarBytes += kept.Bytes()
 		}
 	}
 }
@@ -200,15 +205,19 @@ func (p *push) confine(sender access.Grant) {
 	p.groups = p.groups[:kept]
 }
 
-// describe records the first description of each metric family.
-func (g *group) describe(m batch.Metadata) {
-	size := len(m.Metric) + len(m.Type) + len(m.Unit) + len(m.Help)
-	if m.Metric == "" || g.described[m.Metric] || g.metadataBytes+size > maxMetadataBytes {
+// describe records a group's first description of each metric family. Each group's batch gets a copy of a text
+// that the push may hold only once, so the push as a whole has a bound too.
+func (p *push) describe(g *group, m batch.Metadata) {
+	if m.Metric == "" || p.metadataBytes >= maxPushMetadataBytes || g.metadataBytes >= maxMetadataBytes || g.described[m.Metric] {
+		return
+	}
+	m, ok := m.Shortened()
+	if !ok {
 		return
 	}
 	if g.described == nil {
 		g.described = map[string]bool{}
 	}
 	g.metadata, g.described[m.Metric] = append(g.metadata, m), true
-	g.metadataBytes += size
+	g.metadataBytes, p.metadataBytes = g.metadataBytes+m.Bytes(), p.metadataBytes+m.Bytes()
 }

@@ -125,7 +125,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 	}
 	if meta.Type != 0 || meta.HelpRef != 0 || meta.UnitRef != 0 {
 		kind := typeName(prompb.MetricMetadata_MetricType(meta.Type))
-		d.current.describe(batch.Metadata{Metric: familyOf(metric, kind), Type: kind, Unit: d.symbols[meta.UnitRef], Help: d.symbols[meta.HelpRef]})
+		d.describe(d.current, batch.Metadata{Metric: familyOf(metric, kind), Type: kind, Unit: d.symbols[meta.UnitRef], Help: d.symbols[meta.HelpRef]})
 	}
 	return nil
 }

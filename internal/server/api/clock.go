@@ -15,6 +15,9 @@ func tellTime(c *call, r clock.Reading) {
 	}
 }
 
+// maxHostName keeps the names of all hosts with wrong clocks well within what peers read of this server's directory.
+const maxHostName = 256
+
 // noteSkew hears that a collector's wall clock is wrong, and names its host by the first producer that it
 // has sent for. A gateway dates nothing, so its clock does not matter.
 func (a *API) noteSkew(c *call, encoded [][]byte, verdicts []batch.Verdict) {
@@ -24,6 +27,6 @@ func (a *API) noteSkew(c *call, encoded [][]byte, verdicts []batch.Verdict) {
 	}
 	skew, _ := time.ParseDuration(text) // Zero is no fault.
 	if h, err := batch.HeaderOf(encoded[0]); err == nil && h.Kind != batch.Push {
-		a.Clock.NoteHost(h.Producer, skew)
+		a.Clock.NoteHost(batch.Shorten(h.Producer, maxHostName), skew)
 	}
 }

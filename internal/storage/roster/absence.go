@@ -35,7 +35,8 @@ type Absence struct {
 	absenceSpan
 	series   seriesSet
 	unlisted *unlistedSeries
-	episode  bool // only until it is recorded; see noteEpisode
+	episode  bool          // only until it is recorded; see noteEpisode
+	included labels.Labels // likewise; the last series that was added to unlisted
 
 	common atomic.Pointer[labels.Labels] // worked out when first asked for
 }
@@ -97,8 +98,14 @@ func (n *absenceBuilder) add(e absenceSpan, series int32) {
 }
 
 func (n *absenceBuilder) addUnlisted(e absenceSpan, abridged labels.Labels) {
-	a := n.find(e)
-	a.unlisted = a.unlisted.include(abridged)
+	n.find(e).include(abridged)
+}
+
+// include adds a series that is not listed. Its refused samples come in a row, and only the first costs anything.
+func (a *Absence) include(abridged labels.Labels) {
+	if a.unlisted == nil || !labels.Equal(a.included, abridged) {
+		a.unlisted, a.included = a.unlisted.include(abridged), abridged
+	}
 }
 
 func (n *absenceBuilder) find(e absenceSpan) *Absence {
@@ -156,6 +163,9 @@ func (p *Producer) openAbsences() (open absenceBuilder) {
 	for _, s := range p.refused {
 		open.addUnlisted(s.missing(batch.Forever), s.labels)
 	}
+	for _, a := range open {
+		a.included = labels.EmptyLabels()
+	}
 	return open
 }
 
@@ -166,6 +176,7 @@ func (r *Roster) record(p *Producer) {
 	}
 	all := slices.Clone(p.absences) // Readers hold the old list.
 	for _, a := range r.noted {
+		a.included = labels.EmptyLabels()
 		i := slices.IndexFunc(all, func(o *Absence) bool {
 			return o.absenceSpan == a.absenceSpan || a.episode && o.Cause == Limited && o.overlaps(a.Span)
 		})

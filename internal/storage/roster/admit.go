@@ -22,6 +22,14 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 			return nil, batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf("there is no producer %q", b.Producer)}, 0
 		case b.Kind == batch.Retire || b.Kind == batch.Sequenced:
 			return nil, batch.Verdict{Outcome: batch.Gap}, 0
+		case r.mended() && len(b.Producer) > batch.MaxProducerBytes:
+			return nil, batch.Verdict{Outcome: batch.Invalid, Detail: batch.CheckProducer(b.Producer).Error()}, 0
+		case r.noRoomFor(b.Producer) == "":
+		case b.Kind == batch.Open: // Its collector keeps the samples, and asks again.
+			return nil, batch.Verdict{Outcome: batch.Busy}, 0
+		default:
+			p = r.standInFor(b.Producer)
+			return p, batch.Verdict{Outcome: batch.Saved}, p.revisedAt
 		}
 		p = r.add(b.Producer, r.indexFor(b.Producer))
 		p.heard, p.arrived = r.clock, r.clock
@@ -81,7 +89,8 @@ func (r *Roster) signOff(p *Producer, stream uint8) {
 
 // resolve returns the producer's series for each of a batch's, or -1 where it has none yet. The
 // labels are nil if the batch came with a digest that is known. It changes nothing.
-func (r *Roster) resolve(p *Producer, s *batch.Samples) (series []int32, names []labels.Labels, v batch.Verdict) {
+func (r *Roster) resolve(p *Producer, b *batch.Batch) (series []int32, names []labels.Labels, v batch.Verdict) {
+	s := &b.Samples
 	if len(s.Ends) == 0 {
 		return nil, nil, v
 	}
@@ -101,8 +110,8 @@ func (r *Roster) resolve(p *Producer, s *batch.Samples) (series []int32, names [
 			return nil, nil, invalid("bad series: %v", err)
 		}
 		for _, l := range names {
-			if l.Get(r.label) != p.ID || l.IsEmpty() {
-				return nil, nil, invalid("series %s does not belong to producer %q", l, p.ID)
+			if l.Get(r.label) != b.Producer || l.IsEmpty() {
+				return nil, nil, invalid("series %.500s does not belong to producer %.200q", l.String(), b.Producer)
 			}
 			i, ok := p.Find(l)
 			if !ok {
@@ -136,6 +145,7 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 	p, b := in.Producer, in.batch
 	p.remember(b.Samples.Digest, in.series)
 	r.describe(b.Metadata)
+	r.account(p)
 	if b.Kind == batch.Sequenced {
 		r.advance(in)
 	} else if in.stream != nil && b.Kind == batch.Push {
@@ -181,7 +191,7 @@ func (r *Roster) advance(in *Intake) {
 	if b.Seal <= r.clock+r.limits.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
 		c.sealed = max(c.sealed, b.Seal)
 	}
-	for _, lost := range b.Lost {
+	for _, lost := range r.fewSpans(p, b.Lost) {
 		if lost.From < batch.Never || lost.To >= batch.Forever {
 			continue
 		}
@@ -192,6 +202,22 @@ func (r *Roster) advance(in *Intake) {
 			}
 		})
 	}
+}
+
+// fewSpans joins a batch's lost spans if they are many, since each costs a pass over the producer's series. That names
+// more and never less. A collector sends one.
+func (r *Roster) fewSpans(p *Producer, lost []batch.Span) []batch.Span {
+	const most, formerlyEndless = 8, 1 << 24
+	if len(lost) <= most || !r.mended() && len(lost)*len(p.series) < formerlyEndless {
+		return lost
+	}
+	all := batch.Span{From: batch.Forever, To: batch.Never}
+	for _, s := range lost {
+		if s.From >= batch.Never && s.To < batch.Forever {
+			all = batch.Span{From: min(all.From, s.From), To: max(all.To, s.To)}
+		}
+	}
+	return []batch.Span{all}
 }
 
 // slow reports whether the producer's usual delay is long enough for a request to leave it behind.

@@ -65,6 +65,7 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 	kept := 0
 	if old != nil && old.renumbered == c.renumbered {
 		kept, c.Common = copy(c.entries, old.entries), old.Common
+		c.shareAbsences(old)
 	}
 	for i := range p.series {
 		if i >= kept {
@@ -81,6 +82,21 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 		}
 	}
 	return c
+}
+
+// shareAbsences uses the old catalog's descriptions of unlisted series where they have not changed. Those take
+// kilobytes, are made anew for each catalog, and are kept for a CutLife.
+func (c *Catalog) shareAbsences(old *Catalog) {
+	for i, a := range c.absences {
+		if a.unlisted == nil || slices.Contains(old.absences, a) {
+			continue
+		}
+		if j := slices.IndexFunc(old.absences, a.equal); j >= 0 {
+			c.absences[i] = old.absences[j]
+		} else if j := slices.IndexFunc(old.absences, func(o *Absence) bool { return a.unlisted.equal(o.unlisted) }); j >= 0 {
+			c.absences[i] = &Absence{absenceSpan: a.absenceSpan, series: a.series, unlisted: old.absences[j].unlisted}
+		}
+	}
 }
 
 // shared returns the value of a label that all of the producer's series have, listed or not, or "".

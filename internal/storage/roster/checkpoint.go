@@ -3,7 +3,6 @@ package roster
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -52,15 +51,15 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(r.pressedUntil[PressureHigh])
 	e.PutVarint64(r.pressedUntil[PressureCritical])
 	e.PutUvarint64(r.epochFloor)
-	e.PutUvarint(len(r.metadata))
-	for _, name := range slices.Sorted(maps.Keys(r.metadata)) {
-		putMetadata(&e.Encbuf, r.metadata[name])
-	}
+	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
 		e.PutUvarintStr(p.ID)
 		e.putNames(p.names.List)
 		p.encode(&e.Encbuf)
+	}
+	if r.mended() {
+		e.PutUvarint(slices.Index(r.producers, r.standIn) + 1)
 	}
 	r.encodeHA(&e.Encbuf)
 	return e.Get()
@@ -150,10 +149,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.epochFloor, readNames, decode = d.Uvarint64(), d.names, r.decodeProducer
 	}
 	r.setLimits(limits)
-	for range d.Count() {
-		m := readMetadata(&d.Decoder)
-		r.metadata[m.Metric] = m
-	}
+	r.decodeMetadata(&d.Decoder)
 	for range d.Count() {
 		p := r.add(d.Text(), len(r.producers))
 		decode(p, readNames(), &d.Decoder)
@@ -162,6 +158,12 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		}
 		p.decodeLists(&d.Decoder)
 		r.classify(p, p.names.List)
+		r.account(p)
+	}
+	if r.mended() {
+		if place := d.UpTo(uint64(len(r.producers))); place > 0 {
+			r.standIn = r.producers[place-1]
+		}
 	}
 	if r.decodeHA(&d.Decoder) != nil {
 		return nil, errDamaged

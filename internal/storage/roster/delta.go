@@ -2,7 +2,6 @@ package roster
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -12,7 +11,7 @@ import (
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
 // publish alike, so a mirror may take each delta from a different one.
 //
-//	format  after  position clock  metadata...  producers...  revisions...  deletions, to the end
+//	format  after  position clock  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
 //
 // A snapshot is the delta from nothing, and has 0 for after.
 type Delta []byte
@@ -69,7 +68,7 @@ func (r *Roster) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		r.mu.RUnlock()
 		return dst, now.position
 	}
-	b := update{publication: now, metadata: slices.Collect(maps.Values(r.metadata)), items: slices.Clone(r.published)}
+	b := update{publication: now, metadata: r.metadata.list(), items: slices.Clone(r.published)}
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.position
 }
@@ -88,6 +87,12 @@ func (b *update) encode(after uint64, has []published) Delta {
 	e.PutUvarint(len(b.metadata))
 	for _, m := range b.metadata {
 		putMetadata(&e.Encbuf, m)
+	}
+	if b.mended {
+		e.PutUvarint(len(b.undescribed))
+		for _, m := range b.undescribed {
+			putMetadata(&e.Encbuf, m)
+		}
 	}
 	e.PutUvarint(len(b.items))
 	for _, item := range b.items {

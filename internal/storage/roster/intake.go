@@ -81,7 +81,7 @@ func (s Sample) sameValue(o Sample) bool {
 
 // Sort starts an intake. A verdict with an outcome is final, and nothing was taken.
 func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
-	series, names, v := r.resolve(p, &b.Samples)
+	series, names, v := r.resolve(p, b)
 	if v.Outcome != 0 {
 		if _, c := p.findStream(b); c != nil {
 			v.Epoch, v.Seq = c.epoch, c.seq
@@ -101,6 +101,9 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	oldest, newest := r.clock-late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
 	next := 0
 	for i, end := range b.Samples.Ends {
+		// These take time by the length of the series' labels, so they are worked out once, and not for each sample.
+		var l, brief labels.Labels
+		var unenrolled string
 		for ; next < int(end); next++ {
 			s := Sample{T: b.Samples.Times[next], F: b.Samples.Floats[next]}
 			if b.Samples.Histograms != nil {
@@ -114,27 +117,33 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
+			case s.H != nil && r.mended() && batch.CheckBuckets(s.H) != nil:
+				why, limited = batch.CheckBuckets(s.H).Error(), true
 			case series[i] < 0:
-				series[i], why = r.enroll(in, names[i])
-				limited = true
+				if unenrolled == "" {
+					series[i], unenrolled = r.enroll(in, names[i])
+				}
+				why, limited = unenrolled, true
 			}
 			s.Series = series[i]
 			if why == "" {
 				in.Samples = append(in.Samples, s)
 				continue
 			}
-			var l labels.Labels
-			if s.Series < 0 {
-				l = names[i]
-			} else {
-				l = p.name(s.Series)
+			if l.IsEmpty() {
+				if s.Series < 0 {
+					l = names[i]
+				} else {
+					l = p.name(s.Series)
+				}
+				brief = r.brief(l)
 			}
 			if in.refused == 0 {
-				r.refusal.Store(&Refusal{r.clock, p.ID, why})
+				r.refusal.Store(&Refusal{r.clock, b.Producer, why})
 			}
 			in.refuse(l, s.T, why)
 			if limited {
-				r.noteRefused(in, s, l)
+				r.noteRefused(in, s, brief)
 			}
 		}
 	}
@@ -148,6 +157,9 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 // enroll adds a series, unless the same batch already has. At a limit it returns -1, and says which.
 func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
 	p := in.Producer
+	if p.ID != in.batch.Producer {
+		return -1, cmp.Or(r.noRoomFor(in.batch.Producer), "there was no room for its producer")
+	}
 	if i, ok := p.Find(l); ok {
 		return i, ""
 	}
@@ -157,6 +169,7 @@ func (r *Roster) enroll(in *Intake, l labels.Labels) (_ int32, why string) {
 	if why := r.overLimit(p, l, max(0, in.ending)); why != "" {
 		return -1, why
 	}
+	defer r.account(p)
 	in.revision = true
 	r.classify(p, shape.Of(l))
 	r.touch(p)
@@ -210,8 +223,16 @@ func (in *Intake) dropRepeats(doubtful bool) {
 // compare refuses a second value for a time. The same value again is a replay, and no error.
 func (in *Intake) compare(first, second Sample) {
 	if !first.sameValue(second) {
-		in.refuse(in.Producer.name(first.Series), first.T, "another value is already saved for that time")
+		in.refuse(in.nameForReason(first.Series), first.T, "another value is already saved for that time")
 	}
+}
+
+// nameForReason spares the copy of a series' labels once the verdict has no room for them.
+func (in *Intake) nameForReason(series int32) labels.Labels {
+	if len(in.reasons) >= maxReasons {
+		return labels.EmptyLabels()
+	}
+	return in.Producer.name(series)
 }
 
 func (in *Intake) refuse(l labels.Labels, t int64, why string) {
@@ -281,7 +302,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 			ref, err = put(0, p.name(s.Series), s)
 		}
 		if err != nil {
-			in.refuse(p.name(s.Series), s.T, err.Error())
+			in.refuse(in.nameForReason(s.Series), s.T, err.Error())
 			continue
 		}
 		state.ref, saved = ref, append(saved, *s)
@@ -312,7 +333,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		p.noteMissed(sample)
 	}
 	if len(p.refused) > 0 && !s.timed() {
-		r.endRefused(p, p.name(sample.Series), sample.T)
+		r.endRefused(p, r.brief(p.name(sample.Series)), sample.T)
 	}
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
 	if s.last != batch.Never {
@@ -376,7 +397,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 func (r *Roster) resume(in *Intake, sample *Sample) {
 	p, i := in.Producer, sample.Series
 	s, gap := &p.series[i], sample.T-p.series[i].last
-	if s.has(leftOut) && s.stream == in.number && gap <= s.usual(p.interval)*3/2 {
+	if s.has(leftOut) && in.stream != nil && s.stream == in.number && gap <= s.usual(p.interval)*3/2 {
 		in.stream.splits = true // It came on time after all.
 	}
 	long := p.times.Overdue.Milliseconds()

@@ -18,6 +18,8 @@ import (
 const (
 	// maxSeriesBytes bounds the labels of one series.
 	maxSeriesBytes = 16 << 10
+	// maxLabels bounds their number, since comparing two series takes time by its square.
+	maxLabels = 256
 	// seriesOverhead is what a series is charged besides its labels.
 	seriesOverhead = 64
 	// retiredLabelBytes is the most that a retired producer keeps in memory for long. It is some twenty ordinary hosts' worth.
@@ -37,7 +39,7 @@ type Limits struct {
 	Keep  time.Duration // how long samples are kept, and so absences; 0 for ever
 
 	MaxSeries     int // of one producer, that have not ended
-	MaxLabelBytes int // of one producer, in all the series that the roster has
+	MaxLabelBytes int // of one host's producers, in all the series that the roster has
 
 	Pressure Pressure `json:",omitempty"` // on the server that ticks
 }
@@ -148,17 +150,23 @@ func (r *Roster) classify(p *Producer, names shape.List) {
 
 func labelBytes(l labels.Labels) int { return int(l.ByteSize()) + seriesOverhead }
 
+const memoryIsFull = "a server's memory is full, so no new series are taken; raise --memory, add servers or drop series"
+
 // overLimit says why a producer cannot have another series, or returns "". ending is how many it is about to end.
 func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 	switch {
 	case l.ByteSize() > maxSeriesBytes:
 		return fmt.Sprintf("its labels take more than %d KiB", maxSeriesBytes>>10)
+	case r.mended() && l.Len() > maxLabels:
+		return fmt.Sprintf("it has more than %d labels", maxLabels)
 	case r.under(PressureCritical):
-		return "a server's memory is full, so no new series are taken; raise --memory, add servers or drop series"
+		return memoryIsFull
 	case p.active-ending >= r.limits.MaxSeries:
 		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)
 	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
 		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
+	case r.mended() && r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes:
+		return fmt.Sprintf("the labels of its host's ports already take %d KiB, the limit; drop some series or raise it", r.hostOf(p.ID).bytes>>10)
 	}
 	return ""
 }

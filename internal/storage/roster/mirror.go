@@ -53,9 +53,7 @@ func (m *Mirror) Apply(delta Delta) error {
 	r.position, m.roster = b.position, r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, one := range b.metadata {
-		r.metadata[one.Metric] = one
-	}
+	r.metadata.follow(&b)
 	for _, item := range b.items {
 		if i := item.producer.Index; i < len(r.published) && !isPublished(r.published, item.producer) {
 			delete(r.byID, r.published[i].producer.ID)
@@ -70,6 +68,11 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64(), mended: mended}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
+	}
+	if mended {
+		for range d.Count() {
+			b.undescribed = append(b.undescribed, readMetadata(&d.Decoder))
+		}
 	}
 	known := uint64(len(has))
 	for range d.Count() {

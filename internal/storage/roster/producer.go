@@ -47,6 +47,7 @@ type Producer struct {
 	override     int    // where in the roster's overrides they come from
 	active       int    // series that have not ended
 	bytes        int    // see labelBytes
+	charged      usage  // to its host; see account
 	missingUntil int64  // the end of the last of its absences
 	revisedAt    uint64 // the position of its last revision
 	generation   uint64 // counts changes to names
@@ -162,6 +163,7 @@ func (r *Roster) tidy(p *Producer) {
 		r.review(p, false)
 	}
 	r.forget(p)
+	r.account(p)
 	p.expireMissed(r.clock)
 	p.expireFailures(r.clock)
 	r.expireRefused(p)
@@ -178,6 +180,7 @@ func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
 	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(PressureHigh) && p.worthForgetting(recent)
 	heavy = heavy || p.state == Retired && p.complete <= recent && p.bytes > retiredLabelBytes
+	heavy = heavy || r.mended() && r.hostOf(p.ID).bytes > r.limits.MaxLabelBytes/4 && p.worthForgetting(recent)
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
 	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an absence of unlisted series.
 	if !heavy && p.state == Retired && p.complete > recent || !slices.ContainsFunc(p.series, old) {

@@ -83,15 +83,16 @@ func (l *changeLog) trim(producers int) {
 // An update is what one position changes for readers.
 type update struct {
 	publication
-	items     []published // the new producers come in order
-	revisions []Revision
-	metadata  []batch.Metadata
-	deletions []deletion
+	items       []published // the new producers come in order
+	revisions   []Revision
+	metadata    []batch.Metadata
+	undescribed []batch.Metadata // dropped, before those were added
+	deletions   []deletion
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.described, r.deleting}
+	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting}
 	for _, p := range r.touched {
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
 		if isPublished(r.published, p) {
@@ -116,7 +117,7 @@ func (r *Roster) Publish() {
 		r.deltas.add(delta)
 	}
 	clear(b.items)
-	r.items, r.touched, r.revised, r.described, r.deleting = b.items, r.touched[:0], r.revised[:0], nil, nil
+	r.items, r.touched, r.revised, r.described, r.undescribed, r.deleting = b.items, r.touched[:0], r.revised[:0], nil, nil, nil
 }
 
 // isPublished is false of a new producer, also one that has taken over another's index.

@@ -33,7 +33,7 @@ func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
 	return slices.BinarySearchFunc(p.refused, abridged, func(s refusedSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
 }
 
-// noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved.
+// noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved. The labels are from brief.
 func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 	p := in.Producer
 	if s.T <= batch.Never || in.mayBeSaved(s) {
@@ -45,7 +45,6 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 		r.noteEpisode(s.T, p.series[s.Series].nextAfter(s.T)).series.add(s.Series)
 		return
 	}
-	l = abridged(l)
 	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+lookback {
 		r.endRefused(p, l, s.T)
 	}
@@ -55,8 +54,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 	case !known && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
 		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
 	default:
-		a := r.noteEpisode(s.T, s.T+lookback)
-		a.unlisted = a.unlisted.include(l)
+		r.noteEpisode(s.T, s.T+lookback).include(l)
 	}
 	p.recatalog = true
 	r.touch(p)
@@ -85,9 +83,9 @@ func (r *Roster) noteEpisode(t, to int64) *Absence {
 	return a
 }
 
-// endRefused takes a sample that is a stale marker, or the first to be taken, of a series that may have been refused.
+// endRefused takes a sample that is a stale marker, or the first to be taken, of a series that may have been refused. The labels are from brief.
 func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
-	if i, known := p.findRefused(abridged(l)); known && t >= p.refused[i].last {
+	if i, known := p.findRefused(l); known && t >= p.refused[i].last {
 		r.closeRefused(p.refused[i], t)
 		p.refused = slices.Delete(p.refused, i, i+1)
 	}
@@ -107,6 +105,9 @@ func (r *Roster) expireRefused(p *Producer) {
 		} else {
 			kept = append(kept, s)
 		}
+	}
+	for _, a := range r.noted { // Each absence describes its series in some kilobytes, so a full server keeps fewer, and names more.
+		a.episode = a.episode || a.Cause == Limited && r.mended() && r.under(PressureHigh)
 	}
 	p.refused = kept
 	r.record(p)

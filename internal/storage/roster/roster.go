@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -22,8 +21,7 @@ const (
 	// sweepEvery is how often the timers of all producers are looked at.
 	sweepEvery = 250
 	// tidyEvery is how often old series and old history are dropped.
-	tidyEvery   = 60_000
-	maxMetadata = 100_000
+	tidyEvery = 60_000
 )
 
 // State is a producer's state in the roster.
@@ -55,6 +53,13 @@ type Roster struct {
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
 
+	hosts   map[string]usage
+	total   usage
+	standIn *Producer // or nil; see standInFor
+
+	describedAt   map[batch.Metadata]int64 // when each description was last heard
+	metadataBytes int
+
 	refusedBytes int // see maxRefusedBytes
 	refusal      atomic.Pointer[Refusal]
 	deletedAt    atomic.Uint64 // the position of the last deletion, published or not
@@ -62,15 +67,16 @@ type Roster struct {
 	lateWanted   uint64        // another replica may borrow as of this position, or a later one
 
 	// Since the last Publish.
-	touched   []*Producer
-	revised   []Revision
-	described []batch.Metadata
-	deleting  []deletion
-	items     []published // its memory, for the next
+	touched     []*Producer
+	revised     []Revision
+	described   []batch.Metadata
+	undescribed []batch.Metadata
+	deleting    []deletion
+	items       []published // its memory, for the next
 
 	mu           sync.RWMutex // guards what follows, and the published fields of each Producer
 	byID         map[string]*Producer
-	metadata     map[string]batch.Metadata
+	metadata     metadataSet
 	published    []published // by producer
 	changes      changeLog   // of those that other selectors may now match
 	transitions  changeLog   // of those that did anything but carry on
@@ -100,7 +106,8 @@ type publication struct {
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
 	r := &Roster{label: label, forgotten: batch.Never, lateWanted: math.MaxUint64,
-		byID: map[string]*Producer{}, metadata: map[string]batch.Metadata{}, unsteady: map[*Producer]struct{}{}}
+		byID: map[string]*Producer{}, metadata: metadataSet{}, describedAt: map[batch.Metadata]int64{}, hosts: map[string]usage{},
+		unsteady: map[*Producer]struct{}{}}
 	r.setLimits(DefaultLimits())
 	return r
 }
@@ -137,7 +144,9 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	if r.clock/tidyEvery != before/tidyEvery {
 		for _, p := range r.producers {
 			r.tidy(p)
+			r.shortenName(p)
 		}
+		r.trimMetadata()
 	}
 	if r.clock/tidyEvery != before/tidyEvery || r.lateBytes > maxLateBytes {
 		r.trimLate(maxLateBytes)
@@ -192,6 +201,10 @@ func (r *Roster) add(id string, index int) *Producer {
 	}
 	old := r.producers[index]
 	if old != p {
+		r.charge(old, usage{})
+		if old == r.standIn {
+			r.standIn = nil
+		}
 		r.producers[index], r.touched = p, slices.DeleteFunc(r.touched, func(t *Producer) bool { return t == old })
 		for _, s := range old.streams { // Its collector may yet wake up, and must not find its epoch given out again.
 			r.epochFloor = max(r.epochFloor, s.epoch)
@@ -199,6 +212,7 @@ func (r *Roster) add(id string, index int) *Producer {
 	}
 	p.override = len(r.overrides) - 1
 	r.classify(p, p.names.List)
+	r.account(p)
 	r.touch(p)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -219,22 +233,4 @@ func (r *Roster) setState(p *Producer, s State) {
 	}
 	p.state, p.recatalog = s, p.recatalog || p.hasRecentRefusals()
 	r.touch(p)
-}
-
-func (r *Roster) describe(metadata []batch.Metadata) {
-	for _, m := range metadata {
-		if old, known := r.metadata[m.Metric]; old != m && (known || len(r.metadata) < maxMetadata) {
-			r.mu.Lock()
-			r.metadata[m.Metric] = m
-			r.mu.Unlock()
-			r.described = append(r.described, m)
-		}
-	}
-}
-
-// Metadata returns the newest description of each metric family.
-func (r *Roster) Metadata() []batch.Metadata {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return slices.Collect(maps.Values(r.metadata))
 }

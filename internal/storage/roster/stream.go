@@ -69,7 +69,7 @@ func (p *Producer) collectorOf(s *series) *stream {
 // held to their intervals until each has had another sample.
 func (r *Roster) join(in *Intake) {
 	p, b := in.Producer, in.batch
-	if b.Kind == batch.Push && b.Stream == 0 {
+	if b.Kind == batch.Push && b.Stream == 0 || p.ID != b.Producer { // A stand-in has no streams.
 		return
 	}
 	if in.number, in.stream = p.findStream(b); in.stream == nil && len(b.Samples.Times) > 0 {

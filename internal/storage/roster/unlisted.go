@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,10 @@ const (
 	maxUnlistedMetrics = 1024
 	// maxUnlistedBytes bounds the label values that are kept, since series may have been refused for the size of those.
 	maxUnlistedBytes, maxUnlistedValue = 4096, 256
+	// maxRefusedLabels bounds those that are kept of a refused series, which may have been refused for their number.
+	maxRefusedLabels = 64
+	// formerlyEndlessLabels is where format 4, which kept them all, began to stall.
+	formerlyEndlessLabels = 1024
 )
 
 // An unlistedSeries stands for series that a catalog has forgotten or never took, by the values that each label has
@@ -48,6 +53,37 @@ func abridged(l labels.Labels) labels.Labels {
 	return b.Labels()
 }
 
+// cutLabel stands for the labels that were cut off a series. Its value is a hash of them all, which tells the series from others.
+const cutLabel = digestMark
+
+// brief returns what is remembered of a refused series.
+func (r *Roster) brief(l labels.Labels) labels.Labels {
+	if !r.mended() {
+		return abridged(cut(l, formerlyEndlessLabels, math.MaxInt))
+	}
+	return abridged(cut(l, maxRefusedLabels, maxUnlistedValue))
+}
+
+// cut keeps the metric's name, and as many other labels as there is room for whose names are not too long.
+func cut(l labels.Labels, most, longest int) labels.Labels {
+	fits := l.Len() <= most
+	l.Range(func(l labels.Label) { fits = fits && len(l.Name) <= longest })
+	if fits {
+		return l
+	}
+	b, room := labels.NewScratchBuilder(most), most-2
+	b.Add(cutLabel, strconv.FormatUint(labels.StableHash(l), 36))
+	l.Range(func(l labels.Label) {
+		if l.Name == model.MetricNameLabel {
+			b.Add(l.Name, l.Value)
+		} else if room > 0 && len(l.Name) <= longest && l.Name != cutLabel {
+			b.Add(l.Name, l.Value)
+			room--
+		}
+	})
+	return b.Labels()
+}
+
 func isDigest(value string) bool { return strings.HasPrefix(value, digestMark) }
 
 // valuesOf returns nil if the label may have any value.
@@ -76,7 +112,8 @@ func (u *unlistedSeries) hasMetric(hash uint32) bool {
 
 // include adds a series by its abridged labels. Nobody else may have seen u yet.
 func (u *unlistedSeries) include(l labels.Labels) *unlistedSeries {
-	var others []string // the values, in the series so far, of a label that is new
+	l = cut(l, formerlyEndlessLabels, math.MaxInt) // Format 4 has left longer ones in checkpoints.
+	var others []string                            // the values, in the series so far, of a label that is new
 	metric, grown := metricHash(l.Get(model.MetricNameLabel)), false
 	if u == nil {
 		u, others = &unlistedSeries{values: map[string][]string{}, metrics: []uint32{metric}}, []string{}
@@ -84,12 +121,16 @@ func (u *unlistedSeries) include(l labels.Labels) *unlistedSeries {
 		others = lacksLabel
 	}
 	l.Range(func(l labels.Label) {
-		if _, known := u.values[l.Name]; !known && !u.more {
+		if _, known := u.values[l.Name]; !known && !u.more && l.Name != cutLabel {
 			u.values[strings.Clone(l.Name)], grown = others, true
 		}
 	})
+	partial := l.Has(cutLabel)
+	u.more = u.more || partial
 	for name, values := range u.values {
-		if value := l.Get(name); values != nil && !slices.Contains(values, value) {
+		if value := l.Get(name); partial && value == "" {
+			u.values[name] = nil
+		} else if values != nil && !slices.Contains(values, value) {
 			u.values[name], grown = unite(values, []string{strings.Clone(value)}, mostValues(name)), true
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -171,7 +172,8 @@ func headerOf(encoded []byte) (batch.Header, error) {
 	if len(encoded) > maxBatchBytes {
 		return batch.Header{}, fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), maxBatchBytes)
 	}
-	return batch.HeaderOf(encoded)
+	h, err := batch.HeaderOf(encoded)
+	return h, cmp.Or(err, batch.CheckProducer(h.Producer))
 }
 
 func invalid(err error) batch.Verdict {

@@ -11,9 +11,9 @@ package access
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
-	"strconv"
+
+	"vouch/internal/wire/batch"
 )
 
 // A Role is what a credential is for.
@@ -43,17 +43,10 @@ func (g Grant) Has(need Role) bool {
 
 // MayWrite explains why the grant does not cover a producer's samples, if it does not.
 func (g Grant) MayWrite(producer string) error {
-	if g.Has(Write) || g.Role == Host && (g.Producer == producer || isPortOf(g.Producer, producer)) {
+	if g.Has(Write) || g.Role == Host && (g.Producer == producer || g.Producer == batch.HostOf(producer)) {
 		return nil
 	}
 	return fmt.Errorf("this token writes only producer %.200q, with any port, not %.200q; correct the producer label, or use that producer's token", g.Producer, producer)
-}
-
-// isPortOf reports whether a producer is one of a host's exporters, as Prometheus names them: host-17:9100.
-func isPortOf(host, producer string) bool {
-	name, port, _ := net.SplitHostPort(producer) // Both are empty if it is no address.
-	_, err := strconv.ParseUint(port, 10, 16)
-	return err == nil && name == host
 }
 
 type grantKey struct{}

@@ -17,4 +17,6 @@ func TestAHostWritesItsOwnPortsAndNothingElse(t *testing.T) {
 	f("host-1:9100", "host-1:9200", false)
 	f("host-1:9100", "host-1", false)
 	f("", "host-1", false)
+	f("host-1", "host-1:09100", false)
+	f("host-1", "[host-1]:9100", false)
 }

@@ -193,7 +193,7 @@ func encodeMetadata(list []Metadata) (dst []byte) {
 
 func readMetadata(r *codec.Decoder, dst []Metadata) []Metadata {
 	block := codec.NewDecoder(readBlock(r))
-	for block.Len() > 0 {
+	for block.Len() > 0 && len(dst) < maxListed {
 		dst = append(dst, Metadata{Metric: block.Text(), Type: block.Text(), Unit: block.Text(), Help: block.Text()})
 	}
 	if block.Err() != nil {

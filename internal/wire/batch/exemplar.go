@@ -51,7 +51,7 @@ func ReadExemplars(r *codec.Decoder, dst []Exemplar) []Exemplar {
 	var builder labels.ScratchBuilder
 	var t int64
 	block := codec.NewDecoder(readBlock(r))
-	for block.Len() > 0 && block.Err() == nil {
+	for first := len(dst); block.Len() > 0 && block.Err() == nil && len(dst)-first < maxListed; {
 		e := Exemplar{Series: readLabels(&block, &builder), Labels: readLabels(&block, &builder)}
 		t += block.Varint64()
 		e.T, e.Value = t, readNumber(&block, new(int64))

@@ -1,0 +1,91 @@
+package roster
+
+import (
+	"fmt"
+	"strings"
+
+	"vouch/internal/wire/batch"
+)
+
+// A producer takes memory even if none of its samples is saved, and stays for the retention, since answers must name
+// what it was refused. A host's token covers 65,536 of them. So the producers that have had nothing saved are bounded,
+// and past the bound one stand-in is named for them all.
+const (
+	// maxUnsavedOfHost is far more than the targets that one host's collector opens at once in a shard.
+	maxUnsavedOfHost = 2048
+	// maxUnsavedWhenFull is for a whole shard, while a server's memory is full.
+	maxUnsavedWhenFull = 1024
+)
+
+// A usage is what some producers take: one, those of a host, or all.
+type usage struct {
+	producers int
+	unsaved   int // of those, the ones that have had no sample saved
+	bytes     int // see labelBytes
+}
+
+func (u *usage) move(from, to usage) {
+	u.producers, u.unsaved, u.bytes = u.producers+to.producers-from.producers, u.unsaved+to.unsaved-from.unsaved, u.bytes+to.bytes-from.bytes
+}
+
+// account must follow each change to what a producer takes.
+func (r *Roster) account(p *Producer) {
+	r.charge(p, usage{producers: 1, unsaved: int(bit(p.through == batch.Never)), bytes: p.bytes})
+}
+
+func (r *Roster) charge(p *Producer, now usage) {
+	if now == p.charged {
+		return
+	}
+	name := batch.HostOf(p.ID)
+	host := r.hosts[name]
+	host.move(p.charged, now)
+	r.total.move(p.charged, now)
+	p.charged, r.hosts[name] = now, host
+	if host.producers == 0 {
+		delete(r.hosts, name)
+	}
+}
+
+func (r *Roster) hostOf(producer string) usage { return r.hosts[batch.HostOf(producer)] }
+
+// noRoomFor says why a new producer cannot be added, or returns "".
+func (r *Roster) noRoomFor(producer string) string {
+	switch {
+	case !r.mended():
+	case r.under(PressureCritical) && r.total.unsaved >= maxUnsavedWhenFull:
+		return memoryIsFull
+	case r.hostOf(producer).unsaved >= maxUnsavedOfHost:
+		return fmt.Sprintf("its host already has %d producers that have had no sample saved, the limit; see why those were refused", maxUnsavedOfHost)
+	}
+	return ""
+}
+
+// standInFor returns the producer that takes the refusals of those for which there is no room. It is called after the
+// first of them, which gives people a lead, and gives each shard's a name of its own.
+func (r *Roster) standInFor(producer string) *Producer {
+	if r.standIn == nil {
+		r.standIn = r.addOthers(producer, r.indexFor(producer))
+	}
+	return r.standIn
+}
+
+func (r *Roster) addOthers(like string, index int) *Producer {
+	id := fmt.Sprintf("%s and other producers", strings.ToValidUTF8(batch.Shorten(like, 200), "?"))
+	for base, n := id, len(r.producers); r.byID[id] != nil; n++ {
+		id = fmt.Sprint(base, " ", n)
+	}
+	p := r.add(id, index)
+	p.heard, p.arrived = r.clock, r.clock
+	return p
+}
+
+// shortenName replaces a producer whose name only format 4 took. It can have had no series, and what it was refused stays named.
+func (r *Roster) shortenName(old *Producer) {
+	if len(old.ID) <= batch.MaxProducerBytes || !r.mended() || len(old.series) > 0 {
+		return
+	}
+	p := r.addOthers(fmt.Sprintf("%.100s… (%d)", old.ID, old.Index), old.Index)
+	p.heard, p.state, p.complete, p.refused = old.heard, old.state, old.complete, old.refused
+	r.setAbsences(p, old.absences)
+}

@@ -1,0 +1,11 @@
+# A full server kept adding producers, and one host had the limits of 65,536
+
+**How it showed.** With pods as producers, a server with `--memory 512MiB` went on to 1 GiB while it refused all their series. And one host's token, by using many ports, filled a server until everybody's new series were refused.
+
+**Cause.** A refused producer was kept for the retention like any other, at about 3 KB. `--max-label-bytes` was for each producer, and a host's token covers one for each port.
+
+**Fix.** `--max-label-bytes` is for all the ports of a host that are in one shard. Producers that have had no sample saved are counted. A shard takes 2,048 of them from one host, and while memory is full 1,024 in all. Past that, refused samples are named under one stand-in, called after the first of them, such as `pod-1024 and other producers`. A collector's producer is told that the shard is busy, so it keeps its samples and asks again.
+
+**Test.** `TestAFullShardNamesOneStandInForMostNewProducers` and `TestTheLimitsOfAHostAreForAllItsPorts` in `internal/query`.
+
+**Cost.** It holds from format 5, whose checkpoint says which producer is the stand-in. That counts as one producer in a group's coverage, however many it stands for.
