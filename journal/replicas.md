@@ -29,7 +29,7 @@ that is unknown. With too short an interval both replicas are always late, so th
 
 **What the first version lost.** It dropped whatever a standby had from before the series' newest sample. After an outage, a replica that
 had restarted would overtake the other's backlog, which was then acknowledged and dropped. Found by reading. A series now remembers its
-longest hole for two hours, and any replica may fill it.
+longest hole for two hours, and any replica may fill it. That [was not enough](bugs/pair-drops-scrapes.md): since format 5 the saved samples decide.
 
 **Checks.** `internal/collector/receive/replicas_test.go` plays pairs against a real shard on a fake clock, and demands that every gap is between
 half an interval and one and a half. Four bugs put in by hand each failed it: no timer, no half interval, replays from another's time, no holes.

@@ -72,8 +72,11 @@ timestamps of their own, so both would be kept. Samples that this Prometheus sen
 			job.From = oldest
 		}
 		dir, _ := filepath.Abs(args[0]) // It has been opened.
-		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in)}
+		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in, " ", source.Blocks()), From: job.From, History: link.History()}
 		p, err := mark.run(cmd, in.bookmark, source, link, job)
+		if err == nil {
+			err = checkHistory(cmd.Context(), r, mark.History)
+		}
 		if err == nil {
 			err = show(cmd, r, p, func(w io.Writer, p importer.Progress) {
 				fmt.Fprintf(w, "Imported %s.\n", render.Count(p.Saved, "sample"))
@@ -129,16 +132,36 @@ func connect(ctx context.Context, r *remote) (_ *uplink.Uplink, stop func(), err
 	}
 }
 
+// checkHistory fails if the cluster may have lost some of what it has acknowledged in a history.
+func checkHistory(ctx context.Context, r *remote, history string) error {
+	link, stop, err := connect(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	if link.History() != history {
+		return errors.New("the cluster was restored, recovered or replaced during the import, and may have lost some of it; run the same command again")
+	}
+	return nil
+}
+
 // A bookmark is the progress of one job.
 type bookmark struct {
-	Job string `json:"job"`
+	Job     string `json:"job"`
+	From    int64  `json:"from"`    // where it began, which depends on the cluster's retention
+	History string `json:"history"` // the cluster's
 	importer.Progress
+}
+
+// resumes reports whether all that a job would send up to a bookmark is in the cluster.
+func (b bookmark) resumes(job bookmark) bool {
+	return b.Job == job.Job && b.History == job.History && b.From <= job.From
 }
 
 // run carries on from the bookmark in a file, if that is this job's. One that is torn or lost only costs time.
 func (b bookmark) run(cmd *cobra.Command, file string, source *importer.Source, link *uplink.Uplink, job importer.Job) (importer.Progress, error) {
 	var saved bookmark
-	if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &saved) == nil && saved.Job == b.Job {
+	if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &saved) == nil && saved.resumes(b) {
 		b = saved
 		cmd.PrintErrf("Carrying on from %s. Delete %s to begin again.\n", timeText(b.Through), file)
 	}

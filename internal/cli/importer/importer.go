@@ -86,7 +86,8 @@ func (j Job) read(ctx context.Context, from storage.Queryable, producerLabel str
 	defer querier.Close()
 	var it chunkenc.Iterator
 	producers := map[string]*batch.Samples{}
-	set := querier.Select(ctx, true, &storage.SelectHints{Start: start, End: end}, append(slices.Clone(j.Matchers), everySeries, notAlerts)...)
+	// The library panics if it trims both ends of a chunk that has a later tombstone, so the times are cut here.
+	set := querier.Select(ctx, true, &storage.SelectHints{Start: start, End: end, DisableTrimming: true}, append(slices.Clone(j.Matchers), everySeries, notAlerts)...)
 	for set.Next() {
 		it = set.At().Iterator(it)
 		if kind := it.Seek(start); kind != chunkenc.ValNone && it.AtT() <= end {

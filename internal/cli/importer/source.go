@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
@@ -20,12 +22,15 @@ type Source struct {
 	First, Last int64
 
 	blocks   []tsdb.BlockReader
-	head     storage.Querier // what is not in a block yet; nil for a snapshot
+	head     storage.Querier // what is not in a block yet, and the block before it; nil for a snapshot
 	headFrom int64
 	dbs      []*tsdb.DBReadOnly
+	links    string // the temporary folder through which the head is read
 }
 
-// Open changes no file of the folder, but needs to make a temporary folder in it. The caller must call Close.
+var blockName = regexp.MustCompile(`^[0-9A-Z]{26}$`)
+
+// Open changes no file of the folder, but needs to make temporary folders in it. The caller must call Close.
 func Open(dir string) (*Source, error) {
 	s := &Source{First: math.MaxInt64, Last: math.MinInt64}
 	if err := s.open(dir); err != nil {
@@ -34,23 +39,30 @@ func Open(dir string) (*Source, error) {
 	return s, nil
 }
 
-// open uses two handles, since each call on one closes what the last has returned.
-func (s *Source) open(dir string) (err error) {
-	for range 2 {
-		db, err := tsdb.OpenDBReadOnly(dir, "", slog.New(slog.DiscardHandler))
-		if err != nil {
-			return err
-		}
+func (s *Source) openDB(dir string) (*tsdb.DBReadOnly, error) {
+	db, err := tsdb.OpenDBReadOnly(dir, "", slog.New(slog.DiscardHandler))
+	if err == nil {
 		s.dbs = append(s.dbs, db)
 	}
-	if s.blocks, err = s.dbs[0].Blocks(); err != nil {
+	return db, err
+}
+
+func (s *Source) open(dir string) error {
+	db, err := s.openDB(dir)
+	if err != nil {
+		return err
+	}
+	if s.blocks, err = db.Blocks(); err != nil {
+		return err
+	}
+	if err := s.checkBlocks(dir); err != nil {
 		return err
 	}
 	for _, b := range s.blocks {
 		s.First, s.Last = min(s.First, b.Meta().MinTime), max(s.Last, b.Meta().MaxTime-1)
 	}
 	if _, err := os.Stat(filepath.Join(dir, "wal")); err == nil {
-		if err := s.openHead(); err != nil {
+		if err := s.openHead(dir); err != nil {
 			return err
 		}
 	}
@@ -60,20 +72,90 @@ func (s *Source) open(dir string) (err error) {
 	return nil
 }
 
+// checkBlocks fails for a block that the library has passed over, as it does if meta.json cannot be read.
+func (s *Source) checkBlocks(dir string) error {
+	taken := map[string]bool{}
+	for _, b := range s.blocks {
+		taken[filepath.Base(dirOf(b))] = true
+		for _, parent := range b.Meta().Compaction.Parents { // Prometheus may have stopped while it was deleting them.
+			taken[parent.ULID.String()] = true
+		}
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if blockName.MatchString(e.Name()) && !taken[e.Name()] {
+			return fmt.Errorf("the block %s is not a folder with a readable meta.json; copy it again, or move it away to do without its samples", e.Name())
+		}
+	}
+	return err
+}
+
+func dirOf(b tsdb.BlockReader) string { return b.(*tsdb.Block).Dir() }
+
+// Blocks returns the names of its blocks.
+func (s *Source) Blocks() (names []string) {
+	for _, b := range s.blocks {
+		names = append(names, b.Meta().ULID.String())
+	}
+	slices.Sort(names)
+	return names
+}
+
 // openHead also finds the head's times, which the library does not tell.
-func (s *Source) openHead() (err error) {
-	s.headFrom = s.Last + 1
-	if s.head, err = s.dbs[1].Querier(s.headFrom, math.MaxInt64); err != nil {
+func (s *Source) openHead(dir string) error {
+	if err := s.linkHead(dir); err != nil {
+		return err
+	}
+	db, err := s.openDB(s.links)
+	if err != nil {
+		return err
+	}
+	if s.head, err = db.Querier(math.MinInt64, math.MaxInt64); err != nil {
 		return err
 	}
 	var it chunkenc.Iterator
+	s.headFrom = math.MaxInt64
 	set := s.head.Select(context.Background(), false, nil, everySeries)
 	for set.Next() {
 		for it = set.At().Iterator(it); it.Next() != chunkenc.ValNone; {
-			s.First, s.Last = min(s.First, it.AtT()), max(s.Last, it.AtT())
+			s.headFrom, s.Last = min(s.headFrom, it.AtT()), max(s.Last, it.AtT())
+		}
+		if it.Err() != nil {
+			return it.Err()
 		}
 	}
+	s.First = min(s.First, s.headFrom)
 	return set.Err()
+}
+
+// linkHead makes a folder that has the head, and of the blocks only the last that was cut from it. The library takes the head
+// to begin where a folder's last block ends. But one of out-of-order samples, for instance, may end hours into the head.
+func (s *Source) linkHead(dir string) (err error) {
+	if dir, err = filepath.Abs(dir); err != nil {
+		return err
+	}
+	if s.links, err = os.MkdirTemp(dir, "tmp_vouch_import"); err != nil {
+		return err
+	}
+	var last tsdb.BlockReader
+	for _, b := range s.blocks {
+		c := b.Meta().Compaction
+		if !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() && (last == nil || b.Meta().MaxTime > last.Meta().MaxTime) {
+			last = b
+		}
+	}
+	paths := []string{"wal", "wbl", "chunks_head"}
+	if last != nil { // A link to its whole folder would be passed over.
+		block := filepath.Base(dirOf(last))
+		for _, name := range []string{"meta.json", "index", "chunks", "tombstones"} {
+			paths = append(paths, filepath.Join(block, name))
+		}
+		err = os.Mkdir(filepath.Join(s.links, block), 0o700)
+	}
+	for _, path := range paths { // A link to nothing is like a file that is not there.
+		err = errors.Join(err, os.Symlink(filepath.Join(dir, path), filepath.Join(s.links, path)))
+	}
+	return err
 }
 
 // Querier reads only the blocks that overlap the times.
@@ -99,7 +181,7 @@ type borrowed struct{ storage.Querier }
 
 func (borrowed) Close() error { return nil }
 
-// Close removes the temporary folder.
+// Close removes the temporary folders.
 func (s *Source) Close() (err error) {
 	if s.head != nil {
 		err = s.head.Close()
@@ -107,5 +189,5 @@ func (s *Source) Close() (err error) {
 	for _, db := range s.dbs {
 		err = errors.Join(err, db.Close())
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(s.links))
 }

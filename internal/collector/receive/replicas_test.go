@@ -11,10 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // A scheduled push is sent so long after the start.
@@ -195,4 +197,92 @@ func TestSeriesThatTheLeaderLacksAreNotLost(t *testing.T) {
 			t.Errorf("x is saved as %v", x)
 		}
 	})
+}
+
+// without leaves out the scrapes that are sent in some spans of seconds, given by their ends.
+func without(pushes []scheduled, spans ...time.Duration) []scheduled {
+	return slices.DeleteFunc(pushes, func(p scheduled) bool {
+		i, _ := slices.BinarySearch(spans, p.at/time.Second+1)
+		return i%2 == 1
+	})
+}
+
+func TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends(t *testing.T) {
+	const interval, end = 4 * time.Second, 4 * time.Minute
+	for name, lacks := range map[string][]time.Duration{
+		"two holes":          {20, 100, 140, 160},
+		"many short holes":   {20, 24, 40, 44, 48, 52, 72, 76, 100, 108},
+		"it begins later":    {0, 160},
+		"it has one scrape":  {0, 236},
+		"it has two scrapes": {0, 120, 124, 236},
+		"its scrapes fail":   {40, 100},
+	} {
+		for _, phase := range []time.Duration{300 * time.Millisecond, interval / 2, 3 * time.Second} {
+			t.Run(fmt.Sprint(name, " ", phase), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					g := newGateway(t)
+					followed := without(g.scrapes("x", 1, 0, end, interval, 0), lacks...)
+					if name == "its scrapes fail" {
+						failed := g.scrapes("x", 1, 40*time.Second, 41*time.Second, interval, 0)
+						failed[0].series.Samples[0].Value = math.Float64frombits(value.StaleNaN)
+						followed = append(followed, failed...)
+					}
+					g.play(2*end+time.Minute, func(time.Duration) {}, followed, g.scrapes("x", 2, phase, end, interval, end))
+					if got, want := len(g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats), int(end/interval); got < want || got > want+1 {
+						t.Errorf("%d samples are saved for %d scrapes", got, want)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAHoleThatBothReplicasHaveDoesNotKeepALaterOneOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		g.play(70*time.Second, func(time.Duration) {},
+			without(g.scrapes("x", 1, 0, time.Minute, time.Second, 0), 10, 16, 30, 34),
+			without(g.scrapes("x", 2, 300*time.Millisecond, time.Minute, time.Second, 0), 10, 16))
+		if got := len(g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats); got < 54 || got > 55 {
+			t.Errorf("%d samples are saved for 54 scrapes", got)
+		}
+	})
+}
+
+func TestABacklogFromWhenScrapesWereRarerIsCountedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		const change, end = 5 * time.Minute, 6 * time.Minute
+		g.play(2*end, func(time.Duration) {},
+			g.scrapes("x", 1, 0, change, 30*time.Second, 0), g.scrapes("x", 1, change, end, 5*time.Second, 0),
+			g.scrapes("x", 2, 12*time.Second, change, 30*time.Second, end))
+		if got := len(g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats); got != 10+12 {
+			t.Errorf("%d samples are saved for 22 scrapes", got)
+		}
+	})
+}
+
+// The pair begins to push after two minutes. The history is that of the replica that is not followed, and fills the other's hole.
+func TestAnImportOfOneReplicaIsCountedOnce(t *testing.T) {
+	for _, age := range []time.Duration{0, 3 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			const interval, paired, end = 2 * time.Second, 2 * time.Minute, 4 * time.Minute
+			g.play(end, func(time.Duration) {}, without(g.scrapes("x", 1, paired, end, interval, 0), 150, 170))
+			time.Sleep(age)
+			for part := range slices.Chunk(g.scrapes("x", 2, 700*time.Millisecond, end, interval, 0), 25) {
+				b := batch.Batch{Producer: "h", Imported: true}
+				for _, p := range part {
+					b.Samples.Append(p.series.Samples[0].Timestamp, 2, nil)
+				}
+				b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "h"), nil, nil)
+				if _, err := g.cluster.Send(t.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if got := g.expectOnce("x", interval, end); !slices.Equal(got, []float64{2, 1, 2, 1}) {
+				t.Errorf("it has the replicas %v", got)
+			}
+		})
+	}
 }

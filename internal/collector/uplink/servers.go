@@ -218,6 +218,12 @@ func (u *Uplink) ProducerLabel() string {
 // Retention is how long the cluster keeps samples, once Connected. It is 0 for ever.
 func (u *Uplink) Retention() time.Duration { return time.Duration(u.retention.Load()) }
 
+// History names the line of the cluster's log, once Connected. A restore, a recovery or a new cluster has another.
+func (u *Uplink) History() string {
+	history, _ := u.history.Load().(string)
+	return history
+}
+
 // ProducersPerServer is about how many producers share this collector's server, or 0 if that is not known.
 func (u *Uplink) ProducersPerServer() int { return int(u.producersPerServer.Load()) }
 
@@ -275,6 +281,7 @@ func (r *route) learn(reply []byte) error {
 		Owners        [][]int        `json:"owners"`
 		Turnover      int64          `json:"turnover"`
 		Retention     apiv1.Duration `json:"retention"`
+		History       string         `json:"history"`
 		Serving       bool           `json:"serving"`
 		Producers     int64          `json:"producers"`
 		Clock         clock.Reading  `json:"clock"`
@@ -296,6 +303,7 @@ func (r *route) learn(reply []byte) error {
 	r.servers.learn(cluster.Servers, owners)
 	r.turnover.Store(cluster.Turnover)
 	r.retention.Store(int64(cluster.Retention))
+	r.history.Store(cluster.History)
 	if cluster.Clock.Doubt { // Nothing may be sent before its timestamps have been checked.
 		return errors.New("it does not know the time")
 	}

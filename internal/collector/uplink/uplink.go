@@ -47,6 +47,7 @@ type Uplink struct {
 	clusterFormat atomic.Int64 // 0 until it is heard
 
 	retention          atomic.Int64
+	history            atomic.Value // a string
 	authFailure        atomic.Pointer[authFailure]
 	counters           counters
 	producersPerServer atomic.Int64

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
 )
@@ -11,10 +14,10 @@ import (
 // Replicas, such as a pair of Prometheus servers, push the same series at times of their own. Mixing them
 // would double every count, so each series follows one replica, and each producer prefers one, its leader.
 //
-// The others' samples are dropped once the series has gone past them, and held until then. If the series
+// The others' samples are held until the series has gone past them. If the series
 // becomes late, the held samples carry it on, from half an interval after its last one: a failover leaves
 // no hole and counts nothing twice. That happens before the producer is overdue, so before an answer can
-// have done without them.
+// have done without them. What the series has gone past without is filled in; see rival.go.
 
 // heldPerSeries and leastHeld bound a producer's held samples. A replica that is further ahead takes over.
 const heldPerSeries, leastHeld = 16, 4096
@@ -23,9 +26,11 @@ const heldPerSeries, leastHeld = 16, 4096
 type haState struct {
 	leader   batch.HAReplica
 	handover int64 // every later sample of a series is from its present replica
-	held     []heldSample
-	heldDue  int64                   // the earliest time at which a series that has held samples expects its next
-	missed   map[int32]missedScrapes // by series
+	// pairedFrom is the time of the oldest sample from any replica. It is 0 if those came before format.Mended.
+	pairedFrom int64
+	held       []heldSample
+	heldDue    int64                   // the earliest time at which a series that has held samples expects its next
+	missed     map[int32]missedScrapes // by series
 }
 
 type heldSample struct {
@@ -56,19 +61,26 @@ func (r *Roster) Handovers() (batches []batch.Batch) {
 // elect leaves in an intake those of its replica's samples, new or held, that are to be saved.
 func (r *Roster) elect(in *Intake) {
 	p, replica := in.Producer, in.batch.HAReplica
+	if r.mended() {
+		if p.leader == 0 {
+			p.pairedFrom = batch.Forever
+		}
+		p.pairedFrom, p.missed = min(p.pairedFrom, in.Span(func(*Sample) bool { return true }).From), nil
+	}
 	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
 		state := &p.series[s.Series]
 		if state.last != batch.Never && state.replica != replica {
 			p.held = append(p.held, heldSample{s, replica})
 			return true
 		}
-		if s.T > state.last || p.fill(s) {
+		if r.mended() || s.T > state.last || p.fill(s) {
 			return false
 		}
 		return s.T <= p.handover // It may be from another replica's time.
 	})
 	crowded := len(p.held) > leastHeld+heldPerSeries*len(p.series)
-	e := election{Producer: p, intervals: p.heldIntervals()}
+	e := election{Producer: p, intervals: p.heldIntervals(r.mended()), mended: r.mended()}
+	own, mixedUntil := len(in.Samples), p.handover
 	if p.leader == 0 || slices.ContainsFunc(p.held, func(h heldSample) bool {
 		due, needed := e.weigh(h)
 		return h.replica == replica && (needed == neededNow || needed == neededWhenLate && (crowded || r.late(p, due)))
@@ -78,6 +90,8 @@ func (r *Roster) elect(in *Intake) {
 	p.heldDue = batch.Forever
 	p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
 		switch due, needed := e.weigh(h); {
+		case needed == neededIfMissed, needed == undecided && e.passed(h) && (crowded || r.late(p, due)):
+			in.Samples, mixedUntil = append(in.Samples, p.asRival(h.Sample, e.interval(h))), max(mixedUntil, h.T)
 		case needed == notNeeded && p.fill(h.Sample):
 			in.Samples, p.handover = append(in.Samples, h.Sample), max(p.handover, h.T)
 		case needed == notNeeded, needed == undecided && (crowded || r.late(p, due)):
@@ -89,12 +103,18 @@ func (r *Roster) elect(in *Intake) {
 		}
 		return true
 	})
+	for i, s := range in.Samples[:own] { // The series' own replica may send for a time that it had from another.
+		if rival := p.asRival(s, 0); r.mended() && (s.T <= p.forgotten || s.T <= min(p.series[s.Series].last, mixedUntil+int64(rival.rival)/2)) {
+			in.Samples[i] = rival
+		}
+	}
 }
 
 // An election weighs a producer's held samples.
 type election struct {
 	*Producer
 	intervals map[replicaSeries]intervalEstimate
+	mended    bool
 }
 
 type need uint8
@@ -102,6 +122,7 @@ type need uint8
 const (
 	notNeeded      need = iota // its series has a sample for its scrape
 	undecided                  // its series' interval is not known, so it may be the same scrape's
+	neededIfMissed             // its series has gone past it, and the saved samples will tell
 	neededWhenLate             // it would be the series' next
 	neededNow                  // the series has ended for its replica, and goes on for this one
 )
@@ -110,9 +131,13 @@ const (
 func (e election) weigh(h heldSample) (due int64, _ need) {
 	s := &e.series[h.Series]
 	own, shown := s.ownInterval(), e.intervals[replicaSeries{h.replica, h.Series}].gap
-	interval := min(cmp.Or(own, shown), cmp.Or(shown, own))
+	interval := e.interval(h)
 	sameScrape := h.T <= s.last+interval/2
 	switch {
+	case e.passed(h) && shown == 0 && (own == 0 || s.gaps[1] == 0): // A single gap may be the very hole.
+		return h.T + maxGap, undecided
+	case e.passed(h) && (s.has(stale) || h.T < s.last-interval/3):
+		return 0, neededIfMissed
 	case h.T <= s.last, s.flags&stale != 0 && h.isMarker():
 		return 0, notNeeded
 	case s.flags&stale != 0:
@@ -123,6 +148,15 @@ func (e election) weigh(h heldSample) (due int64, _ need) {
 		return 0, notNeeded
 	}
 	return s.last + interval + s.delay.millis(), neededWhenLate
+}
+
+// passed reports whether a sample may be a rival. Before format.Mended none is.
+func (e election) passed(h heldSample) bool { return e.mended && h.T <= e.series[h.Series].last }
+
+// interval is that of a held sample's series, or 0 if neither replica has shown it.
+func (e election) interval(h heldSample) int64 {
+	own, shown := e.series[h.Series].ownInterval(), e.intervals[replicaSeries{h.replica, h.Series}].gap
+	return min(cmp.Or(own, shown), cmp.Or(shown, own))
 }
 
 // ownInterval is 0 unless the series' replica has shown it. One that was wrong would hand the series
@@ -142,9 +176,10 @@ type replicaSeries struct {
 type intervalEstimate struct{ last, gap int64 }
 
 // heldIntervals finds the intervals that the held samples show, for the series that cannot be sure of their own.
-func (p *Producer) heldIntervals() (intervals map[replicaSeries]intervalEstimate) {
+func (p *Producer) heldIntervals(mended bool) (intervals map[replicaSeries]intervalEstimate) {
 	for _, h := range p.held {
-		if own := p.series[h.Series].ownInterval(); own != 0 && own <= maxInterval {
+		s := &p.series[h.Series]
+		if own := s.ownInterval(); own != 0 && own <= maxInterval && (s.gaps[1] != 0 || !mended) {
 			continue
 		}
 		if intervals == nil {
@@ -158,6 +193,18 @@ func (p *Producer) heldIntervals() (intervals map[replicaSeries]intervalEstimate
 		}
 	}
 	return intervals
+}
+
+// DropHeld drops the held samples that a deletion covers, which a handover would otherwise bring back.
+func (r *Roster) DropHeld(matchers []*labels.Matcher, span batch.Span) {
+	if !r.mended() {
+		return
+	}
+	for _, p := range r.producers {
+		p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
+			return span.From < h.T && h.T <= span.To && engine.Matches(matchers, p.name(h.Series))
+		})
+	}
 }
 
 // renumberHeld follows the series from their old positions in names to their present ones.

@@ -20,6 +20,9 @@ func (r *Roster) encodeHA(e *encoding.Encbuf) {
 		e.PutUvarint32(uint32(p.leader))
 		e.PutVarint64(p.handover)
 		e.PutVarint64(p.heldDue)
+		if r.mended() {
+			e.PutVarint64(p.pairedFrom)
+		}
 		for _, s := range p.series {
 			e.PutUvarint32(uint32(s.replica))
 		}
@@ -52,6 +55,9 @@ func (r *Roster) decodeHA(d *codec.Decoder) error {
 		}
 		p := r.producers[index]
 		p.haState = haState{leader: batch.HAReplica(d.Uvarint32()), handover: d.Varint64(), heldDue: d.Varint64()}
+		if r.mended() {
+			p.pairedFrom = d.Varint64()
+		}
 		for i := range p.series {
 			p.series[i].replica = batch.HAReplica(d.Uvarint32())
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
@@ -19,7 +18,8 @@ import (
 )
 
 const (
-	maxReasons = 5
+	maxReasons  = 5
+	secondValue = "another value is already saved for that time"
 	// strayPushes is how many samples in a row others may add to a scraped series while its collector is still
 	// waited for. One more shows the interval of a sender that has taken it over.
 	strayPushes = 2
@@ -48,6 +48,7 @@ type Intake struct {
 	filled   bool    // a sample has shrunk an absence
 	news     bool    // a sample is the newest of its series
 	revision bool
+	unsure   bool // replicas may differ on how many of its samples they refuse; see Settle
 }
 
 // A Sample is one that may be saved.
@@ -57,9 +58,13 @@ type Sample struct {
 	Doubtful bool
 	sameHole bool // no saved sample lies between it and the one before
 	final    bool // it is a late stale marker from a scrape that succeeded
-	T        int64
-	F        float64
-	H        *histogram.FloatHistogram
+	replay   bool // it is not to be saved, and yet the roster takes it as if it were; see Settle
+	found    finding
+	// rival is 0 unless another replica may have supplied the same scrape at a time of its own. Then it is the series' interval.
+	rival int32
+	T     int64
+	F     float64
+	H     *histogram.FloatHistogram
 }
 
 func (s Sample) isMarker() bool {
@@ -151,6 +156,9 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		r.elect(in)
 	}
 	in.order()
+	if b.Imported && p.leader != 0 && r.mended() {
+		in.markRivals()
+	}
 	return batch.Verdict{}
 }
 
@@ -223,7 +231,7 @@ func (in *Intake) dropRepeats(doubtful bool) {
 // compare refuses a second value for a time. The same value again is a replay, and no error.
 func (in *Intake) compare(first, second Sample) {
 	if !first.sameValue(second) {
-		in.refuse(in.nameForReason(first.Series), first.T, "another value is already saved for that time")
+		in.refuse(in.nameForReason(first.Series), first.T, secondValue)
 	}
 }
 
@@ -263,27 +271,6 @@ func (in *Intake) Span(keep func(*Sample) bool) batch.Span {
 	return span
 }
 
-// Settle drops the doubtful samples that are in saved, which is indexed like Producer.Names.
-func (in *Intake) Settle(saved []promql.Series) {
-	in.Samples = slices.DeleteFunc(in.Samples, func(s Sample) bool {
-		if !s.Doubtful {
-			return false
-		}
-		have := &saved[s.Series]
-		if i, ok := slices.BinarySearchFunc(have.Floats, s.T, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) }); ok {
-			in.compare(Sample{Series: s.Series, T: s.T, F: have.Floats[i].F}, s)
-			return true
-		}
-		if i, ok := slices.BinarySearchFunc(have.Histograms, s.T, func(p promql.HPoint, t int64) int { return cmp.Compare(p.T, t) }); ok {
-			in.compare(Sample{Series: s.Series, T: s.T, H: have.Histograms[i].H}, s)
-			return true
-		}
-		return false
-	})
-	in.dropRepeats(true)
-	in.joinLate(saved)
-}
-
 // Save passes each sample to put, which must not show it to readers before Save returns. An error
 // from put refuses that sample. It gets labels only if there is no reference, or once it has returned
 // storage.ErrNotFound for the reference.
@@ -295,7 +282,9 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		s := &in.Samples[i]
 		state := &p.series[s.Series]
 		ref, err := state.ref, storage.ErrNotFound
-		if ref != 0 {
+		if s.replay {
+			err = nil
+		} else if ref != 0 {
 			ref, err = put(ref, labels.EmptyLabels(), s)
 		}
 		if err == storage.ErrNotFound {
@@ -329,7 +318,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 // extend makes a sample the newest of its series. first says that it is the batch's first to do so.
 func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	p, b, s := in.Producer, in.batch, &in.Producer.series[sample.Series]
-	if b.HAReplica != 0 {
+	if b.HAReplica != 0 && !r.mended() {
 		p.noteMissed(sample)
 	}
 	if len(p.refused) > 0 && !s.timed() {

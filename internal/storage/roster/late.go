@@ -3,11 +3,9 @@ package roster
 import (
 	"encoding/binary"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
@@ -52,25 +50,13 @@ type lateLog struct {
 	bytes   int
 }
 
-// joinLate marks each doubtful sample that is in the same hole as the one before it.
-func (in *Intake) joinLate(saved []promql.Series) {
-	hole := -1
-	for i := range in.Samples {
-		if s := &in.Samples[i]; s.Doubtful {
-			have, last := &saved[s.Series], hole
-			hole = sort.Search(len(have.Floats), func(j int) bool { return have.Floats[j].T > s.T }) +
-				sort.Search(len(have.Histograms), func(j int) bool { return have.Histograms[j].T > s.T })
-			s.sameHole = hole == last && in.Samples[i-1].Series == s.Series
-		}
-	}
-}
-
 // appendHoles appends the holes that some samples of one series go into, in order.
 func (p *Producer) appendHoles(holes []batch.Span, samples []Sample) []batch.Span {
 	// A series that was forgotten and has come back has older samples than its last says.
 	last := max(p.series[samples[0].Series].last, p.forgotten)
 	for _, s := range samples {
 		switch {
+		case s.replay:
 		case s.T > p.through:
 			return holes
 		case s.T > last: // The series of a scrape that is sent in pieces share this one.

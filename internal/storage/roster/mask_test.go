@@ -51,7 +51,7 @@ func (d dated) record(clock int64, producer string, times ...[]int64) {
 			saved[i].Floats = append(saved[i].Floats, promql.FPoint{T: t})
 		}
 	}
-	in.Settle(saved)
+	_ = d.Settle(&in, func(first int32, _ []int64, _ int64) ([]promql.Series, error) { return saved[first:], nil })
 	d.Save(&in, func(_ storage.SeriesRef, l labels.Labels, s *Sample) (storage.SeriesRef, error) {
 		if d.came[l.String()] == nil {
 			d.came[l.String()] = map[int64]uint64{}

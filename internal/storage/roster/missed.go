@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+// This file is how holes were filled before format.Mended. It can go with format 4.
+
 // missedLife is about how long a Prometheus server keeps what it could not send.
 const missedLife = int64(2 * time.Hour / time.Millisecond)
 

@@ -89,9 +89,9 @@ func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 // Names returns the labels of the producer's series, and a number that changes when they do.
 func (p *Producer) Names() (names shape.List, generation uint64) { return p.names.List, p.generation }
 
-// AppendRefs appends what the raw store last gave for each of Names, or zero.
-func (p *Producer) AppendRefs(refs []storage.SeriesRef) []storage.SeriesRef {
-	for i := range p.series {
+// AppendRefs appends what the raw store last gave for each of Names from one place up to another, or zero.
+func (p *Producer) AppendRefs(refs []storage.SeriesRef, from, to int) []storage.SeriesRef {
+	for i := from; i < to; i++ {
 		refs = append(refs, p.series[i].ref)
 	}
 	return refs

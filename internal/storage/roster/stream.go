@@ -94,7 +94,7 @@ func (r *Roster) leaveOut(in *Intake) {
 	for i := 0; p.interval == 0 && i < len(in.Samples); i++ { // This may be the export that shows it.
 		p.interval = p.series[in.Samples[i].Series].usual(0)
 	}
-	if !in.news || !in.stream.exports || in.stream.splits || in.refused > 0 || p.interval == 0 {
+	if !in.news || !in.stream.exports || in.stream.splits || in.refused > 0 || in.unsure || p.interval == 0 {
 		return
 	}
 	oldest := in.Span(func(*Sample) bool { return true }).From

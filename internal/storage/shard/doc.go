@@ -27,7 +27,8 @@
 //
 // # What must hold
 //
-//  1. Replicas at one position have the same roster and samples, and gave the same verdicts.
+//  1. Replicas at one position have the same roster and samples, and gave the same verdicts. Each applies the retention in
+//     its own time. That may change what it has, or refuses as a second value, from before its horizon, but never its roster.
 //  2. A series has at most one sample for a timestamp, however often it is sent.
 //  3. Readers see only published positions, and a position never changes once it is published.
 //  4. A checkpoint and the log after it give the same shard as the whole log does.

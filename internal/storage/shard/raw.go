@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,26 +12,21 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
-const (
-	// unwanted, as the time after which a series is wanted, leaves it unread.
-	unwanted = batch.Forever
-	// keptPoints bounds the memory that reads keep for the next one.
-	keptPoints = 1 << 20
-)
+// keptPoints bounds the memory that reads keep for the next one.
+const keptPoints = 1 << 20
 
 // rawSamples is the shard's own way in and out of its raw store.
 type rawSamples struct {
 	store    Raw
 	appender storage.Appender
 
-	wanted []int64
 	refs   []storage.SeriesRef
-	series []promql.Series
-	points int // for which the series have room
+	series [roster.LookUpSeries]promql.Series
 }
 
 // put adds a sample, which readers see after the next flush.
@@ -56,34 +52,20 @@ func (r *rawSamples) flush() error {
 	return nil
 }
 
-// want starts a read of a producer with n series. The caller sets, for each that it wants, the
-// time after which it does.
-func (r *rawSamples) want(n int) []int64 {
-	r.wanted = slices.Grow(r.wanted[:0], n)[:n]
-	for i := range r.wanted {
-		r.wanted[i] = unwanted
-	}
-	return r.wanted
-}
-
-// read returns the wanted samples up to a time, indexed like names, which begin with the
-// producer's own. They last until the next call.
-func (r *rawSamples) read(p *roster.Producer, names shape.List, through int64) ([]promql.Series, error) {
+// read is a roster.LookUp for a producer.
+func (r *rawSamples) read(p *roster.Producer, first int, after []int64, through int64) ([]promql.Series, error) {
 	if err := r.flush(); err != nil {
 		return nil, err
 	}
-	if r.points > keptPoints {
-		r.series, r.points = nil, 0
+	if room(r.series[:]) > keptPoints {
+		clear(r.series[:])
 	}
-	r.refs = p.AppendRefs(r.refs[:0])
-	r.refs = append(r.refs, make([]storage.SeriesRef, names.Len()-len(r.refs))...)
-	r.series = append(r.series, make([]promql.Series, max(0, names.Len()-len(r.series)))...)
-	series := r.series[:names.Len()]
-	r.points -= room(series)
-	err := r.store.Read(series, names, r.refs, r.wanted, through)
-	r.points += room(series)
-	if err != nil {
-		return series, fmt.Errorf("cannot read raw samples: %w", err)
+	names, _ := p.Names()
+	series, end := r.series[:len(after)], first+len(after)
+	r.refs = p.AppendRefs(r.refs[:0], first, end)
+	err := r.store.Read(series, names.Slice(first, end), r.refs, after, through)
+	if err != nil && !errors.Is(err, rawstore.ErrLost) { // Every replica gets what is left on any, so they all decide alike.
+		return nil, fmt.Errorf("cannot read raw samples: %w", err)
 	}
 	return series, nil
 }
@@ -109,18 +91,48 @@ func (s *Shard) seriesOf(producer string, span batch.Span, matchers ...*labels.M
 	return names, set.Err()
 }
 
-// Prefetch reads the saved samples in a span that admitting a batch may look up, and keeps none. Any goroutine may call it.
+// Prefetch reads the saved samples that admitting a batch may look up, for its own that are in a span, and keeps
+// none. Like admission, it reads only a little at a time. Any goroutine may call it.
 func (s *Shard) Prefetch(ctx context.Context, b *batch.Batch, span batch.Span) error {
-	const fewSeries, together = 4096, 64
+	const fewSeries, together = 4096, roster.LookUpSeries
 	names, err := b.Samples.SeriesList.Decode()
+	listed := len(names) == len(b.Samples.Ends)
 	if c := s.roster.Catalog(b.Producer); len(names) == 0 && c != nil && c.Names().Len() <= fewSeries { // The batch has only a digest.
 		names, err = c.Names().All(), nil
 	}
-	series, after := make([]promql.Series, together), slices.Repeat([]int64{span.From}, together)
-	for some := range slices.Chunk(names, together) {
-		if err = cmp.Or(err, ctx.Err()); err == nil {
-			err = s.raw.store.Read(series[:len(some)], shape.Of(some...), make([]storage.SeriesRef, len(some)), after[:len(some)], span.To)
+	var windows []batch.Span
+	series, after := make([]promql.Series, together), make([]int64, together)
+	for first := 0; first < len(names) && err == nil; first += together {
+		some := names[first:min(first+together, len(names))]
+		if listed {
+			from, _ := b.Samples.Bounds(first)
+			windows = windowsOver(b.Samples.Times[from:b.Samples.Ends[first+len(some)-1]], span)
+		} else if first == 0 {
+			windows = windowsOver(b.Samples.Times, span)
+		}
+		refs := make([]storage.SeriesRef, len(some))
+		for _, w := range windows {
+			for i := range after {
+				after[i] = w.From
+			}
+			if err = cmp.Or(err, ctx.Err()); err == nil {
+				err = s.raw.store.Read(series[:len(some)], shape.Of(some...), refs, after[:len(some)], w.To)
+			}
 		}
 	}
 	return err
+}
+
+// windowsOver returns short spans that have all those of some times that are in a span.
+func windowsOver(times []int64, span batch.Span) (windows []batch.Span) {
+	for _, t := range slices.Sorted(slices.Values(times)) {
+		switch n := len(windows); {
+		case t <= span.From || t > span.To:
+		case n > 0 && t <= windows[n-1].From+roster.LookUpSpan:
+			windows[n-1].To = t
+		default:
+			windows = append(windows, batch.Span{From: t - 1, To: t})
+		}
+	}
+	return windows
 }

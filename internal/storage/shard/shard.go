@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -144,7 +143,9 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 }
 
 func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after uint64, err error) {
-	if err := s.settleDoubts(in); err != nil {
+	if err := s.roster.Settle(in, func(first int32, after []int64, through int64) ([]promql.Series, error) {
+		return s.raw.read(in.Producer, int(first), after, through)
+	}); err != nil {
 		return v, 0, err
 	}
 	p, position := in.Producer, s.roster.Position()
@@ -166,29 +167,6 @@ func (s *Shard) take(in *roster.Intake, b *batch.Batch) (v batch.Verdict, after 
 	return v, after, nil
 }
 
-// settleDoubts looks up the samples that may be replays.
-func (s *Shard) settleDoubts(in *roster.Intake) error {
-	span := in.Span(func(s *roster.Sample) bool { return s.Doubtful })
-	if span.From >= span.To {
-		return nil
-	}
-	names, _ := in.Producer.Names()
-	want := s.raw.want(names.Len())
-	for _, sample := range in.Samples {
-		if sample.Doubtful {
-			want[sample.Series] = span.From
-		}
-	}
-	saved, err := s.raw.read(in.Producer, names, span.To)
-	if errors.Is(err, rawstore.ErrLost) { // Every replica gets what is left on any, so they all decide alike.
-		err = nil
-	}
-	if err == nil {
-		in.Settle(saved)
-	}
-	return err
-}
-
 // Delete removes the matching series' samples in a span, as the current record. Who the producers are, and what
 // they are expected to send, stays as it is.
 func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
@@ -198,6 +176,7 @@ func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 	if s.err == nil {
 		// This must not depend on what the raw store finds, as replicas apply the retention at different times.
 		s.roster.Distrust(span.To)
+		s.roster.DropHeld(matchers, span)
 		s.tables.DropOffers()
 		s.Exemplars.delete(matchers, span)
 		s.err = s.raw.store.Delete(matchers, span.From+1, span.To, func(series []labels.Labels) { s.roster.Delete(series, span) })

@@ -57,7 +57,11 @@ func (r *replica) prefetch(ctx context.Context, encoded []byte) {
 func (r *replica) prefetchHere(ctx context.Context, encoded []byte) (_ []byte, err error) {
 	var b batch.Batch
 	if core := r.core.Load(); core != nil && b.Decode(encoded) == nil {
-		err = core.Prefetch(ctx, &b, batch.SpanOf(encoded))
+		span := batch.SpanOf(encoded)
+		if !b.Imported { // An older sample is refused without being looked for.
+			span.From = max(span.From, r.store.cfg.Clock.Now().Add(-r.store.cfg.Limits.Late).UnixMilli())
+		}
+		err = core.Prefetch(ctx, &b, span)
 	}
 	return nil, err
 }

@@ -70,10 +70,12 @@ type Directory struct {
 	Settings
 	format.Support
 	Retention Duration `json:"retention,omitzero"`
-	Servers   []string `json:"servers"`          // but for those that are joining or leaving
-	Owners    [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
-	Turnover  int      `json:"turnover"`         // see batch.TurnoverHeader
-	State     State    `json:"state"`            // of the server that was asked, like the rest
+	// History is as in Status. An import must not carry on in another.
+	History  string   `json:"history,omitempty"`
+	Servers  []string `json:"servers"`          // but for those that are joining or leaving
+	Owners   [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
+	Turnover int      `json:"turnover"`         // see batch.TurnoverHeader
+	State    State    `json:"state"`            // of the server that was asked, like the rest
 
 	Serving   bool `json:"serving"`   // collectors may move to it
 	Owned     int  `json:"holding"`   // shards that it keeps a replica of

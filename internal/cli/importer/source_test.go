@@ -1,0 +1,108 @@
+package importer
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb"
+)
+
+const minute, hour = 60_000, 3600_000
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A prometheus is a data folder that compacts only when it is told to.
+type prometheus struct {
+	*tsdb.DB
+	t *testing.T
+}
+
+func newPrometheus(t *testing.T) prometheus {
+	options := tsdb.DefaultOptions()
+	options.OutOfOrderTimeWindow = hour
+	db, err := tsdb.Open(t.TempDir(), nil, nil, options, nil)
+	check(t, err)
+	db.DisableCompactions()
+	return prometheus{db, t}
+}
+
+// write adds a sample a minute, and returns their times.
+func (p prometheus) write(from, to int64) (times []int64) {
+	appender := p.Appender(p.t.Context())
+	for at := from; at < to; at += minute {
+		_, err := appender.Append(0, labels.FromStrings("__name__", "x", "instance", "h"), at, 1)
+		check(p.t, err)
+		times = append(times, at)
+	}
+	check(p.t, appender.Commit())
+	return times
+}
+
+// expect stops it, and checks the times that an import reads.
+func (p prometheus) expect(want []int64) {
+	p.t.Helper()
+	check(p.t, p.Close())
+	before, _ := os.ReadDir(p.Dir())
+	source, err := Open(p.Dir())
+	check(p.t, err)
+	var got []int64
+	for start := source.First; start <= source.Last; start += slice {
+		producers, err := Job{}.read(p.t.Context(), source, "instance", start, start+slice-1)
+		check(p.t, err)
+		if h := producers["h"]; h != nil {
+			got = append(got, h.Times...)
+		}
+	}
+	check(p.t, source.Close())
+	if slices.Sort(want); !slices.Equal(got, want) {
+		p.t.Errorf("%d samples were read, want %d", len(got), len(want))
+	}
+	if after, _ := os.ReadDir(p.Dir()); len(after) != len(before) {
+		p.t.Errorf("the folder had %v, and now has %v", before, after)
+	}
+}
+
+func TestTheHeadIsReadWhereABlockOfLateSamplesReachesOverIt(t *testing.T) {
+	p := newPrometheus(t)
+	want := slices.Concat(p.write(0, 3*hour+10*minute), p.write(3*hour+1, 3*hour+2))
+	check(t, p.Compact(t.Context()))
+	if len(p.Blocks()) < 2 {
+		t.Fatal("there is no block of late samples")
+	}
+	p.expect(slices.Concat(want, p.write(3*hour+10*minute, 3*hour+30*minute)))
+}
+
+func TestLateSamplesThatAreInNoBlockAreRead(t *testing.T) {
+	p := newPrometheus(t)
+	p.expect(slices.Concat(p.write(0, hour), p.write(10*minute+1, 55*minute)))
+}
+
+func TestDeletedSamplesStayOutAndTheRestIsRead(t *testing.T) {
+	p := newPrometheus(t)
+	all := p.write(0, 3*hour+10*minute)
+	check(t, p.Compact(t.Context()))
+	check(t, p.Delete(t.Context(), 30*minute, 40*minute, everySeries))
+	check(t, p.Delete(t.Context(), 150*minute, 160*minute, everySeries))
+	p.expect(slices.DeleteFunc(all, func(at int64) bool { return at%(2*hour) >= 30*minute && at%(2*hour) <= 40*minute }))
+}
+
+func TestABlockThatCannotBeReadFailsTheImport(t *testing.T) {
+	p := newPrometheus(t)
+	p.write(0, 3*hour+10*minute)
+	check(t, p.Compact(t.Context()))
+	block := p.Blocks()[0].Dir()
+	check(t, p.Close())
+	check(t, os.Truncate(filepath.Join(block, "meta.json"), 10))
+	if _, err := Open(p.Dir()); err == nil || !strings.Contains(err.Error(), filepath.Base(block)) {
+		t.Errorf("the error is %v", err)
+	}
+}
