@@ -89,13 +89,13 @@ func (p *Producer) hasScrape(s *Sample, saved *scrapeTimes, d *doubts) bool {
 	if interval := int64(s.rival); s.T <= before+interval/2 || after <= s.T+interval/2-interval/50 || after < before+interval*3/2 {
 		return true
 	}
-	// A gap that is as long as one beside it, and was never missed, is from a time when the series was scraped less often.
+	// A gap of two intervals or more that is as long as one beside it, and was never missed, is from a time when the series was scraped less often.
 	alike := func(j int) bool {
 		if j < 1 || j >= len(times) || i == 0 || i == len(times) {
 			return false
 		}
 		gap, beside := times[i]-times[i-1], times[j]-times[j-1]
-		return max(gap-beside, beside-gap) <= jitter(beside)
+		return gap > int64(s.rival)*7/4 && max(gap-beside, beside-gap) <= jitter(beside)
 	}
 	return (alike(i-1) || alike(i+1)) && !p.lacksAt(s.Series, s.T)
 }
