@@ -63,7 +63,8 @@ func (p prometheus) expect(want []int64) {
 		}
 	}
 	check(p.t, source.Close())
-	if slices.Sort(want); !slices.Equal(got, want) {
+	slices.Sort(want)
+	if !slices.Equal(got, want) {
 		p.t.Errorf("%d samples were read, want %d", len(got), len(want))
 	}
 	if after, _ := os.ReadDir(p.Dir()); len(after) != len(before) {

@@ -59,7 +59,8 @@ func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
 		if s.replay && (!old || repeated) {
 			continue
 		}
-		if kept = append(kept, s); s.rival != 0 {
+		kept = append(kept, s)
+		if s.rival != 0 {
 			p.handover = max(p.handover, s.T)
 		}
 	}

@@ -52,7 +52,8 @@ type scrapeTimes struct{ all, values []int64 }
 func timesOf(saved *promql.Series) *scrapeTimes {
 	var times scrapeTimes
 	add := func(s Sample) {
-		if times.all = append(times.all, s.T); !s.isMarker() {
+		times.all = append(times.all, s.T)
+		if !s.isMarker() {
 			times.values = append(times.values, s.T)
 		}
 	}

@@ -66,7 +66,8 @@ func TestWhatABatchMakesAReplicaReadDoesNotGrowWithTheHistory(t *testing.T) {
 	}
 	r.takeOne(t, start, pointsOf(series, points...))
 	replay := pointsOf(series, points[0], points[len(points)-1])
-	if r.takeOne(t, start, replay); store.read != 2*series {
+	r.takeOne(t, start, replay)
+	if store.read != 2*series {
 		t.Errorf("a replay of %d samples read %d", 2*series, store.read)
 	}
 	for _, b := range []*batch.Batch{replay, pointsOf(series, promql.FPoint{T: 1}, promql.FPoint{T: start + 15_000})} {
