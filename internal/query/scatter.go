@@ -24,7 +24,7 @@ const scatterCost = 1_000_000
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
 	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
 	if silent := a.silentTargets(); len(silent) > 0 {
-		in.Raw = overlay(in.Raw, silent)
+		in.Raw = withZeros(in.Raw, silent)
 	} else if a.query.split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)

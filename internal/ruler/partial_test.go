@@ -162,7 +162,7 @@ var downRules = []string{
 func TestARuleOnUpSeesAHostThatDiedWithItsCollector(t *testing.T) {
 	t.Parallel()
 	d, told := watchPods(t, six("p", halfGone), 400, downRules...)
-	wantTold(t, told, "firing Absent p0 at 30", "firing Down p0 at 45", "firing Many at 45", "firing Few at 45", "firing Mostly p0 at 90")
+	wantTold(t, told, "firing Down p0 at 45", "firing Many at 45", "firing Few at 45", "firing Absent p0 at 45", "firing Mostly p0 at 105")
 	if a := must(d.Ask(`up == 0`, engine.Grid{Start: epoch, End: d.Now(), Step: 15_000})); len(engine.ToMatrix(a.Value)) > 0 {
 		t.Errorf("a query shows %v", a.Value)
 	}

@@ -146,6 +146,8 @@ func (s *scan) run(ev *evaluation) (promql.Matrix, error) {
 	hints := &storage.SelectHints{Start: s.grid.Start - offset - s.span + 1, End: s.grid.End - offset, Step: s.grid.Step}
 	if a := ev.aggregating; a != nil && a.Expr == s.selector { // As the stock engine does.
 		hints.Func, hints.By, hints.Grouping = a.Op.String(), !a.Without, a.Grouping
+	} else if s.call != nil {
+		hints.Func = s.call.Func.Name
 	}
 	q, err := ev.in.Raw.Querier(hints.Start, hints.End)
 	if err != nil {

@@ -30,6 +30,8 @@ type Absentee struct {
 	producer         int32
 	clock, retired   int64
 	waited, repaired bool
+	interval         int64 // the shortest among its series
+	excuse           excuse
 
 	// What follows from Missing.
 	latest  latestAbsence
@@ -72,6 +74,7 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 	}
 	a := Absentee{Catalog: c, State: Live, Through: p.Through, Delay: p.longestDelay(), Gone: batch.Forever,
 		producer: int32(producer), retired: batch.Forever, waited: p.waited, repaired: p.repaired}
+	a.interval, a.excuse = int64(p.interval), p.excuse
 	down := c.times.Down.Milliseconds()
 	for _, one := range c.absences {
 		a.Missing = append(a.Missing, Missing{one.counted(down), one})

@@ -51,6 +51,9 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutVarint64(r.pressedUntil[PressureHigh])
 	e.PutVarint64(r.pressedUntil[PressureCritical])
 	e.PutUvarint64(r.epochFloor)
+	if r.mended() {
+		putOutages(&e.Encbuf, r.outages)
+	}
 	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
@@ -147,6 +150,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		limits.MaxLabelBytes, limits.Wait, limits.Keep, limits.ByLabel = d.Uvarint(), time.Duration(d.Varint64()), time.Duration(d.Varint64()), d.Text()
 		r.pressedUntil[PressureHigh], r.pressedUntil[PressureCritical] = d.Varint64(), d.Varint64()
 		r.epochFloor, readNames, decode = d.Uvarint64(), d.names, r.decodeProducer
+	}
+	if r.mended() {
+		r.outages = readOutages(&d.Decoder)
 	}
 	r.setLimits(limits)
 	r.decodeMetadata(&d.Decoder)

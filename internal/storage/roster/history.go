@@ -13,12 +13,14 @@ type history struct {
 
 func (g *Progress) fields() [8]int64 {
 	flags := byte(g.State)<<3 | bit(g.waited)<<2 | bit(g.untimed)<<1 | bit(g.repaired)
-	return [...]int64{g.Seal, g.Through, g.forgotten, int64(g.interval), int64(g.lateLag), int64(g.delay), int64(g.lateDelay), int64(flags)}
+	return [...]int64{g.Seal, g.Through, g.forgotten, int64(uint32(g.interval)) | int64(g.excuse.until)<<32, int64(g.lateLag),
+		int64(g.delay) | int64(bit(g.excuse.fresh))<<16, int64(g.lateDelay), int64(flags)}
 }
 
 func progressOf(position uint64, f [8]int64) Progress {
 	return Progress{position: position, Seal: f[0], Through: f[1], forgotten: f[2], interval: int32(f[3]), lateLag: int32(f[4]),
-		delay: centis(f[5]), lateDelay: centis(f[6]), State: State(f[7] >> 3), waited: f[7]&4 != 0, untimed: f[7]&2 != 0, repaired: f[7]&1 != 0}
+		excuse: excuse{uint32(f[3] >> 32), f[5]>>16 != 0},
+		delay:  centis(f[5]), lateDelay: centis(f[6]), State: State(f[7] >> 3), waited: f[7]&4 != 0, untimed: f[7]&2 != 0, repaired: f[7]&1 != 0}
 }
 
 // add keeps the progress that another replaces.

@@ -66,6 +66,9 @@ func (m *Mirror) Apply(delta Delta) error {
 
 func (d *labelDecoder) update(has []published, mended bool) (b update) {
 	b.publication = publication{position: d.Uvarint64(), clock: d.Varint64(), mended: mended}
+	if mended {
+		b.outages = readOutages(&d.Decoder)
+	}
 	for range d.Count() {
 		b.metadata = append(b.metadata, readMetadata(&d.Decoder))
 	}
@@ -94,6 +97,11 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 		item.State, item.waited, item.untimed, item.repaired = State(flags>>3), flags&4 != 0, flags&2 != 0, flags&1 != 0
 		if item.delay, item.lateDelay, item.lateLag = centis(d.Uvarint()), centis(d.Uvarint()), 0; item.lateDelay > 0 {
 			item.lateLag = int32(d.Uvarint())
+		}
+		item.excuse = excuse{}
+		if mended && item.State == Absent {
+			packed := d.Uvarint64()
+			item.excuse = excuse{uint32(packed >> 1), packed&1 != 0}
 		}
 		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
 			return b

@@ -20,6 +20,7 @@ type Progress struct {
 	waited        bool   // summaries hold it only up to Seal
 	untimed       bool   // it is absent, and may only be taking its time over its second samples
 	repaired      bool
+	excuse        excuse // while State is Absent
 }
 
 func (p *Producer) progress(position uint64) Progress {
@@ -30,6 +31,9 @@ func (p *Producer) progress(position uint64) Progress {
 	}
 	if p.partly && g.waited {
 		g.State = Absent
+	}
+	if g.State == Absent {
+		g.excuse = p.excuse()
 	}
 	return g
 }
@@ -56,7 +60,7 @@ type derived struct {
 // transitioned reports whether a producer has done anything but carry on. While it does, its seal rises, and no
 // shared scope need hear of that.
 func (p *published) transitioned(to *published) bool {
-	if p.catalog != to.catalog || p.waited != to.waited || p.repaired != to.repaired {
+	if p.catalog != to.catalog || p.waited != to.waited || p.repaired != to.repaired || p.excuse != to.excuse {
 		return true
 	} else if !p.waited {
 		return p.Seal != to.Seal || p.Through != to.Through || p.State != to.State || p.untimed != to.untimed || p.longestDelay() != to.longestDelay()
@@ -88,11 +92,15 @@ type update struct {
 	metadata    []batch.Metadata
 	undescribed []batch.Metadata // dropped, before those were added
 	deletions   []deletion
+	outages     []batch.Span // all of them, if they have changed
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting}
+	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil}
+	if !slices.Equal(r.outages, r.shownOutages) {
+		b.outages = r.outages
+	}
 	for _, p := range r.touched {
 		item := published{Progress: p.progress(r.position), earliest: p.earliest, arrived: p.arrived, producer: p}
 		if isPublished(r.published, p) {
@@ -133,6 +141,9 @@ func (r *Roster) show(b *update) {
 		r.listDeletions([]deletion{{b.position, batch.Span{From: batch.Never, To: batch.Forever}, &unlistedSeries{values: map[string][]string{}, more: true}}})
 	}
 	r.listDeletions(b.deletions)
+	if b.outages != nil {
+		r.shownOutages = b.outages
+	}
 	r.publications = append(r.publications, b.publication)
 	for len(r.publications) > 1 && r.publications[0].clock < b.clock-CutLife.Milliseconds()-tidyEvery {
 		r.publications = r.publications[1:]

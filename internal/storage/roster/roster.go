@@ -48,6 +48,7 @@ type Roster struct {
 	clock        int64
 	pressedUntil [PressureCritical + 1]int64 // by pressure
 	listening    int64                       // timers count from here at the earliest
+	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
 	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
 	producers    []*Producer
 	shapes       shape.Pool
@@ -90,6 +91,7 @@ type Roster struct {
 	orphans      []Revision // in no order: those that may be of series which have been forgotten since
 	unlisted     uint64     // the last position whose revisions may be missing there
 	deletions    []deletion // never empty once there is a publication
+	shownOutages []batch.Span
 	deltas       deltaLog
 	index        index
 	unsteady     map[*Producer]struct{} // absent, or in another state at some position that is kept
@@ -135,6 +137,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	r.position, r.clock = position, max(r.clock, logTime)
 	if r.clock-before > outageGap {
 		r.listening = r.clock
+		r.noteOutage(before)
 	}
 	if r.clock/sweepEvery != before/sweepEvery {
 		for _, p := range r.producers {
@@ -162,6 +165,7 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 	r.setLimits(limits)
 	if refusing {
 		r.listening = r.clock
+		r.noteOutage(r.clock - outageGap)
 	}
 }
 

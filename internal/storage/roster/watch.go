@@ -83,7 +83,8 @@ func (r *Roster) Remembers() int64 {
 }
 
 // Presence visits each producer with its changes in order, from the last one at or before since. With
-// absentees, it may pass over those that have not been absent. overdue is that of the Rules. visit must
+// absentees, it may pass over those that have not been absent, and takes none for absent that may have been removed.
+// overdue is that of the Rules. visit must
 // not keep the changes, or call the roster.
 func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Catalog, []Change)) {
 	r.mu.RLock()
@@ -97,7 +98,10 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 		if p.State != Absent && p.producer.lastTransition <= first.position {
 			changes = append(changes[:0], Change{first.clock, p.State})
 		} else {
-			changes = r.appendChanges(changes[:0], p, first.position, overdue)
+			changes = r.appendChanges(changes[:0], p, first.position, overdue, absentees)
+			for i := 1; i < len(changes); i++ { // An absence that ended while it was excused lasts no time.
+				changes[i].At = min(changes[i].At, changes[i-1].At)
+			}
 			slices.Reverse(changes)
 		}
 		if p.catalog.names.Len() > 0 {
@@ -116,14 +120,14 @@ func (r *Roster) Presence(since, overdue int64, absentees bool, visit func(*Cata
 }
 
 // appendChanges goes back from the newest to the one that held at a position.
-func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64) []Change {
+func (r *Roster) appendChanges(changes []Change, p *published, position uint64, overdue int64, absentees bool) []Change {
 	first, last := p.Progress, p.Progress // of the time in one state that is being traced back
 	for s := range p.earlier {
 		if s.Through == batch.Never || first.position <= position && first.State != Absent {
 			break
 		}
 		if s.State != first.State {
-			changes = append(changes, r.changeTo(p, first, last, s.State == Live, overdue))
+			changes = append(changes, r.changeTo(p, first, last, s.State == Live, overdue, absentees))
 			last = s
 			if first.position <= position {
 				return changes
@@ -131,10 +135,10 @@ func (r *Roster) appendChanges(changes []Change, p *published, position uint64, 
 		}
 		first = s
 	}
-	return append(changes, r.changeTo(p, first, last, false, overdue))
+	return append(changes, r.changeTo(p, first, last, false, overdue, absentees))
 }
 
-func (r *Roster) changeTo(p *published, first, last Progress, wasLive bool, overdue int64) Change {
+func (r *Roster) changeTo(p *published, first, last Progress, wasLive bool, overdue int64, absentees bool) Change {
 	c := Change{r.clockAt(first.position), first.State}
 	switch {
 	case c.State != Absent:
@@ -142,6 +146,10 @@ func (r *Roster) changeTo(p *published, first, last Progress, wasLive bool, over
 		c.At = max(min(c.At, first.Through+overdue), p.arrived+overdue)
 	case !wasLive: // A newcomer is absent until it has caught up, which is no news unless it falls silent.
 		c.At = r.clockAt(last.position) + overdue
+	}
+	// A whole depot is seldom removed, so the question who is up need not wait for stale markers.
+	if c.State == Absent && (absentees || last.excuse.fresh) {
+		c.At = max(c.At, last.excuse.millis())
 	}
 	return c
 }
@@ -164,16 +172,6 @@ func (r *Roster) Absences(since int64, visit func(*Catalog, *Absence)) {
 			}
 		}
 	}
-}
-
-// Arrived returns when a producer first caught up or, if it has yet to, when it was last heard from.
-func (r *Roster) Arrived(id string) int64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if p := r.byID[id]; p != nil && p.Index < len(r.published) {
-		return r.published[p.Index].arrived
-	}
-	return batch.Never
 }
 
 // A Refusal is a sample that was not taken, at a time of the log.

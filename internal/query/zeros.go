@@ -1,0 +1,251 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// A target that dies with its collector has no `up`, where a Prometheus would have recorded 0. What is here
+// makes up those zeros. Only an alerting rule ever sees them.
+
+var selectsUp = roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")})
+
+// asksPresence reports whether a function asks if its argument has samples. Zeros would say that it always has.
+func asksPresence(function string) bool {
+	return function == "absent" || function == "absent_over_time" || function == "present_over_time"
+}
+
+// upSelectors returns the selectors of an expression that name `up`.
+func upSelectors(expr parser.Expr) [][]*labels.Matcher {
+	return slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) != "up" })
+}
+
+// A silentTarget is a series of `up`, and when it is 0.
+type silentTarget struct {
+	up       labels.Labels
+	silences []silence
+}
+
+type silence struct {
+	roster.Silence
+	ends bool // with a stale marker
+}
+
+// silentTargets returns those that have a zero in what the query reads, by their labels' bytes.
+func (a *attempt) silentTargets() (found map[string]*silentTarget) {
+	if a.alerting == nil || len(a.query.up) == 0 {
+		return nil
+	}
+	found, reads := map[string]*silentTarget{}, a.reads(a.grid)
+	for p := range a.completeness.Absent {
+		for _, m := range p.Missing {
+			if !isSilence(p, m) {
+				continue
+			}
+			s := a.silence(p, m)
+			if s.From > min(s.To, reads.To) || s.To < reads.From {
+				continue
+			}
+			for _, up := range a.silentUps(p, m) {
+				key := string(up.Bytes(nil))
+				found[key] = cmp.Or(found[key], &silentTarget{up: up})
+				found[key].silences = append(found[key].silences, s)
+			}
+		}
+	}
+	return found
+}
+
+func whollySilent(p roster.Absentee) bool { return p.State == roster.Absent || p.State == roster.Down }
+
+// isSilence reports whether nothing comes of some series, or came for a time, though they have not ended.
+func isSilence(p roster.Absentee, m roster.Missing) bool {
+	if m.Of == nil {
+		return whollySilent(p)
+	}
+	return m.Of.Cause == roster.Gap || m.Of.Cause == roster.Overdue && m.Of.Open()
+}
+
+// silentUps returns the selected `up` series of the targets of which nothing came.
+func (a *attempt) silentUps(p roster.Absentee, m roster.Missing) (silent []labels.Labels) {
+	selectsUp.Missing(p.Catalog, m.Of, func(up labels.Labels) {
+		switch {
+		case !slices.ContainsFunc(a.query.up, func(matchers []*labels.Matcher) bool { return engine.Matches(matchers, up) }):
+		case m.Of != nil && !m.Of.Open():
+			if !carriedOn(p, up, m.Of) {
+				silent = append(silent, up)
+			}
+		case m.Of == nil && overdueAlone(p, up): // It has its own times.
+		case whollySilent(p) || !carriesOn(p, up):
+			silent = append(silent, up)
+		}
+	})
+	return silent
+}
+
+// targetOf selects the series that come with an `up`, and itself.
+func targetOf(up labels.Labels) roster.Selector {
+	var matchers []*labels.Matcher
+	engine.DropName(up).Range(func(l labels.Label) {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	return roster.NewSelector(matchers)
+}
+
+// overdueAlone reports whether an `up` stopped before the rest of its producer did.
+func overdueAlone(p roster.Absentee, up labels.Labels) (found bool) {
+	for _, absence := range p.Absences() {
+		if absence.Open() && absence.Cause == roster.Overdue {
+			selectsUp.Missing(p.Catalog, absence, func(l labels.Labels) { found = found || labels.Equal(l, up) })
+		}
+	}
+	return found
+}
+
+// carriesOn reports whether any series of a target still comes. If so, its `up` is only in a queue that is stuck.
+func carriesOn(p roster.Absentee, up labels.Labels) bool {
+	target, coming := targetOf(up), 0
+	target.Active(p.Catalog, func(labels.Labels) { coming++ })
+	for _, absence := range p.Absences() {
+		if absence.Open() && absence.Cause != roster.Delayed {
+			target.Missing(p.Catalog, absence, func(labels.Labels) { coming-- })
+		}
+	}
+	return coming > 0
+}
+
+// carriedOn is carriesOn for a gap. It goes by most of the series, since a target that is back may have new ones.
+func carriedOn(p roster.Absentee, up labels.Labels, gap *roster.Absence) bool {
+	target, active, lacking := targetOf(up), 0, 0
+	target.Active(p.Catalog, func(labels.Labels) { active++ })
+	for _, absence := range p.Absences() {
+		if absence.From < gap.To && gap.From < absence.To && absence.Cause != roster.Delayed {
+			target.Missing(p.Catalog, absence, func(labels.Labels) { lacking++ })
+		}
+	}
+	return 2*lacking <= active
+}
+
+// silence ends when the producer is replaced, and has nothing to say of the future.
+func (a *attempt) silence(p roster.Absentee, m roster.Missing) silence {
+	s := silence{Silence: a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Silence(p, m)}
+	if by, replaced := a.Replacements(a.shards)[p.ID]; replaced && s.To == batch.Forever {
+		s.To, s.ends = by.From, true
+	}
+	if present := max(a.cut.taken, a.grid.End); s.To > present {
+		s.To, s.ends = present, false
+	}
+	return s
+}
+
+// addZeros returns the saved samples of the target, which are in order, with its zeros from mint to maxt.
+func (t *silentTarget) addZeros(saved []promql.FPoint, mint, maxt int64) []promql.FPoint {
+	all, byTime := slices.Clip(saved), func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) }
+	for _, s := range t.silences {
+		for at := s.From + max(0, mint-s.From+s.Interval-1)/s.Interval*s.Interval; at <= min(s.To, maxt); at += s.Interval {
+			// The roster merges gaps if it has too many, and then there are samples inside one.
+			next, _ := slices.BinarySearchFunc(saved, promql.FPoint{T: at + 1}, byTime)
+			if next == 0 || at-saved[next-1].T > s.Interval+s.Interval/20 {
+				all = append(all, promql.FPoint{T: at})
+			}
+		}
+		if s.ends && mint <= s.To && s.To < maxt {
+			all = append(all, promql.FPoint{T: s.To + 1, F: math.Float64frombits(value.StaleNaN)})
+		}
+	}
+	slices.SortStableFunc(all, byTime)
+	return slices.CompactFunc(all, func(a, b promql.FPoint) bool { return a.T == b.T })
+}
+
+// withZeros adds the zeros of silent targets to a store.
+func withZeros(raw storage.Queryable, silent map[string]*silentTarget) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		saved, err := raw.Querier(mint, maxt)
+		return zerosQuerier{saved, silent, mint, maxt}, err
+	})
+}
+
+type zerosQuerier struct {
+	storage.Querier
+	silent     map[string]*silentTarget
+	mint, maxt int64
+}
+
+func (q zerosQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if engine.MetricName(matchers) != "up" || hints != nil && asksPresence(hints.Func) {
+		return q.Querier.Select(ctx, sorted, hints, matchers...)
+	}
+	if hints != nil {
+		q.mint, q.maxt = hints.Start, hints.End
+	}
+	var bare []storage.Series // so that a target is found even if it has no saved sample here
+	for _, t := range q.silent {
+		if engine.Matches(matchers, t.up) {
+			bare = append(bare, storage.NewListSeries(t.up, nil))
+		}
+	}
+	slices.SortFunc(bare, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	both := []storage.SeriesSet{q.Querier.Select(ctx, true, hints, matchers...), &seriesList{rest: bare}}
+	return zerosSet{storage.NewMergeSeriesSet(both, 0, storage.ChainedSeriesMerge), q}
+}
+
+type zerosSet struct {
+	storage.SeriesSet
+	querier zerosQuerier
+}
+
+// At makes a target's zeros only when the engine comes to it, so that one series is in memory at a time.
+func (s zerosSet) At() storage.Series {
+	series := s.SeriesSet.At()
+	t := s.querier.silent[string(series.Labels().Bytes(nil))]
+	if t == nil {
+		return series
+	}
+	return &storage.SeriesEntry{Lset: t.up, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
+		var saved []promql.FPoint
+		it := series.Iterator(nil)
+		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+			if kind == chunkenc.ValFloat {
+				at, f := it.At()
+				saved = append(saved, promql.FPoint{T: at, F: f})
+			}
+		}
+		if it.Err() != nil {
+			return it
+		}
+		return promql.NewStorageSeries(promql.Series{Floats: t.addZeros(saved, s.querier.mint, s.querier.maxt)}).Iterator(nil)
+	}}
+}
+
+// A seriesList is a series set that is in memory.
+type seriesList struct {
+	at   storage.Series
+	rest []storage.Series
+}
+
+func (l *seriesList) Next() bool {
+	if len(l.rest) == 0 {
+		return false
+	}
+	l.at, l.rest = l.rest[0], l.rest[1:]
+	return true
+}
+
+func (l *seriesList) At() storage.Series              { return l.at }
+func (*seriesList) Err() error                        { return nil }
+func (*seriesList) Warnings() annotations.Annotations { return nil }

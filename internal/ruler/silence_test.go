@@ -1,0 +1,103 @@
+package ruler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
+)
+
+// A story runs rules, second by second, on what some hosts push.
+type story struct {
+	*desk
+	second int64
+	heard  []string
+}
+
+func newStory(t *testing.T, rules ...string) *story {
+	t.Parallel()
+	s := &story{desk: newDesk(t, epoch)}
+	s.load("rules", "groups: [{name: g, interval: 5s, rules: [{"+strings.Join(rules, "}, {")+"}]}]")
+	return s
+}
+
+// until pushes a text whenever the second is a multiple of every.
+func (s *story) until(second, every int64, text string) {
+	for s.second < second {
+		s.second++
+		s.Advance(time.Second)
+		if text != "" && s.second%every == 0 {
+			s.Push(querytest.Series(s.t, s.Now(), 0, text)...)
+		}
+		s.catchUp()
+		for _, page := range s.told[len(s.heard):] {
+			s.heard = append(s.heard, fmt.Sprint(strings.TrimSpace(page), " at ", s.second))
+		}
+	}
+}
+
+const (
+	hostUp    = `up{instance="h",depot="d"} 1` + "\n" + `x{instance="h",depot="d"} 1`
+	hostDown  = `alert: Down, expr: up == 0`
+	hostDead  = `alert: Dead, expr: vouch_producer_absent`
+	depotDark = `alert: Dark, expr: 'max by (depot) (vouch_producer_up) == 0'`
+)
+
+func TestRulesOnThePresenceOfUpFireAsTheirQueriesDo(t *testing.T) {
+	s := newStory(t, `alert: Gone, expr: 'absent_over_time(up[1m])', for: 20s`, `alert: Absent, expr: 'absent((up))', for: 20s`,
+		`alert: NoneUp, expr: 'absent(up == 1)', for: 20s`, `alert: There, expr: 'present_over_time(up[1m])'`, `alert: Ahead, expr: 'up == 0 unless up offset -100y == 1'`)
+	s.until(100, 10, hostUp)
+	s.until(430, 0, "")
+	wantTold(t, s.heard[1:], "firing Ahead dh at 140", "firing NoneUp at 160", "resolved There dh at 160", "firing Gone at 180", "firing Absent at 420")
+}
+
+func TestANewPushedTargetPagesOnlyOnceNoIntervalExplainsItsSilence(t *testing.T) {
+	s := newStory(t, hostDown, hostDead, depotDark)
+	s.until(240, 240, hostUp)
+	s.until(720, 240, hostUp)
+	wantTold(t, s.heard)
+	s.until(721, 1, `up{instance="once",depot="e"} 1`)
+	s.until(1040, 240, hostUp)
+	wantTold(t, s.heard, "firing Down eonce at 1035", "firing Dead eonce at 1035", "firing Dark e at 1035")
+}
+
+func TestANewSlowTargetOfAKnownHostPagesNobody(t *testing.T) {
+	s := newStory(t, hostDown, hostDead, depotDark)
+	const fast = `up{instance="h",depot="d",job="fast"} 1`
+	s.until(60, 5, fast)
+	s.until(61, 1, `up{instance="h",depot="d",job="slow"} 1`)
+	s.until(300, 5, fast)
+	wantTold(t, s.heard)
+}
+
+func TestAPushedTargetThatIsRemovedPagesNobody(t *testing.T) {
+	s := newStory(t, hostDown, hostDead)
+	s.until(240, 60, hostUp)
+	s.until(240+60+66+5, 0, "") // as Prometheus waits
+	s.Push(querytest.Series(t, epoch+300_000, 0, strings.ReplaceAll(hostUp, " 1", " stale"))...)
+	s.until(500, 0, "")
+	wantTold(t, s.heard)
+}
+
+func TestOurOwnOutageIsNoHostsDowntime(t *testing.T) {
+	s := newStory(t, hostDown, `alert: Flaky, expr: 'min_over_time(up{instance="h"}[5m]) == 0'`)
+	s.until(30, 5, hostUp+"\n"+`up{instance="dead"} 1`)
+	s.until(100, 5, hostUp)
+	s.second += 90
+	s.Jump(s.Now() + 90_000)
+	s.Checkpoint()
+	s.Restart()
+	s.until(215, 0, "")
+	s.until(300, 5, hostUp) // What it sent meanwhile is lost.
+	wantTold(t, s.heard, "firing Down dead at 65")
+}
+
+func TestZerosComeAtTheTargetsIntervalAndStay(t *testing.T) {
+	s := newStory(t, `alert: Mostly, expr: 'avg_over_time(up[5m]) < 0.65'`, `alert: Flaky, expr: 'avg_over_time(up[5m]) < 0.95'`)
+	s.until(360, 30, hostUp)
+	s.until(449, 0, "")
+	s.until(800, 30, hostUp)
+	wantTold(t, s.heard, "firing Flaky dh at 435", "resolved Flaky dh at 750")
+}
