@@ -32,7 +32,7 @@ type Config struct {
 	Listen     string       // where to take pushes and API requests, and to serve health and metrics
 	Status     string       // where to serve only the last two
 	ConfigFile string       // what to scrape: global and scrape_configs, as in prometheus.yml
-	Dir        string       // for the spool; needed for scraping only
+	Dir        string       // for the spool and the targets' series; needed for scraping only
 	SignOff    bool         // retire its series when it stops, as on a host that is not coming back
 	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
 	Port       access.Port  // its credentials are also those for the servers
@@ -41,7 +41,7 @@ type Config struct {
 
 	ConfigVars   map[string]string // for each ${name} in ConfigFile
 	Reload       <-chan os.Signal  // has ConfigFile read again
-	ReplicaLabel string            // of pushed series; "" means receive.DefaultReplicaLabel
+	ReplicaLabel string            // never saved; "" means receive.DefaultReplicaLabel
 }
 
 // DefaultSpoolLimit holds days of a typical host's samples.
@@ -77,7 +77,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Port.Credentials.Export(status.registry)
 	wg.Go(func() { status.targets.reloadOnSignal(ctx) })
 	if cfg.Listen != "" {
-		pushes := receive.Handler(link, cmp.Or(cfg.ReplicaLabel, receive.DefaultReplicaLabel))
+		pushes := receive.Handler(link, cfg.replicaLabel())
 		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
 		wg.Go(func() { api.Run(linkCtx) })
 		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, withAPI(cfg, api, status.routes(pushes))) })
@@ -91,6 +91,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	return group.Wait()
 }
+
+func (c Config) replicaLabel() string { return cmp.Or(c.ReplicaLabel, receive.DefaultReplicaLabel) }
 
 // checkAccess catches at once what the servers would refuse for ever.
 func (c Config) checkAccess() error {

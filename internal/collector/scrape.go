@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	spoolFolder = "spool"
-	labelFile   = "producer-label"
+	spoolFolder   = "spool"
+	targetsFolder = "targets"
+	labelFile     = "producer-label"
 	// firstContact is how long a collector that starts waits to be told the producer label and the time.
 	firstContact = 2 * time.Second
 )
@@ -54,8 +55,13 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 		if err := scrapeBy(ctx, cfg, assumed, status); err != nil || ctx.Err() != nil {
 			return err
 		}
-		cfg.Logger.Error("dropping the samples spooled so far, as the cluster cannot use them; nothing needs doing unless this recurs", "why", assumed.confirm(ctx))
-		if err := os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder)); err != nil {
+		cfg.Logger.Error("dropping spooled samples that the cluster cannot use; nothing needs doing unless this recurs", "why", assumed.confirm(ctx))
+		if link.ProducerLabel() == label { // Only the clock was wrong, which says nothing against an earlier run's.
+			err = status.spool.Load().DropThisRun()
+		} else {
+			err = os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder))
+		}
+		if err != nil {
 			return fmt.Errorf("cannot empty the spool: %w", err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,7 +81,9 @@ func (t *targets) reloadOnSignal(ctx context.Context) {
 // scrape lasts until ctx ends.
 func (t *targets) scrape(ctx context.Context, producerLabel string, streams *stream.Set) error {
 	t.mu.Lock()
-	s, err := scraper.New(ctx, t.loaded, producerLabel, streams, t.cfg.Logger)
+	s, err := scraper.New(ctx, t.loaded, streams, scraper.Settings{
+		ProducerLabel: producerLabel, ReplicaLabel: t.cfg.replicaLabel(), Dir: filepath.Join(t.cfg.Dir, targetsFolder), Logger: t.cfg.Logger,
+	})
 	t.scraper.Store(s)
 	t.mu.Unlock()
 	if err != nil {

@@ -1,5 +1,9 @@
 // Package scraper runs Prometheus's service discovery and scrape loops, and hands their samples to each
 // producer's stream.
+//
+// A scrape loop marks a series stale only if it has itself seen the series, which a restart, a reload or a scrape that fails
+// halfway makes it forget. It also marks the series of a target that another loop has taken over. So the loops'
+// markers are not used. The sink knows each target's series, keeps them on disk, and says which of them a scrape lacks, and why.
 package scraper
 
 import (
@@ -7,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +27,8 @@ import (
 const (
 	// reloadEvery is the longest that a discovered change waits to be applied.
 	reloadEvery = time.Second
+	// watchEvery is the longest that the sink then waits to learn of it.
+	watchEvery = time.Second
 	// lastScrapeGrace is how long stopping waits for the scrapes in flight.
 	lastScrapeGrace = time.Second
 )
@@ -34,19 +39,36 @@ type Scraper struct {
 	discoverer *discovery.Manager
 	manager    *scrape.Manager
 
-	mu   sync.Mutex // guards jobs, and lets one configuration be applied at a time
-	jobs []*config.ScrapeConfig
+	mu      sync.Mutex // guards applied, and lets one configuration be applied at a time
+	applied *config.Config
+}
+
+// Settings are what a scraper goes by, apart from its configuration.
+type Settings struct {
+	ProducerLabel string
+	ReplicaLabel  string // is left out of the external labels, as a gateway leaves it out of what is pushed
+	Dir           string // where each target's series are kept from one run to the next
+	Logger        *slog.Logger
+}
+
+func (s Settings) externalLabels(cfg *config.Config) labels.Labels {
+	return labels.NewBuilder(cfg.GlobalConfig.ExternalLabels).Del(s.ReplicaLabel).Labels()
 }
 
 // New returns a scraper that lasts until ctx ends. The caller must call Run. The configuration is from Load.
-func New(ctx context.Context, cfg *config.Config, producerLabel string, streams *stream.Set, logger *slog.Logger) (*Scraper, error) {
+func New(ctx context.Context, cfg *config.Config, streams *stream.Set, settings Settings) (*Scraper, error) {
+	logger := settings.Logger
+	if cfg.GlobalConfig.ExternalLabels.Has(settings.ReplicaLabel) {
+		logger.Warn("leaving the replica label out of external_labels; two collectors are not a pair, and the samples of both are saved, "+
+			"so give each target to one", "label", settings.ReplicaLabel)
+	}
 	registry := prometheus.NewRegistry()
 	metrics, err := discovery.CreateAndRegisterSDMetrics(registry)
 	if err != nil {
 		return nil, fmt.Errorf("cannot discover targets: %w", err)
 	}
 	s := &Scraper{
-		sink:       newSink(streams, producerLabel, cfg.GlobalConfig.ExternalLabels),
+		sink:       newSink(streams, settings, settings.externalLabels(cfg)),
 		discoverer: discovery.NewManager(ctx, logger, registry, metrics, discovery.Updatert(reloadEvery)),
 	}
 	if s.discoverer == nil {
@@ -64,47 +86,64 @@ func New(ctx context.Context, cfg *config.Config, producerLabel string, streams 
 	return s, s.Apply(cfg)
 }
 
-// Apply replaces the configuration. Targets that stay are not interrupted.
+// Apply replaces the configuration. Targets that stay are not interrupted. After an error, the old one still holds.
 func (s *Scraper) Apply(cfg *config.Config) error {
-	if !labels.Equal(cfg.GlobalConfig.ExternalLabels, s.sink.external) {
+	if !labels.Equal(s.sink.externalLabels(cfg), s.sink.external) {
 		return errors.New("external_labels are part of every series' name, and cannot be reloaded; " +
 			"stop the collector, with --sign-off so that the old series end, and start it again")
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := *cfg
-	next.ScrapeConfigs = withEmptied(cfg.ScrapeConfigs, s.jobs)
-	s.jobs = next.ScrapeConfigs
-	sources := map[string]discovery.Configs{}
-	for _, job := range s.jobs {
-		sources[job.JobName] = job.ServiceDiscoveryConfigs
-	}
-	if err := errors.Join(s.manager.ApplyConfig(&next), s.discoverer.ApplyConfig(sources)); err != nil {
+	if err := s.apply(cfg); err != nil {
+		if s.applied != nil { // The library keeps as much of a configuration as it could apply.
+			err = errors.Join(err, s.apply(s.applied))
+		}
 		return fmt.Errorf("cannot apply the scrape configuration: %w", err)
 	}
+	s.applied = cfg
 	return nil
 }
 
-// withEmptied keeps each job that has been deleted, but with no targets. Prometheus marks the series of a
-// removed target stale, and not those of a removed job, which the cluster would go on waiting for.
-func withEmptied(jobs, before []*config.ScrapeConfig) []*config.ScrapeConfig {
-	all := slices.Clone(jobs)
-	for _, old := range before {
-		if !slices.ContainsFunc(jobs, func(job *config.ScrapeConfig) bool { return job.JobName == old.JobName }) {
-			emptied := *old
-			emptied.ServiceDiscoveryConfigs = nil
-			all = append(all, &emptied)
+func (s *Scraper) apply(cfg *config.Config) error {
+	if err := s.manager.ApplyConfig(cfg); err != nil {
+		return err
+	}
+	sources := map[string]discovery.Configs{}
+	for _, job := range cfg.ScrapeConfigs {
+		sources[job.JobName] = job.ServiceDiscoveryConfigs
+	}
+	return s.discoverer.ApplyConfig(sources)
+}
+
+// watch keeps the sink told of which targets there are, until done is closed. The library has no way to tell it.
+func (s *Scraper) watch(done <-chan struct{}) {
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+			s.mu.Lock()
+			s.sink.review(s.applied.ScrapeConfigs, s.manager.TargetsActive)
+			s.mu.Unlock()
 		}
 	}
-	return all
 }
 
 // Run scrapes until New's context ends.
 func (s *Scraper) Run() error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { _ = s.discoverer.Run() })    // only ever returns the context's error
+	wg.Go(func() { _ = s.discoverer.Run() }) // only ever returns the context's error
+	done, watched := make(chan struct{}), make(chan struct{})
+	wg.Go(func() {
+		defer close(watched)
+		s.watch(done)
+	})
 	err := s.manager.Run(s.discoverer.SyncCh()) // until the discoverer closes its channel
+	close(done)
+	<-watched // Stopping the manager would look like the removal of every target.
 
 	// The library cannot interrupt a scrape. One that hangs is left to its timeout, and then discarded.
 	stopped := make(chan struct{})

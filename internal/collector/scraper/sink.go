@@ -1,10 +1,8 @@
 package scraper
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -25,37 +23,34 @@ var errTooLarge = errors.New("a series' labels or histogram are too large for a 
 // A sink is the storage that the scrape loops see. A loop asks for its appender just before it
 // contacts its target, which makes the appender's life that of the scrape in flight.
 type sink struct {
+	Settings
 	streams  *stream.Set
-	label    string
 	external labels.Labels
+	warned   sync.Once // that the folder cannot be written
 
-	mu         sync.Mutex // guards the rest
-	fed        map[*scrape.Target]targetProducers
-	alignments map[*scrape.Target]alignment
+	mu      sync.Mutex // guards the rest, and comes before a target's
+	targets map[*scrape.Target]*target
+	orphans []*target // those that no loop scrapes: they have been removed or replaced, or are from an earlier run
+	reviews int
 }
 
-// A targetProducers is what a target's scrapes have gone to. With honor_labels or relabeling, there may be any number of producers.
-type targetProducers struct {
-	producers []string // of its last scrape that succeeded
-	failedAt  int64    // when it began to fail, or 0
-}
-
-func newSink(streams *stream.Set, producerLabel string, external labels.Labels) *sink {
-	return &sink{streams: streams, label: producerLabel, external: external, fed: map[*scrape.Target]targetProducers{}, alignments: map[*scrape.Target]alignment{}}
+func newSink(streams *stream.Set, settings Settings, external labels.Labels) *sink {
+	s := &sink{Settings: settings, streams: streams, external: external, targets: map[*scrape.Target]*target{}}
+	s.orphans = s.restore()
+	return s
 }
 
 func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
-	target, _ := scrape.TargetFromContext(ctx)
-	builder := labels.NewBuilder(labels.EmptyLabels())
+	scraped, _ := scrape.TargetFromContext(ctx)
 	s.mu.Lock()
-	fed, ok := s.fed[target]
+	t := s.targetOf(scraped)
+	t.scrapes.Add(1)
 	s.mu.Unlock()
-	if !ok {
-		fed.producers = []string{s.withExternal(target.Labels(builder), builder).Get(s.label)}
-	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return &appender{
-		sink: s, target: target, hold: s.streams.Hold(fed.producers), timestamper: newTimestamper(s.streams.Clock()), builder: builder,
-		before: fed, scrapes: map[string]*stream.Scrape{},
+		sink: s, target: t, hold: s.streams.Hold(t.producers), timestamper: newTimestamper(s.streams.Clock()),
+		builder: labels.NewBuilder(labels.EmptyLabels()), scrapes: scrapes{},
 	}
 }
 
@@ -73,18 +68,38 @@ func (s *sink) withExternal(set labels.Labels, builder *labels.Builder) labels.L
 	return builder.Labels()
 }
 
+// scrapes is what one scrape has found, by producer.
+type scrapes map[string]*stream.Scrape
+
+func (s scrapes) of(producer string) *stream.Scrape {
+	if s[producer] == nil {
+		s[producer] = &stream.Scrape{}
+	}
+	return s[producer]
+}
+
+func (s scrapes) samples() (n int) {
+	for _, found := range s {
+		n += len(found.Samples)
+	}
+	return n
+}
+
 type appender struct {
 	*sink
-	target      *scrape.Target
+	target      *target
 	hold        *stream.Hold
 	timestamper timestamper
 	builder     *labels.Builder
-	scrapes     map[string]*stream.Scrape
-	before      targetProducers
-	up          *stream.Sample // the last, which is the scrape loop's own
+	scrapes     scrapes
+
+	// A loop ends each scrape with series of its own, from up on, and so the last of such a name is the loop's.
+	up, offered        float64
+	appended, beforeUp int // counts of samples
 }
 
-func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, v float64,
+// Append gives no reference, so that the loop writes no stale markers but those of its own series.
+func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
 	a.timestamper.see(t)
@@ -100,25 +115,19 @@ func (a *appender) Append(ref storage.SeriesRef, set labels.Labels, _, t int64, 
 	if !sample.Fits() {
 		return 0, errTooLarge
 	}
+	switch set.Get(model.MetricNameLabel) {
+	case "up":
+		a.up, a.beforeUp = v, a.appended
+	case "scrape_samples_post_metric_relabeling":
+		a.offered = v
+	}
 	a.add(sample, options)
-	if set.Get(model.MetricNameLabel) == "up" {
-		a.up = new(sample)
-	}
-	if ref == 0 {
-		ref = storage.SeriesRef(set.Hash() | 1) // the loop marks a series stale only if it has a reference
-	}
-	return ref, nil
-}
-
-func (a *appender) scrapeOf(producer string) *stream.Scrape {
-	if a.scrapes[producer] == nil {
-		a.scrapes[producer] = &stream.Scrape{}
-	}
-	return a.scrapes[producer]
+	a.appended++
+	return 0, nil
 }
 
 func (a *appender) add(sample stream.Sample, options storage.AOptions) {
-	found := a.scrapeOf(sample.Labels.Get(a.label))
+	found := a.scrapes.of(sample.Labels.Get(a.ProducerLabel))
 	found.Samples = append(found.Samples, sample)
 
 	// The name is borrowed from the parser. For the loop's own series, such as up, it ends in a marker byte.
@@ -129,42 +138,24 @@ func (a *appender) add(sample stream.Sample, options storage.AOptions) {
 	}
 }
 
-// date returns the timestamp of the scrape, once all of it has been appended.
-func (a *appender) date() int64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.alignments[a.target] = a.timestamper.follow(a.alignments[a.target])
-	return a.alignments[a.target].last
-}
-
 func (a *appender) Commit() error {
-	date := a.date()
-	a.timestamper.apply(a.scrapes, date)
-	fed := targetProducers{producers: slices.Collect(maps.Keys(a.scrapes))}
-	if a.up != nil && a.up.F == 0 {
-		fed = targetProducers{a.before.producers, cmp.Or(a.before.failedAt, date)}
+	if value.IsStaleNaN(a.up) { // The loop has stopped. Whether its target has gone is for review to find.
+		return a.Rollback()
 	}
-	if fed.failedAt != a.before.failedAt && a.up != nil {
-		for _, producer := range a.before.producers {
-			if producer != a.up.Labels.Get(a.label) {
-				found := a.scrapeOf(producer)
-				found.FailedAt, found.Recovered = cmp.Or(fed.failedAt, a.before.failedAt), fed.failedAt == 0
-			}
-		}
-	}
-	a.hold.Commit(a.scrapes)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.up != nil && value.IsStaleNaN(a.up.F) { // The target has been removed.
-		delete(a.fed, a.target)
-		delete(a.alignments, a.target)
-	} else if a.up != nil {
-		a.fed[a.target] = fed
-	}
+	t := a.target
+	defer t.scrapes.Add(-1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.alignment = a.timestamper.follow(t.alignment)
+	a.timestamper.apply(a.scrapes, t.last)
+	t.see(a.scrapes)
+	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+a.appended-a.scrapes.samples()
+	a.account(t, a.hold, a.scrapes)
 	return nil
 }
 
 func (a *appender) Rollback() error {
 	a.hold.Commit(nil)
+	a.target.scrapes.Add(-1)
 	return nil
 }

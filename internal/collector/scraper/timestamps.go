@@ -69,13 +69,15 @@ func (d *timestamper) follow(r alignment) alignment {
 	return next
 }
 
-// apply puts date in place of the loop's timestamp, and drops the samples that the target has dated too far ahead.
+// apply puts date in place of the loop's timestamp. It flags the samples that the target has dated, and drops those that are too far ahead.
 func (d *timestamper) apply(scrapes map[string]*stream.Scrape, date int64) {
 	latest := d.clock.Now().UnixMilli() + maxAhead
 	for _, found := range scrapes {
 		for i := range found.Samples {
 			if found.Samples[i].T == d.stamp {
 				found.Samples[i].T = date
+			} else {
+				found.Samples[i].Stamped = true
 			}
 		}
 		found.Samples = slices.DeleteFunc(found.Samples, func(s stream.Sample) bool { return s.T > latest })

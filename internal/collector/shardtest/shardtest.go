@@ -24,6 +24,7 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A Fault is what happens to a request.
@@ -116,6 +117,9 @@ func (c *Cluster) TurnedAway() {}
 
 // ProducersPerServer is as for uplink.Uplink.
 func (c *Cluster) ProducersPerServer() int { return 0 }
+
+// Format is as for uplink.Uplink.
+func (c *Cluster) Format() int { return format.Newest() }
 
 // Clock is the machine's.
 func (c *Cluster) Clock() *clock.Clock { return nil }

@@ -37,6 +37,7 @@ type Spool struct {
 	stream       batch.Stream
 	limit        int64
 	segmentBytes int64
+	firstID      uint64 // of the segments that this run writes
 	logger       *slog.Logger
 
 	mu     sync.Mutex        // guards the rest, and every queue
@@ -69,6 +70,7 @@ func Open(dir string, limit int64, now int64, logger *slog.Logger) (*Spool, erro
 			return nil, fmt.Errorf("cannot read the spool: %w", err)
 		}
 	}
+	s.firstID = s.nextID
 	s.shrink()
 	s.identify()
 	return s, nil
@@ -112,6 +114,21 @@ func (s *Spool) Bytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.bytes
+}
+
+// DropThisRun deletes the batches that have been appended since Open. No queue may be in use.
+func (s *Spool) DropThisRun() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, q := range s.queues {
+		for n := len(q.segments); n > 0 && q.segments[n-1].id >= s.firstID; n-- {
+			if failed := os.Remove(q.path(q.segments[n-1].name)); !errors.Is(failed, os.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+			s.bytes, q.segments = s.bytes-q.segments[n-1].bytes, q.segments[:n-1]
+		}
+	}
+	return err
 }
 
 // Queue returns a producer's queue, which must have one user at a time.

@@ -21,7 +21,7 @@
 //
 // # What must hold
 //
-//  1. No seal passes the timestamp of a scrape that is in flight, or of a sample that has yet to be sent, unless its loss is reported.
+//  1. No seal passes the timestamp of a scrape that is due or in flight, or of a sample that has yet to be sent, unless its loss is reported.
 //  2. No sequence number is used twice, in any epoch.
 //  3. A batch is forgotten only once it is acknowledged, or reported as lost.
 //  4. Partials only save the servers work. A batch without them gives the same answers.

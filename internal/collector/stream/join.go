@@ -39,21 +39,26 @@ func joinSequenced(first, second batch.Batch) batch.Batch {
 	first.Metadata = within(maxMetadataBytes, slices.Concat(first.Metadata, second.Metadata), metadataBytes)
 	first.Exemplars = within(batch.MaxExemplarBytes, slices.Concat(first.Exemplars, second.Exemplars), batch.Exemplar.Bytes)
 	first.Partials = slices.Concat(first.Partials, second.Partials)
-	first.Failing = slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.Failing, second.Failing))))
-	first.Seal, first.Plan = second.Seal, second.Plan
+	first.Failing = union(first.Failing, second.Failing)
+	first.Seal, first.Held, first.Plan = second.Seal, second.Held, second.Plan
 	return first
+}
+
+func union(a, b []int64) []int64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // joinSpooled joins encoded Resend batches. One that cannot be read is left for the shard to refuse.
 func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined [][]byte) {
 	var (
-		parts []*batch.Samples
-		bytes int
+		parts   []*batch.Samples
+		bytes   int
+		failing []int64
 	)
 	flush := func() {
 		if len(parts) > 0 {
-			b := batch.Batch{Producer: producer, Kind: batch.Resend, Stream: stream, Samples: batch.Join(parts...)}
-			joined, parts, bytes = append(joined, b.AppendTo(nil)), nil, 0
+			b := batch.Batch{Producer: producer, Kind: batch.Resend, Stream: stream, Samples: batch.Join(parts...), Failing: failing}
+			joined, parts, bytes, failing = append(joined, b.AppendTo(nil)), nil, 0, nil
 		}
 	}
 	var seriesList batch.Digest
@@ -73,6 +78,7 @@ func joinSpooled(producer string, stream batch.Stream, encoded [][]byte) (joined
 			size -= len(b.Samples.SeriesList)
 		}
 		parts, bytes, seriesList = append(parts, &b.Samples), bytes+size, b.Samples.Digest
+		failing = union(failing, b.Failing)
 	}
 	flush()
 	return joined

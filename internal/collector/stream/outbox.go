@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/collector/spool"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -47,6 +48,8 @@ type outbox struct {
 	scraping bool
 	// stopped means that no more are to come only because the collector is stopping. Its targets are still there.
 	stopped bool
+	// format is the cluster's. While the servers can go back to the version before, the spool must allow that too.
+	format int
 	// era changes whenever an epoch is abandoned, even one that was never granted.
 	era uint64
 
@@ -57,6 +60,7 @@ type outbox struct {
 	sent        int // how many of the queue have been in a request, and so have their sequence numbers
 	backlog     bool
 	welcome     bool           // the last request got through
+	suspect     bool           // the last request of the backlog was called invalid, perhaps only for its token
 	seriesLists []batch.Digest // that the shard should know, oldest first
 
 	reopenAt  time.Time // after being fenced
@@ -82,7 +86,7 @@ type Request struct {
 }
 
 func newOutbox(producer string, q *spool.Queue, random *rand.Rand, logger *slog.Logger) *outbox {
-	return &outbox{producer: producer, spool: q, random: random, logger: logger, nonce: newNonce(random), backlog: !q.Empty()}
+	return &outbox{producer: producer, spool: q, random: random, logger: logger, format: format.Newest(), nonce: newNonce(random), backlog: !q.Empty()}
 }
 
 func newNonce(random *rand.Rand) uint64 { return random.Uint64() | 1 }
@@ -115,16 +119,28 @@ func (o *outbox) add(batches []batch.Batch, now time.Time) {
 	}
 }
 
-// persist copies the queue's samples to the spool.
+// persist copies the queue's samples to the spool, with what is needed to read their stale markers.
 func (o *outbox) persist() {
 	for i := range o.queue {
 		q := &o.queue[i]
-		if times := q.batch.Samples.Times; !q.spooled && len(times) > 0 {
-			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Stream: o.spool.Stream(), Samples: q.batch.Samples}
-			o.spool.Append(plain.AppendTo(nil), batch.Span{From: slices.Min(times) - 1, To: slices.Max(times)})
+		if span := spanOf(&q.batch.Samples); !q.spooled && span.From < span.To {
+			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Stream: o.spool.Stream(), Samples: q.batch.Samples, Failing: q.batch.Failing}
+			o.spool.Append(batch.Rewrite(plain.AppendTo(nil), o.format), span)
 		}
 		q.spooled = true
 	}
+}
+
+// spanOf covers samples and their notes. From is after To if there are none.
+func spanOf(s *batch.Samples) batch.Span {
+	span := batch.Span{From: batch.Forever, To: batch.Never}
+	for _, t := range s.Times {
+		span = batch.Span{From: min(span.From, t-1), To: max(span.To, t)}
+	}
+	for _, n := range s.Notes {
+		span = batch.Span{From: min(span.From, n.T-1), To: max(span.To, n.T)}
+	}
+	return span
 }
 
 func (o *outbox) divert() {
@@ -185,7 +201,7 @@ func (o *outbox) sequenced() *Request {
 	known := slices.Clone(o.seriesLists)
 	for i, size := 0, 0; i < len(o.queue) && size < maxRequestBytes; i++ {
 		b := o.queue[i].batch
-		b.Stream, b.Epoch, b.Seq = o.spool.Stream(), o.epoch, o.seq+1+uint64(i)
+		b.Stream, b.Nonce, b.Epoch, b.Seq = o.spool.Stream(), o.nonce, o.epoch, o.seq+1+uint64(i)
 		if slices.Contains(known, b.Samples.Digest) {
 			b.Samples.SeriesList = nil
 		}

@@ -21,6 +21,8 @@ const (
 	holdMargin = 20 * time.Millisecond
 	// scrapeWait is how long a cut waits for a scrape that started before its boundary.
 	scrapeWait = time.Second
+	// leastHeld is how far a scrape must hold a seal back for the shard to be told.
+	leastHeld = 2 * time.Second
 )
 
 // A Sequencer makes all the decisions of one producer's stream. It has no clock, network or
@@ -38,7 +40,7 @@ type Sequencer struct {
 	outbox  *outbox
 	planner planner
 
-	failing map[int64]bool // by when each failure began: whether it goes on
+	failing map[int64]int // by when they began, the failures that go on. Those that are over stay for one more batch
 
 	era      uint64 // the outbox's, when the window last cut a batch
 	seal     int64
@@ -51,14 +53,14 @@ func NewSequencer(producer string, q *spool.Queue, delay time.Duration, now time
 	boundary := now.Add(-delay).Truncate(period)
 	return &Sequencer{
 		producer: producer, delay: delay, random: random, logger: logger,
-		failing: map[int64]bool{}, window: newWindow(), outbox: newOutbox(producer, q, random, logger),
+		failing: map[int64]int{}, window: newWindow(), outbox: newOutbox(producer, q, random, logger),
 		seal: boundary.UnixMilli(), boundary: boundary,
 	}
 }
 
 // Advance takes in what has been scraped, cuts a batch if one is due, and says when to look again.
 // Every sample still to come is after limit, which is less than math.MaxInt64 only while a scrape
-// is in flight. With last, it cuts the last batch.
+// is in flight or to come. With last, it cuts the last batch.
 func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last bool) time.Duration {
 	if s.finished {
 		return period
@@ -66,12 +68,15 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 	s.finished = last
 	for _, scrape := range scrapes {
 		s.window.add(scrape, now)
-		if scrape.FailedAt != 0 {
-			s.failing[scrape.FailedAt] = !scrape.Recovered
+		for _, t := range scrape.Failed {
+			s.failing[t]++
+		}
+		for _, t := range scrape.Recovered {
+			s.failing[t]--
 		}
 	}
-	inFlight := limit < math.MaxInt64
-	s.outbox.scraping = s.outbox.scraping || inFlight || len(scrapes) > 0
+	expecting := limit < math.MaxInt64
+	s.outbox.scraping = s.outbox.scraping || expecting || len(scrapes) > 0
 
 	boundary := now.Add(-s.delay).Truncate(period)
 	late := now.Sub(boundary) - s.delay
@@ -80,14 +85,18 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 	switch {
 	case !s.outbox.scraping:
 	case s.finished:
-		s.cut(now, min(now.UnixMilli(), limit))
-		s.outbox.scraping, s.outbox.stopped = false, !s.SignOff && s.live(now)
+		s.cut(now, min(now.UnixMilli(), limit), 0)
+		s.outbox.scraping, s.outbox.stopped = false, !s.SignOff && (expecting || s.live(now))
 	case boundary.After(s.boundary) && limit < target && late < scrapeWait:
 		return scrapeWait - late
 	case boundary.After(s.boundary), s.seal < target && limit > s.seal:
 		// The second case is a slow scrape ending: the seal that it held back moves at once.
-		s.cut(now, min(target, limit))
-		s.outbox.scraping = inFlight || s.live(now)
+		held := target - min(target, limit)
+		if held < leastHeld.Milliseconds() || boundary.Sub(s.boundary) > period { // After a freeze, it is we who are late.
+			held = 0
+		}
+		s.cut(now, min(target, limit), held)
+		s.outbox.scraping = expecting || s.live(now)
 	}
 	s.boundary = boundary
 	return period - late
@@ -95,7 +104,7 @@ func (s *Sequencer) Advance(now time.Time, scrapes []Scrape, limit int64, last b
 
 func (s *Sequencer) live(now time.Time) bool { return len(s.failing) > 0 || s.window.live(now) }
 
-func (s *Sequencer) cut(now time.Time, seal int64) {
+func (s *Sequencer) cut(now time.Time, seal, held int64) {
 	if s.era != s.outbox.era {
 		s.era = s.outbox.era
 		s.window.forget()
@@ -103,12 +112,12 @@ func (s *Sequencer) cut(now time.Time, seal int64) {
 	}
 	previous := s.seal
 	s.seal = max(s.seal, seal) // the clock may have been set back
-	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Plan: s.planner.version, Since: s.window.since}
+	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Held: held, Plan: s.planner.version, Since: s.window.since}
 	b.Samples, b.Metadata = s.window.cut(now)
 	b.Exemplars, s.window.exemplars = s.window.exemplars, nil
 	if len(s.failing) > 0 {
 		b.Failing = slices.Sorted(maps.Keys(s.failing))
-		maps.DeleteFunc(s.failing, func(_ int64, goesOn bool) bool { return !goesOn })
+		maps.DeleteFunc(s.failing, func(_ int64, goOn int) bool { return goOn <= 0 })
 	}
 	if !s.outbox.diverting(now) {
 		b.Partials = s.planner.partials(s.window, previous, s.seal)

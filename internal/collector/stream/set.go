@@ -24,6 +24,7 @@ type Cluster interface {
 	Plan(ctx context.Context, producer string) ([]byte, error)
 	ProducersPerServer() int
 	Clock() *clock.Clock
+	Format() int
 }
 
 // A Sample is a histogram, or a float if H is nil.
@@ -33,16 +34,25 @@ type Sample struct {
 	F         float64
 	H         *histogram.FloatHistogram
 	Exemplars []exemplar.Exemplar // in order of time
+	Stamped   bool                // T is the target's own
 }
 
 // A Scrape is what one scrape found for one producer.
 type Scrape struct {
 	Samples  []Sample
 	Metadata []batch.Metadata
-	// FailedAt, unless 0, is when the target began to fail, and Recovered says that it has stopped. They are
-	// for a producer that does not have the target's up, and so could not tell that from its series ending.
-	FailedAt  int64
-	Recovered bool
+	// At and Interval are the scrape's time and its target's interval. Both are 0 if they are not known.
+	At, Interval int64
+	Lacking      []Lack
+	// Failed and Recovered are the failures that have begun and that are over, by the times of their stale
+	// markers. The shard could not otherwise tell those from the markers of series that have ended.
+	Failed, Recovered []int64
+}
+
+// A Lack is a series that a scrape did not have, where a stale marker would not say all.
+type Lack struct {
+	Labels labels.Labels
+	Why    batch.NoteKind
 }
 
 // A Set runs a stream for each producer that is being scraped or has batches in the spool.
@@ -112,7 +122,8 @@ func (s *Set) stopped() bool {
 	}
 }
 
-// A Hold stands for a scrape in flight. It keeps seals from passing the scrape's timestamp.
+// A Hold stands for a scrape that is in flight or to come. It keeps its producers' streams running, and
+// keeps seals from passing the scrape's timestamp.
 type Hold struct {
 	set     *Set
 	seal    int64 // the latest that it allows
@@ -121,8 +132,11 @@ type Hold struct {
 
 // Hold is to be called as a scrape starts, with the producers that it is expected to feed.
 // Samples for any other are still saved, but may be revisions. The caller must call Commit.
-func (s *Set) Hold(producers []string) *Hold {
-	h := &Hold{set: s, seal: s.Clock().Now().Add(-holdMargin).UnixMilli()}
+func (s *Set) Hold(producers []string) *Hold { return s.Expect(producers, s.Clock().Now().UnixMilli()) }
+
+// Expect is like Hold, for a scrape that is due at a time, or at batch.Forever if nobody knows when.
+func (s *Set) Expect(producers []string, due int64) *Hold {
+	h := &Hold{set: s, seal: due - holdMargin.Milliseconds()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stopped() {
@@ -131,6 +145,7 @@ func (s *Set) Hold(producers []string) *Hold {
 	for _, producer := range producers {
 		in := s.inbox(producer)
 		in.holds[h], h.inboxes = true, append(h.inboxes, in)
+		pause.Nudge(in.wake)
 	}
 	return h
 }
@@ -165,16 +180,13 @@ func (s *Set) inbox(producer string) *inbox {
 }
 
 // collect empties an inbox. Every sample still to come is after limit, which is less than
-// math.MaxInt64 only while a scrape is in flight.
+// math.MaxInt64 only while a scrape is in flight or to come.
 func (s *Set) collect(in *inbox) (scrapes []Scrape, limit int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	limit = math.MaxInt64
 	for h := range in.holds {
 		limit = min(limit, h.seal)
-	}
-	if s.stopped() {
-		clear(in.holds)
 	}
 	scrapes, in.scrapes = in.scrapes, nil
 	return scrapes, limit
@@ -184,7 +196,7 @@ func (s *Set) collect(in *inbox) (scrapes []Scrape, limit int64) {
 func (s *Set) dismiss(producer string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if in := s.inboxes[producer]; len(in.scrapes) > 0 || len(in.holds) > 0 {
+	if in := s.inboxes[producer]; len(in.scrapes) > 0 || len(in.holds) > 0 && !s.stopped() {
 		return false
 	}
 	delete(s.inboxes, producer)

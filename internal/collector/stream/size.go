@@ -55,7 +55,7 @@ func memoryBytes(b *batch.Batch) int {
 }
 
 func sampleBytes(s *batch.Samples) int {
-	n := len(s.SeriesList) + numberBytes*(len(s.Ends)+2*len(s.Times))
+	n := len(s.SeriesList) + numberBytes*(len(s.Ends)+2*len(s.Times)) + batch.NoteBytes*len(s.Notes)
 	for _, h := range s.Histograms {
 		n += histogramBytes(h)
 	}

@@ -35,6 +35,9 @@ func (o *outbox) act(req *Request, verdicts []batch.Verdict, now time.Time) erro
 	case undecided(first):
 		return errUndecided
 	case req.probe:
+		if first.Outcome == batch.Invalid {
+			return fmt.Errorf("the cluster refuses the backlog: %s", first.Detail)
+		}
 	case req.kind == batch.Open:
 		if first.Outcome != batch.Saved {
 			return fmt.Errorf("the cluster refuses to open an epoch: %s", first.Detail)
@@ -52,6 +55,13 @@ func (o *outbox) act(req *Request, verdicts []batch.Verdict, now time.Time) erro
 }
 
 func (o *outbox) settleResend(req *Request, verdicts []batch.Verdict, now time.Time) error {
+	// A batch that the token does not cover is called invalid too, and must be kept. After an error comes a
+	// probe, which only a good token gets through. So it takes a second such verdict to show that the batch is to blame.
+	invalid := slices.IndexFunc(verdicts, func(v batch.Verdict) bool { return v.Outcome == batch.Invalid })
+	o.suspect = invalid >= 0 && !o.suspect
+	if o.suspect {
+		return fmt.Errorf("the cluster refuses the backlog: %s", verdicts[invalid].Detail)
+	}
 	saved := true
 	for _, v := range verdicts {
 		if v.Outcome != batch.Saved && v.Outcome != batch.Invalid {
@@ -68,6 +78,10 @@ func (o *outbox) settleResend(req *Request, verdicts []batch.Verdict, now time.T
 func (o *outbox) settleSequenced(verdicts []batch.Verdict, now time.Time) error {
 	for _, v := range verdicts {
 		switch {
+		case v.Outcome == batch.Saved && v.Seq > o.seq+uint64(o.sent):
+			// It was taken for a replay, in a sequence that is not ours: another cluster gave out the epoch, or we were rolled back.
+			o.abandon()
+			return fmt.Errorf("the cluster has batch %d of epoch %d, which this collector has not sent, so a new epoch is needed", v.Seq, v.Epoch)
 		case v.Outcome == batch.Saved:
 			o.warnIfRefused(v, now)
 			o.acknowledge()

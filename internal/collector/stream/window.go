@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// quietAfter ends a series that gets no stale marker, such as one with its own timestamps.
+	// quietAfter lets go of a series that nothing has been heard of. A target that is scraped less often has a Hold.
 	quietAfter = 15 * time.Minute
 	// describeEvery is how often metadata is sent again, for a shard that has lost it.
 	describeEvery = 10 * time.Minute
@@ -33,6 +33,7 @@ type window struct {
 
 	metadata    []batch.Metadata // for the next batch
 	exemplars   []batch.Exemplar // likewise
+	notes       []batch.Note     // likewise, by place in series
 	described   map[batch.Metadata]bool
 	describedAt time.Time
 }
@@ -43,12 +44,14 @@ type seriesState struct {
 	seen   time.Time // when it was last scraped
 	// A target shows an exemplar until it has a newer one. The last is known by its time or, if it had none, by a hash.
 	exemplar int64
+	interval int64 // that the shard has been told, or 0
+	lag      lag
 	stale    bool
-	isUp     bool // a target's up series always ends in a stale marker, however rarely it is scraped
+	noted    bool // the next batch has a note on it
 }
 
 func (s *seriesState) live(now time.Time) bool {
-	return !s.stale && (s.isUp || now.Sub(s.seen) < quietAfter)
+	return !s.stale && now.Sub(s.seen) < quietAfter
 }
 
 func newWindow() *window {
@@ -56,25 +59,32 @@ func newWindow() *window {
 }
 
 // add ignores a sample that is not its series' newest, as Prometheus does. Scraping relies on
-// that: a target's own timestamps repeat, and a replaced target's stale markers come late.
+// that: a target's own timestamps repeat.
 func (w *window) add(scrape Scrape, now time.Time) {
 	for _, sample := range scrape.Samples {
-		i, ok := w.find(sample)
+		// A dated scrape has markers only for series that were scraped, though perhaps by an earlier run.
+		i, ok := w.find(sample.Labels, scrape.At != 0 || !sample.isMarker())
 		if !ok {
 			continue
 		}
 		series, state := &w.series[i], &w.states[i]
 		state.seen = now
+		w.noteSample(i, sample, &scrape)
 		if sample.T <= state.newest {
 			continue
 		}
-		state.newest, state.stale = sample.T, sample.H == nil && value.IsStaleNaN(sample.F)
+		state.newest, state.stale = sample.T, sample.isMarker()
 		if sample.H != nil {
 			series.Histograms = append(series.Histograms, promql.HPoint{T: sample.T, H: sample.H})
 		} else {
 			series.Floats = append(series.Floats, promql.FPoint{T: sample.T, F: sample.F})
 		}
 		w.addExemplars(sample, state)
+	}
+	for _, lack := range scrape.Lacking {
+		i, _ := w.find(lack.Labels, true)
+		w.states[i].seen, w.states[i].stale = now, lack.Why != batch.Failed
+		w.note(i, lack.Why, &scrape, 0)
 	}
 	for _, m := range scrape.Metadata {
 		if !w.described[m] {
@@ -96,17 +106,16 @@ func (w *window) addExemplars(sample Sample, state *seriesState) {
 	}
 }
 
-// find adds a series that is new, unless all it has is a stale marker. A scrape that breaks its
-// sample_limit is discarded, but leaves a marker for each series that it had come to.
-func (w *window) find(sample Sample) (i int, ok bool) {
-	w.key = sample.Labels.Bytes(w.key)
+// find returns a series' place. With add, one that is new gets one.
+func (w *window) find(l labels.Labels, add bool) (i int, ok bool) {
+	w.key = l.Bytes(w.key)
 	if i, ok = w.index[string(w.key)]; !ok {
-		if sample.H == nil && value.IsStaleNaN(sample.F) {
+		if !add {
 			return 0, false
 		}
 		i, w.index[string(w.key)] = len(w.series), len(w.series)
-		w.series, w.trimmed = append(w.series, promql.Series{Metric: sample.Labels}), append(w.trimmed, batch.Never)
-		w.states = append(w.states, seriesState{newest: batch.Never, cut: batch.Never, isUp: sample.Labels.Get(model.MetricNameLabel) == "up"})
+		w.series, w.trimmed = append(w.series, promql.Series{Metric: l}), append(w.trimmed, batch.Never)
+		w.states = append(w.states, seriesState{newest: batch.Never, cut: batch.Never})
 		w.generation++
 	}
 	return i, true
@@ -114,12 +123,23 @@ func (w *window) find(sample Sample) (i int, ok bool) {
 
 // cut returns what has been added since the last cut.
 func (w *window) cut(now time.Time) (samples batch.Samples, metadata []batch.Metadata) {
+	var places []uint32 // of the series in the batch
+	if len(w.notes) > 0 {
+		places = make([]uint32, len(w.series))
+	}
 	for i, series := range w.series {
-		if state := &w.states[i]; state.newest > state.cut {
+		if state := &w.states[i]; state.newest > state.cut || state.noted {
+			if state.noted {
+				places[i] = uint32(len(samples.Ends))
+			}
 			fresh := after(series, state.cut)
 			samples.Add(series.Metric, fresh.Floats, fresh.Histograms)
-			state.cut = state.newest
+			state.cut, state.noted = state.newest, false
 		}
+	}
+	samples.Notes, w.notes = w.notes, nil
+	for i := range samples.Notes {
+		samples.Notes[i].Series = places[samples.Notes[i].Series]
 	}
 	samples.Digest = samples.SeriesList.Digest()
 	if now.Sub(w.describedAt) >= describeEvery {
@@ -166,6 +186,7 @@ func (w *window) trim(horizon int64, now time.Time, through func(series int) int
 func (w *window) forget() {
 	for i, series := range w.series {
 		w.series[i], w.trimmed[i] = after(series, w.states[i].cut), batch.Never
+		w.states[i].interval = 0
 	}
 	w.since = batch.Never
 	clear(w.described)
@@ -175,6 +196,8 @@ func (w *window) forget() {
 func (w *window) live(now time.Time) bool {
 	return slices.ContainsFunc(w.states, func(s seriesState) bool { return s.live(now) })
 }
+
+func (s Sample) isMarker() bool { return s.H == nil && value.IsStaleNaN(s.F) }
 
 func after(s promql.Series, t int64) promql.Series {
 	s.Floats = s.Floats[sort.Search(len(s.Floats), func(i int) bool { return s.Floats[i].T > t }):]

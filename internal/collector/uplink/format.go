@@ -17,6 +17,9 @@ func (u *Uplink) writes() int {
 	return format.Newest()
 }
 
+// Format is the cluster's as last heard. Until then it is the oldest that this collector knows.
+func (u *Uplink) Format() int { return format.Nearest(int(u.clusterFormat.Load())) }
+
 func (u *Uplink) hearFormat(reply http.Header) {
 	if header := reply.Get(format.Header); header != "" {
 		heard, _ := strconv.ParseInt(header, 10, 64)

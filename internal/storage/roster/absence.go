@@ -130,6 +130,8 @@ func (s *series) missing(cause Cause, to int64) absenceSpan {
 	e := absenceSpan{Cause: cause, Span: batch.Span{From: shortOf(s.last, s.interval()), To: to}, interval: s.interval()}
 	if s.has(stale) {
 		e.From = s.last - 1
+	} else if s.has(stamped) {
+		e.From = s.beforeNextStamp()
 	} else if usual := s.usual(0); cause == Overdue && usual < e.interval {
 		// Its interval was a pause, and it was not waited for that long. A collector may have stopped at any time.
 		e.From, e.interval = shortOf(s.last, usual), usual

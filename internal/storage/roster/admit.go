@@ -58,6 +58,8 @@ func (r *Roster) Check(b *batch.Batch) (take *Producer, v batch.Verdict, after u
 		r.signOff(p, number)
 	case b.Epoch < c.epoch:
 		v.Outcome = batch.Fenced
+	case b.Nonce != 0 && b.Nonce != c.nonce && r.mended():
+		v.Outcome = batch.Gap // Another cluster gave out its epoch, so its number says nothing.
 	case b.Epoch > c.epoch || b.Epoch == 0 || b.Seq > c.seq+1:
 		v.Outcome = batch.Gap // Applying it would hide the missing batch for good.
 	case b.Seq == c.seq+1:
@@ -73,7 +75,7 @@ func (r *Roster) signOff(p *Producer, stream uint8) {
 	p.eachOf(stream, func(i int32, s *series) {
 		if s.status != expected { // The seal speaks for the others.
 			r.end(p, i, at)
-		} else if s.skips(at-s.last, p.times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
+		} else if s.skips(at-s.lastScrape(), p.times.Overdue.Milliseconds()) { // But not for the time in which no collector ran.
 			r.noted.add(s.missing(Overdue, at), i)
 		}
 		p.setStatus(s, ended)
@@ -188,6 +190,9 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 func (r *Roster) advance(in *Intake) {
 	p, b, c := in.Producer, in.batch, in.stream
 	c.seq, c.heard = b.Seq, r.clock
+	if r.mended() {
+		c.held = min(max(b.Held, 0), maxDelay)
+	}
 	if b.Seal <= r.clock+r.limits.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
 		c.sealed = max(c.sealed, b.Seal)
 	}

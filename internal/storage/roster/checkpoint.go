@@ -87,7 +87,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	}
 	e.PutUvarint(len(p.streams))
 	for _, c := range p.streams {
-		for _, n := range []uint64{uint64(c.id), c.epoch, c.seq, c.nonce, uint64(bit(c.exports)), uint64(bit(c.splits)), uint64(len(c.failing))} {
+		for _, n := range []uint64{uint64(c.id), c.epoch, c.seq, c.nonce, uint64(bit(c.exports)), uint64(c.held)<<1 | uint64(bit(c.splits)), uint64(len(c.failing))} {
 			e.PutUvarint64(n)
 		}
 		for _, t := range append(slices.Clone(c.failing), c.heard, c.sealed) {
@@ -192,7 +192,9 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	}
 	for range d.UpTo(maxStreams) {
 		c := stream{id: batch.Stream(d.Uvarint32()), epoch: d.Uvarint64(), seq: d.Uvarint64(), nonce: d.Uvarint64(),
-			exports: d.Uvarint() != 0, splits: d.Uvarint() != 0}
+			exports: d.Uvarint() != 0}
+		packed := d.UpTo(maxDelay<<1 | 1) // held is 0 in format 4
+		c.held, c.splits = int64(packed>>1), packed&1 != 0
 		for range d.Count() {
 			c.failing = append(c.failing, d.Varint64())
 		}

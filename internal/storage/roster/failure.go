@@ -75,7 +75,7 @@ func (p *Producer) failedUntil(i int32) (recovered int64, failed bool) {
 			return f.to, true
 		}
 	}
-	if c := p.collectorOf(s); c != nil && slices.Contains(c.failing, s.last) {
+	if c := p.collectorOf(s); c != nil && c.fails(s.last) {
 		return batch.Forever, true
 	} else if c != nil && s.status == failing {
 		return max(c.sealed, s.last+1), true

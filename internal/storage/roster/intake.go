@@ -39,6 +39,8 @@ type Intake struct {
 
 	batch    *batch.Batch
 	series   []int32
+	notes    []batch.Note // by series, then time
+	stamped  seriesSet    // those that have notes on their scrapes
 	refused  int
 	reasons  []string
 	stream   *stream // nil for remote write
@@ -155,6 +157,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	if b.HAReplica != 0 {
 		r.elect(in)
 	}
+	r.readNotes(in)
 	in.order()
 	if b.Imported && p.leader != 0 && r.mended() {
 		in.markRivals()
@@ -277,6 +280,7 @@ func (in *Intake) Span(keep func(*Sample) bool) batch.Span {
 func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)) {
 	p := in.Producer
 	r.noteLate(in)
+	r.followScrapes(in)
 	saved := in.Samples[:0]
 	for i := range in.Samples {
 		s := &in.Samples[i]
@@ -307,7 +311,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	last := int32(-1)
 	for i := range saved {
 		if s, state := &saved[i], &p.series[saved[i].Series]; s.T > state.last {
-			r.extend(in, s, s.Series != last)
+			r.extendNoted(in, s, s.Series != last)
 			last = s.Series
 		} else if state.status == ended { // It must not be forgotten while cached points can depend on this revision.
 			state.hear(r.clock)

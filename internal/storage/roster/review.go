@@ -31,8 +31,10 @@ type review struct {
 func (p *Producer) expect(s *series) (mark, due int64) {
 	mark, due = batch.Forever, batch.Forever
 	usual := s.usual(p.interval)
-	if c := p.collectorOf(s); c != nil { // A sender whose clock runs fast has sealed the future, so its silence counts too.
-		mark, due = c.sealed, min(c.sealed, c.heard)
+	if c := p.collectorOf(s); c != nil && s.has(stamped) {
+		return s.expectStamped(c)
+	} else if c != nil {
+		mark, due = c.sealed, c.due()
 		if !s.has(unsealed) {
 			return mark, due
 		}
@@ -42,7 +44,7 @@ func (p *Producer) expect(s *series) (mark, due int64) {
 	if s.has(stale) { // It waits for the up that says what its marker means.
 		usual, complete = 0, s.last-1
 	}
-	return min(mark, complete), min(due, min(s.last, s.heardAt())+usual+s.delay.millis())
+	return min(mark, complete), min(due, min(s.last, s.heardAt())+usual+p.delayOf(s).millis())
 }
 
 // review follows a producer's news, or one of its timers. Only news can make it live.
@@ -95,6 +97,10 @@ func (v *review) awaits(i int32) bool {
 	switch {
 	case s.has(stale):
 		return v.readMarker(i)
+	case s.has(stamped) && s.status == failing:
+		if v.stampedFails(i) {
+			return false
+		}
 	case s.has(leftOut):
 		mark, due := v.expect(s)
 		if v.now < due+exportWait {
@@ -104,12 +110,12 @@ func (v *review) awaits(i int32) bool {
 	case s.status == overdue && v.abandoned(s) && !v.stillFails(i):
 		// History was never waited for, so it ends by its own time.
 		until := v.now
-		if s.heardAt() > s.last+maxDelay {
+		if s.heardAt() > s.lastScrape()+maxDelay {
 			until = s.last + s.usual(0) + endAfter
 		}
 		v.noted.add(s.missing(Overdue, until), i)
 	case !s.has(unsealed|isUp) && v.collectorOf(s).sealed > s.last+max(CutLife.Milliseconds(), 2*s.interval()):
-		// A target that stamps its own samples gets no stale markers.
+		// A target that stamps its own samples gets no stale markers, and an older collector sends no notes.
 	default:
 		return true
 	}
@@ -149,9 +155,7 @@ func (v *review) readMarker(i int32) bool {
 		return true
 	case !failed:
 	case recovered == batch.Forever:
-		if c != nil && v.now < min(c.sealed, c.heard)+v.overdue*3/4 { // It may be all that the producer has.
-			v.timely, v.complete, v.next = true, min(v.complete, c.sealed), min(v.next, c.sealed, c.heard)
-		}
+		v.followCollector(c)
 		v.setStatus(s, failing)
 		return false
 	case c == nil && len(v.targets()) > 0 && v.now <= recovered+s.delay.millis()+v.overdue:
@@ -211,18 +215,18 @@ func (v *review) seal() {
 				mark = s.last
 			}
 		}
-		switch {
+		switch delay := p.delayOf(s); {
 		case late:
 			p.setStatus(s, overdue)
 			p.lacking, p.partly = true, p.partly || s.has(isUp)
 			continue
-		case live && s.delay.millis() > maxDelay: // Summaries go on without it, and take its samples as revisions.
+		case live && delay.millis() > maxDelay: // Summaries go on without it, and take its samples as revisions.
 			p.setStatus(s, delayed)
-			p.lacking, p.lateSeal, p.lateDelay = true, min(p.lateSeal, mark), max(p.lateDelay, s.delay)
-			mark += s.delay.millis()
+			p.lacking, p.lateSeal, p.lateDelay = true, min(p.lateSeal, mark), max(p.lateDelay, delay)
+			mark += delay.millis()
 		default:
 			p.setStatus(s, expected)
-			p.delay = max(p.delay, s.delay)
+			p.delay = max(p.delay, delay)
 		}
 		v.complete, v.next = min(v.complete, mark), min(v.next, due)
 		p.untimed = p.untimed && s.gaps[0] == 0 && p.collectorOf(s) == nil
@@ -243,11 +247,11 @@ func (v *review) seal() {
 // behind reports whether a series of an absent producer stopped before the rest did. One that is judged by its
 // interval is soon taken to have, or the others would be complete only as far as it is.
 func (v *review) behind(s *series) bool {
-	usual, c := s.usual(v.interval), v.collectorOf(s)
-	if usual > 0 && (c == nil || s.has(unsealed) && c.sealed > s.last+usual) {
-		return v.through > shortOf(s.last, usual)
+	usual, c, last := s.usual(v.interval), v.collectorOf(s), s.lastScrape()
+	if usual > 0 && (c == nil || s.has(unsealed) && c.sealed > last+usual) {
+		return v.through > shortOf(last, usual)
 	}
-	return v.through > s.last+usual+v.overdue
+	return v.through > last+usual+v.overdue
 }
 
 // end ends a series. What it has missed so far stays missing.

@@ -70,6 +70,7 @@ const (
 	inherited                         // its newest sample is the first from its replica
 	early                             // its newest sample came out of turn, so gaps has its interval, and then that short gap
 	regular                           // it has had three gaps alike, and since then at most one that skipped a sample
+	stamped                           // its target dates its samples, and its collector tells of each scrape; see notes.go
 )
 
 // flagsOf returns those that a series starts with.

@@ -17,6 +17,7 @@ type stream struct {
 
 	epoch, seq, nonce uint64  // of a collector
 	sealed            int64   // what the collector has promised
+	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
 
 	exports bool // it is an OTLP resource, and no collector
@@ -75,10 +76,10 @@ func (r *Roster) join(in *Intake) {
 	if in.number, in.stream = p.findStream(b); in.stream == nil && len(b.Samples.Times) > 0 {
 		in.number, in.stream = p.addStream(b, r.clock)
 	}
+	r.hearFailing(in)
 	if b.Kind != batch.Sequenced {
 		return
 	}
-	in.stream.failing = append(in.stream.failing[:0], b.Failing[:min(len(b.Failing), maxFailures)]...)
 	if b.Seq == 1 || b.Seal > in.stream.sealed+p.times.Overdue.Milliseconds() {
 		p.eachOf(in.number, func(_ int32, s *series) { s.flags |= unsealed })
 	}

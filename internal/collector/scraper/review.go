@@ -1,0 +1,165 @@
+package scraper
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/scrape"
+
+	"vouch/internal/wire/batch"
+)
+
+// In milliseconds.
+const (
+	// leastWait lets a collector to which a target has moved send a batch before we send the target's stale
+	// markers. Seals wait this long for a removed target's markers, and no longer.
+	leastWait = 6000
+	// forgetAfter is how long a target of an earlier run may take to be discovered again.
+	forgetAfter = 24 * 3600_000
+)
+
+// targetOf returns what is known of a target. The caller holds mu.
+func (s *sink) targetOf(scraped *scrape.Target) *target {
+	if s.targets[scraped] == nil {
+		builder := labels.NewBuilder(labels.EmptyLabels())
+		id := identity{s.withExternal(scraped.Labels(builder), builder), xxhash.Sum64String(scraped.URL().String())}
+		interval, _ := model.ParseDuration(scraped.GetValue(model.ScrapeIntervalLabel)) // The library has checked it.
+		s.targets[scraped] = &target{
+			identity: id, born: s.reviews, interval: time.Duration(interval).Milliseconds(),
+			series: map[labels.Labels]*series{}, producers: []string{id.labels.Get(s.ProducerLabel)},
+		}
+	}
+	return s.targets[scraped]
+}
+
+// review follows discovery. Streams seal for a target from when it is found. One that has gone
+// passes its series on to another with its labels, or else they end.
+func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string][]*scrape.Target) {
+	s.mu.Lock()
+	s.reviews++
+	s.mu.Unlock()
+	pools := list() // This may wait for a scrape, and so for mu.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+
+	jobs, active := map[string]*config.ScrapeConfig{}, map[*target]bool{}
+	for _, job := range configured {
+		jobs[job.JobName] = job
+		for _, scraped := range pools[job.JobName] {
+			t := s.targetOf(scraped)
+			active[t] = true
+			s.discover(t, job)
+		}
+	}
+	maps.DeleteFunc(s.targets, func(_ *scrape.Target, t *target) bool {
+		gone := !active[t] && t.born < s.reviews && t.scrapes.Load() == 0
+		if gone {
+			s.orphans = append(s.orphans, t)
+		}
+		return gone
+	})
+	if len(s.orphans) == 0 {
+		return
+	}
+	successors := map[identity]*target{} // with no URL, for one whose own URL has changed
+	for t := range active {
+		successors[t.identity], successors[identity{labels: t.labels}] = t, t
+	}
+	s.orphans = slices.DeleteFunc(s.orphans, func(t *target) bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if successor := cmp.Or(successors[t.identity], successors[identity{labels: t.labels}]); successor != nil && len(t.series) > 0 {
+			s.passOn(t, successor)
+			return true
+		}
+		_, listed := pools[t.job]
+		return s.end(t, jobs[t.job] == nil || listed && isStatic(jobs[t.job]))
+	})
+}
+
+func isStatic(job *config.ScrapeConfig) bool {
+	return !slices.ContainsFunc(job.ServiceDiscoveryConfigs, func(c discovery.Config) bool {
+		_, static := c.(discovery.StaticConfig)
+		return !static
+	})
+}
+
+func (s *sink) discover(t *target, job *config.ScrapeConfig) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.job != job.JobName || t.tracks != job.TrackTimestampsStaleness {
+		t.job, t.tracks = job.JobName, job.TrackTimestampsStaleness
+		s.save(t)
+	}
+	if t.next == nil {
+		t.next = s.streams.Expect(t.producers, batch.Forever)
+	}
+}
+
+// passOn makes an orphan's series those of the target that has taken its place. The next scrape then shows what has become of them.
+func (s *sink) passOn(t, successor *target) {
+	successor.mu.Lock()
+	defer successor.mu.Unlock()
+	for l, state := range t.series {
+		if successor.series[l] == nil {
+			successor.series[l] = state
+		}
+	}
+	t.series, successor.changed, successor.usuallyDropped = nil, true, t.usuallyDropped
+	s.save(t) // The successor's file may have the same name, and so is written after this one is deleted.
+	switch {
+	case successor.last > t.last: // It has been scraped already.
+		s.account(successor, nil, scrapes{})
+	case successor.last != 0:
+		s.handOver(successor, nil, scrapes{}, 0, successor.last+successor.interval)
+	case t.next != nil && t.last != 0: // The scrape that was due must not be passed over.
+		s.handOver(successor, nil, scrapes{}, 0, t.last+t.interval)
+	default:
+		s.handOver(successor, nil, scrapes{}, 0, batch.Forever)
+	}
+	t.changed = true
+	s.handOver(t, nil, scrapes{}, 0, batch.Never) // Its failures end only now that they are the successor's.
+}
+
+// end ends an orphan's series when it is time to, and reports whether it is done with. A target of an earlier run has been
+// removed only if that is sure. Otherwise discovery may just be failing, and the cluster must go on missing its series.
+func (s *sink) end(t *target, sure bool) bool {
+	now := s.streams.Clock().Now().UnixMilli()
+	first := t.orphaned == 0
+	t.orphaned = cmp.Or(t.orphaned, now)
+	// As Prometheus does, we date the markers at the first scrape that was not made, and wait for the target to come back.
+	at, wait := t.last+t.interval, max(t.interval*11/10, leastWait)
+	switch {
+	case t.last != 0:
+	case t.next != nil || len(t.series) == 0, sure && now > t.orphaned+leastWait: // The first was discovered, but never scraped.
+		at, wait = now, 0
+	case now < t.orphaned+forgetAfter:
+		return false
+	default:
+		at, wait, t.series, t.changed = now, 0, nil, true
+	}
+	over, found, due := now >= at+wait, scrapes{}, batch.Never
+	if !first && !over {
+		return false
+	}
+	for l, state := range t.series {
+		switch {
+		case state.stamped > 0 && (over || !t.tracks): // It would be overdue before the wait was over.
+			t.lack(found.of(l.Get(s.ProducerLabel)), l, min(at, now), batch.Gone)
+		case over:
+			t.lack(found.of(l.Get(s.ProducerLabel)), l, at, batch.Removed)
+		}
+	}
+	if !over && wait == leastWait {
+		due = at
+	}
+	s.handOver(t, nil, found, min(at, now), due)
+	return over
+}

@@ -1,0 +1,169 @@
+package scraper
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/collector/stream"
+	"vouch/internal/wire/batch"
+)
+
+// stampedFor is for how many scrapes a series counts as dated by its target after it last proved to be.
+// Now and then the target's timestamp is the loop's by chance.
+const stampedFor = 3
+
+// A target is what the sink knows of one. It outlasts the scrape loops, and the process.
+type target struct {
+	identity
+	scrapes atomic.Int32 // in flight
+	born    int          // how many reviews had begun when the sink first met it
+
+	mu       sync.Mutex // guards the rest
+	job      string
+	tracks   bool // its job has track_timestamps_staleness
+	interval int64
+	series   map[labels.Labels]*series
+	changed  bool // since it was saved
+	saved    bool
+
+	alignment      // whose last is the time of its last scrape in this run, or 0
+	failed    bool // that scrape did
+	// dropped counts the samples which that scrape had and we could not use. As many are usual if nothing is lacking for it.
+	dropped, usuallyDropped int
+
+	producers []string         // of its up and its series. With honor_labels or relabeling, there may be any number
+	failures  map[failure]bool // that their streams know of
+	next      *stream.Hold     // for its next scrape
+	orphaned  int64            // when it was found to have no loop
+}
+
+// An identity tells a target from the others.
+type identity struct {
+	labels labels.Labels // those of its up, but for the name
+	url    uint64        // a hash, since parameters can be secret
+}
+
+type series struct {
+	seen     int64 // the last scrape that had it
+	failedAt int64 // the first that has lacked it since without its having ended, or 0
+	marked   bool  // this run has told of that
+	stamped  uint8 // counts down from stampedFor
+}
+
+type failure struct {
+	producer string
+	at       int64
+}
+
+// see takes the series of the last scrape.
+func (t *target) see(found scrapes) {
+	for _, scrape := range found {
+		for i := range scrape.Samples {
+			sample := &scrape.Samples[i]
+			s := t.series[sample.Labels]
+			if s == nil {
+				s = new(series)
+				t.series[sample.Labels] = s
+			}
+			now := series{seen: t.last, stamped: max(s.stamped, 1) - 1}
+			if sample.Stamped {
+				now.stamped = stampedFor
+			}
+			sample.Stamped = now.stamped > 0
+			t.changed = t.changed || s.seen == 0 || s.failedAt != 0 || sample.Stamped != (s.stamped > 0)
+			*s = now
+		}
+	}
+}
+
+// account adds to what a target's last scrape has found the series that it lacks, and hands all over.
+func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
+	// The library does not say which samples it drops for being dated far ahead, so any that is lacking may be one.
+	doubtful, inDoubt := t.dropped > t.usuallyDropped, false
+	for l, state := range t.series {
+		switch {
+		case state.seen == t.last:
+		case t.failed || doubtful && state.stamped > 0:
+			inDoubt = true
+			if !state.marked {
+				state.failedAt, t.changed = t.last, true
+			}
+			t.lack(found.of(l.Get(s.ProducerLabel)), l, t.last, batch.Failed)
+		default:
+			t.lack(found.of(l.Get(s.ProducerLabel)), l, t.last, batch.Gone)
+		}
+	}
+	if !t.failed && !inDoubt && t.usuallyDropped != t.dropped {
+		t.usuallyDropped, t.changed = t.dropped, true
+	}
+	s.handOver(t, hold, found, t.last, t.last+t.interval)
+}
+
+// lack gives a series that a scrape does not have its stale marker, or its note, or both. Unless it is failing, it is forgotten.
+func (t *target) lack(scrape *stream.Scrape, l labels.Labels, at int64, why batch.NoteKind) {
+	s := t.series[l]
+	if !s.marked && (s.stamped == 0 || t.tracks) {
+		scrape.Samples = append(scrape.Samples, stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)})
+	}
+	if s.stamped > 0 || why == batch.Removed {
+		scrape.Lacking = append(scrape.Lacking, stream.Lack{Labels: l, Why: why})
+	}
+	s.marked = true
+	if why != batch.Failed {
+		delete(t.series, l)
+		t.changed = true
+	}
+}
+
+// handOver ends a hold with what was found at a time, and with the failures that have begun or ended. No seal
+// passes due, unless that is batch.Never. The series are saved first, so the cluster never has one that we could forget.
+func (s *sink) handOver(t *target, hold *stream.Hold, found scrapes, at, due int64) {
+	if t.changed {
+		s.tellFailures(t, found)
+		s.save(t)
+	}
+	for _, scrape := range found {
+		scrape.At, scrape.Interval = at, t.interval
+	}
+	before := t.next
+	t.next = nil
+	if due != batch.Never {
+		t.next = s.streams.Expect(t.producers, due)
+	}
+	if hold == nil {
+		hold = s.streams.Expect(nil, batch.Forever)
+	}
+	hold.Commit(found)
+	if before != nil {
+		before.Commit(nil)
+	}
+}
+
+// tellFailures brings a target's producers and failures up to date with its series.
+func (s *sink) tellFailures(t *target, found scrapes) {
+	producers, failures := map[string]bool{t.labels.Get(s.ProducerLabel): true}, map[failure]bool{}
+	for l, state := range t.series {
+		producer := l.Get(s.ProducerLabel)
+		producers[producer] = true
+		if state.failedAt != 0 {
+			failures[failure{producer, state.failedAt}] = true
+		}
+	}
+	for f := range failures {
+		if !t.failures[f] {
+			found.of(f.producer).Failed = append(found.of(f.producer).Failed, f.at)
+		}
+	}
+	for f := range t.failures {
+		if !failures[f] {
+			found.of(f.producer).Recovered = append(found.of(f.producer).Recovered, f.at)
+		}
+	}
+	t.producers, t.failures = slices.Collect(maps.Keys(producers)), failures
+}

@@ -1,0 +1,64 @@
+package stream
+
+import (
+	"math"
+
+	"vouch/internal/wire/batch"
+)
+
+// In milliseconds.
+const (
+	// leastLag is the lag that is assumed, if the interval is as long. cAdvisor dates its samples by a
+	// timer of its own that is this irregular, so one series may take many scrapes to show how old they can be.
+	leastLag = 30_000
+	// dormantAfter is the age at which a timestamp is taken to stand still, rather than to lag.
+	dormantAfter = 5 * 60_000
+)
+
+// A lag is how old a series' new samples are when they are scraped, if its target dates them. No
+// answer may be certified for a time that the next such sample could have.
+type lag struct {
+	millis int64
+	shown  bool // by a sample that was new since the scrape before. Until then, it goes by the age of the first
+}
+
+// follow takes the age of a sample, which is fresh if it is newer than the one before.
+func (l *lag) follow(age int64, fresh, first bool) {
+	switch {
+	case fresh && !first && l.shown:
+		l.millis = max(age, l.millis-l.millis/4)
+	case fresh && !first:
+		*l = lag{age, true}
+	case !l.shown && age > dormantAfter:
+		l.millis = 0
+	case first:
+		l.millis = age
+	}
+}
+
+// allowed leaves room for jitter, and is in whole seconds so that notes are alike.
+func (l lag) allowed(interval int64) int64 {
+	return (max(l.millis, min(interval, leastLag))/1000 + 2) * 1000
+}
+
+// noteSample tells the shard what it could not infer from a sample that is about to be added.
+func (w *window) noteSample(i int, sample Sample, scrape *Scrape) {
+	state := &w.states[i]
+	switch off := sample.T - state.newest - scrape.Interval; {
+	case scrape.Interval == 0 || sample.isMarker() || sample.T < state.newest:
+	case sample.Stamped:
+		state.lag.follow(scrape.At-sample.T, sample.T > state.newest, state.newest == batch.Never)
+		state.interval, state.stale = 0, false
+		w.note(i, batch.Stamped, scrape, state.lag.allowed(scrape.Interval))
+	case state.interval != scrape.Interval || max(off, -off) > scrape.Interval/10:
+		state.interval = scrape.Interval
+		w.note(i, batch.Scraped, scrape, 0)
+	}
+}
+
+func (w *window) note(i int, kind batch.NoteKind, scrape *Scrape, lag int64) {
+	w.states[i].noted = true
+	w.notes = append(w.notes, batch.Note{
+		T: scrape.At, Series: uint32(i), Kind: kind, Interval: uint32(min(scrape.Interval, math.MaxUint32)), Lag: uint32(min(lag, math.MaxUint32)),
+	})
+}

@@ -1,0 +1,205 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// A collector knows what the roster can only infer for a push: each target's interval, and which series each scrape had.
+// It says so in notes. They matter most for a stamped series, one whose target dates its samples. Those come at no
+// steady interval, and may be older than the collector's seal, so the series is judged by its scrapes and not by its samples.
+// Its heard is then the time of the last scrape that had it, and its delay is how long before a scrape a sample may be dated.
+
+// rounding is the most by which a series' heard can be off.
+const rounding = 500
+
+// readNotes keeps those of a batch's notes that can be used, with their series' places in the producer, and in order.
+func (r *Roster) readNotes(in *Intake) {
+	if !r.mended() || in.stream == nil || in.batch.Kind == batch.Push {
+		return
+	}
+	for _, n := range in.batch.Samples.Notes {
+		// A series that lags by more than any answer would wait is left to be found overdue.
+		if i := in.series[n.Series]; i >= 0 && n.T > 0 && n.T <= r.clock+r.limits.Ahead.Milliseconds() && n.Lag <= maxDelay {
+			n.Series, n.Interval = uint32(i), min(n.Interval, maxGap)
+			in.notes = append(in.notes, n)
+		}
+	}
+	slices.SortStableFunc(in.notes, compareNotes)
+	in.dropRemovals()
+}
+
+func compareNotes(a, b batch.Note) int {
+	return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.T, b.T))
+}
+
+func (in *Intake) noteOn(s *Sample, kind batch.NoteKind) (batch.Note, bool) {
+	i, ok := slices.BinarySearchFunc(in.notes, batch.Note{Series: uint32(s.Series), T: s.T}, compareNotes)
+	if !ok || in.notes[i].Kind != kind {
+		return batch.Note{}, false
+	}
+	return in.notes[i], true
+}
+
+// dropRemovals drops the stale markers of a target that has only moved. They would hide the samples of whoever scrapes it now.
+func (in *Intake) dropRemovals() {
+	if len(in.notes) == 0 {
+		return
+	}
+	p := in.Producer
+	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
+		n, removed := in.noteOn(&marker, batch.Removed)
+		s, interval := &p.series[marker.Series], int64(n.Interval)
+		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0) && s.last > marker.T-max(interval, s.interval())
+		if moved { // The collector's partials include it.
+			p.foreign = max(p.foreign, marker.T)
+		}
+		return moved
+	})
+}
+
+// extendNoted is extend, for a sample on which there may be a note.
+func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
+	p, s := in.Producer, &in.Producer.series[sample.Series]
+	if in.stamped.has(sample.Series) {
+		s.last, p.through, in.news = sample.T, max(p.through, sample.T), true
+		return
+	}
+	n, stated := in.noteOn(sample, batch.Scraped)
+	if stated { // If the interval has changed, either may have led to this sample.
+		s.setInterval(max(int64(n.Interval), s.usual(0)))
+	}
+	r.extend(in, sample, first)
+	if stated {
+		s.setInterval(int64(n.Interval))
+	}
+}
+
+func (s *series) setInterval(interval int64) {
+	s.gaps, s.flags = [2]int32{int32(interval), int32(interval)}, s.flags&^early
+}
+
+// followScrapes takes the notes on stamped series. It comes before their samples extend them.
+func (r *Roster) followScrapes(in *Intake) {
+	p := in.Producer
+	for _, n := range in.notes {
+		if n.Kind < batch.Stamped {
+			continue
+		}
+		i, s := int32(n.Series), &p.series[n.Series]
+		in.stamped.add(i)
+		switch second := (n.T + rounding) / 1000; {
+		case !s.has(stamped):
+			s.flags, s.replica, s.pushes = s.flags&isUp|unsealed|stamped, 0, 0
+			if s.heard == 0 || s.heardAt() > n.T {
+				s.hear(n.T)
+			}
+		case second < int64(s.heard), second == int64(s.heard) && n.Kind == batch.Stamped: // It is a replay, or another collector is ahead.
+			continue
+		}
+		missed := n.T-s.heardAt() > max(int64(n.Interval), s.interval())*3/2+rounding
+		switch {
+		case n.Kind == batch.Failed || s.status == ended:
+		case s.status == failing:
+			r.noted.add(s.missing(Failing, n.T-1), i)
+		case missed:
+			r.noted.add(s.missing(Gap, n.T-1), i)
+		}
+		s.stream, p.recatalog = in.number, p.recatalog || s.status == overdue
+		switch {
+		case n.Kind == batch.Gone:
+			p.setStatus(s, ended)
+		case n.Kind == batch.Failed && s.status != ended:
+			p.setStatus(s, failing)
+		case n.Kind == batch.Stamped:
+			if s.status > overdue {
+				p.setStatus(s, overdue) // It is waited for again once it is on time.
+			}
+			s.hear(n.T)
+			s.setInterval(int64(n.Interval))
+			s.delay, s.lastDelay, in.news = centisOf(int64(n.Lag)), 0, true
+		}
+	}
+}
+
+// lastScrape is the time from which a series' next scrape is due.
+func (s *series) lastScrape() int64 {
+	if s.has(stamped) {
+		return s.heardAt()
+	}
+	return s.last
+}
+
+// beforeNextStamp returns a time before any that a stamped series' next sample may have.
+func (s *series) beforeNextStamp() int64 {
+	return shortOf(s.heardAt()-rounding, s.interval()) - s.delay.millis()
+}
+
+// expectStamped is expect for a stamped series. It is late only once its collector is, or has gone past its next scrape.
+func (s *series) expectStamped(c *stream) (mark, due int64) {
+	mark, due = min(c.sealed, s.beforeNextStamp()), c.due()
+	if next := s.heardAt() + s.interval() + rounding; c.sealed > next {
+		due = min(due, next)
+	}
+	return mark, due
+}
+
+// due is when more is to be expected of a collector. A sender whose clock runs fast has sealed the future, so its silence counts too.
+func (c *stream) due() int64 { return min(c.sealed+c.held, c.heard) }
+
+// delayOf is how late a series' next sample will be. A slow scrape holds its collector's seal back, and nothing is missing for that.
+func (p *Producer) delayOf(s *series) centis {
+	if c := p.collectorOf(s); c != nil && c.held > 0 {
+		return centisOf(s.delay.millis() + c.held)
+	}
+	return s.delay
+}
+
+// hearFailing takes a collector's word on which stale markers are those of failures. A batch from its
+// spool may be older than one that has come already, and so only adds to them.
+func (r *Roster) hearFailing(in *Intake) {
+	c, told := in.stream, in.batch.Failing
+	switch {
+	case c == nil || in.batch.Kind == batch.Push:
+	case !r.mended() && in.batch.Kind == batch.Sequenced:
+		c.failing = append(c.failing[:0], told[:min(len(told), maxFailures)]...)
+	case r.mended():
+		if in.batch.Kind == batch.Sequenced {
+			c.failing = c.failing[:0]
+		}
+		c.failing = append(c.failing, told...)
+		slices.Sort(c.failing)
+		c.failing = slices.Compact(c.failing)
+		c.failing = slices.Clone(c.failing[max(0, len(c.failing)-r.limits.MaxSeries):]) // Each has a series at least.
+	}
+}
+
+// fails reports whether a collector has said that the stale markers at a time are those of a failure.
+func (c *stream) fails(at int64) bool {
+	if len(c.failing) <= maxFailures { // In format 4 they may be in any order.
+		return slices.Contains(c.failing, at)
+	}
+	_, found := slices.BinarySearch(c.failing, at)
+	return found
+}
+
+// stampedFails judges a stamped series that is failing, and reports whether it still is. Should the
+// note that ends the failure be lost, the failure is over when the collector has none at all.
+func (v *review) stampedFails(i int32) bool {
+	c := v.collectorOf(&v.series[i])
+	if c == nil || len(c.failing) == 0 {
+		v.noted.add(v.series[i].missing(Failing, v.now), i)
+		return false
+	}
+	v.followCollector(c)
+	return true
+}
+
+// followCollector keeps a producer live by its collector's seals, for a failing series, which may be all that it has.
+func (v *review) followCollector(c *stream) {
+	if c != nil && v.now < c.due()+v.overdue*3/4 {
+		v.timely, v.complete, v.next = true, min(v.complete, c.sealed), min(v.next, c.due())
+	}
+}
