@@ -47,6 +47,7 @@ type absenceSpan struct {
 	batch.Span       // the steps at which a sample is missing. To is batch.Forever while it is open
 	interval   int64 // how far one sample that turns up makes it good; 0 if none can
 	untimed    bool  // its series had one sample each, so nobody knows that more were due. It does not count against coverage
+	unproven   bool  // later samples may show that nothing was missing; see revisit
 }
 
 // Open reports whether the series are still missing.
@@ -68,7 +69,7 @@ func (e absenceSpan) counted(down int64) batch.Span {
 func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
 func (e absenceSpan) hull(o absenceSpan) absenceSpan {
-	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed}
+	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.
@@ -253,6 +254,37 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 	return changed
 }
 
+// revisit replaces those unproven absences that concerns picks by what judge makes of them, series by series. An
+// empty span takes one back. Absences that have been merged are no longer unproven, since they stand for more.
+func (r *Roster) revisit(in *Intake, concerns func(absenceSpan) bool, judge func(absenceSpan, int32) absenceSpan) {
+	p := in.Producer
+	picked := func(a *Absence) bool { return a.unproven && concerns(a.absenceSpan) }
+	if !slices.ContainsFunc(p.absences, picked) && !slices.ContainsFunc(r.noted, picked) {
+		return
+	}
+	r.record(p)
+	all, changed := slices.Clone(p.absences), false
+	var judged absenceBuilder
+	for n, a := range all {
+		if !picked(a) {
+			continue
+		}
+		for i := range a.series.all {
+			if e := judge(a.absenceSpan, i); e != a.absenceSpan {
+				if all[n] == a {
+					all[n], changed = &Absence{absenceSpan: a.absenceSpan, series: slices.Clone(a.series), unlisted: a.unlisted}, true
+				}
+				all[n].series.remove(i)
+				judged.add(e, i)
+			}
+		}
+	}
+	if changed {
+		r.setAbsences(p, slices.DeleteFunc(all, func(a *Absence) bool { return len(a.series) == 0 && a.unlisted == nil }))
+		r.noted, in.filled = judged, true
+	}
+}
+
 // timed gives a gap that followed a series' first sample the interval that has since come to be known.
 func (p *Producer) timed(e absenceSpan, i int32) absenceSpan {
 	if !e.untimed || e.Cause != Gap {
@@ -314,6 +346,15 @@ func (s *seriesSet) remove(i int32) {
 	for len(*s) > 0 && (*s)[len(*s)-1] == 0 {
 		*s = (*s)[:len(*s)-1]
 	}
+}
+
+func (s seriesSet) meets(o seriesSet) bool {
+	for i := range min(len(s), len(o)) {
+		if s[i]&o[i] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s seriesSet) union(o seriesSet) seriesSet {

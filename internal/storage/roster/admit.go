@@ -165,6 +165,8 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 		}
 		p.heard = r.clock
 		r.review(p, true)
+	} else if in.reopened {
+		r.review(p, false)
 	}
 	if named {
 		p.revisedAt = r.position

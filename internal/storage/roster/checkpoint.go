@@ -60,6 +60,9 @@ func (r *Roster) Checkpoint() []byte {
 		e.PutUvarintStr(p.ID)
 		e.putNames(p.names.List)
 		p.encode(&e.Encbuf)
+		if r.mended() {
+			p.encodeDoubts(&e.Encbuf)
+		}
 	}
 	if r.mended() {
 		e.PutUvarint(slices.Index(r.producers, r.standIn) + 1)
@@ -126,6 +129,22 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	}
 }
 
+// encodeDoubts adds what format.Mended keeps for the sake of samples that may yet come.
+func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
+	e.PutVarint64(p.droppedFailures.From)
+	e.PutVarint64(p.droppedFailures.To)
+	for _, f := range p.failures {
+		e.PutVarint64(f.heard)
+	}
+}
+
+func (p *Producer) decodeDoubts(d *codec.Decoder) {
+	p.droppedFailures = batch.Span{From: d.Varint64(), To: d.Varint64()}
+	for i := range p.failures {
+		p.failures[i].heard = d.Varint64()
+	}
+}
+
 var errDamaged = errors.New("the checkpoint is damaged")
 
 // Restore returns the roster that wrote a checkpoint, not yet published.
@@ -163,6 +182,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 			return nil, errDamaged
 		}
 		p.decodeLists(&d.Decoder)
+		if r.mended() {
+			p.decodeDoubts(&d.Decoder)
+		}
 		r.classify(p, p.names.List)
 		r.account(p)
 	}
@@ -213,7 +235,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 		p.refused, r.refusedBytes = append(p.refused, s), r.refusedBytes+labelBytes(s.labels)
 	}
 	for range d.Count() {
-		p.failures = append(p.failures, failure{readLabels(d), d.Varint64(), d.Varint64()})
+		p.failures = append(p.failures, failure{up: readLabels(d), from: d.Varint64(), to: d.Varint64()})
 	}
 	r.setAbsences(p, readAbsences(d, nil, len(names)))
 }

@@ -1,120 +1,288 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
 )
 
-// When a scrape fails, its target's series get stale markers, just as if they had ended. Only up == 0 at
-// the same time tells the two apart, and it may arrive before the markers or after them.
+// When a scrape fails, its target's series get stale markers, just as if they had ended. Only that scrape's up tells
+// the two apart, and it may arrive before the markers, after them, or never. So a marker counts as a failure until its
+// up shows otherwise. This file keeps the failures that ups have shown, and targets.go holds a marker against them.
 
-// maxFailures bounds the failures that a producer remembers, and the targets that a marker waits for.
-const maxFailures = 64
+const (
+	// maxFailures is how many past failures a producer keeps, besides two for each of its targets.
+	maxFailures = 64
+	// failuresInBacklog is how many times more it keeps for a CutLife, in which the rest of a backlog may come.
+	failuresInBacklog = 16
+)
 
 // A failure is a time during which a target's scrapes failed.
 type failure struct {
-	up       labels.Labels
-	from, to int64 // the first scrape that failed, and the first that did not, or batch.Forever
+	up       labels.Labels // empty if it is another producer's, and a gateway has told us
+	from, to int64         // the first scrape that failed, and the first that did not, or batch.Forever
+	heard    int64         // the log time of its last news
 }
 
-// scrapes reports whether a series may come from the target of an up.
-func scrapes(up, series labels.Labels) bool {
-	same := up.Get(model.JobLabel) == series.Get(model.JobLabel)
-	up.Range(func(l labels.Label) {
-		same = same && (l.Name == model.MetricNameLabel || !series.Has(l.Name) || series.Get(l.Name) == l.Value)
-	})
-	return same
-}
+func (f failure) open() bool { return f.to == batch.Forever }
 
-// noteUp takes a sample that is about to become the newest of an up.
-func (p *Producer) noteUp(s *Sample) {
-	up, failed := p.name(s.Series), s.H == nil && s.F == 0
-	open := slices.IndexFunc(p.failures, func(f failure) bool { return f.to == batch.Forever && labels.Equal(f.up, up) })
-	switch {
-	case open >= 0 && !failed:
-		p.failures[open].to = s.T
-	case open < 0 && failed:
-		if len(p.failures) >= maxFailures {
-			if over := slices.IndexFunc(p.failures, func(f failure) bool { return f.to != batch.Forever }); over >= 0 {
-				p.failures = slices.Delete(p.failures, over, over+1)
+func (s Sample) isZero() bool { return s.H == nil && s.F == 0 }
+
+// noteFailures takes a batch's saved samples before they extend their series. It returns the times at
+// which markers that have already been read may now mean something else.
+func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
+	p := in.Producer
+	changed = batch.Span{From: batch.Forever, To: batch.Never}
+	change := func(from, to int64) { changed = batch.Span{From: min(changed.From, from-1), To: max(changed.To, to)} }
+	add := func(up labels.Labels, from, to int64) {
+		p.failures = append(p.failures, failure{up, from, to, r.clock})
+		change(from, to)
+	}
+	var open map[labels.Labels]int
+	for i, f := range p.failures {
+		if f.open() {
+			if open == nil {
+				open = map[labels.Labels]int{}
+			}
+			open[f.up] = i
+		}
+	}
+	unordered := false
+	for samples := range bySeries(in.Samples) {
+		s := &p.series[samples[0].Series]
+		if !s.has(isUp) || open == nil && !slices.ContainsFunc(samples, Sample.isZero) {
+			continue
+		}
+		up := p.name(samples[0].Series)
+		interval := cmp.Or(medianGap(samples), s.usual(firstInterval))
+		current, fails := open[up]
+		for i, sample := range samples {
+			switch {
+			case sample.T <= s.last && sample.isZero(): // It is late, so it speaks only until the next scrape.
+				to := sample.T + interval + jitter(interval)
+				if i+1 < len(samples) && !samples[i+1].isZero() {
+					to = min(to, samples[i+1].T)
+				}
+				add(up, sample.T, to)
+				unordered = true
+			case sample.T <= s.last:
+			case fails && !sample.isZero():
+				p.failures[current].to, p.failures[current].heard, fails = sample.T, r.clock, false
+			case fails && s.status == ended: // It was given up too soon, and so were its series.
+				change(p.failures[current].from, batch.Forever)
+			case !fails && sample.isZero():
+				current, fails = len(p.failures), true
+				add(up, sample.T, batch.Forever)
 			}
 		}
-		p.failures = append(p.failures, failure{up, s.T, batch.Forever})
+	}
+	if in.batch.Kind == batch.Push {
+		for _, t := range in.batch.Failing[:min(len(in.batch.Failing), maxFailures)] {
+			told := func(f failure) bool { return f.up.IsEmpty() && f.from == t }
+			if batch.Never < t && t <= r.clock+r.limits.Ahead.Milliseconds() && !slices.ContainsFunc(p.failures, told) {
+				add(labels.EmptyLabels(), t, batch.Forever)
+			}
+		}
+	}
+	if unordered {
+		p.joinFailures()
+	}
+	return changed
+}
+
+// bySeries yields the samples of each series in turn.
+func bySeries(samples []Sample) func(yield func([]Sample) bool) {
+	return func(yield func([]Sample) bool) {
+		for from, to := 0, 0; from < len(samples); from = to {
+			for to < len(samples) && samples[to].Series == samples[from].Series {
+				to++
+			}
+			if !yield(samples[from:to]) {
+				return
+			}
+		}
+	}
+}
+
+// joinFailures puts each target's failures back in order, and makes one of those that overlap.
+func (p *Producer) joinFailures() {
+	slices.SortStableFunc(p.failures, func(a, b failure) int { return cmp.Or(labels.Compare(a.up, b.up), cmp.Compare(a.from, b.from)) })
+	kept := p.failures[:1]
+	for _, f := range p.failures[1:] {
+		if last := &kept[len(kept)-1]; f.from < last.to && labels.Equal(f.up, last.up) && !f.up.IsEmpty() {
+			last.to, last.heard = max(last.to, f.to), max(last.heard, f.heard)
+		} else {
+			kept = append(kept, f)
+		}
+	}
+	clear(p.failures[len(kept):])
+	p.failures = kept
+}
+
+// reopen takes back the endings of series whose markers, in a span, have turned out to be those of a failure.
+func (r *Roster) reopen(in *Intake, span batch.Span) {
+	p := in.Producer
+	for i := 0; span.From < span.To && i < len(p.series); i++ {
+		s := &p.series[i]
+		if s.status != ended || !s.has(stale) || s.has(isUp) || s.last <= span.From || s.last > span.To {
+			continue
+		}
+		if outcome, _ := r.targetsOf(in).scrapeAt(int32(i), s.last); outcome == scrapeFailed {
+			p.setStatus(s, failing)
+			in.reopened, in.filled = true, true
+		}
 	}
 }
 
 // markFinal finds the late stale markers whose batch shows that their scrapes succeeded. Any other may be of a failure.
-func (p *Producer) markFinal(samples []Sample) {
-	var succeeded map[int64][]int32 // the ups, by time
-	for i := range samples {
-		s := &samples[i]
+func (r *Roster) markFinal(in *Intake) {
+	p := in.Producer
+	var succeeded map[int64][]int32 // the ups, by time, and each list in order
+	for i := range in.Samples {
+		s := &in.Samples[i]
 		if !s.Doubtful || !s.isMarker() {
 			continue
 		} else if succeeded == nil {
 			succeeded = map[int64][]int32{}
-			for _, up := range samples {
-				if p.series[up.Series].has(isUp) && up.F != 0 && len(succeeded[up.T]) < maxFailures {
+			for _, up := range in.Samples {
+				if p.series[up.Series].has(isUp) && up.F != 0 {
 					succeeded[up.T] = append(succeeded[up.T], up.Series)
 				}
 			}
 		}
-		s.final = slices.ContainsFunc(succeeded[s.T], func(up int32) bool { return scrapes(p.name(up), p.name(s.Series)) })
-	}
-}
-
-// failedUntil reports whether a series' newest sample, a stale marker, is from a scrape that failed, and
-// returns the time of the first that then succeeded, or batch.Forever.
-func (p *Producer) failedUntil(i int32) (recovered int64, failed bool) {
-	s := &p.series[i]
-	for _, f := range p.failures {
-		if f.from <= s.last && s.last < f.to && scrapes(f.up, p.name(i)) {
-			return f.to, true
+		if ups := succeeded[s.T]; ups != nil {
+			own := r.targetsOf(in).of(s.Series)
+			outcome, _ := r.targetsOf(in).scrapeAt(s.Series, s.T)
+			s.final = outcome != scrapeFailed && (own == nil || slices.ContainsFunc(own, func(up int32) bool {
+				_, has := slices.BinarySearch(ups, up)
+				return has
+			}))
 		}
 	}
-	if c := p.collectorOf(s); c != nil && c.fails(s.last) {
-		return batch.Forever, true
-	} else if c != nil && s.status == failing {
-		return max(c.sealed, s.last+1), true
+	in.targets = nil // The ups are about to move on.
+}
+
+// noteLateMarker is for one that its series has gone past. It has filled a part of a gap, though its scrape may have failed.
+func (r *Roster) noteLateMarker(in *Intake, marker Sample) {
+	if s := &in.Producer.series[marker.Series]; !marker.final && !s.has(isUp) {
+		r.noteMarker(in, marker.Series, marker.T, min(marker.T+s.usual(firstInterval), s.last))
 	}
-	return s.last, s.status == failing
 }
 
-// stillFails reports whether a series' target is failing. A scraper that starts during a failure has never
-// seen the series, and so gives it no stale marker.
-func (p *Producer) stillFails(i int32) bool {
-	return slices.ContainsFunc(p.failures, func(f failure) bool { return f.to == batch.Forever && scrapes(f.up, p.name(i)) })
+// noteMarker notes the time from a stale marker until its series' next sample, unless the marker's scrape has succeeded.
+func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) {
+	t := r.targetsOf(in)
+	outcome, _ := t.scrapeAt(i, marked)
+	if outcome != scrapeSucceeded {
+		r.noted.add(absenceSpan{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, unproven: outcome != scrapeFailed}, i)
+	}
+	// No up of this producer will tell when another's target has recovered, but its series do.
+	if f := t.foreign[marked]; f != nil && f.open() {
+		f.to, f.heard = next, r.clock
+	}
 }
 
-// targets lists the ups that have not ended.
-func (p *Producer) targets() []int32 {
-	ups := []int32{}
-	for i := range p.series {
-		if s := &p.series[i]; s.has(isUp) && !s.has(stale) && s.status != ended && len(ups) < maxFailures {
-			ups = append(ups, int32(i))
+// clearMarkers takes back what was noted for markers in a span before their ups came, if those show no failure.
+func (r *Roster) clearMarkers(in *Intake, span batch.Span) {
+	r.revisit(in, func(e absenceSpan) bool { return e.Cause == Failing && span.From <= e.From && e.From < span.To }, func(e absenceSpan, i int32) absenceSpan {
+		switch outcome, _ := r.targetsOf(in).scrapeAt(i, e.From+1); outcome {
+		case scrapeSucceeded:
+			e.To = e.From
+		case scrapeFailed:
+			e.unproven = false
 		}
-	}
-	return ups
-}
-
-// awaitsUp reports whether the up of the scrape that gave a series its stale marker is still to come.
-func (p *Producer) awaitsUp(i int32, ups []int32) bool {
-	return slices.ContainsFunc(ups, func(j int32) bool {
-		up := &p.series[j]
-		return up.gaps[0] != 0 && shortOf(up.last, up.interval()) <= p.series[i].last && scrapes(p.name(j), p.name(i))
+		return e
 	})
 }
 
-// expireFailures drops those that no stale marker is likely to be on its way for.
-func (p *Producer) expireFailures(clock int64) {
-	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool {
-		if f.to != batch.Forever {
-			return f.to+CutLife.Milliseconds() < clock
+// upSpan returns the times of the markers that a batch's ups may have news for. It comes before they extend their series.
+func (in *Intake) upSpan() batch.Span {
+	span := batch.Span{From: batch.Forever, To: batch.Never}
+	for i := range in.Samples {
+		if s, up := &in.Samples[i], &in.Producer.series[in.Samples[i].Series]; up.has(isUp) {
+			span = batch.Span{From: min(span.From, s.T-1, up.last), To: max(span.To, s.T+up.usual(firstInterval))}
 		}
-		_, known := p.Find(f.up)
-		return !known
+	}
+	return span
+}
+
+// closeFailures is for a producer that is retired. If its ups come back as 0, its other series stay ended.
+func (p *Producer) closeFailures(at, clock int64) {
+	for i := range p.failures {
+		if f := &p.failures[i]; f.open() && f.from <= at && !f.up.IsEmpty() {
+			f.to, f.heard = max(at, f.from+1), clock
+		}
+	}
+}
+
+// expireFailures drops those that no stale marker can be on its way for, or has yet to be held against.
+func (r *Roster) expireFailures(p *Producer) {
+	if !r.mended() {
+		p.expireFailuresUnmended(r.clock)
+		return
+	} else if len(p.failures) == 0 {
+		return
+	}
+	recent, marked := r.clock-CutLife.Milliseconds(), map[int64]bool{}
+	for i := range p.series {
+		if s := &p.series[i]; s.status != ended && s.has(stale) {
+			marked[s.last] = true
+		}
+	}
+	for i := range p.failures {
+		switch f := &p.failures[i]; {
+		case !f.open():
+		case !f.up.IsEmpty():
+			if _, known := p.Find(f.up); !known {
+				f.to = f.from + 1
+			}
+		case !marked[f.from] && f.heard < recent:
+			f.to = f.from + 1
+		case f.heard+p.times.Retire.Milliseconds() < r.clock: // None of its series has come back.
+			f.to, f.heard = r.clock, r.clock
+		}
+	}
+	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool {
+		return len(marked) == 0 && f.heard < recent && f.to < recent-r.limits.Late.Milliseconds()
+	})
+	p.trimFailures(1, recent)
+}
+
+// trimFailures bounds the failures that are over, and were last heard of before a time. It keeps the span
+// of those that it drops, and no marker in there is then taken for an ending without an up in its own batch.
+func (p *Producer) trimFailures(scale int, before int64) {
+	if len(p.failures) <= scale*maxFailures {
+		return
+	}
+	most := maxFailures
+	for i := range p.series {
+		most += 2 * int(bit(p.series[i].has(isUp)))
+	}
+	// Those that a gateway told of count while they are open, as nothing else bounds them.
+	spare := func(f failure) bool { return f.heard < before && (!f.open() || f.up.IsEmpty()) }
+	var starts []int64
+	for _, f := range p.failures {
+		if spare(f) {
+			starts = append(starts, f.from)
+		}
+	}
+	if len(starts) <= scale*most {
+		return
+	}
+	slices.Sort(starts)
+	last := starts[len(starts)-scale*most-1]
+	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool {
+		if !spare(f) || f.from > last {
+			return false
+		}
+		dropped := batch.Span{From: f.from - 1, To: min(f.to-1, max(f.from, f.heard))}
+		if was := p.droppedFailures; was.From < was.To {
+			dropped = batch.Span{From: min(was.From, dropped.From), To: max(was.To, dropped.To)}
+		}
+		p.droppedFailures = dropped
+		return true
 	})
 }

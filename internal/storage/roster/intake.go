@@ -50,7 +50,9 @@ type Intake struct {
 	filled   bool    // a sample has shrunk an absence
 	news     bool    // a sample is the newest of its series
 	revision bool
-	unsure   bool // replicas may differ on how many of its samples they refuse; see Settle
+	unsure   bool         // replicas may differ on how many of its samples they refuse; see Settle
+	reopened bool         // a series that had ended has turned out to be failing
+	targets  *targetIndex // nil until needed
 }
 
 // A Sample is one that may be saved.
@@ -300,21 +302,49 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		}
 		state.ref, saved = ref, append(saved, *s)
 		in.revision = in.revision || s.T <= p.seal || p.state != Live
-		if state.has(isUp) && s.T > state.last { // First, since they say what the others' stale markers mean.
-			p.noteUp(s)
+		if !r.mended() && state.has(isUp) && s.T > state.last {
+			p.noteUpUnmended(s)
 		}
 	}
 	in.Samples = saved
-	p.markFinal(saved)
+	if !r.mended() {
+		p.markFinalUnmended(saved)
+		in.filled = r.fill(p, saved)
+		r.noteBeneath(p, saved)
+		r.extendAll(in, 0, 0)
+		return
+	}
+	failed, ups := r.noteFailures(in), in.upSpan()
+	r.markFinal(in)
 	in.filled = r.fill(p, saved)
 	r.noteBeneath(p, saved)
+	if ups.From < ups.To {
+		r.extendAll(in, isUp, isUp) // First, since they say what the others' stale markers mean.
+	}
+	r.reopen(in, failed)
+	r.extendAll(in, isUp, 0)
+	r.clearMarkers(in, ups)
+	if failed.From < failed.To {
+		p.trimFailures(failuresInBacklog, r.clock)
+	}
+}
+
+// extendAll takes the saved samples of the series that have, among some flags, just those wanted.
+func (r *Roster) extendAll(in *Intake, among, wanted seriesFlags) {
 	last := int32(-1)
-	for i := range saved {
-		if s, state := &saved[i], &p.series[saved[i].Series]; s.T > state.last {
+	for i := range in.Samples {
+		switch s, state := &in.Samples[i], &in.Producer.series[in.Samples[i].Series]; {
+		case state.flags&among != wanted:
+		case s.T > state.last:
 			r.extendNoted(in, s, s.Series != last)
 			last = s.Series
-		} else if state.status == ended { // It must not be forgotten while cached points can depend on this revision.
-			state.hear(r.clock)
+		default:
+			if state.status == ended { // It must not be forgotten while cached points can depend on this revision.
+				state.hear(r.clock)
+			}
+			if r.mended() && s.isMarker() {
+				r.noteLateMarker(in, *s)
+			}
 		}
 	}
 }
@@ -404,8 +434,12 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 				r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)
 			}
 		}
+	case s.has(stale) && r.mended():
+		if !s.has(isUp) {
+			r.noteMarker(in, i, s.last, sample.T)
+		}
 	case s.has(stale):
-		if _, failed := p.failedUntil(i); failed && !s.has(isUp) {
+		if _, failed := p.failedUntilUnmended(i); failed && !s.has(isUp) {
 			r.noted.add(s.missing(Failing, sample.T-1), i)
 		}
 	case s.skips(gap, long), r.flaps(p, i, gap, long), s.gaps[0] == 0 && p.interval != 0 && gap > max(p.times.firstWait(), p.interval*3/2):

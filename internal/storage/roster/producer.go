@@ -32,13 +32,14 @@ type Producer struct {
 	foreign   int64 // the newest sample that the collector's epoch and the shard may disagree on
 	forgotten int64 // the newest sample of any series that the roster has dropped
 
-	streams       []stream
-	lastCollector batch.Stream // the collector that sent its last sealed batch
-	names         shape.Set
-	series        []series
-	lists         []seriesList // newest last
-	failures      []failure
-	absences      []*Absence // the closed ones; replaced, never changed
+	streams         []stream
+	lastCollector   batch.Stream // the collector that sent its last sealed batch
+	names           shape.Set
+	series          []series
+	lists           []seriesList // newest last
+	failures        []failure    // each target's in order
+	droppedFailures batch.Span   // covers those that were too many to keep
+	absences        []*Absence   // the closed ones; replaced, never changed
 	haState
 	refused []refusedSeries // in order
 
@@ -165,7 +166,7 @@ func (r *Roster) tidy(p *Producer) {
 	r.forget(p)
 	r.account(p)
 	p.expireMissed(r.clock)
-	p.expireFailures(r.clock)
+	r.expireFailures(p)
 	r.expireRefused(p)
 	expired := func(a *Absence) bool { return a.To < r.clock-r.limits.Keep.Milliseconds()-maxGap }
 	if r.limits.Keep > 0 && slices.ContainsFunc(p.absences, expired) {

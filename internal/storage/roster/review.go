@@ -19,7 +19,8 @@ type review struct {
 	*Roster
 	*Producer
 	now, overdue int64
-	ups          []int32 // nil until needed
+	ups          []int32      // nil until needed
+	index        *targetIndex // likewise
 
 	timely, late bool  // some series is well in time; one that was waited for has become overdue
 	waiting      int   // series that were waited for
@@ -144,28 +145,58 @@ func (v *review) targets() []int32 {
 	return v.ups
 }
 
+func (v *review) indexed() *targetIndex {
+	if v.index == nil {
+		v.index = v.indexTargets(v.Producer)
+	}
+	return v.index
+}
+
+func (v *review) stillFails(i int32) bool {
+	if !v.mended() {
+		return v.stillFailsUnmended(i)
+	}
+	return len(v.failures) > 0 && v.indexed().stillFails(i)
+}
+
+// scrapeOf judges the stale marker that is a series' newest sample.
+func (v *review) scrapeOf(i int32) (_ scrapeOutcome, recovered int64) {
+	switch s := &v.series[i]; {
+	case s.has(isUp):
+		return scrapeSucceeded, s.last
+	case !v.mended():
+		return v.scrapeOfUnmended(i)
+	default:
+		return v.indexed().scrapeAt(i, s.last)
+	}
+}
+
 // readMarker decides what a stale marker means. It reports true while that cannot be known.
 func (v *review) readMarker(i int32) bool {
 	s := &v.series[i]
 	c := v.collectorOf(s)
-	recovered, failed := v.failedUntil(i)
+	outcome, recovered := v.scrapeOf(i)
+	queued := outcome == scrapeFailed && c == nil && (v.mended() || len(v.targets()) > 0)
 	switch {
-	case s.has(isUp):
-	case !failed && v.awaitsUp(i, v.targets()) && !v.abandoned(s) && (c == nil || c.sealed < s.last):
+	case outcome == scrapeAwaited && s.status == failing: // It stays as it is until that up comes.
+		return false
+	case outcome == scrapeAwaited:
 		return true
-	case !failed:
+	case outcome == scrapeSucceeded:
 	case recovered == batch.Forever:
 		v.followCollector(c)
 		v.setStatus(s, failing)
 		return false
-	case c == nil && len(v.targets()) > 0 && v.now <= recovered+s.delay.millis()+v.overdue:
+	case queued && v.now <= recovered+s.delay.millis()+v.overdue:
 		// Its target is back, and its sample may be in another of the sender's queues.
 		v.complete, v.next = min(v.complete, recovered-1), min(v.next, recovered+s.delay.millis())
 		v.setStatus(s, failing)
 		return false
 	default:
-		v.noted.add(s.missing(Failing, recovered-1), i)
-		if c == nil && len(v.targets()) > 0 { // Its queue may have stalled. But most have ended with a restart, so it is only named.
+		e := s.missing(Failing, recovered-1)
+		e.unproven = outcome == scrapeUnknown
+		v.noted.add(e, i)
+		if queued { // Its queue may have stalled. But most have ended with a restart, so it is only named.
 			v.noted.add(absenceSpan{Cause: Overdue, Span: batch.Span{From: recovered - 1, To: recovered + endAfter}, untimed: true}, i)
 		}
 	}
@@ -274,6 +305,9 @@ func (r *Roster) retire(p *Producer, at int64) {
 	}
 	for i := range p.series {
 		r.end(p, int32(i), at)
+	}
+	if r.mended() {
+		p.closeFailures(at, r.clock)
 	}
 	p.seal, p.complete, p.arrivalStats = max(p.seal, p.through), at, arrivalStats{lateSeal: batch.Forever}
 	r.setState(p, Retired)

@@ -1,0 +1,240 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// maxCompared bounds the ups whose labels are compared with those of one series.
+const maxCompared = 8
+
+// A targetIndex finds what a producer's ups say about its other series, at a cost that does not grow with their number.
+// It lasts for a part of one batch, or for one review.
+//
+// Time comes first: a marker is stamped like the up of its scrape, whatever honor_labels or relabeling have made
+// of its labels. Labels tell apart targets that are scraped at one time, and say which up is still to come.
+type targetIndex struct {
+	*Producer
+	noted *absenceBuilder
+
+	ups        seriesSet
+	next       [2]int64             // just short of the first up that is still to come: of those pushed, and of those scraped
+	began      map[int64]recoveries // by the time of their first scrape
+	foreign    map[int64]*failure   // the same, of other producers' targets
+	openSince  []int64              // in order
+	failuresOf map[int32][]failure  // by up, in order
+	withLabel  map[jobLabel][]int32 // the ups; nil until needed
+	namesOfUps map[int32]labels.Labels
+}
+
+// recoveries are the first and the last end of some failures.
+type recoveries struct{ first, last int64 }
+
+type jobLabel struct{ job, name, value string }
+
+// A scrapeOutcome is what is known of the scrape that left a stale marker.
+type scrapeOutcome uint8
+
+const (
+	scrapeSucceeded scrapeOutcome = iota // or there was none, as its sender has no up
+	scrapeAwaited                        // its up is still to come
+	scrapeUnknown                        // its up is missing
+	scrapeFailed
+)
+
+func (r *Roster) targetsOf(in *Intake) *targetIndex {
+	if in.targets == nil {
+		in.targets = r.indexTargets(in.Producer)
+	}
+	return in.targets
+}
+
+func (r *Roster) indexTargets(p *Producer) *targetIndex {
+	t := &targetIndex{Producer: p, noted: &r.noted, next: [2]int64{batch.Forever, batch.Forever},
+		began: map[int64]recoveries{}, foreign: map[int64]*failure{}, failuresOf: map[int32][]failure{}}
+	for i := range p.series {
+		if s := &p.series[i]; s.has(isUp) {
+			t.ups.add(int32(i))
+			if next := &t.next[bit(p.collectorOf(s) != nil)]; s.goesOn() && s.gaps[0] != 0 {
+				*next = min(*next, shortOf(s.last, s.interval()))
+			}
+		}
+	}
+	for i, f := range p.failures {
+		if f.up.IsEmpty() {
+			t.foreign[f.from] = &p.failures[i]
+			continue
+		}
+		up, known := p.Find(f.up)
+		if known && f.open() && p.series[up].status == ended { // Its target was removed, and left no marker.
+			f.to = p.series[up].last + p.series[up].usual(0) + endAfter
+		}
+		if known {
+			t.failuresOf[up] = append(t.failuresOf[up], f)
+		}
+		if f.open() {
+			t.openSince = append(t.openSince, f.from)
+		}
+		others := cmp.Or(t.began[f.from], recoveries{f.to, f.to})
+		t.began[f.from] = recoveries{min(others.first, f.to), max(others.last, f.to)}
+	}
+	slices.Sort(t.openSince)
+	return t
+}
+
+// goesOn reports whether more is to come of an up.
+func (s *series) goesOn() bool { return !s.has(stale) && s.status != ended && s.last != batch.Never }
+
+// scrapes reports whether a series may come from the target of an up.
+func scrapes(up, series labels.Labels) bool {
+	same := up.Get(model.JobLabel) == series.Get(model.JobLabel)
+	up.Range(func(l labels.Label) {
+		same = same && (l.Name == model.MetricNameLabel || !series.Has(l.Name) || series.Get(l.Name) == l.Value)
+	})
+	return same
+}
+
+// of returns a series' own ups: those that its labels agree with, or else the only one of its job. It is nil if labels do not tell.
+func (t *targetIndex) of(i int32) (own []int32) {
+	if len(t.ups) == 0 {
+		return nil
+	} else if t.withLabel == nil {
+		t.withLabel, t.namesOfUps = map[jobLabel][]int32{}, map[int32]labels.Labels{}
+		for up := range t.ups.all {
+			l := t.name(up)
+			job := l.Get(model.JobLabel)
+			t.namesOfUps[up], t.withLabel[jobLabel{job: job}] = l, append(t.withLabel[jobLabel{job: job}], up)
+			l.Range(func(l labels.Label) {
+				key := jobLabel{job, l.Name, l.Value}
+				t.withLabel[key] = append(t.withLabel[key], up)
+			})
+		}
+	}
+	l := t.name(i)
+	job := l.Get(model.JobLabel)
+	candidates := t.withLabel[jobLabel{job: job}]
+	if len(candidates) <= 1 {
+		return candidates
+	}
+	l.Range(func(l labels.Label) {
+		if len(candidates) > maxCompared {
+			if ups := t.withLabel[jobLabel{job, l.Name, l.Value}]; len(ups) > 0 && len(ups) < len(candidates) {
+				candidates = ups
+			}
+		}
+	})
+	for n := 0; n < len(candidates) && len(candidates) <= maxCompared; n++ {
+		if scrapes(t.namesOfUps[candidates[n]], l) {
+			own = append(own, candidates[n])
+		}
+	}
+	return own
+}
+
+// scrapeAt judges a stale marker of a series. If its scrape failed or may have, until is the time of the
+// first after it that is known to have succeeded, or batch.Forever.
+func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64) {
+	s := &t.series[i]
+	if s.status == failing && t.began[at].first == batch.Forever { // This spares each review the labels of all that go on failing.
+		return scrapeFailed, batch.Forever
+	}
+	own, c := t.of(i), t.collectorOf(s)
+	if until := t.recovery(own, at); until > at {
+		return scrapeFailed, until
+	}
+	anyOwn := func(such func(up *series) bool) bool {
+		return slices.ContainsFunc(own, func(up int32) bool { return such(&t.series[up]) })
+	}
+	// Labels can point to the wrong target, so they outweigh a failure of that very time only if it was that target's turn too.
+	if !anyOwn(func(up *series) bool {
+		return up.last == at || up.gaps[0] != 0 && up.keepsTime(max(at-up.last, up.last-at))
+	}) {
+		if ends, ok := t.began[at]; ok {
+			return scrapeFailed, ends.last
+		} else if f := t.foreign[at]; f != nil {
+			return scrapeFailed, f.to
+		}
+	}
+	if c != nil && c.fails(at) {
+		return scrapeFailed, batch.Forever
+	} else if c != nil && s.status == failing && at == s.last {
+		return scrapeFailed, max(c.sealed, at+1)
+	} else if c != nil && c.sealed >= at { // A collector sends a scrape's up before it seals that time.
+		return scrapeSucceeded, at
+	}
+	if own == nil && t.next[bit(c != nil)] <= at || anyOwn(func(up *series) bool {
+		return up.goesOn() && up.last < at && shortOf(up.last, up.interval()) <= at && (c != nil || t.collectorOf(up) == nil)
+	}) {
+		return scrapeAwaited, at
+	}
+	if end := t.holeEnd(own, at); c == nil && end >= at {
+		return scrapeUnknown, t.recovery(own, end+1) // If up is 0 after its hole, the failure may well have begun in there.
+	} else if c == nil && own != nil && !anyOwn(func(up *series) bool { return up.first <= at }) {
+		return scrapeUnknown, at
+	}
+	return scrapeSucceeded, at
+}
+
+// recovery returns the end of the failure that some ups are in at a time, or else that time. For no ups, it
+// is the end of any failure that begins then.
+func (t *targetIndex) recovery(ups []int32, at int64) int64 {
+	if ends, ok := t.began[at]; ok && ups == nil {
+		return ends.last
+	}
+	until := at
+	for _, up := range ups {
+		all := t.failuresOf[up]
+		if n := sort.Search(len(all), func(n int) bool { return all[n].from > at }); n > 0 {
+			until = max(until, all[n-1].to)
+		}
+	}
+	return until
+}
+
+// holeEnd returns up to when some ups, or any if they are nil, are missing from a time on. It is batch.Never if they are not.
+func (t *targetIndex) holeEnd(ups []int32, at int64) int64 {
+	end := batch.Never
+	if d := t.droppedFailures; d.From < at && at <= d.To {
+		end = d.To
+	}
+	for _, all := range [...][]*Absence{t.absences, *t.noted} {
+		for _, a := range all {
+			if a.Cause != Failing && a.From < at && at <= a.To && a.To > end &&
+				(slices.ContainsFunc(ups, a.series.has) || ups == nil && a.series.meets(t.ups)) {
+				end = a.To
+			}
+		}
+	}
+	return end
+}
+
+// stillFails reports whether the target of a series that has stopped without a marker is failing. A scraper gives
+// none to a series that has the target's own timestamps, nor to one that it has never seen since it started.
+func (t *targetIndex) stillFails(i int32) bool {
+	s := &t.series[i]
+	if len(t.openSince) == 0 || s.has(isUp) {
+		return false
+	}
+	if own := t.of(i); own != nil {
+		return t.recovery(own, batch.Forever-1) == batch.Forever
+	}
+	n, _ := slices.BinarySearch(t.openSince, s.last+1)
+	return n < len(t.openSince) && t.openSince[n] <= s.last+2*s.usual(firstInterval)+t.times.Overdue.Milliseconds()
+}
+
+// targets lists the first few ups that have not ended.
+func (p *Producer) targets() []int32 {
+	ups := []int32{}
+	for i := range p.series {
+		if s := &p.series[i]; s.has(isUp) && !s.has(stale) && s.status != ended && len(ups) < maxFailures {
+			ups = append(ups, int32(i))
+		}
+	}
+	return ups
+}
