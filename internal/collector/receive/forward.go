@@ -98,6 +98,10 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if len(p.samples.Times) > 0 {
 		out.newest = slices.Max(p.samples.Times)
 	}
+	var earlier map[string][]int64
+	if access.GrantOf(ctx).Has(access.Write) { // A sender that is confined to one producer says nothing about others.
+		earlier = r.failures.match(p, r.cluster.Clock().Now().UnixMilli())
+	}
 	for i := range p.groups {
 		switch g := &p.groups[i]; {
 		case only == nil:
@@ -108,6 +112,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 			out.addWithSeriesList(p, g)
 		}
 	}
+	out.addFailing(p, earlier)
 	return out, nil
 }
 

@@ -64,7 +64,8 @@ type groupKey struct {
 type group struct {
 	groupKey
 	series      []series
-	fingerprint uint64 // of the series' labels, in order
+	fingerprint uint64  // of the series' labels, in order
+	failing     []int64 // see failedScrapes
 
 	metadata      []batch.Metadata
 	described     map[string]bool

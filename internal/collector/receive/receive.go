@@ -69,6 +69,7 @@ type receiver struct {
 	decoders    *decoders
 	seriesLists *seriesLists
 	backlogs    backlogs
+	failures    failedScrapes
 }
 
 // DefaultReplicaLabel is the external label that tells a pair of Prometheus servers apart.

@@ -252,7 +252,7 @@ func (r *Roster) expireFailures(p *Producer) {
 }
 
 // trimFailures bounds the failures that are over, and were last heard of before a time. It keeps the span
-// of those that it drops, and no marker in there is then taken for an ending without an up in its own batch.
+// of those that it drops, and no marker in there is then taken for an ending.
 func (p *Producer) trimFailures(scale int, before int64) {
 	if len(p.failures) <= scale*maxFailures {
 		return

@@ -1,0 +1,188 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+// pushEvery pushes series whose first values are at a second of the scene, and whose others follow at an interval.
+func (s *scene) pushEvery(first, every int, text string) {
+	s.t.Helper()
+	s.Push(querytest.Series(s.t, fromStart(first), time.Duration(every)*time.Second, text)...)
+}
+
+// Under honor_labels, series differ from their up in any label but the producer's.
+func TestAFailureIsMatchedByItsTimeWhateverTheLabels(t *testing.T) {
+	for _, own := range []string{"job='j',namespace='shop'", "job='other'"} {
+		for _, way := range []string{"scraped", "up first", "markers first"} {
+			t.Run(own+" "+way, func(t *testing.T) {
+				const up, other = "up{instance='a',job='j',namespace='system',path='/a'} ", "up{instance='a',job='j',namespace='system',path='/b'} 1"
+				x := "\nx{instance='a'," + own + "} "
+				s := newScene(t, `sum(x)`)
+				a := &sender{series: up + "1" + x + "1", every: 5, scrapes: way == "scraped"}
+				s.senders["a"], s.senders["other"] = a, &sender{series: other, every: 5, delay: 2}
+				s.until(64)
+				a.series = map[string]string{"scraped": up + "0" + x + "stale", "up first": up + "0", "markers first": x + "stale"}[way]
+				s.until(66)
+				if !a.scrapes {
+					s.send(a, 65, up+"0"+x+"stale")
+				}
+				a.series = up + "0"
+				s.until(600)
+				s.Restart()
+				s.Backfill()
+				s.wantNamed(`sum(x) or vector(0)`, 80, true)
+				s.wantNamed(`sum(x) or vector(0)`, 590, true)
+				a.series = up + "1" + x + "1"
+				s.until(630)
+				s.want(`sum(x)`, 625, "1")
+			})
+		}
+	}
+}
+
+// wantNamed checks only whether an answer names anybody.
+func (s *scene) wantNamed(expr string, at int, want bool) {
+	s.t.Helper()
+	a, err := s.Ask(expr, querytest.At(fromStart(at)), querytest.MinCoverage(0))
+	if err != nil || a.Certificate.Producers.AbsentCount > 0 != want {
+		s.t.Errorf("%s for %d, asked at %d, is %v and names %v (%v)", expr, at, (s.Now()-epoch)/1000, a.Value, a.Certificate.Producers.Absent, err)
+	}
+}
+
+func TestAMarkerIsJudgedAlikeInAnyOrder(t *testing.T) {
+	const up, x = "up{instance='a',job='j'} ", "x{instance='a',job='j'} "
+	// A backlog from 100 s to 190 s, in which x has a marker at 120 s. The other job keeps the producer going.
+	for _, c := range []struct {
+		name, up, x string
+		named       bool
+	}{
+		{"failed and back", "1 1 0 0 0 1 1 1 1 1", "1 1 stale _ _ 1 1 1 1 1", true},
+		{"failed once", "1 1 0 1 1 1 1 1 1 1", "1 1 stale 1 1 1 1 1 1 1", true},
+		{"failed for good", "1 1 0 0 0 0 0 0 0 0", "1 1 stale", true},
+		{"first zero lost", "1 1 _ 0 0 0 0 0 0 0", "1 1 stale", true},
+		{"all zeros lost", "1 1 _ _ _ 1 1 1 1 1", "1 1 stale _ _ 1 1 1 1 1", true},
+		{"ended", "1x9", "1 1 stale", false},
+		{"ended and back", "1x9", "1 1 stale _ _ 1 1 1 1 1", false},
+	} {
+		for _, order := range []string{"up x", "x up", "x wait up", "up wait x", "newest up x", "newest x up"} {
+			if c.name == "ended and back" && (strings.HasPrefix(order, "newest") || order == "up wait x") {
+				continue // It is named for other reasons: it has a gap that a marker ends only beside its up, or is overdue.
+			}
+			t.Run(c.name+": "+order, func(t *testing.T) {
+				s := newScene(t)
+				s.senders["a"] = &sender{series: up + "1\n" + x + "1", every: 10}
+				s.senders["other"] = &sender{series: "y{instance='a',job='other'} 1", every: 10}
+				s.until(90)
+				delete(s.senders, "a")
+				s.until(190)
+				for step := range strings.FieldsSeq(order) {
+					switch step {
+					case "up":
+						s.pushEvery(100, 10, up+c.up)
+					case "x":
+						s.pushEvery(100, 10, x+c.x)
+					case "wait":
+						s.until(190 + 40*60)
+					case "newest":
+						s.pushEvery(190, 10, up+map[bool]string{true: "0", false: "1"}[strings.HasSuffix(c.up, "0")])
+						if strings.HasSuffix(c.x, "1") {
+							s.pushEvery(190, 10, x+"1")
+						}
+					}
+				}
+				s.until(int(s.Now()-epoch)/1000 + 20)
+				s.wantNamed(`sum(x) or vector(0)`, 125, c.named)
+				if strings.HasSuffix(c.up, "0") {
+					s.wantNamed(`sum(x) or vector(0)`, 185, true)
+				}
+			})
+		}
+	}
+}
+
+func TestEveryFailureOfAFlappingBacklogIsNamed(t *testing.T) {
+	s := newScene(t)
+	s.until(400)
+	s.pushEvery(1, 1, "up{instance='a'} 1 1"+strings.Repeat(" 0 1", 190)+"\nx{instance='a'} 1 1"+strings.Repeat(" stale 1", 190))
+	s.until(420)
+	for at := 3; at < 382; at += 2 {
+		s.wantNamed(`sum(x) or vector(0)`, at, true)
+	}
+}
+
+func TestAFailureInHistoryBeneathALiveUpIsNamed(t *testing.T) {
+	s := newScene(t)
+	s.until(400)
+	s.senders["a"] = &sender{series: "up{instance='a'} 1", every: 10}
+	s.until(450)
+	s.pushEvery(10, 10, "up{instance='a'} 1x9 0x9 1x19\nx{instance='a'} 1x9 stale _x9 1x9 stale")
+	s.until(460)
+	s.wantNamed(`sum(x) or vector(0)`, 150, true)
+	s.want(`sum(x) or vector(0)`, 350, "0")
+}
+
+// It takes minutes if each series is held against each failure.
+func TestManyFailingTargetsAreAllNamedAndCostLittle(t *testing.T) {
+	const targets = 10_000
+	s := newScene(t)
+	all := func(name, value string) string {
+		var b strings.Builder
+		for i := range targets {
+			fmt.Fprintf(&b, "%s{instance='a',job='j',target='%d'} %s\n", name, i, value)
+		}
+		return b.String()
+	}
+	s.until(30)
+	s.pushEvery(10, 10, all("up", "1 1 1")+all("x", "1 1 1"))
+	s.until(40)
+	s.pushEvery(40, 10, all("x", "stale"))
+	s.pushEvery(40, 10, all("up", "0"))
+	s.wantNamed(`sum(x{target="9999"})`, 40, true)
+}
+
+func TestAFailingTargetThatIsRemovedWithoutMarkersEnds(t *testing.T) {
+	s := newScene(t)
+	const up, x = "up{instance='a',job='j'} ", "\nx{instance='a',job='j'} "
+	s.senders["other"] = &sender{series: "up{instance='a',job='other'} 1", every: 10}
+	for i, series := range []string{up + "1" + x + "1", up + "1" + x + "1", up + "1" + x + "1", up + "0" + x + "stale", up + "0"} {
+		s.senders["a"] = &sender{series: series, every: 10}
+		s.until(10 * (i + 1))
+	}
+	delete(s.senders, "a")
+	s.until(800)
+	s.wantNamed(`sum(x)`, 100, true)
+	s.want(`sum(x)`, 800, "0 series")
+	s.want(`up{job="j"}`, 800, "0 series")
+}
+
+func TestAGatewaysWordTurnsMarkersIntoAFailure(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint("after the markers: ", late), func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			a := &sender{series: "x{instance='a'} 1\nx{instance='a',gone='yes'} 1", every: 5}
+			s.senders["a"], s.senders["b"] = a, &sender{series: "x{instance='b'} 1", every: 5}
+			s.until(60)
+			delete(s.senders, "a")
+			s.until(65)
+			word := &batch.Batch{Producer: "a", Failing: []int64{fromStart(65)}}
+			if !late {
+				s.Send(word)
+			}
+			s.send(a, 65, strings.ReplaceAll(a.series, "} 1", "} stale"))
+			s.Send(word)
+			s.until(1500)
+			s.wantNamed(`sum(x)`, 70, true)
+			s.wantNamed(`sum(x)`, 1500, true)
+			s.senders["a"] = &sender{series: "x{instance='a'} 1", every: 5}
+			s.until(1900)
+			s.wantNamed(`sum(x)`, 1400, true)
+			s.want(`sum(x)`, 1900, "2")
+		})
+	}
+}
