@@ -61,7 +61,8 @@ func (r *Roster) indexTargets(p *Producer) *targetIndex {
 	for i := range p.series {
 		if s := &p.series[i]; s.has(isUp) {
 			t.ups.add(int32(i))
-			if next := &t.next[bit(p.collectorOf(s) != nil)]; s.goesOn() && s.gaps[0] != 0 {
+			if s.goesOn() && s.gaps[0] != 0 {
+				next := &t.next[bit(p.collectorOf(s) != nil)]
 				*next = min(*next, shortOf(s.last, s.interval()))
 			}
 		}
