@@ -111,6 +111,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	if c.Source == certificate.Exact && c.Certified == nil && a.past == nil {
 		a.noteFallback()
 	}
+	a.warnOfLoss()
 	a.warnOfRetention()
 	if a.answer.BeyondRetention && a.unarchived {
 		req.pastRetention = true // Archiving is stuck, and has lost steps. They must be withheld like any other gap.
@@ -207,6 +208,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.assess()
 		a.assessPast()
+		a.assessLoss()
 	} else if err == nil && a.recorded != nil {
 		err = a.record(a.recorded)
 	}

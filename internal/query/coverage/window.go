@@ -12,6 +12,28 @@ import (
 // selector is as right as if none had been missed.
 func (r *Rule) Windows(g engine.Grid) (windows batch.Span, first int64) {
 	windows, first = batch.Span{From: batch.Forever, To: batch.Never}, batch.Forever
+	r.eachWindow(g, func(start, end, width int64) {
+		windows, first = batch.Span{From: min(windows.From, start-width), To: max(windows.To, end)}, min(first, start)
+	})
+	return windows, first
+}
+
+// RestingOn withholds everything at the steps of g where a span makes up over a tenth of what some selector reads,
+// and is not longer ago than a limit. Counting any overlap would silence a rule for as long as its window.
+func (r *Rule) RestingOn(span batch.Span, limit int64, g engine.Grid) (withheld []Withheld) {
+	for i := range g.Len() {
+		step := g.At(i)
+		r.eachWindow(engine.Grid{Start: step, End: step}, func(start, end, width int64) {
+			if from := start - width; 10*max(0, min(end, span.To)-max(from, span.From)) > end-from && end <= span.To+limit {
+				withheld = append(withheld, Withheld{From: step, To: step})
+			}
+		})
+	}
+	return joinRuns(withheld, g.Step)
+}
+
+// eachWindow visits each selector with the first and the last time at which it is evaluated on g, and its range.
+func (r *Rule) eachWindow(g engine.Grid, visit func(start, end, width int64)) {
 	var walk func(e parser.Node, start, end, width int64)
 	walk = func(e parser.Node, start, end, width int64) {
 		shift := func(at *int64, offset int64) {
@@ -28,12 +50,11 @@ func (r *Rule) Windows(g engine.Grid) (windows batch.Span, first int64) {
 			width = n.Range.Milliseconds()
 		case *parser.VectorSelector:
 			shift(n.Timestamp, n.OriginalOffset.Milliseconds())
-			windows, first = batch.Span{From: min(windows.From, start-width), To: max(windows.To, end)}, min(first, start)
+			visit(start, end, width)
 		}
 		for child := range parser.ChildrenIter(e) {
 			walk(child, start, end, width)
 		}
 	}
 	walk(r.expr, g.Start, g.End, 1)
-	return windows, first
 }

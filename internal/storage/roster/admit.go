@@ -233,6 +233,7 @@ func (p *Producer) slow() bool { return p.state == Live && p.delay.millis() > le
 // LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
 // it will not send again, so no series is complete from where it had got to until the restore.
 func (r *Roster) LoseUntil(restored int64) {
+	r.noteLost(restored)
 	// No epoch may be given out twice. A batch of the first use would take a place in the sequence,
 	// and the rightful one then be acknowledged as a replay. None has counted as fast as the clock.
 	r.epochFloor = max(r.epochFloor, uint64(max(restored, 0)))

@@ -53,6 +53,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint64(r.epochFloor)
 	if r.mended() {
 		putOutages(&e.Encbuf, r.outages)
+		putSpans(&e.Encbuf, r.lost)
 	}
 	r.encodeMetadata(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
@@ -172,6 +173,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	if r.mended() {
 		r.outages = readOutages(&d.Decoder)
+		r.lost = readSpans(&d.Decoder)
 	}
 	r.setLimits(limits)
 	r.decodeMetadata(&d.Decoder)

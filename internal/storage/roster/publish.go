@@ -93,11 +93,12 @@ type update struct {
 	undescribed []batch.Metadata // dropped, before those were added
 	deletions   []deletion
 	outages     []batch.Span // all of them, if they have changed
+	lost        []batch.Span // all of them
 }
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
-	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil}
+	b := update{publication{position: r.position, clock: r.clock, mended: r.mended()}, r.items[:0], r.revised, r.newDescriptions(), r.undescribed, r.deleting, nil, r.lost}
 	if !slices.Equal(r.outages, r.shownOutages) {
 		b.outages = r.outages
 	}
@@ -141,6 +142,7 @@ func (r *Roster) show(b *update) {
 		r.listDeletions([]deletion{{b.position, batch.Span{From: batch.Never, To: batch.Forever}, &unlistedSeries{values: map[string][]string{}, more: true}}})
 	}
 	r.listDeletions(b.deletions)
+	r.showLost(b.lost)
 	if b.outages != nil {
 		r.shownOutages = b.outages
 	}

@@ -50,6 +50,7 @@ type Roster struct {
 	listening    int64                       // timers count from here at the earliest
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
 	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
+	lost         []batch.Span                // see lost.go; replaced, never changed
 	producers    []*Producer
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
@@ -61,11 +62,12 @@ type Roster struct {
 	describedAt   map[batch.Metadata]int64 // when each description was last heard
 	metadataBytes int
 
-	refusedBytes int // see maxRefusedBytes
-	refusal      atomic.Pointer[Refusal]
-	deletedAt    atomic.Uint64 // the position of the last deletion, published or not
-	lendsFrom    atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
-	lateWanted   uint64        // another replica may borrow as of this position, or a later one
+	refusedBytes  int // see maxRefusedBytes
+	refusal       atomic.Pointer[Refusal]
+	publishedLost atomic.Pointer[[]batch.Span]
+	deletedAt     atomic.Uint64 // the position of the last deletion, published or not
+	lendsFrom     atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
+	lateWanted    uint64        // another replica may borrow as of this position, or a later one
 
 	// Since the last Publish.
 	touched     []*Producer
@@ -135,6 +137,9 @@ func (r *Roster) Mended() bool { return r.mended() }
 func (r *Roster) Begin(position uint64, logTime int64) {
 	before := r.clock
 	r.position, r.clock = position, max(r.clock, logTime)
+	if r.clock > before {
+		r.endLost()
+	}
 	if r.clock-before > outageGap {
 		r.listening = r.clock
 		r.noteOutage(before)

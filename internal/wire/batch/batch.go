@@ -59,7 +59,7 @@ type Batch struct {
 	Held     int64      // how far a scrape that is due or in flight holds the seal back
 	Nonce    uint64     // that opened the epoch, or 0. Another cluster may have given out the same epoch
 	Lost     []Span     // times whose samples the collector dropped unsent
-	Failing  []int64    // the times of the stale markers that scrapes left which are still failing. A Resend has them too
+	Failing  []int64    // the times of the stale markers that scrapes left which are still failing. A Resend has them too. A gateway may say so in a Push
 	Plan     uint64     // the plan version that the collector runs
 	Since    int64      // the partials saw every sample of this epoch that they read after this time
 	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's

@@ -1,0 +1,60 @@
+package query_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"vouch/internal/query"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/querytest"
+)
+
+// The series began after the backup, so the roster knows nothing of it. The second shard is read through a mirror.
+func TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen(t *testing.T) {
+	for shard := range 2 {
+		for _, dated := range []bool{true, false} {
+			t.Run(fmt.Sprint("shard ", shard, ", the first record has a time: ", dated), func(t *testing.T) {
+				s := newScene(t, `sum(errors)`)
+				s.until(100)
+				if dated {
+					s.Shards[shard].Restored(fromStart(200))
+				} else {
+					s.Shards[shard].Restored(0)
+				}
+				s.Jump(fromStart(200))
+				s.until(2000)
+				for range 2 {
+					for _, c := range []struct {
+						expr            string
+						at              int
+						warned, unknown bool
+					}{
+						{`sum(errors) or vector(0)`, 90, false, false},
+						{`sum(errors) or vector(0)`, 150, true, true},
+						{`absent(errors)`, 150, true, true},
+						{`sum(errors) or vector(0)`, 230, true, true}, // Its next sample may not have come yet.
+						{`sum(errors) or vector(0)`, 300, false, false},
+						{`sum(errors offset 30m) or sum(errors)`, 1950, true, true},
+						{`sum(increase(errors[5m]))`, 400, true, true},
+						{`sum(increase(errors[1d]))`, 400, true, false},
+					} {
+						at := querytest.At(fromStart(c.at))
+						a, err := s.Ask(c.expr, at)
+						warned := slices.ContainsFunc(a.Warnings, func(w string) bool { return strings.Contains(w, "may have lost") })
+						if err != nil || warned != c.warned {
+							t.Errorf("%s at %d has the warnings %q (%v)", c.expr, c.at, a.Warnings, err)
+						}
+						a, err = s.Ask(c.expr, at, func(r *query.Request) { r.Alerting = true })
+						if unknown := len(a.Withheld) > 0 && a.Assessment.True == coverage.Unsure; err != nil || unknown != c.unknown {
+							t.Errorf("for a rule, %s at %d withholds %v (%v)", c.expr, c.at, a.Withheld, err)
+						}
+					}
+					s.Restart()
+					s.Backfill()
+				}
+			})
+		}
+	}
+}

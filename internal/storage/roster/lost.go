@@ -1,0 +1,84 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// A restore or a recovery may lose series, and whole producers, that the roster has never seen. No absence can
+// stand for those, so the shard also keeps the time itself, and it concerns every query that reads it.
+//
+// Nothing that the roster decides depends on it. So it is noted in any format, and saved and sent from format.Mended on.
+
+// maxLost bounds the spans. Beyond it the two oldest are merged.
+const maxLost = 32
+
+// noteLost takes the time of the first record after a break. If that has none, Begin ends the span.
+func (r *Roster) noteLost(restored int64) {
+	lost := batch.Span{From: r.clock, To: batch.Forever}
+	if r.clock == 0 {
+		lost.From = batch.Never
+	}
+	if restored > r.clock {
+		lost.To = restored + r.nextSamples()
+	}
+	all := append(slices.Clone(r.lost), lost) // Readers hold the old list.
+	if len(all) > maxLost {
+		all[1] = batch.Span{From: all[0].From, To: max(all[0].To, all[1].To)}
+		all = all[1:]
+	}
+	r.lost = all
+}
+
+// endLost comes with each record that has a time.
+func (r *Roster) endLost() {
+	for i, lost := range r.lost {
+		if lost.To == batch.Forever {
+			r.lost = slices.Clone(r.lost)
+			r.lost[i].To = r.clock + r.nextSamples()
+		}
+	}
+}
+
+// nextSamples is how long a series that was lost may take to show itself again. Nobody waits for it meanwhile.
+func (r *Roster) nextSamples() int64 {
+	var longest int64
+	for _, p := range r.producers {
+		longest = max(longest, min(p.interval, firstInterval))
+	}
+	return cmp.Or(longest, firstInterval)
+}
+
+// Lost lists the times for which a restore or a recovery may have lost samples of any series. The list is shared.
+func (r *Roster) Lost() []batch.Span {
+	if lost := r.publishedLost.Load(); lost != nil {
+		return *lost
+	}
+	return nil
+}
+
+func (r *Roster) showLost(lost []batch.Span) {
+	if !slices.Equal(lost, r.Lost()) {
+		r.publishedLost.Store(new(lost))
+	}
+}
+
+func putSpans(e *encoding.Encbuf, spans []batch.Span) {
+	e.PutUvarint(len(spans))
+	for _, s := range spans {
+		e.PutVarint64(s.From)
+		e.PutVarint64(s.To)
+	}
+}
+
+func readSpans(d *codec.Decoder) (spans []batch.Span) {
+	for range d.UpTo(maxLost) {
+		spans = append(spans, batch.Span{From: d.Varint64(), To: d.Varint64()})
+	}
+	return spans
+}
