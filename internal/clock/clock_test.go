@@ -290,10 +290,20 @@ func TestAFarJumpIsNotFollowedSoon(t *testing.T) {
 				c.want(errJumped, 0)
 			}
 			c.skewAll(0)
-			c.run(time.Second)
+			c.run(21 * time.Second) // After a reboot, the twenty minutes since are a jump too.
 			c.want(nil, 0)
 		}
 	}
+}
+
+func TestALoneServerThatBootsAheadForSecondsKeepsItsTime(t *testing.T) {
+	c := newCluster(t, 1)
+	c.skewAll(30 * time.Minute)
+	c.reboot(c.machines...)
+	c.run(5 * time.Second)
+	c.skewAll(0)
+	c.run(time.Second)
+	c.want(nil, 0)
 }
 
 func TestAClusterThatWasOffComesBackWithALeap(t *testing.T) {

@@ -115,7 +115,8 @@ func vote(walls []time.Duration, quorum int) (origin time.Duration, ok bool) {
 }
 
 // begin gives a clock its first estimate. A time far past the last that is known may mean that the cluster was off, or that the machines have booted
-// with wrong clocks, and nothing here tells which. So their time service gets a while to speak: a minute for each day.
+// with wrong clocks, and nothing here tells which. So their time service gets a while to speak: a second for each minute of the
+// first hour, and a minute for each day.
 func (c *Clock) begin(walls []time.Duration, servers int, monotonic time.Duration) (doubt error) {
 	origin, doubt := c.findEstimate(walls, servers, monotonic)
 	if doubt != nil {
@@ -130,7 +131,7 @@ func (c *Clock) begin(walls []time.Duration, servers int, monotonic time.Duratio
 	if passed != 0 {
 		jump = origin + monotonic - passed
 	}
-	if jump > farJump && !c.settled(origin, trialOf(jump/24), monotonic) {
+	if jump > longestWait && !c.settled(origin, min(jump/60, trialOf(jump/24)), monotonic) {
 		return errJumped
 	}
 	c.follow(origin, jump, monotonic)

@@ -8,4 +8,4 @@
 
 **Test.** `TestAFarJumpIsNotFollowedSoon` and `TestAClusterThatWasOffComesBackWithALeap` in `clock`, and `TestALeapOfTheClockDeletesNothing` in `storage/rawstore`.
 
-**Cost.** A cluster that was wholly off for over an hour waits at least a minute before it serves, and one that was wholly suspended a sixtieth of that time. The runbook says how to skip the wait. It also keeps samples longer by the time that it was off. The clock's readings and its file have new fields, which older builds ignore.
+**Cost.** A cluster that was wholly off waits before it serves, for a second for each minute of the first hour and a minute for each day, and one that was wholly suspended for hours waits a sixtieth of that time. The runbook says how to skip the wait. It also keeps samples longer by the time that it was off. The clock's readings and its file have new fields, which older builds ignore.
