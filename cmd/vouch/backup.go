@@ -146,5 +146,10 @@ func checkBackup(cmd *cobra.Command, dir string) (backup.Manifest, error) {
 		}
 		meter.done.Add(1)
 	}
+	for _, stream := range store.Streams(b.Shards) {
+		if err := store.CheckPosition(b, b.Piece(stream)); err != nil {
+			return b.Manifest, err
+		}
+	}
 	return b.Manifest, nil
 }

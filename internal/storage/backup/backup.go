@@ -36,6 +36,13 @@ type Manifest struct {
 	Shards        int       `json:"shards"`
 	ProducerLabel string    `json:"producer_label"`
 	Pieces        []Piece   `json:"pieces"`
+	SHA256        string    `json:"sha256,omitempty"` // of the rest; backups before version 0.3 have none
+}
+
+func (m Manifest) checksum() string {
+	m.SHA256 = ""
+	text, _ := json.Marshal(m) // What has been parsed, or is about to be written, cannot fail.
+	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
 // A Piece is one stream's file.
@@ -74,6 +81,8 @@ func Open(dir string) (*Backup, error) {
 		return nil, fmt.Errorf("the backup in %s has format %d, and this version of Vouch reads %d; use the version that made it", dir, b.Version, version)
 	case err != nil:
 		return nil, fmt.Errorf("cannot read the backup in %s: %w", dir, err)
+	case b.SHA256 != "" && b.SHA256 != b.checksum():
+		return nil, fmt.Errorf("the %s in %s is damaged, and fails its checksum; copy the backup again, or use another", manifestFile, dir)
 	}
 	for _, p := range b.Pieces {
 		if info, err := os.Stat(b.path(p)); err != nil || info.Size() != p.Bytes {

@@ -45,6 +45,7 @@ func (w Writer) Add(stream string, fill func(io.Writer) (uint64, error)) (Piece,
 // Finish makes the folder a backup, durably.
 func (w Writer) Finish(m Manifest) (Manifest, error) {
 	m.Version = version
+	m.SHA256 = m.checksum()
 	return m, w.write(manifestFile, func(f *os.File) error {
 		out := json.NewEncoder(f)
 		out.SetIndent("", "  ")

@@ -116,14 +116,14 @@ func (a *coldIndex) replace(contents []byte) error {
 }
 
 // repairColdIndexes writes each damaged one anew from its sound copy. With none, the checkpoint is spoiled,
-// as it is without a manifest.
+// as it is without a manifest, so that a peer's takes its place. If there is no peer, that would only keep the log from being trimmed.
 func (db *DB) repairColdIndexes() (repaired int, failures error) {
 	for _, a := range db.names.Load().coldIndexes {
 		if !a.damaged.Load() {
 			continue
 		}
 		body, err := a.read()
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) && !db.cfg.Alone {
 			db.mu.Lock()
 			db.spoiled = err
 			db.mu.Unlock()

@@ -2,6 +2,7 @@ package rawstore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -218,5 +219,60 @@ func TestAPeersSnapshotReplacesALostColdIndexOfTheSameName(t *testing.T) {
 		snapshot.Close()
 		f.must(Install(f.dir, &stream, has...))
 		f.open()
+	}
+}
+
+// A lender is the only peer, and is as far along as whoever asks.
+type lender struct {
+	alone
+	db *DB
+}
+
+func (l lender) Ask(_ context.Context, _ uint64, request []byte, take func([]byte) (bool, error)) error {
+	reply, err := l.db.ServeRepair(request, func(labels.Labels) (func(int64) bool, error) { return func(int64) bool { return true }, nil })
+	if err == nil {
+		_, err = take(reply)
+	}
+	return err
+}
+
+func TestADeletionReachesWhatARepairPutUnderAnotherReference(t *testing.T) {
+	coldSoon(t)
+	f, peer := start(t), start(t)
+	for _, f := range []*fixture{f, peer} {
+		f.churn(0, 3)
+		f.add(point{3, 3 * hour}) // It comes back.
+		f.save()
+	}
+	f.crash()
+	f.db.cfg.Peers = lender{db: peer.db}
+	lost := f.db.segments[0]
+	f.must(os.Remove(lost.path))
+	f.forget()
+	f.must(lost.close())
+	f.check()
+	_, err := f.db.Repair(t.Context())
+	f.must(err)
+
+	f.must(f.db.Delete([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "n", "3")}, 0, hour, func([]labels.Labels) {}))
+	delete(f.points, point{3, 1})
+	f.check()
+}
+
+func TestALostColdIndexStopsNoCheckpointOfTheOnlyReplica(t *testing.T) {
+	coldSoon(t)
+	f := start(t)
+	f.db.cfg.Alone = true
+	f.churn(0, 3)
+	f.must(os.Remove(f.db.names.Load().coldIndexes[0].path))
+	f.forget()
+	for range 2 {
+		if _, err := readAll(f.db, math.MinInt64); !errors.Is(err, ErrDamaged) {
+			t.Errorf("reading returned %v", err)
+		}
+		if _, err := f.db.Repair(t.Context()); err == nil {
+			t.Error("it was repaired")
+		}
+		f.churn(3, 4)
 	}
 }

@@ -20,9 +20,10 @@ const (
 	mostMergedBytes          = 1 << 30
 	mostMergedMemory         = 64 << 20
 	mostMergedTime           = 24 * hour
-	// spareRoom is for the log and the other shards, which write during a merge.
-	spareRoom = 64 << 20
 )
+
+// spareRoom is for the log and the other shards, which write during a merge. It is a variable for tests.
+var spareRoom int64 = 64 << 20
 
 // Compact writes out a full head, drops what is past retention and merges segments, if any of that
 // is due. If it fails, or ctx ends while it runs, nothing is lost and it may be tried again.

@@ -27,7 +27,8 @@
 //
 //  1. After Open, the DB holds exactly the samples that it held at the last [Mark] that was saved. A crash, a clean stop and a
 //     peer's snapshot all take that one path.
-//  2. A segment is synced before a manifest names it, and is deleted only when no manifest and no read needs it.
+//  2. A segment is synced before a manifest names it, and is deleted only when no manifest and no read needs it, unless the retention
+//     drops it from a full disk.
 //  3. Damage is never a shorter answer. A read gets the samples from some replica, or fails.
 //  4. A failed read is no proof of damage. Only a wrong checksum, or a file that is missing or short, can make samples lost.
 package rawstore

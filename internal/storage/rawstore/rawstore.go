@@ -41,6 +41,7 @@ type Config struct {
 	Retention      time.Duration // zero keeps samples of any age
 	RetentionBytes int64         // zero sets no limit
 	Peers          Peers         // nil if there are no other replicas
+	Alone          bool          // there never will be others
 	Clock          *clock.Clock  // for retention
 	LowMemory      func() bool   // reports whether memory is short; may be nil
 	// WindowCacheBytes lowers the memory that long windows may keep from step to step. Zero leaves the usual limit.

@@ -2,6 +2,7 @@ package rawstore
 
 import (
 	"math"
+	"os"
 	"slices"
 	"time"
 )
@@ -52,6 +53,20 @@ func (db *DB) expire(now time.Time) {
 	})
 	db.mu.Unlock()
 	release(dropped)
+	if len(dropped) > 0 && needRoom(db.cfg.Dir, spareRoom) != nil {
+		free(dropped)
+	}
+}
+
+// free deletes files that the checkpoint still lists. On a full disk no other can be saved until they have gone. Should the
+// process stop before then, they are found missing: their times are refused, or borrowed, until they are dropped again.
+func free(dropped []*stored) {
+	for _, s := range dropped {
+		os.Remove(s.path) // If it is still there, the next checkpoint lets go of it.
+		if s.refs.Load() == 1 {
+			s.close()
+		}
+	}
 }
 
 // doom moves the horizon past the segments that are too old or too much. The caller holds the lock.

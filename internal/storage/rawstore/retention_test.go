@@ -1,6 +1,7 @@
 package rawstore
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -34,5 +35,27 @@ func TestALeapOfTheClockDeletesNothing(t *testing.T) {
 	run(2 * day)
 	if f.db.segments[0] == first {
 		t.Error("the samples outlast the retention")
+	}
+}
+
+func TestTheRetentionFreesAFullDiskWithoutACheckpoint(t *testing.T) {
+	f := withEverything(t)
+	usual := spareRoom
+	spareRoom = 1 << 62
+	defer func() { spareRoom = usual }()
+	had := len(f.segmentFiles())
+	f.db.SetRetention(0, 1)
+	f.db.expire(time.Now())
+	f.db.expire(time.Now().Add(notice))
+	if left := len(f.segmentFiles()); left == had || left != len(f.db.segments) {
+		t.Fatalf("of %d files, %d are left, and %d are needed", had, left, len(f.db.segments))
+	}
+
+	f.close() // It stops before the next checkpoint.
+	db, _, err := Open(configFor(f.dir))
+	f.must(err)
+	defer db.Close()
+	if found, err := readAll(db, math.MinInt64); err == nil {
+		t.Errorf("it gave %d samples of %d, and has no horizon", len(found), len(f.points))
 	}
 }

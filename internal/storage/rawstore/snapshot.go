@@ -121,6 +121,12 @@ func CheckSnapshot(snapshot io.Reader) (position uint64, err error) {
 	return m.Position, nil
 }
 
+// SnapshotPosition reads no more of a snapshot than it takes to tell that.
+func SnapshotPosition(snapshot io.Reader) (uint64, error) {
+	m, _, err := receiveManifest(snapshot)
+	return m.Position, err
+}
+
 func install(dir string, snapshot io.Reader, has []uint64) error {
 	m, encoded, err := receiveManifest(snapshot)
 	if err != nil {

@@ -29,6 +29,11 @@ func (db *DB) Delete(matchers []*labels.Matcher, first, last int64, announce fun
 	if err != nil || len(found) == 0 {
 		return err
 	}
+	if len(n.coldIndexes) > 0 { // A repair borrows by labels, so it may have put these times under a series' other references too.
+		if found, _, err = n.selectRefs(context.Background(), bundle.Always, matchers); err != nil {
+			return err
+		}
+	}
 	names := make([]labels.Labels, len(found))
 	for i, s := range found {
 		id, slot := bundle.Of(s.Ref)

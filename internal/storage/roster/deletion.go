@@ -35,6 +35,21 @@ func (r *Roster) Delete(series []labels.Labels, span batch.Span) {
 	for _, l := range series {
 		d.series = d.series.include(abridged(l))
 	}
+	r.noteDeletion(d)
+}
+
+// DeleteMatching is Delete for series that are known only by what selects them.
+func (r *Roster) DeleteMatching(matchers []*labels.Matcher, span batch.Span) {
+	series := &unlistedSeries{values: map[string][]string{}, more: true}
+	for _, m := range matchers {
+		if m.Type == labels.MatchEqual {
+			series.values[m.Name] = []string{abridge(m.Value)}
+		}
+	}
+	r.noteDeletion(deletion{r.position, span, series.shrink()})
+}
+
+func (r *Roster) noteDeletion(d deletion) {
 	r.deleting = append(r.deleting, d)
 	r.deletedAt.Store(r.position)
 	r.lendsFrom.Store(r.position)

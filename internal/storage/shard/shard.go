@@ -179,6 +179,9 @@ func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 		s.roster.DropHeld(matchers, span)
 		s.tables.DropOffers()
 		s.Exemplars.delete(matchers, span)
+		if span.From < s.raw.store.Horizon() { // Summaries may have series there that the raw store has dropped.
+			s.roster.DeleteMatching(matchers, span)
+		}
 		s.err = s.raw.store.Delete(matchers, span.From+1, span.To, func(series []labels.Labels) { s.roster.Delete(series, span) })
 	}
 	return s.err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
 )
 
@@ -104,10 +105,24 @@ func (r *replica) restore(first uint64) (restored bool, err error) {
 		return false, nil
 	}
 	piece, began := b.Piece(r.stream), now()
+	if err := CheckPosition(b, piece); err != nil {
+		return false, err
+	}
 	r.logger.Info("restoring from the backup", "bytes", piece.Bytes)
 	if err := b.Read(piece, func(snapshot io.Reader) error { return rawstore.Install(r.dir, snapshot) }); err != nil {
 		return false, err
 	}
 	r.logger.Info("restored from the backup", "took", now()-began)
 	return true, nil
+}
+
+// CheckPosition fails unless a shard's piece is at the position that its backup says. The log would not follow on from it.
+func CheckPosition(b *backup.Backup, piece backup.Piece) error {
+	return b.Read(piece, func(snapshot io.Reader) error {
+		position, err := rawstore.SnapshotPosition(snapshot)
+		if err == nil && position != piece.Position {
+			err = fmt.Errorf("it is at position %d, and the backup's manifest, which must be damaged, says %d", position, piece.Position)
+		}
+		return err
+	})
 }

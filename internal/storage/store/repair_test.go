@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/plan"
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
@@ -155,4 +156,23 @@ func flip(t *testing.T, dir string, where float64) {
 	at := int(float64(len(data)) * where)
 	_, err = f.WriteAt([]byte{data[at] ^ 4}, int64(at))
 	must(t, err)
+}
+
+func TestAReplicaBecomesWholeThoughItsSummariesNeedLostSamples(t *testing.T) {
+	t.Parallel()
+	n := startCluster(t, 1, nil)[0]
+	old := sample{"h", time.Now().Add(-30 * time.Minute).UnixMilli()}
+	eventually(t, "a sample is saved", func() bool { return n.offer(old) })
+	n.stop()
+	files, _ := filepath.Glob(filepath.Join(n.cfg.Dir, "*", "segment-*"))
+	for _, path := range files {
+		must(t, os.Remove(path))
+	}
+	s, err := Open(t.Context(), n.cfg)
+	must(t, err)
+	s.SetPlan(plan.Build(2, []plan.Query{{Expr: "max(m)", Step: time.Minute, Range: time.Hour}}, "instance", nil))
+	n.store.Store(s)
+	go s.Run(t.Context()) // Close waits for it.
+	eventually(t, "the samples are known to be lost", func() bool { return n.replicaOf("h").status().Lost > 0 })
+	eventually(t, "the replica is whole", func() bool { return len(s.Replicas(batch.ShardOf("h", n.cfg.Shards))) == 1 })
 }

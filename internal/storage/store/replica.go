@@ -168,7 +168,7 @@ func (r *replica) serve(ctx context.Context) error {
 	r.writer.start(core.Position())
 
 	r.loadSummaries(core)
-	summarizing := startTask(ctx, (&summarizer{r, core, core.Tables()}).run)
+	summarizing := startTask(ctx, (&summarizer{replica: r, core: core, tables: core.Tables()}).run)
 	err = newFollower(r, db, core).run(ctx)
 	summarizing.stop()
 	r.computing.Store(false)
@@ -188,6 +188,7 @@ func (r *replica) open() (*rawstore.DB, *shard.Shard, error) {
 		Dir:           r.dir,
 		ProducerLabel: cfg.ProducerLabel,
 		LowMemory:     func() bool { return cfg.Pressure != nil && cfg.Pressure() >= roster.PressureHigh },
+		Alone:         len(cfg.Log.Members()) == 1,
 		Peers:         repairPeers{r},
 		Clock:         cfg.Clock,
 

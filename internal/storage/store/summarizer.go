@@ -14,11 +14,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/turns"
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 )
@@ -42,6 +44,8 @@ type summarizer struct {
 	*replica
 	core   *shard.Shard
 	tables *tables.Tables
+
+	metLoss atomic.Bool // some steps need samples that no replica has, so the backfill can never end
 }
 
 // longestResume bounds how long reads are put off after an outage, should the summaries never be filled.
@@ -125,7 +129,7 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
 		work := s.tables.History()
 		if work.Empty() {
-			s.filled.Store(s.filled.Load() || !s.tables.Status().Backfilling)
+			s.filled.Store(s.filled.Load() || s.metLoss.Load() || !s.tables.Status().Backfilling)
 			pause.For(ctx, lookEvery)
 			continue
 		}
@@ -162,6 +166,9 @@ func (s *summarizer) finish(ctx context.Context, job *tables.Job, inTurn func(st
 		inTurn(func() { more = job.Step() })
 	}
 	s.summarized.raise()
+	if errors.Is(job.Err(), rawstore.ErrLost) {
+		s.metLoss.Store(true)
+	}
 	if job.Err() != nil {
 		s.logger.Warn("cannot compute some summaries; trying again shortly; answers are right meanwhile, but slower", "err", job.Err())
 	}

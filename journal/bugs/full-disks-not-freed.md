@@ -1,0 +1,11 @@
+# Lowering the retention did not free full disks
+
+**How it showed.** All three disks were full. After a restart with a small `--retention-bytes`, the old files stayed, and the cluster took no samples.
+
+**Cause.** Dropped files were deleted only after the next checkpoint, which needs a record in the log and room for its own files.
+
+**Fix.** On a disk that is nearly full they are deleted at once, though the checkpoint still lists them.
+
+**Test.** `TestTheRetentionFreesAFullDiskWithoutACheckpoint` in `storage/rawstore`.
+
+**Cost.** Until the next checkpoint that replica cannot be sent to a peer. If it stops before then, it finds the files missing, and refuses their times until it has dropped them again. A server still needs a few free blocks to start.
