@@ -72,16 +72,21 @@ var errSuperseded = errors.New("the cluster has begun another history")
 // uses positions again. So the server then starts afresh, and none of them has to know about histories.
 func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
 	for {
-		if err := run(ctx, cfg, log); !errors.Is(err, errSuperseded) {
+		s := &server{log: log}
+		if err := s.run(ctx, cfg); !errors.Is(err, errSuperseded) {
 			return err
 		}
 		log.Warn("the cluster has begun another history; starting again by itself, as after every restore or recovery")
 		cfg.ForceJoin = false
+		if s.served.Load() { // The restore is done, and the backup may have been deleted.
+			cfg.Restore = ""
+		}
 	}
 }
 
 // run serves within one history.
-func run(ctx context.Context, cfg Config, log *slog.Logger) error {
+func (s *server) run(ctx context.Context, cfg Config) error {
+	log := s.log
 	cfg, err := cfg.complete()
 	if err != nil {
 		return err
@@ -91,7 +96,7 @@ func run(ctx context.Context, cfg Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Release()
-	s := &server{cfg: cfg, log: log, members: newMembers(cfg), clock: cfg.openClock(), registry: prometheus.NewRegistry()}
+	s.cfg, s.members, s.clock, s.registry = cfg, newMembers(cfg), cfg.openClock(), prometheus.NewRegistry()
 	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, Client: cfg.Port.Credentials.Client()}
 	s.format.current.Store(int64(folderFormat))
 	s.memory.Size, s.memory.Requests, s.memory.Caches = cfg.Memory, s.requestBytes, s.cacheBytes
@@ -278,6 +283,7 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
 		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases,
 		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnPlacement: s.members.follow,
+		Checkpointed: store.Streams(s.cfg.Shards), Dispensable: func() bool { return len(s.peersIn(apiv1.Ready)) >= max(1, len(s.members.others())) },
 		TLS: s.cfg.Port.Credentials.WithMembers(), ConsentToRecovery: s.cfg.ForceJoin, TrustVolume: s.cfg.TrustVolume, UnsafeNoSync: s.cfg.UnsafeNoSync, Clock: s.clock, Logger: s.log,
 	}
 	if s.restore != nil {

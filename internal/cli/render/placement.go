@@ -89,6 +89,9 @@ func Losses(w io.Writer, losses []apiv1.Loss) {
 		} else if l.Through > 0 {
 			what += ", of " + moment(l.Through)
 		}
+		if l.Blanked > 0 {
+			what += fmt.Sprintf(", and damaged entries from position %d on", l.Blanked)
+		}
 		t.row("%s\t%s\t%s\t%s", l.Stream, strings.Join(l.Lost, ", "), cmp.Or(l.Survivor, "nobody"), what)
 	}
 	t.Flush()

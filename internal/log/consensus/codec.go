@@ -109,7 +109,7 @@ func (s *State) code(c *coder) {
 func (r *Replica) code(c *coder) {
 	r.State.code(c)
 	c.numbers(&r.Position, &r.Sure)
-	c.flags(&r.Leading, &r.Whole, &r.Unverified)
+	c.flags(&r.Leading, &r.Whole, &r.Unverified, &r.Stuck)
 }
 
 func (r *Record) code(c *coder) {
@@ -124,10 +124,13 @@ func (r *diskProgress) code(c *coder) { c.numbers(&r.Member, &r.Disk, &r.Boot, &
 func (r *report) code(c *coder) {
 	r.diskProgress.code(c)
 	c.numbers(&r.BootCount, &r.Version)
-	c.flags(&r.Stalled, &r.Consents)
+	c.flags(&r.Stalled, &r.Consents, &r.Mended)
 	list(c, &r.Seen, (*diskProgress).code)
 	list(c, &r.Replicas, (*Replica).code)
 	c.bytes(&r.ClusterMetadata)
+	for i := 0; r.Mended && i < len(r.Replicas); i++ { // These come last, where a build of format 4 does not look.
+		c.numbers(&r.Replicas[i].Damaged, &r.Replicas[i].Checkpoint.Saved, &r.Replicas[i].Checkpoint.Applied)
+	}
 }
 
 // AppendTo appends the message's encoding to dst.

@@ -32,7 +32,9 @@ type disk struct {
 	backlog           int // The bytes of those, and of the write under way.
 	wholeDue          bool
 	release           uint32
+	keep              []uint32
 	scrubbing         int
+	complainAt        int // The tick from which a failed read is logged again.
 
 	bytesSinceWhole, ticksSinceWhole, ticksSinceWrite int
 }
@@ -46,8 +48,9 @@ type queued struct {
 // A Write is records that go to the disk in order, with one sync for all.
 type Write struct {
 	Count uint64
-	// Release, once the write is synced, lets the segments before this one be deleted.
+	// Release, once the write is synced, lets the segments before this one be deleted, but for those to Keep.
 	Release uint32
+	Keep    []uint32
 	// Verified says that the disk is known to lack nothing, so that Count may be given as Replay.Remembered.
 	Verified bool
 
@@ -161,7 +164,7 @@ func (n *Node) NextWrite() *Write {
 	}
 	c := coder{buf: append(n.scratch[:0], trailerRecord)}
 	s.code(&c)
-	n.writing, n.scratch = &Write{Count: s.count, Release: n.release, entries: n.queued, trailer: slices.Clone(c.buf)}, c.buf
+	n.writing, n.scratch = &Write{Count: s.count, Release: n.release, Keep: n.keep, entries: n.queued, trailer: slices.Clone(c.buf)}, c.buf
 	n.writing.Verified = !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && r.unverified })
 	n.queued, n.wanted, n.wholeDue, n.release, n.ticksSinceWrite = nil, false, false, 0, 0
 	return n.writing
@@ -197,7 +200,7 @@ func (n *Node) Compact(segments []Segment) {
 	live, allLive, all := make([]uint64, segments[len(segments)-1].ID-segments[0].ID+1), uint64(0), uint64(0)
 	for _, r := range n.replicas {
 		for i := 0; r != nil && i < len(r.slots); i++ {
-			if at := r.slots[i].at; at.Segment >= segments[0].ID && int(at.Segment-segments[0].ID) < len(live) {
+			if at := r.slots[i].at; !r.slots[i].unread && at.Segment >= segments[0].ID && int(at.Segment-segments[0].ID) < len(live) {
 				live[at.Segment-segments[0].ID] += uint64(at.Size)
 				allLive += uint64(at.Size)
 			}
@@ -222,14 +225,17 @@ func (n *Node) Compact(segments []Segment) {
 // maxMoved bounds what one call of Compact reads, give or take a segment.
 const maxMoved = 2 << 20
 
-// vacate writes the entries of the segments before one again.
+// vacate writes the entries of the segments before one again. A segment stays while the disk gives an error for one of them.
 func (n *Node) vacate(before uint32) {
+	n.keep = nil
 	for _, r := range n.replicas {
 		for i := 0; r != nil && i < len(r.slots); i++ {
 			if s := &r.slots[i]; s.at != (Location{}) && s.at.Segment < before {
 				if s.entry = r.load(r.Base.Index + 1 + uint64(i)); s.entry != nil {
 					r.write(s.entry)
 					s.at = Location{}
+				} else if s.unread && !slices.Contains(n.keep, s.at.Segment) {
+					n.keep = append(n.keep, s.at.Segment)
 				}
 			}
 		}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -56,13 +57,14 @@ func headerOf(e *pb.Entry) header {
 // A Location says where on disk a record is. Zero is nowhere.
 type Location struct{ Segment, Offset, Size uint32 }
 
-// A slot stands for one entry of a replica. It is damaged if it has neither entry nor location.
+// A slot stands for one entry of a replica. It is damaged if it has no entry, and no location that can be read.
 type slot struct {
 	term     uint64 // Zero if damage has taken even this.
 	position uint64 // That of the last user's entry up to here; at least that, where the term is unknown.
 	id       uint64 // Zero unless it is a user's entry.
 	at       Location
 	entry    *pb.Entry // While it is recent, or on its way to the disk.
+	unread   bool      // The disk gave an error for it. That may pass, so it keeps its location and its file.
 }
 
 func slotOf(e *pb.Entry, previous uint64) slot {
@@ -73,7 +75,7 @@ func slotOf(e *pb.Entry, previous uint64) slot {
 	return s
 }
 
-func (s *slot) isDamaged() bool { return s.entry == nil && s.at == Location{} }
+func (s *slot) isDamaged() bool { return s.entry == nil && (s.at == Location{} || s.unread) }
 
 // maxCached bounds the applied entries that a replica keeps in memory for its readers and slower peers.
 const maxCached = 2 << 20
@@ -178,11 +180,32 @@ func (l *entries) load(index uint64) *pb.Entry {
 	}
 	record, err := l.read(s.at)
 	if err != nil || record.Index != index || record.Term != s.term {
-		s.at = Location{}
+		if s.unread = errors.Is(err, ErrUnreadable); !s.unread {
+			s.at = Location{}
+		}
 		l.damagedEntries++
 		return nil
 	}
 	return record.entry()
+}
+
+// readAgain tries the entries that the disk gave an error for, until it gives another. It reports whether any has come back.
+func (l *entries) readAgain() bool {
+	before := l.damagedEntries
+	for i := 0; i < len(l.slots) && l.damagedEntries > 0; i++ {
+		if s := &l.slots[i]; s.unread {
+			s.unread = false
+			l.damagedEntries--
+			if l.load(l.Base.Index + 1 + uint64(i)); s.unread {
+				break
+			}
+		}
+	}
+	return l.damagedEntries < before
+}
+
+func (l *entries) hasUnread() bool {
+	return l.damagedEntries > 0 && slices.ContainsFunc(l.slots, func(s slot) bool { return s.unread })
 }
 
 // InitialState implements raft.Storage, as do the methods that follow.

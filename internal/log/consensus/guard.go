@@ -43,13 +43,19 @@ func (n *Node) distrustDisk(why string) {
 func (n *Node) doubtDisk() {
 	n.cfg.Logger.Warn("the log's files are a copy, and may be old; this server will catch up before it votes")
 	for _, r := range n.replicas {
-		if r != nil && r.votes() && r.Floor == (Point{}) {
-			r.rename(n.newID(), r.ID)
-		} else if r != nil {
-			r.rename(n.newID(), r.Former)
+		if r != nil {
+			r.doubt()
 		}
 	}
 	n.restateAndQuiet()
+}
+
+func (r *replica) doubt() {
+	if r.votes() && r.Floor == (Point{}) {
+		r.rename(r.node.newID(), r.ID)
+	} else {
+		r.rename(r.node.newID(), r.Former)
+	}
 }
 
 // rename makes a new replica of this one. It keeps its entries, which were some leader's and so can mislead none.
@@ -65,8 +71,18 @@ func (r *replica) rename(id, former ID) {
 // like one that lost power at that moment, and only the other member of some majority knows better. So the replica takes
 // no part until it has heard from them all. If one of them has seen later writes, it has a new ID by then. But reports
 // trail the writes, so it also gives no vote in a term that has begun, nor to a worse log than the best voter's.
+//
+// During a move, the silent member may be the dead one that is being replaced, and the others a majority by themselves.
+// There is then no need to know the disk's age: the replica catches up from them under a new ID, as a copy does.
 func (r *replica) verify() {
 	n, group := r.node, r.node.group(r.stream)
+	owner := slices.Contains(n.owners(r.stream), n.cfg.Name)
+	if len(group.silent) > 0 && r.mustReach == nil && owner && n.ticks >= 2*joinTicks && group.led && group.hasMajority() {
+		n.cfg.Logger.Info("this machine has rebooted, and catches up from a majority that does not need it", "stream", n.streams[r.stream])
+		r.doubt()
+		n.restateAndQuiet()
+		return
+	}
 	if len(group.silent) == 0 {
 		term, best := group.furthest(func(theirs Replica) bool { return group.conf.votes(theirs.ID) })
 		if r.mustReach == nil {

@@ -13,7 +13,7 @@ import (
 // A History is one unbroken line of the logs' contents. Positions of two histories cannot be compared.
 type History struct {
 	Cluster string `json:"cluster"` // Random, and kept through restores.
-	ID      string `json:"id"`      // Random, and new at the founding, at a restore and at each recovery.
+	ID      string `json:"id"`      // New at the founding, at a restore and at each recovery.
 }
 
 func (h History) String() string { return h.Cluster + "/" + h.ID }
@@ -26,6 +26,8 @@ type clusterMetadata struct {
 	Bases     map[string]uint64 `json:",omitempty"`
 	Steps     []step            // The founding, and then each recovery. None until the member has a history.
 	Placement placement.Map
+	// Left has the rival histories that this member has left unused, each with the one that it came from.
+	Left map[uint64]uint64 `json:",omitempty"`
 }
 
 // A step begins a history. The streams that it does not fork carry on as they were.
@@ -40,6 +42,13 @@ type fork struct {
 	Boot   uint64 // Only this process may do it, so that a copy of its disk cannot do it again.
 	Sure   uint64 // Up to this position, the new history is the old.
 	Last   uint64 // Up to this one, it is so as far as Member ever knew.
+
+	// Rebased says that the new log follows on from a checkpoint at Base, and has nothing before.
+	Rebased bool   `json:",omitempty"`
+	Base    uint64 `json:",omitempty"`
+	// BlankUntil, if it is not zero, says that some entries after Sure were damaged and are now empty.
+	// It is when Member took the last entry, in Unix ms.
+	BlankUntil int64 `json:",omitempty"`
 }
 
 func (c *clusterMetadata) id() uint64 {
@@ -49,8 +58,24 @@ func (c *clusterMetadata) id() uint64 {
 	return c.Steps[len(c.Steps)-1].ID
 }
 
-func (c *clusterMetadata) history(step int) History {
-	return History{c.Cluster, fmt.Sprintf("%016x", c.Steps[step].ID)}
+func (c *clusterMetadata) history(step int) History { return c.named(c.Steps[step].ID) }
+
+func (c *clusterMetadata) named(id uint64) History {
+	return History{c.Cluster, fmt.Sprintf("%016x", id)}
+}
+
+// shared counts the steps that two histories begin with alike.
+func (c *clusterMetadata) shared(other *clusterMetadata) (steps int) {
+	for steps < min(len(c.Steps), len(other.Steps)) && c.Steps[steps].ID == other.Steps[steps].ID {
+		steps++
+	}
+	return steps
+}
+
+// rivals reports whether two histories come from different recoveries of the same one.
+func (c *clusterMetadata) rivals(other *clusterMetadata) bool {
+	shared := c.shared(other)
+	return shared > 0 && shared < min(len(c.Steps), len(other.Steps))
 }
 
 // generation numbers the last step that began a stream's group, from 1.
@@ -80,11 +105,17 @@ func (n *Node) Adoptions() int { return n.adoptions }
 
 // Inherits reports whether what this member built from a stream of history h, up to a position, holds in the present one.
 func (n *Node) Inherits(h History, stream string, position uint64) bool {
+	for left, origin := range n.clusterMetadata.Left {
+		if n.clusterMetadata.named(left) == h && left != n.clusterMetadata.id() {
+			h = n.clusterMetadata.named(origin)
+			break
+		}
+	}
 	for i, s := range slices.Backward(n.clusterMetadata.Steps) {
 		if n.clusterMetadata.history(i) == h {
 			return true
 		}
-		if f, forked := s.Forks[stream]; forked && position > f.Sure && (f.Member != n.cfg.Name || position > f.Last) {
+		if f, forked := s.Forks[stream]; forked && position > f.Sure && (f.Member != n.cfg.Name || position > f.Last || f.BlankUntil != 0) {
 			return false
 		}
 	}
@@ -104,11 +135,25 @@ func (n *Node) Breaks(stream string) (positions []uint64) {
 	return positions
 }
 
+// Blanks returns the positions of a stream after which a recovery has emptied damaged entries. Whatever comes from there
+// to the next break may lack something, as it may have built on them. Each has the time of the last such entry, in Unix ms.
+func (n *Node) Blanks(stream string) map[uint64]int64 {
+	blanks := map[uint64]int64{}
+	for _, s := range n.clusterMetadata.Steps {
+		f, forked := s.Forks[stream]
+		maps.DeleteFunc(blanks, func(position uint64, _ int64) bool { return forked && position >= f.Last })
+		if f.BlankUntil != 0 {
+			blanks[f.Sure] = f.BlankUntil
+		}
+	}
+	return blanks
+}
+
 const (
 	// joinTicks is how long a starting member waits for peers that neither answer nor refuse.
 	joinTicks = 20
 	// foundTicks leaves members that the founders do not know of the time to call, should there be a cluster already.
-	foundTicks = 6
+	foundTicks = 10
 	// complainTicks spaces the log lines of a member that is held back.
 	complainTicks = 200
 )
@@ -157,7 +202,7 @@ func (n *Node) betterClusterMetadata() (best *clusterMetadata) {
 		if !p.fresh() || theirs == nil || theirs.id() == 0 || theirs.id() == n.clusterMetadata.id() || !theirs.Placement.Knows(n.cfg.Name) {
 			continue
 		}
-		if n.clusterMetadata.id() != 0 && !theirs.descendsFrom(n.clusterMetadata.id()) && !n.isOutvoted(theirs) {
+		if n.clusterMetadata.id() != 0 && !theirs.descendsFrom(n.clusterMetadata.id()) && !n.yieldsTo(theirs) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(theirs.Born, best.Born), len(theirs.Steps)-len(best.Steps)) > 0 {
@@ -165,6 +210,52 @@ func (n *Node) betterClusterMetadata() (best *clusterMetadata) {
 		}
 	}
 	return best
+}
+
+// yieldsTo reports whether this member should leave its history for one that is not descended from it.
+//
+// Of two rival recoveries, the one that has come further wins, however many members follow the other: they may all be empty.
+// If both have taken entries, only an operator can say which to give up.
+func (n *Node) yieldsTo(theirs *clusterMetadata) bool {
+	own := &n.clusterMetadata
+	if !own.rivals(theirs) {
+		return n.isOutvoted(theirs)
+	}
+	ours, their := n.progressOf(own.id(), own.shared(theirs)), n.progressOf(theirs.id(), own.shared(theirs))
+	if ours == used && their == used && n.ticks%complainTicks == 2*joinTicks {
+		n.cfg.Logger.Error("a peer belongs to another history, and is ignored; empty the folders of those on the wrong one", "peer", theirs.Member)
+	}
+	return ours != used && cmp.Or(cmp.Compare(their, ours), cmp.Compare(theirs.id(), own.id())) > 0
+}
+
+// How far a recovery has come.
+const (
+	announced = iota
+	seeded    // A survivor has begun a new group.
+	used      // Such a group has enough voters to take appends.
+)
+
+// progressOf says how far the members in a history have come with the steps after the first few.
+func (n *Node) progressOf(history uint64, few int) (progress int) {
+	note := func(stream int, r Replica) {
+		if r.Generation > uint64(few) && len(r.Conf.Voters) > 0 {
+			progress = max(progress, seeded)
+			if !n.isThin(stream, r.Conf) {
+				progress = used
+			}
+		}
+	}
+	for stream, own := range n.replicas {
+		if history == n.clusterMetadata.id() {
+			note(stream, own.describe())
+		}
+		for _, p := range n.peers {
+			if p.fresh() && p.history == history && stream < len(p.Replicas) {
+				note(stream, p.Replicas[stream])
+			}
+		}
+	}
+	return progress
 }
 
 // isOutvoted reports whether most of this member's peers have gone over to a later history that is not descended from
@@ -229,8 +320,14 @@ func (n *Node) adopt(next clusterMetadata) {
 	if n.err != nil {
 		return
 	}
-	related := next.descendsFrom(was.id())
-	if related && next.generation(PlacementStream) == was.generation(PlacementStream) && was.Placement.Version > next.Placement.Version {
+	shared, rival := was.shared(&next), was.rivals(&next)
+	related := shared > 0
+	next.Left = was.Left
+	if rival {
+		next.Left = map[uint64]uint64{was.id(): was.Steps[shared-1].ID}
+		maps.Copy(next.Left, was.Left)
+	}
+	if related && !rival && next.generation(PlacementStream) == was.generation(PlacementStream) && was.Placement.Version > next.Placement.Version {
 		next.Placement = was.Placement
 	}
 	n.setClusterMetadata(next)
@@ -239,11 +336,22 @@ func (n *Node) adopt(next clusterMetadata) {
 		n.cfg.Logger.Warn("the cluster has a new history, after a restore or a recovery; nothing needs doing", "was", was.history(len(was.Steps)-1), "is", n.History())
 	}
 	n.pending, n.cfg.Consent = nil, n.cfg.Consent && !related
+	if was.id() != 0 {
+		n.forgetCheckpoints()
+	}
 	for stream, name := range n.streams {
 		generation, r := next.generation(name), n.replicas[stream]
-		if !related {
+		switch {
+		case !related:
 			n.replicas[stream] = nil
-		} else if generation != was.generation(name) {
+		case was.generation(name) > uint64(shared):
+			// Its group was begun by the rival that this member leaves, so it counts as one from before the present group.
+			// It is not seeded here, as that might be the second time. If it is the survivor, it takes another recovery.
+			if r != nil {
+				r.lie()
+				r.Generation = min(r.Generation, generation-1, uint64(shared))
+			}
+		case generation != was.generation(name):
 			n.fork(stream, r, next.Steps[generation-1].Forks[name])
 		}
 	}
@@ -253,19 +361,33 @@ func (n *Node) adopt(next clusterMetadata) {
 	}
 }
 
-// fork leaves a replica that is not the chosen one lying until the new group has a leader, in case another recovery needs it.
+// lie takes the replica out of its group. It stays until the new group has a leader, in case another recovery needs it.
+func (r *replica) lie() { r.raft, r.held, r.whole, r.unverified = nil, nil, false, false }
+
+// fork begins a stream's new group, if this member is the one to do it.
 func (n *Node) fork(stream int, r *replica, f fork) {
 	if r != nil {
-		r.raft, r.held, r.whole, r.unverified = nil, nil, false, false
+		r.lie()
 	}
 	if f.Member != n.cfg.Name || f.Boot != n.run.Boot {
 		return
 	}
-	if r == nil || n.streams[stream] == PlacementStream {
+	if r == nil || n.streams[stream] == PlacementStream || f.Rebased && f.Base == f.Last {
 		r = n.newReplica(stream, State{})
+	}
+	if own := r.describe(); own.Damaged > max(own.Sure, f.Base) && (f.BlankUntil == 0 || max(own.Sure, f.Base) < f.Sure || r.hasUnread()) {
+		n.cfg.Logger.Error("the log has damage that the recovery did not know of; run `vouch recover` again", "stream", n.streams[stream])
+		return
 	}
 	r.ID = n.newID()
 	r.seed(f.Last)
+	if f.Rebased {
+		base := r.point(r.indexOf(f.Base+1) - 1)
+		for ; r.Applied < base.Index; r.Applied++ { // The checkpoint stands for them.
+			r.cached += len(r.slot(r.Applied + 1).entry.Data)
+		}
+		r.trim(base)
+	}
 }
 
 // seed makes the replica the only voter of a new group, with all its entries committed. If it has none, they follow on from base.

@@ -17,6 +17,9 @@ const PlacementStream = "placement"
 // ErrRemoved says that the cluster has removed this member.
 var ErrRemoved = errors.New("this server was removed from the cluster; to bring the machine back, join it under a new name with an empty folder")
 
+// ErrUnreadable marks a read for which the disk gave an error. Unlike a wrong checksum, that is no proof of damage.
+var ErrUnreadable = errors.New("the disk gives an error")
+
 // Config describes one run of one member.
 type Config struct {
 	Name string
@@ -31,12 +34,14 @@ type Config struct {
 	Consent bool
 	// TrustVolume is the operator's word that the volume is never rolled back. See replica.verify.
 	TrustVolume bool
+	// Checkpointed names the streams whose readers save what they build. The node waits to hear of that: see SetCheckpoint.
+	Checkpointed []string
 	// Trusting takes every disk for sound. It is the control of tests, and loses data.
 	Trusting bool
 
 	Started int64 // Unix ms. See Tick.
 	Rand    func() uint64
-	Read    func(Location) ([]byte, error) // Reads a record that was written.
+	Read    func(Location) ([]byte, error) // Reads a record that was written. See ErrUnreadable.
 	Logger  *slog.Logger
 }
 
@@ -107,6 +112,8 @@ type Node struct {
 	replicas  []*replica     // By stream, nil where it has none.
 	pending   []*pending
 
+	checkpoints []Checkpoint // By stream.
+
 	reportDue, resendDue bool
 	clusterMetadataDue   bool // Somebody may lack it.
 	scratch              []byte
@@ -119,6 +126,7 @@ func New(cfg Config, saved *Replay) (*Node, error) {
 	for _, s := range cfg.Placement.Streams {
 		n.streams = append(n.streams, s.Name)
 	}
+	n.forgetCheckpoints()
 	if err := n.load(saved); err != nil {
 		return nil, err
 	}
@@ -263,7 +271,7 @@ func (n *Node) review() {
 		r.assess()
 		r.evict(min(r.aged, r.Applied))
 		r.aged = r.Applied
-		r.seekRepair()
+		r.mend()
 		if r.leading() {
 			r.balance()
 		} else if r.leader == 0 {
@@ -314,7 +322,10 @@ func (n *Node) newReplica(stream int, s State) *replica {
 func (n *Node) readRecord(at Location) (Record, error) {
 	data, err := n.cfg.Read(at)
 	if err != nil {
-		n.cfg.Logger.Error("an entry of the log is damaged; fetching it from a peer; check the disk", "err", err)
+		if n.ticks >= n.complainAt {
+			n.cfg.Logger.Error("an entry of the log is damaged; fetching it from a peer; check the disk", "err", err)
+			n.complainAt = n.ticks + complainTicks
+		}
 		return Record{}, fmt.Errorf("cannot read the log: %w", err)
 	}
 	return decodeRecord(data)

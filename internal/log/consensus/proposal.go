@@ -31,7 +31,7 @@ type Outcome uint8
 const (
 	Committed Outcome = iota
 	Conflict          // An AppendAt came too late.
-	Unknown           // The entries among which it may be have been trimmed or damaged.
+	Unknown           // The entries among which it may be have been trimmed.
 )
 
 // A Result ends a proposal.
@@ -128,9 +128,8 @@ func (n *Node) leadership(stream int) (l leadership) {
 // take has a leader put a proposal in its log, unless it is there already. A leader's log has all that can ever be
 // committed before its own entries, so looking there is enough. It reports false if the proposal should come again.
 func (r *replica) take(member string, p Proposal) bool {
-	// A group that is just founded or recovered has one voter, and one disk is no place for what is acknowledged.
 	// The placement is excepted, or a lone survivor could not take in new members.
-	thin := 2*len(r.Conf.Voters) <= len(r.node.owners(r.stream)) && p.Kind == Append
+	thin := r.node.isThin(r.stream, r.Conf) && p.Kind == Append
 	if !r.leading() || thin || r.node.backlog > maxBacklog {
 		return false
 	}
@@ -144,6 +143,8 @@ func (r *replica) take(member string, p Proposal) bool {
 	case p.Kind == AppendAt && p.Position != h.position:
 		r.node.answer(member, Result{ID: p.ID, Outcome: Conflict})
 		return true
+	case !sure && r.Base.Position <= p.after: // It may be among damaged entries, which may yet be repaired.
+		return false
 	case !sure:
 		r.node.answer(member, Result{ID: p.ID, Outcome: Unknown})
 		return true
@@ -164,6 +165,10 @@ func (r *replica) take(member string, p Proposal) bool {
 	r.answerWaiters()
 	return true
 }
+
+// isThin reports whether a group takes no appends. One that is just founded or recovered has one voter,
+// and one disk is no place for what is acknowledged.
+func (n *Node) isThin(stream int, c Conf) bool { return 2*len(c.Voters) <= len(n.owners(stream)) }
 
 // find returns the index of a proposal's entry. If it finds none, it says whether there can be none.
 func (r *replica) find(p Proposal) (index uint64, sure bool) {

@@ -110,6 +110,7 @@ func (r *replica) isCounted() bool {
 type Status struct {
 	Leader   string             // Empty if none is known.
 	Majority bool               // Enough voters are in touch to elect a leader.
+	Thin     bool               // It has so few voters that it takes no appends until another has joined them.
 	Missing  []string           // The members that should have a replica, and are out of touch.
 	Emptied  []string           // Those in touch whose disk was lost or is in doubt, and who have yet to get their vote back.
 	Rebooted []string           // Those in touch who do not vote until all the Missing are back.
@@ -120,7 +121,7 @@ type Status struct {
 func (n *Node) Status(stream int) Status {
 	g := n.group(stream)
 	s := Status{Leader: n.leadership(stream).member, Missing: g.silent, Replicas: g.replicas}
-	s.Majority = g.hasMajority()
+	s.Majority, s.Thin = g.hasMajority(), n.isThin(stream, g.conf)
 	for _, name := range n.owners(stream) {
 		replaced := func(id ID) bool { return belongsTo(id, name) && id != g.replicas[name].ID }
 		if !slices.Contains(g.silent, name) && !g.conf.votes(g.replicas[name].ID) && (len(g.conf.Voters) == 0 || slices.ContainsFunc(g.conf.Voters, replaced)) {

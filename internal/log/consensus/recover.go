@@ -2,22 +2,25 @@ package consensus
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 )
 
 // ErrNothingLost refuses a recovery that is not needed.
-var ErrNothingLost = errors.New("no log has lost most of its replicas, so there is nothing to recover")
+var ErrNothingLost = errors.New("no log has lost most of its replicas or is stuck on damage, so there is nothing to recover")
 
-// A Loss is a stream that can have no leader again, and what a recovery would keep of it.
+// A Loss is a stream that cannot go on, and what a recovery would keep of it.
 type Loss struct {
 	Stream   string
 	Lost     []string // The members whose replicas are given up, with whatever only they had.
-	Survivor string   // The one whose replica is kept; empty if there is none, and all is lost.
+	Survivor string   // The one whose replica or checkpoint is kept; empty if there is none, and all is lost.
 	Kept     uint64   // The last position that stays.
-	Through  uint64   // When the survivor got it, in Unix ms.
+	Through  uint64   // When the survivor got it, in Unix ms, if that is known.
+	Blanked  uint64   // If not zero, the first of some positions before Kept whose entries are damaged, and are lost too.
 	fork     fork
 }
 
@@ -26,55 +29,122 @@ type Loss struct {
 func (n *Node) PlanRecovery(without []string) (losses []Loss, err error) {
 	var awaited []string
 	for _, p := range n.peers {
-		if p.fresh() && n.clusterMetadata.descendsFrom(p.history) { // The last recovery may be about to take effect there.
+		if p.fresh() && (n.clusterMetadata.descendsFrom(p.history) || p.clusterMetadata != nil && n.clusterMetadata.rivals(p.clusterMetadata)) &&
+			!slices.Contains(without, p.name) { // The last recovery may be about to take effect there.
 			awaited = append(awaited, p.name)
 		}
 	}
+	var early error
 	for stream := range n.streams {
 		g := n.group(stream)
-		if g.hasMajority() {
+		if g.hasMajority() && !n.isStuck(stream) {
 			continue
 		}
-		if g.led { // Either it has a majority that this member cannot see, or it is about to step down.
+		if g.led && !g.hasMajority() { // Either it has a majority that this member cannot see, or it is about to step down.
 			return nil, fmt.Errorf("%s seems to have lost its majority, but still has a leader; try again in a few seconds", n.streams[stream])
 		}
 		awaited = append(awaited, slices.DeleteFunc(g.silent, func(name string) bool { return slices.Contains(without, name) })...)
-		losses = append(losses, n.lossOf(stream, g))
+		loss := n.lossOf(stream, g)
+		losses, early = append(losses, loss), cmp.Or(early, n.checkLoss(stream, loss))
 	}
 	slices.Sort(awaited)
-	if len(awaited) > 0 && len(losses) > 0 {
+	switch {
+	case len(losses) == 0:
+		return nil, ErrNothingLost
+	case len(awaited) > 0:
 		return nil, fmt.Errorf("a recovery has to hear from %s; start each, on an empty folder if its disk is lost, or name it in --without if the machine is gone for good",
 			strings.Join(slices.Compact(awaited), " and "))
-	}
-	if len(losses) == 0 {
-		return nil, ErrNothingLost
+	case early != nil:
+		return nil, early
 	}
 	return losses, nil
 }
 
-// lossOf chooses the replica that would win an election. One from before an earlier recovery will do if that came to nothing.
-func (n *Node) lossOf(stream int, g group) Loss {
-	loss, best := Loss{Stream: n.streams[stream], fork: fork{Member: n.cfg.Name, Boot: n.run.Boot}}, Replica{}
+// bestReplica chooses the one that would win an election. One from before an earlier recovery will do if that came to nothing.
+func (n *Node) bestReplica(stream int) (best Replica, member string) {
 	for _, m := range n.Placement().Members {
 		r := n.reported(m.Name, stream)
-		if r.Last.Index > 0 && cmp.Or(cmp.Compare(r.Generation, best.Generation), r.Last.compare(best.Last)) > 0 {
-			best, loss.Survivor = r, m.Name
+		if r.Last.Index > 0 && cmp.Or(cmp.Compare(r.Generation, best.Generation), r.Last.compare(best.Last), cmp.Compare(r.Sure, best.Sure)) > 0 {
+			best, member = r, m.Name
 		}
 	}
-	if p := n.peer(loss.Survivor); p != nil {
-		loss.fork = fork{Member: p.name, Boot: p.Boot}
+	return best, member
+}
+
+// isStuck reports whether a stream is of no use in spite of its majority: it has damage that nobody can
+// repair or has read past, or it begins after every checkpoint.
+func (n *Node) isStuck(stream int) bool {
+	log, _ := n.bestReplica(stream)
+	checkpoint, _ := n.bestCheckpoint(stream)
+	if checkpoint.Saved < log.Damaged && log.Damaged <= checkpoint.Applied { // The next checkpoint will cover it.
+		return false
 	}
-	loss.fork.Sure, loss.fork.Last = best.Sure, best.Last.Position
-	if loss.Stream == PlacementStream { // Each of its entries is whole, and the members pass on the newest.
-		loss.fork.Last = n.Placement().Version
+	return log.Stuck && n.firstUnmended() == "" || n.beginsAfter(stream, log, checkpoint.Applied)
+}
+
+// beginsAfter reports whether a log cannot be followed from the best checkpoint, which is at a position.
+func (n *Node) beginsAfter(stream int, log Replica, checkpoint uint64) bool {
+	return n.isCheckpointed(stream) && checkpoint < log.Base.Position && n.firstUnmended() == ""
+}
+
+// firstUnmended names a member in touch whose build is of format 4, if there is one.
+func (n *Node) firstUnmended() string {
+	if i := slices.IndexFunc(n.peers, func(p *peer) bool { return n.inTouch(p) && !p.Mended }); i >= 0 {
+		return n.peers[i].name
 	}
-	loss.Kept, loss.Through = loss.fork.Last, best.Appended
+	return ""
+}
+
+// lossOf joins the best checkpoint and the best log, or takes the checkpoint alone if the log adds nothing to it.
+// It does not depend on who asks, so that recoveries which are begun at once are the same one.
+func (n *Node) lossOf(stream int, g group) Loss {
+	log, survivor := n.bestReplica(stream)
+	checkpoint, holder := n.bestCheckpoint(stream)
+	loss := Loss{Stream: n.streams[stream], Survivor: survivor, Through: log.Appended}
+	f := fork{Sure: log.Sure, Last: log.Last.Position}
+	switch saved := checkpoint.Saved; {
+	case loss.Stream == PlacementStream: // Each of its entries is whole, and the members pass on the newest.
+		f.Last = n.Placement().Version
+	case saved > f.Last || n.beginsAfter(stream, log, saved):
+		f, loss.Survivor, loss.Through = fork{Sure: saved, Last: saved, Rebased: true, Base: saved}, holder, 0
+	default:
+		if saved > f.Sure {
+			f.Sure, f.Rebased, f.Base = saved, true, saved
+		}
+		if log.Damaged > f.Sure {
+			f.BlankUntil, loss.Blanked = max(1, int64(log.Appended)), f.Sure+1
+		}
+	}
+	f.Member, f.Boot = cmp.Or(loss.Survivor, n.Health().Up[0]), n.run.Boot
+	if f.Member != n.cfg.Name {
+		f.Boot = n.peer(f.Member).Boot
+	}
+	loss.fork, loss.Kept = f, f.Last
 	for _, name := range n.Placement().Streams[stream].Group() {
-		if r := g.replicas[name]; !g.conf.votes(r.ID) {
+		// A stream that has its majority is stuck, and then nobody has what is missing.
+		if r := g.replicas[name]; !g.conf.votes(r.ID) || g.hasMajority() {
 			loss.Lost = append(loss.Lost, name)
 		}
 	}
 	return loss
+}
+
+// checkLoss refuses a loss that may yet turn out smaller, or that not all members would understand.
+func (n *Node) checkLoss(stream int, loss Loss) error {
+	for _, m := range n.Placement().Members {
+		if n.reported(m.Name, stream).hasUnsaved() {
+			return fmt.Errorf("%s has yet to read or to save its checkpoint of %s; try again in a few seconds, and check its disk if this lasts", m.Name, loss.Stream)
+		}
+	}
+	log, survivor := n.bestReplica(stream)
+	damaged := log.Sure < log.Position && loss.Stream != PlacementStream
+	if old := n.firstUnmended(); old != "" && (loss.fork.Rebased || damaged) {
+		return fmt.Errorf("%s runs an older version, which would lose more of %s; upgrade it first", old, loss.Stream)
+	}
+	if loss.Blanked != 0 && !log.Stuck {
+		return fmt.Errorf("%s is still trying to read or to repair entries of %s; try again in a few seconds, and check its disk if this lasts", survivor, loss.Stream)
+	}
+	return nil
 }
 
 // Recover begins a new history, in which each lost stream goes on from its survivor. The other members follow as
@@ -83,9 +153,14 @@ func (n *Node) Recover(losses []Loss) {
 	next, forks := n.clusterMetadata, map[string]fork{}
 	for _, loss := range losses {
 		forks[loss.Stream] = loss.fork
-		n.cfg.Logger.Warn("recovering a log by force, as an operator has asked; samples that only the lost disks had are given up", "stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "lost", loss.Lost)
+		n.cfg.Logger.Warn("recovering a log by force, as an operator has asked; samples that only the lost disks had are given up",
+			"stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "blanked", loss.Blanked, "lost", loss.Lost)
 	}
-	next.Steps = append(slices.Clip(next.Steps), step{n.cfg.Rand() | 1, forks})
+	// The history is named by its content, so members that decide the same at once begin the same one.
+	// No name comes twice, as each fork has the random Boot of a process that leaves the old history.
+	name := fnv.New64a()
+	_ = json.NewEncoder(name).Encode(step{next.id(), forks}) // Plain values cannot fail.
+	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks})
 	n.adopt(next)
 }
 
@@ -95,7 +170,7 @@ func (n *Node) recoverByConsent() {
 		return
 	}
 	losses, err := n.PlanRecovery(nil)
-	if errors.Is(err, ErrNothingLost) && n.Votes() {
+	if errors.Is(err, ErrNothingLost) && n.Votes() && !slices.Contains(n.checkpoints, UnknownCheckpoint) {
 		n.cfg.Consent = false
 	}
 	var lost []string

@@ -9,9 +9,64 @@ import (
 const (
 	repairBytes = 1 << 20   // In one reply.
 	scrubBytes  = 128 << 10 // In one call of Scrub.
+
+	// patientReviews is how long peers get to repair damage, before other ways are tried.
+	patientReviews = 8
 )
 
-// seekRepair asks all peers for the entries of the first damaged entry. They are committed, so any replica's will do.
+// mend does what can be done about the replica's damaged entries, short of giving any up.
+func (r *replica) mend() {
+	if r.readAgain() {
+		r.node.advance(r.stream)
+	}
+	r.seekRepair()
+	r.unrepaired++
+	if r.damagedEntries == 0 {
+		r.unrepaired = 0
+	}
+	overdue := r.unrepaired > patientReviews || r.node.alone()
+	if overdue {
+		r.skipDamaged()
+	}
+	r.stuck = overdue && r.damagedEntries > 0 && !r.hasUnread()
+}
+
+// skipDamaged trims the replica past the damaged entries that a checkpoint covers. Whoever needs them then takes that.
+func (r *replica) skipDamaged() {
+	for r.damagedEntries > 0 {
+		_, through := r.firstDamaged()
+		if r.slot(through).term == 0 { // A log can begin only after an entry whose term is known.
+			through++
+		}
+		best, _ := r.node.bestCheckpoint(r.stream)
+		if through > r.Applied || best.Saved == 0 || r.point(through).Position > best.Saved {
+			return
+		}
+		r.node.cfg.Logger.Info("trimming damaged entries of the log, which a checkpoint covers", "stream", r.node.streams[r.stream], "through", r.point(through).Position)
+		r.trim(r.point(through))
+		r.promise()
+		r.node.advance(r.stream)
+	}
+}
+
+// lastDamaged returns the last position that a damaged entry may have. There must be one.
+func (r *replica) lastDamaged() uint64 {
+	through := r.Last.Index
+	for !r.slot(through).isDamaged() {
+		through--
+	}
+	return r.positionOfDamaged(through)
+}
+
+// positionOfDamaged tells the position of the last of a run of damaged entries from what follows it.
+func (r *replica) positionOfDamaged(through uint64) uint64 {
+	if next := r.slot(through + 1); next != nil {
+		return next.position - min(next.id, 1)
+	}
+	return r.Last.Position
+}
+
+// seekRepair asks all peers for the first run of damaged entries. They are committed, so any replica's will do.
 func (r *replica) seekRepair() {
 	from, through := r.firstDamaged()
 	if from == 0 {
@@ -20,10 +75,19 @@ func (r *replica) seekRepair() {
 	for name, theirs := range r.node.others(r.stream) {
 		if theirs.Base.Index < from {
 			r.node.send(name, Message{kind: wantMessage, stream: r.stream, from: from, through: through})
+			r.yieldTo(name, theirs, from)
 		} else if theirs.Base.Index <= r.Applied {
 			r.trim(theirs.Base)
 			r.changed = true
 		}
+	}
+}
+
+// yieldTo has a leader step aside for a voter that has its damaged entry, but does not know that it is committed and so
+// does not supply it. The leader cannot tell it so if the entry's term is lost too. Led by that voter, the group commits it.
+func (r *replica) yieldTo(name string, theirs *Replica, damaged uint64) {
+	if r.leading() && r.unrepaired > patientReviews && r.Conf.votes(theirs.ID) && theirs.Applied < damaged && damaged <= theirs.Last.Index {
+		r.start()
 	}
 }
 
@@ -47,6 +111,7 @@ func (r *replica) repair(records []Record) {
 	}
 	r.countDamaged()
 	if r.damagedEntries < before {
+		r.unrepaired, r.stuck = 0, false
 		r.node.cfg.Logger.Info("repaired entries of the log from a peer", "stream", r.node.streams[r.stream], "entries", before-r.damagedEntries, "left", r.damagedEntries)
 		r.node.advance(r.stream)
 		r.seekRepair()
@@ -64,10 +129,7 @@ func (r *replica) fill(record Record) {
 func (r *replica) blankDamaged() {
 	for r.damagedEntries > 0 {
 		from, through := r.firstDamaged()
-		at, last := r.point(from-1), r.Last.Position
-		if next := r.slot(through + 1); next != nil {
-			last = next.position - min(next.id, 1)
-		}
+		at, last := r.point(from-1), r.positionOfDamaged(through)
 		for at.Index++; at.Index <= through; at.Index++ {
 			record := Record{Point: at, Type: pb.EntryNormal}
 			if at.Position < last {

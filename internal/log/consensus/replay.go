@@ -14,6 +14,8 @@ type Replay struct {
 	Count uint64
 	// Remembered is the last write that was synced, by a record that is not on the disk. It is zero after a reboot.
 	Remembered uint64
+	// Unread is the error of a file that could not be read to its end. What it holds would be taken for lost.
+	Unread error
 
 	last        trailer // The last whole one.
 	count       uint64
@@ -127,7 +129,11 @@ func (n *Node) load(saved *Replay) error {
 	for stream := range n.streams {
 		if was := saved.streams[stream]; was != nil && was.ID != 0 && c.id() != 0 {
 			r := n.newReplica(stream, was.State)
-			lost = !r.restore(was) || lost
+			complete, err := r.restore(was)
+			if err != nil {
+				return err
+			}
+			lost = lost || !complete
 			r.unverified = !remembered && !n.cfg.TrustVolume && !n.cfg.Trusting
 			damagedEntries += r.damagedEntries
 		}
@@ -163,7 +169,7 @@ func (n *Node) checkOwn(was *clusterMetadata) error {
 
 // restore lays out the replica's slots, and brings those that are yet to be applied into memory. It
 // reports false if one of those is gone: it may have been acknowledged, and no peer can be sure what it was.
-func (r *replica) restore(was *replayed) (complete bool) {
+func (r *replica) restore(was *replayed) (complete bool, _ error) {
 	r.slots = make([]slot, r.Last.Index-r.Base.Index)
 	for i := range r.slots {
 		r.slots[i] = was.slots[r.Base.Index+1+uint64(i)]
@@ -174,7 +180,9 @@ func (r *replica) restore(was *replayed) (complete bool) {
 	end := r.Applied
 	for ; end < r.Last.Index; end++ {
 		s := r.slot(end + 1)
-		if s.entry = r.load(end + 1); s.entry == nil {
+		if s.entry = r.load(end + 1); s.unread {
+			return false, fmt.Errorf("cannot read the end of %s: %w", r.node.streams[r.stream], ErrUnreadable)
+		} else if s.entry == nil {
 			break
 		}
 	}
@@ -185,5 +193,5 @@ func (r *replica) restore(was *replayed) (complete bool) {
 	r.Last, r.slots = r.point(end), r.slots[:end-r.Base.Index]
 	r.Commit, r.Applied, r.evicted = min(r.Commit, end), min(r.Applied, end), min(r.Applied, end)
 	r.countDamaged()
-	return complete
+	return complete, nil
 }

@@ -36,6 +36,9 @@ type replica struct {
 	whole   bool
 	aged    uint64 // Applied, at the last review.
 	checked uint64 // The index up to which it has been scrubbed in this round.
+
+	unrepaired int  // For how many reviews it has had damage, and no repair has come.
+	stuck      bool // See Replica.
 }
 
 // A response is a message that Raft must not send, or hear from itself, before a write is synced.

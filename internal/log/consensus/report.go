@@ -16,6 +16,7 @@ type report struct {
 	Version         uint64 // Of its placement.
 	Stalled         bool   // Its disk takes no writes.
 	Consents        bool   // See Config.Consent.
+	Mended          bool   // Its build knows format 5, and so tells of checkpoints and damage, and knows all the fields of a fork.
 	Seen            []diskProgress
 	Replicas        []Replica // By stream.
 	ClusterMetadata []byte    // Only if somebody may lack it.
@@ -65,11 +66,11 @@ func (n *Node) inTouch(p *peer) bool {
 }
 
 func (n *Node) report() {
-	r := &report{diskProgress: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Seen: slices.Clone(n.seen)}
+	r := &report{diskProgress: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Mended: true, Seen: slices.Clone(n.seen)}
 	r.Count = n.synced
 	r.Replicas = make([]Replica, len(n.replicas))
-	for stream, own := range n.replicas {
-		r.Replicas[stream] = own.describe()
+	for stream := range n.replicas {
+		r.Replicas[stream] = n.reported(n.cfg.Name, stream)
 	}
 	differs := func(p *peer) bool { return p.fresh() && (p.history != n.clusterMetadata.id() || p.Version < r.Version) }
 	if n.clusterMetadataDue || !n.joined || n.ticks%(10*reportTicks) == 0 || slices.ContainsFunc(n.peers, differs) {
@@ -86,6 +87,7 @@ func (r *replica) describe() Replica {
 	d := Replica{State: r.State, Position: r.position(), Sure: r.position(), Leading: r.leading(), Whole: r.whole, Unverified: r.unverified}
 	if from, _ := r.firstDamaged(); from != 0 {
 		d.Sure, d.Whole = r.point(from-1).Position, false
+		d.Damaged, d.Stuck = r.lastDamaged(), r.stuck
 	}
 	return d
 }
@@ -117,10 +119,12 @@ func (n *Node) replicaOn(name string, stream int) (Replica, bool) {
 	return r, true
 }
 
-// reported is zero for a member that has no replica or is out of touch.
+// reported is zero for a member that is out of touch, and but for its Checkpoint for one that has no replica.
 func (n *Node) reported(name string, stream int) Replica {
 	if name == n.cfg.Name {
-		return n.replicas[stream].describe()
+		own := n.replicas[stream].describe()
+		own.Checkpoint = n.checkpoints[stream]
+		return own
 	}
 	if p := n.peer(name); n.inTouch(p) {
 		return p.Replicas[stream]

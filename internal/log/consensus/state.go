@@ -91,4 +91,8 @@ type Replica struct {
 	Whole    bool // It votes, follows a leader, and has all that was committed a moment ago.
 
 	Unverified bool // Its machine has rebooted, and it has yet to hear from all the other owners and catch up.
+
+	Damaged    uint64     // The last position that damage may have taken, if it has any.
+	Stuck      bool       // It has damage that no peer in touch repairs, and no checkpoint covers.
+	Checkpoint Checkpoint // The member's, even if it has no replica.
 }

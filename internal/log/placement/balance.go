@@ -82,8 +82,9 @@ func (l Map) maySpare(s Stream, from string, h Health) bool {
 		return other == from || slices.Contains(h.Whole[s.Name], other)
 	})
 	// After a recovery, two owners may be gone for good, and neither can wait for the other.
+	// If all three are, it has left the stream's only replica on a member that is no owner.
 	awaited := func(other string) bool { return !l.isLost(other, h) || !l.isLost(from, h) }
-	return !slices.ContainsFunc(lacking, awaited) && len(lacking) < len(s.Owners)-1
+	return !slices.ContainsFunc(lacking, awaited) && slices.ContainsFunc(h.Whole[s.Name], func(source string) bool { return source != from })
 }
 
 // best prefers to empty a leaving member, then to fill the emptiest from the

@@ -26,6 +26,7 @@ type Member struct {
 	Addr    string `json:"addr"`              // The host:port at which the others reach its log.
 	Joining bool   `json:"joining,omitempty"` // It has no vote yet, and is given nothing.
 	Leaving bool   `json:"leaving,omitempty"` // Its replicas move off, and then it is removed.
+	Late    bool   `json:"late,omitempty"`    // It is no founder.
 }
 
 // Stream is where one stream belongs.
@@ -44,6 +45,8 @@ type Map struct {
 	Members []Member `json:"members"` // By name.
 	Streams []Stream `json:"streams"`
 	Removed []string `json:"removed,omitempty"` // Names that can never be used again.
+	// RemovedFounders are those of them who were there from the start. See Contacts.
+	RemovedFounders []Member `json:"removed_founders,omitempty"`
 }
 
 // First deals the streams out three members at a time, round and round. So a
@@ -84,6 +87,7 @@ func (l Map) Turnover() int {
 // Clone returns a copy that shares nothing.
 func (l Map) Clone() Map {
 	l.Members, l.Streams, l.Removed = slices.Clone(l.Members), slices.Clone(l.Streams), slices.Clone(l.Removed)
+	l.RemovedFounders = slices.Clone(l.RemovedFounders)
 	for i := range l.Streams {
 		l.Streams[i].Owners = slices.Clone(l.Streams[i].Owners)
 	}
@@ -117,6 +121,15 @@ func (l Map) Names() (names []string) {
 // Voters lists the members that have finished joining.
 func (l Map) Voters() []string {
 	return slices.DeleteFunc(l.Names(), func(name string) bool { return l.Member(name).Joining })
+}
+
+// Contacts lists those to call: the members, and the founders once none of them is a member. If their folders are emptied,
+// nothing else would keep them from founding a second cluster. Until then, the one that is left contradicts the others.
+func (l Map) Contacts() []Member {
+	if slices.ContainsFunc(l.Members, func(m Member) bool { return !m.Late }) {
+		return l.Members
+	}
+	return slices.Concat(l.RemovedFounders, l.Members)
 }
 
 // Knows says whether a name is, or ever was, a member's.
@@ -160,7 +173,7 @@ func (l *Map) Join(name, addr string) error {
 			return refuse("%s has that address; start the server under that name, even with an empty folder, or give it another address", m.Name)
 		}
 	}
-	l.Members = append(l.Members, Member{Name: name, Addr: addr, Joining: true})
+	l.Members = append(l.Members, Member{Name: name, Addr: addr, Joining: true, Late: true})
 	slices.SortFunc(l.Members, byName)
 	return nil
 }
@@ -184,7 +197,10 @@ func (l *Map) Leave(name string) error {
 
 // Remove forgets a member, which must no longer be in use.
 func (l *Map) Remove(name string) {
-	if l.Member(name) != nil {
+	if m := l.Member(name); m != nil {
+		if !m.Late {
+			l.RemovedFounders = append(slices.Clip(l.RemovedFounders), Member{Name: name, Addr: m.Addr})
+		}
 		l.Members = slices.DeleteFunc(l.Members, func(m Member) bool { return m.Name == name })
 		l.Removed = append(l.Removed, name)
 	}

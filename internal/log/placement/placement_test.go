@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -221,4 +222,19 @@ func FuzzMovesAreSafeAndEndInBalance(f *testing.F) {
 			t.Fatalf("seed %d ends with %+v", seed, l)
 		}
 	})
+}
+
+func TestFoundersAreCalledOnceNoneIsAMember(t *testing.T) {
+	p := First([]Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []string{"x"}, nil)
+	for _, name := range []string{"d", "e"} {
+		if err := p.Join(name, name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, step := range []struct{ removed, called string }{{"a", "bcde"}, {"d", "bce"}, {"b", "ce"}, {"c", "abce"}} {
+		p.Remove(step.removed)
+		if called := strings.Join(Map{Members: p.Contacts()}.Names(), ""); called != step.called {
+			t.Errorf("without %s, those called are %s", step.removed, called)
+		}
+	}
 }

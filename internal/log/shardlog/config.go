@@ -41,6 +41,12 @@ type Config struct {
 	Clock   *clock.Clock // Optional.
 	Logger  *slog.Logger
 
+	// Checkpointed are those of Streams whose readers save what they build. A recovery waits to hear of that: see SetCheckpoint.
+	Checkpointed []string
+	// Dispensable, if set, says whether the cluster is working without this member. Only then does it start on files
+	// that the disk gives errors for, and fetch what they hold. Otherwise Open waits for the disk.
+	Dispensable func() bool
+
 	// ConsentToRecovery says that what this member has lost may be given up without a call of Recover. That happens
 	// once all the owners of every stream without a majority are in touch, and those that lost their replicas consent.
 	ConsentToRecovery bool

@@ -13,6 +13,7 @@ const (
 	syncSpacing = time.Millisecond
 
 	retryWrite    = 500 * time.Millisecond
+	retryRead     = time.Second
 	compactEvery  = 2 * time.Second
 	sentinelEvery = time.Second
 	scrubEvery    = 250 * time.Millisecond

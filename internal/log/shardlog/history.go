@@ -9,8 +9,10 @@ import (
 type (
 	// A History is one unbroken line of the logs' contents. A restore or a recovery begins a new one.
 	History = consensus.History
-	// A Loss is a stream that can have no leader again, and what a recovery keeps of it.
+	// A Loss is a stream that cannot go on, and what a recovery keeps of it.
 	Loss = consensus.Loss
+	// A Checkpoint is what this member has built from a stream. A recovery goes on from it where it is better than the logs.
+	Checkpoint = consensus.Checkpoint
 )
 
 // History is the same for as long as the log is open.
@@ -35,6 +37,30 @@ func (l *Log) Breaks(stream string) []uint64 {
 	return l.node.Breaks(stream)
 }
 
+// Blanks returns the positions of a stream after which a recovery has emptied damaged entries, each with the time,
+// in Unix ms, until which what follows may lack something.
+func (l *Log) Blanks(stream string) map[uint64]int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.node.Blanks(stream)
+}
+
+// SetCheckpoint says what this member has built from one of the streams that are Checkpointed.
+func (l *Log) SetCheckpoint(stream string, c Checkpoint) {
+	l.do(func() {
+		if l.open.Err() == nil { // Or its positions are of a history that the node has left.
+			l.node.SetCheckpoint(l.streams[stream], c)
+		}
+	})
+}
+
+// WantsCheckpoint reports whether what this member has built from a stream should be saved, as its log could not give that again.
+func (l *Log) WantsCheckpoint(stream string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.open.Err() == nil && l.node.WantsCheckpoint(l.streams[stream])
+}
+
 // PlanRecovery says what Recover would give up. It fails while a member that could matter is out of touch, unless it is one to do without.
 func (l *Log) PlanRecovery(without []string) ([]Loss, error) {
 	l.mu.Lock()
@@ -42,7 +68,7 @@ func (l *Log) PlanRecovery(without []string) ([]Loss, error) {
 	return l.node.PlanRecovery(without)
 }
 
-// Recover has each stream that has lost most of its replicas go on from the best that is left. The log is then Superseded.
+// Recover has each stream that has lost most of its replicas, or is stuck on damage, go on from the best that is left. The log is then Superseded.
 func (l *Log) Recover(without []string) (losses []Loss, err error) {
 	l.do(func() {
 		if l.open.Err() != nil {

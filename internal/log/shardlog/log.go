@@ -8,6 +8,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,8 +93,16 @@ func Open(ctx context.Context, cfg Config) (*Log, error) {
 	l.superseded, l.supersede = context.WithCancel(context.Background())
 	l.closing = sync.OnceValue(l.close)
 	l.encode = func(dst []byte) []byte { return l.message.AppendTo(append(dst, consensusFrame)) }
-	if err := l.start(); err != nil {
-		return nil, err
+	err = l.start()
+	if errors.Is(err, consensus.ErrUnreadable) {
+		cfg.Logger.Error("cannot read the log, and waiting until that works or the other servers can do without it; check the disk, "+
+			"and if the error lasts, replace the file with a copy of what can be read, as ddrescue makes", "err", err)
+	}
+	for errors.Is(err, consensus.ErrUnreadable) && pause.For(ctx, retryRead) {
+		err = l.start()
+	}
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
 	}
 	select {
 	case <-l.joined:
@@ -120,11 +129,14 @@ func (l *Log) start() error {
 	if err != nil {
 		return err
 	}
+	if saved.Unread != nil && (cfg.Dispensable == nil || !cfg.Dispensable()) {
+		return errors.Join(saved.Unread, files.Close())
+	}
 	l.wal = files
 	l.node, err = consensus.New(consensus.Config{
 		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
 		Started: l.cfg.Clock.Now().UnixMilli(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
-		TrustVolume: cfg.TrustVolume,
+		TrustVolume: cfg.TrustVolume, Checkpointed: cfg.Checkpointed,
 	}, saved)
 	if err == nil && !cfg.alone() {
 		l.mesh, err = mesh.Listen(mesh.Config{
@@ -220,6 +232,9 @@ const (
 )
 
 func (l *Log) receive(from string, frame []byte) {
+	if l.Placement().HasRemoved(from) { // It is called only so that it hears of its removal.
+		return
+	}
 	if len(frame) > 0 && frame[0] == consensusFrame {
 		var m consensus.Message
 		if m.Decode(frame[1:]) == nil {

@@ -52,7 +52,7 @@ func (l *Log) dial() {
 	if l.isolated {
 		maps.Copy(addrs, l.callers)
 	}
-	for _, m := range l.Members() {
+	for _, m := range l.Placement().Contacts() {
 		addrs[m.Name] = l.cfg.addrOf(m)
 	}
 	delete(addrs, l.cfg.Name)
@@ -155,7 +155,11 @@ func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
 func (l *Log) Health(stateMachines StateMachines) (h placement.Health) {
 	l.do(func() { h = l.node.Health() })
 	for stream, members := range h.Whole {
-		h.Whole[stream] = slices.DeleteFunc(members, func(member string) bool { return !stateMachines.Ready(stream, member) })
+		// A state machine shows that it is current by appending, which a thin group allows only once it has gained
+		// a replica. So until then its voter counts as whole, or no move could bring one.
+		if !l.Stream(stream).Thin {
+			h.Whole[stream] = slices.DeleteFunc(members, func(member string) bool { return !stateMachines.Ready(stream, member) })
+		}
 	}
 	return h
 }

@@ -53,7 +53,7 @@ func (l *Log) propose(ctx context.Context, name string, p consensus.Proposal) (p
 	case result.Outcome == consensus.Conflict:
 		return 0, errConflict
 	case result.Outcome == consensus.Unknown:
-		return 0, errors.New("the log was trimmed or damaged meanwhile")
+		return 0, errors.New("the log was trimmed meanwhile")
 	}
 	return result.Position, nil
 }

@@ -35,6 +35,9 @@ type Log interface {
 	Trim(ctx context.Context, stream string, before uint64) error
 }
 
+// A recoverable Log says after which positions a recovery may have lost entries, as *shardlog.Log does.
+type recoverable interface{ Breaks(stream string) []uint64 }
+
 // A Stream holds one state machine.
 type Stream struct {
 	Log  Log
@@ -53,7 +56,7 @@ type partRecord struct{ Part *Part }
 
 // A Machine is what follows a stream.
 type Machine struct {
-	Position func() uint64 // of the last record in its state
+	Position func() uint64 // of the last record in its state, which its snapshots have as their field Position
 	Apply    func([]shardlog.Entry)
 	Load     func(snapshot []byte) error // replaces the state, whose next record has been trimmed
 }
@@ -85,7 +88,7 @@ func Barrier(ctx context.Context, write func() (uint64, error), found func(posit
 // Follow feeds m until ctx ends. It outlasts failures of the log.
 func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
 	for failing := false; ; {
-		err := s.advance(ctx, m)
+		err := s.advance(ctx, m, logger)
 		if ctx.Err() != nil {
 			return
 		}
@@ -98,7 +101,7 @@ func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
 	}
 }
 
-func (s Stream) advance(ctx context.Context, m Machine) error {
+func (s Stream) advance(ctx context.Context, m Machine, logger *slog.Logger) error {
 	entries, err := s.Log.Read(ctx, s.Name, m.Position()+1)
 	if err == nil {
 		m.Apply(entries)
@@ -106,7 +109,7 @@ func (s Stream) advance(ctx context.Context, m Machine) error {
 	if !errors.Is(err, shardlog.ErrTrimmed) {
 		return err
 	}
-	snapshot, err := s.findSnapshot(ctx)
+	snapshot, err := s.findSnapshot(ctx, logger)
 	if err != nil {
 		return fmt.Errorf("cannot look for a snapshot: %w", err)
 	}
@@ -133,19 +136,30 @@ func (s Stream) WriteSnapshot(ctx context.Context, position uint64, snapshot []b
 }
 
 // findSnapshot returns the first whole snapshot from which the stream can still be followed.
-func (s Stream) findSnapshot(ctx context.Context) ([]byte, error) {
+//
+// A recovery empties damaged entries, and those may have held the only one. That is sure once all that the recovery kept
+// has been read, so every server then decides alike to follow what is left from an empty state.
+func (s Stream) findSnapshot(ctx context.Context, logger *slog.Logger) ([]byte, error) {
 	first, err := s.Log.First(ctx, s.Name)
 	if err != nil {
 		return nil, err
 	}
-	gathered := map[uint64][][]byte{}
+	var breaks []uint64
+	if log, ok := s.Log.(recoverable); ok {
+		breaks = log.Breaks(s.Name)
+	}
+	gathered, blanked := map[uint64][][]byte{}, false
 	for next := first; ; {
 		entries, err := s.Log.Read(ctx, s.Name, next)
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range entries {
-			next = entry.Position + 1
+			if blanked && slices.Contains(breaks, entry.Position-1) {
+				logger.Error("a log's snapshot was lost to damage, and with it the declared queries or the rules; declare them again", "stream", s.Name)
+				return Encode(struct{ Position uint64 }{first - 1}), nil
+			}
+			next, blanked = entry.Position+1, blanked || len(entry.Data) == 0
 			var r partRecord
 			if Decode(entry.Data, &r) != nil || r.Part == nil {
 				continue

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,8 +49,9 @@ type Log struct {
 
 type segment struct {
 	consensus.Segment
-	file *os.File
-	// bad has the blocks in which a read has failed. The library takes a good part of a second over each wrong checksum.
+	file   *os.File
+	unread bool // It could not be read to its end, so its Size is too small.
+	// bad has the blocks that are damaged. The library takes a good part of a second over each wrong checksum.
 	bad sync.Map
 }
 
@@ -89,7 +91,9 @@ func (l *Log) replay() (*consensus.Replay, error) {
 		}
 		l.segments = append(l.segments, s)
 		content.Reset()
-		_, _ = content.ReadFrom(s.file) // What cannot be read is damage like any other.
+		if _, err := content.ReadFrom(s.file); err != nil {
+			replay.Unread, s.unread = fmt.Errorf("%w: %w", consensus.ErrUnreadable, err), true
+		}
 		s.Size = uint32(content.Len())
 		for start := 0; start < content.Len(); replay.Break() {
 			start = scan(s.ID, content.Bytes(), start, replay)
@@ -142,7 +146,7 @@ func (l *Log) Write(w *consensus.Write) (at []consensus.Location, err error) {
 	if w.Verified {
 		l.boot.set(w.Count)
 	}
-	l.release(w.Release)
+	l.release(w.Release, w.Keep)
 	return at, nil
 }
 
@@ -170,7 +174,7 @@ func (l *Log) startSegment() (err error) {
 	if len(l.segments) > 0 {
 		last := l.segments[len(l.segments)-1]
 		s.ID = last.ID + 1
-		if last.Size == 0 { // Or a full disk would gain a file at each attempt.
+		if last.Size == 0 && !last.unread { // Or a full disk would gain a file at each attempt.
 			l.remove(len(l.segments) - 1)
 		}
 	}
@@ -191,9 +195,13 @@ func (l *Log) startSegment() (err error) {
 
 func (l *Log) pathOf(s *segment) string { return filepath.Join(l.dir, fmt.Sprintf(segmentName, s.ID)) }
 
-func (l *Log) release(before uint32) {
-	for len(l.segments) > 1 && l.segments[0].ID < before {
-		l.remove(0)
+func (l *Log) release(before uint32, keep []uint32) {
+	for i := 0; i < len(l.segments)-1 && l.segments[i].ID < before; {
+		if slices.Contains(keep, l.segments[i].ID) {
+			i++
+		} else {
+			l.remove(i)
+		}
 	}
 }
 
@@ -229,7 +237,9 @@ func (l *Log) Read(at consensus.Location) ([]byte, error) {
 		return nil, err.(error)
 	}
 	data, err := s.read(at)
-	if err != nil {
+	if _, failed := errors.AsType[*fs.PathError](err); failed {
+		return nil, fmt.Errorf("%w: %w", consensus.ErrUnreadable, err)
+	} else if err != nil {
 		err = fmt.Errorf("%s is damaged near byte %d: %w", l.pathOf(s), at.Offset, err)
 		s.bad.Store(at.Offset/blockBytes, err)
 		return nil, err

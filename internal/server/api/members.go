@@ -132,7 +132,7 @@ func (a *API) recover(c *call) error {
 	}
 	var reply []apiv1.Loss
 	for _, l := range losses {
-		reply = append(reply, apiv1.Loss{Stream: l.Stream, Lost: l.Lost, Survivor: l.Survivor, Kept: l.Kept, Through: float64(l.Through) / 1000})
+		reply = append(reply, apiv1.Loss{Stream: l.Stream, Lost: l.Lost, Survivor: l.Survivor, Kept: l.Kept, Blanked: l.Blanked, Through: float64(l.Through) / 1000})
 	}
 	return c.sendJSON(reply)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 )
@@ -36,6 +37,17 @@ func OpenSnapshot(dir string) (*Snapshot, error) {
 		snapshot.open = append(snapshot.open, opened)
 	}
 	return snapshot, nil
+}
+
+// Position returns that of the checkpoint in a shard's folder, or zero if there is none or its manifest is damaged.
+// It opens no other file. After an error, the checkpoint may still be sound.
+func Position(dir string) (uint64, error) {
+	m, _, err := loadManifest(dir)
+	_, failed := errors.AsType[*fs.PathError](err)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) && !failed {
+		return 0, nil
+	}
+	return m.Position, err
 }
 
 // Segments names the files of the checkpoint in a shard's folder that a peer need not send again.

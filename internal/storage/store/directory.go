@@ -173,6 +173,7 @@ func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.For(ctx, inventoryEvery) {
 		own := inventory{Store: s.cfg.Name, Replicas: map[int]replicaInfo{}, Retention: s.cfg.retentionFlags()}
 		for i, t := range s.handles {
+			t.replica.tellLog()
 			if r, core := t.replica, t.replica.core.Load(); core != nil {
 				own.Replicas[i] = replicaInfo{core.Position(), r.checkpointed(), r.serving(), r.filled.Load(), core.Status()}
 			}

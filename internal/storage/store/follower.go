@@ -16,14 +16,19 @@ import (
 	"vouch/internal/wire/format"
 )
 
-const readBackoff = 200 * time.Millisecond
+const (
+	readBackoff = 200 * time.Millisecond
+	// stalledAfter is how long the log must bring nothing, not even a tick, before a recovery is prepared for.
+	stalledAfter = time.Second
+)
 
 // A follower applies the log to one opening of a shard. It is the only goroutine that changes the core.
 type follower struct {
 	*replica
 	core         *shard.Shard
 	checkpointer checkpointer
-	breaks       []uint64 // the positions after which a restore or a recovery may have lost records
+	breaks       []uint64         // the positions after which a restore or a recovery may have lost records
+	blanks       map[uint64]int64 // those after which a recovery has emptied some, and until when
 
 	caughtUp bool // it has published a tick that was sent since the opening
 
@@ -43,7 +48,7 @@ type applied struct {
 }
 
 func newFollower(r *replica, db *rawstore.DB, core *shard.Shard) *follower {
-	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core), breaks: r.store.cfg.Log.Breaks(r.stream)}
+	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core), breaks: r.store.cfg.Log.Breaks(r.stream), blanks: r.store.cfg.Log.Blanks(r.stream)}
 }
 
 // run returns nil when ctx ends. After an error, the core is of no further use.
@@ -57,19 +62,32 @@ func (f *follower) run(ctx context.Context) error {
 	defer cancel(nil)
 	defer f.checkpointer.wait()
 
-	for ctx.Err() == nil {
+	watch := time.NewTicker(stalledAfter)
+	defer watch.Stop()
+	for watched := uint64(0); ctx.Err() == nil; {
 		select {
 		case entries := <-reads:
 			if err := f.apply(entries); err != nil {
 				return err
 			}
+		case <-watch.C:
+			if f.core.Position() == watched && f.store.cfg.Log.WantsCheckpoint(f.stream) {
+				f.wanted.Store(watched)
+				if err := f.checkpointer.startIfDue(); err != nil {
+					return err
+				}
+			}
+			watched = f.core.Position()
 		case <-ctx.Done():
 		}
 	}
 	if err := context.Cause(ctx); errors.Is(err, shardlog.ErrTrimmed) {
 		return err
 	}
-	f.checkpointer.last()
+	// After a recovery that has kept less than the core has, a checkpoint would replace one that holds with one that does not.
+	if log := f.store.cfg.Log; log.Inherits(log.History(), f.stream, f.core.Position()) {
+		f.checkpointer.last()
+	}
 	return nil
 }
 
@@ -124,6 +142,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	if r.mended {
 		f.core.Mend()
+	}
+	if until, blanked := f.blanks[e.Position-1]; blanked {
+		f.core.Restored(until)
 	}
 	if slices.Contains(f.breaks, e.Position-1) {
 		f.core.Restored(r.time)

@@ -1,18 +1,22 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"vouch/internal/log/consensus"
 	"vouch/internal/log/shardlog"
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 )
 
@@ -32,7 +36,7 @@ const (
 
 // adoptFolder sets aside the replicas that the log does not follow on from, and only then marks the
 // folder as this history's. It can be interrupted and repeated.
-func adoptFolder(cfg Config) error {
+func adoptFolder(ctx context.Context, cfg Config) error {
 	marks, err := fs.Glob(os.DirFS(cfg.Dir), historyPrefix+"*")
 	if err != nil {
 		return err
@@ -46,7 +50,7 @@ func adoptFolder(cfg Config) error {
 		return nil
 	}
 	for _, stream := range Streams(cfg.Shards) {
-		if err := adoptReplica(cfg, stream, was); err != nil {
+		if err := adoptReplica(ctx, cfg, stream, was); err != nil {
 			return err
 		}
 	}
@@ -57,7 +61,7 @@ func adoptFolder(cfg Config) error {
 	return errors.Join(os.WriteFile(old, nil, 0o600), fileutil.Rename(old, filepath.Join(cfg.Dir, historyPrefix+is.Cluster+"-"+is.ID)))
 }
 
-func adoptReplica(cfg Config, stream string, was shardlog.History) error {
+func adoptReplica(ctx context.Context, cfg Config, stream string, was shardlog.History) error {
 	dir, is := filepath.Join(cfg.Dir, stream), cfg.Log.History()
 	if files, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
 		return nil
@@ -66,15 +70,52 @@ func adoptReplica(cfg Config, stream string, was shardlog.History) error {
 		return fmt.Errorf("%s holds samples of the cluster %q, and the log is that of %q; correct --members or --dir, "+
 			"restore a backup if the logs are lost, or empty this server's folder if its samples are not wanted", cfg.Dir, was.Cluster, is.Cluster)
 	}
-	if snapshot, err := rawstore.OpenSnapshot(dir); err == nil {
-		snapshot.Close()
-		if cfg.Log.Inherits(was, stream, snapshot.Position) {
-			return nil
+	position, err := rawstore.Position(dir)
+	for ; err != nil; position, err = rawstore.Position(dir) { // It may be the only copy, so an error decides nothing.
+		cfg.Logger.Error("cannot read a checkpoint; still trying; check the disk, and if other servers have the shard, its folder can be deleted", "folder", dir, "err", err)
+		if !pause.For(ctx, maxReopenBackoff) {
+			return ctx.Err()
 		}
+	}
+	if cfg.Log.Inherits(was, stream, position) {
+		return nil
 	}
 	aside := filepath.Join(cfg.Dir, otherHistory, was.ID+"-"+stream)
 	cfg.Logger.Warn("setting aside a replica from another history; it can be deleted", "was", was, "is", is, "folder", aside)
 	return errors.Join(os.MkdirAll(filepath.Dir(aside), 0o700), os.RemoveAll(aside), fileutil.Rename(dir, aside))
+}
+
+// tellLog says what the replica has, so that a recovery can go on from it.
+func (r *replica) tellLog() {
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	c := r.closed
+	if core := r.core.Load(); core != nil {
+		c.Saved = r.checkpointed()
+		c.Applied = max(c.Saved, core.Position())
+	}
+	r.store.cfg.Log.SetCheckpoint(r.stream, c)
+}
+
+// noteOpening is for a replica whose folder may change from now on.
+func (r *replica) noteOpening() {
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	r.closed = consensus.UnknownCheckpoint
+}
+
+// noteClosed looks at what a closed replica would start from: its folder, or else the backup that the log follows on from.
+func (r *replica) noteClosed() {
+	position, err := rawstore.Position(r.dir)
+	if b := r.store.cfg.Restore; b != nil && slices.Contains(r.store.cfg.Log.Breaks(r.stream), b.Piece(r.stream).Position) {
+		position = max(position, b.Piece(r.stream).Position)
+	}
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	r.closed = shardlog.Checkpoint{Saved: position, Applied: position}
+	if err != nil {
+		r.closed = consensus.UnknownCheckpoint
+	}
 }
 
 // topic keeps the announcements of different histories apart.

@@ -60,6 +60,9 @@ type replica struct {
 	trimmed atomic.Uint64 // the log is known to be trimmed behind this position
 	source  string        // the peer that gave the last snapshot; belongs to run
 
+	telling sync.Mutex          // guards the next
+	closed  shardlog.Checkpoint // what the log is told while there is no core
+
 	mu          sync.Mutex // guards the rest
 	state       apiv1.ShardState
 	trouble     error
@@ -82,6 +85,7 @@ func (r *replica) serving() bool { return time.Duration(r.ticked.Load()) > now()
 
 // discard deletes the closed replica, in such a way that a crash cannot leave half of one.
 func (r *replica) discard() error {
+	defer r.noteClosed()
 	r.resetCheckpoints(0)
 	if err := errors.Join(r.sweep(), os.Rename(r.dir, r.dir+discarded)); err != nil {
 		return err
@@ -106,12 +110,16 @@ func (r *replica) run(ctx context.Context) {
 	for {
 		opened := now()
 		err := r.serve(ctx)
+		if ctx.Err() == nil {
+			r.noteClosed()
+		}
 		// A replica that is far behind cannot borrow what it needs to apply the log, so it skips ahead. One that cannot
 		// read its checkpoint tries for a while first, as the disk may come back.
 		if errors.Is(err, shardlog.ErrTrimmed) || errors.Is(err, rawstore.ErrDamaged) && (r.checkpointed() > 0 || backoff == maxReopenBackoff) {
 			r.setState(apiv1.ShardFetching, nil)
 			unfetched := r.fetchSnapshot(ctx)
 			if unfetched == nil {
+				r.noteClosed()
 				continue
 			}
 			err = errors.Join(err, unfetched)
@@ -161,6 +169,7 @@ func (r *replica) serve(ctx context.Context) error {
 	r.loadExemplars(core)
 	r.db.Store(db)
 	r.core.Store(core)
+	r.noteOpening()
 	if r.mayServe.Load() {
 		r.handle.offer(core)
 	}

@@ -140,7 +140,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another server using it? %w", cfg.Dir, err)
 	}
 
-	if err := adoptFolder(cfg); err != nil {
+	if err := adoptFolder(ctx, cfg); err != nil {
 		return nil, errors.Join(err, lock.Release())
 	}
 	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
@@ -149,6 +149,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))
+		s.handles[i].replica.noteClosed()
 	}
 	s.suspensions = newSuspensions(clock.Machine())
 	s.contacts.known = lease.NewContacts(cfg.Name, now(), rand.N(time.Duration(1<<62)))

@@ -87,6 +87,8 @@ type Loss struct {
 	Lost     []string `json:"lost"`               // The servers whose replicas are given up, with all that only they had.
 	Survivor string   `json:"survivor,omitempty"` // The one whose replica is kept. Without one, all is lost.
 	Kept     uint64   `json:"kept"`               // The last position that stays.
+	// Blanked, if not zero, is the first of some positions before Kept whose entries are damaged, and are lost too.
+	Blanked uint64 `json:"blanked,omitempty"`
 	// Through is when the survivor last wrote to that log, in Unix seconds by its own clock.
 	Through float64 `json:"through,omitempty"`
 }

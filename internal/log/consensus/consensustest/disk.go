@@ -13,6 +13,9 @@ const segmentBytes = 32 << 10
 
 // A Disk does what package wal does, in memory. The zero Disk is empty.
 type Disk struct {
+	// Failing has the reads of a running member give errors, and harms nothing.
+	Failing bool
+
 	segments []segment
 	count    uint64 // The sentinel file's.
 	copied   bool
@@ -75,6 +78,9 @@ func (d *Disk) replay() *consensus.Replay {
 }
 
 func (d *Disk) read(at consensus.Location) ([]byte, error) {
+	if d.Failing {
+		return nil, consensus.ErrUnreadable
+	}
 	for _, s := range d.segments {
 		if s.ID == at.Segment && s.records[at.Offset] != nil {
 			return s.records[at.Offset], nil
@@ -86,7 +92,7 @@ func (d *Disk) read(at consensus.Location) ([]byte, error) {
 func (d *Disk) write(w *consensus.Write) []consensus.Location {
 	at := d.append(w)
 	d.count, d.copied = w.Count, false
-	d.segments = slices.DeleteFunc(d.segments, func(s segment) bool { return s.ID < w.Release })
+	d.segments = slices.DeleteFunc(d.segments, func(s segment) bool { return s.ID < w.Release && !slices.Contains(w.Keep, s.ID) })
 	return at
 }
 

@@ -1,0 +1,314 @@
+package consensus_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"vouch/internal/log/consensus"
+)
+
+// eachSeed runs a story on a few clusters.
+func eachSeed(t *testing.T, founders int, story func(w *world, m []*member)) {
+	t.Parallel()
+	for i := range max(1, *seeds/10) {
+		w := started(t, *firstSeed+i, founders)
+		story(w, slices.Clone(w.Members))
+	}
+}
+
+// idle lets time pass without the load.
+func (w *world) idle(ms int64) {
+	for end := w.now + ms; w.now < end; w.now++ {
+		for i := 0; i < len(w.events[w.now]); i++ {
+			w.events[w.now][i]()
+		}
+		delete(w.events, w.now)
+	}
+}
+
+func replicaOfX(m *member) consensus.Replica { return m.Node.Status(0).Replicas[m.Config.Name] }
+
+// startWithCheckpoints starts the members, whose readers have saved x up to the positions given, and the rest nothing.
+func (w *world) startWithCheckpoints(saved map[*member]uint64, members ...*member) {
+	for _, m := range members {
+		m.Config.Checkpointed = []string{"x"}
+	}
+	w.start(members...)
+	w.idle(3 * second)
+	for _, m := range members {
+		m.Do(func(n *consensus.Node) { n.SetCheckpoint(0, consensus.Checkpoint{Saved: saved[m], Applied: saved[m]}) })
+	}
+	w.idle(second)
+}
+
+// damageX stops a member, and damages entries of x in the middle of its log. It returns the last position before them.
+func (w *world) damageX(m *member) (sure uint64) {
+	w.stop(m)
+	sound := m.Disk.Snapshot()
+	for share := 0.6; share > 0; share -= 0.01 {
+		m.Disk = sound.Snapshot()
+		m.Disk.DamageAt(len(m.Disk.Segments())/2, share)
+		m.Start()
+		r := replicaOfX(m)
+		m.Node = nil // It has written nothing.
+		if r.Damaged > r.Sure {
+			return r.Sure
+		}
+	}
+	w.t.Fatal("no entry of x was hit")
+	return 0
+}
+
+// leaveOnly has all but the last member lose their disks, after some seconds of entries. It returns the last position of x.
+func (w *world) leaveOnly(m []*member) uint64 {
+	w.run(5 * second)
+	w.idle(2 * second)
+	last := replicaOfX(m[2]).Position
+	w.wipe(m[0], m[1])
+	w.stop(m[2])
+	return last
+}
+
+func TestARecoveryGoesOnFromACheckpointThatIsPastEveryLog(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		was, saved := m[0].Node.History(), w.leaveOnly(m)+7
+		w.startWithCheckpoints(map[*member]uint64{m[1]: saved}, m...)
+		if loss := w.recover(m[0])[0]; loss.Survivor != "b" || loss.Kept != saved {
+			w.t.Fatalf("with a checkpoint at %d on b, the plan has %+v", saved, loss)
+		}
+		w.settle()
+		if n := m[1].Node; !n.Inherits(was, "x", saved) || n.First(0) <= saved || !slices.Equal(n.Breaks("x"), []uint64{saved}) {
+			w.t.Errorf("the log begins at %d and breaks at %d, and the checkpoint is at %d", n.First(0), n.Breaks("x"), saved)
+		}
+	})
+}
+
+func TestALogThatBeginsAfterEveryCheckpointGoesBackToTheBest(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		w.await("x is trimmed", func() bool { return replicaOfX(m[2]).Base.Position > 10 })
+		w.stop(m...)
+		w.startWithCheckpoints(map[*member]uint64{m[0]: 3, m[2]: 5}, m...)
+		if losses := w.recover(m[0]); len(losses) != 1 || losses[0].Survivor != "c" || losses[0].Kept != 5 {
+			w.t.Fatalf("the plan has %+v", losses)
+		}
+		w.idle(3 * second)
+		if first := m[2].Node.First(0); first != 6 {
+			w.t.Errorf("the log begins at %d", first)
+		}
+		w.settle()
+	})
+}
+
+func TestARecoveryWaitsForWhatReadersHave(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		last := w.leaveOnly(m)
+		w.startWithCheckpoints(nil, m...)
+		for _, c := range []consensus.Checkpoint{consensus.UnknownCheckpoint, {Saved: last, Applied: last + 1}} {
+			m[2].Do(func(n *consensus.Node) { n.SetCheckpoint(0, c) })
+			w.idle(second)
+			if losses, err := m[0].Node.PlanRecovery(nil); err == nil || !m[2].Node.WantsCheckpoint(0) {
+				w.t.Errorf("with %+v, the plan has %+v", c, losses)
+			}
+		}
+	})
+}
+
+func TestARecoveryNamesTheEntriesThatItBlanks(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		w.trimming = false
+		was, last := m[0].Node.History(), w.leaveOnly(m)
+		sure := w.damageX(m[2])
+		w.startWithCheckpoints(nil, m...)
+		if loss := w.recover(m[0])[0]; loss.Blanked != sure+1 || loss.Kept != last {
+			w.t.Fatalf("with damage after %d of %d, the plan has %+v", sure, last, loss)
+		}
+		w.settle()
+		if n := m[2].Node; n.Blanks("x")[sure] == 0 || n.Inherits(was, "x", sure+1) {
+			w.t.Errorf("the blanks are %v, or the survivor keeps a state that the others cannot reach", n.Blanks("x"))
+		}
+	})
+}
+
+func TestDamageThatACheckpointCoversCostsNothing(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		w.trimming = false
+		was, last := m[0].Node.History(), w.leaveOnly(m)
+		sure := w.damageX(m[2])
+		w.startWithCheckpoints(map[*member]uint64{m[2]: last - 1}, m...)
+		if loss := w.recover(m[0])[0]; loss.Blanked != 0 || loss.Kept != last {
+			w.t.Fatalf("the plan has %+v", loss)
+		}
+		w.settle()
+		if n := m[2].Node; len(n.Blanks("x")) > 0 || !n.Inherits(was, "x", last-1) || n.First(0) <= sure+1 {
+			w.t.Errorf("the log begins at %d, so the others would replay the damage after %d", n.First(0), sure)
+		}
+	})
+}
+
+// loseTheOtherCopies leaves the only copy of some entries of x on a, damaged. The stream still has its majority.
+func (w *world) loseTheOtherCopies(m []*member) (last uint64) {
+	w.trimming = false
+	w.stop(m[2])
+	w.run(8 * second)
+	w.idle(2 * second)
+	last = replicaOfX(m[0]).Position
+	w.wipe(m[1])
+	w.damageX(m[0])
+	return last
+}
+
+func TestALogThatIsStuckOnDamageCanBeRecovered(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		w.loseTheOtherCopies(m)
+		w.start(m...)
+		if loss := w.recover(m[2])[0]; loss.Survivor != "a" || loss.Blanked == 0 {
+			w.t.Errorf("the plan has %+v", loss)
+		}
+		w.settle()
+	})
+}
+
+func TestALogSkipsDamageThatACheckpointCovers(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		w.startWithCheckpoints(map[*member]uint64{m[0]: w.loseTheOtherCopies(m)}, m...)
+		w.await("x is whole", func() bool { return len(m[0].Node.Health().Whole["x"]) == 3 })
+	})
+}
+
+func TestAPeerSuppliesAnEntryThatItDoesNotKnowToBeCommitted(t *testing.T) {
+	w := started(t, 1, 3)
+	a, b, c := w.Members[0], w.Members[1], w.Members[2]
+	w.idle(8 * second)
+	w.stop(c)
+	acked := false
+	a.Propose(0, consensus.Proposal{Kind: consensus.Append, Data: []byte("last of its term")}, second, func(consensus.Result) { acked = true })
+	for i := 0; !acked && i < second; i++ {
+		w.idle(1)
+	}
+	w.stop(b)
+	for range 2 { // The damage is not to be in the last file.
+		w.idle(3 * second)
+		w.stop(a)
+		w.start(a)
+	}
+	w.stop(a)
+	sound, hit := a.Disk.Snapshot(), false
+	for share := 0.999; !hit && share > 0; share -= 0.001 {
+		a.Disk = sound.Snapshot()
+		a.Disk.DamageAt(len(a.Disk.Segments())-2, share)
+		a.Start()
+		hit, a.Node = replicaOfX(a).Sure < replicaOfX(a).Position, nil
+	}
+	if !acked || !hit {
+		t.Fatal("the entry was not committed, or not damaged")
+	}
+	for range 2 {
+		w.stop(a)
+		w.start(a, c)
+		w.idle(5 * second)
+	}
+	w.start(b)
+	w.settle()
+}
+
+func TestFailedReadsCostNoEntry(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		w.trimming = false
+		w.idle(3 * second)
+		for _, each := range m {
+			each.Disk.Failing = true
+		}
+		for range 20 { // x fills files and is trimmed, so the first is due to go with the entries of y in it.
+			m[0].Propose(0, consensus.Proposal{Kind: consensus.Append, Data: make([]byte, 40<<10)}, second, func(consensus.Result) {})
+			m[0].Propose(0, consensus.Proposal{Kind: consensus.Trim, Position: 1 << 40}, second, func(consensus.Result) {})
+			w.idle(second)
+		}
+		if files := m[0].Disk.Segments(); files[0].ID != 1 || len(files) > 12 {
+			w.t.Errorf("only the file that cannot be read should stay, and there are %v", files)
+		}
+		if losses, err := m[0].Node.PlanRecovery(nil); !errors.Is(err, consensus.ErrNothingLost) {
+			w.t.Errorf("failed reads are taken for damage: %+v, %v", losses, err)
+		}
+		for _, each := range m {
+			each.Disk.Failing = false
+		}
+		w.settle()
+		w.stop(m...)
+		w.start(m...)
+		w.settle()
+	})
+}
+
+// recoverAtOnce has each of some members begin a recovery before it hears of the others'.
+func (w *world) recoverAtOnce(members []*member, plan func(m *member, losses []consensus.Loss) []consensus.Loss) {
+	w.idle(5 * second)
+	for _, m := range members {
+		losses, err := m.Node.PlanRecovery(nil)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		m.Do(func(n *consensus.Node) { n.Recover(plan(m, losses)) })
+	}
+}
+
+func TestRecoveriesThatBeginAtOnceKeepTheSurvivor(t *testing.T) {
+	plans := map[string]func(*member, []consensus.Loss) []consensus.Loss{
+		"alike": func(_ *member, losses []consensus.Loss) []consensus.Loss { return losses },
+		"each different": func(m *member, losses []consensus.Loss) []consensus.Loss {
+			return losses[:1+strings.Index("abc", m.Config.Name)]
+		},
+	}
+	for name, plan := range plans {
+		for _, who := range [][]int{{0, 1}, {0, 2}, {1, 2}, {0, 1, 2}} {
+			t.Run(fmt.Sprint(name, who), func(t *testing.T) {
+				eachSeed(t, 3, func(w *world, m []*member) {
+					was, last := m[0].Node.History(), w.leaveOnly(m)
+					w.start(m...)
+					var asked []*member
+					for _, i := range who {
+						asked = append(asked, m[i])
+					}
+					w.recoverAtOnce(asked, plan)
+					w.idle(5 * second)
+					if losses, err := m[0].Node.PlanRecovery(nil); err == nil && name != "alike" { // The winner left out a stream.
+						m[0].Do(func(n *consensus.Node) { n.Recover(losses) })
+					}
+					w.settle()
+					if !m[2].Node.Inherits(was, "x", last) {
+						w.t.Errorf("the survivor's entries up to %d are not in %s", last, m[2].Node.History())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAStreamMovesOffThreeDeadOwners(t *testing.T) {
+	eachSeed(t, 6, func(w *world, m []*member) {
+		w.stop(m[3:]...)
+		w.idle(3 * second)
+		w.recover(m[1], "d", "e", "f")
+		for _, dead := range m[3:] {
+			w.leave(m[0], dead)
+		}
+		w.settle()
+	})
+}
+
+func TestAMoveOffADeadMemberOutlastsARebootOfItsDestination(t *testing.T) {
+	for delay := int64(0); delay < 1000; delay += 250 {
+		w := started(t, *firstSeed, 3)
+		a, dead := w.Members[0], w.Members[1]
+		w.stop(dead)
+		late := w.join(a)
+		w.leave(a, dead)
+		w.awaitMove(a)
+		w.run(delay)
+		late.CutPower()
+		w.start(late)
+		w.settle()
+	}
+}
