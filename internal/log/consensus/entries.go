@@ -196,7 +196,7 @@ func (l *entries) readAgain() bool {
 		if s := &l.slots[i]; s.unread {
 			s.unread = false
 			l.damagedEntries--
-			if l.load(l.Base.Index + 1 + uint64(i)); s.unread {
+			if l.load(l.Base.Index+1+uint64(i)) == nil && s.unread {
 				break
 			}
 		}

@@ -180,7 +180,8 @@ func (r *replica) restore(was *replayed) (complete bool, _ error) {
 	end := r.Applied
 	for ; end < r.Last.Index; end++ {
 		s := r.slot(end + 1)
-		if s.entry = r.load(end + 1); s.unread {
+		s.entry = r.load(end + 1)
+		if s.unread {
 			return false, fmt.Errorf("cannot read the end of %s: %w", r.node.streams[r.stream], ErrUnreadable)
 		} else if s.entry == nil {
 			break

@@ -8,7 +8,6 @@
 package shardlog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +101,7 @@ func Open(ctx context.Context, cfg Config) (*Log, error) {
 		err = l.start()
 	}
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), err)
+		return nil, errors.Join(err, ctx.Err())
 	}
 	select {
 	case <-l.joined:

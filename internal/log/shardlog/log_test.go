@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/log/consensus"
 	"vouch/tools/testkit"
 )
 
@@ -255,4 +257,19 @@ func TestTheFilesShrinkAsTheStreamsAreTrimmed(t *testing.T) {
 			t.Errorf("entry %d is %v", e.Position, e.Data)
 		}
 	}
+}
+
+func TestAMemberWaitsForAFileThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	configs := testConfigs(t, 1, "x")
+	must(t, openAll(t, configs)[0].Close())
+	cfg := configs[0]
+	must(t, os.Mkdir(filepath.Join(cfg.Dir, "00000009.wal"), 0o700)) // Every read of a folder fails.
+	ctx, cancel := context.WithCancel(testContext(t))
+	cfg.ConsentToRecovery, cfg.Dispensable = true, func() bool { cancel(); return false }
+	if _, err := Open(ctx, cfg); !errors.Is(err, context.Canceled) || !errors.Is(err, consensus.ErrUnreadable) {
+		t.Errorf("Open: %v, want it to wait for the disk", err)
+	}
+	cfg.Dispensable = func() bool { return true }
+	openAll(t, []Config{cfg})
 }

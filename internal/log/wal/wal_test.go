@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -124,5 +125,41 @@ func TestTheMachineRemembersWritesThatTheVolumeHasLost(t *testing.T) {
 	must(t, os.RemoveAll(dir))
 	if replay := open(); written == 0 || replay.Count != 0 || replay.Remembered != written {
 		t.Errorf("after %d writes, the emptied folder has %d and the machine remembers %d", written, replay.Count, replay.Remembered)
+	}
+}
+
+func TestAFailedReadIsNeitherDamageNorRemembered(t *testing.T) {
+	dir := t.TempDir()
+	records := fill(t, dir)
+	l, _, err := Open(dir, false)
+	must(t, err)
+	defer l.Close()
+	sound := l.segments[0].file
+	failing, err := os.Open(dir) // Every read of a folder fails.
+	must(t, err)
+	defer failing.Close()
+	for at, want := range records {
+		l.segments[0].file = failing
+		if _, err := l.Read(at); !errors.Is(err, consensus.ErrUnreadable) {
+			t.Fatalf("a failed read gives %v", err)
+		}
+		l.segments[0].file = sound
+		if got, err := l.Read(at); err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("once the disk works again, %v reads wrong: %v", at, err)
+		}
+	}
+}
+
+func TestALastFileThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
+	dir := t.TempDir()
+	fill(t, dir)
+	last := filepath.Join(dir, "00000002.wal")
+	must(t, os.Mkdir(last, 0o700)) // Every read of a folder fails.
+	l, replay, err := Open(dir, false)
+	must(t, err)
+	defer l.Close()
+	must(t, l.startSegment())
+	if _, err := os.Stat(last); err != nil || !errors.Is(replay.Unread, consensus.ErrUnreadable) {
+		t.Errorf("the file is gone (%v), or the replay does not tell of it (%v)", err, replay.Unread)
 	}
 }
