@@ -130,7 +130,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	durationVar(f, &t.Limits.Late, "max-late", "the age of the oldest sample that is taken")
 	durationVar(f, &t.Limits.Ahead, "max-ahead", "how far in the future a sample may be")
 	f.IntVar(&t.Limits.MaxSeries, "max-series", t.Limits.MaxSeries, "the most series that one producer may have, not counting those that have ended")
-	f.IntVar(&t.Limits.MaxLabelBytes, "max-label-bytes", t.Limits.MaxLabelBytes, "the most bytes in the labels of one producer's series, or of one host's ports in a shard")
+	f.IntVar(&t.Limits.MaxLabelBytes, "max-label-bytes", t.Limits.MaxLabelBytes, "the most bytes in the labels of one producer's series, and of all the ports of one host")
 	f.StringVar(&t.Limits.ByLabel, "absence-for", "", "other times for the producers that a selector matches, as in '{job=\"batch\"} overdue=2m down-after=1h retire-after=2h'. Of several `settings`, between semicolons, the first that matches counts")
 
 	durationVar(f, &t.Defaults.MaxStaleness, "max-staleness", "a query's max_staleness, unless it gives one")

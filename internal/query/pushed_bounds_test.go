@@ -266,3 +266,25 @@ func TestAFullShardUnderChurnStopsGrowing(t *testing.T) {
 		t.Errorf("300 pushes have left %d KiB", (later-full)>>10)
 	}
 }
+
+func TestAHostsPortsInAllShardsCountTogether(t *testing.T) {
+	r := newBoundsRig(t, 4)
+	r.Limits.MaxLabelBytes = 100 << 10
+	var rosters []*roster.Roster
+	taken := 0
+	for port := range 100 {
+		rosters = rosters[:0]
+		for _, s := range r.Shards {
+			rosters = append(rosters, s.Roster())
+		}
+		r.Limits.FullHosts = roster.FindFullHosts(rosters, r.Limits.MaxLabelBytes)
+		r.Advance(time.Second)
+		if port == 50 {
+			r.reopens()
+		}
+		taken += 1 - r.Send(r.one(fmt.Sprint("a:", port), "x", "pad", strings.Repeat("x", 10_000))).Refused
+	}
+	if v := r.Send(r.one("b:9100", "x")); taken != 11 || v.Refused > 0 {
+		t.Errorf("it took %d series, and of another host %+v", taken, v)
+	}
+}

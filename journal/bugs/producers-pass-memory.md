@@ -4,8 +4,8 @@
 
 **Cause.** A refused producer was kept for the retention like any other, at about 3 KB. `--max-label-bytes` was for each producer, and a host's token covers one for each port.
 
-**Fix.** `--max-label-bytes` is for all the ports of a host that are in one shard. Producers that have had no sample saved are counted. A shard takes 2,048 of them from one host, and while memory is full 1,024 in all. Past that, refused samples are named under one stand-in, called after the first of them, such as `pod-1024 and other producers`. A collector's producer is told that the shard is busy, so it keeps its samples and asks again.
+**Fix.** `--max-label-bytes` is for all the ports of a host. A shard adds up its own, and each server's ticks list the hosts that are over the limit in all the shards that it holds. Producers that have had no sample saved are counted. A shard takes 2,048 of them from one host, and while memory is full 1,024 in all. Past that, refused samples are named under one stand-in, called after the first of them, such as `pod-1024 and other producers`. A collector's producer is told that the shard is busy, so it keeps its samples and asks again.
 
-**Test.** `TestAFullShardNamesOneStandInForMostNewProducers` and `TestTheLimitsOfAHostAreForAllItsPorts` in `internal/query`.
+**Test.** `TestAFullShardNamesOneStandInForMostNewProducers`, `TestTheLimitsOfAHostAreForAllItsPorts` and `TestAHostsPortsInAllShardsCountTogether` in `internal/query`.
 
-**Cost.** It holds from format 5, whose checkpoint says which producer is the stand-in. That counts as one producer in a group's coverage, however many it stands for.
+**Cost.** It holds from format 5, whose checkpoint has those hosts, and says which producer is the stand-in. That counts as one producer in a group's coverage, however many it stands for.

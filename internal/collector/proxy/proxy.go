@@ -19,6 +19,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/codec"
 	"vouch/internal/wire/refusal"
 )
 
@@ -36,7 +37,7 @@ const (
 type Proxy struct {
 	list                   func() (urls []string, members int)
 	reads, changes, probes http.RoundTripper
-	readRoom, changeRoom   share.Room
+	readRoom, changeRoom   share.Uploads
 	used                   chan struct{}
 	first, hedged, retried prometheus.Counter
 
@@ -63,7 +64,7 @@ func New(list func() (urls []string, members int), credentials *access.Credentia
 	return &Proxy{
 		// A change gets a new connection: on one that had died while idle, nobody could tell whether it was sent.
 		list: list, reads: transport(maxConnections), changes: transport(0), probes: transport(1),
-		readRoom: share.Room{Bytes: room}, changeRoom: share.Room{Bytes: room},
+		readRoom: share.Uploads{Room: share.Room{Bytes: room}}, changeRoom: share.Uploads{Room: share.Room{Bytes: room}},
 		used: make(chan struct{}, 1), changed: make(chan struct{}),
 		first: attempts.WithLabelValues("first"), hedged: attempts.WithLabelValues("hedged"), retried: attempts.WithLabelValues("retried"),
 	}
@@ -71,18 +72,20 @@ func New(list func() (urls []string, members int), credentials *access.Credentia
 
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q, control := newRequest(r), http.NewResponseController(w)
-	q.room = &p.changeRoom
+	uploads := &p.changeRoom
 	if q.read {
-		q.room = &p.readRoom
+		uploads = &p.readRoom
 	}
-	claim := q.room.Claim()
-	defer claim.Release()
+	q.room = &uploads.Room
+	upload := uploads.Begin(share.Source{Body: r.Body, Length: r.ContentLength, Copies: 1, Abort: func() { _ = control.SetReadDeadline(time.Now()) }})
+	defer upload.Release()
 	if r.ContentLength != 0 {
 		_ = control.SetReadDeadline(time.Now().Add(clientTimeout)) // The server lifts it at the end of the body.
 	}
 	var err error
-	if q.body, err = appendAll(nil, r.Body, r.ContentLength, &claim); errors.Is(err, errNoRoom) {
-		Refuse(w, http.StatusTooManyRequests, err)
+	if q.body, err = codec.ReadAll(upload, r.ContentLength, share.Unclaimed); errors.Is(err, share.ErrNoRoom) {
+		w.Header().Set("Connection", "close")
+		Refuse(w, http.StatusTooManyRequests, errNoRoom)
 		return
 	} else if err != nil {
 		Refuse(w, http.StatusBadRequest, fmt.Errorf("cannot read the request: %w", err))

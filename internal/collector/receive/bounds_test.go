@@ -1,14 +1,21 @@
 package receive
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
+	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
 
@@ -33,5 +40,50 @@ func TestOneTextThatManyProducersShareIsNotCopiedWithoutBound(t *testing.T) {
 	g.post("/api/v1/write", compress(push), http.StatusNoContent, "", "Content-Type", contentType2)
 	if described == 0 || described > 9<<20 {
 		t.Errorf("its batches have %d KiB of descriptions", described>>10)
+	}
+}
+
+// A countingCluster counts how often it is told that senders were turned away.
+type countingCluster struct {
+	Cluster
+	turnedAway atomic.Int32
+}
+
+func (c *countingCluster) TurnedAway() { c.turnedAway.Add(1) }
+
+func TestIdleUploadsNeitherKeepOutAPushNorPauseAbsence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &countingCluster{Cluster: clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
+			return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
+		})}
+		g := &gateway{T: t, handler: Handler(cluster, DefaultReplicaLabel)}
+		for _, sent := range []int{0, 1, 1 << 20} {
+			for range 20 {
+				body, sender := io.Pipe()
+				defer sender.Close()
+				r := httptest.NewRequest(http.MethodPost, "/api/v1/write", body)
+				r.ContentLength = maxBodyBytes
+				go func() { defer body.Close(); g.handler.ServeHTTP(httptest.NewRecorder(), r) }()
+				sender.Write(make([]byte, sent))
+				synctest.Wait()
+			}
+		}
+		g.write(http.StatusNoContent, "", sample(1, 1, "__name__", "x"))
+		if n := cluster.turnedAway.Load(); n > 0 {
+			t.Errorf("the cluster was told of %d refusals", n)
+		}
+	})
+}
+
+func TestAHostsRefusedPushDoesNotPauseAbsence(t *testing.T) {
+	for role, want := range map[access.Role]int32{access.Host: 0, access.Write: 1} {
+		cluster := &countingCluster{Cluster: clusterFunc(nil)}
+		body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(1, 1, "__name__", "x", "instance", "a")}})
+		r, w := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(body)), httptest.NewRecorder()
+		noRoomForBatches := int64(2 * (pushOverhead + len(body)))
+		newReceiver(cluster, DefaultReplicaLabel, noRoomForBatches).routes().ServeHTTP(w, access.WithGrant(r, access.Grant{Role: role, Producer: "a"}))
+		if n := cluster.turnedAway.Load(); w.Code != http.StatusTooManyRequests || n != want {
+			t.Errorf("a %s token got %d, and the cluster was told of %d refusals", role, w.Code, n)
+		}
 	}
 }

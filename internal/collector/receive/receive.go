@@ -5,18 +5,18 @@
 package receive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
 	"vouch/internal/clock"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/share"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 const (
@@ -65,7 +65,7 @@ var (
 
 type receiver struct {
 	cluster     Cluster
-	memory      *share.Room
+	memory      *share.Uploads
 	decoders    *decoders
 	seriesLists *seriesLists
 	backlogs    backlogs
@@ -84,7 +84,7 @@ func Handler(cluster Cluster, replicaLabel string) http.Handler {
 func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
 	return &receiver{
 		cluster:     cluster,
-		memory:      &share.Room{Bytes: memory},
+		memory:      &share.Uploads{Room: share.Room{Bytes: memory}},
 		decoders:    newDecoders(replicaLabel),
 		seriesLists: newSeriesLists(),
 		backlogs:    backlogs{maxBytes: int(memory / 2)},
@@ -105,14 +105,14 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 			fail(w, err)
 			return
 		}
-		held := reservation{r.memory.Claim()}
+		held := r.reserve(w, req)
 		defer held.Release()
 		var saved counts
 		body, err := readBody(w, req, &held)
 		if err == nil {
 			saved, err = r.forward(req.Context(), proto, body, &held)
 		}
-		if errors.Is(err, errBusy) {
+		if errors.Is(err, errBusy) && r.crowdedOut(req, body != nil) {
 			r.cluster.TurnedAway()
 			r.backlogs.sent(0, true)
 		}
@@ -141,7 +141,7 @@ func fail(w http.ResponseWriter, err error) {
 }
 
 // A reservation is one push's share of the memory budget.
-type reservation struct{ share.Claim }
+type reservation struct{ *share.Upload }
 
 func (r *reservation) grow(bytes int) error {
 	if !r.Grow(bytes) {
@@ -150,31 +150,38 @@ func (r *reservation) grow(bytes int) error {
 	return nil
 }
 
-// Write reserves room for what is read from a body of unknown length.
-func (r *reservation) Write(p []byte) (int, error) { return len(p), r.grow(len(p)) }
+func (r *receiver) reserve(w http.ResponseWriter, req *http.Request) reservation {
+	return reservation{r.memory.Begin(share.Source{Sender: access.GrantOf(req.Context()).Producer,
+		Body: http.MaxBytesReader(w, req.Body, maxBodyBytes), Length: req.ContentLength, Copies: 1,
+		Abort: func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) }})}
+}
 
 func readBody(w http.ResponseWriter, req *http.Request, held *reservation) ([]byte, error) {
 	if req.ContentLength > maxBodyBytes {
 		return nil, errTooLarge
 	}
-	declared := max(0, int(req.ContentLength))
-	if err := held.grow(pushOverhead + declared); err != nil {
-		return nil, err
-	}
 	// A sender that stalls must not keep its reservation. Only test recorders have no deadlines.
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout))
-	var source io.Reader = http.MaxBytesReader(w, req.Body, maxBodyBytes)
-	if req.ContentLength < 0 {
-		source = io.TeeReader(source, held)
+	if err := held.grow(pushOverhead); err != nil {
+		return nil, err
 	}
-	body := bytes.NewBuffer(make([]byte, 0, declared+bytes.MinRead))
-	if _, err := body.ReadFrom(source); err != nil {
-		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			return nil, errTooLarge
-		}
+	body, err := codec.ReadAll(held, req.ContentLength, share.Unclaimed)
+	switch over, _ := errors.AsType[*http.MaxBytesError](err); {
+	case over != nil:
+		return nil, errTooLarge
+	case errors.Is(err, share.ErrNoRoom):
+		w.Header().Set("Connection", "close")
+		return nil, errBusy
+	case err != nil:
 		return nil, fmt.Errorf("cannot read the push; send it again: %w", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
-	return body.Bytes(), nil
+	return body, nil
+}
+
+// crowdedOut reports whether a push for which there was no room shows that others are being refused too. The cluster then declares
+// nobody absent. So one host's push does not count, nor one that has only made way among uploads that stall.
+func (r *receiver) crowdedOut(req *http.Request, arrived bool) bool {
+	return access.GrantOf(req.Context()).Has(access.Write) && (arrived || r.memory.Used()-r.memory.Arriving() > r.memory.Bytes/4)
 }

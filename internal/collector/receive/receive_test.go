@@ -25,6 +25,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/uplink"
+	"vouch/internal/sched/share"
 	"vouch/internal/wire/batch"
 )
 
@@ -289,7 +290,7 @@ func BenchmarkRemoteWrite1(b *testing.B) {
 				if forget {
 					clear(r.seriesLists.byProducer)
 				}
-				held := reservation{r.memory.Claim()}
+				held := reservation{r.memory.Begin(share.Source{})}
 				if _, err := r.forward(b.Context(), remoteWrite1, body, &held); err != nil {
 					b.Fatal(err)
 				}

@@ -47,6 +47,9 @@ func (s Size) Requests() int64 { return s.heap() / 5 }
 // Replies is the share of those that clients have yet to read, and again of those from other servers.
 func (s Size) Replies() int64 { return s.heap() / 25 }
 
+// Bodies is the share of the requests that one role has sent, from their first byte until they are answered.
+func (s Size) Bodies() int64 { return s.heap() / 20 }
+
 // Results is the share of prepared queries and their cached points.
 func (s Size) Results() int64 { return s.heap() / 10 }
 

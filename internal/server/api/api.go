@@ -64,6 +64,7 @@ type Config struct {
 	Files      *filestore.Store
 	Port       access.Port
 	ReplyBytes int64    // that clients have yet to read; zero for the most
+	BodyBytes  int64    // of one role's requests; likewise
 	Flags      []string // the tuning that servers take over when they join
 }
 
@@ -80,7 +81,7 @@ type API struct {
 func New(cfg Config) *API {
 	outgoing.resize(int(min(cmp.Or(cfg.ReplyBytes, outboxBytes), outboxBytes)))
 	mux := http.NewServeMux()
-	a := &API{Config: cfg, Handler: guard(cfg.Port, mux), metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
+	a := &API{Config: cfg, Handler: guard(cfg.Port, min(cmp.Or(cfg.BodyBytes, bodyRoom), bodyRoom), mux), metrics: newMetrics(cfg.Registry), peers: cfg.Port.Credentials.Transport(newPeerTransport())}
 	for path, h := range map[string]http.HandlerFunc{
 		"query":               a.queries(instantGrid),
 		"query_range":         a.queries(rangeGrid),

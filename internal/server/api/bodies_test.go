@@ -16,17 +16,17 @@ func TestLargeBodiesAreRefusedWhileOthersFillTheRoom(t *testing.T) {
 		handler.ServeHTTP(w, r)
 		return w.Code
 	}
-	const large = 4 << 20
-	read, held := handle(func(*call) error { return nil }), 0
-	handler = holdBodies(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength != maxBody {
-			read(w, r)
-			return
+	const room, largest, large = 4 << 20, 1 << 20, 64 << 10
+	held, refused := 0, false
+	handler = holdBodies(room, handle(func(c *call) error {
+		if len(c.body) != largest {
+			return nil
 		}
-		if held++; held > bodyRoom/maxBody {
+		if held++; held > room/largest {
 			t.Fatalf("%d of the largest bodies are held", held)
 		}
-		if post(nil, maxBody) == http.StatusTooManyRequests {
+		if post(bytes.NewReader(c.body), largest) == http.StatusTooManyRequests {
+			refused = true
 			for _, length := range []int64{large, -1} {
 				if status := post(bytes.NewReader(make([]byte, large)), length); status != http.StatusTooManyRequests {
 					t.Errorf("a large body of length %d got %d", length, status)
@@ -36,9 +36,39 @@ func TestLargeBodiesAreRefusedWhileOthersFillTheRoom(t *testing.T) {
 				t.Errorf("a small body got %d", status)
 			}
 		}
+		return nil
 	}))
-	post(nil, maxBody)
-	if status := post(bytes.NewReader(make([]byte, large)), -1); status != http.StatusOK {
+	post(bytes.NewReader(make([]byte, largest)), largest)
+	if status := post(bytes.NewReader(make([]byte, large)), -1); status != http.StatusOK || !refused {
 		t.Errorf("afterwards, a large body got %d", status)
+	}
+}
+
+func TestABodyThatIsOnlyDeclaredTakesNoRoom(t *testing.T) {
+	var handler http.Handler
+	held := 0
+	post := func() int {
+		r, w := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
+		r.ContentLength = maxBody
+		handler.ServeHTTP(w, r)
+		return w.Code
+	}
+	handler = holdBodies(bodyRoom, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if held++; held < 100 && post() != http.StatusOK {
+			t.Errorf("%d declarations have filled the room", held)
+		}
+	}))
+	post()
+}
+
+func TestAFormThatCanNeverFitTheMemoryIsTooLarge(t *testing.T) {
+	handler := holdBodies(20<<20, handle(func(*call) error { return nil }))
+	for _, length := range []int64{4 << 20, -1} {
+		r, w := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(make([]byte, 4<<20))), httptest.NewRecorder()
+		r.ContentLength, r.Header["Content-Type"] = length, []string{"application/x-www-form-urlencoded"}
+		handler.ServeHTTP(w, r)
+		if w.Code != http.StatusRequestEntityTooLarge {
+			t.Errorf("one of length %d got %d", length, w.Code)
+		}
 	}
 }

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"sync"
 
+	"vouch/internal/sched/share"
 	"vouch/internal/wire/codec"
 
 	"github.com/klauspost/compress/gzip"
@@ -54,30 +54,29 @@ func (c *call) workDone() {
 
 // readBody must come before anything that looks at the body.
 func (c *call) readBody() error {
-	body, size := c.r.Body, c.r.ContentLength
-	if size < 0 {
-		body = http.MaxBytesReader(c.w, body, maxBody)
-	}
 	var err error
-	if size <= maxBody {
-		c.body, err = codec.ReadAll(body, size, maxPooled)
-	}
-	switch {
-	case size > maxBody || isA[*http.MaxBytesError](err):
-		return &failure{status: http.StatusRequestEntityTooLarge, kind: "bad_data",
-			message: fmt.Sprintf("the request is larger than %d MiB; split it", maxBody>>20)}
-	case errors.Is(err, errNoRoom):
-		return err
+	c.body, err = codec.ReadAll(c.r.Body, c.r.ContentLength, share.Unclaimed)
+	switch over, _ := errors.AsType[*http.MaxBytesError](err); {
+	case over != nil:
+		return tooLarge(over.Limit)
+	case errors.Is(err, share.ErrNoRoom):
+		c.body = nil
+		c.discardBody()
+		return errNoRoom
 	case err != nil:
 		return badRequest("cannot read the request: %v", err)
 	}
 	return nil
 }
 
+func isForm(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-www-form-urlencoded")
+}
+
 // params joins the parameters of a posted form and of the URL. The form's come first.
 func (c *call) params() params {
 	var form string
-	if strings.HasPrefix(c.r.Header.Get("Content-Type"), "application/x-www-form-urlencoded") {
+	if isForm(c.r) {
 		form = string(c.body)
 	}
 	if c.r.URL.RawQuery != "" {

@@ -66,7 +66,7 @@ func (r *Roster) Checkpoint() []byte {
 		}
 	}
 	if r.mended() {
-		e.PutUvarint(slices.Index(r.producers, r.standIn) + 1)
+		r.encodeHosts(&e.Encbuf)
 	}
 	r.encodeHA(&e.Encbuf)
 	return e.Get()
@@ -191,9 +191,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.account(p)
 	}
 	if r.mended() {
-		if place := d.UpTo(uint64(len(r.producers))); place > 0 {
-			r.standIn = r.producers[place-1]
-		}
+		r.decodeHosts(&d.Decoder)
 	}
 	if r.decodeHA(&d.Decoder) != nil {
 		return nil, errDamaged

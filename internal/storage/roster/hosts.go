@@ -2,9 +2,15 @@ package roster
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 // A producer takes memory even if none of its samples is saved, and stays for the retention, since answers must name
@@ -45,9 +51,74 @@ func (r *Roster) charge(p *Producer, now usage) {
 	if host.producers == 0 {
 		delete(r.hosts, name)
 	}
+	if _, listed := r.largeHosts[name]; listed || host.bytes > r.limits.MaxLabelBytes/largeShare {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.largeHosts[name] = host.bytes
+		if host.bytes <= r.limits.MaxLabelBytes/largeShare {
+			delete(r.largeHosts, name)
+		}
+	}
 }
 
 func (r *Roster) hostOf(producer string) usage { return r.hosts[batch.HostOf(producer)] }
+
+// FullHosts holds hashes of the hosts whose ports, in all of a server's shards together, have more labels than the limit.
+// A shard sees only some of the ports, so it learns of this from that server's ticks. The rest of the array is zero.
+type FullHosts [16]uint64
+
+// largeShare is the part of the limit below which what a host has in one shard is left out of that sum.
+const largeShare = 64
+
+// FindFullHosts returns the largest of them. Any goroutine may call it.
+func FindFullHosts(rosters []*Roster, limit int) (full FullHosts) {
+	sums := map[string]int{}
+	for _, r := range rosters {
+		r.mu.RLock()
+		for name, bytes := range r.largeHosts {
+			sums[name] += bytes
+		}
+		r.mu.RUnlock()
+	}
+	maps.DeleteFunc(sums, func(_ string, bytes int) bool { return bytes <= limit })
+	names := slices.SortedFunc(maps.Keys(sums), func(a, b string) int { return sums[b] - sums[a] })
+	for i := range min(len(names), len(full)) {
+		full[i] = xxhash.Sum64String(names[i])
+	}
+	return full
+}
+
+func (r *Roster) noteFullHosts(full FullHosts) {
+	maps.DeleteFunc(r.fullUntil, func(_ uint64, until int64) bool { return until <= r.clock })
+	for _, hash := range full {
+		if hash != 0 && r.mended() {
+			r.fullUntil[hash] = r.clock + pressureLife
+		}
+	}
+}
+
+func (r *Roster) isFull(producer string) bool {
+	return len(r.fullUntil) > 0 && r.clock < r.fullUntil[xxhash.Sum64String(batch.HostOf(producer))]
+}
+
+func (r *Roster) encodeHosts(e *encoding.Encbuf) {
+	e.PutUvarint(slices.Index(r.producers, r.standIn) + 1)
+	e.PutUvarint(len(r.fullUntil))
+	for _, hash := range slices.Sorted(maps.Keys(r.fullUntil)) {
+		e.PutUvarint64(hash)
+		e.PutVarint64(r.fullUntil[hash])
+	}
+}
+
+func (r *Roster) decodeHosts(d *codec.Decoder) {
+	if place := d.UpTo(uint64(len(r.producers))); place > 0 {
+		r.standIn = r.producers[place-1]
+	}
+	for range d.Count() {
+		hash := d.Uvarint64()
+		r.fullUntil[hash] = d.Varint64()
+	}
+}
 
 // noRoomFor says why a new producer cannot be added, or returns "".
 func (r *Roster) noRoomFor(producer string) string {

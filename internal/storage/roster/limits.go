@@ -41,7 +41,8 @@ type Limits struct {
 	MaxSeries     int // of one producer, that have not ended
 	MaxLabelBytes int // of one host's producers, in all the series that the roster has
 
-	Pressure Pressure `json:",omitempty"` // on the server that ticks
+	Pressure  Pressure  `json:",omitempty"` // on the server that ticks
+	FullHosts FullHosts `json:",omitzero"`  // likewise
 }
 
 // Pressure is how short of memory a server is. The worst of a shard's owners counts.
@@ -165,8 +166,8 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.active-ending)
 	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
 		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
-	case r.mended() && r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes:
-		return fmt.Sprintf("the labels of its host's ports already take %d KiB, the limit; drop some series or raise it", r.hostOf(p.ID).bytes>>10)
+	case r.mended() && (r.hostOf(p.ID).bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.isFull(p.ID)):
+		return fmt.Sprintf("the labels of its host's ports already take %d KiB, the limit; drop some series or raise it", r.limits.MaxLabelBytes>>10)
 	}
 	return ""
 }

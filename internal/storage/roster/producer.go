@@ -181,7 +181,7 @@ func (r *Roster) forget(p *Producer) {
 	recent := r.clock - CutLife.Milliseconds()
 	horizon, heavy := recent-max(r.limits.Late, p.times.Retire).Milliseconds(), p.bytes > r.limits.MaxLabelBytes/4 || r.under(PressureHigh) && p.worthForgetting(recent)
 	heavy = heavy || p.state == Retired && p.complete <= recent && p.bytes > retiredLabelBytes
-	heavy = heavy || r.mended() && r.hostOf(p.ID).bytes > r.limits.MaxLabelBytes/4 && p.worthForgetting(recent)
+	heavy = heavy || r.mended() && (r.hostOf(p.ID).bytes > r.limits.MaxLabelBytes/4 || r.isFull(p.ID)) && p.worthForgetting(recent)
 	old := func(s series) bool { return s.status == ended && (s.last < horizon || heavy && s.heardAt() < recent) }
 	// One that was retired just now may only have been cut off by our outage, and no backlog can fill an absence of unlisted series.
 	if !heavy && p.state == Retired && p.complete > recent || !slices.ContainsFunc(p.series, old) {

@@ -51,7 +51,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 	switch i, known := p.findRefused(l); {
 	case known && s.T >= p.refused[i].first:
 		p.refused[i].last = max(p.refused[i].last, s.T)
-	case !known && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
+	case !known && p != r.standIn && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
 		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
 	default:
 		r.noteEpisode(s.T, s.T+lookback).include(l)
@@ -150,7 +150,12 @@ func (p *Producer) lastSeen() int64 {
 
 // hearUnsaved is for a producer that has had no sample saved, and so has no gap that could stand for a silence.
 func (r *Roster) hearUnsaved(p *Producer) {
-	for _, a := range slices.Concat(p.absences, p.openAbsences()) {
+	all := p.absences
+	justEnded := func(s refusedSeries) bool { return p.heard < s.last+lookback && s.last+lookback <= r.clock }
+	if slices.ContainsFunc(p.refused, justEnded) { // Describing them takes far longer than a small batch may.
+		all = slices.Concat(all, p.openAbsences())
+	}
+	for _, a := range all {
 		if a.unlisted != nil && p.heard < a.To && a.To <= r.clock {
 			longer := r.noted.find(absenceSpan{Cause: Limited, Span: batch.Span{From: a.From, To: r.clock}})
 			longer.unlisted = a.unlisted.clone().union(longer.unlisted)

@@ -55,9 +55,10 @@ type Roster struct {
 	shapes       shape.Pool
 	handovers    []*Producer // whose held samples are due
 
-	hosts   map[string]usage
-	total   usage
-	standIn *Producer // or nil; see standInFor
+	hosts     map[string]usage
+	fullUntil map[uint64]int64 // by the hashes in FullHosts
+	total     usage
+	standIn   *Producer // or nil; see standInFor
 
 	describedAt   map[batch.Metadata]int64 // when each description was last heard
 	metadataBytes int
@@ -77,7 +78,8 @@ type Roster struct {
 	deleting    []deletion
 	items       []published // its memory, for the next
 
-	mu           sync.RWMutex // guards what follows, and the published fields of each Producer
+	mu           sync.RWMutex   // guards what follows, and the published fields of each Producer
+	largeHosts   map[string]int // their bytes, for FindFullHosts
 	byID         map[string]*Producer
 	metadata     metadataSet
 	published    []published // by producer
@@ -110,7 +112,7 @@ type publication struct {
 // New returns an empty roster. label is the producer label's name.
 func New(label string) *Roster {
 	r := &Roster{label: label, forgotten: batch.Never, lateWanted: math.MaxUint64,
-		byID: map[string]*Producer{}, metadata: metadataSet{}, describedAt: map[batch.Metadata]int64{}, hosts: map[string]usage{},
+		byID: map[string]*Producer{}, metadata: metadataSet{}, describedAt: map[batch.Metadata]int64{}, hosts: map[string]usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{},
 		unsteady: map[*Producer]struct{}{}}
 	r.setLimits(DefaultLimits())
 	return r
@@ -166,7 +168,8 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 	for level := PressureHigh; level <= min(limits.Pressure, PressureCritical); level++ {
 		r.pressedUntil[level] = r.clock + pressureLife
 	}
-	limits.Pressure = PressureNone
+	r.noteFullHosts(limits.FullHosts)
+	limits.Pressure, limits.FullHosts = PressureNone, FullHosts{}
 	r.setLimits(limits)
 	if refusing {
 		r.listening = r.clock

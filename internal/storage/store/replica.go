@@ -76,6 +76,7 @@ func newReplica(t *handle) *replica {
 	}
 	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, &r.store.groupCommit, r.absent, r.logger)
 	r.writer.keep = r.keep
+	r.writer.fullHosts = r.store.fullHosts
 	r.ticked.Store(int64(never))
 	return r
 }

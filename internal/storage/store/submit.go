@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -88,7 +89,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 			if rereads {
 				prefetching.Go(func() error { replica.prefetch(ctx, encoded); return nil })
 			}
-			batches[i] = pendingBatch{encoded: encoded, producer: h.Producer, kind: h.Kind, probe: batch.IsProbe(h, encoded), waiting: &waiting}
+			batches[i] = pendingBatch{encoded: encoded, producer: h.Producer, series: replica.seriesOf(h.Producer), kind: h.Kind, probe: batch.IsProbe(h, encoded), waiting: &waiting}
 			byShard[index] = append(byShard[index], &batches[i])
 		}
 	}
@@ -184,6 +185,26 @@ func invalid(err error) batch.Verdict {
 func (r *replica) absent(producer string) bool {
 	core := r.core.Load()
 	return core != nil && !core.Roster().IsLive(producer)
+}
+
+func (r *replica) seriesOf(producer string) int {
+	if core := r.core.Load(); core != nil {
+		if c := core.Roster().Catalog(producer); c != nil {
+			return c.Names().Len()
+		}
+	}
+	return 0
+}
+
+// fullHosts adds up the shards that this server holds. A host's ports are spread over them, and each sees only its own.
+func (s *Store) fullHosts() roster.FullHosts {
+	var rosters []*roster.Roster
+	for _, t := range s.handles {
+		if core := t.replica.core.Load(); core != nil {
+			rosters = append(rosters, core.Roster())
+		}
+	}
+	return roster.FindFullHosts(rosters, s.cfg.Limits.MaxLabelBytes)
 }
 
 // awaitDecision returns what the shard made of a batch. Its verdict may not be given yet.

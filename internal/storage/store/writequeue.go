@@ -20,12 +20,18 @@ const (
 	// A collector sends once in five seconds, so this much in its epoch is usual whatever the meter knows.
 	// A server that has just started knows nobody's usual rate, and learns none while it is crowded.
 	modestBytes = 12 << 10
+	// However small a batch is, applying it takes a pass over its producer's series. So many of those count as a byte.
+	seriesPerByte = 8
+
+	// A host that alone is being refused keeps its shard from declaring anybody absent for excuseFor, once in excuseEvery.
+	excuseFor, excuseEvery = 2500 * time.Millisecond, 10 * time.Minute
 )
 
 // A pendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
 type pendingBatch struct {
 	encoded  []byte
 	producer string
+	series   int // that its producer has
 	kind     batch.Kind
 	probe    bool
 	waiting  *sync.WaitGroup // counts the pending batches of its call that are still in a write queue
@@ -40,6 +46,11 @@ type pendingBatch struct {
 	granted        bool // it is a probe, and there is room
 }
 
+func (k *pendingBatch) host() string { return batch.HostOf(k.producer) }
+
+// weight is what it costs to apply, in bytes.
+func (k *pendingBatch) weight() int { return len(k.encoded) + k.series/seriesPerByte }
+
 // A writeQueue is the batches that wait for a shard's log: those within their producers' usual shares
 // first, and then the lightest producers'. The writer's lock guards it.
 type writeQueue struct {
@@ -49,10 +60,12 @@ type writeQueue struct {
 	backlogAdmission backlogAdmission
 	absent           func(producer string) bool // it has been declared so already
 
-	expired    time.Duration // when the queue was last searched for batches that waited too long
-	crowded    time.Duration // when anybody was last refused
-	turnedAway time.Duration // likewise, of those who could be declared absent for it
-	settled    time.Duration // when a record of ours last came back from the log
+	expired                   time.Duration            // when the queue was last searched for batches that waited too long
+	crowded                   time.Duration            // when anybody was last refused
+	turnedAway                time.Duration            // likewise, of those who could be declared absent for it
+	lastRefused, otherRefused refusedHost              // the last two hosts among those
+	excused                   map[string]time.Duration // since when each host's refusals have counted by themselves
+	settled                   time.Duration            // when a record of ours last came back from the log
 }
 
 // refusing reports whether some producer's silence may be our own doing.
@@ -63,6 +76,35 @@ func (l *writeQueue) refusing(t time.Duration) bool { return t < l.turnedAway+re
 func (l *writeQueue) refuse(k *pendingBatch, t time.Duration) {
 	k.busy, l.crowded = t-l.settled < maxLag, t
 	if k.kind == batch.Push || !l.absent(k.producer) {
+		l.excuse(k.host(), t)
+	}
+}
+
+type refusedHost struct {
+	name  string
+	until time.Duration // for so long it counts as being refused
+}
+
+// excuse notes that a host's silence may be our own doing, which keeps the whole shard from declaring anybody absent. That
+// lasts as long as several hosts are being refused. One alone gets only a moment, since it can be refused at will: to name
+// it as absent is true, and better than having every query that a dead host could match refused as stale.
+func (l *writeQueue) excuse(host string, t time.Duration) {
+	if host != l.lastRefused.name {
+		l.otherRefused = l.lastRefused
+	}
+	l.lastRefused = refusedHost{host, t + ageingSpan + refusingFor}
+	if t < l.otherRefused.until {
+		l.turnedAway = t
+		return
+	}
+	since, known := l.excused[host]
+	if !known || t > since+excuseEvery {
+		if l.excused == nil || len(l.excused) == maxRefused {
+			l.excused = map[string]time.Duration{}
+		}
+		since, l.excused[host] = t, t
+	}
+	if t < since+excuseFor {
 		l.turnedAway = t
 	}
 }
@@ -78,7 +120,7 @@ func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
 		for _, k := range batches[:n] {
 			if !k.probe {
 				l.add(k, t, bytes <= modestBytes && k.kind != batch.Push && k.kind != batch.Resend)
-			} else if k.granted = l.backlogAdmission.probe(k.producer, t); !k.granted {
+			} else if k.granted = l.backlogAdmission.probe(k.host(), t); !k.granted {
 				l.refuse(k, t)
 			}
 		}
@@ -87,7 +129,7 @@ func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
 }
 
 func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
-	rank := l.meter.Charge(k.producer, len(k.encoded), t, t < max(l.crowded, l.turnedAway)+refusingFor)
+	rank := l.meter.Charge(k.host(), k.weight(), t, t < max(l.crowded, l.turnedAway)+refusingFor)
 	rank.OverQuota = rank.OverQuota && !modest
 	if since, ok := l.refused[k.producer]; ok {
 		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
@@ -123,7 +165,7 @@ func (l *writeQueue) expire(t time.Duration) {
 		if k.overQuota {
 			l.refuse(k, t)
 		} else {
-			l.turnedAway = t
+			l.excuse(k.host(), t)
 		}
 		return k.overQuota
 	})
@@ -141,7 +183,7 @@ func (l *writeQueue) drop(chosen func(*pendingBatch) bool) {
 }
 
 func (l *writeQueue) dismiss(k *pendingBatch) {
-	l.meter.Refund(k.producer, len(k.encoded))
+	l.meter.Refund(k.host(), k.weight())
 	if l.refused == nil {
 		l.refused = map[string]time.Duration{}
 	}
@@ -153,7 +195,7 @@ func (l *writeQueue) dismiss(k *pendingBatch) {
 
 func (l *writeQueue) release(k *pendingBatch) {
 	if k.last {
-		l.backlogAdmission.leave(k.producer, k.recordInFlight != nil)
+		l.backlogAdmission.leave(k.host(), k.recordInFlight != nil)
 	}
 	k.waiting.Done()
 }
@@ -161,9 +203,9 @@ func (l *writeQueue) release(k *pendingBatch) {
 // fill moves batches into a record in flight, until it is full or has taken about overQuotaRoom bytes of over-quota data.
 func (l *writeQueue) fill(p *recordInFlight, overQuotaRoom int) {
 	p.body = make([]byte, 0, min(l.queue.Bytes()+binary.MaxVarintLen32*l.queue.Len(), recordBytes))
-	for l.queue.Len() > 0 {
+	for passes := 0; l.queue.Len() > 0; {
 		k := l.queue.First()
-		if k.overQuota && p.overQuota >= overQuotaRoom || p.batches > 0 && len(p.body)+len(k.encoded) > recordBytes {
+		if k.overQuota && p.overQuota >= overQuotaRoom || p.batches > 0 && p.size+k.weight() > recordBytes {
 			break
 		}
 		l.queue.Pop()
@@ -173,8 +215,9 @@ func (l *writeQueue) fill(p *recordInFlight, overQuotaRoom int) {
 		k.recordInFlight, k.slot = p, p.batches
 		delete(l.refused, k.producer)
 		p.body = appendField(p.body, k.encoded)
+		passes += k.series / seriesPerByte
+		p.size = len(p.body) + passes
 		p.batches++
 		l.release(k)
 	}
-	p.size = len(p.body)
 }

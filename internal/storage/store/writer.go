@@ -13,6 +13,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -33,8 +34,8 @@ const (
 // A recordInFlight is one of our own records, from its first batch to its verdicts.
 type recordInFlight struct {
 	body      []byte // the batches, until they are sent
-	size      int
-	overQuota int // bytes of it
+	size      int    // their weight
+	overQuota int    // bytes of it
 	batches   int
 
 	header   record
@@ -62,6 +63,7 @@ type writer struct {
 	peers       *peers
 	groupCommit *groupCommit
 	wake        chan struct{}
+	fullHosts   func() roster.FullHosts // may be nil
 
 	mu              sync.Mutex        // guards the rest
 	active          bool              // a follower is there to apply what we append
@@ -215,6 +217,9 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 		p.header.flags, w.lastTick = p.header.flags|w.tickFlags(t), t
 		if w.keep != nil {
 			p.header.limits.Keep = w.keep()
+		}
+		if w.fullHosts != nil {
+			p.header.limits.FullHosts = w.fullHosts()
 		}
 		if w.cfg.Pressure != nil {
 			p.header.limits.Pressure = w.cfg.Pressure()

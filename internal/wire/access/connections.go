@@ -3,6 +3,7 @@ package access
 import (
 	"container/list"
 	"crypto/tls"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -16,6 +17,8 @@ const (
 	anonymousCost = 32 << 10
 	// maxAnonymous leaves room for the handshakes of a fleet that comes back all at once.
 	maxAnonymous = 4096
+	// leastIdle is how long a connection must have had no request before it makes way. Any sooner, the next may be on its way.
+	leastIdle = 3 * time.Second
 )
 
 // connections is a listener that bounds what clients can hold, in two pools that take nothing from each other.
@@ -23,16 +26,19 @@ const (
 // Every connection starts anonymous. That pool is small, and makes room by closing its oldest, so a
 // newcomer is never turned away, and health checks are answered. A request with credentials moves its
 // connection to the pool of the known, which makes room by closing the one that has been idle longest.
+// No token may fill that pool, since its connections could then stay busy and keep out all others.
 type connections struct {
 	*net.TCPListener
 	maxKnown          int
 	maxAnonymousBytes int
+	leastIdle         time.Duration
 
 	mu             sync.Mutex // guards the rest, and the same in each connection
 	anonymous      list.List  // the oldest first
 	anonymousBytes int
 	known          int
-	idle           list.List // of the known, the longest idle first
+	byHolder       map[Grant]int // of the known
+	idle           list.List     // of the known, the longest idle first
 }
 
 type connection struct {
@@ -40,9 +46,11 @@ type connection struct {
 	of    *connections
 	known atomic.Bool // changes under of.mu
 
-	place  *list.Element // in anonymous or idle, or nil
-	bytes  int           // its part of anonymousBytes
-	closed bool
+	place     *list.Element // in anonymous or idle, or nil
+	bytes     int           // its part of anonymousBytes
+	closed    bool
+	holder    Grant // that made it known
+	idleSince time.Time
 }
 
 // newConnections leaves over a quarter of the process's descriptors for files and for calls to peers.
@@ -50,7 +58,7 @@ func newConnections(l *net.TCPListener) *connections {
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	files := int(min(limit.Cur, 1<<30))
-	return &connections{TCPListener: l, maxKnown: files / 2, maxAnonymousBytes: min(files/8, maxAnonymous) * anonymousCost}
+	return &connections{TCPListener: l, maxKnown: files / 2, leastIdle: leastIdle, maxAnonymousBytes: min(files/8, maxAnonymous) * anonymousCost}
 }
 
 func (cs *connections) Accept() (net.Conn, error) {
@@ -75,11 +83,12 @@ func (cs *connections) behind() bool {
 	cs.mu.Lock()
 	oldest, crowded := cs.anonymous.Front(), cs.anonymousBytes > cs.maxAnonymousBytes/4*3
 	cs.mu.Unlock()
-	if !crowded {
-		return false
-	}
+	return crowded && oldest.Value.(*connection).hasUnread()
+}
+
+func (c *connection) hasUnread() bool {
 	unread := 0
-	if raw, err := oldest.Value.(*connection).SyscallConn(); err == nil {
+	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { unread, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) }) // It never blocks.
 	}
 	return unread > 0
@@ -113,26 +122,55 @@ func (c *connection) charge(bytes int) {
 
 // recognize moves a connection among the known, and reports false if all of those are busy.
 // Administration has some places that nobody else can take.
-func (c *connection) recognize(administers bool) bool {
+func (c *connection) recognize(holder Grant, administers bool) bool {
 	if c == nil || c.known.Load() {
 		return true
 	}
 	cs := c.of
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	switch {
+	switch over := cs.byHolder[holder] >= cs.shareOf(holder); {
 	case c.closed:
 		return false
-	case cs.known < cs.maxKnown:
-	case cs.idle.Len() > 0:
-		cs.idle.Front().Value.(*connection).forget().TCPConn.Close()
-	case !administers || cs.known > cs.maxKnown+cs.maxKnown/8:
+	case cs.known < cs.maxKnown && !over:
+	case cs.closeIdle(func(idle *connection) bool { return !over || idle.holder == holder }):
+	case over || !administers || cs.known > cs.maxKnown+cs.maxKnown/8:
 		return false
 	}
 	c.leavePlace()
 	c.known.Store(true)
+	if cs.byHolder == nil {
+		cs.byHolder = map[Grant]int{}
+	}
+	c.holder = holder
 	cs.known++
+	cs.byHolder[holder]++
 	return true
+}
+
+// shareOf is how many known connections the holders of one grant may have.
+func (cs *connections) shareOf(g Grant) int {
+	switch g.Role {
+	case Host:
+		return cs.maxKnown/8 + 1
+	case Read, Write:
+		return cs.maxKnown - cs.maxKnown/4
+	}
+	return math.MaxInt
+}
+
+// closeIdle closes the first of the chosen connections that is idle for certain, if it finds one soon.
+func (cs *connections) closeIdle(chosen func(*connection) bool) bool {
+	const tries = 1024
+	for place, n := cs.idle.Front(), 0; place != nil && n < tries; place, n = place.Next(), n+1 {
+		if c := place.Value.(*connection); time.Since(c.idleSince) < cs.leastIdle {
+			break
+		} else if chosen(c) && !c.hasUnread() {
+			c.forget().TCPConn.Close()
+			return true
+		}
+	}
+	return false
 }
 
 // note follows a connection from one request to the next.
@@ -146,7 +184,7 @@ func (c *connection) note(state http.ConnState) {
 	switch known := c.known.Load(); {
 	case c.closed:
 	case known && state == http.StateIdle:
-		c.place = cs.idle.PushBack(c)
+		c.place, c.idleSince = cs.idle.PushBack(c), time.Now()
 	case known:
 		c.leavePlace()
 	case state == http.StateActive:
@@ -168,6 +206,9 @@ func (c *connection) Close() error {
 func (c *connection) forget() *connection {
 	if !c.closed && c.known.Load() {
 		c.of.known--
+		if c.of.byHolder[c.holder]--; c.of.byHolder[c.holder] == 0 {
+			delete(c.of.byHolder, c.holder)
+		}
 	}
 	c.leavePlace()
 	c.closed = true

@@ -73,6 +73,10 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 		grant, err := identify(r)
 		need := needs(r)
 		administers := need == Admin || need == Member || p.Secure() && grant.Has(Admin)
+		holder := grant
+		if !p.Secure() { // All senders have the same grant.
+			holder = Grant{Role: Member}
+		}
 		conn, _ := r.Context().Value(connectionKey{}).(*connection)
 		switch {
 		case err != nil && need != Anyone:
@@ -80,7 +84,7 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 			refuse(w, withoutBody(w, r), http.StatusUnauthorized, err)
 		case !grant.Has(need):
 			refuse(w, withoutBody(w, r), http.StatusForbidden, fmt.Errorf("this is a %s token, and the request needs %s", grant.Role, credentialFor[need]))
-		case err == nil && conn.recognize(administers):
+		case err == nil && conn.recognize(holder, administers):
 			next.ServeHTTP(w, WithGrant(r, grant))
 		case need == Anyone:
 			next.ServeHTTP(w, WithGrant(withoutBody(w, r), grant))

@@ -189,3 +189,36 @@ func TestAPortWithoutTLSRefusesWebPagesAndNobodyElse(t *testing.T) {
 	f(http.StatusForbidden, "POST", "localhost", "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document")
 	f(http.StatusForbidden, "POST", "10.1.2.3:9090", "Origin", "http://evil.example")
 }
+
+func TestAConnectionThatWasJustUsedDoesNotMakeWay(t *testing.T) {
+	p := newSmallPort(t)
+	p.pools.mu.Lock()
+	p.pools.leastIdle = time.Hour
+	p.pools.mu.Unlock()
+	busy := []*tls.Conn{p.dial(), p.dial()}
+	for _, conn := range busy {
+		p.want(http.StatusOK, conn, "/", p.read.current().token, "")
+	}
+	p.awaitIdle(2)
+	p.want(http.StatusTooManyRequests, p.dial(), "/", p.read.current().token, "")
+	for _, conn := range busy {
+		p.want(http.StatusOK, conn, "/", p.read.current().token, "")
+	}
+}
+
+func TestNoTokenTakesAllConnections(t *testing.T) {
+	pools := &connections{maxKnown: 80}
+	f := func(g Grant, want int) {
+		t.Helper()
+		got := 0
+		for (&connection{of: pools}).recognize(g, false) {
+			got++
+		}
+		if got != want {
+			t.Errorf("%v got %d, want %d", g, got, want)
+		}
+	}
+	f(Grant{Role: Host, Producer: "a"}, 11)
+	f(Grant{Role: Read}, 60)
+	f(Grant{Role: Host, Producer: "b"}, 9)
+}

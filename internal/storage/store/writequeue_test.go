@@ -1,0 +1,56 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestAHostTakesOnePlaceForTheBacklogsOfAllItsPorts(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		for port := range 2 * maxGrants {
+			probe(w, fmt.Sprint("a:", port))
+		}
+		if !probe(w, "b").granted || w.writeQueue.refusing(now()) {
+			t.Error("one host has filled the admission")
+		}
+	})
+}
+
+func TestOneHostThatIsRefusedAllTheTimeDoesNotPauseAbsenceForLong(t *testing.T) {
+	f := func(every time.Duration, hosts, least, most int) {
+		t.Helper()
+		l, paused := writeQueue{turnedAway: never}, 0
+		for at := time.Duration(0); at < 5*time.Minute; at += time.Second {
+			if at%every == 0 {
+				n := int(at / every)
+				l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", n%hosts, n)}, at)
+			}
+			if l.refusing(at) {
+				paused++
+			}
+		}
+		if paused < least || paused > most {
+			t.Errorf("refusing one of %d hosts every %v paused it for %d s", hosts, every, paused)
+		}
+	}
+	f(time.Second, 1, 3, 6)
+	f(10*time.Second, 1, 3, 6)
+	f(time.Second, 2, 300, 300)
+}
+
+func TestEmptyBatchesOfALargeProducerCannotMakeARecordTakeLong(t *testing.T) {
+	var l writeQueue
+	var waiting sync.WaitGroup
+	for range 5000 {
+		l.add(&pendingBatch{encoded: make([]byte, 40), producer: "large", series: 200_000, waiting: &waiting}, 0, true)
+	}
+	small := &pendingBatch{encoded: make([]byte, 1000), producer: "small", waiting: &waiting}
+	l.add(small, 0, true)
+	p := new(recordInFlight)
+	l.fill(p, recordBytes)
+	if p.batches > 20 || small.recordInFlight != p {
+		t.Errorf("the record has %d batches, or lacks the small producer's", p.batches)
+	}
+}
