@@ -60,3 +60,15 @@ func TestOneRefusalDoesNotHideAnother(t *testing.T) {
 		"prometheus.yml", "rule_files: [rules.yml]\nscrape_configs: [{job_name: node, ec2_sd_configs: [{}]}]"),
 		"true [prometheus.yml] A collector would not start", "true [rules.yml: ", "false")
 }
+
+func TestABoundThatACollectorWouldWriteOtherwiseIsReported(t *testing.T) {
+	for matcher, reported := range map[string]bool{
+		`le="1"`: true, `le!="10"`: true, `quantile="0"`: true, `le=~"0.5|1"`: true, `le="1000000"`: true,
+		`le="1.0"`: false, `le="0.5"`: false, `le="+Inf"`: false, `le=~"1(\\.0)?"`: false, `code="200"`: false,
+	} {
+		got := check(t, "alerts.yml", fmt.Sprintf("groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'sum(x{%s}) > 1'}]}]", matcher))
+		if strings.Contains(fmt.Sprint(got), `as "1.0"`) != reported {
+			t.Errorf("for %s, got %q", matcher, got)
+		}
+	}
+}

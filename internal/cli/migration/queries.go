@@ -3,9 +3,14 @@ package migration
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"go.yaml.in/yaml/v3"
 
@@ -116,9 +121,22 @@ func difference(node parser.Node) string {
 			return "ALERTS goes back 24 hours."
 		case strings.HasPrefix(n.Name, "prometheus_"):
 			return "These read Prometheus's own metrics, which end with it. examples/ has a dashboard and rules for Vouch's."
+		case slices.ContainsFunc(n.LabelMatchers, needsWholeNumber):
+			return `A collector saves le="1" and quantile="1" as "1.0", as Prometheus 3 does. After a move from Prometheus 2, match both, as with le=~"1(\\.0)?".`
 		case n.OriginalOffset < 0:
 			return "A negative offset may read beyond the watermark, where nothing is certified."
 		}
 	}
 	return ""
+}
+
+// numberIn finds the numbers in a matcher's value, which may be a regular expression.
+var numberIn = regexp.MustCompile(`-?[0-9]+(\.[0-9]+)?(e\+?[0-9]+)?`)
+
+// needsWholeNumber reports whether a matcher tells a bucket's or a quantile's bound from the same as a collector writes it.
+func needsWholeNumber(m *labels.Matcher) bool {
+	return (m.Name == model.BucketLabel || m.Name == model.QuantileLabel) && slices.ContainsFunc(numberIn.FindAllString(m.Value, -1), func(text string) bool {
+		n, err := strconv.ParseFloat(text, 64)
+		return err == nil && m.Matches(text) != m.Matches(labels.FormatOpenMetricsFloat(n))
+	})
 }

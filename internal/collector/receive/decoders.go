@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
 	"vouch/internal/sched/share"
 )
@@ -14,13 +15,18 @@ const (
 	maxDecoders = 4
 	// maxUndecodedBytes is about half a second's work for one decoder.
 	maxUndecodedBytes = 32 << 20
+	// bytesPerSecond is how much smaller a waiting push counts for each second that it has waited.
+	bytesPerSecond = 1 << 20
 )
 
 // decoders lends out the memory in which pushes are decoded. A push's producers are not known before, so the smallest goes first.
+// But a small one can be slow to decode, so one that waits gains on those that come after it.
 type decoders struct {
 	mu      sync.Mutex // guards the rest
 	free    []*push    // the last one used is the first to be used again, while it is in the processor's cache
 	waiting share.Queue[chan *push]
+
+	waitingSince time.Time // when the queue was last empty
 }
 
 // newDecoders leaves a core, if there are two, to read pushes and acknowledge them.
@@ -53,8 +59,11 @@ func (d *decoders) join(bytes int) (p *push, turn chan *push) {
 		p, d.free = d.free[last], d.free[:last]
 		return p, nil
 	}
+	if d.waiting.Len() == 0 {
+		d.waitingSince = time.Now()
+	}
 	turn = make(chan *push, 1)
-	d.waiting.Push(turn, share.Rank{Bytes: float64(bytes)}, bytes)
+	d.waiting.Push(turn, share.Rank{Bytes: float64(bytes) + bytesPerSecond*time.Since(d.waitingSince).Seconds()}, bytes)
 	d.waiting.Shed(maxUndecodedBytes, func(last chan *push) { close(last) })
 	return nil, turn
 }

@@ -33,6 +33,8 @@ func (r *refusals) add(format string, args ...any) {
 	r.reasons = append(r.reasons, fmt.Sprintf(format, args...))
 }
 
+func (r *refusals) count() int { return len(r.reasons) + r.more }
+
 func (r *refusals) err() error {
 	if len(r.reasons) == 0 {
 		return nil

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math"
 	"mime"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,6 +24,13 @@ import (
 
 // maxOTLPBytes is lower than the limit for remote write, because OTLP is unmarshalled whole.
 const maxOTLPBytes = 8 << 20
+
+const (
+	// infoEvery is how often the translator gives a resource a sample of target_info: twice in a lookback.
+	infoEvery = pcommon.Timestamp(5 * time.Minute / 2)
+	// spareInfos is how many more of those than points a resource may have. Beyond that it has them only at its points.
+	spareInfos = 24
+)
 
 // translation is Prometheus's default, so that series get the names that they would have there.
 var translation = translator.Settings{
@@ -85,21 +94,55 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 	if metrics.MetricCount()+metrics.DataPointCount() > maxOTLPPoints {
 		return errTooLarge
 	}
-	p.refuseDeltas(metrics)
+	for _, resource := range metrics.ResourceMetrics().All() {
+		p.stream = streamOf(resource.Resource())
+		refused := p.refusals.count()
+		if err := p.translate(resource); err != nil {
+			return err
+		}
+		if p.refusals.count() > refused {
+			p.incomplete[p.stream] = true
+		}
+	}
+	return nil
+}
+
+// translate adds a resource's series, and leaves it empty.
+func (p *push) translate(resource pmetric.ResourceMetrics) error {
+	p.refuseDeltas(resource)
+	times, settings := p.screen(resource), translation
+	slices.Sort(times)
+	// The translator repeats target_info from the first point to the last. For one point that lacks a time, that is since 1970.
+	sparse := len(times) > 0 && (times[len(times)-1]-times[0])/infoEvery > pcommon.Timestamp(len(times)+spareInfos)
+	if sparse {
+		settings.LookbackDelta = math.MaxInt64
+	}
+	one := pmetric.NewMetrics()
+	resource.MoveTo(one.ResourceMetrics().AppendEmpty())
 	// The translator carries on past any error, unless it is cancelled.
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
-	for _, resource := range metrics.ResourceMetrics().All() {
-		one := pmetric.NewMetrics()
-		p.stream = streamOf(resource.Resource())
-		resource.MoveTo(one.ResourceMetrics().AppendEmpty())
-		_, err = translator.NewPrometheusConverter(otlpAppender{p, stop}).FromMetrics(ctx, one, translation)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		p.refuseEach(err)
+	appender := &otlpAppender{p: p, stop: stop}
+	if sparse {
+		appender.infoTimes = thinned(times)
 	}
+	_, err := translator.NewPrometheusConverter(appender).FromMetrics(ctx, one, settings)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	p.refuseEach(one.ResourceMetrics().At(0).Resource(), err)
 	return nil
+}
+
+// thinned returns enough of some times, which are in order, for each to have one within infoEvery before it.
+func thinned(times []pcommon.Timestamp) (millis []int64) {
+	var last pcommon.Timestamp
+	for i, t := range times {
+		if i == 0 || t-last >= infoEvery || i == len(times)-1 && t > last {
+			millis, last = append(millis, int64(t)/1e6), t
+		}
+	}
+	return millis
 }
 
 // streamOf identifies a resource, in whatever order its attributes come. Each of its exports has all of
@@ -114,32 +157,34 @@ func streamOf(resource pcommon.Resource) batch.Stream {
 
 // refuseEach takes the translator's errors apart. It joins each onto all before it, so printing
 // the whole takes time by the square of their number.
-func (p *push) refuseEach(err error) {
+func (p *push) refuseEach(resource pcommon.Resource, err error) {
+	var service string
+	if name, ok := resource.Attributes().Get("service.name"); ok && err != nil {
+		service = name.AsString()
+	}
 	for rest := []error{err}; err != nil && len(rest) > 0; {
 		next := rest[len(rest)-1]
 		rest = rest[:len(rest)-1]
 		if joined, ok := next.(interface{ Unwrap() []error }); ok {
 			rest = append(rest, joined.Unwrap()...)
 		} else {
-			p.refusals.add("%.500v", next)
+			p.refusals.add("a metric, or the target_info, of service %.200q: %.500v", service, next)
 		}
 	}
 }
 
 // refuseDeltas removes the metrics of delta temporality. Adding them up would take state, and
 // then it would matter which gateway gets a push, and how often.
-func (p *push) refuseDeltas(metrics pmetric.Metrics) {
-	for _, resource := range metrics.ResourceMetrics().All() {
-		for _, scope := range resource.ScopeMetrics().All() {
-			scope.Metrics().RemoveIf(func(m pmetric.Metric) bool {
-				delta := temporality(m) == pmetric.AggregationTemporalityDelta
-				if delta {
-					p.refusals.add("metric %.200q has delta temporality; send it as cumulative "+
-						"(set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, or use the deltatocumulative processor)", m.Name())
-				}
-				return delta
-			})
-		}
+func (p *push) refuseDeltas(resource pmetric.ResourceMetrics) {
+	for _, scope := range resource.ScopeMetrics().All() {
+		scope.Metrics().RemoveIf(func(m pmetric.Metric) bool {
+			delta := temporality(m) == pmetric.AggregationTemporalityDelta
+			if delta {
+				p.refusals.add("metric %.200q has delta temporality; send it as cumulative "+
+					"(set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, or use the deltatocumulative processor)", m.Name())
+			}
+			return delta
+		})
 	}
 }
 
@@ -160,9 +205,11 @@ func temporality(m pmetric.Metric) pmetric.AggregationTemporality {
 type otlpAppender struct {
 	p    *push
 	stop context.CancelCauseFunc
+	// infoTimes, unless it is nil, replaces the times that the translator gives target_info.
+	infoTimes []int64
 }
 
-func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64,
+func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
 ) (_ storage.SeriesRef, err error) {
 	defer func() {
@@ -177,9 +224,14 @@ func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64,
 	start, from := len(p.arena), len(p.samples.Times)
 	set.Range(func(l labels.Label) { p.arena = appendLabel(p.arena, l.Name, l.Value) })
 	wire := p.arena[start:]
-	if h != nil || fh != nil {
+	switch {
+	case h != nil || fh != nil:
 		err = p.addHistogram(wire, t, h, fh)
-	} else {
+	case a.infoTimes != nil && options.MetricFamilyName == "target_info" && options.Metadata.Help == "Target metadata":
+		for ; len(a.infoTimes) > 0 && err == nil; a.infoTimes = a.infoTimes[1:] {
+			err = p.addFloat(a.infoTimes[0], v)
+		}
+	default:
 		err = p.addFloat(t, v)
 	}
 	if err != nil || len(p.samples.Times) == from {
@@ -194,5 +246,5 @@ func (a otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64,
 	return 0, nil
 }
 
-func (otlpAppender) Commit() error   { return nil }
-func (otlpAppender) Rollback() error { return nil }
+func (*otlpAppender) Commit() error   { return nil }
+func (*otlpAppender) Rollback() error { return nil }

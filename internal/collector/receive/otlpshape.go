@@ -1,5 +1,10 @@
 package receive
 
+import (
+	"bytes"
+	"errors"
+)
+
 // OTLP's unmarshallers take any shape on trust: two bytes on the wire can become hundreds in memory,
 // and values nest without end. So a push is measured first.
 const (
@@ -85,16 +90,28 @@ func measureJSON(text []byte) error {
 		case quoted && c == '\\':
 			i++
 		case quoted:
+		case c == 'n' && depth == 0:
+			return checkEnd(text[min(i+len("null"), len(text)):])
 		case c == 'n':
 			messages++
 		case c == '{' || c == '[':
 			messages, depth = messages+1, depth+1
 		case c == '}' || c == ']':
 			depth = max(0, depth-1)
+			if depth == 0 { // The unmarshaller stops here.
+				return checkEnd(text[i+1:])
+			}
 		}
 		if messages > maxOTLPMessages || depth > maxOTLPDepth {
 			return errTooLarge
 		}
+	}
+	return nil
+}
+
+func checkEnd(rest []byte) error {
+	if len(bytes.TrimSpace(rest)) > 0 {
+		return errors.New("there is text after the export; send each in a request of its own")
 	}
 	return nil
 }

@@ -50,6 +50,7 @@ func (o *outgoing) addWithSeriesList(p *push, g *group) {
 		set, err := p.parser.parse(s.labels)
 		if err != nil {
 			o.refusals.add("%s: %v", describe(s.labels), err)
+			b.Stream = 0 // It is no whole export without that series.
 			continue
 		}
 		start := len(seriesList)
@@ -113,6 +114,9 @@ func (p *push) newBatch(g *group) *batch.Batch {
 	b := &p.scratch
 	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
 	b.Failing = g.failing
+	if p.incomplete[g.stream] {
+		b.Stream = 0
+	}
 	b.Samples.Reset()
 	return b
 }

@@ -48,6 +48,9 @@ type push struct {
 	byProducer                   map[groupKey]int // index in groups
 	stream                       batch.Stream     // of the series that are being added
 	current                      *group           // of the latest series; the next is usually the same producer's
+	// incomplete has the resources of which something was refused. Their batches must not pass for whole exports,
+	// or the series that they lack would end.
+	incomplete map[batch.Stream]bool
 
 	parser  labelParser
 	scratch batch.Batch // for encoding
@@ -84,7 +87,7 @@ type series struct {
 var seed = maphash.MakeSeed()
 
 func newPush(replicaLabel string) *push {
-	return &push{replicaLabel: replicaLabel, parser: labelParser{drop: replicaLabel}, byProducer: map[groupKey]int{}}
+	return &push{replicaLabel: replicaLabel, parser: labelParser{drop: replicaLabel}, byProducer: map[groupKey]int{}, incomplete: map[batch.Stream]bool{}}
 }
 
 func (p *push) reset(label string) {
@@ -93,6 +96,7 @@ func (p *push) reset(label string) {
 	p.histograms, p.buckets, p.series, p.exemplars, p.groups, p.current = 0, 0, 0, 0, p.groups[:0], nil
 	p.metadataBytes, p.exemplarBytes = 0, 0
 	clear(p.byProducer)
+	clear(p.incomplete)
 }
 
 // worthKeeping keeps one huge push from pinning its memory for good.
