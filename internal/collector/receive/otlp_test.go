@@ -56,7 +56,8 @@ func TestASeriesThatTheGatewayRefusesIsNamedAndDoesNotEnd(t *testing.T) {
 			g := newGateway(t)
 			for round := range 20 {
 				now := time.Now().UnixMilli()
-				if point := pointOf(now, "k", `, "asDouble": 1`); round < 5 {
+				point := pointOf(now, "k", `, "asDouble": 1`)
+				if round < 5 {
 					g.export(http.StatusOK, "", exportOf(gaugeOf("x", point), gaugeOf("y", point)))
 				} else {
 					g.export(http.StatusBadRequest, `"y"`, exportOf(gaugeOf("x", point), refused(now)))
