@@ -154,6 +154,7 @@ func (t times) firstWait() int64 { return firstInterval + t.Overdue.Milliseconds
 // openAbsences are not kept, since they follow from the series. Those of refused series have an end, which may yet move.
 func (p *Producer) openAbsences() (open absenceBuilder) {
 	for i := range p.series {
+		open.add(p.series[i].slowed(), int32(i))
 		switch s := &p.series[i]; s.status {
 		case delayed: // Progress says how far they have come, so that this need not change with each sample.
 			open.add(absenceSpan{Cause: Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, int32(i))
@@ -236,7 +237,7 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 			for end < len(samples) && samples[end].Series == i {
 				end++
 			}
-			if !a.series.has(i) || !r.noted.addRest(p.timed(a.absenceSpan, i), samples[first:end]) {
+			if !a.series.has(i) || !r.noted.addRest(r.timed(p, a.absenceSpan, i), samples[first:end]) {
 				continue
 			}
 			if rest == a {
@@ -254,11 +255,11 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 	return changed
 }
 
-// revisit replaces those unproven absences that concerns picks by what judge makes of them, series by series. An
-// empty span takes one back. Absences that have been merged are no longer unproven, since they stand for more.
+// revisit replaces the absences that concerns picks by what judge makes of them, series by series. An empty
+// span takes one back. Absences that have been merged are no longer unproven, since they stand for more.
 func (r *Roster) revisit(in *Intake, concerns func(absenceSpan) bool, judge func(absenceSpan, int32) absenceSpan) {
 	p := in.Producer
-	picked := func(a *Absence) bool { return a.unproven && concerns(a.absenceSpan) }
+	picked := func(a *Absence) bool { return concerns(a.absenceSpan) }
 	if !slices.ContainsFunc(p.absences, picked) && !slices.ContainsFunc(r.noted, picked) {
 		return
 	}
@@ -286,13 +287,13 @@ func (r *Roster) revisit(in *Intake, concerns func(absenceSpan) bool, judge func
 }
 
 // timed gives a gap that followed a series' first sample the interval that has since come to be known.
-func (p *Producer) timed(e absenceSpan, i int32) absenceSpan {
+func (r *Roster) timed(p *Producer, e absenceSpan, i int32) absenceSpan {
 	if !e.untimed || e.Cause != Gap {
 		return e
 	}
 	e.interval = p.series[i].interval()
-	if p.series[i].gaps[1] == 0 { // Its one gap is this one.
-		e.interval = min(cmp.Or(p.interval, firstInterval), firstInterval)
+	if p.series[i].gaps[1] == 0 { // Its one gap is this one, so what is left stands only until its next.
+		e.interval, e.unproven = min(cmp.Or(p.interval, firstInterval), firstInterval), r.mended()
 	}
 	e.From, e.untimed = shortOf(e.From, e.interval), false
 	return e

@@ -137,12 +137,19 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	for _, f := range p.failures {
 		e.PutVarint64(f.heard)
 	}
+	for _, s := range p.series {
+		e.PutUvarint64(uint64(s.former)*newPaceAfter + uint64(s.alike))
+	}
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
 	p.droppedFailures = batch.Span{From: d.Varint64(), To: d.Varint64()}
 	for i := range p.failures {
 		p.failures[i].heard = d.Varint64()
+	}
+	for i := range p.series {
+		packed := d.UpTo((maxGap + 1) * newPaceAfter)
+		p.series[i].former, p.series[i].alike = int32(packed/newPaceAfter), uint8(packed%newPaceAfter)
 	}
 }
 

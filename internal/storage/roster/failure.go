@@ -187,7 +187,9 @@ func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) {
 
 // clearMarkers takes back what was noted for markers in a span before their ups came, if those show no failure.
 func (r *Roster) clearMarkers(in *Intake, span batch.Span) {
-	r.revisit(in, func(e absenceSpan) bool { return e.Cause == Failing && span.From <= e.From && e.From < span.To }, func(e absenceSpan, i int32) absenceSpan {
+	r.revisit(in, func(e absenceSpan) bool {
+		return e.unproven && e.Cause == Failing && span.From <= e.From && e.From < span.To
+	}, func(e absenceSpan, i int32) absenceSpan {
 		switch outcome, _ := r.targetsOf(in).scrapeAt(i, e.From+1); outcome {
 		case scrapeSucceeded:
 			e.To = e.From

@@ -50,9 +50,10 @@ type Intake struct {
 	filled   bool    // a sample has shrunk an absence
 	news     bool    // a sample is the newest of its series
 	revision bool
-	unsure   bool         // replicas may differ on how many of its samples they refuse; see Settle
-	reopened bool         // a series that had ended has turned out to be failing
-	targets  *targetIndex // nil until needed
+	unsure   bool                 // replicas may differ on how many of its samples they refuse; see Settle
+	reopened bool                 // a series that had ended has turned out to be failing
+	targets  *targetIndex         // nil until needed
+	proven   map[int32]provenPace // by series
 }
 
 // A Sample is one that may be saved.
@@ -152,7 +153,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 			in.refuse(l, s.T, why)
 			if limited {
-				r.noteRefused(in, s, brief)
+				r.noteRefused(in, s, brief, r.nextTaken(b.Samples.Times[next+1:end], s.T, oldest))
 			}
 		}
 	}
@@ -324,6 +325,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	r.reopen(in, failed)
 	r.extendAll(in, isUp, 0)
 	r.clearMarkers(in, ups)
+	r.clearGaps(in)
 	if failed.From < failed.To {
 		p.trimFailures(failuresInBacklog, r.clock)
 	}
@@ -360,7 +362,8 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	}
 	flags, gap, export := s.flags&isUp, sample.T-s.last, b.Kind == batch.Push && in.stream != nil
 	if s.last != batch.Never {
-		if s.status > overdue || s.has(stale|leftOut) || s.gaps[1] == 0 || gap > s.interval()*3/2 {
+		young := s.gaps[1] == 0
+		if !r.holdToPace(in, sample) && (s.status > overdue || s.has(stale|leftOut) || young || gap > s.interval()*3/2) {
 			r.resume(in, sample)
 		}
 		// A collector that has changed its schedule around a restore may have taken the lost samples at any time.
@@ -381,6 +384,11 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		case s.status != ended || !s.has(leftOut):
 			s.learnGap(gap, b.Kind == batch.Push, p.steady(s) && p.missingUntil <= s.last-2*s.interval())
 			in.early = in.early || s.has(early)
+			if young && s.gaps[1] != 0 && len(p.absences)+len(r.noted) > 0 {
+				in.prove(sample.Series, provenPace{interval: gap, first: int64(s.gaps[1])})
+			}
+		case r.mended():
+			s.learnReturn(gap)
 		}
 	}
 	// A sample under its collector's seal has the target's own timestamp, and the next may well too.
@@ -420,7 +428,11 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 func (r *Roster) resume(in *Intake, sample *Sample) {
 	p, i := in.Producer, sample.Series
 	s, gap := &p.series[i], sample.T-p.series[i].last
-	if s.has(leftOut) && in.stream != nil && s.stream == in.number && gap <= s.usual(p.interval)*3/2 {
+	onTime := s.usual(p.interval) * 3 / 2
+	if r.mended() { // One that is slower than the exports may simply have waited for the next.
+		onTime = min(onTime, s.usual(p.interval)+p.interval/2)
+	}
+	if s.has(leftOut) && in.stream != nil && s.stream == in.number && gap <= onTime {
 		in.stream.splits = true // It came on time after all.
 	}
 	long := p.times.Overdue.Milliseconds()
@@ -442,7 +454,9 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		if _, failed := p.failedUntilUnmended(i); failed && !s.has(isUp) {
 			r.noted.add(s.missing(Failing, sample.T-1), i)
 		}
-	case s.skips(gap, long), r.flaps(p, i, gap, long), s.gaps[0] == 0 && p.interval != 0 && gap > max(p.times.firstWait(), p.interval*3/2):
+	case s.skips(gap, long), r.flaps(p, i, gap, long),
+		s.gaps[0] == 0 && (p.interval != 0 || r.mended() && in.batch.Kind == batch.Push) && gap > max(p.times.firstWait(), p.interval*3/2),
+		r.mended() && s.replica != in.batch.HAReplica && hasRoom(gap, s.interval()): // Each replica has a schedule of its own.
 		r.noted.add(s.missing(Gap, sample.T-1), i)
 	}
 }

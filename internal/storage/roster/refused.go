@@ -33,8 +33,9 @@ func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
 	return slices.BinarySearchFunc(p.refused, abridged, func(s refusedSeries, l labels.Labels) int { return labels.Compare(s.labels, l) })
 }
 
-// noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved. The labels are from brief.
-func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
+// noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved. The labels are from brief,
+// and next is from nextTaken.
+func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) {
 	p := in.Producer
 	if s.T <= batch.Never || in.mayBeSaved(s) {
 		return
@@ -42,7 +43,7 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 		r.endRefused(p, l, s.T)
 		return
 	} else if s.Series >= 0 && (p.series[s.Series].timed() || s.T < p.series[s.Series].last) {
-		r.noteEpisode(s.T, p.series[s.Series].nextAfter(s.T)).series.add(s.Series)
+		r.noteEpisode(s.T, min(p.series[s.Series].nextAfter(s.T), next-1)).series.add(s.Series)
 		return
 	}
 	if i, known := p.findRefused(l); known && s.T > p.refused[i].last+lookback {
@@ -58,6 +59,14 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels) {
 	}
 	p.recatalog = true
 	r.touch(p)
+}
+
+// nextTaken returns the time of the sample that follows a refused one in its batch, if that is not too old, or else batch.Forever.
+func (r *Roster) nextTaken(following []int64, refused, oldest int64) int64 {
+	if r.mended() && len(following) > 0 && following[0] > refused && following[0] >= oldest {
+		return following[0]
+	}
+	return batch.Forever
 }
 
 // nextAfter bounds the time for which a sample of a listed series is missing. A longer hole is a gap of its own.

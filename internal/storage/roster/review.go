@@ -105,7 +105,7 @@ func (v *review) awaits(i int32) bool {
 	case s.has(leftOut):
 		mark, due := v.expect(s)
 		if v.now < due+exportWait {
-			v.complete, v.next = min(v.complete, mark), min(v.next, due+exportWait-v.overdue)
+			v.complete, v.next = min(v.complete, mark+v.lead(s)), min(v.next, due+exportWait-v.overdue)
 			return false
 		}
 	case s.status == overdue && v.abandoned(s) && !v.stillFails(i):
@@ -122,6 +122,14 @@ func (v *review) awaits(i int32) bool {
 	}
 	v.setStatus(s, ended)
 	return false
+}
+
+// lead is how far a producer's seal may be ahead of a series that comes too late for summaries to wait for it. See seal.
+func (v *review) lead(s *series) int64 {
+	if delay := v.delayOf(s).millis(); v.mended() && delay > v.limits.Wait.Milliseconds() {
+		return delay
+	}
+	return 0
 }
 
 // abandoned reports whether an overdue series' producer has carried on without it for long enough. The
@@ -189,7 +197,7 @@ func (v *review) readMarker(i int32) bool {
 		return false
 	case queued && v.now <= recovered+s.delay.millis()+v.overdue:
 		// Its target is back, and its sample may be in another of the sender's queues.
-		v.complete, v.next = min(v.complete, recovered-1), min(v.next, recovered+s.delay.millis())
+		v.complete, v.next = min(v.complete, recovered-1+v.lead(s)), min(v.next, recovered+s.delay.millis())
 		v.setStatus(s, failing)
 		return false
 	default:

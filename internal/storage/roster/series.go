@@ -25,7 +25,7 @@ const (
 	oneRound = 1000
 )
 
-// A series is all that the roster knows of one, in 56 bytes.
+// A series is all that the roster knows of one, in 64 bytes.
 type series struct {
 	ref     storage.SeriesRef
 	first   int64           // its oldest sample, or batch.Forever
@@ -34,11 +34,13 @@ type series struct {
 	gaps    [2]int32        // between its newest three samples; 0 if unknown
 	replica batch.HAReplica // that its newest sample came from
 	heard   uint32          // when that arrived, in seconds
+	former  int32           // the interval that it is held to while its pace is in doubt, or 0; see pace.go
 
 	delay, lastDelay centis // from a sample's time to its arrival: the usual one, and the latest
 
 	flags  seriesFlags
 	status status
+	alike  uint8 // its latest gaps that are alike, while it has a former interval
 	pushes uint8 // of its samples in a row that others have sent in place of its collector
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
 }

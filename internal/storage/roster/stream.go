@@ -99,8 +99,14 @@ func (r *Roster) leaveOut(in *Intake) {
 		return
 	}
 	oldest := in.Span(func(*Sample) bool { return true }).From
+	every := batch.Forever // the interval of the exports
+	for i := 0; r.mended() && i < len(in.Samples); i++ {
+		every = min(every, p.series[in.Samples[i].Series].usual(batch.Forever))
+	}
 	p.eachOf(in.number, func(i int32, s *series) {
 		if s.last > oldest || s.status == ended || s.has(leftOut) {
+			return
+		} else if usual := s.usual(0); usual*2/3 > every && oldest < shortOf(s.last, usual) { // It is slower, and not due yet.
 			return
 		}
 		s.flags |= leftOut

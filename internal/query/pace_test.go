@@ -1,0 +1,162 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+const paced = `x{instance="a"} 1`
+
+// pushAt pushes series at some seconds of the scene, each when it is due.
+func (s *scene) pushAt(text string, seconds ...int) {
+	for _, at := range seconds {
+		s.until(at)
+		s.send(&sender{}, at, text)
+	}
+}
+
+func TestAnOutageAfterAFirstSampleStaysNamed(t *testing.T) {
+	s := newScene(t)
+	s.pushAt(paced, 10, 250)
+	s.wantNamed(`sum(x)`, 190, true)
+	s.pushAt(paced, 255, 260)
+	s.want(`sum(count_over_time(x[1m])) or vector(0)`, 190, "incomplete; a gap")
+}
+
+func TestTheFirstGapOfASlowSeriesIsTakenBack(t *testing.T) {
+	for _, every := range []int{80, 240} {
+		for _, alone := range []bool{false, true} {
+			t.Run(fmt.Sprint(every, " s, alone: ", alone), func(t *testing.T) {
+				s := newScene(t)
+				if !alone {
+					s.senders["quick"] = &sender{series: `y{instance="a"} 1`, every: 5}
+				}
+				s.pushAt(paced, 30, 30+every, 30+2*every)
+				s.want(`sum(x)`, 25+every, "1")
+			})
+		}
+	}
+}
+
+func TestAFirstGapThatLateSamplesFillIsGone(t *testing.T) {
+	s := newScene(t)
+	s.senders["quick"] = &sender{series: `y{instance="a"} 1`, every: 10}
+	s.pushAt(paced, 60, 180)
+	s.send(&sender{}, 120, paced)
+	s.pushAt(paced, 240)
+	s.want(`sum(x)`, 150, "1")
+}
+
+func TestASlowerPaceIsNamedUntilItHasHeld(t *testing.T) {
+	for _, gaps := range []int{6, 12} {
+		t.Run(fmt.Sprint(gaps, " long gaps"), func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			a := &sender{series: paced, every: 5}
+			s.senders["a"] = a
+			s.until(100)
+			a.every = 20
+			s.until(195)
+			s.Restart()
+			s.Backfill()
+			s.want(`sum(x)`, 195, "incomplete; a gap") // It is not absent, so nobody is paged.
+			s.until(100 + 20*gaps)
+			a.every = 5
+			s.until(400)
+			for _, at := range []int{110, 170, 210} {
+				s.wantNamed(`sum(x)`, at, gaps < 10)
+			}
+			s.want(`sum(x)`, 400, "1")
+		})
+	}
+}
+
+func TestAShortPauseOffTheScheduleIsAGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		before  int64
+		replica batch.HAReplica
+	}{"a restart": {20, 0}, "a failover of a young series": {2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			push := func(at int64, replica batch.HAReplica) {
+				s.Advance(time.Duration(at-s.Now()) * time.Millisecond)
+				b := &batch.Batch{Producer: "a", HAReplica: replica}
+				series := querytest.Series(t, at, 0, paced)[0]
+				b.Samples.Add(series.Metric, series.Floats, nil)
+				s.Send(b)
+			}
+			for n := 20 - c.before; n <= 20; n++ {
+				push(epoch+1+1000*n, c.replica)
+			}
+			for n := range int64(20) {
+				push(epoch+29_300+1000*n, 2*c.replica)
+			}
+			s.wantNamed(`sum(x)`, 28, true)
+			s.want(`sum(x)`, 45, "1")
+		})
+	}
+}
+
+func TestASeriesThatKeepsReturningToExportsIsMissed(t *testing.T) {
+	s := newScene(t)
+	by := &sender{stream: 7}
+	for at := 5; at <= 400; at += 5 {
+		s.until(at)
+		switch {
+		case at > 125 && at < 175:
+		case at%30 == 0 && at <= 240:
+			s.send(by, at, "y{instance='a'} 1\n"+paced)
+		default:
+			s.send(by, at, "y{instance='a'} 1")
+		}
+		if at <= 125 || at >= 180 {
+			s.wantNamed(`sum(x)`, at, false)
+		}
+	}
+	s.wantNamed(`sum(count_over_time(x[45s]))`, 170, true)
+}
+
+func TestALateSendersEndingsHoldNobodyUp(t *testing.T) {
+	for _, way := range []string{"left out", "failed"} {
+		t.Run(way, func(t *testing.T) {
+			s := newScene(t, `sum(x)`)
+			const stays, goes = "x{instance='late'} 1\nup{instance='late'} ", "\nx{instance='late',goes='yes'} "
+			late := &sender{series: stays + "1" + goes + "1", every: 5, delay: 120}
+			if way == "left out" {
+				late.stream = 7
+			}
+			s.senders["late"], s.senders["a"] = late, &sender{series: paced, every: 5}
+			s.until(200)
+			if way == "failed" {
+				late.series = stays + "0" + goes + "stale"
+				s.until(205)
+			}
+			late.series = stays + "1"
+			for at := 206; at < 240; at++ {
+				s.until(at)
+				if _, err := s.Ask(`sum(x)`, querytest.At(s.Now()), querytest.MinCoverage(0)); err != nil {
+					t.Fatalf("at %d: %v", at, err)
+				}
+			}
+		})
+	}
+}
+
+func TestASampleThatWasTooOldIsMissingOnlyUntilTheNext(t *testing.T) {
+	s := newScene(t)
+	s.Limits.Late = 3 * time.Minute
+	s.pushAt(paced, 15, 210)
+	s.until(215)
+	backlog := querytest.Series(t, fromStart(30), 15*time.Second, `x{instance="a"} 1x11`)[0]
+	b := &batch.Batch{Producer: "a"}
+	b.Samples.Add(backlog.Metric, backlog.Floats, nil)
+	if v := s.Send(b); v.Refused != 1 {
+		t.Fatalf("%+v", v)
+	}
+	s.pushAt(paced, 225, 240, 255)
+	s.wantNamed(`sum(x)`, 35, true)
+	s.want(`sum(x)`, 100, "1")
+}
