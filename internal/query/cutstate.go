@@ -31,7 +31,8 @@ type cutState struct {
 	cut          cut
 	completeness *roster.Completeness
 	scratch      *scratch
-	narrowed     bool // the completeness report is for the attempt's grid
+	carriedFrom  int64 // see holdForRules; 0 unless the query reads the cluster's own state
+	narrowed     bool  // the completeness report is for the attempt's grid
 }
 
 // scratch is the memory that an attempt borrows.
@@ -100,6 +101,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	if a.query.onlyAlerts { // It is not in the shards, whose clocks are up to a tick behind.
 		a.completeness.Watermark = max(a.completeness.Watermark, a.cut.taken)
 	}
+	a.holdForRules(demand.Time)
 	a.setWatermark(min(a.completeness.Watermark, a.cut.ceiling))
 	return nil
 }

@@ -3,15 +3,19 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/archive"
+	"vouch/internal/storage/roster"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
 
@@ -40,6 +44,11 @@ type Derived interface {
 	Salvage(expr string, try func(expr string) error) (expanded string, warnings []string, err error)
 	// Builtin has the samples of the cluster's own metrics.
 	Builtin() storage.Queryable
+	// Undecided looks at the alerting rules whose ALERTS the selectors may see. It returns the first step that one has yet
+	// to decide, among those that have decided all up to a time, and among the others. Either may be batch.Forever.
+	Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64)
+	// Shadows returns the selectors that Expand replaces in a query, and the recorded names that it leaves though they match.
+	Shadows(expr string) (replaced, unseen []string)
 	// List returns the series of both kinds that the selectors match from start to end, and all their names.
 	List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error)
 }
@@ -92,11 +101,76 @@ func (e *Engine) expand(ctx context.Context, expr string) (string, error) {
 // builtins counts the selectors on the cluster's own metrics, and on archives.
 func builtins(expr parser.Expr) (n int) {
 	for _, matchers := range parser.ExtractSelectors(expr) {
-		if name := engine.MetricName(matchers); IsBuiltin(name) || strings.HasPrefix(name, aliasPrefix) {
+		if selectsOwn(matchers) {
 			n++
 		}
 	}
 	return n
+}
+
+// selectsOwn reports whether a selector is on one of the cluster's own metrics, or on an archive. It sees nothing that was
+// sent under that name: a Prometheus with the same rules would double ALERTS, and any host could forge the others.
+func selectsOwn(matchers []*labels.Matcher) bool {
+	name := engine.MetricName(matchers)
+	return IsBuiltin(name) || strings.HasPrefix(name, aliasPrefix)
+}
+
+// producersOf returns what finds a selector's producers in a roster.
+func producersOf(matchers []*labels.Matcher) roster.Selector {
+	if selectsOwn(matchers) { // No series has two names.
+		matchers = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, engine.MetricName(matchers)))
+	}
+	return roster.NewSelector(matchers)
+}
+
+// holdForRules keeps a client's watermark short of the first step that a rule has yet to decide, from which on ALERTS may change. A
+// rule that is further behind than the request allows would make ALERTS useless just when it is wanted, so that is a warning.
+func (a *attempt) holdForRules(asked int64) {
+	if a.query.builtins == 0 || a.derived == nil || a.alerting != nil {
+		return
+	}
+	var hold int64
+	hold, a.carriedFrom = a.derived.Undecided(parser.ExtractSelectors(a.query.expr), asked-a.req.MaxStaleness.Milliseconds()+1)
+	a.completeness.Watermark = min(a.completeness.Watermark, hold-1)
+}
+
+// warnOfDerived says what the answer lacks because of rules. text is the query as it was asked.
+func (a *attempt) warnOfDerived(ctx context.Context, text string) {
+	if a.derived == nil || a.alerting != nil {
+		return
+	}
+	warn := func(format string, args ...any) {
+		a.answer.Warnings = append(a.answer.Warnings, "Vouch: "+fmt.Sprintf(format, args...))
+	}
+	if a.carriedFrom != 0 && a.carriedFrom <= a.reads(a.grid).To {
+		warn("a rule has yet to decide its steps from %s on. ALERTS carries its last state over those, and may change.", timeText(a.carriedFrom))
+	}
+	replaced, unseen := a.derived.Shadows(text)
+	if len(unseen) > 0 {
+		warn("the series of recording rules are left out, since a selector sees them only by their exact name: %s.", strings.Join(unseen, ", "))
+	}
+	for _, selector := range replaced {
+		if a.hasSaved(ctx, selector) {
+			warn("samples that were sent as %s are left out, since a recording rule has that name. Select them with __name__=~.", selector)
+		}
+	}
+}
+
+// hasSaved reports whether some producer has a series that fits a selector, and samples at the times that the query reads.
+func (a *attempt) hasSaved(ctx context.Context, selector string) bool {
+	q, err := a.cache.get(ctx, selector, a.cfg.ProducerLabel, a.now, nil)
+	if err != nil || len(a.shards) == 0 {
+		return false
+	}
+	for i, scope := range q.scopesFor(len(a.shards)) {
+		if a.shards[i] == shard.Omitted {
+			continue
+		}
+		if overlaps, _ := a.shards[i].Roster().Overlaps(scope, a.cut.positions[i], a.reads(a.grid)); overlaps {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *prepared) onlyBuiltin() bool { return q.builtins > 0 && q.builtins == len(q.selectors) }

@@ -78,6 +78,9 @@ func (a *attempt) expandOrAlias(ctx context.Context) (string, error) {
 	return expr.String(), nil
 }
 
+// overRange has the twins of the functions that take more than a value from a selector that they have directly: its labels, or its time.
+var overRange = map[string]string{"absent": "absent_over_time", "timestamp": "ts_of_last_over_time"}
+
 // alias leaves only range selectors on archived names. An instant one gets a range that has just its own time.
 func (p *past) alias(place *parser.Expr, archives archive.Set) {
 	switch n := (*place).(type) {
@@ -88,9 +91,9 @@ func (p *past) alias(place *parser.Expr, archives archive.Set) {
 			*place = overInstant("last_over_time", n)
 		}
 	case *parser.Call:
-		if n.Func.Name == "absent" { // It takes its labels from a selector that it has directly.
+		if function := overRange[n.Func.Name]; function != "" {
 			if s, ok := engine.Unwrap(n.Args[0]).(*parser.VectorSelector); ok && p.rename(s, archives, true) {
-				*place = overInstant("absent_over_time", s)
+				*place = overInstant(function, s)
 				return
 			}
 		}

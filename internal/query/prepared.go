@@ -72,7 +72,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	q.bytes.Store(q.ownBytes)
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if s, ok := node.(*parser.VectorSelector); ok {
-			q.selectors = append(q.selectors, roster.NewSelector(s.LabelMatchers))
+			q.selectors = append(q.selectors, producersOf(s.LabelMatchers))
 		} else if c, ok := node.(*parser.Call); ok && c.Func.Name == "info" {
 			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")
 			q.selectors = append(q.selectors, roster.NewSelector([]*labels.Matcher{target}))

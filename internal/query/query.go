@@ -117,6 +117,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		req.pastRetention = true // Archiving is stuck, and has lost steps. They must be withheld like any other gap.
 		return e.answer(ctx, req)
 	}
+	a.warnOfDerived(ctx, req.Expr)
 	if a.past != nil {
 		a.answer.Warnings = append(a.answer.Warnings, a.past.warnings()...)
 	}

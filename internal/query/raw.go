@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
@@ -164,11 +165,32 @@ func (a *attempt) rawAtCut(from sources) storage.Queryable {
 	for i, s := range from {
 		all[i] = member{s.At(s.position, a.evidence.Watermark), s.elsewhere}
 	}
-	if a.query.builtins > 0 && a.derived != nil {
-		all = append(all, member{Queryable: a.derived.Builtin()})
+	if a.query.builtins == 0 {
+		return all
+	}
+	var own union
+	if a.derived != nil {
+		own = append(own, member{Queryable: a.derived.Builtin()})
 	}
 	if a.past != nil {
-		all = append(all, member{Queryable: a.past})
+		own = append(own, member{Queryable: a.past})
 	}
-	return all
+	return append(union{{Queryable: withoutOwn{all}}}, own...)
+}
+
+// withoutOwn is a store that has nothing for a selector on one of the cluster's own names.
+type withoutOwn struct{ storage.Queryable }
+
+func (w withoutOwn) Querier(mint, maxt int64) (storage.Querier, error) {
+	q, err := w.Queryable.Querier(mint, maxt)
+	return withoutOwnQuerier{q}, err
+}
+
+type withoutOwnQuerier struct{ storage.Querier }
+
+func (q withoutOwnQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if selectsOwn(matchers) {
+		return storage.EmptySeriesSet()
+	}
+	return q.Querier.Select(ctx, sorted, hints, matchers...)
 }

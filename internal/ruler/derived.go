@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
@@ -63,6 +64,36 @@ func (r *Ruler) Salvage(expr string, try func(string) error) (expanded string, w
 		return false
 	})
 	return expanded, warnings, cmp.Or(err, undecided)
+}
+
+// Shadows implements query.Derived.
+func (r *Ruler) Shadows(expr string) (replaced, unseen []string) {
+	if rules := r.rules.Load(); rules != nil {
+		return rules.Recordings.Shadows(expr)
+	}
+	return nil, nil
+}
+
+// Undecided implements query.Derived.
+func (r *Ruler) Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64) {
+	timely, behind = batch.Forever, batch.Forever
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, matchers := range selectors {
+		if engine.MetricName(matchers) != query.Alerts {
+			continue
+		}
+		for id, each := range r.ledger.Rules().Alerting {
+			switch next := each.Next(r.ledger.States[id].Last); {
+			case slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == labels.AlertName && !m.Matches(each.Name) }):
+			case next > since && !r.cfg.Plain: // Prometheus answers for the very time that is asked.
+				timely = min(timely, next)
+			default:
+				behind = min(behind, next)
+			}
+		}
+	}
+	return timely, behind
 }
 
 // Builtin implements query.Derived.

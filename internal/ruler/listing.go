@@ -16,13 +16,8 @@ import (
 	"vouch/internal/ruler/rule"
 )
 
-// The series of a recorded name are found by evaluating it. A long range is evaluated only once a
-// minute, which sees every series that has a lookback or a window, and a very long one in listedSteps.
-const (
-	finelyListedSteps = 240
-	listedEvery       = 60_000
-	listedSteps       = 11_000
-)
+// The series of a recorded name are found by evaluating every step, since one may live for no longer. One query takes this many.
+const listedSteps = 1440
 
 // List implements query.Derived.
 func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
@@ -32,19 +27,16 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 	}
 	start, end = max(start, 0), min(end, r.cfg.Engine.Now())
 	found := map[string]labels.Labels{}
+	add := func(l labels.Labels) { found[string(l.Bytes(nil))] = l }
 	for _, matchers := range selectors {
-		var some []labels.Labels
 		var err error
-		if name := engine.MetricName(matchers); query.IsBuiltin(name) {
-			some, err = r.listBuiltin(ctx, matchers, start, end)
-		} else if rules.Recordings.Has(name) {
-			some, err = r.listRecorded(ctx, rules.Recordings, matchers, start, end)
+		if query.IsBuiltin(engine.MetricName(matchers)) {
+			err = r.listBuiltin(ctx, matchers, start, end, add)
+		} else if len(rules.Recordings.Intervals(matchers)) > 0 {
+			err = r.listRecorded(ctx, rules.Recordings, matchers, start, end, add)
 		}
 		if err != nil {
 			return nil, err
-		}
-		for _, l := range some {
-			found[string(l.Bytes(nil))] = l
 		}
 	}
 	var series, names []promql.Series
@@ -60,40 +52,40 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 	return storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return l, nil }), nil
 }
 
-func (r *Ruler) listBuiltin(ctx context.Context, matchers []*labels.Matcher, start, end int64) (found []labels.Labels, _ error) {
+func (r *Ruler) listBuiltin(ctx context.Context, matchers []*labels.Matcher, start, end int64, add func(labels.Labels)) error {
 	all, err := r.timelines(ctx, matchers, start, nil)
 	for _, t := range all {
 		if slices.ContainsFunc(t.valueSpans, func(s valueSpan) bool { return s.from <= end && s.until > start }) {
-			found = append(found, t.labels)
+			add(t.labels)
 		}
 	}
-	return found, err
+	return err
 }
 
-func (r *Ruler) listRecorded(ctx context.Context, recordings *rule.Recordings, matchers []*labels.Matcher, start, end int64) (found []labels.Labels, _ error) {
+func (r *Ruler) listRecorded(ctx context.Context, recordings *rule.Recordings, matchers []*labels.Matcher, start, end int64, add func(labels.Labels)) error {
 	req := query.Request{Expr: (&parser.VectorSelector{LabelMatchers: matchers}).String(), Options: r.cfg.Options, Quiet: true}
 	req.MinCoverage = 0
 	earliest, err := r.earliest(ctx, recordings, req.Expr)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if a := r.archives()[engine.MetricName(matchers)]; a.Through() > 0 {
 		earliest = min(earliest, a.Blocks[0].From)
 	}
-	interval := recordings.Interval(engine.MetricName(matchers))
-	last := end - end%interval
-	if last < start {
-		return nil, nil
+	step := rule.CommonStep(recordings.Intervals(matchers))
+	last := end - end%step
+	start = max(start, min(earliest, last)) // It may read no series, as vector(1) does.
+	for ; last >= start; last -= listedSteps * step {
+		req.Grid = engine.Grid{Start: last - min((last-start)/step, listedSteps-1)*step, End: last, Step: step}
+		answer, err := r.cfg.Engine.Query(ctx, req)
+		if err != nil {
+			return err
+		}
+		for _, s := range engine.ToMatrix(answer.Value) {
+			add(s.Metric)
+		}
 	}
-	req.Grid = listedGrid(max(start, min(earliest, last)), last, interval) // It may read no series, as vector(1) does.
-	answer, err := r.cfg.Engine.Query(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	for _, s := range engine.ToMatrix(answer.Value) {
-		found = append(found, s.Metric)
-	}
-	return found, nil
+	return nil
 }
 
 // earliest returns a time before which a query has no sample to read.
@@ -111,13 +103,6 @@ func (r *Ruler) earliest(ctx context.Context, recordings *rule.Recordings, expr 
 		return 0, err
 	}
 	return watch.Earliest(shards), nil
-}
-
-// listedGrid returns those of a rule's steps that are looked at, from start up to its step last.
-func listedGrid(start, last, interval int64) engine.Grid {
-	step := max(min((last-start)/finelyListedSteps, listedEvery), (last-start)/listedSteps)
-	step = max(1, (step+interval-1)/interval) * interval
-	return engine.Grid{Start: last - (last-start)/step*step, End: last, Step: step}
 }
 
 func listed(l labels.Labels) promql.Series {

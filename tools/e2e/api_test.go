@@ -72,6 +72,8 @@ func TestHTTPAPI(t *testing.T) {
 	expect(`PUT /api/v1/plan/sets/a {"queries":[{"expr":"up"},{"expr":"sum("}]}`, 400, "query 2")
 	expect(`PUT /api/v1/plan/sets/a {"queries":[{"query":"up"}]}`, 400, "unknown field")
 	expect(`PUT /api/v1/plan/sets/a {}`, 400, "must be like")
+	expect(`PUT /api/v1/plan/sets/vouch-rules {"queries":[]}`, 400, "follows the rules")
+	expect("DELETE /api/v1/plan/sets/vouch-rules", 400, "follows the rules")
 	expect("GET /api/v1/plan/sets/a", 200, `{"queries":[{"expr":"sum(parcels)","step":"30s","range":"1h"}]}`)
 	expect("GET /api/v1/plan", 200, `"active":`, `"rolling_out":`, `"backfilling":`)
 	expect(`POST /api/v1/plan/explain {"queries":[{"expr":"sum(x)"},{"expr":"sum("}]}`, 200, `"source":"summary"`, `"source":"invalid"`)

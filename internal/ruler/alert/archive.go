@@ -4,7 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/query/archive"
+	"vouch/internal/ruler/rule"
 )
 
 // An Addition is a block for the end of a recorded name's archive.
@@ -36,7 +39,7 @@ func (l *Ledger) add(add *Addition) {
 
 // adjustArchives follows an edit. An archive whose rule or setting has gone stays until it expires,
 // so that a file which was deleted by mistake costs nothing.
-func (l *Ledger) adjustArchives() {
+func (l *Ledger) adjustArchives(before *rule.Set, mended bool) {
 	for _, name := range l.rules.Recordings.Retained() {
 		if l.Archives[name] == nil {
 			l.setArchive(name, archive.Archive{})
@@ -47,11 +50,22 @@ func (l *Ledger) adjustArchives() {
 		if rules.Has(name) {
 			a.Interval = rules.Interval(name)
 		}
-		if retention := rules.Retention(name); retention > 0 {
+		if retention := rules.Retention(name); retention > a.Retention || retention > 0 && (!mended || lowered(before, l.rules, name, a.Retention)) {
 			a.Retention = retention
 		}
 		l.setArchive(name, a)
 	}
+}
+
+// lowered reports whether an edit has shortened the retention of a rule that had the archive's. That a namesake
+// has a shorter one is no reason to drop the steps of a rule that has gone.
+func lowered(before, after *rule.Set, name string, retention int64) bool {
+	return slices.ContainsFunc(recordings(before), func(was *rule.Rule) bool {
+		return was.Name == name && was.Retention >= retention && slices.ContainsFunc(recordings(after), func(r *rule.Rule) bool {
+			return r.Name == name && r.File == was.File && r.Group.Name == was.Group.Name && labels.Equal(r.Labels, was.Labels) &&
+				0 < r.Retention && r.Retention < was.Retention
+		})
+	})
 }
 
 func (l *Ledger) expireArchives() {

@@ -137,8 +137,9 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 		l.noteMismatch(*r.Mismatch)
 	}
 	if r.Edit != nil && r.Edit.Basis == l.Edited() {
+		before := l.rules
 		l.edit(r.Edit, &e)
-		l.adjustArchives()
+		l.adjustArchives(before, r.mended())
 	}
 	if r.Addition != nil {
 		l.add(r.Addition)

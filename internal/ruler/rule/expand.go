@@ -24,6 +24,7 @@ type expansion struct {
 	recordings *Recordings
 	path       []*Rule // the rules being expanded, outermost first
 	count      int
+	replaced   [][]*labels.Matcher
 	err        error
 
 	// sound, if not nil, says which of a name's several rules are used. It gets a query that
@@ -40,15 +41,21 @@ func (x *expansion) expand(place *parser.Expr) {
 	switch n := (*place).(type) {
 	case *parser.MatrixSelector:
 		if s != nil {
-			*place = x.subquery(s, n)
+			*place = x.steps(s, n)
 		}
 	case *parser.VectorSelector:
-		if s != nil && s.OriginalOffset == 0 && s.OriginalOffsetExpr == nil && s.Timestamp == nil && s.StartOrEnd == 0 {
-			*place = x.recording(s)
+		if s != nil && !shifted(s) {
+			*place = x.recording(s, 0)
 		} else if s != nil {
-			*place = call("last_over_time", x.subquery(s, nil))
+			*place = x.lastStep("last_over_time", s)
 		}
 	case *parser.Call:
+		if n.Func.Name == "timestamp" {
+			if s := x.recorded(engine.Unwrap(n.Args[0])); s != nil && shifted(s) {
+				*place = x.lastStep("ts_of_last_over_time", s)
+				return
+			}
+		}
 		if n.Func.Name == "absent" || n.Func.Name == "absent_over_time" {
 			*place = withAbsentLabels(n, x.recorded(engine.Unwrap(n.Args[0])))
 		}
@@ -60,29 +67,77 @@ func (x *expansion) expand(place *parser.Expr) {
 	}
 }
 
-// recorded returns e's selector, if e is one and is on a recorded name.
+func shifted(s *parser.VectorSelector) bool {
+	return s.OriginalOffset != 0 || s.OriginalOffsetExpr != nil || s.Timestamp != nil || s.StartOrEnd != 0
+}
+
+// recorded returns e's selector, if e is one and may see the series of a rule. Any other sees the saved samples.
 func (x *expansion) recorded(e parser.Expr) *parser.VectorSelector {
 	if m, ok := e.(*parser.MatrixSelector); ok {
 		e = m.VectorSelector
 	}
-	if s, ok := e.(*parser.VectorSelector); ok && x.recordings.Has(engine.MetricName(s.LabelMatchers)) {
+	if s, ok := e.(*parser.VectorSelector); ok && len(x.recordings.Intervals(s.LabelMatchers)) > 0 {
 		return s
 	}
 	return nil
 }
 
-// subquery returns what would have been recorded in a range up to the selector's time: m's, or else one interval.
-func (x *expansion) subquery(s *parser.VectorSelector, m *parser.MatrixSelector) *parser.SubqueryExpr {
-	step := time.Duration(x.recordings.Interval(engine.MetricName(s.LabelMatchers))) * time.Millisecond
-	sq := &parser.SubqueryExpr{
+// subquery returns one that has just the last step up to the selector's time, and no expression yet.
+func subquery(s *parser.VectorSelector, interval int64) *parser.SubqueryExpr {
+	step := time.Duration(interval) * time.Millisecond
+	return &parser.SubqueryExpr{
 		Range: step, Step: step,
 		OriginalOffset: s.OriginalOffset, OriginalOffsetExpr: s.OriginalOffsetExpr, Timestamp: s.Timestamp, StartOrEnd: s.StartOrEnd,
 	}
-	if m != nil {
-		sq.Range, sq.RangeExpr = m.Range, m.RangeExpr
+}
+
+// lastStep applies a function to what each rule would have recorded last, up to the selector's time.
+func (x *expansion) lastStep(function string, s *parser.VectorSelector) parser.Expr {
+	var each []parser.Expr
+	for _, interval := range x.recordings.Intervals(s.LabelMatchers) {
+		sq := subquery(s, interval)
+		x.inside(sq, func() { sq.Expr = x.recording(s, interval) })
+		each = append(each, call(function, sq))
 	}
-	x.inside(sq, func() { sq.Expr = x.recording(s) })
+	return union(each)
+}
+
+// steps returns what would have been recorded in a range. PromQL cannot join ranges, so rules of
+// different intervals share a subquery that has the steps of all, and each keeps to its own.
+func (x *expansion) steps(s *parser.VectorSelector, m *parser.MatrixSelector) *parser.SubqueryExpr {
+	intervals := x.recordings.Intervals(s.LabelMatchers)
+	shared := CommonStep(intervals)
+	sq := subquery(s, shared)
+	sq.Range, sq.RangeExpr = m.Range, m.RangeExpr
+	var each []parser.Expr
+	for _, interval := range intervals {
+		x.inside(sq, func() { sq.Expr = x.recording(s, interval) })
+		if interval != shared {
+			due, _ := engine.Parse(fmt.Sprintf("(round(vector(time() * 1000)) %% %d == 0)", interval)) // It cannot fail.
+			sq.Expr = &parser.BinaryExpr{Op: parser.LAND, LHS: sq.Expr, RHS: due, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany, On: true}}
+		}
+		each = append(each, sq.Expr)
+	}
+	sq.Expr = union(each)
 	return sq
+}
+
+// CommonStep returns the longest step of which all the intervals are multiples.
+func CommonStep(intervals []int64) (step int64) {
+	for _, other := range intervals {
+		for other != 0 {
+			step, other = other, step%other
+		}
+	}
+	return step
+}
+
+// union joins the results of at least one expression.
+func union(each []parser.Expr) parser.Expr {
+	if len(each) == 1 {
+		return each[0]
+	}
+	return &parser.ParenExpr{Expr: or(union(each[:len(each)-1]), each[len(each)-1])}
 }
 
 func (x *expansion) inside(sq *parser.SubqueryExpr, expand func()) {
@@ -103,10 +158,13 @@ func (x *expansion) alone(e parser.Expr) string {
 
 // namesakes returns what s selects from each of the rules that record a name. It leaves out
 // those that fail, unless they all do: then the query is to fail too.
-func (x *expansion) namesakes(name string, s *parser.VectorSelector) []parser.Expr {
+func (x *expansion) namesakes(name string, s *parser.VectorSelector, interval int64) []parser.Expr {
 	var all, sound []parser.Expr
 	rules := x.recordings.byName[name]
-	for _, r := range rules {
+	for _, r := range x.recordings.selected(name, s.LabelMatchers) {
+		if interval != 0 && r.Group.Interval != interval {
+			continue
+		}
 		if one := x.series(r, s.LabelMatchers); one != nil {
 			all = append(all, one)
 			if x.sound != nil && x.err == nil && len(rules) > 1 && x.sound(r, x.alone(one)) {
@@ -120,10 +178,10 @@ func (x *expansion) namesakes(name string, s *parser.VectorSelector) []parser.Ex
 	return sound
 }
 
-// recording returns the series that s selects, from all the rules that record its name.
-func (x *expansion) recording(s *parser.VectorSelector) parser.Expr {
+// recording returns the series that s selects, from the rules that record its name at an interval, or at any if that is 0.
+func (x *expansion) recording(s *parser.VectorSelector, interval int64) parser.Expr {
 	name := engine.MetricName(s.LabelMatchers)
-	x.count++
+	x.count, x.replaced = x.count+1, append(x.replaced, s.LabelMatchers)
 	switch {
 	case x.count > maxExpansions:
 		x.err = fmt.Errorf("it uses recorded names more than %d times, counting those that they use; shorten the chain to %s", maxExpansions, name)
@@ -131,7 +189,7 @@ func (x *expansion) recording(s *parser.VectorSelector) parser.Expr {
 		x.err = fmt.Errorf("%s is a recording rule, and cannot be anchored or smoothed; apply that inside the rule", name)
 	}
 	var all parser.Expr
-	for _, one := range x.namesakes(name, s) {
+	for _, one := range x.namesakes(name, s, interval) {
 		if all == nil {
 			all = one
 		} else {
@@ -144,7 +202,7 @@ func (x *expansion) recording(s *parser.VectorSelector) parser.Expr {
 	return &parser.ParenExpr{Expr: all}
 }
 
-// series returns those of one rule's series that the matchers select, or nil if they rule out all.
+// series returns those of one rule's series that the matchers select, or nil after an error.
 func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 	expr, err := engine.Parse(r.Expr)
 	if err != nil {
@@ -153,10 +211,7 @@ func (x *expansion) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 	}
 	expr, latches := unlatch(asVector(expr), r.Name)
 	for _, m := range matchers {
-		switch {
-		case m.Name == model.MetricNameLabel && !m.Matches(r.Name), r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name)):
-			return nil
-		case m.Name != model.MetricNameLabel && !r.Labels.Has(m.Name):
+		if m.Name != model.MetricNameLabel && !r.Labels.Has(m.Name) {
 			expr = filter(expr, m)
 		}
 	}

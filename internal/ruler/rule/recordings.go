@@ -7,6 +7,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/promql/engine"
 )
 
@@ -21,11 +24,12 @@ type Recordings struct {
 
 	mu         sync.RWMutex // guards the rest
 	expansions map[string]string
+	shadows    map[string]shadows
 	bytes      int
 }
 
 func newRecordings(rules []*Rule) *Recordings {
-	v := &Recordings{byName: map[string][]*Rule{}, expansions: map[string]string{}}
+	v := &Recordings{byName: map[string][]*Rule{}, expansions: map[string]string{}, shadows: map[string]shadows{}}
 	for _, r := range rules {
 		if r.Records {
 			if r.Retention > 0 && v.Retention(r.Name) == 0 {
@@ -46,7 +50,25 @@ func (v *Recordings) Names() []string { return slices.Sorted(maps.Keys(v.byName)
 // Has reports whether a name is recorded.
 func (v *Recordings) Has(name string) bool { return v.byName[name] != nil }
 
-// Interval is the time between the steps of a recorded name.
+// selected returns those of a name's rules whose own name and labels the matchers do not rule out.
+func (v *Recordings) selected(name string, matchers []*labels.Matcher) []*Rule {
+	return slices.DeleteFunc(slices.Clone(v.byName[name]), func(r *Rule) bool {
+		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+			return m.Name == model.MetricNameLabel && !m.Matches(r.Name) || r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name))
+		})
+	})
+}
+
+// Intervals returns those of the rules that a selector on a recorded name may see, in order.
+func (v *Recordings) Intervals(matchers []*labels.Matcher) (all []int64) {
+	for _, r := range v.selected(engine.MetricName(matchers), matchers) {
+		all = append(all, r.Group.Interval)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// Interval is the time between the steps of a recorded name's archive.
 func (v *Recordings) Interval(name string) int64 { return v.byName[name][0].Group.Interval }
 
 // Retained returns the names that have a retention of their own. The caller must not change them.
@@ -139,10 +161,16 @@ func (v *Recordings) Expand(text string) (string, error) {
 func (v *Recordings) remember(text, expanded string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.makeRoom(len(text) + len(expanded))
+	v.expansions[text] = expanded
+}
+
+// makeRoom is called with the lock held.
+func (v *Recordings) makeRoom(bytes int) {
 	if v.bytes > maxRemembered {
-		v.expansions, v.bytes = map[string]string{}, 0
+		v.expansions, v.shadows, v.bytes = map[string]string{}, map[string]shadows{}, 0
 	}
-	v.expansions[text], v.bytes = expanded, v.bytes+len(text)+len(expanded)
+	v.bytes += bytes
 }
 
 // mentioned spares the queries that have nothing to do with recordings a second parse.

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/control"
+	"vouch/internal/ruler"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
@@ -57,7 +58,7 @@ func readQueries(c *call) ([]plan.Query, error) {
 
 func putSet(ctx context.Context, c *call, b *Backend) error {
 	queries, err := readQueries(c)
-	if err != nil {
+	if err = cmp.Or(checkSetName(c), err); err != nil {
 		return err
 	}
 	version, err := b.Control.Put(ctx, c.r.PathValue("name"), queries)
@@ -68,11 +69,22 @@ func putSet(ctx context.Context, c *call, b *Backend) error {
 }
 
 func deleteSet(ctx context.Context, c *call, b *Backend) error {
+	if err := checkSetName(c); err != nil {
+		return err
+	}
 	version, err := b.Control.Delete(ctx, c.r.PathValue("name"))
 	if err != nil {
 		return changeFailed(err)
 	}
 	return c.sendJSON(apiv1.Version{Version: version})
+}
+
+// checkSetName refuses a change that the ruler would undo within seconds.
+func checkSetName(c *call) error {
+	if c.r.PathValue("name") == ruler.PlanSet {
+		return badRequest("the set %s follows the rules; change those, or choose another name", ruler.PlanSet)
+	}
+	return nil
 }
 
 func changeFailed(err error) error {

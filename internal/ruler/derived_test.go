@@ -1,0 +1,128 @@
+package ruler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
+)
+
+func values(a *query.Answer) (all []float64) {
+	for _, s := range vectorOf(a) {
+		all = append(all, s.F)
+	}
+	slices.Sort(all)
+	return all
+}
+
+func (d *desk) wantValues(expr string, at int64, warning string, want ...float64) {
+	d.t.Helper()
+	a := must(d.Ask(expr, querytest.At(at)))
+	warnings := strings.Join(a.Warnings, " ")
+	if !slices.Equal(values(a), want) || !strings.Contains(warnings, warning) || warning == "" && warnings != "" {
+		d.t.Errorf("%s gives %v with the warnings %q, want %v and %q", expr, values(a), warnings, want, warning)
+	}
+}
+
+func TestWhatIsSentUnderABuiltInNameChangesNothing(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{alert: Hot, expr: load > 0}]}]`)
+	for range 4 {
+		d.Advance(15 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, `load{instance="h"} 1`+"\n"+`ALERTS{instance="h",alertname="Hot",alertstate="firing"} 1`)...)
+		d.catchUp()
+	}
+	d.Push(querytest.Series(t, d.Now()-30_000, 0, `ALERTS{instance="gone"} 1`)...)
+	d.wantValues(`count(ALERTS)`, d.Now(), "", 1)
+	d.wantValues(`count_over_time(ALERTS[1m]) * on (instance) load`, d.Now(), "", 4)
+}
+
+func TestWhatIsSentUnderAnArchivesAliasChangesNothing(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	const expr = `max(max_over_time(r[55m])) + 0 * count(load)`
+	want := values(must(d.Ask(expr, querytest.At(d.Now()), querytest.MinCoverage(0))))
+	d.Push(querytest.Series(t, d.Now()-1000, 0, `__archived_0{instance="l"} 1e6`)...)
+	if got := values(must(d.Ask(expr, querytest.At(d.Now()), querytest.MinCoverage(0)))); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	d.wantValues(`time() - timestamp(r{depot="d2"} offset 5m)`, epoch+9*archiveMinute, "archive", 300)
+}
+
+func TestAlertsAreCertifiedOnlyAsFarAsTheyAreDecided(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", "groups: [{name: g, rules: [{alert: Always, expr: vector(1)}]}]")
+	d.Advance(20 * time.Second)
+	if a := must(d.Ask("ALERTS", querytest.At(d.Now()))); a.Certificate.Watermark >= float64(epoch/1000+15) || len(a.Warnings) > 0 {
+		t.Errorf("before its first step is decided: %+v", a)
+	}
+	d.Advance(5 * time.Minute)
+	d.wantValues("ALERTS", d.Now(), "yet to decide")
+	d.wantValues(`ALERTS{alertname="Other"}`, d.Now(), "")
+	d.catchUp()
+	d.wantValues("ALERTS", d.Now(), "", 1)
+}
+
+func TestNoAnswerIsCleanIfARecordedNameHidesSeries(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x), labels: {site: hq}}, {record: twice, expr: '2 * job:x'}]}]`)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h"} 1 1`)...)
+	d.wantValues(`job:x`, epoch, "", 1)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `job:x{site="edge"} 41 41`)...)
+	d.wantValues(`job:x{site="edge"}`, epoch, "", 41)
+	d.wantValues(`job:x{site="hq"}`, epoch, "", 1)
+	d.wantValues(`job:x`, epoch, "left out", 1)
+	d.wantValues(`twice`, epoch, "left out", 2)
+	d.wantValues(`{__name__=~"job:.*"}`, epoch, "left out", 41)
+	d.wantValues(`{__name__=~"job:.*",site="edge"}`, epoch, "", 41)
+}
+
+func TestRecordedNamesKeepToTheStepsOfTheirRules(t *testing.T) {
+	d := newDesk(t, epoch+600_000)
+	d.Push(querytest.Series(t, epoch, time.Second, `x{instance="h"} 0+1x600`)...)
+	for name, every := range map[string]string{"a": "30s", "b": "20s"} {
+		d.load(name, fmt.Sprintf(`groups: [{name: g, interval: %[1]s, rules: [{record: r, expr: sum(x), labels: {every: %[1]s}}]}]`, every))
+	}
+	const at = epoch + 595_000
+	d.wantValues(`count_over_time(r[5m])`, at, "", 10, 15)
+	d.wantValues(`count_over_time(r{every="20s"}[5m])`, at, "", 15)
+	d.wantValues(`r offset 1m`, at, "", 510, 520)
+	d.wantValues(`time() - timestamp((r offset 1m))`, at, "", 75, 85)
+}
+
+func TestLookUpsFindARecordedSeriesThatLivedForOneStep(t *testing.T) {
+	d := newDesk(t, epoch+8*3600_000)
+	d.Push(querytest.Series(t, epoch+14_000, 2*time.Second, `x{instance="h",task="brief"} 1 stale`)...)
+	d.load("f", `groups: [{name: g, rules: [{record: r, expr: 'sum by (task) (x)'}]}]`)
+	matchers := must(engine.ParseSelector("r"))
+	q := must(must(d.Engine.Lookup(t.Context(), [][]*labels.Matcher{matchers}, epoch, d.Now())).Querier(epoch, d.Now()))
+	defer q.Close()
+	if got, _, err := q.LabelValues(t.Context(), "task", nil, matchers...); err != nil || len(got) != 1 {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAnArchiveIsShortenedOnlyByTheRuleThatAskedForIt(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	namesake := `groups: [{name: g, rules: [{record: r, expr: sum(load), labels: {team: b, vouch_retention: %s}}]}]`
+	d.load("b", fmt.Sprintf(namesake, "2d"))
+	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Remove: []string{"rules"}}})
+	for _, c := range []struct {
+		setting string
+		days    int64
+	}{{"2d", 30}, {"1d", 30}, {"30d", 30}, {"3d", 3}} {
+		d.load("b", fmt.Sprintf(namesake, c.setting))
+		if got := d.ledger.Archives["r"].Retention / (24 * 3600_000); got != c.days {
+			t.Errorf("%+v: the archive keeps %d days", c, got)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package rule
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+)
+
+// A selector sees either a rule's series or saved ones, and never both: a Prometheus that has the same rule sends
+// the same numbers under other external labels, and a sum would count them twice. So an answer says what it has left out.
+type shadows struct{ replaced, unseen []string }
+
+// Shadows returns the selectors that Expand replaces in a query, which thus see no saved samples, and the first
+// few recorded names that other selectors match but do not see. The caller must not change them.
+func (v *Recordings) Shadows(text string) (replaced, unseen []string) {
+	if len(v.byName) == 0 || !v.mentioned(text) && !strings.Contains(text, model.MetricNameLabel) {
+		return nil, nil
+	}
+	v.mu.RLock()
+	s, known := v.shadows[text]
+	v.mu.RUnlock()
+	if !known {
+		s = v.findShadows(text)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.makeRoom(len(text) + len(strings.Join(s.replaced, "")))
+		v.shadows[text] = s
+	}
+	return s.replaced, s.unseen
+}
+
+func (v *Recordings) findShadows(text string) (s shadows) {
+	const most = 5
+	expr, err := engine.Parse(text)
+	if err != nil {
+		return s
+	}
+	x := expansion{recordings: v}
+	x.expand(&expr)
+	for _, matchers := range x.replaced {
+		s.replaced = append(s.replaced, (&parser.VectorSelector{LabelMatchers: matchers}).String())
+	}
+	slices.Sort(s.replaced)
+	s.replaced = slices.Compact(s.replaced)
+	byPattern := slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool {
+		return engine.MetricName(matchers) != "" || !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel })
+	})
+	if len(byPattern) == 0 {
+		return s
+	}
+	for _, name := range v.Names() {
+		if len(s.unseen) < most && slices.ContainsFunc(byPattern, func(matchers []*labels.Matcher) bool { return len(v.selected(name, matchers)) > 0 }) {
+			s.unseen = append(s.unseen, name)
+		}
+	}
+	return s
+}
