@@ -163,10 +163,7 @@ func (a *attempt) hasSaved(ctx context.Context, selector string) bool {
 		return false
 	}
 	for i, scope := range q.scopesFor(len(a.shards)) {
-		if a.shards[i] == shard.Omitted {
-			continue
-		}
-		if overlaps, _ := a.shards[i].Roster().Overlaps(scope, a.cut.positions[i], a.reads(a.grid)); overlaps {
+		if a.shards[i] != shard.Omitted && a.shards[i].Roster().HasSeries(scope, a.reads(a.grid)) {
 			return true
 		}
 	}

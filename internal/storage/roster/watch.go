@@ -34,6 +34,26 @@ func (p *published) holdsUp(s *Scope, d Demand) bool {
 		slices.ContainsFunc(p.catalog.absences, func(a *Absence) bool { return a.Cause == Delayed && s.touches(p.catalog, a) })
 }
 
+// HasSeries is like Overlaps at the newest position, but passes over the series that ended before the span.
+func (r *Roster) HasSeries(s *Scope, span batch.Span) (found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refresh(r)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.ContainsFunc(s.producers(), func(producer int32) bool {
+		p := &r.published[producer]
+		for i := 0; i < len(s.selectors) && !found && p.Through > span.From && p.earliest <= span.To; i++ {
+			s.selectors[i].each(p.catalog, nil, func(series int) bool {
+				e := p.catalog.entries[series]
+				found = e.active() || int64(e.ended)*1000 > span.From
+				return !found
+			})
+		}
+		return found
+	})
+}
+
 // A Change is a producer entering a state, at a time of the log.
 type Change struct {
 	At    int64
