@@ -254,21 +254,29 @@ func (c *Cluster) Member(producer string) roster.Member {
 }
 
 // Repaired reports whether the shard, and not a collector, computed the latest partials of any live producer.
-func (c *Cluster) Repaired() bool { return c.read().Repaired > 0 }
+func (c *Cluster) Repaired() bool { return c.read(always).Repaired > 0 }
 
-func (c *Cluster) read() roster.Completeness {
+var always = batch.Span{From: batch.Never, To: batch.Forever}
+
+func (c *Cluster) read(times batch.Span) roster.Completeness {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var reading roster.Completeness
+	reading := roster.Completeness{Watermark: batch.Forever}
 	scope := roster.NewScope([]roster.Selector{roster.NewSelector([]*labels.Matcher{everything})})
-	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{Reads: batch.Span{From: batch.Never, To: batch.Forever}}, &reading)
+	_, err := c.shard.Roster().Read(scope, c.shard.Position(), roster.Demand{Reads: times}, &reading)
 	c.check(err)
 	return reading
 }
 
 // Named returns the state in which an answer about everything, at any time, would name a producer, or "".
-func (c *Cluster) Named(producer string) (state string) {
-	reading := c.read()
+func (c *Cluster) Named(producer string) (state string) { return c.NamedIn(producer, always) }
+
+// Watermark is that of an answer about everything.
+func (c *Cluster) Watermark() int64 { return c.read(always).Watermark }
+
+// NamedIn is like Named, for an answer that reads some times.
+func (c *Cluster) NamedIn(producer string, times batch.Span) (state string) {
+	reading := c.read(times)
 	for a := range reading.Absent {
 		if a.ID == producer {
 			state, _ = a.Describe()

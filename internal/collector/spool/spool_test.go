@@ -230,3 +230,18 @@ func TestALackOfDescriptorsIsNotDamage(t *testing.T) {
 		t.Errorf("it gave %d batches and %v, and later %v; lost %v", len(encoded), more, back, q.Lost())
 	}
 }
+
+func TestDroppingThisRunsBatchesKeepsThoseOfTheRunBefore(t *testing.T) {
+	dir := t.TempDir()
+	fill(open(t, dir, 1<<20).Queue("a"), 0, 2)
+	s := open(t, dir, 1<<20)
+	fill(s.Queue("a"), 3, 5)
+	fill(s.Queue("b"), 3, 5)
+	if err := s.DropThisRun(); err != nil {
+		t.Fatal(err)
+	}
+	s = open(t, dir, 1<<20)
+	if a, b := drain(t, s.Queue("a")), drain(t, s.Queue("b")); !slices.Equal(a, []int64{0, 1, 2}) || b != nil {
+		t.Errorf("%v and %v are left", a, b)
+	}
+}
