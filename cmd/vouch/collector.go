@@ -44,7 +44,7 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.StringVar(&cfg.ReplicaLabel, "replica-label", receive.DefaultReplicaLabel, "`label` that tells apart senders of the same series, which are then counted once; the same on every gateway")
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml; SIGHUP reloads it")
 	f.StringToStringVar(&cfg.ConfigVars, "config-var", nil, "`name=value` to put in place of each ${name} in --config")
-	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away")
+	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away, and each target's series are kept")
 	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait in --dir")
 	f.BoolVar(&cfg.SignOff, "sign-off", false, "on stopping, retire what it scrapes, as on a host that is not coming back")
 	portFlags(f, &cfg.Port)
