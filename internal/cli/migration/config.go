@@ -56,7 +56,7 @@ func (c *Check) checkConfig(path string, cfg *config.Config) {
 		}
 	}
 	if !cfg.GlobalConfig.ExternalLabels.IsEmpty() {
-		c.differs(path, "external_labels become labels of every scraped series, as with remote write. Give the same to `vouch import --label`.")
+		c.differs(path, "external_labels become labels of every scraped series, as with remote write. The replica label does not. Give the others to `vouch import --label`.")
 	}
 	c.evaluationInterval = cfg.GlobalConfig.EvaluationInterval
 	for _, job := range cfg.ScrapeConfigs {

@@ -120,7 +120,7 @@ func (s *sink) passOn(t, successor *target) {
 	case successor.last != 0:
 		s.handOver(successor, nil, scrapes{}, 0, successor.last+successor.interval)
 	case t.next != nil && t.last != 0: // The scrape that was due must not be passed over.
-		s.handOver(successor, nil, scrapes{}, 0, t.last+t.interval)
+		s.handOver(successor, nil, scrapes{}, 0, t.last+max(t.interval, successor.interval))
 	default:
 		s.handOver(successor, nil, scrapes{}, 0, batch.Forever)
 	}
@@ -138,7 +138,7 @@ func (s *sink) end(t *target, sure bool) bool {
 	at, wait := t.last+t.interval, max(t.interval*11/10, leastWait)
 	switch {
 	case t.last != 0:
-	case t.next != nil || len(t.series) == 0, sure && now > t.orphaned+leastWait: // The first was discovered, but never scraped.
+	case len(t.series) == 0, (sure || t.next != nil) && now > t.orphaned+leastWait: // One with a hold has been discovered in this run.
 		at, wait = now, 0
 	case now < t.orphaned+forgetAfter:
 		return false

@@ -23,7 +23,7 @@ func ago(d time.Duration) int64 { return time.Now().Add(-d).UnixMilli() }
 func TestAFailedScrapeIsNamedThroughReloadsRestartsAndOutages(t *testing.T) {
 	for kind, page := range map[string]func() []exposed{
 		"plain":   func() []exposed { return page("x@other") },
-		"stamped": func() []exposed { return []exposed{{"x@other", ago(time.Millisecond)}} },
+		"stamped": func() []exposed { return []exposed{{name: "x@other", stamp: ago(time.Millisecond)}} },
 	} {
 		for event, happen := range map[string]func(s *site, l *loop) *loop{
 			"nothing": func(_ *site, l *loop) *loop { return l },
@@ -75,7 +75,7 @@ func TestASeriesThatIsDatedTooFarAheadIsFailing(t *testing.T) {
 		withSite(t, func(s *site) {
 			l := s.discover("2s", "/")
 			for i := range 400 {
-				l.scrape(1, []exposed{{"x", ago(time.Second - ahead*time.Duration(min(i/10, 1)))}})
+				l.scrape(1, []exposed{{name: "x", stamp: ago(time.Second - ahead*time.Duration(min(i/10, 1)))}})
 			}
 			s.expectNamed("h", "failing")
 		})
@@ -85,9 +85,9 @@ func TestASeriesThatIsDatedTooFarAheadIsFailing(t *testing.T) {
 func TestAHealthyTargetWithTimestampsOfItsOwnIsNeverNamedOrSealedTooSoon(t *testing.T) {
 	withSite(t, func(s *site) {
 		l, random := s.discover("15s", "/"), rand.New(rand.NewPCG(1, 2))
-		all, due := []exposed{{"constant", ago(time.Hour)}}, []int64{batch.Forever}
+		all, due := []exposed{{name: "constant", stamp: ago(time.Hour)}}, []int64{batch.Forever}
 		for i := range 30 {
-			all, due = append(all, exposed{fmt.Sprint("c", i), ago(time.Second)}), append(due, ago(0)+random.Int64N(10_000))
+			all, due = append(all, exposed{name: fmt.Sprint("c", i), stamp: ago(time.Second)}), append(due, ago(0)+random.Int64N(10_000))
 		}
 		for n := range 100 {
 			if n == 50 {
@@ -122,7 +122,7 @@ func TestScrapesThatAStampedSeriesHasMissedAreAGap(t *testing.T) {
 		for range 2 {
 			l := s.discover("15s", "/")
 			for range 4 {
-				l.scrape(1, []exposed{{"x@other", ago(time.Second)}})
+				l.scrape(1, []exposed{{name: "x@other", stamp: ago(time.Second)}})
 			}
 			s.stop()
 			time.Sleep(15 * time.Second)
@@ -202,7 +202,7 @@ func TestARemovedTargetEndsAndLeavesNoFile(t *testing.T) {
 		withSite(t, func(s *site) {
 			l := s.discover(interval, "/")
 			for range 10 {
-				l.scrape(1, []exposed{{name: "x"}, {"up@pod", ago(time.Second)}})
+				l.scrape(1, []exposed{{name: "x"}, {name: "up@pod", stamp: ago(time.Second)}})
 			}
 			s.list()
 			time.Sleep(2 * time.Minute)
@@ -309,4 +309,27 @@ func TestADamagedTargetsFileIsPassedOver(t *testing.T) {
 			t.Errorf("damage at %d is not noticed", i)
 		}
 	}
+}
+
+// A Prometheus that is federated leaves out the series of a target that it fails to scrape, and has only its up.
+func TestAFederatedTargetThatFailsHasNotEnded(t *testing.T) {
+	withSite(t, func(s *site) {
+		l := s.discover("5s", "/")
+		federate := func(scrapes int, up exposed, names ...string) {
+			for range scrapes {
+				all := append(page(names...), up)
+				for i := range all {
+					all[i].stamp = ago(time.Second)
+				}
+				l.scrape(1, all)
+			}
+		}
+		federate(5, exposed{name: "up@pod"}, "x@pod", "y@pod")
+		federate(5, exposed{name: "up@pod"}, "x@pod")
+		s.expectEverNamed("pod", "")
+		federate(200, exposed{name: "up@pod", zero: true})
+		s.expectNamed("pod", "failing")
+		federate(5, exposed{name: "up@pod"})
+		s.expectNamed("pod", "")
+	})
 }

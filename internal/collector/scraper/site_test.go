@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -111,6 +112,7 @@ type loop struct {
 type exposed struct {
 	name  string
 	stamp int64 // 0 if it has none
+	zero  bool  // else its value is 1
 }
 
 func page(names ...string) (all []exposed) {
@@ -139,11 +141,8 @@ func (l *loop) scrape(up float64, page []exposed) {
 		}
 	}
 	for _, e := range page {
-		switch {
-		case e.stamp == 0:
-			add(e.name, now.UnixMilli(), 1)
-		case e.stamp < now.Add(10*time.Minute).UnixMilli():
-			add(e.name, e.stamp, 1)
+		if e.stamp < now.Add(10*time.Minute).UnixMilli() {
+			add(e.name, cmp.Or(e.stamp, now.UnixMilli()), map[bool]float64{false: 1}[e.zero])
 		}
 	}
 	add("up", now.UnixMilli(), up)

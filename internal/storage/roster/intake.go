@@ -283,7 +283,6 @@ func (in *Intake) Span(keep func(*Sample) bool) batch.Span {
 func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)) {
 	p := in.Producer
 	r.noteLate(in)
-	r.followScrapes(in)
 	saved := in.Samples[:0]
 	for i := range in.Samples {
 		s := &in.Samples[i]
@@ -316,6 +315,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		return
 	}
 	failed, ups := r.noteFailures(in), in.upSpan()
+	r.followScrapes(in)
 	r.markFinal(in)
 	in.filled = r.fill(p, saved)
 	r.noteBeneath(p, saved)

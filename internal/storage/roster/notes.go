@@ -51,8 +51,9 @@ func (in *Intake) dropRemovals() {
 	p := in.Producer
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		n, removed := in.noteOn(&marker, batch.Removed)
-		s, interval := &p.series[marker.Series], int64(n.Interval)
-		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0) && s.last > marker.T-max(interval, s.interval())
+		s := &p.series[marker.Series]
+		recent := s.last > marker.T-max(int64(n.Interval), s.interval())-p.times.Overdue.Milliseconds()
+		moved := removed && marker.isMarker() && (s.stream != in.number || s.pushes > 0) && recent
 		if moved { // The collector's partials include it.
 			p.foreign = max(p.foreign, marker.T)
 		}
@@ -81,7 +82,7 @@ func (s *series) setInterval(interval int64) {
 	s.gaps, s.flags = [2]int32{int32(interval), int32(interval)}, s.flags&^early
 }
 
-// followScrapes takes the notes on stamped series. It comes before their samples extend them.
+// followScrapes takes the notes on stamped series. It comes after a batch's ups are noted, and before its samples extend their series.
 func (r *Roster) followScrapes(in *Intake) {
 	p := in.Producer
 	for _, n := range in.notes {
@@ -98,6 +99,12 @@ func (r *Roster) followScrapes(in *Intake) {
 			}
 		case second < int64(s.heard), second == int64(s.heard) && n.Kind == batch.Stamped: // It is a replay, or another collector is ahead.
 			continue
+		}
+		if n.Kind == batch.Gone && !s.has(isUp) && len(p.failures) > 0 {
+			// A Prometheus that is federated leaves out the series of a target that it fails to scrape, and shows only its up.
+			if own := r.targetsOf(in).of(i); own != nil && r.targetsOf(in).recovery(own, n.T) > n.T {
+				n.Kind = batch.Failed
+			}
 		}
 		missed := n.T-s.heardAt() > max(int64(n.Interval), s.interval())*3/2+rounding
 		switch {
@@ -186,10 +193,10 @@ func (c *stream) fails(at int64) bool {
 }
 
 // stampedFails judges a stamped series that is failing, and reports whether it still is. Should the
-// note that ends the failure be lost, the failure is over when the collector has none at all.
+// note that ends the failure be lost, the failure is over when neither the collector nor an up tells of any.
 func (v *review) stampedFails(i int32) bool {
 	c := v.collectorOf(&v.series[i])
-	if c == nil || len(c.failing) == 0 {
+	if (c == nil || len(c.failing) == 0) && !v.stillFails(i) {
 		v.noted.add(v.series[i].missing(Failing, v.now), i)
 		return false
 	}
