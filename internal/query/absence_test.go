@@ -185,7 +185,7 @@ func TestASeriesThatStopsWithoutAMarkerIsNamedForFiveMinutesAndEnds(t *testing.T
 	s.Jump(fromStart(2 * 86400)) // The series is forgotten, and what it missed is not.
 	s.until(2*86400 + 120)
 	s.Restart()
-	s.want(`count(x)`, 120, `2; a gap {pod="old"}`)
+	s.want(`count(x)`, 120, `incomplete; a gap {pod="old"}`)
 	s.want(`count(x{pod="kept"})`, 120, "1")
 }
 

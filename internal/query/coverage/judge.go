@@ -20,16 +20,18 @@ func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pa
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.follow(r, g.Start)
+	defer t.leave()
 	doubts := t.doubts(least)
 	if len(doubts) == 0 {
 		return nil, false
 	}
 	t.excuse(replacements())
-	dark := map[*group]bool{}
+	dark := map[uint64]bool{} // by the pattern of the results
 	for _, group := range doubts {
 		before := len(withheld)
 		if withheld = group.judge(withheld, least, g); len(withheld) == before+1 {
-			dark[group] = withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
+			hash := group.pattern.hash()
+			dark[hash] = dark[hash] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
 		}
 	}
 	return withheld, len(dark) > 0 && !t.lit(r, dark, g.Start)
@@ -40,9 +42,9 @@ func (t *producerCount) doubts(least float64) (doubts []*group) {
 	safe := func(g *group) bool {
 		steady, lacking := 0, 0
 		for _, c := range g.classes {
-			steady, lacking = steady+c.steady(), lacking+c.lacking
+			steady, lacking = steady+max(0, c.members-c.aside-c.young), lacking+c.lacking
 		}
-		return covered(steady, lacking, least)
+		return covered(steady, lacking, g.needs(least))
 	}
 	for _, g := range t.groups {
 		for !safe(g) {
@@ -55,6 +57,14 @@ func (t *producerCount) doubts(least float64) (doubts []*group) {
 	return doubts
 }
 
+// needs returns the share of its producers that the group must have.
+func (group *group) needs(least float64) float64 {
+	if group.blind {
+		return 1
+	}
+	return least
+}
+
 // judge appends the runs of steps at which the group is withheld.
 func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
 	running := false
@@ -65,7 +75,10 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []W
 			complete, missing, through = complete+c.steady()+int(h.complete), missing+int(h.missing), min(through, same)
 		}
 		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)
-		if covered(complete, missing, least) {
+		if group.own { // Its one producer may not have been counted.
+			complete = 0
+		}
+		if covered(complete, missing, group.needs(least)) {
 			running = false
 			continue
 		}
@@ -79,8 +92,8 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []W
 }
 
 // lit reports whether some producer that is not gone by the first step feeds a group that is not dark.
-func (t *producerCount) lit(r *roster.Completeness, dark map[*group]bool, start int64) bool {
-	shown := func(g *group) bool { return !dark[g] }
+func (t *producerCount) lit(r *roster.Completeness, dark map[uint64]bool, start int64) bool {
+	shown := func(g *group) bool { return !dark[g.pattern.hash()] }
 	fed := func(c *class) bool {
 		h, _ := c.timeline.at(start)
 		return c.steady() > 0 || h.present > 0

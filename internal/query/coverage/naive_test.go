@@ -24,7 +24,7 @@ func (r *Rule) NaiveWithhold(completeness *roster.Completeness, least float64, g
 	}
 	found := Replacements(completeness, r.producerLabel)
 	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
-		return o.naiveWithhold(l, func() map[string]Replacement { return found }, least, g)
+		return twin{o, followFleet(completeness, r.producerLabel)}.naiveWithhold(l, func() map[string]Replacement { return found }, least, g)
 	})
 }
 
@@ -34,20 +34,25 @@ type listing struct {
 	Retired  []roster.Absentee
 }
 
+type twin struct {
+	*operand
+	fleet *follower
+}
+
 type feeding struct {
 	groups   []uint64
 	patterns []Pattern
 }
 
-func (o *operand) groupsOf(c *roster.Catalog) []uint64 { return o.lacking(c, nil).groups }
+func (o twin) fed(c *roster.Catalog) []uint64 { return o.lacking(c, nil).groups }
 
-func (o *operand) lacking(c *roster.Catalog, a *roster.Absence) (f feeding) {
-	f.groups, f.patterns = o.feeds(part{catalog: c, absence: a})
+func (o twin) lacking(c *roster.Catalog, a *roster.Absence) (f feeding) {
+	f.groups, f.patterns = o.feeds(part{catalog: c, absence: a}, o.fleet)
 	return f
 }
 
 // runs returns the first and last positions of the stretches of g in which the operand reads up to a time in the span.
-func (o *operand) runs(g engine.Grid, span batch.Span) (runs [][2]int) {
+func (o twin) runs(g engine.Grid, span batch.Span) (runs [][2]int) {
 	for _, s := range o.sources {
 		from, to := stepsIn(g, span.From+s.lag, span.To+s.lag)
 		if s.pinned {
@@ -67,8 +72,7 @@ func (o *operand) runs(g engine.Grid, span batch.Span) (runs [][2]int) {
 type doubt struct {
 	pattern   Pattern
 	absentees []*absence
-	complete  int  // other producers that feed it, counted until they are enough
-	settled   bool // they are
+	complete  []int // where the other producers that feed it begin
 }
 
 // An absence is an absentee's part in one group, as positions in the grid.
@@ -80,7 +84,7 @@ type absence struct {
 }
 
 // after returns the first position in g at which the operand reads past a time.
-func (o *operand) after(g engine.Grid, t int64) int {
+func (o twin) after(g engine.Grid, t int64) int {
 	first := g.Len()
 	for _, run := range o.runs(g, batch.Span{From: t, To: batch.Forever}) {
 		first = min(first, run[0])
@@ -89,7 +93,7 @@ func (o *operand) after(g engine.Grid, t int64) int {
 }
 
 // excuse stops holding against a group the absentees whose successors can feed it.
-func (o *operand) excuse(d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
+func (o twin) excuse(d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
 	if o.owns(d.pattern) {
 		return
 	}
@@ -104,7 +108,7 @@ func (o *operand) excuse(d *doubt, replacements func() map[string]Replacement, g
 	}
 }
 
-func (o *operand) naiveWithhold(r *listing, replacements func() map[string]Replacement, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (o twin) naiveWithhold(r *listing, replacements func() map[string]Replacement, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
 	doubts := o.doubts(r, g)
 	if len(doubts) == 0 {
 		return nil, false
@@ -112,22 +116,20 @@ func (o *operand) naiveWithhold(r *listing, replacements func() map[string]Repla
 	for i := range r.Absent {
 		o.enter(doubts, &r.Absent[i], g)
 	}
-	o.count(doubts, r.Complete, least)
+	o.count(doubts, r.Complete, g)
 	dark := map[uint64]bool{}
 	for group, d := range doubts {
-		if d.settled {
-			continue
-		}
 		o.former(r, group, d, g)
 		o.excuse(d, replacements, g)
 		o.retired(r, group, d, g)
 		before := len(withheld)
 		if withheld = d.judge(withheld, least, g); len(withheld) == before+1 {
-			dark[group] = withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
+			results := unmarked(d.pattern).hash()
+			dark[results] = dark[results] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
 		}
 	}
 	lit := func(c *roster.Catalog) bool {
-		return slices.ContainsFunc(o.groupsOf(c), func(group uint64) bool { return !dark[group] })
+		return slices.ContainsFunc(o.lacking(c, nil).patterns, func(p Pattern) bool { return !dark[unmarked(p).hash()] })
 	}
 	blank = len(dark) > 0 && !slices.ContainsFunc(r.Complete, lit)
 	for _, a := range r.Absent {
@@ -137,7 +139,7 @@ func (o *operand) naiveWithhold(r *listing, replacements func() map[string]Repla
 }
 
 // doubts finds the groups that lack something at a step of g.
-func (o *operand) doubts(r *listing, g engine.Grid) map[uint64]*doubt {
+func (o twin) doubts(r *listing, g engine.Grid) map[uint64]*doubt {
 	doubts := map[uint64]*doubt{}
 	for _, a := range r.Absent {
 		for _, m := range a.Missing {
@@ -157,11 +159,11 @@ func (o *operand) doubts(r *listing, g engine.Grid) map[uint64]*doubt {
 
 // enter adds an absentee to the doubts that it bears on. It is missing only from the groups of the series
 // concerned, and complete in its others.
-func (o *operand) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid) {
+func (o twin) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid) {
 	if gone := o.after(g, a.Gone); gone > 0 && a.State != roster.Retired {
-		for _, group := range o.groupsOf(a.Catalog) {
+		for _, group := range o.fed(a.Catalog) {
 			if d := doubts[group]; d != nil {
-				d.absentees = append(d.absentees, &absence{of: a, gone: gone})
+				d.absentees = append(d.absentees, &absence{of: a, born: o.after(g, a.Born-1), gone: gone})
 			}
 		}
 	}
@@ -187,24 +189,11 @@ func (o *operand) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.G
 	}
 }
 
-// count stops as soon as every group has enough complete producers, which is mostly at the first.
-func (o *operand) count(doubts map[uint64]*doubt, complete []*roster.Catalog, least float64) {
-	open := 0
-	for _, d := range doubts {
-		if !o.owns(d.pattern) { // Else nobody but the absentee feeds it.
-			open++
-		}
-	}
+func (o twin) count(doubts map[uint64]*doubt, complete []*roster.Catalog, g engine.Grid) {
 	for _, c := range complete {
-		if open == 0 {
-			return
-		}
-		for _, group := range o.groupsOf(c) {
-			if d := doubts[group]; d != nil && !d.settled {
-				if d.complete++; covered(d.complete, len(d.absentees), least) {
-					d.settled = true
-					open--
-				}
+		for _, group := range o.fed(c) {
+			if d := doubts[group]; d != nil {
+				d.complete = append(d.complete, o.after(g, c.Born-1))
 			}
 		}
 	}
@@ -212,7 +201,10 @@ func (o *operand) count(doubts map[uint64]*doubt, complete []*roster.Catalog, le
 
 // judge appends the runs of steps at which the group is withheld.
 func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
-	edges := []int{g.Len()}
+	if _, blind := d.pattern.find(blindLabel); blind {
+		least = 1
+	}
+	edges := append([]int{g.Len()}, d.complete...)
 	for _, a := range d.absentees {
 		edges = append(edges, a.born, a.gone)
 		for _, m := range a.missing {
@@ -223,7 +215,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 	edges = slices.Compact(edges)
 	running := false
 	for i, at := range edges[:len(edges)-1] {
-		complete, missing := d.complete, 0
+		complete, missing := len(slices.DeleteFunc(slices.Clone(d.complete), func(born int) bool { return born > at })), 0
 		for _, a := range d.absentees {
 			if slices.ContainsFunc(a.missing, func(m [2]int) bool { return m[0] <= at && at <= m[1] }) {
 				missing++
@@ -236,7 +228,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 			continue
 		}
 		if !running {
-			running, withheld = true, append(withheld, Withheld{Pattern: d.pattern, From: g.At(at), Coverage: 1})
+			running, withheld = true, append(withheld, Withheld{Pattern: unmarked(d.pattern), From: g.At(at), Coverage: 1})
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(edges[i+1]-1), min(w.Coverage, share(complete, missing))
@@ -245,7 +237,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 }
 
 // former adds to a doubt the producers whose series in it have all ended, while their others go on.
-func (o *operand) former(r *listing, group uint64, d *doubt, g engine.Grid) {
+func (o twin) former(r *listing, group uint64, d *doubt, g engine.Grid) {
 	all := slices.Clone(r.Absent)
 	for _, c := range r.Complete {
 		all = append(all, roster.Absentee{Catalog: c})
@@ -254,28 +246,30 @@ func (o *operand) former(r *listing, group uint64, d *doubt, g engine.Grid) {
 		gone := 0
 		for _, s := range o.sources {
 			s.selector.Ended(a.Catalog, batch.Never, func(l labels.Labels, last int64) {
-				if s.groupOf(l, nil).hash() == group {
-					gone = max(gone, o.after(g, last))
-				}
+				o.groupsOf(&s, l, o.fleet.of(a.Catalog), nil, func(p Pattern) {
+					if p.hash() == group {
+						gone = max(gone, o.after(g, last))
+					}
+				})
 			})
 		}
-		if gone == 0 || o.vague() || o.owns(d.pattern) || slices.Contains(o.groupsOf(a.Catalog), group) {
+		if gone == 0 || o.owns(d.pattern) || slices.Contains(o.fed(a.Catalog), group) {
 			continue
 		}
 		i := slices.IndexFunc(d.absentees, func(known *absence) bool { return known.of.ID == a.ID })
 		if i < 0 {
 			i, d.absentees = len(d.absentees), append(d.absentees, &absence{of: &a})
 		}
-		d.absentees[i].gone = gone
+		d.absentees[i].born, d.absentees[i].gone = o.after(g, a.Born-1), gone
 	}
 }
 
 // retired adds to a doubt the producers that fed it and have left since.
-func (o *operand) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
+func (o twin) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 	for _, a := range slices.Concat(r.Retired, r.Absent) {
 		if a.State != roster.Retired {
 			continue
-		} else if groups, _ := o.feeds(part{catalog: a.Catalog, ended: true}); !slices.Contains(groups, group) {
+		} else if groups, _ := o.feeds(part{catalog: a.Catalog, ended: true}, o.fleet); !slices.Contains(groups, group) {
 			continue
 		}
 		i := slices.IndexFunc(d.absentees, func(known *absence) bool { return known.of.ID == a.ID })

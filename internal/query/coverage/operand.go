@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -19,7 +20,9 @@ import (
 type operand struct {
 	producerLabel string
 	sources       []source
-	merges        bool // it is an aggregation
+	merges        bool     // it is an aggregation,
+	grouped       bool     // whose results have
+	by            []string // just these labels
 	// relabels says that a result may have the producer label with some other producer's value.
 	relabels bool
 	expr     parser.Expr
@@ -36,64 +39,97 @@ type part struct {
 // A source is one selector of an operand.
 type source struct {
 	selector roster.Selector
-	group    transform // from its series to the operand's results
-	by       Pattern   // stands for group where that only picks labels: those with a value here, and "" for the rest
-	lag      int64     // at step t, it reads up to t-lag,
-	pinned   bool      // or, under @, always up to -lag
-	// vague means that it is one side of a join within the producer, and may not know the groups
-	// that it feeds when the other side does.
-	vague bool
+	first    *hop    // on the way from its series to the operand's results
+	by       Pattern // stands for the hops where they only pick labels: those with a value here, and "" for the rest
+	lag      int64   // at step t, it reads up to t-lag,
+	pinned   bool    // or, under @, always up to -lag
+	side     string  // see sideLabel; "" for those that give the operand's results
+	presence bool    // it selects `up`, against which nobody counts
 }
 
 func newOperand(e parser.Expr, producerLabel string) *operand {
 	o := &operand{producerLabel: producerLabel, expr: e}
-	var by []string
-	a, grouped := e.(*parser.AggregateExpr)
-	o.merges = grouped
-	if grouped = grouped && !a.Without; grouped {
-		by = slices.DeleteFunc(slices.Clone(a.Grouping), schema.IsMetadataLabel)
+	a, merges := e.(*parser.AggregateExpr)
+	if o.merges, o.grouped = merges, merges && !a.Without; o.grouped {
+		o.by = slices.DeleteFunc(slices.Clone(a.Grouping), schema.IsMetadataLabel)
 	}
-	root := e
-	var descend func(e parser.Expr, s source, plain, joined bool)
-	descend = func(e parser.Expr, s source, plain, joined bool) {
-		switch n := e.(type) {
-		case *parser.Call:
-			o.relabels = o.relabels || n.Func.Name == "label_replace" && text(n.Args[1]) == producerLabel
-		case *parser.SubqueryExpr:
-			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-		case *parser.VectorSelector:
-			if engine.MetricName(n.LabelMatchers) == "up" {
-				return
-			}
-			s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-			s.selector = roster.NewSelector(n.LabelMatchers)
-			if plain && grouped {
-				s.by = picks(s.group, by)
-			}
-			s.vague = joined && !plain
-			o.sources = append(o.sources, s)
-		}
-		for _, child := range children(e) {
-			below := s
-			up, stillPlain := upward(e, child)
-			below.group = func(p Pattern) Pattern { return s.group(up(p)) }
-			descend(child, below, plain && stillPlain, joined && (e == root || staysWithin(e, up, producerLabel)))
+	o.descend(e, source{})
+	o.sources = slices.DeleteFunc(slices.Clone(o.sources), func(s source) bool { return s.presence })
+	for i := range o.sources {
+		if s := &o.sources[i]; o.grouped && s.plain() {
+			s.by = picks(s.group, o.by)
 		}
 	}
-	descend(e, source{group: same}, true, true)
 	return o
 }
 
-// staysWithin reports whether an operand of e, whose labels pass through up, bears only on its own
-// producer's results, and gives none unless e's other operands do.
-func staysWithin(e parser.Expr, up transform, producerLabel string) bool {
-	if b, ok := e.(*parser.BinaryExpr); ok && b.VectorMatching != nil {
-		if fill := b.VectorMatching.FillValues; b.Op == parser.LOR || fill.LHS != nil || fill.RHS != nil {
+// descend adds the selectors of e to the sources. own says that each result of e is of one producer, and has its label.
+func (o *operand) descend(e parser.Expr, s source) (own bool) {
+	switch n := e.(type) {
+	case *parser.SubqueryExpr:
+		s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
+	case *parser.VectorSelector:
+		s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
+		s.selector, s.presence = roster.NewSelector(n.LabelMatchers), engine.MetricName(n.LabelMatchers) == "up"
+		o.sources = append(o.sources, s)
+	}
+	own = true
+	hops, starts := []*hop{}, []int{len(o.sources)}
+	for _, child := range children(e) {
+		h, below := newHop(e, child, s.first), s
+		below.first = h
+		ownBelow := o.descend(child, below)
+		hops, starts = append(hops, h), append(starts, len(o.sources))
+		if selects := o.sources[starts[len(starts)-2]:]; len(selects) > 0 {
+			_, kept := h.up(Pattern{{Name: o.producerLabel, Value: "any"}}).find(o.producerLabel)
+			own = own && ownBelow && kept && h.sets != o.producerLabel
+			if !hasLabels(child) {
+				setApart(selects, len(o.sources))
+			}
+		}
+		o.relabels = o.relabels || h.sets == o.producerLabel
+	}
+	if b, ok := e.(*parser.BinaryExpr); ok && hasLabels(b.LHS) && hasLabels(b.RHS) {
+		own = own && !slices.Contains(b.VectorMatching.Include, o.producerLabel)
+		sides := [2][]source{o.sources[starts[0]:starts[1]], o.sources[starts[1]:]}
+		for i, other := range []parser.Expr{b.RHS, b.LHS} {
+			if j := joinOf(b, i == 0, other); j != nil {
+				j.other, j.partners, j.within = hops[1-i], sides[1-i], own
+				hops[i].join, o.relabels = j, o.relabels || !own
+			}
+		}
+		if !own && b.VectorMatching.Card == parser.CardOneToMany {
+			setApart(sides[0], starts[1])
+		} else if !own && b.Op != parser.LOR {
+			setApart(sides[1], starts[2])
+		}
+	}
+	return own
+}
+
+// setApart gives groups of their own to the sources before some place, unless they have them already.
+func setApart(sources []source, end int) {
+	for i := range sources {
+		sources[i].side = cmp.Or(sources[i].side, fmt.Sprint(end-len(sources), "-", end))
+	}
+}
+
+// plain reports whether its results have just some of its series' labels, whatever other series there are.
+func (s *source) plain() bool {
+	for h := s.first; h != nil; h = h.next {
+		if !h.plain && !schema.IsMetadataLabel(h.sets) || h.join != nil {
 			return false
 		}
 	}
-	_, kept := up(Pattern{{Name: producerLabel}}).find(producerLabel)
-	return kept
+	return true
+}
+
+// group returns what is known of the results that some series feed, without looking at any others.
+func (s *source) group(p Pattern) Pattern {
+	for h := s.first; h != nil; h = h.next {
+		p = h.up(p)
+	}
+	return p
 }
 
 func (s *source) shift(offset int64, at *int64) {
@@ -119,10 +155,10 @@ func picks(group transform, by []string) Pattern {
 	return all
 }
 
-// groupOf may return scratch.
+// groupOf is group for one series. It may return scratch.
 func (s *source) groupOf(l labels.Labels, scratch Pattern) Pattern {
 	if s.by == nil {
-		return s.group(patternOf(l))
+		return s.marked(s.group(patternOf(l)))
 	}
 	for _, by := range s.by {
 		if by.Value != "" {
@@ -130,7 +166,30 @@ func (s *source) groupOf(l labels.Labels, scratch Pattern) Pattern {
 		}
 		scratch = append(scratch, by)
 	}
-	return scratch
+	return s.marked(scratch)
+}
+
+func (s *source) marked(p Pattern) Pattern {
+	if s.side == "" {
+		return p
+	}
+	return p.with(sideLabel, s.side)
+}
+
+// groupsOf visits the groups that one series feeds. visit must not keep them.
+func (o *operand) groupsOf(s *source, l labels.Labels, f *follower, scratch Pattern, visit func(Pattern)) {
+	if s.by != nil {
+		visit(s.groupOf(l, scratch))
+		return
+	}
+	for _, t := range f.follow(s, l, nil) {
+		if t.whole {
+			t.Pattern = t.spelled(o.by)
+		} else if t.blind && (!o.grouped || len(t.Pattern) < len(o.by)) {
+			t.Pattern = t.with(blindLabel, "")
+		}
+		visit(s.marked(t.Pattern))
+	}
 }
 
 // owns reports whether a group is fed by one producer alone.
@@ -146,7 +205,7 @@ func (o *operand) identity() string {
 	}
 	var b strings.Builder
 	for _, s := range o.sources {
-		fmt.Fprintf(&b, "%s %q %d %t %t %t;", s.selector, s.by, s.lag, s.pinned, s.vague, o.merges)
+		fmt.Fprintf(&b, "%s %q %d %t %q %t;", s.selector, s.by, s.lag, s.pinned, s.side, o.merges)
 	}
 	if slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
 		b.WriteString(o.expr.String())
@@ -155,17 +214,17 @@ func (o *operand) identity() string {
 	return b.String()
 }
 
-func (o *operand) vague() bool {
-	return slices.ContainsFunc(o.sources, func(s source) bool { return s.vague })
-}
-
 // each visits the groups that a source's series in a part feed. visit must not keep them.
-func (o *operand) each(s *source, p part, visit func(Pattern)) {
+func (o *operand) each(s *source, p part, f *follower, visit func(Pattern)) {
 	scratch := make(Pattern, 0, 8)
-	series := func(l labels.Labels) { visit(s.groupOf(l, scratch)) }
-	// A series that has ended is final, unless it is still in a range and joined to one that has not.
-	if p.ended || p.absence == nil && o.vague() {
+	series := func(l labels.Labels) { o.groupsOf(s, l, f, scratch, visit) }
+	if p.ended {
 		s.selector.All(p.catalog, series)
+		for _, a := range p.catalog.Absences() { // Of its forgotten series, only those that missed something are known.
+			if a.HasUnlisted() && a.Cause != roster.Limited {
+				o.each(s, part{catalog: p.catalog, absence: a}, f, visit)
+			}
+		}
 		return
 	}
 	s.selector.Missing(p.catalog, p.absence, series)
@@ -176,12 +235,14 @@ func (o *operand) each(s *source, p part, visit func(Pattern)) {
 	groups, exact := s.refusedGroups(p.absence, o.merges)
 	for _, group := range groups {
 		found := false
-		if !exact { // They are taken to feed what their producer's other series do. Failing that, all that fits is withheld.
+		if !exact || !s.plain() { // They are taken to feed what their producer's other series do. Failing that, all that fits is withheld.
 			s.selector.All(p.catalog, func(l labels.Labels) {
-				if own := s.groupOf(l, scratch); group.within(own) {
-					visit(own)
-					found = true
-				}
+				o.groupsOf(s, l, f, scratch, func(own Pattern) {
+					if group.within(own) {
+						visit(own)
+						found = true
+					}
+				})
 			})
 		}
 		if !found {
@@ -190,7 +251,7 @@ func (o *operand) each(s *source, p part, visit func(Pattern)) {
 	}
 }
 
-// refusedGroups returns the groups of the series that a limit refused: one for each combination of the values of the
+// refusedGroups returns the groups of the series that a limit refused, or that have been forgotten: one for each combination of the values of the
 // labels that bear on them. Unless they are exact, they leave out a label that had too many values.
 func (s *source) refusedGroups(a *roster.Absence, merged bool) (groups []Pattern, exact bool) {
 	const most = 256
@@ -231,8 +292,8 @@ func (s *source) refusedGroups(a *roster.Absence, merged bool) (groups []Pattern
 // sign appends the values that decide which groups a part feeds, which is far cheaper than making those. It
 // reports false unless the groups are just picked labels.
 func (o *operand) sign(dst []byte, of part) (_ []byte, ok bool) {
-	limited := of.absence != nil && of.absence.Cause == roster.Limited
-	if o.vague() || of.ended || limited || slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
+	unlisted := of.absence.HasUnlisted()
+	if of.ended || unlisted || slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
 		return dst, false
 	}
 	for _, s := range o.sources {
@@ -252,26 +313,14 @@ func (o *operand) sign(dst []byte, of part) (_ []byte, ok bool) {
 }
 
 // feeds returns the groups that a part of a producer feeds.
-func (o *operand) feeds(of part) (groups []uint64, patterns []Pattern) {
-	bySource, seen := make([][]Pattern, len(o.sources)), map[uint64]bool{}
-	for i, s := range o.sources {
-		o.each(&s, of, func(p Pattern) {
-			if !seen[p.hash()] {
-				seen[p.hash()], bySource[i] = true, append(bySource[i], slices.Clone(p))
+func (o *operand) feeds(of part, fleet *follower) (groups []uint64, patterns []Pattern) {
+	seen, f := map[uint64]bool{}, fleet.of(of.catalog)
+	for i := range o.sources {
+		o.each(&o.sources[i], of, f, func(p Pattern) {
+			if group := p.hash(); !seen[group] {
+				seen[group], groups, patterns = true, append(groups, group), append(patterns, slices.Clone(p))
 			}
 		})
-		clear(seen)
-	}
-	for i, own := range bySource {
-		var others []Pattern
-		if o.sources[i].vague && len(own) < 1000 {
-			others = slices.Concat(slices.Concat(bySource[:i], bySource[i+1:])...)
-		}
-		for _, p := range own {
-			if group := p.hash(); !seen[group] && !slices.ContainsFunc(others, p.within) {
-				seen[group], groups, patterns = true, append(groups, group), append(patterns, p)
-			}
-		}
 	}
 	return groups, patterns
 }

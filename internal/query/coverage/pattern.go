@@ -110,31 +110,60 @@ func upwardCall(c *parser.Call) (transform, bool) {
 		return drop(labels.BucketLabel), true
 	case "histogram_quantiles":
 		return drop(labels.BucketLabel, text(c.Args[1])), false
+	case "scalar":
+		return project(true), false
 	case "label_join":
-		return drop(text(c.Args[1])), false
+		return concatenate(text(c.Args[1]), text(c.Args[2]), texts(c.Args[3:])), false
 	case "label_replace":
 		return replace(text(c.Args[1]), text(c.Args[2]), text(c.Args[3]), text(c.Args[4])), false
-	case "info":
-		return same, false
+	case "info": // It may add a label that the series lacks.
+		return func(p Pattern) Pattern {
+			return slices.DeleteFunc(slices.Clone(p), func(l labels.Label) bool { return l.Value == "" })
+		}, false
 	}
 	return same, true
+}
+
+// These bound the work on a label, which is done for each series of each producer, outside the request's budget.
+const mostMatching, longestValue = 1 << 18, 4 << 10
+
+// value knows that no series has a label with no name, which is how label_replace sets a constant.
+func (p Pattern) value(name string) (_ string, known bool) {
+	if i, found := p.find(name); found {
+		return p[i].Value, true
+	}
+	return "", name == ""
+}
+
+func concatenate(dst, separator string, sources []string) transform {
+	return func(p Pattern) Pattern {
+		values, size := make([]string, len(sources)), 0
+		for i, src := range sources {
+			value, known := p.value(src)
+			if values[i], size = value, size+len(value)+len(separator); !known || size > longestValue {
+				return drop(dst)(p)
+			}
+		}
+		if schema.IsMetadataLabel(dst) {
+			return p
+		}
+		return p.with(dst, strings.Join(values, separator))
+	}
 }
 
 func replace(dst, replacement, src, expr string) transform {
 	re, err := regexp.Compile("^(?s:" + expr + ")$")
 	size := engine.PatternSize(expr)
 	return func(p Pattern) Pattern {
-		i, known := p.find(src)
+		value, known := p.value(src)
 		if err != nil || !known || schema.IsMetadataLabel(dst) {
 			return drop(dst)(p)
 		}
-		// This runs for each series of each producer, outside the request's budget. Not knowing a label is always safe.
-		const mostMatching, longestValue = 1 << 18, 4 << 10
-		if n := len(p[i].Value); size*(1+n)*(1+re.NumSubexp()) > mostMatching || len(replacement)+n*strings.Count(replacement, "$") > longestValue {
+		if n := len(value); size*(1+n)*(1+re.NumSubexp()) > mostMatching || len(replacement)+n*strings.Count(replacement, "$") > longestValue {
 			return drop(dst)(p)
 		}
-		if match := re.FindStringSubmatchIndex(p[i].Value); match != nil {
-			return p.with(dst, string(re.ExpandString(nil, replacement, p[i].Value, match)))
+		if match := re.FindStringSubmatchIndex(value); match != nil {
+			return p.with(dst, string(re.ExpandString(nil, replacement, value, match)))
 		}
 		return p
 	}
@@ -159,6 +188,13 @@ func upwardBinary(b *parser.BinaryExpr, left bool) (transform, bool) {
 		return project(true, slices.Concat(m.MatchingLabels, m.Include)...), false
 	}
 	return drop(slices.DeleteFunc(slices.Clone(m.MatchingLabels), func(name string) bool { return slices.Contains(m.Include, name) })...), false
+}
+
+func texts(args parser.Expressions) (all []string) {
+	for _, arg := range args {
+		all = append(all, text(arg))
+	}
+	return all
 }
 
 func text(e parser.Expr) string {

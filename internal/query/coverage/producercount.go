@@ -25,6 +25,7 @@ type producerCount struct {
 	horizon int64 // what bears only on earlier steps has not been entered
 	shards  []entered
 	pairing *pairing // by which the absentees were excused
+	fleet   *follower
 	groups  []*group
 	byHash  map[uint64]*group
 	classes map[uint64]*class
@@ -44,6 +45,7 @@ type group struct {
 	pattern Pattern
 	hash    uint64
 	own     bool // of one producer
+	blind   bool // see blindLabel
 	classes []*class
 }
 
@@ -53,15 +55,17 @@ type class struct {
 	groups   []*group
 	members  int // that have been counted
 	aside    int // members, counted or not, that are in a timeline instead
+	young    int // members that are not complete at some steps, since they began later
 	lacking  int // absentees that are missing at some step
 	timeline timeline
 }
 
-// steady is how many are known to be complete at every step.
+// steady is how many are known to be complete at every step, but for those that the timeline takes off.
 func (c *class) steady() int { return max(0, c.members-c.aside) }
 
 // follow brings the producer count to a completeness report, for the steps from start on.
 func (t *producerCount) follow(r *roster.Completeness, start int64) {
+	t.fleet = followFleet(r, t.producerLabel)
 	size := 256
 	for _, list := range r.Lists {
 		size += 2*len(list.Catalogs) + 8*len(list.Absentees)
@@ -88,6 +92,14 @@ func (t *producerCount) follow(r *roster.Completeness, start int64) {
 		}
 		s.ProducerList, s.counted = list, t.recount(*s, list)
 	}
+}
+
+// leave lets go of a completeness report. Counts that depend on a join between producers are no use for the next.
+func (t *producerCount) leave() {
+	if t.fleet.used() {
+		t.shards, t.groups, t.byHash, t.classes, t.known, t.signed = nil, nil, nil, nil, nil, nil
+	}
+	t.fleet = nil
 }
 
 // recount follows the counted members into a new producer list, and returns how many they are there.
@@ -124,35 +136,43 @@ func (t *producerCount) countMore() (more bool) {
 func (t *producerCount) count(c *roster.Catalog, sign int) {
 	own := t.find(part{catalog: c})
 	own.members += sign
-	t.countFormer(t.former(c, own), sign)
+	t.countLifetime(c, own, t.former(c, own), sign)
 }
 
 // former returns the steps at which a producer fed the groups in which all its series have ended since. It was
 // complete there, or else a label that changes would take steps out of a graph that had been shown.
 func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]batch.Span) {
-	for i := 0; i < len(t.sources) && !t.vague(); i++ {
+	f := t.fleet.of(c)
+	for i := range t.sources {
 		s, since := &t.sources[i], t.horizon-t.sources[i].lag
 		if s.pinned {
 			since = batch.Never
 		}
 		s.selector.Ended(c, since, func(l labels.Labels, last int64) {
-			pattern := s.groupOf(l, nil)
-			if t.owns(pattern) {
-				return
-			} else if fed == nil {
-				fed = map[*group]batch.Span{}
-			}
-			g, to := t.group(pattern), t.lastStep(last)
-			if was, known := fed[g]; !own.has(g) && (!known || was.To < to) {
-				fed[g] = batch.Span{From: batch.Never, To: to}
-			}
+			t.groupsOf(s, l, f, nil, func(pattern Pattern) {
+				if t.owns(pattern) {
+					return
+				} else if fed == nil {
+					fed = map[*group]batch.Span{}
+				}
+				g, to := t.group(pattern), t.lastStep(last)
+				if was, known := fed[g]; !own.has(g) && (!known || was.To < to) {
+					fed[g] = batch.Span{From: t.lastStep(c.Born - 1), To: to}
+				}
+			})
 		})
 	}
 	return fed
 }
 
-func (t *producerCount) countFormer(fed map[*group]batch.Span, sign int) {
-	for g, steps := range fed {
+// countLifetime says when a member was there. It is complete only from its first sample on, or else a new
+// host would make good an outage that was over before it started.
+func (t *producerCount) countLifetime(c *roster.Catalog, own *class, former map[*group]batch.Span, sign int) {
+	if unborn := t.lastStep(c.Born - 1); unborn >= t.horizon {
+		own.young += sign
+		own.timeline.add(batch.Span{From: batch.Never, To: unborn}, stepCount{complete: -1}, sign)
+	}
+	for g, steps := range former {
 		t.classOf(g).timeline.add(steps, stepCount{complete: 1}, sign)
 	}
 }
@@ -173,7 +193,7 @@ func (t *producerCount) find(p part) *class {
 }
 
 func (t *producerCount) classify(p part) *class {
-	_, patterns := t.feeds(p)
+	_, patterns := t.feeds(p, t.fleet)
 	groups := make([]*group, len(patterns))
 	for i, pattern := range patterns {
 		groups[i] = t.group(pattern)
@@ -185,7 +205,8 @@ func (t *producerCount) classify(p part) *class {
 func (t *producerCount) group(p Pattern) *group {
 	hash := p.hash()
 	if t.byHash[hash] == nil {
-		t.byHash[hash] = &group{pattern: p, hash: hash, own: t.owns(p)}
+		_, blind := p.find(blindLabel)
+		t.byHash[hash] = &group{pattern: unmarked(p), hash: hash, own: t.owns(p), blind: blind}
 		t.groups = append(t.groups, t.byHash[hash])
 	}
 	return t.byHash[hash]
@@ -251,19 +272,19 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			lacks = append(lacks, lack{m, t.remember(part{catalog: a.Base(), absence: m.Of})})
 		}
 	}
-	if len(lacks) == 0 && (a.State == roster.Live || a.OnlyUnlisted) {
+	if len(lacks) == 0 && a.State == roster.Live {
 		return
 	}
 	own := t.remember(part{catalog: a.Base()})
 	own.aside += sign
 	former := t.former(a.Base(), own)
-	t.countFormer(former, -sign)
-	feeds := batch.Span{From: batch.Never, To: t.lastStep(a.Gone)}
+	t.countLifetime(a.Base(), own, former, -sign)
+	feeds := batch.Span{From: t.lastStep(a.Born - 1), To: t.lastStep(a.Gone)}
 	if a.State != roster.Retired {
-		own.timeline.add(feeds, stepCount{present: 1}, sign)
+		own.timeline.add(batch.Span{From: batch.Never, To: feeds.To}, stepCount{present: 1}, sign)
 	} else if len(lacks) > 0 || t.reaches(a.Through) {
 		// It was complete while it lasted, or else a scale-down would take steps out of a graph that had been shown.
-		own, feeds = t.remember(part{catalog: a.Base(), ended: true}), batch.Span{From: t.lastStep(a.Born - 1), To: t.lastStep(a.Through - 1)}
+		own, feeds.To = t.remember(part{catalog: a.Catalog, ended: true}), t.lastStep(a.Through-1)
 	} else {
 		return
 	}

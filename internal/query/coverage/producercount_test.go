@@ -62,6 +62,8 @@ var twinned = []string{
 	`sum by (depot) (sum by (instance) (x) * on (instance) group_left (depot) y)`, `sum by (instance) (sum by (depot) (x))`,
 	`sum by (instance) (label_replace(x, "instance", "$1", "instance", "(h.).*"))`, `max_over_time(sum by (depot) (y)[1m:10s])`,
 	`sum by (depot) (x) or on () vector(0)`, `sum(up)`, `sum(x{depot="d0"} or y @ 1800000200)`,
+	`sum by (instance) (x * on (depot) group_left max by (depot) (y))`, `sum by (code) (x and on (depot) y)`, `sum by (depot) (y or on (instance) x)`,
+	`sum by (name) (label_replace(x, "name", "$1", "__name__", "(.*)"))`,
 }
 
 // A cache lasts through every change to the fleet, and serves grids and cuts in any order.

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
@@ -73,8 +74,8 @@ func mayBeReplaced(r *roster.Completeness) bool {
 }
 
 // Replacements pairs silent producers, by ID, with the newcomers that replaced them. Each newcomer
-// stands for one, and only for one of its own kind and of an older generation. So growth in another
-// service excuses nobody, and neither do the hosts that a dead one started beside.
+// stands for one, and only for one with the same jobs and labels, of an older generation, which it has outlived.
+// So growth in another service excuses nobody, and neither do the hosts that a dead one started beside.
 func Replacements(r *roster.Completeness, producerLabel string) map[string]Replacement {
 	if !mayBeReplaced(r) {
 		return nil
@@ -130,14 +131,15 @@ func firstSuccessor(a *roster.Absentee) int64 {
 type pool struct {
 	producerLabel string
 	kinds         []*kind
-	fitting       map[string][]*kind // by the labels of an absentee's kind
+	fitting       map[string][]*kind // by the key of an absentee's kind
 	personal      map[string]bool    // by label name
+	stopped       map[string]int64   // by ID, the last samples of those that are silent or retired
 }
 
 // A kind is producers that differ only in personal labels.
 type kind struct {
-	labels labels.Labels
-	free   []*roster.Catalog // oldest first
+	jobs []labels.Labels   // the other labels that the series of each job share
+	free []*roster.Catalog // oldest first
 }
 
 func byBirth(a, b *roster.Catalog) int {
@@ -145,6 +147,7 @@ func byBirth(a, b *roster.Catalog) int {
 }
 
 func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
+	p, byKey := &pool{producerLabel, nil, map[string][]*kind{}, map[string]bool{}, map[string]int64{}}, map[string]*kind{}
 	var newcomers []*roster.Catalog
 	for _, list := range r.Lists {
 		for _, c := range list.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
@@ -152,55 +155,87 @@ func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
 				newcomers = append(newcomers, c)
 			}
 		}
+		for _, a := range list.Absentees {
+			if a.Born >= since && a.State != roster.Live {
+				if p.stopped[a.ID] = a.Through; a.OnlyUnlisted {
+					newcomers = append(newcomers, a.Catalog)
+				}
+			}
+		}
 	}
 	slices.SortFunc(newcomers, byBirth)
-	p, byLabels := &pool{producerLabel, nil, map[string][]*kind{}, map[string]bool{}}, map[string]*kind{}
 	for _, c := range newcomers {
-		l := p.kindOf(c)
-		k := byLabels[string(l.Bytes(nil))]
+		jobs, key := p.kindOf(c)
+		k := byKey[key]
 		if k == nil {
-			k = &kind{labels: l}
-			byLabels[string(l.Bytes(nil))], p.kinds = k, append(p.kinds, k)
+			k = &kind{jobs: jobs}
+			byKey[key], p.kinds = k, append(p.kinds, k)
 		}
 		k.free = append(k.free, c)
 	}
 	return p
 }
 
-func (p *pool) kindOf(c *roster.Catalog) labels.Labels {
-	b := labels.NewScratchBuilder(c.Common.Len())
-	c.Common.Range(func(l labels.Label) {
-		if _, known := p.personal[l.Name]; !known {
-			p.personal[l.Name] = l.Name == p.producerLabel || schema.IsMetadataLabel(l.Name) || personal.MatchString(l.Name)
-		}
-		if !p.personal[l.Name] {
-			b.Add(l.Name, l.Value)
-		}
-	})
-	return b.Labels()
+func (p *pool) kindOf(c *roster.Catalog) (jobs []labels.Labels, key string) {
+	for _, shared := range c.Jobs() {
+		b := labels.NewScratchBuilder(shared.Len())
+		shared.Range(func(l labels.Label) {
+			if _, known := p.personal[l.Name]; !known {
+				p.personal[l.Name] = l.Name == p.producerLabel || schema.IsMetadataLabel(l.Name) || personal.MatchString(l.Name)
+			}
+			if !p.personal[l.Name] {
+				b.Add(l.Name, l.Value)
+			}
+		})
+		own := b.Labels()
+		jobs, key = append(jobs, own), key+own.String()
+	}
+	return jobs, key
 }
 
 // take removes the oldest newcomer that can have replaced a, and that had started by a time. It may return nil.
 func (p *pool) take(a *roster.Absentee, by int64) (taken *roster.Catalog) {
-	own := p.kindOf(a.Catalog)
-	fitting, known := p.fitting[string(own.Bytes(nil))]
+	jobs, key := p.kindOf(a.Catalog)
+	fitting, known := p.fitting[key]
 	if !known {
-		pattern := patternOf(own)
-		fitting = slices.DeleteFunc(slices.Clone(p.kinds), func(k *kind) bool { return pattern.contradicts(k.labels) })
-		p.fitting[string(own.Bytes(nil))] = fitting
+		fits := func(own, other labels.Labels) bool {
+			return own.Get(model.JobLabel) == other.Get(model.JobLabel) && !patternOf(own).contradicts(other)
+		}
+		fitting = slices.DeleteFunc(slices.Clone(p.kinds), func(k *kind) bool { return !slices.EqualFunc(jobs, k.jobs, fits) })
+		p.fitting[key] = fitting
 	}
 	var from *kind
 	var place int
 	for _, k := range fitting {
 		i, _ := slices.BinarySearchFunc(k.free, &roster.Catalog{Born: firstSuccessor(a)}, byBirth)
-		if i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0) {
-			taken, from, place = k.free[i], k, i
+		for ; i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0); i++ {
+			// One that went before the absentee, or along with it, has taken over nothing.
+			if last, stopped := p.stopped[k.free[i].ID]; (!stopped || last >= a.Through+generation) && k.hasLabels(k.free[i], jobs) {
+				taken, from, place = k.free[i], k, i
+			}
 		}
 	}
 	if taken != nil {
 		from.free = slices.Delete(from.free, place, place+1)
 	}
 	return taken
+}
+
+// hasLabels reports whether one of the kind has, in each job, a series with each of some labels. They need not be
+// common to all: the old pod may have had only code="200", and the new one an error too.
+func (k *kind) hasLabels(c *roster.Catalog, jobs []labels.Labels) bool {
+	for i, wanted := range jobs {
+		for _, l := range patternOf(wanted) {
+			if k.jobs[i].Has(l.Name) {
+				continue
+			}
+			job := labels.MustNewMatcher(labels.MatchEqual, model.JobLabel, wanted.Get(model.JobLabel))
+			if !roster.NewSelector([]*labels.Matcher{job, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value)}).Has(c) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // contradicts reports whether no series that has all the common labels can fit the pattern. A label that

@@ -98,3 +98,41 @@ func TestASuccessorExcusesOnlyInGroupsThatItCanFeed(t *testing.T) {
 	}
 	f.want(`(sum(count_over_time(x{code="500"}[30s])) or vector(0)) / sum(count_over_time(x[30s]))`, 0.9, "all=0")
 }
+
+// Two hosts, each with the jobs node and db, fall silent at step 20.
+func TestAStrangerReplacesNobody(t *testing.T) {
+	const node, db = `job="node"`, `job="db",tier="gold"`
+	for name, c := range map[string]struct {
+		targets  []string
+		last     int
+		replaced int
+	}{
+		"the same kind":           {[]string{node, db}, toTheEnd, 2},
+		"with a further label":    {[]string{node, db + `,canary="yes"`}, toTheEnd, 2},
+		"another job":             {[]string{`job="ci"`}, toTheEnd, 0},
+		"one of its jobs":         {[]string{node}, toTheEnd, 0},
+		"one job in common":       {[]string{node, `job="web"`}, toTheEnd, 0},
+		"another label in a job":  {[]string{node, `job="db",tier="tin"`}, toTheEnd, 0},
+		"a label less":            {[]string{node, `job="db"`}, toTheEnd, 0},
+		"one that went before":    {[]string{node, db}, 18, 0},
+		"one that went with them": {[]string{node, db}, 20, 0},
+	} {
+		f := playing(t, toTheEnd, func(at int, say func(string, ...any)) {
+			say(`y{instance="other"} 1`)
+			for i := range 2 {
+				if at <= 20 {
+					say("x{instance='old%d',%s} 1\nx{instance='old%[1]d',%[3]s} 1", i, node, db)
+				}
+				for _, target := range c.targets {
+					if 15 <= at && at <= c.last {
+						say(`x{instance="new%d",%s} 1`, i, target)
+					}
+				}
+			}
+		})
+		shards, _ := f.Engine.Shards(t.Context())
+		if got := f.Engine.Replacements(shards); len(got) != c.replaced {
+			t.Errorf("%s: %d are replaced, want %d", name, len(got), c.replaced)
+		}
+	}
+}

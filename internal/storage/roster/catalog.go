@@ -2,7 +2,9 @@ package roster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -25,6 +27,8 @@ type Catalog struct {
 	times      times
 	renumbered uint64
 	base       *Catalog // nil if it is its own
+
+	jobs atomic.Pointer[[]labels.Labels] // worked out when first asked for
 }
 
 type catalogEntry struct {
@@ -56,6 +60,41 @@ func (c *Catalog) Names() shape.List { return c.names }
 
 // Absences returns what the producer lacks, in part or for a time. The list is shared.
 func (c *Catalog) Absences() []*Absence { return c.absences }
+
+// Jobs returns, for each value of the label job in order, the labels that all those series share. If every
+// series has been forgotten, it goes by those that missed something. The list is shared.
+func (c *Catalog) Jobs() []labels.Labels {
+	if c.names.Len() > 0 {
+		c = c.Base()
+	}
+	if known := c.jobs.Load(); known != nil {
+		return *known
+	}
+	byJob := map[string]labels.Labels{}
+	add := func(l labels.Labels) {
+		job := l.Get(model.JobLabel)
+		if others, known := byJob[job]; known {
+			l = intersect(others, l)
+		}
+		byJob[job] = l
+	}
+	for i := range c.names.Len() {
+		add(c.names.At(i))
+	}
+	for _, a := range c.absences {
+		if c.names.Len() == 0 && a.unlisted != nil {
+			for _, job := range a.unlisted.valuesOf(model.JobLabel) {
+				add(labels.NewBuilder(a.unlisted.common()).Set(model.JobLabel, job).Labels())
+			}
+		}
+	}
+	var jobs []labels.Labels
+	for _, job := range slices.Sorted(maps.Keys(byJob)) {
+		jobs = append(jobs, byJob[job])
+	}
+	c.jobs.Store(&jobs)
+	return jobs
+}
 
 // catalog reuses what it can of the last one, which may be nil.
 func (p *Producer) catalog(old *Catalog) *Catalog {

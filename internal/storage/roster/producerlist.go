@@ -15,7 +15,7 @@ type ProducerList struct {
 	// Through and Delay are kept up only for those that are not live: [Completeness.Absent] has the rest.
 	Absentees []*Absentee
 
-	Newest      int64 // no member was born later
+	Newest      int64 // no member or absentee was born later
 	FirstSilent int64 // the least Through of the absentees that have a Gone and lack something
 
 	latest              []latestAbsence // by absentee, side by side for a quick count
@@ -33,6 +33,9 @@ func (o *ProducerList) withAbsentees(absentees []*Absentee) *ProducerList {
 		FirstSilent: batch.Forever, until: batch.Never, latest: make([]latestAbsence, len(absentees))}
 	for i, a := range absentees {
 		r.latest[i] = a.latest
+		if a.OnlyUnlisted {
+			r.Newest = max(r.Newest, a.Born)
+		}
 		if a.always {
 			r.always++
 			r.waived, r.waivedFixed = r.waived+int(bit(a.waited)), r.waivedFixed+int(bit(a.waited && a.repaired))

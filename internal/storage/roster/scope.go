@@ -127,10 +127,18 @@ func (s Selector) Selects(c *Catalog, a *Absence) (found bool) {
 	return found
 }
 
-// SelectsRefused reports whether the selector may select a series that a limit kept out of the catalog. The absence may be nil.
-func (s Selector) SelectsRefused(a *Absence) bool {
-	return a != nil && a.Cause == Limited && s.mayMatch(a.unlisted)
+// Has reports whether All would visit any series.
+func (s Selector) Has(c *Catalog) (found bool) {
+	s.each(c, nil, func(int) bool { found = true; return false })
+	return found
 }
+
+// HasUnlisted reports whether an absence, which may be nil, is about series that are not in the catalog:
+// a limit kept them out, or they have been forgotten.
+func (a *Absence) HasUnlisted() bool { return a != nil && a.unlisted != nil }
+
+// SelectsRefused reports whether the selector may select one of those series. The absence may be nil.
+func (s Selector) SelectsRefused(a *Absence) bool { return a != nil && s.mayMatch(a.unlisted) }
 
 // Refused returns the values that each label may have among those series, or nil for any. With more, they may
 // have further labels.

@@ -244,7 +244,7 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		a, named := c.named[v.id]
 		isComplete, isMissing := v.standing(t, v.within(group), named && isAway(a))
 		sure = sure && v.known()
-		count(&complete, isComplete, sure && !isMissing && (!named || t <= v.through+v.limits.Down))
+		count(&complete, isComplete && t >= v.born(), sure && !isMissing && (!named || t <= v.through+v.limits.Down))
 		count(&missing, isMissing, sure && !isComplete && t <= v.through+v.limits.Down)
 		if isMissing && sure && !isComplete && t <= v.through+v.limits.Down {
 			lacking = append(lacking, v)

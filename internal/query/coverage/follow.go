@@ -1,0 +1,272 @@
+package coverage
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+)
+
+// These labels tell groups apart that have the same results. They are not UTF-8, so no series has them.
+const (
+	// sideLabel is on the groups of an operand that is joined to other producers' series. Those say nothing of its
+	// own: kube-state-metrics may be complete for a workload of which every pod is dark.
+	sideLabel = "\xfeside"
+	// blindLabel is on a group that stands for several which cannot be told apart. It may lack nobody, since
+	// that producer may be all that one of them has.
+	blindLabel = "\xfeblind"
+)
+
+// unmarked returns the pattern of a group's results.
+var unmarked = drop(sideLabel, blindLabel)
+
+// A hop is one operator on the way from a selector up to its operand's results.
+type hop struct {
+	next  *hop // nil at the operand
+	up    transform
+	plain bool     // see upward
+	sets  string   // the label that label_replace or label_join writes,
+	reads []string // and those that it reads
+	adds  bool     // results get labels from other series
+	hides bool     // it is the left of an `or on`, so a series is a result itself, and hides others
+	join  *join    // nil unless it matters which series of another operand match, and that can be known
+}
+
+// A join is a binary operator with `on` or `ignoring`, as one of its operands sees it.
+type join struct {
+	key      transform // from a result to the labels on which the operands matched
+	other    *hop      // the other operand's
+	partners []source  // its selectors
+	within   bool      // a series matches only those of its own producer
+}
+
+func newHop(parent, child parser.Expr, next *hop) *hop {
+	h := &hop{next: next}
+	h.up, h.plain = upward(parent, child)
+	switch n := parent.(type) {
+	case *parser.Call:
+		switch h.adds = n.Func.Name == "info"; n.Func.Name {
+		case "label_replace":
+			h.sets, h.reads = text(n.Args[1]), texts(n.Args[3:4])
+		case "label_join":
+			h.sets, h.reads = text(n.Args[1]), texts(n.Args[3:])
+		}
+	case *parser.BinaryExpr:
+		m := n.VectorMatching
+		h.adds = m != nil && len(m.Include) > 0 && (child == n.LHS) == (m.Card == parser.CardManyToOne)
+		h.hides = n.Op == parser.LOR && child == n.LHS && !h.plain
+	}
+	return h
+}
+
+// joinOf returns nil if an operand's own labels say all that can be known of its results.
+func joinOf(b *parser.BinaryExpr, left bool, other parser.Expr) *join {
+	m := b.VectorMatching
+	switch {
+	case b.Op == parser.LOR && !left, b.Op == parser.LUNLESS && left, fills(b), !listed(other):
+		return nil
+	case len(m.MatchingLabels)+len(m.Include) == 0:
+		return nil
+	}
+	matched := project(m.On, m.MatchingLabels...)
+	return &join{key: func(p Pattern) Pattern { return matched(drop(m.Include...)(p)) }}
+}
+
+func fills(b *parser.BinaryExpr) bool {
+	m := b.VectorMatching
+	return m != nil && (m.FillValues.LHS != nil || m.FillValues.RHS != nil)
+}
+
+// listed reports whether the catalogs have a series behind each result of e. The cluster's own metrics and
+// the archives are in none.
+func listed(e parser.Expr) bool {
+	if s, ok := e.(*parser.VectorSelector); ok {
+		name := engine.MetricName(s.LabelMatchers)
+		return name != "ALERTS" && !strings.HasPrefix(name, "vouch_") && !strings.HasPrefix(name, "__")
+	}
+	from := slices.DeleteFunc(slices.Clone(children(e)), func(child parser.Expr) bool { return !hasLabels(child) })
+	return len(from) > 0 && !slices.ContainsFunc(from, func(child parser.Expr) bool { return !listed(child) })
+}
+
+func hasLabels(e parser.Expr) bool {
+	return e.Type() == parser.ValueTypeVector || e.Type() == parser.ValueTypeMatrix
+}
+
+// A trail is what has become of one series' labels on the way up.
+type trail struct {
+	Pattern
+	whole bool // it has no other labels
+	blind bool // it has some that could not be worked out
+}
+
+// A follower works out which results series feed, by doing to their labels what the query does.
+// It looks up the other operand of a join in the catalogs.
+type follower struct {
+	producerLabel string
+	catalogs      func(yield func(*roster.Catalog) bool)
+	fleet         *follower // for joins across producers; nil if this is that one
+
+	indexes map[*hop]map[uint64][]Pattern // the partners by their key; nil if some are not known
+	beyond  map[passage][]trail
+	// credit grows with each series and shrinks with each match, so that no join takes the square of its series.
+	credit int
+}
+
+// A passage is the series that have the same labels at a join, on their way to some hop.
+type passage struct {
+	at, until *hop
+	labels    uint64
+}
+
+const creditPerSeries = 256
+
+func followFleet(r *roster.Completeness, producerLabel string) *follower {
+	return &follower{producerLabel: producerLabel, catalogs: func(yield func(*roster.Catalog) bool) {
+		for _, list := range r.Lists {
+			for _, c := range list.Catalogs {
+				if !yield(c) {
+					return
+				}
+			}
+		}
+	}}
+}
+
+// of returns a follower for one producer's series.
+func (f *follower) of(c *roster.Catalog) *follower {
+	return &follower{producerLabel: f.producerLabel, catalogs: slices.Values([]*roster.Catalog{c}), fleet: f}
+}
+
+// used reports whether anything has been worked out from other producers' series.
+func (f *follower) used() bool { return f.indexes != nil }
+
+// follow returns what becomes of a source's series below some hop, or at the top if that is nil.
+func (f *follower) follow(s *source, l labels.Labels, until *hop) []trail {
+	f.credit += creditPerSeries
+	return f.climb(trail{Pattern: patternOf(l), whole: true}, s.first, until)
+}
+
+func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
+	for ; h != until; h = h.next {
+		if h.hides {
+			if f.credit--; f.credit < 0 {
+				return f.pay(nil)
+			}
+			ends = append(ends, f.climb(t, h.next, until)...)
+		}
+		// A total over many producers bears alike on all that it is joined to, unless it takes labels from them.
+		if _, named := t.find(f.producerLabel); h.join != nil && t.whole && (named || h.adds) {
+			if found, known := f.across(t, h, until); known {
+				return append(ends, found...)
+			}
+		}
+		t = h.pass(t)
+	}
+	return append(ends, t)
+}
+
+// pass takes a trail through an operator without looking at any other series.
+func (h *hop) pass(t trail) trail {
+	if h.sets == "" {
+		return trail{h.up(t.Pattern), t.whole && h.plain, t.blind || h.adds}
+	} else if schema.IsMetadataLabel(h.sets) {
+		return t
+	}
+	if t.whole {
+		t.Pattern = t.spelled(h.reads).spelled([]string{h.sets})
+	}
+	t.Pattern = h.up(t.Pattern)
+	if _, known := t.find(h.sets); !known {
+		t.whole, t.blind = false, true
+	} else if t.whole {
+		t.Pattern = slices.DeleteFunc(slices.Clone(t.Pattern), func(l labels.Label) bool { return l.Value == "" })
+	}
+	return t
+}
+
+// across takes a whole trail through a join, once for each series that matches it. With none, it feeds nothing.
+func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
+	index, own := f.index(h), h.up(t.Pattern)
+	if index == nil {
+		return nil, false
+	}
+	at := passage{h, until, own.hash()}
+	if ends, done := f.beyond[at]; done {
+		return f.pay(ends), true
+	}
+	partners, seen := index[h.join.key(own).hash()], map[uint64]bool{}
+	if f.credit -= len(partners); f.credit < 0 {
+		return f.pay(nil), true
+	}
+	for _, both := range partners {
+		for _, l := range own {
+			both = both.with(l.Name, l.Value)
+		}
+		for _, end := range f.climb(trail{Pattern: both, whole: true, blind: t.blind}, h.next, until) {
+			if hash := end.hash(); !seen[hash] || !end.whole {
+				seen[hash], ends = true, append(ends, end)
+			}
+		}
+	}
+	if f.beyond == nil {
+		f.beyond = map[passage][]trail{}
+	}
+	f.beyond[at] = ends
+	return ends, true
+}
+
+// pay returns some trails, or one that knows nothing if they cannot be afforded.
+func (f *follower) pay(ends []trail) []trail {
+	if f.credit -= len(ends); f.credit < 0 {
+		f.credit = 0
+		return []trail{{blind: true}}
+	}
+	return ends
+}
+
+// index returns what the other operand's series give to the results of a join.
+func (f *follower) index(h *hop) map[uint64][]Pattern {
+	if !h.join.within && f.fleet != nil {
+		return f.fleet.index(h)
+	} else if index, done := f.indexes[h]; done {
+		return index
+	}
+	index, seen, known := map[uint64][]Pattern{}, map[uint64]bool{}, true
+	for c := range f.catalogs {
+		for i := range h.join.partners {
+			s := &h.join.partners[i]
+			s.selector.All(c, func(l labels.Labels) {
+				for _, t := range f.follow(s, l, h.join.other) {
+					p := h.join.other.up(t.Pattern)
+					if known = known && t.whole; !seen[p.hash()] {
+						key := h.join.key(p).hash()
+						seen[p.hash()], index[key] = true, append(index[key], p)
+					}
+				}
+			})
+		}
+	}
+	if !known {
+		index = nil
+	}
+	if f.indexes == nil {
+		f.indexes = map[*hop]map[uint64][]Pattern{}
+	}
+	f.indexes[h] = index
+	return index
+}
+
+// spelled says outright that a series, all of whose labels are known, lacks some others.
+func (p Pattern) spelled(names []string) Pattern {
+	for _, name := range names {
+		if _, has := p.find(name); !has && !schema.IsMetadataLabel(name) {
+			p = p.with(name, "")
+		}
+	}
+	return p
+}

@@ -1,0 +1,124 @@
+package coverage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/querytest"
+)
+
+// playing returns a fleet that has pushed, at each of some steps, the series that a script gives for it.
+func playing(t *testing.T, steps int, script func(at int, say func(format string, args ...any))) *fleet {
+	f := &fleet{Rig: querytest.New(t, 2, epoch), t: t}
+	for at := 1; at <= steps; at++ {
+		var text strings.Builder
+		script(at, func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) })
+		f.Advance(step)
+		f.Push(querytest.Series(t, f.Now(), step, text.String())...)
+	}
+	return f
+}
+
+// The depot "dark" has two hosts of forty, so the fleet as a whole is well above min_coverage.
+func TestADarkGroupIsWithheldHoweverItGetsItsLabel(t *testing.T) {
+	f := playing(t, 8, func(at int, say func(string, ...any)) {
+		for i := range 40 {
+			depot := map[bool]string{true: "dark", false: "lit"}[i < 2]
+			if depot == "lit" || at < 5 {
+				say(`x{instance="h%d",pod="p%[1]d",depot=%q} 1`, i, depot)
+			}
+			say(`owner{instance="kube",pod="p%d",team=%q} 1`, i, depot)
+			say(`ready{instance="kube",pod="p%d",alone="%t"} 1`, i, i == 0)
+		}
+	})
+	for _, expr := range []string{
+		`sum by (team) (x * on (pod) group_left (team) owner)`,
+		`sum by (team) (owner * on (pod) group_right (team) x)`,
+		`sum by (team) (x * on (pod) group_left (team) max by (pod, team) (owner))`,
+		`sum by (team) (x * ignoring (instance, depot, team) group_left (team) owner)`,
+		`sum by (team) (owner and on (pod) x)`,
+		`sum without (instance, pod, depot) (x * on (pod) group_left (team) owner)`,
+		`sum by (site) (label_join(x, "site", "", "unset", "depot"))`,
+		`sum by (site) (label_replace(x{depot="dark"}, "site", "dark", "", "") or label_replace(x{depot="lit"}, "site", "lit", "unset", ""))`,
+		`sum by (depot) (x or on (instance) legacy)`,
+	} {
+		f.want(expr, 0.9, "lit=38 -dark")
+	}
+	// A join that only filters makes the group as small.
+	f.want(`sum(x * on (pod) group_left owner{team="dark"})`, 0.9, "refused: incomplete")
+	f.want(`sum(x and on (pod) owner{team="dark"})`, 0.9, "refused: incomplete")
+	f.want(`sum(x and on (pod) owner{team="lit"})`, 1, "all=38")
+	// The producer of the other operand is not the second host that a group needs in order to lack one.
+	f.want(`sum by (alone) (x * on (pod) group_left (alone) ready)`, 0.9, "false=39 -true")
+	// A label that cannot be followed may set apart any producer.
+	f.want(`sum by (name) (label_replace(x, "name", "$1", "__name__", "(.*)"))`, 0.9, "refused: incomplete")
+}
+
+func TestAHostThatLacksOneSideOfAJoinIsOneHostOfItsGroup(t *testing.T) {
+	f := playing(t, 8, func(at int, say func(string, ...any)) {
+		for i := range 40 {
+			say(`info{instance="h%d",job="node",rack="r%d"} 1`, i, i%2)
+			if i > 0 || at < 5 {
+				say(`x{instance="h%d",job="app"} 1`, i)
+			}
+			if i < 2 && at < 5 {
+				say(`rare{instance="h%d",job="app"} 1`, i)
+			}
+		}
+	})
+	for _, expr := range []string{`sum by (rack) (x * on (instance) group_left (rack) info)`, `sum by (rack) (info and on (instance) x > 0)`} {
+		f.want(expr, 0.9, "r0=20 r1=20")
+		f.want(expr, 1, "r1=20 -r0")
+	}
+	// The hosts that have only the other side feed nothing.
+	f.want(`sum(rare * on (instance) group_left info)`, 0.9, "refused: incomplete")
+}
+
+func TestAScalarOfAWithheldGroupIsWithheld(t *testing.T) {
+	f := newFleet(t)
+	g := engine.Grid{Start: epoch, End: f.Now(), Step: step.Milliseconds()}
+	if got, _ := f.ask(`scalar(sum by (depot) (x{depot="thin"}))`, g); got != "all=4 -all" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAHostIsNotCompleteBeforeItsFirstSample(t *testing.T) {
+	f := playing(t, 30, func(at int, say func(string, ...any)) {
+		if at < 6 || at > 9 {
+			say(`x{instance="first"} 1`)
+		}
+		if at > 20 {
+			say(`x{instance="second"} 1`)
+		}
+		say(`y{instance="other"} 1`)
+	})
+	g := engine.Grid{Start: epoch + 5*step.Milliseconds(), End: epoch + 10*step.Milliseconds(), Step: step.Milliseconds()}
+	if got, _ := f.ask(`sum(count_over_time(x[15s])) or vector(0)`, g); got != "all=1 all=1 -all" {
+		t.Errorf("got %s", got)
+	}
+}
+
+// After a day the pods' series are forgotten.
+func TestYesterdaysOutageStaysWithheldAndItsDeployShown(t *testing.T) {
+	f := playing(t, 40, func(at int, say func(string, ...any)) {
+		for i := range 2 {
+			if at <= 20 {
+				say(`x{instance="dead%d",job="outage"} 1`, i)
+				say(`x{instance="old%d",job="deploy"} 1`, i)
+			} else {
+				say(`x{instance="new%d",job="deploy"} 1`, i)
+			}
+		}
+	})
+	then := querytest.At(epoch + 30*step.Milliseconds())
+	for range 4 {
+		if got := describe(f.Ask(`sum by (job) (count_over_time(x[15s]))`, then)); got != "deploy=2 -outage" {
+			t.Errorf("after %d hours: %s", (f.Now()-epoch)/3600_000, got)
+		}
+		f.Jump(f.Now() + 25*time.Hour.Milliseconds())
+		f.Advance(20 * time.Minute)
+	}
+}
