@@ -4,6 +4,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -49,15 +52,32 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 // assess says what would have been withheld from an alerting rule, and what it may conclude all the same.
 func (a *attempt) assess() {
 	a.narrow()
-	if a.evidence.Missing == 0 || a.grid.Len() == 0 {
+	holes := a.holes()
+	if a.evidence.Missing == 0 && holes == nil || a.grid.Len() == 0 {
 		return
 	}
-	// Nobody misses a pod that has a successor.
-	rule, completeness := a.coverageRule(), coverage.Excuse(a.completeness, a.Replacements(a.shards))
-	if rule == nil {
-		return
+	completeness := a.completeness
+	if a.evidence.Missing > 0 { // Nobody misses a pod that has a successor.
+		completeness = coverage.Excuse(completeness, a.Replacements(a.shards))
 	}
-	if a.answer.Withheld, _ = rule.Withhold(&a.query.selectorState.coverage, completeness, a.alerting.MinCoverage, a.grid); len(a.answer.Withheld) > 0 {
-		a.answer.Assessment = rule.Assess(&a.query.selectorState.coverage, completeness, a.grid)
+	if rule := a.coverageRule(); rule != nil {
+		a.answer.Withheld, a.answer.Assessment = rule.Judge(&a.query.selectorState.coverage, completeness, a.alerting.MinCoverage, a.grid, holes)
+	}
+}
+
+// holes returns what an alerting rule lacks besides its producers' samples, or nil if that is nothing: steps of
+// an archive, samples that were dropped for room, and the series of a recording rule that fails.
+func (a *attempt) holes() coverage.Holes {
+	dropped := a.droppedEarly()
+	if a.past == nil && dropped == nil && !a.req.salvaged {
+		return nil
+	}
+	return func(s *parser.VectorSelector) []coverage.Withheld {
+		if a.past != nil && a.past.selectors[s.Name] != nil {
+			return a.past.selectors[s.Name].Withheld
+		} else if IsBuiltin(engine.MetricName(s.LabelMatchers)) {
+			return nil
+		}
+		return dropped
 	}
 }

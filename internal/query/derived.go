@@ -39,7 +39,7 @@ type Derived interface {
 	Archived(ctx context.Context, expr string) (expanded string, archives archive.Set, err error)
 	// ArchiveFile is an archive.Loader.
 	ArchiveFile(ctx context.Context, name string) ([]byte, error)
-	// Salvage expands a query that has failed without the recording rules that fail, where others record
+	// Salvage expands a query that has failed with coverage.Unknown for the recording rules that fail, where others record
 	// the same name, and has a warning for each. try evaluates a query at the same times.
 	Salvage(expr string, try func(expr string) error) (expanded string, warnings []string, err error)
 	// Builtin has the samples of the cluster's own metrics.
@@ -73,7 +73,7 @@ func (e *Engine) salvage(ctx context.Context, req Request, failed *Answer, failu
 	} else if err != nil || len(warnings) == 0 {
 		return failed, failure
 	}
-	req.Expr = expanded
+	req.Expr, req.salvaged = expanded, true
 	answer, err := e.answer(ctx, req)
 	first := 0
 	if answer.Certificate.Certified != nil { // The word that it is not certified stays ahead.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
@@ -185,8 +186,21 @@ func (a *attempt) recall(ctx context.Context) error {
 		if err := one.fill(ctx, a.derived.ArchiveFile); err != nil {
 			return err
 		}
+		if a.alerting != nil { // It may decide on the other steps, so these must not sway it.
+			one.dropWithheld()
+		}
 	}
 	return nil
+}
+
+func (one *archivedSelector) dropWithheld() {
+	index := coverage.NewIndex(one.Withheld)
+	for i := range one.Series {
+		s := &one.Series[i]
+		spans := hiddenSpans(nil, index, s.Metric)
+		s.Floats = slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return within(spans, p.T) })
+		s.Histograms = slices.DeleteFunc(s.Histograms, func(p promql.HPoint) bool { return within(spans, p.T) })
+	}
 }
 
 // askView gets the steps that a selector reads after its archive's last.
@@ -251,17 +265,6 @@ func (a *attempt) withheldByPast() []coverage.Withheld {
 		}
 		return nil
 	})
-}
-
-// assessPast tells an alerting rule that it can conclude nothing from those results.
-func (a *attempt) assessPast() {
-	if a.past == nil {
-		return
-	}
-	if carried := a.withheldByPast(); len(carried) > 0 {
-		a.answer.Withheld = append(a.answer.Withheld, carried...)
-		a.answer.Assessment = coverage.Assessment{Missing: a.answer.Assessment.Missing, True: coverage.Unsure, False: coverage.Unsure}
-	}
 }
 
 // certifyPast adds the selections' producers to the certificate. It takes the cut away, since the parts have several.

@@ -37,6 +37,8 @@ type Config struct {
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.
 	Horizon func() int64
+	// Retention is how long raw samples are kept while there is room, or 0 for ever.
+	Retention time.Duration
 	// History names the history of the log that the shards' positions are in.
 	History string
 	Plan    func() *plan.Plan
@@ -208,7 +210,6 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	defer a.release()
 	if err = a.fromBestSource(ctx); err == nil && a.alerting != nil {
 		a.assess()
-		a.assessPast()
 		a.assessLoss()
 	} else if err == nil && a.recorded != nil {
 		err = a.record(a.recorded)

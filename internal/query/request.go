@@ -28,6 +28,7 @@ type Request struct {
 
 	prefetch      bool              // only the results cache is wanted
 	record        *archive.Contents // to be filled in for Engine.Record
+	salvaged      bool              // some recording rules in it are coverage.Unknown
 	pastRetention bool              // it is known to read from beyond the retention
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
 )
 
 // horizon is the time before which some shard may have dropped samples, or zero.
@@ -39,6 +40,19 @@ func (a *attempt) warnOfRetention() {
 			})
 		}
 	}
+}
+
+// droppedEarly returns the time whose samples the query reads, and which were dropped for room before their retention was
+// over. A rule whose window is longer than the retention makes do with what there is, as in Prometheus.
+func (a *attempt) droppedEarly() []coverage.Withheld {
+	horizon, due := a.horizon(), int64(0)
+	if a.cfg.Retention > 0 {
+		due = a.now - a.cfg.Retention.Milliseconds()
+	}
+	if a.alerting.MinCoverage == 0 || horizon <= max(due, 0) || !a.readsBefore(horizon) {
+		return nil
+	}
+	return []coverage.Withheld{{From: due, To: horizon - 1}}
 }
 
 func (a *attempt) readsBefore(t int64) bool {

@@ -109,9 +109,11 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 	seen, bytes := make(map[string]bool, len(at.results)), 0
 	for _, result := range at.results {
 		result, partial, taken := at.weigh(result)
+		paging := func(a alert.Alert) bool { return a.FiredAt != 0 && labels.Equal(a.Series, result.Metric) }
 		if !taken {
-			paging := func(a alert.Alert) bool { return a.FiredAt != 0 && labels.Equal(a.Series, result.Metric) }
 			d.HeldBack = d.HeldBack || !slices.ContainsFunc(s.Alerts, paging)
+			continue
+		} else if at.tooSoon(result.Metric, partial) && !slices.ContainsFunc(s.Alerts, paging) {
 			continue
 		}
 		instance := e.instance(ctx, r, result, d.Step)

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,6 +24,7 @@ const longestDelay = 5 * time.Minute
 
 // An observation is what a rule sees at one step.
 type observation struct {
+	step        int64
 	results     promql.Vector       // over all saved samples, the withheld groups too
 	withheld    []coverage.Withheld // the groups that lack too many producers
 	assessment  coverage.Assessment
@@ -94,7 +96,7 @@ func waitsForNobody(a *query.Answer) bool {
 func observations(answer *query.Answer, g engine.Grid) []observation {
 	all := make([]observation, g.Len())
 	for i := range all {
-		all[i].certificate, all[i].assessment = &answer.Certificate, answer.Assessment
+		all[i].step, all[i].certificate, all[i].assessment = g.At(i), &answer.Certificate, answer.Assessment
 		for _, w := range answer.Withheld {
 			if w.From <= g.At(i) && g.At(i) <= w.To {
 				all[i].withheld = append(all[i].withheld, w)
@@ -120,45 +122,64 @@ func observations(answer *query.Answer, g engine.Grid) []observation {
 	return all
 }
 
-// coverageOf returns the least coverage among the withheld groups that a series is in.
-func (at observation) coverageOf(series labels.Labels) (share float64, withheld bool) {
-	share = 1
+// A shortfall is what the withheld groups that a series is in have in common.
+type shortfall struct {
+	share float64 // the least coverage
+	dark  bool    // one has no producer that is sending
+	since int64   // the last of them began to be withheld
+}
+
+func (at observation) shortfallOf(series labels.Labels) (s shortfall, withheld bool) {
+	s.share = 1
 	for _, w := range at.withheld {
 		if w.Covers(series) {
-			share, withheld = min(share, w.Coverage), true
+			s, withheld = shortfall{min(s.share, w.Coverage), s.dark || w.Coverage == 0 && !w.Back, max(s.since, w.Since)}, true
 		}
 	}
-	return share, withheld
+	return s, withheld
 }
 
 func (at observation) needsPresent() bool {
 	return at.assessment.Present != nil && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
-		share, withheld := at.coverageOf(result.Metric)
-		return withheld && share > 0
+		s, withheld := at.shortfallOf(result.Metric)
+		return withheld && !s.dark
 	})
 }
 
 // weigh says whether a result is taken for true, with which value, and how it is partial if it is.
 func (at observation) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Partial, taken bool) {
-	share, withheld := at.coverageOf(result.Metric)
+	short, withheld := at.shortfallOf(result.Metric)
 	if !withheld {
 		return result, nil, true
 	}
 	trust := at.assessment.True
-	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && share > 0 {
+	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && !short.dark {
 		result, trust = at.present[i], at.assessment.PresentTrue
 	}
-	taken = trust == coverage.Sure || trust == coverage.Estimated && share > 0
-	return result, &alert.Partial{Coverage: share, Estimate: trust == coverage.Estimated}, taken
+	taken = trust == coverage.Sure || trust == coverage.Estimated && !short.dark
+	return result, &alert.Partial{Coverage: short.share, Estimate: trust == coverage.Estimated}, taken
+}
+
+// tooSoon reports whether an estimate must still wait for the producers of its own group. The ledger knows only
+// since when any group of the rule has lacked some.
+func (at observation) tooSoon(series labels.Labels, p *alert.Partial) bool {
+	if p == nil || !p.Estimate {
+		return false
+	}
+	short, _ := at.shortfallOf(series)
+	return at.step-short.since < alert.EstimateAfter
 }
 
 // unknown reports whether an alert that is not taken for true must keep its state. It must unless the missing
 // producers cannot have made it false, or it was raised without them: then it ends without them too.
 func (at observation) unknown(r *rule.Rule, a *alert.Alert) bool {
-	share, withheld := at.coverageOf(a.Series)
+	short, withheld := at.shortfallOf(a.Series)
 	if !withheld || r.WhenPartial() == rule.Fire {
 		return false
 	}
+	// One that was true only while their last samples were read may have been raised by them.
+	lastTrue := cmp.Or(a.FalseSince, a.UnknownSince, at.step) - r.Group.Interval
+	raisedWithout := a.RaisedPartial && lastTrue >= short.since+at.assessment.Fades
 	stillThere := slices.ContainsFunc(at.results, func(s promql.Sample) bool { return labels.Equal(s.Metric, a.Series) })
-	return share == 0 || !a.RaisedPartial && (stillThere || at.assessment.False != coverage.Sure)
+	return short.share == 0 || !raisedWithout && (stillThere || at.assessment.False != coverage.Sure)
 }

@@ -14,15 +14,30 @@ type direction uint8
 const (
 	low direction = 1 << iota
 	high
+	// partial is of a total whose terms may be negative. It may be off either way, but it is right for those present.
+	partial
 	either = low | high
 )
 
-func (l direction) flipped() direction { return l&low<<1 | l&high>>1 }
+func (l direction) flipped() direction { return l&low<<1 | l&high>>1 | l&partial }
+
+// signless returns the ways in which a value may be off, as low and high alone.
+func (l direction) signless() direction {
+	if l&partial != 0 {
+		return either
+	}
+	return l
+}
 
 // blurred is the direction after an operation that does not keep the order of values.
-func (l direction) blurred() direction { return l | l.flipped() }
+func (l direction) blurred() direction {
+	if l == 0 {
+		return 0
+	}
+	return either
+}
 
-// A bias is what missing producers can do to the results of an expression. Values are taken not to be negative.
+// A bias is what missing producers can do to the results of an expression. Samples are taken not to be negative.
 type bias struct {
 	direction direction
 	// there is the trust in a result's being there, and lacking in a comparison's having dropped one.
@@ -30,6 +45,7 @@ type bias struct {
 	merged         bool // a result is of several producers
 	total          bool // and grows with their number
 	affected       bool // somebody is missing
+	signed         bool // a value may be negative all the same
 	uses           []*use
 }
 
@@ -56,14 +72,22 @@ var (
 		"sort", "sort_desc", "sort_by_label", "sort_by_label_desc", "label_replace", "label_join", "info", "histogram_count", "histogram_sum",
 		"avg_over_time", "min_over_time", "max_over_time", "sum_over_time", "last_over_time", "first_over_time", "quantile_over_time",
 	}
+	// signing functions may give a negative value where there was none.
+	signing = []string{"delta", "idelta", "deriv", "predict_linear", "double_exponential_smoothing", "ln", "log2", "log10", "sin", "cos", "tan"}
+	// latest functions use only the end of their range, and typical ones give a value that is usual in it.
+	latest  = []string{"last_over_time", "irate", "idelta"}
+	typical = []string{"avg_over_time", "quantile_over_time"}
 	// proportional functions give the same for a histogram that has been scaled.
 	proportional = []string{"histogram_quantile", "histogram_quantiles", "histogram_fraction", "histogram_avg", "histogram_stddev", "histogram_stdvar"}
 )
 
 func (a *assessor) bias(e parser.Expr) bias {
+	if isUnknown(engine.Unwrap(e)) {
+		return bias{affected: true, uses: []*use{{holed: true}}}
+	}
 	switch n := engine.Unwrap(e).(type) {
 	case *parser.VectorSelector:
-		return a.selected(n, either)
+		return a.selected(n, either, low)
 	case *parser.MatrixSelector:
 		return a.bias(n.VectorSelector)
 	case *parser.SubqueryExpr:
@@ -71,7 +95,7 @@ func (a *assessor) bias(e parser.Expr) bias {
 	case *parser.UnaryExpr:
 		b := a.bias(n.Expr)
 		if n.Op == parser.SUB {
-			b.direction = b.direction.flipped()
+			b.direction, b.signed = b.direction.flipped(), true
 		}
 		return b
 	case *parser.AggregateExpr:
@@ -84,23 +108,51 @@ func (a *assessor) bias(e parser.Expr) bias {
 	return bias{}
 }
 
-// selected is the bias of a selector, if an absentee's own value is off in that direction for as long as its last samples are read.
-func (a *assessor) selected(s *parser.VectorSelector, stale direction) bias {
+// selected is the bias of a selector. A producer's own value is off in the direction stale for as long as its last
+// samples are read, and in the direction gapped once it is back.
+func (a *assessor) selected(s *parser.VectorSelector, stale, gapped direction) bias {
 	u := a.uses[s]
-	b := bias{uses: []*use{u}, affected: len(u.lacks) > 0}
-	if engine.MetricName(s.LabelMatchers) == "up" && !a.onlyPresent {
+	b := bias{uses: []*use{u}, affected: len(u.lacks) > 0 || u.holed}
+	if engine.MetricName(s.LabelMatchers) == "up" && a.leftOut == nobody && !u.holed {
 		b.affected = false // A rule sees it as 0.
-	} else if u.stale && !a.onlyPresent {
+		return b
+	}
+	if a.stale(u) {
 		b.direction = stale
+	}
+	if a.gapped(u) {
+		b.direction |= gapped
 	}
 	return b
 }
 
+// ranged is the bias of a function of a range selector.
+func (a *assessor) ranged(function string, s *parser.VectorSelector) bias {
+	switch {
+	case slices.Contains(counting, function):
+		b := a.selected(s, low, low)
+		// It grows with the part of the window that is there, so a gap cancels in a ratio.
+		b.total = a.gapped(a.uses[s]) && !a.stale(a.uses[s])
+		return b
+	case slices.Contains(latest, function):
+		return a.selected(s, either, 0)
+	case slices.Contains(typical, function): // Too high a mean of what there is pages. Too low a one may be of a host that is starting.
+		return a.selected(s, either, low)
+	case function == "min_over_time":
+		return a.selected(s, either, high)
+	}
+	return a.selected(s, either, either)
+}
+
 func (a *assessor) called(c *parser.Call) (b bias) {
 	name := c.Func.Name
+	b.signed = slices.Contains(signing, name)
 	for _, arg := range children(c) {
-		if m, ok := engine.Unwrap(arg).(*parser.MatrixSelector); ok && slices.Contains(counting, name) {
-			return a.selected(m.VectorSelector.(*parser.VectorSelector), low)
+		if m, ok := engine.Unwrap(arg).(*parser.MatrixSelector); ok {
+			of := a.ranged(name, m.VectorSelector.(*parser.VectorSelector))
+			b = b.with(of)
+			b.direction, b.total = b.direction|of.direction, of.total
+			continue
 		}
 		of := a.bias(arg)
 		switch main := arg.Type() != parser.ValueTypeScalar || name == "vector"; {
@@ -116,6 +168,10 @@ func (a *assessor) called(c *parser.Call) (b bias) {
 		}
 		b = b.with(of)
 		b.direction |= of.direction
+		b.signed = b.signed || of.signed && name != "abs"
+	}
+	if name == "clamp_min" && isNumber(c.Args[1], zero) {
+		b.signed = false
 	}
 	return b
 }
@@ -125,6 +181,9 @@ func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
 	if n.Param != nil && a.bias(n.Param).direction != 0 || b.there == Unsure {
 		b.direction = either
 	}
+	if n.Op == parser.COUNT || n.Op == parser.COUNT_VALUES || n.Op == parser.GROUP {
+		b.signed = false
+	}
 	if _, own := project(!n.Without, n.Grouping...)(Pattern{{Name: a.producerLabel}}).find(a.producerLabel); own && !b.merged {
 		return b // Each result is one producer's.
 	}
@@ -133,12 +192,18 @@ func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
 		return b
 	}
 	switch n.Op {
-	case parser.SUM, parser.MAX:
+	case parser.SUM:
+		if b.signed {
+			b.direction |= partial
+		} else {
+			b.direction |= low
+		}
+	case parser.MAX:
 		b.direction |= low
 	case parser.MIN:
 		b.direction |= high
 	case parser.COUNT, parser.COUNT_VALUES: // An absentee's stale series may be counted when it should not.
-		b.direction = low | b.direction&high
+		b.direction = low | b.direction.signless()&high
 	case parser.GROUP:
 	case parser.STDDEV, parser.STDVAR:
 		b.direction = b.direction.blurred()
@@ -152,6 +217,7 @@ func (a *assessor) aggregated(n *parser.AggregateExpr) bias {
 func (a *assessor) combined(n *parser.BinaryExpr) bias {
 	l, r := a.bias(n.LHS), a.bias(n.RHS)
 	b := l.with(r)
+	b.signed = l.signed || r.signed || n.Op == parser.SUB || isNumber(n.LHS, negative) || isNumber(n.RHS, negative)
 	if n.Op.IsSetOperator() {
 		return setOperation(n, l, r)
 	}
@@ -165,8 +231,9 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 			gap = 0
 			b.estimate()
 		}
+		b.signed = l.signed
 		if n.LHS.Type() == parser.ValueTypeScalar {
-			b.direction, b.total = r.direction, r.total
+			b.direction, b.total, b.signed = r.direction, r.total, r.signed
 		}
 		return compared(n, b, gap)
 	case n.Op == parser.DIV && cancel():
@@ -182,15 +249,19 @@ func (a *assessor) combined(n *parser.BinaryExpr) bias {
 	default:
 		b.direction, b.total = gap.blurred(), false
 	}
-	if (n.Op == parser.MUL || n.Op == parser.DIV) && (isNumber(n.LHS, negative) || isNumber(n.RHS, negative)) {
+	switch {
+	case n.Op != parser.MUL && n.Op != parser.DIV:
+	case isNumber(n.LHS, negative) || isNumber(n.RHS, negative):
 		b.direction = b.direction.flipped()
+	case b.direction != 0 && (l.signed && r.direction != 0 || r.signed && l.direction != 0): // The sign of one says which way the other pulls.
+		b.direction = either
 	}
 	return b
 }
 
 // compared is the bias of a comparison whose left side, less its right, is off in that direction.
 func compared(n *parser.BinaryExpr, b bias, gap direction) bias {
-	switch {
+	switch gap = gap.signless(); {
 	case n.Op == parser.GTR, n.Op == parser.GTE, n.Op == parser.NEQ && isNumber(n.RHS, zero):
 	case n.Op == parser.LSS, n.Op == parser.LTE, n.Op == parser.EQLC && isNumber(n.RHS, zero):
 		gap = gap.flipped()
@@ -198,7 +269,7 @@ func compared(n *parser.BinaryExpr, b bias, gap direction) bias {
 		gap = gap.blurred()
 	}
 	if n.ReturnBool { // Now high means that it may be wrongly true.
-		b.direction, b.total = gap, false
+		b.direction, b.total, b.signed = gap, false, false
 		return b
 	}
 	if gap&high != 0 {
@@ -226,6 +297,7 @@ func setOperation(n *parser.BinaryExpr, l, r bias) bias {
 	case n.Op == parser.LOR:
 		l.direction |= r.direction
 	}
+	l.signed = l.signed || n.Op == parser.LOR && r.signed
 	return l.with(r)
 }
 

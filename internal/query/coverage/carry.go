@@ -1,7 +1,6 @@
 package coverage
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -21,14 +20,14 @@ func Carry(expr parser.Expr, g engine.Grid, of func(*parser.VectorSelector) []Wi
 		s := m.VectorSelector.(*parser.VectorSelector)
 		return outOfSubquery(of(s), &parser.SubqueryExpr{Range: m.Range, OriginalOffset: s.OriginalOffset, Timestamp: s.Timestamp}, g), true
 	}
-	return joinRuns(climb(expr, g, leaf), g.Step)
+	return joinRuns(climber{leaf: leaf}.climb(expr, g), g.Step)
 }
 
 // joinRuns makes one of the spans of a group that overlap or adjoin.
 func joinRuns(all []Withheld, step int64) (joined []Withheld) {
-	slices.SortFunc(all, func(a, b Withheld) int { return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(a.From, b.From)) })
+	slices.SortFunc(all, byGroup)
 	for _, w := range all {
-		if n := len(joined) - 1; n >= 0 && joined[n].Pattern.compare(w.Pattern) == 0 && joined[n].Bare == w.Bare && w.From <= joined[n].To+step {
+		if n := len(joined) - 1; n >= 0 && sameGroup(joined[n], w) && w.From <= joined[n].To+step {
 			joined[n].To, joined[n].Coverage = max(joined[n].To, w.To), min(joined[n].Coverage, w.Coverage)
 		} else {
 			joined = append(joined, w)

@@ -19,6 +19,10 @@ type Withheld struct {
 	Coverage float64
 	// Bare narrows the pattern to the result that has no labels: the zero of `or on() vector(0)`.
 	Bare bool
+
+	// The rest is for alerting rules.
+	Since int64 // the group has been withheld from this time on
+	Back  bool  // some of its producers are sending again, and lack only an earlier part of the window
 }
 
 // Covers reports whether a series is withheld at the steps of w.
@@ -34,15 +38,23 @@ type Rule struct {
 	expr          parser.Expr
 	producerLabel string
 	operands      map[parser.Expr]*operand
+	alerting      bool         // gaps are weighed against their windows
+	forAlerts     func() *Rule // the same, but alerting
 }
 
 // NewRule analyses an expression in which durations and @ are resolved.
 func NewRule(expr parser.Expr, producerLabel string) *Rule {
-	r := &Rule{expr: expr, producerLabel: producerLabel, operands: map[parser.Expr]*operand{}}
+	r := newRule(expr, producerLabel, false)
+	r.forAlerts = sync.OnceValue(func() *Rule { return newRule(expr, producerLabel, true) })
+	return r
+}
+
+func newRule(expr parser.Expr, producerLabel string, alerting bool) *Rule {
+	r := &Rule{expr: expr, producerLabel: producerLabel, operands: map[parser.Expr]*operand{}, alerting: alerting}
 	var find func(parser.Expr)
 	find = func(e parser.Expr) {
 		if judged(e) {
-			r.operands[e] = newOperand(e, producerLabel)
+			r.operands[e] = newOperand(e, producerLabel, alerting)
 			return
 		}
 		for _, child := range children(e) {
@@ -70,18 +82,20 @@ func merges(a *parser.AggregateExpr) bool {
 
 // children leaves out what is only asked whether it is there, since a dead host must be able to page.
 func children(e parser.Expr) (all []parser.Expr) {
-	if c, ok := e.(*parser.Call); ok {
-		switch c.Func.Name {
-		case "absent", "absent_over_time", "present_over_time":
-			return nil
-		case "info":
-			return c.Args[:1]
-		}
+	if asksPresence(e) {
+		return nil
+	} else if c, ok := e.(*parser.Call); ok && c.Func.Name == "info" {
+		return c.Args[:1]
 	}
 	for child := range parser.ChildrenIter(e) {
 		all = append(all, child.(parser.Expr))
 	}
 	return all
+}
+
+func asksPresence(n parser.Node) bool {
+	c, ok := n.(*parser.Call)
+	return ok && (c.Func.Name == "absent" || c.Func.Name == "absent_over_time" || c.Func.Name == "present_over_time")
 }
 
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
@@ -99,7 +113,7 @@ func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least f
 
 // spread follows what each operand withholds up to the query's results.
 func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
-	withheld = climb(r.expr, g, func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
+	withheld = climber{weighs: r.alerting, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
 		o := r.operands[e]
 		if o == nil || len(o.sources) == 0 {
 			return nil, o != nil
@@ -107,7 +121,7 @@ func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withhe
 		found, none := judge(o, g)
 		blank = blank || none
 		return found, true
-	})
+	}}.climb(r.expr, g)
 	blank = blank || slices.ContainsFunc(withheld, func(w Withheld) bool {
 		return len(w.Pattern) == 0 && !w.Bare && w.From == g.Start && w.To == g.At(g.Len()-1)
 	})
@@ -119,26 +133,32 @@ func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withhe
 	}), blank
 }
 
-// climb returns what is withheld from e's results, given what is from those of the nodes that leaf takes.
-func climb(e parser.Expr, g engine.Grid, leaf func(parser.Expr, engine.Grid) (_ []Withheld, taken bool)) (found []Withheld) {
+// A climber follows up through an expression what is withheld from the results of the nodes that leaf takes.
+type climber struct {
+	leaf   func(parser.Expr, engine.Grid) (_ []Withheld, taken bool)
+	weighs bool // a few withheld steps need not withhold a long subquery
+}
+
+// climb returns what is withheld from e's results.
+func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
 	if g.End < g.Start {
 		return nil
 	}
-	if found, taken := leaf(e, g); taken {
+	if found, taken := c.leaf(e, g); taken {
 		return found
 	}
 	if sq, ok := e.(*parser.SubqueryExpr); ok {
-		return outOfSubquery(climb(sq.Expr, engine.SubqueryGrid(g, sq), leaf), sq, g)
+		return outOfSubquery(c.climb(sq.Expr, engine.SubqueryGrid(g, sq)), sq, g)
 	}
 	for _, child := range children(e) {
-		below := climb(child, g, leaf)
+		below := c.below(e, child, g)
 		if len(below) == 0 {
 			continue
 		}
 		up, _ := upward(e, child)
 		for _, w := range below {
 			if zeroFills(e, child) {
-				found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true})
+				found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true, Back: w.Back})
 				continue
 			}
 			w.Pattern, w.Bare = up(w.Pattern), w.Bare && keepsBare(e)
@@ -146,6 +166,16 @@ func climb(e parser.Expr, g engine.Grid, leaf func(parser.Expr, engine.Grid) (_ 
 		}
 	}
 	return found
+}
+
+// below is climb for one of e's children.
+func (c climber) below(e, child parser.Expr, g engine.Grid) []Withheld {
+	call, isCall := e.(*parser.Call)
+	if sq, ok := engine.Unwrap(child).(*parser.SubqueryExpr); ok && c.weighs && isCall && tolerates(call.Func.Name, sq) {
+		inner := engine.SubqueryGrid(g, sq)
+		return weighed(c.climb(sq.Expr, inner), sq, max(inner.Step, 1), longestTail, g)
+	}
+	return c.climb(child, g)
 }
 
 // zeroFills reports whether e is `child or on() vector(...)`, whose other groups must not go

@@ -243,7 +243,8 @@ func (f *follower) index(h *hop) map[uint64][]Pattern {
 			s.selector.All(c, func(l labels.Labels) {
 				for _, t := range f.follow(s, l, h.join.other) {
 					p := h.join.other.up(t.Pattern)
-					if known = known && t.whole; !seen[p.hash()] {
+					known = known && t.whole
+					if !seen[p.hash()] {
 						key := h.join.key(p).hash()
 						seen[p.hash()], index[key] = true, append(index[key], p)
 					}

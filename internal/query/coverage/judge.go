@@ -69,10 +69,11 @@ func (group *group) needs(least float64) float64 {
 func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
 	running := false
 	for at, next := 0, 0; at < g.Len(); at = next {
-		complete, missing, through := 0, 0, batch.Forever
+		complete, missing, back, through := 0, 0, false, batch.Forever
 		for _, c := range group.classes {
 			h, same := c.timeline.at(g.At(at))
 			complete, missing, through = complete+c.steady()+int(h.complete), missing+int(h.missing), min(through, same)
+			back = back || h.back > 0
 		}
 		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)
 		if group.own { // Its one producer may not have been counted.
@@ -82,8 +83,8 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []W
 			running = false
 			continue
 		}
-		if !running {
-			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1})
+		if !running || withheld[len(withheld)-1].Back != back {
+			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1, Back: back})
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))

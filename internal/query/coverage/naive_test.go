@@ -293,10 +293,12 @@ func (r *Rule) Lacks(cache *Cache, completeness *roster.Completeness, g engine.G
 		}
 		reads, stale := u.reads(g), false
 		for p := range completeness.Absent {
-			if slices.ContainsFunc(p.Missing, func(m roster.Missing) bool {
-				return m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
-			}) {
-				ids, stale = append(ids, p.ID), stale || p.Through > reads.From
+			over := func(m roster.Missing) bool { return resumed(m) && m.Of.To < reads.From+u.window }
+			away := slices.ContainsFunc(p.Missing, func(m roster.Missing) bool {
+				return !over(m) && m.From < m.To && m.From < reads.To && m.To > reads.From && u.selects(p.Catalog, m.Of)
+			})
+			if away || slices.ContainsFunc(p.Missing, func(m roster.Missing) bool { return over(m) && m.Of.To > reads.From && u.selects(p.Catalog, m.Of) }) {
+				ids, stale = append(ids, p.ID), stale || away && p.Through > reads.From
 			}
 		}
 		slices.Sort(found)

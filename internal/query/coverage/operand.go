@@ -43,11 +43,12 @@ type source struct {
 	by       Pattern // stands for the hops where they only pick labels: those with a value here, and "" for the rest
 	lag      int64   // at step t, it reads up to t-lag,
 	pinned   bool    // or, under @, always up to -lag
+	window   int64   // for an alerting rule, how far back from there its ranges reach
 	side     string  // see sideLabel; "" for those that give the operand's results
 	presence bool    // it selects `up`, against which nobody counts
 }
 
-func newOperand(e parser.Expr, producerLabel string) *operand {
+func newOperand(e parser.Expr, producerLabel string, alerting bool) *operand {
 	o := &operand{producerLabel: producerLabel, expr: e}
 	a, merges := e.(*parser.AggregateExpr)
 	if o.merges, o.grouped = merges, merges && !a.Without; o.grouped {
@@ -56,8 +57,12 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 	o.descend(e, source{})
 	o.sources = slices.DeleteFunc(slices.Clone(o.sources), func(s source) bool { return s.presence })
 	for i := range o.sources {
-		if s := &o.sources[i]; o.grouped && s.plain() {
+		s := &o.sources[i]
+		if o.grouped && s.plain() {
 			s.by = picks(s.group, o.by)
+		}
+		if !alerting {
+			s.window = 0
 		}
 	}
 	return o
@@ -68,6 +73,9 @@ func (o *operand) descend(e parser.Expr, s source) (own bool) {
 	switch n := e.(type) {
 	case *parser.SubqueryExpr:
 		s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
+		s.window += n.Range.Milliseconds()
+	case *parser.MatrixSelector:
+		s.window += n.Range.Milliseconds()
 	case *parser.VectorSelector:
 		s.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
 		s.selector, s.presence = roster.NewSelector(n.LabelMatchers), engine.MetricName(n.LabelMatchers) == "up"
@@ -198,14 +206,14 @@ func (o *operand) owns(p Pattern) bool {
 	return named && p[i].Value != "" && !o.relabels
 }
 
-// identity is the same for operands that differ only in their functions and ranges, and so can share a producer count.
+// identity is the same for operands that differ only in their functions, and for graphs in their ranges, and so can share a producer count.
 func (o *operand) identity() string {
 	if key := o.key.Load(); key != nil {
 		return *key
 	}
 	var b strings.Builder
 	for _, s := range o.sources {
-		fmt.Fprintf(&b, "%s %q %d %t %q %t;", s.selector, s.by, s.lag, s.pinned, s.side, o.merges)
+		fmt.Fprintf(&b, "%s %q %d %d %t %q %t;", s.selector, s.by, s.lag, s.window, s.pinned, s.side, o.merges)
 	}
 	if slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
 		b.WriteString(o.expr.String())

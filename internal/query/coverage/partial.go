@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -34,6 +35,8 @@ type Assessment struct {
 	// more trust, namely PresentTrue. It reads none of the others' last samples, which are stale.
 	Present     func() string
 	PresentTrue Trust
+	// Fades is how long the last samples of the missing producers go on bearing on the results that are trusted.
+	Fades int64
 }
 
 // A Few is the first of some IDs, in order, and how many there are in all.
@@ -52,49 +55,82 @@ func (f *Few) add(id string) {
 	}
 }
 
-// Assess is for the steps of g.
-func (r *Rule) Assess(cache *Cache, completeness *roster.Completeness, g engine.Grid) Assessment {
-	a := assessor{completeness: completeness, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
-	expr := engine.Clone(r.expr)
-	a.inspect(expr, use{})
-	o := Assessment{Missing: a.findAbsentees(cache)}
-	asItIs := a.bias(expr)
-	o.True, o.False = asItIs.there, asItIs.lacking
-	if o.True != Unsure {
+func (r *Rule) newAssessor(completeness *roster.Completeness, g engine.Grid) *assessor {
+	a := &assessor{expr: engine.Clone(r.expr), completeness: completeness, grid: g, producerLabel: r.producerLabel, uses: map[*parser.VectorSelector]*use{}}
+	a.inspect(a.expr, use{})
+	return a
+}
+
+func (a *assessor) assess(cache *Cache) Assessment {
+	o := Assessment{Missing: a.findAbsentees(cache), True: Unsure, False: Unsure}
+	if a.blind {
 		return o
 	}
-	a.onlyPresent = true
-	if expr = a.decidable(expr); expr != nil {
-		o.PresentTrue, o.Present = a.bias(expr).there, sync.OnceValue(func() string { return a.without(expr, a.missing()) })
+	asItIs := a.bias(a.expr)
+	o.True = asItIs.there
+	if a.holed {
+		return o
+	}
+	o.False = asItIs.lacking
+	if o.True != Unsure {
+		for _, u := range a.uses {
+			if len(u.lacks) > 0 {
+				o.Fades = max(o.Fades, u.window+max(u.lag, 0))
+			}
+		}
+		return o
+	}
+	// Those who are back keep their samples in, unless that is what leaves it undecided.
+	for _, a.leftOut = range []leftOut{theAway, theLacking} {
+		if expr := a.decidable(a.expr); expr != nil {
+			o.PresentTrue, o.Present = a.bias(expr).there, sync.OnceValue(func() string { return a.without(expr, a.missing()) })
+			break
+		}
 	}
 	return o
 }
 
 // An assessor follows the effect of missing producers up through one expression.
 type assessor struct {
+	expr          parser.Expr // its own copy
 	completeness  *roster.Completeness
 	grid          engine.Grid
 	producerLabel string
 	uses          map[*parser.VectorSelector]*use
-	onlyPresent   bool // the absentees' samples are to be left out
+	leftOut       leftOut
+	holed         bool // something is lacking that is no producer's,
+	blind         bool // and the expression asks whether it is there
 }
+
+// leftOut says whose samples the expression is to do without.
+type leftOut uint8
+
+const (
+	nobody     leftOut = iota
+	theAway            // those who are missing at the steps themselves
+	theLacking         // and those who are back
+)
 
 // A use is a selector in its place.
 type use struct {
 	source
 	matchers []*labels.Matcher
 	window   int64              // how far it reads back from there
-	lacks    []*roster.Absentee // those who are missing from it
-	stale    bool               // it still reads samples of theirs
+	ranged   bool               // it is in a range or a subquery
+	lacks    []*roster.Absentee // those who are missing from it,
+	away     []*roster.Absentee // and not only from an earlier part of its window
+	stale    bool               // it still reads samples of those
+	gapped   bool               // some are back, and lack an earlier part
+	holed    bool               // see Holes
 }
 
 func (a *assessor) inspect(e parser.Expr, u use) {
 	switch n := e.(type) {
 	case *parser.SubqueryExpr:
 		u.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
-		u.window += n.Range.Milliseconds()
+		u.window, u.ranged = u.window+n.Range.Milliseconds(), true
 	case *parser.MatrixSelector:
-		u.window += n.Range.Milliseconds() - engine.Lookback.Milliseconds()
+		u.window, u.ranged = u.window+n.Range.Milliseconds()-engine.Lookback.Milliseconds(), true
 	case *parser.VectorSelector:
 		u.shift(n.OriginalOffset.Milliseconds(), n.Timestamp)
 		u.selector, u.matchers, u.window = roster.NewSelector(n.LabelMatchers), n.LabelMatchers, u.window+engine.Lookback.Milliseconds()
@@ -141,15 +177,32 @@ func (a *assessor) findAbsentees(cache *Cache) (missing Few) {
 // meet adds an absentee to a use if it is missing from it. Unless it is doubtful, the use selects all that it lacks.
 func (a *assessor) meet(u *use, shard int, p *roster.Absentee, doubtful bool) bool {
 	reads := u.reads(a.grid)
-	bears := func(m roster.Missing) bool {
-		return m.From < m.To && m.From < reads.To && m.To > reads.From && a.completeness.Concerns(p, m) && (!doubtful || u.selects(p.Catalog, m.Of))
+	away, back := false, false
+	for _, m := range p.Missing {
+		over := resumed(m) && m.Of.To < reads.From+u.window
+		if over {
+			m.Span = m.Of.Span
+		}
+		if m.From < m.To && m.From < reads.To && m.To > reads.From && a.completeness.Concerns(p, m) && (!doubtful || u.selects(p.Catalog, m.Of)) {
+			away, back = away || !over, back || over
+		}
 	}
-	if !slices.ContainsFunc(p.Missing, bears) {
-		return false
+	if away {
+		u.away = append(u.away, p)
+		u.stale = u.stale || p.Through > reads.From || p.State == roster.Live && a.completeness.Absentee(shard, p).Through > reads.From
 	}
-	u.lacks = append(u.lacks, p)
-	u.stale = u.stale || p.Through > reads.From || p.State == roster.Live && a.completeness.Absentee(shard, p).Through > reads.From
-	return true
+	if away || back {
+		u.lacks, u.gapped = append(u.lacks, p), u.gapped || !away && u.ranged
+	}
+	return away || back
+}
+
+// stale reports whether a use reads the last samples of some who are away.
+func (a *assessor) stale(u *use) bool { return u.stale && a.leftOut == nobody }
+
+// gapped reports whether a use reads series that lack an earlier part of its window.
+func (a *assessor) gapped(u *use) bool {
+	return u.gapped && a.leftOut != theLacking || u.holed && u.ranged
 }
 
 // selects reports whether it selects any of the series that an absence is about, or any at all if that is nil.
@@ -159,7 +212,11 @@ func (u *use) selects(c *roster.Catalog, of *roster.Absence) bool {
 
 func (a *assessor) missing() (ids []string) {
 	for _, u := range a.uses {
-		for _, p := range u.lacks {
+		those := u.away
+		if a.leftOut == theLacking {
+			those = u.lacks
+		}
+		for _, p := range those {
 			ids = append(ids, p.ID)
 		}
 	}
@@ -196,7 +253,7 @@ func (a *assessor) without(e parser.Expr, ids []string) string {
 	// The matcher is only printed, so its long regular expression need not be compiled.
 	others := &labels.Matcher{Type: labels.MatchNotRegexp, Name: a.producerLabel, Value: strings.Join(quoted, "|")}
 	for selector, u := range a.uses {
-		if len(u.lacks) > 0 {
+		if len(u.lacks) > 0 && len(ids) > 0 {
 			selector.LabelMatchers = append(selector.LabelMatchers, others)
 		}
 	}
@@ -207,13 +264,16 @@ func (a *assessor) without(e parser.Expr, ids []string) string {
 // A pod has no series for an error until it has had one. So it is enough that an absentee is of the kind that both select.
 func (a *assessor) alike(left, right []*use) bool {
 	all := slices.Concat(left, right)
+	if len(all) == 0 {
+		return false
+	}
 	for _, u := range all {
 		// Windows that differ see an absentee fade at different speeds, and long ones see who was there before it.
 		sameWindow := u.window == all[0].window
 		settled := !slices.ContainsFunc(all, func(u *use) bool {
-			return u.stale && !a.onlyPresent || u.window > engine.Lookback.Milliseconds()
+			return a.stale(u) || a.gapped(u) || u.window > engine.Lookback.Milliseconds()
 		})
-		if u.lag != all[0].lag || u.pinned || !sameWindow && !settled {
+		if u.lag != all[0].lag || u.pinned || u.holed || !sameWindow && !settled {
 			return false
 		}
 	}
@@ -227,7 +287,14 @@ func (a *assessor) alike(left, right []*use) bool {
 			break
 		}
 	}
-	if host == nil {
+	for _, u := range all { // After a gap in the whole fleet, nobody is complete.
+		for _, p := range u.lacks {
+			if host == nil && p.State == roster.Live && feeds(left, p.Catalog) && feeds(right, p.Catalog) {
+				host = p.Catalog
+			}
+		}
+	}
+	if host == nil || !haveBoth(left, right) {
 		return false
 	}
 	hostLabels := engine.DropName(host.Common)
@@ -248,4 +315,32 @@ func (a *assessor) alike(left, right []*use) bool {
 		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return p.Common.Has(m.Name) && !m.Matches(p.Common.Get(m.Name)) })
 	}
 	return !slices.ContainsFunc(all, func(u *use) bool { return slices.ContainsFunc(u.lacks, rulesOut) })
+}
+
+// haveBoth reports whether each absentee has a metric of either side. A backend that is dark takes nothing off the
+// requests of the frontends, even if some host is both.
+func haveBoth(left, right []*use) bool {
+	for _, sides := range [2][2][]*use{{left, right}, {right, left}} {
+		var metrics []roster.Selector
+		for _, other := range sides[1] {
+			metrics = append(metrics, roster.NewSelector(other.names()))
+		}
+		for _, u := range sides[0] {
+			own := roster.NewSelector(u.names()).String()
+			if slices.ContainsFunc(metrics, func(m roster.Selector) bool { return m.String() == own }) {
+				continue
+			}
+			for _, p := range u.lacks {
+				if !slices.ContainsFunc(metrics, func(m roster.Selector) bool { return m.Has(p.Catalog) }) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// names returns its matchers on the metric's name.
+func (u *use) names() []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(u.matchers), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
 }

@@ -268,7 +268,7 @@ type lack struct {
 func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign int) {
 	lacks := make([]lack, 0, 8)
 	for _, m := range a.Missing {
-		if m.Of != nil && m.Of.Open() || t.reaches(m.To) {
+		if m.Of != nil && m.Of.Open() || t.reaches(m.To) || resumed(m) && t.sees(m.Of.To) {
 			lacks = append(lacks, lack{m, t.remember(part{catalog: a.Base(), absence: m.Of})})
 		}
 	}
@@ -333,16 +333,39 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused 
 	if len(lacks) > 0 {
 		c.lacking += sign
 	}
-	slices.SortFunc(missing, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
-	done := batch.Never
-	for _, m := range missing {
-		if m.From, m.To = max(m.From, done), min(m.To, excused); m.From < m.To {
-			c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, stepCount{complete: 1}, sign)
-			c.timeline.add(m, stepCount{missing: 1}, sign)
-			done = m.To
+	missing = union(missing, excused)
+	if after := t.tails(lacks, gone); len(after) > 0 {
+		for _, m := range missing {
+			c.timeline.add(m, stepCount{back: -1}, sign)
+		}
+		missing = union(append(missing, after...), excused)
+		for _, m := range missing {
+			c.timeline.add(m, stepCount{back: 1}, sign)
 		}
 	}
+	done := batch.Never
+	for _, m := range missing {
+		c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, stepCount{complete: 1}, sign)
+		c.timeline.add(m, stepCount{missing: 1}, sign)
+		done = m.To
+	}
 	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, stepCount{complete: 1}, sign)
+}
+
+// tails returns the steps up to gone at which a producer is back, and yet lacks too much of some window.
+func (o *operand) tails(lacks []lack, gone int64) (steps []batch.Span) {
+	for i := range o.sources {
+		s, gaps := &o.sources[i], []batch.Span(nil)
+		for _, l := range lacks {
+			if s.window > 0 && resumed(l.Missing) {
+				gaps = append(gaps, l.Of.Span)
+			}
+		}
+		for _, span := range tails(gaps, s.window, longestTail) {
+			steps = append(steps, s.steps(span))
+		}
+	}
+	return union(steps, gone)
 }
 
 // steps returns those at which the source reads up to a time in a span.
@@ -363,6 +386,11 @@ func (o *operand) lastStep(t int64) int64 {
 		last = min(last, o.sources[i].steps(batch.Span{From: t, To: batch.Forever}).From)
 	}
 	return last
+}
+
+// sees reports whether some step from the horizon on has a time in its window.
+func (t *producerCount) sees(to int64) bool {
+	return slices.ContainsFunc(t.sources, func(s source) bool { return s.window > 0 && to+s.lag+s.window >= t.horizon })
 }
 
 // reaches reports whether some step from the horizon on reads only up to a time, or less far.

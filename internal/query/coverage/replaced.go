@@ -157,7 +157,8 @@ func newPool(r *roster.Completeness, since int64, producerLabel string) *pool {
 		}
 		for _, a := range list.Absentees {
 			if a.Born >= since && a.State != roster.Live {
-				if p.stopped[a.ID] = a.Through; a.OnlyUnlisted {
+				p.stopped[a.ID] = a.Through
+				if a.OnlyUnlisted {
 					newcomers = append(newcomers, a.Catalog)
 				}
 			}

@@ -28,9 +28,9 @@ const (
 	RecheckFor = 15 * 60_000
 	// pagesWithin is how far a rule may be behind, and still page.
 	pagesWithin = 15 * 60_000
-	// estimateAfter is how long producers must have been missing before an estimate from the others pages.
+	// EstimateAfter is how long producers must have been missing before an estimate from the others pages.
 	// Most that are merely late are back by then.
-	estimateAfter = 45_000
+	EstimateAfter = 45_000
 )
 
 // A Decision is what a server saw when it evaluated a rule. It holds for all the steps after After
@@ -87,7 +87,9 @@ type Partial struct {
 }
 
 func (p *Partial) String() string {
-	if p.Estimate {
+	if p.Coverage == 0 {
+		return "This is a partial result: none of its producers has all the samples that it needs."
+	} else if p.Estimate {
 		return fmt.Sprintf("This is a partial result: it is true of the %.0f%% of its producers that are there.", 100*p.Coverage)
 	}
 	return fmt.Sprintf("This is a partial result, from %.0f%% of its producers.", 100*p.Coverage)
@@ -198,7 +200,7 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64) (_ *State, fired, end
 		holds[d.True[i].Key()] = &d.True[i]
 	}
 	keep := func(a Alert) {
-		tooSoon := a.Partial != nil && a.Partial.Estimate && d.Step-n.UnknownSince < estimateAfter
+		tooSoon := a.Partial != nil && a.Partial.Estimate && d.Step-n.UnknownSince < EstimateAfter
 		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For && !tooSoon {
 			a.FiredAt, a.Held, a.RaisedPartial = d.Step, true, a.Partial != nil
 		}

@@ -65,7 +65,7 @@ func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 		if b.Count++; b.Count == 1 || since < b.Since {
 			b.Since = since
 		}
-		if s := l.States[r.ID]; s.Missing != "" && (b.Missing == "" || s.HeldBack && !b.HeldBack) {
+		if s := l.States[r.ID]; !b.HeldBack && (s.HeldBack || b.Missing == "") {
 			b.Missing, b.HeldBack = s.Missing, s.HeldBack
 		}
 		if gravity[cause] > gravity[b.Cause] {

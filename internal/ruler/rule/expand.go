@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
 )
 
 // maxExpansions stops a chain of rules that each use the last one twice from growing for ever.
@@ -156,10 +157,10 @@ func (x *expansion) alone(e parser.Expr) string {
 	return e.String()
 }
 
-// namesakes returns what s selects from each of the rules that record a name. It leaves out
-// those that fail, unless they all do: then the query is to fail too.
+// namesakes returns what s selects from each of the rules that record a name. One that fails gives no series, but
+// keeps its labels, so that an alerting rule knows what it lacks. If they all fail, the query is to fail too.
 func (x *expansion) namesakes(name string, s *parser.VectorSelector, interval int64) []parser.Expr {
-	var all, sound []parser.Expr
+	var all, sound, failing []parser.Expr
 	rules := x.recordings.byName[name]
 	for _, r := range x.recordings.selected(name, s.LabelMatchers) {
 		if interval != 0 && r.Group.Interval != interval {
@@ -169,13 +170,16 @@ func (x *expansion) namesakes(name string, s *parser.VectorSelector, interval in
 			all = append(all, one)
 			if x.sound != nil && x.err == nil && len(rules) > 1 && x.sound(r, x.alone(one)) {
 				sound = append(sound, one)
+			} else if x.sound != nil {
+				unknown, _ := engine.Parse(coverage.Unknown) // It is a constant.
+				failing = append(failing, r.relabel(unknown))
 			}
 		}
 	}
 	if sound == nil {
 		return all
 	}
-	return sound
+	return append(sound, failing...)
 }
 
 // recording returns the series that s selects, from the rules that record its name at an interval, or at any if that is 0.

@@ -1,0 +1,96 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+)
+
+// Unknown is an expression with no results. It stands for those of a recording rule that fails.
+const Unknown = "topk(0, vector(NaN))"
+
+func isUnknown(e parser.Expr) bool {
+	a, ok := e.(*parser.AggregateExpr)
+	return ok && a.Op == parser.TOPK && isNumber(a.Param, zero) && a.String() == Unknown
+}
+
+// Holes returns the times at which a selector lacks samples for which no producer can be named, with the series concerned.
+type Holes func(*parser.VectorSelector) []Withheld
+
+// remembered is how far back it is worked out since when a group has been withheld.
+const remembered = 30 * 60_000
+
+// Judge is Withhold for an alerting rule, which also learns what it may conclude all the same. holes may be nil.
+func (r *Rule) Judge(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid, holes Holes) ([]Withheld, Assessment) {
+	var withheld []Withheld
+	if completeness.Count() > 0 {
+		withheld, _ = r.forAlerts().Withhold(cache, completeness, least, g)
+	}
+	if len(withheld) > 0 {
+		earlier, _ := r.forAlerts().Withhold(cache, completeness, least, engine.Grid{Start: g.Start - remembered, End: g.Start, Step: 1000})
+		date(withheld, joinRuns(earlier, 1000), g)
+	}
+	if holes == nil && len(withheld) == 0 {
+		return nil, Assessment{}
+	}
+	a := r.newAssessor(completeness, g)
+	if withheld = append(withheld, a.findHoles(holes)...); len(withheld) == 0 {
+		return nil, Assessment{}
+	}
+	return withheld, a.assess(cache)
+}
+
+// date sets Since, given the runs up to the first step of g.
+func date(withheld, earlier []Withheld, g engine.Grid) {
+	earlier = slices.DeleteFunc(earlier, func(w Withheld) bool { return w.To < g.Start })
+	runs := joinRuns(slices.Concat(earlier, withheld), g.Step)
+	for i, w := range withheld {
+		place, begins := slices.BinarySearchFunc(runs, w, byGroup)
+		if !begins {
+			place--
+		}
+		withheld[i].Since = runs[place].From
+	}
+}
+
+// findHoles returns the results that are computed from holes, or from what is Unknown.
+func (a *assessor) findHoles(holes Holes) []Withheld {
+	if holes == nil {
+		return nil
+	}
+	parser.Inspect(a.expr, func(n parser.Node, path []parser.Node) error {
+		if e, ok := n.(parser.Expr); ok && isUnknown(e) {
+			a.blind = a.blind || slices.ContainsFunc(path, asksPresence)
+		}
+		return nil
+	})
+	if a.blind { // Whether the series are there is just what is not known.
+		return []Withheld{{From: a.grid.Start, To: a.grid.End}}
+	}
+	return joinRuns(climber{leaf: func(e parser.Expr, g engine.Grid) (found []Withheld, taken bool) {
+		if isUnknown(e) {
+			a.holed = true
+			return []Withheld{{From: g.Start, To: g.End}}, true
+		}
+		sq := new(parser.SubqueryExpr)
+		if m, ok := e.(*parser.MatrixSelector); ok {
+			e, sq.Range = m.VectorSelector, m.Range
+		}
+		s, ok := e.(*parser.VectorSelector)
+		if !ok {
+			return nil, false
+		}
+		sq.OriginalOffset, sq.Timestamp = s.OriginalOffset, s.Timestamp
+		// Nobody will declare these down, so they count for as long as they weigh enough.
+		found = weighed(holes(s), sq, 1, batch.Forever, g)
+		for i := range found {
+			found[i].Coverage, found[i].Back = 0, false
+			a.uses[s].holed, a.holed = true, true
+		}
+		return found, true
+	}}.climb(a.expr, a.grid), a.grid.Step)
+}
