@@ -15,8 +15,8 @@ func recoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Carry on after most of a log's disks are lost, without what only they held",
 		Long: `First start every server that you can, in any order, with an empty folder where the disk is lost.
-Without --yes, this only shows what would be lost. With it, each log that can have no majority again goes on from
-its best replica, and the cluster begins a new history. A disk from the old one is never counted again, so
+Without --yes, this only shows what would be lost. With it, each log that can have no majority again, or is stuck on
+damage, goes on from its best replica or checkpoint, and the cluster begins a new history. A disk from the old one is never counted again, so
 do not recover if a lost disk may come back. One lost disk of three needs none of this.`,
 		Example: "  vouch recover\n  vouch recover --yes --without server-2",
 		Args:    arguments(0, 0),

@@ -25,12 +25,14 @@
 //
 // If B and C both lose their disks, nothing happens by itself, since A may lack what they had. Recover starts each such
 // stream anew from its best replica. Positions may then be used again, so that begins a new History, which
-// members adopt as they hear of it. See history.go and recover.go.
+// members adopt as they hear of it. See history.go and recover.go. A reader's checkpoint holds only committed entries,
+// so a stream may also start anew from that. See checkpoint.go.
 //
 // # Bits rot
 //
 // A committed entry that cannot be read is damaged, and any peer that has the entry replaces it. It costs the replica
-// neither its vote nor its other entries. See replay.go and repair.go.
+// neither its vote nor its other entries. See replay.go and repair.go. If no peer has it, the log is trimmed past it where a
+// checkpoint allows, and otherwise it takes a recovery. An entry that the disk gives an error for is never given up.
 //
 // # What must hold
 //

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"vouch/internal/log/consensus"
+	"vouch/tools/testkit"
 )
 
 // eachSeed runs a story on a few clusters.
@@ -311,4 +312,23 @@ func TestAMoveOffADeadMemberOutlastsARebootOfItsDestination(t *testing.T) {
 		w.start(late)
 		w.settle()
 	}
+}
+
+func TestARolledBackVolumeWhoseOnlyWitnessIsEmptiedDoesNotForkTheLog(t *testing.T) {
+	w := started(t, 1, 3)
+	a, b, c := w.Members[0], w.Members[1], w.Members[2]
+	w.control = true
+	w.stop(c)
+	w.run(second)
+	rollBack := oldSnapshotAndReboot(a)
+	w.run(2 * second)
+	rollBack()
+	w.wipe(b)
+	w.start(a, b, c)
+	w.run(10 * second)
+	var symptom error
+	if len(w.forks) > 0 {
+		symptom = errors.New(w.forks[0])
+	}
+	testkit.KnownIssue(t, "rolled-back-volume-and-emptied-witness", symptom)
 }
