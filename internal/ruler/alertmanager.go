@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"time"
 
 	promconfig "github.com/prometheus/common/config"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/relabel"
 )
 
 const (
@@ -26,9 +28,9 @@ const (
 // newestWatermark returns how far the cluster had decided, by the alerts that its Alertmanagers hold.
 // One that cannot be asked counts for nothing: the caller then pages, which is the safe mistake.
 func newestWatermark(ctx context.Context, alerting *config.Config) (newest time.Time) {
-	ours := url.Values{}
-	alerting.GlobalConfig.ExternalLabels.Range(func(l labels.Label) { ours.Add("filter", fmt.Sprintf("%s=%q", l.Name, l.Value)) })
 	for _, am := range alerting.AlertingConfig.AlertmanagerConfigs {
+		ours := url.Values{}
+		keptLabels(alerting, am).Range(func(l labels.Label) { ours.Add("filter", fmt.Sprintf("%s=%q", l.Name, l.Value)) })
 		for _, address := range addressesOf(am) {
 			u := url.URL{Scheme: am.Scheme, Host: address, Path: path.Join("/", am.PathPrefix, "api/v2/alerts"), RawQuery: ours.Encode()}
 			for _, a := range heldAlerts(ctx, am, u.String()) {
@@ -39,6 +41,17 @@ func newestWatermark(ctx context.Context, alerting *config.Config) (newest time.
 		}
 	}
 	return newest
+}
+
+// keptLabels returns the external labels that alerts still have when they reach an Alertmanager. A pair drops its replica label.
+func keptLabels(alerting *config.Config, am *config.AlertmanagerConfig) labels.Labels {
+	kept := labels.NewBuilder(alerting.GlobalConfig.ExternalLabels)
+	for _, c := range slices.Concat(alerting.AlertingConfig.AlertRelabelConfigs, am.AlertRelabelConfigs) {
+		if c.Action == relabel.LabelDrop || c.Action == relabel.LabelKeep {
+			relabel.ProcessBuilder(kept, c)
+		}
+	}
+	return kept.Labels()
 }
 
 func addressesOf(am *config.AlertmanagerConfig) (all []string) {

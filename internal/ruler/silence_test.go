@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 // A story runs rules, second by second, on what some hosts push.
@@ -100,4 +101,23 @@ func TestZerosComeAtTheTargetsIntervalAndStay(t *testing.T) {
 	s.until(449, 0, "")
 	s.until(800, 30, hostUp)
 	wantTold(t, s.heard, "firing Flaky dh at 435", "resolved Flaky dh at 750")
+}
+
+func TestATargetThatHasOnlyBeenImportedPagesNobody(t *testing.T) {
+	s := newStory(t, hostDown, hostDead, depotDark)
+	s.until(60, 10, hostUp)
+	for _, age := range []int64{10 * 24 * 3600_000, 100_000} {
+		for _, old := range querytest.Series(t, s.Now()-age, 15*time.Second, `up{instance="gone",depot="e"} 1x5`+"\n"+`up{instance="h",depot="d",job="old"} 1x5`) {
+			b := batch.Batch{Producer: old.Metric.Get("instance"), Imported: true}
+			b.Samples.Add(old.Metric, old.Floats, nil)
+			s.Send(&b)
+		}
+		s.until(s.second+200, 10, hostUp)
+	}
+	wantTold(t, s.heard)
+	s.until(500, 10, hostUp+"\n"+`up{instance="gone",depot="e"} 1`)
+	s.until(560, 10, hostUp)
+	if len(s.heard) != 3 {
+		t.Errorf("once it has been live and has died, the pages are %q", s.heard)
+	}
 }

@@ -51,6 +51,8 @@ groups:
     rules:
       - record: instance:memory:bytes
         expr: max by (instance) (node_memory_MemTotal_bytes)
+      - record: job:memory:bytes # It has no instance, so Prometheus sends it as a producer of its own.
+        expr: sum by (job) (node_memory_MemTotal_bytes)
       - alert: MemoryWasAdded # It needs both the history and new samples, and fires all through the move.
         expr: max_over_time(node_memory_MemTotal_bytes[1h]) > 1.02 * max_over_time(node_memory_MemTotal_bytes[3h] offset 20h)
         for: 2s
@@ -123,6 +125,10 @@ func TestMovingOverByTheGuide(t *testing.T) {
 			err = fmt.Errorf("the newest answer is not clean: %v %+v", reply.Warnings, reply.Certificate)
 		}
 		return err
+	})
+	s.await("the producers that are live or retired", "4", func() string {
+		fleet := s.run(`curl -fsS --cacert certs/read/ca.crt -H "Authorization: Bearer $(cat certs/read/token)" https://10.0.0.1:9090/api/v1/fleet`)
+		return fmt.Sprint(strings.Count(fleet, `"state":"live"`) + strings.Count(fleet, `"state":"retired"`))
 	})
 	for _, page := range s.pager.all()[pagedBefore:] {
 		if page.Labels["job"] == "node" || page.Labels["alertname"] == "NoMemory" {

@@ -1,8 +1,8 @@
 // Package importer copies a Prometheus's history into a cluster.
 //
 // It goes through time in short slices, and sends each producer's samples of a slice as a push that may be as
-// old as the retention. A shard thus sees what it would have seen of remote write, and draws the same
-// conclusions about intervals and gaps. Sending a sample again changes nothing, so any slice may be repeated.
+// old as the retention. A slice may have one sample of a slow series, so the importer, which can look ahead, tells the
+// shard each series' interval. Sending a sample again changes nothing, so any slice may be repeated.
 package importer
 
 import (
@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/collector/uplink"
@@ -33,6 +32,8 @@ const (
 	// batchSamples is a few milliseconds of a shard's time.
 	batchSamples    = 50_000
 	producersAtOnce = 32
+	// maxFailing is how many times of failures a shard takes from one batch.
+	maxFailing = 64
 	// timeout outlasts an election, or a restart.
 	timeout = 2 * time.Minute
 )
@@ -60,9 +61,10 @@ type Progress struct {
 
 // Run does what is left of a job after some progress, and reports each further slice. The link must be connected.
 func Run(ctx context.Context, from storage.Queryable, link *uplink.Uplink, job Job, p Progress, report func(Progress)) (Progress, error) {
+	r := newReader(from, job, link.ProducerLabel())
 	for start := max(job.From, p.Through+1); start <= job.To; start += slice {
 		end := min(start+slice-1, job.To)
-		producers, err := job.read(ctx, from, link.ProducerLabel(), start, end)
+		producers, err := r.read(ctx, start, end)
 		if err != nil {
 			return p, fmt.Errorf("cannot read Prometheus's samples: %w", err)
 		}
@@ -77,34 +79,6 @@ func Run(ctx context.Context, from storage.Queryable, link *uplink.Uplink, job J
 	return p, nil
 }
 
-// read returns the samples of a slice, by producer.
-func (j Job) read(ctx context.Context, from storage.Queryable, producerLabel string, start, end int64) (map[string]*batch.Samples, error) {
-	querier, err := from.Querier(start, end)
-	if err != nil {
-		return nil, err
-	}
-	defer querier.Close()
-	var it chunkenc.Iterator
-	producers := map[string]*batch.Samples{}
-	// The library panics if it trims both ends of a chunk that has a later tombstone, so the times are cut here.
-	set := querier.Select(ctx, true, &storage.SelectHints{Start: start, End: end, DisableTrimming: true}, append(slices.Clone(j.Matchers), everySeries, notAlerts)...)
-	for set.Next() {
-		it = set.At().Iterator(it)
-		if kind := it.Seek(start); kind != chunkenc.ValNone && it.AtT() <= end {
-			series := j.withLabels(set.At().Labels())
-			producer := series.Get(producerLabel)
-			if producers[producer] == nil {
-				producers[producer] = &batch.Samples{}
-			}
-			appendSeries(producers[producer], series, it, kind, end)
-		}
-		if it.Err() != nil {
-			return nil, it.Err()
-		}
-	}
-	return producers, set.Err()
-}
-
 func (j Job) withLabels(series labels.Labels) labels.Labels {
 	if len(j.Labels) == 0 {
 		return series
@@ -114,29 +88,15 @@ func (j Job) withLabels(series labels.Labels) labels.Labels {
 	return builder.Labels()
 }
 
-// appendSeries takes an iterator that is at the first sample, which is of this kind.
-func appendSeries(to *batch.Samples, series labels.Labels, it chunkenc.Iterator, kind chunkenc.ValueType, end int64) {
-	for ; kind != chunkenc.ValNone && it.AtT() <= end; kind = it.Next() {
-		if kind == chunkenc.ValFloat {
-			t, v := it.At()
-			to.Append(t, v, nil)
-		} else {
-			t, h := it.AtFloatHistogram(nil)
-			to.Append(t, 0, h)
-		}
-	}
-	to.Add(series, nil, nil)
-}
-
-func deliver(ctx context.Context, link *uplink.Uplink, producers map[string]*batch.Samples, p Progress) (Progress, error) {
+func deliver(ctx context.Context, link *uplink.Uplink, producers map[string]*history, p Progress) (Progress, error) {
 	var mu sync.Mutex // guards p
 	sending, ctx := errgroup.WithContext(ctx)
 	sending.SetLimit(producersAtOnce)
 	for _, producer := range slices.Sorted(maps.Keys(producers)) {
 		sending.Go(func() error {
-			return inBatches(batch.Batch{Producer: producer, Kind: batch.Push, Imported: true, Samples: *producers[producer]}, func(encoded []byte, samples int) error {
+			return producers[producer].inBatches(func(encoded []byte, samples int) error {
 				v, err := send(ctx, link, encoded)
-				if v.Outcome == batch.Invalid {
+				if v.Outcome == batch.Invalid || v.Refused > samples {
 					v.Refused = samples
 				}
 				mu.Lock()
@@ -148,21 +108,6 @@ func deliver(ctx context.Context, link *uplink.Uplink, producers map[string]*bat
 	}
 	err := sending.Wait()
 	return p, err
-}
-
-// inBatches halves b until each part is small enough.
-func inBatches(b batch.Batch, visit func(encoded []byte, samples int) error) error {
-	if n := len(b.Samples.Times); n <= batchSamples {
-		if encoded := b.AppendTo(nil); len(encoded) <= batch.MaxBytes || n == 1 {
-			return visit(encoded, n)
-		}
-	}
-	first, second := b, b
-	first.Samples, second.Samples = b.Samples.Halves()
-	if err := inBatches(first, visit); err != nil {
-		return err
-	}
-	return inBatches(second, visit)
 }
 
 // send waits for as long as the cluster says that it is busy: an import makes way for live samples.

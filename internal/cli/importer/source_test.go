@@ -55,11 +55,12 @@ func (p prometheus) expect(want []int64) {
 	source, err := Open(p.Dir())
 	check(p.t, err)
 	var got []int64
+	r := newReader(source, Job{}, "instance")
 	for start := source.First; start <= source.Last; start += slice {
-		producers, err := Job{}.read(p.t.Context(), source, "instance", start, start+slice-1)
+		producers, err := r.read(p.t.Context(), start, start+slice-1)
 		check(p.t, err)
 		if h := producers["h"]; h != nil {
-			got = append(got, h.Times...)
+			got = append(got, h.samples.Times...)
 		}
 	}
 	check(p.t, source.Close())

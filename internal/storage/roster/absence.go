@@ -48,6 +48,7 @@ type absenceSpan struct {
 	interval   int64 // how far one sample that turns up makes it good; 0 if none can
 	untimed    bool  // its series had one sample each, so nobody knows that more were due. It does not count against coverage
 	unproven   bool  // later samples may show that nothing was missing; see revisit
+	imported   bool  // it is open, and its series have come only by an import
 }
 
 // Open reports whether the series are still missing.
@@ -69,7 +70,7 @@ func (e absenceSpan) counted(down int64) batch.Span {
 func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
 func (e absenceSpan) hull(o absenceSpan) absenceSpan {
-	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o}
+	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o, e.imported && o.imported}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.
@@ -159,7 +160,9 @@ func (p *Producer) openAbsences() (open absenceBuilder) {
 		case delayed: // Progress says how far they have come, so that this need not change with each sample.
 			open.add(absenceSpan{Cause: Delayed, Span: batch.Span{From: batch.Never, To: batch.Forever}}, int32(i))
 		case overdue:
-			open.add(s.missing(Overdue, batch.Forever), int32(i))
+			e := s.missing(Overdue, batch.Forever)
+			e.imported = s.imported()
+			open.add(e, int32(i))
 		case failing:
 			open.add(s.missing(Failing, batch.Forever), int32(i))
 		}
@@ -321,6 +324,7 @@ func (n *absenceBuilder) addRest(e absenceSpan, samples []Sample) (touched bool)
 			continue
 		}
 		keep(s.T - 1)
+		e.interval = cmp.Or(int64(s.stated), e.interval)
 		e.From, touched = max(e.From, shortOf(s.T, e.interval)), true
 		if s.final || s.isMarker() && e.Cause == Overdue {
 			e.From = e.To

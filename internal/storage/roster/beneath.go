@@ -23,7 +23,7 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 				to++
 			}
 			// History may have been scraped at another interval than the series is now.
-			interval := cmp.Or(medianGap(samples[from:to]), s.usual(firstInterval))
+			interval := cmp.Or(int64(oldest.stated), medianGap(samples[from:to]), s.usual(firstInterval))
 			r.noted.addRest(absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
 		}
 		s.first = oldest.T

@@ -56,7 +56,8 @@ func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
 		}
 		repeated := len(kept) > 0 && kept[len(kept)-1].Series == s.Series && kept[len(kept)-1].T == s.T
-		if s.replay && (!old || repeated) {
+		explains := r.mended() && in.batch.Imported && p.series[s.Series].has(isUp) // It is repeated for the batch's stale markers.
+		if s.replay && (!old && !explains || repeated) {
 			continue
 		}
 		kept = append(kept, s)
@@ -87,10 +88,9 @@ func (p *Producer) search(samples []Sample, lookUp LookUp) error {
 		after = make([]int64, len(all))
 		due   = make([]int, len(all)) // how many of each series' the look-up is for
 	)
-	for rest := samples; len(rest) > 0; {
-		some := firstSeries(rest)
+	for some := range bySeries(samples) {
 		n := sort.Search(len(some), func(i int) bool { return !some[i].Doubtful })
-		all[some[0].Series-first], rest = doubts{some[:n], batch.Never, batch.Never}, rest[len(some):]
+		all[some[0].Series-first] = doubts{some[:n], batch.Never, batch.Never}
 	}
 	for {
 		var oldest *Sample
@@ -124,15 +124,6 @@ func (p *Producer) search(samples []Sample, lookUp LookUp) error {
 			p.find(&all[i], due[i], &saved[i])
 		}
 	}
-}
-
-// firstSeries returns the samples of the first series among some that are in order.
-func firstSeries(samples []Sample) []Sample {
-	n := 1
-	for n < len(samples) && samples[n].Series == samples[0].Series {
-		n++
-	}
-	return samples[:n]
 }
 
 // find compares a series' next n doubtful samples with those that are saved around them.

@@ -160,6 +160,9 @@ func (r *Roster) markFinal(in *Intake) {
 				_, has := slices.BinarySearch(ups, up)
 				return has
 			}))
+		} else if in.batch.Imported && len(r.targetsOf(in).ups) == 0 { // It would have told us of a failure.
+			outcome, _ := r.targetsOf(in).scrapeAt(s.Series, s.T)
+			s.final = outcome == scrapeSucceeded
 		}
 	}
 	in.targets = nil // The ups are about to move on.

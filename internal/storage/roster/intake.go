@@ -66,10 +66,11 @@ type Sample struct {
 	replay   bool // it is not to be saved, and yet the roster takes it as if it were; see Settle
 	found    finding
 	// rival is 0 unless another replica may have supplied the same scrape at a time of its own. Then it is the series' interval.
-	rival int32
-	T     int64
-	F     float64
-	H     *histogram.FloatHistogram
+	rival  int32
+	stated int32 // the time to its series' next sample unless that is missing, if an import says so
+	T      int64
+	F      float64
+	H      *histogram.FloatHistogram
 }
 
 func (s Sample) isMarker() bool {
@@ -162,7 +163,8 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 	}
 	r.readNotes(in)
 	in.order()
-	if b.Imported && p.leader != 0 && r.mended() {
+	if b.Imported && r.mended() {
+		in.readIntervals()
 		in.markRivals()
 	}
 	return batch.Verdict{}

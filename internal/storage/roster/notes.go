@@ -68,6 +68,10 @@ func (r *Roster) extendNoted(in *Intake, sample *Sample, first bool) {
 		s.last, p.through, in.news = sample.T, max(p.through, sample.T), true
 		return
 	}
+	if in.batch.Imported && r.mended() {
+		r.extendImported(in, sample, first)
+		return
+	}
 	n, stated := in.noteOn(sample, batch.Scraped)
 	if stated { // If the interval has changed, either may have led to this sample.
 		s.setInterval(max(int64(n.Interval), s.usual(0)))

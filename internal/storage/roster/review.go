@@ -257,7 +257,7 @@ func (v *review) seal() {
 		switch delay := p.delayOf(s); {
 		case late:
 			p.setStatus(s, overdue)
-			p.lacking, p.partly = true, p.partly || s.has(isUp)
+			p.lacking, p.partly = true, p.partly || s.has(isUp) && !s.imported()
 			continue
 		case live && delay.millis() > maxDelay: // Summaries go on without it, and take its samples as revisions.
 			p.setStatus(s, delayed)

@@ -30,18 +30,19 @@ func (s *Sample) reach() int64 {
 // at which they began to push, a series may have followed another. The samples are in order.
 func (in *Intake) markRivals() {
 	p, kept := in.Producer, in.Samples[:0]
-	for rest := in.Samples; len(rest) > 0; {
-		some := firstSeries(rest)
+	if p.leader == 0 {
+		return
+	}
+	for some := range bySeries(in.Samples) {
 		state, interval := &p.series[some[0].Series], medianGap(some)
 		for _, s := range some {
-			switch rival := p.asRival(s, interval); {
+			switch rival := p.asRival(s, cmp.Or(int64(s.stated), interval)); {
 			case s.Doubtful && s.T > p.pairedFrom-int64(rival.rival):
 				kept = append(kept, rival)
 			case s.Doubtful || state.replica == 0 || state.has(stale) || s.T > state.last+int64(rival.rival)/2:
 				kept = append(kept, s)
 			}
 		}
-		rest = rest[len(some):]
 	}
 	in.Samples = kept
 }

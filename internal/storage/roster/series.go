@@ -41,7 +41,7 @@ type series struct {
 	flags  seriesFlags
 	status status
 	alike  uint8 // its latest gaps that are alike, while it has a former interval
-	pushes uint8 // of its samples in a row that others have sent in place of its collector
+	pushes uint8 // of its samples in a row that others have sent in place of its collector, or onlyImported
 	stream uint8 // its place in Producer.streams, plus one; 0 for remote write
 }
 

@@ -38,11 +38,14 @@ func removalWait(interval int64) int64 { return interval + interval/10 + markers
 // excuse returns the first to run out among the producer's silent targets, or among its series if it has no `up`.
 func (p *Producer) excuse() (first excuse) {
 	silentTarget := func(s series) bool {
-		return s.has(isUp) && (s.status == overdue || s.status < overdue && p.state != Live)
+		return s.has(isUp) && !s.imported() && (s.status == overdue || s.status < overdue && p.state != Live)
 	}
 	silent := silentTarget
 	if !slices.ContainsFunc(p.series, silentTarget) {
-		silent = func(s series) bool { return s.status < overdue }
+		silent = func(s series) bool { return s.status < overdue && !s.imported() }
+	}
+	if !slices.ContainsFunc(p.series, func(s series) bool { return s.status != ended && !s.imported() }) && p.active > 0 {
+		return everExcused
 	}
 	for i := range p.series {
 		s := &p.series[i]

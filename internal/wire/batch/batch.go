@@ -94,7 +94,7 @@ type Samples struct {
 	Floats     []float64
 	Histograms []*histogram.FloatHistogram // nil, or as long as Times with nil for each float
 
-	Notes []Note // from a collector; those on one series are in order of time
+	Notes []Note // from a collector or an import; those on one series are in order of time
 }
 
 // A SeriesList is a list of label sets, encoded.

@@ -1,0 +1,133 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+const (
+	began = 1_800_000_000_000
+	step  = 15_000
+)
+
+// A move is a Prometheus's history, and a cluster that has had its samples from some time on by remote write.
+type move struct {
+	*querytest.Rig
+	t   *testing.T
+	end int64
+}
+
+// scraped reads series whose values are 15 s apart.
+func scraped(t *testing.T, text string) []promql.Series {
+	return querytest.Series(t, began, step*time.Millisecond, text)
+}
+
+// imported pushes the series' samples after so many steps, and imports those that some matchers select.
+func imported(t *testing.T, all []promql.Series, pushedAfter int64, matchers ...*labels.Matcher) move {
+	p := newPrometheus(t)
+	defer p.Close()
+	appender, end := p.Appender(t.Context()), int64(0)
+	for _, s := range all {
+		for _, point := range s.Floats {
+			_, err := appender.Append(0, s.Metric, point.T, point.F)
+			check(t, err)
+			end = max(end, point.T)
+		}
+	}
+	check(t, appender.Commit())
+	m := move{querytest.New(t, 1, end+1000), t, end}
+	m.Push(querytest.Between(all, began+pushedAfter*step, end)...)
+	r := newReader(p, Job{Matchers: matchers}, querytest.Label)
+	for start := int64(began); start <= end; start += slice {
+		producers, err := r.read(t.Context(), start, start+slice-1)
+		check(t, err)
+		for _, h := range producers {
+			check(t, h.inBatches(func(encoded []byte, _ int) error {
+				var b batch.Batch
+				check(t, b.Decode(encoded))
+				if v := m.Send(&b); v.Outcome != batch.Saved || v.Refused > 0 {
+					t.Fatalf("the verdict is %+v", v)
+				}
+				return nil
+			}))
+		}
+	}
+	return m
+}
+
+// expectWithheld checks which of the first steps have no sum of queue, by their numbers.
+func (m move) expectWithheld(steps int64, want ...int64) {
+	m.t.Helper()
+	var got []int64
+	for n := range steps {
+		if _, err := m.Ask("sum(queue) or vector(0)", engine.Grid{Start: began + n*step + 1000, End: began + n*step + 1000}, querytest.MinCoverage(1)); err != nil {
+			got = append(got, n)
+		}
+	}
+	if !slices.Equal(got, want) {
+		m.t.Errorf("the steps %v are withheld, want %v", got, want)
+	}
+}
+
+// every is so many samples, each with a pause of so many steps after it.
+func every(steps, samples int) string {
+	return strings.Repeat("1 "+strings.Repeat("_ ", steps-1), samples)
+}
+
+func TestOnlyTheHolesOfImportedHistoryAreWithheld(t *testing.T) {
+	for name, c := range map[string]struct {
+		values string
+		steps  int64
+		want   []int64
+	}{
+		"a slow job":            {every(20, 12), 220, nil},
+		"a slow job's hole":     {every(8, 5) + "_x8 " + every(8, 5), 80, []int64{40, 41, 42, 43, 44, 45, 46, 47}},
+		"an interval is raised": {every(1, 30) + every(4, 20), 106, nil},
+		"and lowered":           {every(4, 20) + every(1, 30), 106, nil},
+		"scrapes are lost":      {every(1, 30) + every(2, 4) + every(1, 30), 66, []int64{31, 33, 35, 37}},
+	} {
+		for where, pushedAfter := range map[string]int64{"beneath one live sample": 0, "alone": 1000} {
+			t.Run(name+" "+where, func(t *testing.T) {
+				all := scraped(t, fmt.Sprintf("queue{instance=\"h\"} %s\nup{instance=\"h\"} %[1]s", c.values))
+				if pushedAfter == 0 {
+					pushedAfter = (all[0].Floats[len(all[0].Floats)-1].T-began)/step - 1
+				}
+				imported(t, all, pushedAfter).expectWithheld(c.steps, c.want...)
+			})
+		}
+	}
+}
+
+// A target of 3,200 series takes more than one batch for a slice, and its queue and its up are at opposite ends.
+func TestEveryPartOfABigTargetsSliceIsExplainedByItsUp(t *testing.T) {
+	var text strings.Builder
+	for i := range 3200 {
+		fmt.Fprintf(&text, "size{instance=\"h\",i=\"%d\"} 1x19\n", i)
+	}
+	fillers := text.String()
+	t.Run("a failure", func(t *testing.T) {
+		imported(t, scraped(t, fillers+`queue{instance="h"} 1x3 stale _ _ 1x12`+"\n"+`up{instance="h"} 1x3 0 0 0 1x12`), 1000).expectWithheld(15, 4, 5, 6)
+	})
+	t.Run("an ending", func(t *testing.T) {
+		imported(t, scraped(t, fillers+`queue{instance="h"} 1x3 stale _x12 1x2`+"\n"+`up{instance="h"} 1x19`), 16).expectWithheld(15)
+	})
+}
+
+func TestAFailureIsNamedThoughItsUpIsNotImportedWithIt(t *testing.T) {
+	const queue = `queue{instance="h",job="j"} 1x3 stale _ _ 1x5 stale _x3 1x4` + "\n"
+	for _, pushedAfter := range []int64{18, 1000} {
+		imported(t, scraped(t, queue+`up{instance="gateway",job="j"} 1x3 0 0 0 1x14`), pushedAfter).expectWithheld(20, 4, 5, 6)
+	}
+	onlyQueue := labels.MustNewMatcher(labels.MatchEqual, "__name__", "queue")
+	imported(t, scraped(t, queue+`up{instance="h",job="j"} 1x3 0 0 0 1x14`), 1000, onlyQueue).expectWithheld(20, 4, 5, 6)
+}

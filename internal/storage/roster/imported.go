@@ -1,0 +1,58 @@
+package roster
+
+import (
+	"math"
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// An import is history. Its sender sees all of it, and so states each series' interval, which a few minutes of samples
+// would not show. And a series that only an import has sent is not expected now, so its silence pages nobody: the
+// target may have been removed last week, or the rest of the import may be on its way.
+
+// onlyImported, in place of a series' pushes, says that all of its samples have come by an import.
+const onlyImported = math.MaxUint8
+
+func (s *series) imported() bool { return s.pushes == onlyImported }
+
+// everExcused is the excuse of a producer of which only imported series are silent.
+var everExcused = excuse{until: math.MaxUint32, fresh: true}
+
+// readIntervals gives each of an import's samples, which are in order, the interval of the last note at or before it.
+func (in *Intake) readIntervals() {
+	var notes []batch.Note
+	for _, n := range in.batch.Samples.Notes {
+		if i := in.series[n.Series]; i >= 0 && n.Kind == batch.Scraped {
+			n.Series = uint32(i)
+			notes = append(notes, n)
+		}
+	}
+	slices.SortStableFunc(notes, compareNotes)
+	var last batch.Note
+	for i := range in.Samples {
+		s := &in.Samples[i]
+		for len(notes) > 0 && compareNotes(notes[0], batch.Note{Series: uint32(s.Series), T: s.T}) <= 0 {
+			last, notes = notes[0], notes[1:]
+		}
+		if last.Series == uint32(s.Series) {
+			s.stated = int32(min(last.Interval, maxGap))
+		}
+	}
+}
+
+// extendImported is extend, for a sample of an import.
+func (r *Roster) extendImported(in *Intake, sample *Sample, first bool) {
+	s := &in.Producer.series[sample.Series]
+	only := s.last == batch.Never || s.imported()
+	r.extend(in, sample, first)
+	if sample.stated != 0 {
+		s.setInterval(int64(sample.stated))
+	}
+	if only {
+		s.pushes = onlyImported
+	}
+}
+
+// Imported reports whether its series have come only by an import.
+func (e absenceSpan) Imported() bool { return e.imported }
