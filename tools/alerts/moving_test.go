@@ -126,9 +126,9 @@ func TestMovingOverByTheGuide(t *testing.T) {
 		}
 		return err
 	})
-	s.await("the producers that are live or retired", "4", func() string {
+	s.await("the producers", "3 live, 1 retired", func() string { // Any other would page as a dead host.
 		fleet := s.run(`curl -fsS --cacert certs/read/ca.crt -H "Authorization: Bearer $(cat certs/read/token)" https://10.0.0.1:9090/api/v1/fleet`)
-		return fmt.Sprint(strings.Count(fleet, `"state":"live"`) + strings.Count(fleet, `"state":"retired"`))
+		return fmt.Sprintf("%d live, %d retired", strings.Count(fleet, `"state":"live"`), strings.Count(fleet, `"state":"retired"`))
 	})
 	for _, page := range s.pager.all()[pagedBefore:] {
 		if page.Labels["job"] == "node" || page.Labels["alertname"] == "NoMemory" {
