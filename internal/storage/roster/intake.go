@@ -154,7 +154,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 			in.refuse(l, s.T, why)
 			if limited {
-				r.noteRefused(in, s, brief, r.nextTaken(b.Samples.Times[next+1:end], s.T, oldest))
+				r.noteRefused(in, s, brief, r.nextTaken(p, s, b.Samples.Times[next+1:end], oldest))
 			}
 		}
 	}

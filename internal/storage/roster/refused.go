@@ -61,12 +61,21 @@ func (r *Roster) noteRefused(in *Intake, s Sample, l labels.Labels, next int64) 
 	r.touch(p)
 }
 
-// nextTaken returns the time of the sample that follows a refused one in its batch, if that is not too old, or else batch.Forever.
-func (r *Roster) nextTaken(following []int64, refused, oldest int64) int64 {
-	if r.mended() && len(following) > 0 && following[0] > refused && following[0] >= oldest {
-		return following[0]
+// nextTaken returns a time by which a refused sample's series has its next, or a gap that is named anyway. The samples
+// that follow in its batch may show that, or a gap that it lies in. The series' own interval may only be a pause.
+func (r *Roster) nextTaken(p *Producer, refused Sample, following []int64, oldest int64) int64 {
+	next := batch.Forever
+	if !r.mended() || refused.Series < 0 {
+		return next
+	} else if len(following) > 0 && following[0] > refused.T && following[0] >= oldest {
+		next = following[0]
 	}
-	return batch.Forever
+	for _, a := range p.absences {
+		if a.Cause == Gap && a.interval > 0 && a.From < refused.T && refused.T <= a.To && a.series.has(refused.Series) {
+			next = min(next, refused.T+a.interval*3/2)
+		}
+	}
+	return next
 }
 
 // nextAfter bounds the time for which a sample of a listed series is missing. A longer hole is a gap of its own.

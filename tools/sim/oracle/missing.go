@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -34,7 +35,7 @@ func (s series) holes() (all []batch.Span) {
 	closest := min(s.closest(), firstRhythm*2/3)
 	for i, x := range s.samples[:len(s.samples)-1] {
 		next := s.samples[i+1]
-		ends := x.marker() && (i > 0 || x.position <= next.position) // One from before the series' first may be that of a failed scrape.
+		ends := x.marker() && (x.position <= next.position || !s.beneathFirst(i)) // One from before the series' first may be that of a failed scrape.
 		if !ends && next.t-x.t > closest*3/2 {
 			all = append(all, batch.Span{From: x.t, To: next.t - 1})
 		}
@@ -43,6 +44,12 @@ func (s series) holes() (all []batch.Span) {
 		all = append(all, batch.Span{From: s.last().t, To: batch.Forever})
 	}
 	return all
+}
+
+// beneathFirst reports whether a sample is older than all those with which its series began.
+func (s series) beneathFirst(i int) bool {
+	first := slices.MinFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.position, b.position) })
+	return s.samples[i].t < first.t
 }
 
 // mayLack reports whether some of the series may lack a sample in a span. One that is merely between two

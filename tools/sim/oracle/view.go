@@ -150,7 +150,8 @@ func (v *view) punctual() bool {
 		if last := s.last(); !last.marker() && v.log[last.position].clock+s.between() < then.clock-grace {
 			return false // Its sender's clock is fast, so it is fresher than it seems.
 		}
-		if stream, scraped := s.scraper(); scraped && !s.last().marker() && !fresh(v.sealedBy(stream)) {
+		// A collector whose clock was fast has a seal that looks fresh for a while after its death.
+		if stream, scraped := s.scraper(); scraped && !s.last().marker() && (!fresh(v.sealedBy(stream)) || !v.sealedSince(stream, then.clock-grace)) {
 			return false
 		}
 		if last := s.last(); !last.marker() && (last.pushed && !fresh(last.t) || !last.pushed && (news.kind != batch.Sequenced || !fresh(news.seal) || last.t+s.closest() < then.clock-grace)) {
@@ -161,6 +162,13 @@ func (v *view) punctual() bool {
 	next := then.clock + v.steadyRhythm()
 	due := slices.IndexFunc(v.log[news.position:], func(m moment) bool { return m.clock >= next })
 	return (due < 0 || v.now().listened-v.log[news.position:][due].listened <= grace) && !v.mayBeRetired()
+}
+
+// sealedSince reports whether a collector's seal has arrived at a time or later.
+func (v *view) sealedSince(stream batch.Stream, t int64) bool {
+	return slices.ContainsFunc(v.heard, func(a arrival) bool {
+		return a.kind == batch.Sequenced && a.stream == stream && v.log[a.position].clock >= t
+	})
 }
 
 // steadyRhythm is the interval at which all of its series have lately been pushed, or 0.

@@ -1,0 +1,11 @@
+# A failed scrape of a Pushgateway was clean
+
+**How it showed.** The sum was a clean 50 in place of 100, and the producer was retired.
+
+**Cause.** The series have instances of their own, so their shard saw only stale markers. The `up` went to another producer.
+
+**Fix.** The gateway remembers for 5 minutes when an `up` turned to 0, and who had stale markers when. Where the times are equal, in either order, it tells that producer's shard in `Batch.Failing`. It cannot if the two pass through different gateways.
+
+**Test.** `TestAProducerIsToldOfAFailureThatAnothersUpShows` and `TestAGatewaysWordTurnsMarkersIntoAFailure`.
+
+**Cost.** It takes format 5, and up to 16 MiB in a gateway, which now looks at every sample. A series with no `up` of its own that ends in the very millisecond in which another target begins to fail is named as failing.
