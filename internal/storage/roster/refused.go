@@ -70,6 +70,9 @@ func (r *Roster) nextTaken(p *Producer, refused Sample, following []int64, oldes
 	} else if len(following) > 0 && following[0] > refused.T && following[0] >= oldest {
 		next = following[0]
 	}
+	if s := &p.series[refused.Series]; s.gaps[1] == 0 && s.first < refused.T && refused.T < s.last { // Its only gap is then no interval.
+		next = min(next, refused.T+max(refused.T-s.first, p.interval)*3/2)
+	}
 	for _, a := range p.absences {
 		if a.Cause == Gap && a.interval > 0 && a.From < refused.T && refused.T <= a.To && a.series.has(refused.Series) {
 			next = min(next, refused.T+a.interval*3/2)
