@@ -120,13 +120,13 @@ func TestAHealthyTargetWithTimestampsOfItsOwnIsNeverNamedOrSealedTooSoon(t *test
 func TestScrapesThatAStampedSeriesHasMissedAreAGap(t *testing.T) {
 	withSite(t, func(s *site) {
 		for range 2 {
+			s.stop()
+			time.Sleep(15 * time.Second)
+			s.start()
 			l := s.discover("15s", "/")
 			for range 4 {
 				l.scrape(1, []exposed{{name: "x@other", stamp: ago(time.Second)}})
 			}
-			s.stop()
-			time.Sleep(15 * time.Second)
-			s.start()
 		}
 		s.expectEverNamed("other", "gap")
 	})
@@ -166,6 +166,9 @@ func TestARestartBetweenTwoScrapesMakesNobodyAbsent(t *testing.T) {
 		l.run(1, "x")
 		for range 2 { // The second stop comes before any scrape, and is still no sign-off.
 			s.stop()
+			if err := os.RemoveAll(filepath.Join(s.dir, "targets")); err != nil { // The version before has none.
+				t.Fatal(err)
+			}
 			s.start()
 			l = s.discover("2m", "/")
 			for range 55 {

@@ -44,7 +44,21 @@ type site struct {
 func withSite(t *testing.T, test func(s *site)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(1700 * time.Millisecond) // off the boundaries, where the fake clock starts
-		test(newSite(t, shardtest.New(t, "instance")))
+		cluster, done := shardtest.New(t, "instance"), make(chan struct{})
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer close(done)
+		wg.Go(func() { // A shard whose log is silent takes it that it has been away, and declares nobody absent.
+			for {
+				select {
+				case <-done:
+					return
+				case <-time.After(500 * time.Millisecond):
+					_, _ = cluster.Send(t.Context(), nil) // It fails in an outage.
+				}
+			}
+		})
+		test(newSite(t, cluster))
 	})
 }
 
