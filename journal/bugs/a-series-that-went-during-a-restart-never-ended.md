@@ -4,6 +4,6 @@
 
 **Cause.** A collector forgot its series when it stopped.
 
-**Fix.** It keeps them in `--dir`, and the first good scrape marks those that it lacks. A whole target ends likewise if its job is gone, or is static and no longer lists it. With other discovery it stays named, since discovery may just be failing.
+**Fix.** It keeps them in `--dir`, and the first good scrape marks those that it lacks. A series stays in the file for 20 s after its marker, which a crash could lose. A whole target ends likewise if its job is gone, or is static and no longer lists it. With other discovery it stays named, since discovery may just be failing.
 
-**Test.** `TestASeriesThatGoesWhileItsLoopIsReplacedGetsAStaleMarker`, `TestATargetThatIsNotDiscoveredAgainEndsOnlyIfThatIsSure`, `TestADamagedTargetsFileIsPassedOver`.
+**Test.** `TestASeriesThatGoesWhileItsLoopIsReplacedGetsAStaleMarker`, `TestATargetThatIsNotDiscoveredAgainEndsOnlyIfThatIsSure`, `TestAStaleMarkerThatDiesWithItsCollectorIsWrittenAgain`, `TestADamagedTargetsFileIsPassedOver`.

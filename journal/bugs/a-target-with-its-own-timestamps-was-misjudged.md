@@ -4,8 +4,8 @@
 
 **Cause.** The shard judged such a series by the gaps between its samples, which are irregular, or took the collector's seal for it. It gets no stale markers, so a failure left no trace.
 
-**Fix.** At each scrape the collector notes whether it had the series, failed, or succeeded without it, and how far its timestamps lag. The shard judges the series by its scrapes, and certifies it only up to the next scrape less that lag.
+**Fix.** At each scrape the collector notes whether it had the series, failed, or succeeded without it, and how far its timestamps lag. The shard judges the series by its scrapes, and certifies it only up to the next scrape less that lag. One that `/federate` leaves out while its `up` is 0 is failing, and has not ended.
 
-**Test.** `TestAHealthyTargetWithTimestampsOfItsOwnIsNeverNamedOrSealedTooSoon`, `TestScrapesThatAStampedSeriesHasMissedAreAGap`, `TestASeriesThatIsDatedTooFarAheadIsFailing`, and the stamped cases of `TestAFailedScrapeIsNamedThroughReloadsRestartsAndOutages`.
+**Test.** `TestAHealthyTargetWithTimestampsOfItsOwnIsNeverNamedOrSealedTooSoon`, `TestScrapesThatAStampedSeriesHasMissedAreAGap`, `TestASeriesThatIsDatedTooFarAheadIsFailing`, `TestAFederatedTargetThatFailsHasNotEnded`, and the stamped cases of `TestAFailedScrapeIsNamedThroughReloadsRestartsAndOutages`.
 
 **Cost.** Version 4 of a batch, in format 5. Such a target keeps the watermark behind by up to its interval or 30 s, whichever is less, or by its lag if that is more.

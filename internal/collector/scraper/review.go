@@ -21,6 +21,8 @@ const (
 	// leastWait lets a collector to which a target has moved send a batch before we send the target's stale
 	// markers. Seals wait this long for a removed target's markers, and no longer.
 	leastWait = 6000
+	// safeAfter is when a stale marker is sure to have been acknowledged or spooled.
+	safeAfter = 20_000
 	// forgetAfter is how long a target of an earlier run may take to be discovered again.
 	forgetAfter = 24 * 3600_000
 )
@@ -33,7 +35,7 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 		interval, _ := model.ParseDuration(scraped.GetValue(model.ScrapeIntervalLabel)) // The library has checked it.
 		s.targets[scraped] = &target{
 			identity: id, born: s.reviews, interval: time.Duration(interval).Milliseconds(),
-			series: map[labels.Labels]*series{}, producers: []string{id.labels.Get(s.ProducerLabel)},
+			series: map[labels.Labels]*series{}, ended: map[labels.Labels]ending{}, producers: []string{id.labels.Get(s.ProducerLabel)},
 		}
 	}
 	return s.targets[scraped]
@@ -75,12 +77,13 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 	s.orphans = slices.DeleteFunc(s.orphans, func(t *target) bool {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if successor := cmp.Or(successors[t.identity], successors[identity{labels: t.labels}]); successor != nil && len(t.series) > 0 {
+		if successor := cmp.Or(successors[t.identity], successors[identity{labels: t.labels}]); successor != nil && !t.empty() {
 			s.passOn(t, successor)
 			return true
 		}
 		_, listed := pools[t.job]
-		return s.end(t, jobs[t.job] == nil || listed && isStatic(jobs[t.job]))
+		s.forgetEnded(t)
+		return s.end(t, jobs[t.job] == nil || listed && isStatic(jobs[t.job])) && t.empty()
 	})
 }
 
@@ -101,6 +104,21 @@ func (s *sink) discover(t *target, job *config.ScrapeConfig) {
 	if t.next == nil {
 		t.next = s.streams.Expect(t.producers, batch.Forever)
 	}
+	s.forgetEnded(t)
+}
+
+func (s *sink) forgetEnded(t *target) {
+	before, now := len(t.ended), s.streams.Clock().Now().UnixMilli()
+	for l, e := range t.ended {
+		if e.noticed == 0 {
+			t.ended[l] = ending{e.stamped, now}
+		} else if now > e.noticed+safeAfter {
+			delete(t.ended, l)
+		}
+	}
+	if len(t.ended) < before {
+		s.save(t)
+	}
 }
 
 // passOn makes an orphan's series those of the target that has taken its place. The next scrape then shows what has become of them.
@@ -110,9 +128,15 @@ func (s *sink) passOn(t, successor *target) {
 	for l, state := range t.series {
 		if successor.series[l] == nil {
 			successor.series[l] = state
+			delete(successor.ended, l)
 		}
 	}
-	t.series, successor.changed, successor.usuallyDropped = nil, true, t.usuallyDropped
+	for l, e := range t.ended {
+		if successor.series[l] == nil {
+			successor.ended[l] = e
+		}
+	}
+	t.series, t.ended, successor.changed, successor.usuallyDropped = nil, nil, true, t.usuallyDropped
 	s.save(t) // The successor's file may have the same name, and so is written after this one is deleted.
 	switch {
 	case successor.last > t.last: // It has been scraped already.
@@ -128,7 +152,7 @@ func (s *sink) passOn(t, successor *target) {
 	s.handOver(t, nil, scrapes{}, 0, batch.Never) // Its failures end only now that they are the successor's.
 }
 
-// end ends an orphan's series when it is time to, and reports whether it is done with. A target of an earlier run has been
+// end ends an orphan's series when it is time to, and reports whether they have. A target of an earlier run has been
 // removed only if that is sure. Otherwise discovery may just be failing, and the cluster must go on missing its series.
 func (s *sink) end(t *target, sure bool) bool {
 	now := s.streams.Clock().Now().UnixMilli()

@@ -19,7 +19,8 @@ import (
 //
 //	hash of the rest (8) | snappy(version | job | tracks | URL's hash | usually dropped | label sets | for each series: stamped, failed at)
 //
-// The first label set is the target's own. Nothing is synced, and a file that cannot be used is deleted: the
+// The first label set is the target's own. The last are of series that have just ended, in case their markers are lost.
+// Nothing is synced, and a file that cannot be used is deleted: the
 // cluster then names the series that do not come back, and ends them after five minutes.
 const savedVersion = 1
 
@@ -30,7 +31,7 @@ func (s *sink) path(t *target) string {
 // save writes a target's file, or deletes it if the target has no series.
 func (s *sink) save(t *target) {
 	var err error
-	if len(t.series) > 0 {
+	if !t.empty() {
 		draft := s.path(t) + ".new"
 		if err = errors.Join(os.MkdirAll(s.Dir, 0o700), os.WriteFile(draft, t.encode(), 0o600)); err == nil {
 			err = os.Rename(draft, s.path(t))
@@ -38,7 +39,7 @@ func (s *sink) save(t *target) {
 	} else if t.saved {
 		err = os.Remove(s.path(t))
 	}
-	t.changed, t.saved = false, len(t.series) > 0
+	t.changed, t.saved = false, !t.empty()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		s.warned.Do(func() {
 			s.Logger.Warn("cannot keep the targets' series, so those that end during a restart will be named as missing; check that --dir is writable and has room", "err", err)
@@ -51,6 +52,9 @@ func (t *target) encode() []byte {
 	names := batch.SeriesList(nil).Append(t.labels)
 	for l, s := range t.series {
 		names, states = names.Append(l), binary.AppendVarint(append(states, s.stamped), s.failedAt)
+	}
+	for l, e := range t.ended {
+		names, states = names.Append(l), binary.AppendVarint(append(states, e.stamped), 0)
 	}
 	b := append(binary.AppendUvarint([]byte{savedVersion}, uint64(len(t.job))), t.job...)
 	if t.tracks {
@@ -73,7 +77,7 @@ func decodeTarget(file []byte) *target {
 	if err != nil || d.Byte() != savedVersion {
 		return nil
 	}
-	t := &target{job: d.Text(), tracks: d.Byte() != 0, series: map[labels.Labels]*series{}, saved: true}
+	t := &target{job: d.Text(), tracks: d.Byte() != 0, series: map[labels.Labels]*series{}, ended: map[labels.Labels]ending{}, saved: true}
 	t.url, t.usuallyDropped = d.Uvarint64(), int(d.Varint64())
 	names, err := batch.SeriesList(d.Bytes()).Decode()
 	if err != nil || len(names) == 0 {

@@ -336,3 +336,27 @@ func TestAFederatedTargetThatFailsHasNotEnded(t *testing.T) {
 		s.expectNamed("pod", "")
 	})
 }
+
+func TestAStaleMarkerThatDiesWithItsCollectorIsWrittenAgain(t *testing.T) {
+	withSite(t, func(s *site) {
+		l := s.discover("1s", "/")
+		l.run(10, "stays", "goes")
+		s.cluster.SetFault(shardtest.Away)
+		l.run(2, "stays")
+		s.stop()
+		spooled, _ := filepath.Glob(filepath.Join(s.dir, "spool", "*", "*_*")) // A collector that is killed spools nothing.
+		for _, file := range spooled {
+			if err := os.Remove(file); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.cluster.SetFault(shardtest.None)
+		for range 2 { // The second restart has nothing to add.
+			s.start()
+			s.discover("1s", "/").run(30, "stays")
+			s.expectMarkers("goes", 1)
+			s.expectNamed("h", "")
+			s.stop()
+		}
+	})
+}

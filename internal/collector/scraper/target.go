@@ -29,7 +29,8 @@ type target struct {
 	tracks   bool // its job has track_timestamps_staleness
 	interval int64
 	series   map[labels.Labels]*series
-	changed  bool // since it was saved
+	ended    map[labels.Labels]ending // lately, so that they are still saved
+	changed  bool                     // since it was saved
 	saved    bool
 
 	alignment      // whose last is the time of its last scrape in this run, or 0
@@ -56,10 +57,18 @@ type series struct {
 	stamped  uint8 // counts down from stampedFor
 }
 
+// An ending is that of a series. Its stale marker would die with the collector until it is delivered or spooled.
+type ending struct {
+	stamped uint8
+	noticed int64 // by a review, or 0
+}
+
 type failure struct {
 	producer string
 	at       int64
 }
+
+func (t *target) empty() bool { return len(t.series)+len(t.ended) == 0 }
 
 // see takes the series of the last scrape.
 func (t *target) see(found scrapes) {
@@ -70,6 +79,7 @@ func (t *target) see(found scrapes) {
 			if s == nil {
 				s = new(series)
 				t.series[sample.Labels] = s
+				delete(t.ended, sample.Labels)
 			}
 			now := series{seen: t.last, stamped: max(s.stamped, 1) - 1}
 			if sample.Stamped {
@@ -105,7 +115,7 @@ func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
 	s.handOver(t, hold, found, t.last, t.last+t.interval)
 }
 
-// lack gives a series that a scrape does not have its stale marker, or its note, or both. Unless it is failing, it is forgotten.
+// lack gives a series that a scrape does not have its stale marker, or its note, or both. Unless it is failing, it has ended.
 func (t *target) lack(scrape *stream.Scrape, l labels.Labels, at int64, why batch.NoteKind) {
 	s := t.series[l]
 	if !s.marked && (s.stamped == 0 || t.tracks) {
@@ -117,7 +127,7 @@ func (t *target) lack(scrape *stream.Scrape, l labels.Labels, at int64, why batc
 	s.marked = true
 	if why != batch.Failed {
 		delete(t.series, l)
-		t.changed = true
+		t.ended[l], t.changed = ending{stamped: s.stamped}, true
 	}
 }
 
