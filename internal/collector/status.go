@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 
@@ -134,11 +135,27 @@ func guard(cfg Config, handler http.Handler) http.Handler {
 		}
 		return access.Host
 	}
+	if port.Open && port.Credentials != nil && !port.Secure() {
+		handler = operatedLocally(handler)
+	}
 	return port.Guard(handler, needs, func(w http.ResponseWriter, r *http.Request, status int, why error) {
 		if proxy.Serves(r) {
 			proxy.Refuse(w, status, why)
 		} else {
 			http.Error(w, "nothing was taken: "+why.Error(), status)
 		}
+	})
+}
+
+// operatedLocally is for a collector whose cluster demands tokens, on a port where nobody can show one. That port is opened
+// for health checks and metrics. It must not also let the network reload the collector, or list its targets' URLs and labels.
+func operatedLocally(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from, _ := netip.ParseAddrPort(r.RemoteAddr) // One that cannot be read is not loopback.
+		if (r.URL.Path == reloadPath || r.URL.Path == targetsPath) && !from.Addr().IsLoopback() {
+			http.Error(w, "this port has no certificate, so it serves that only to its own machine; ask from there, or ask a server for the targets", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
 }

@@ -288,3 +288,28 @@ func TestAHostsPortsInAllShardsCountTogether(t *testing.T) {
 		t.Errorf("it took %d series, and of another host %+v", taken, v)
 	}
 }
+
+func TestWhatIsHeldForReplicasIsBounded(t *testing.T) {
+	r := newBoundsRig(t, 1)
+	from := func(replica, buckets int) batch.Verdict {
+		r.Jump(r.Now() + 1)
+		b := &batch.Batch{Producer: "a", HAReplica: batch.HAReplica(replica)}
+		h := &histogram.FloatHistogram{Schema: 8, PositiveSpans: []histogram.Span{{Length: uint32(buckets)}}, PositiveBuckets: make([]float64, buckets)}
+		b.Samples.Add(labels.FromStrings("__name__", "x", "instance", "a"), nil, []promql.HPoint{{T: r.Now(), H: h}})
+		return r.Send(b)
+	}
+	from(1, 1)
+	for range 100 {
+		from(2, 30_000)
+	}
+	if size := len(r.Shards[0].Checkpoint()); size > 3<<19 {
+		t.Errorf("%d KiB are held", size>>10)
+	}
+	refused := 0
+	for replica := range 100 {
+		refused += from(3+replica, 1).Refused
+	}
+	if refused < 80 {
+		t.Errorf("%d of 100 more replicas were refused", refused)
+	}
+}

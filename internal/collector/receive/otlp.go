@@ -109,6 +109,10 @@ func (p *push) decodeOTLP(body []byte, gzipped bool, measure func([]byte) error,
 
 // translate adds a resource's series, and leaves it empty.
 func (p *push) translate(resource pmetric.ResourceMetrics) error {
+	if resource.Resource().Attributes().Len() > maxOTLPAttributes {
+		p.refusals.add("all metrics of a resource: it has more than %d attributes", maxOTLPAttributes)
+		return nil
+	}
 	p.refuseDeltas(resource)
 	times, settings := p.screen(resource), translation
 	slices.Sort(times)

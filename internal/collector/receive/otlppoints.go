@@ -72,6 +72,9 @@ func lacksValue(e pmetric.Exemplar) bool { return e.ValueType() == pmetric.Exemp
 
 // refuses takes what is wrong with a point of its type, if anything is.
 func (s *screening) refuses(point otlpPoint, why string) bool {
+	if point.Attributes().Len() > maxOTLPAttributes {
+		why = fmt.Sprintf("it has more than %d attributes", maxOTLPAttributes)
+	}
 	for key := range point.Attributes().All() {
 		if why == "" && !strings.ContainsFunc(key, isLetterOrDigit) {
 			why = fmt.Sprintf("its attribute %.200q has no Latin letter or digit, and so makes no label name", key)

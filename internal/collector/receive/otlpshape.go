@@ -11,6 +11,8 @@ const (
 	maxOTLPMessages = 600_000
 	maxOTLPPoints   = 80_000 // and metrics; translating one costs far more than unmarshalling it
 	maxOTLPDepth    = 100
+	// maxOTLPAttributes is for a point or a resource, whose translation takes time by their square. No series has as many labels.
+	maxOTLPAttributes = 512
 )
 
 // An otlpKind is a type of OTLP message.

@@ -25,6 +25,10 @@ const (
 	maxMetadataBytes  = 1 << 20   // for each producer; metadata beyond it is left out
 
 	maxPushMetadataBytes, maxPushExemplarBytes = 8 << 20, 32 << 20 // likewise, for all producers together
+
+	// maxStreams is as many of one producer's resources as a shard tells apart. The rest share a batch that is no
+	// whole export, since each batch costs the shard a pass over the producer's series.
+	maxStreams = 64
 )
 
 // A push is one request, decoded and grouped by producer. Its memory is reused for the next.
@@ -51,6 +55,7 @@ type push struct {
 	// incomplete has the resources of which something was refused. Their batches must not pass for whole exports,
 	// or the series that they lack would end.
 	incomplete map[batch.Stream]bool
+	streams    map[string]int // that each producer has asked for
 
 	parser  labelParser
 	scratch batch.Batch // for encoding
@@ -87,7 +92,7 @@ type series struct {
 var seed = maphash.MakeSeed()
 
 func newPush(replicaLabel string) *push {
-	return &push{replicaLabel: replicaLabel, parser: labelParser{drop: replicaLabel}, byProducer: map[groupKey]int{}, incomplete: map[batch.Stream]bool{}}
+	return &push{replicaLabel: replicaLabel, parser: labelParser{drop: replicaLabel}, byProducer: map[groupKey]int{}, incomplete: map[batch.Stream]bool{}, streams: map[string]int{}}
 }
 
 func (p *push) reset(label string) {
@@ -97,6 +102,7 @@ func (p *push) reset(label string) {
 	p.metadataBytes, p.exemplarBytes = 0, 0
 	clear(p.byProducer)
 	clear(p.incomplete)
+	clear(p.streams)
 }
 
 // worthKeeping keeps one huge push from pinning its memory for good.
@@ -177,11 +183,18 @@ func (p *push) groupOf(producer []byte, replica batch.HAReplica) *group {
 	if p.current != nil && p.current.producer == string(producer) && p.current.replica == replica && p.current.stream == p.stream {
 		return p.current
 	}
-	i, ok := p.byProducer[groupKey{string(producer), replica, p.stream}]
+	stream := p.stream
+	i, ok := p.byProducer[groupKey{string(producer), replica, stream}]
+	if !ok && stream != 0 {
+		if p.streams[string(producer)]++; p.streams[string(producer)] > maxStreams {
+			stream = 0
+			i, ok = p.byProducer[groupKey{string(producer), replica, stream}]
+		}
+	}
 	if !ok {
 		i = len(p.groups)
 		p.groups = slices.Grow(p.groups, 1)[:i+1]
-		p.groups[i] = group{groupKey: groupKey{string(producer), replica, p.stream}, series: p.groups[i].series[:0]}
+		p.groups[i] = group{groupKey: groupKey{string(producer), replica, stream}, series: p.groups[i].series[:0]}
 		p.byProducer[p.groups[i].groupKey] = i
 	}
 	p.current = &p.groups[i]

@@ -43,6 +43,8 @@ func (r Rank) Compare(o Rank) int {
 
 // A Meter learns what each producer usually sends. The zero value is ready. It needs a lock.
 type Meter struct {
+	Most int // producers, if that is to be fewer than maxMetered
+
 	producers map[uint64]usage
 	swept     time.Duration
 }
@@ -68,7 +70,7 @@ func (m *Meter) Charge(producer string, bytes int, now time.Duration, crowded bo
 		u.recent *= fade(gap, recentSpan)
 	}
 	u.recent, u.at = u.recent+float64(bytes), now
-	if known || len(m.producers) < maxMetered {
+	if known || len(m.producers) < cmp.Or(m.Most, maxMetered) {
 		m.producers[key] = u
 	}
 	return Rank{OverQuota: u.recent > leastShare+headroom*u.usual, Bytes: u.recent}

@@ -22,6 +22,10 @@ import (
 // heldPerSeries and leastHeld bound a producer's held samples. A replica that is further ahead takes over.
 const heldPerSeries, leastHeld = 16, 4096
 
+// maxHeldBuckets bounds their histograms likewise. maxReplicas bounds the replicas that they are from, since a
+// handover is a pass over all held samples for each.
+const maxHeldBuckets, maxReplicas = 1 << 20, 16
+
 // haState is a producer's part in this.
 type haState struct {
 	leader   batch.HAReplica
@@ -78,7 +82,7 @@ func (r *Roster) elect(in *Intake) {
 		}
 		return s.T <= p.handover // It may be from another replica's time.
 	})
-	crowded := len(p.held) > leastHeld+heldPerSeries*len(p.series)
+	crowded := len(p.held) > leastHeld+heldPerSeries*len(p.series) || r.mended() && p.heldBuckets() > maxHeldBuckets
 	e := election{Producer: p, intervals: p.heldIntervals(r.mended()), mended: r.mended()}
 	own, mixedUntil := len(in.Samples), p.handover
 	if p.leader == 0 || slices.ContainsFunc(p.held, func(h heldSample) bool {
@@ -108,6 +112,31 @@ func (r *Roster) elect(in *Intake) {
 			in.Samples[i] = rival
 		}
 	}
+}
+
+func (p *Producer) heldBuckets() (n int) {
+	for _, h := range p.held {
+		if h.H != nil {
+			n += batch.CountBuckets(h.H)
+		}
+	}
+	return n
+}
+
+// isReplicaTooMany reports whether a batch's samples must be refused, because so many other replicas have some held.
+func (r *Roster) isReplicaTooMany(p *Producer, replica batch.HAReplica) bool {
+	if replica == 0 || replica == p.leader || !r.mended() {
+		return false
+	}
+	others := make([]batch.HAReplica, 0, maxReplicas)
+	for _, h := range p.held {
+		if h.replica == replica {
+			return false
+		} else if len(others) < maxReplicas && !slices.Contains(others, h.replica) {
+			others = append(others, h.replica)
+		}
+	}
+	return len(others) == maxReplicas
 }
 
 // An election weighs a producer's held samples.

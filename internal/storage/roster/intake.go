@@ -110,7 +110,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 		late = cmp.Or(r.limits.Keep, math.MaxInt64)
 	}
 	oldest, newest := r.clock-late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
-	next := 0
+	next, tooMany := 0, r.isReplicaTooMany(p, b.HAReplica)
 	for i, end := range b.Samples.Ends {
 		// These take time by the length of the series' labels, so they are worked out once, and not for each sample.
 		var l, brief labels.Labels
@@ -130,6 +130,8 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 				why = batch.CheckHistogram(s.H).Error()
 			case s.H != nil && r.mended() && batch.CheckBuckets(s.H) != nil:
 				why, limited = batch.CheckBuckets(s.H).Error(), true
+			case tooMany:
+				why, limited = fmt.Sprintf("its producer already has %d other replicas; give each sender one value of the replica label", maxReplicas), true
 			case series[i] < 0:
 				if unenrolled == "" {
 					series[i], unenrolled = r.enroll(in, names[i])
@@ -158,7 +160,7 @@ func (r *Roster) Sort(in *Intake, p *Producer, b *batch.Batch) batch.Verdict {
 			}
 		}
 	}
-	if b.HAReplica != 0 {
+	if b.HAReplica != 0 && !tooMany {
 		r.elect(in)
 	}
 	r.readNotes(in)

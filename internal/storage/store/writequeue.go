@@ -16,6 +16,7 @@ const (
 	// so on. Its request grows meanwhile, so that it would otherwise never be the lightest.
 	ageingSpan  = 4 * time.Second
 	maxRefused  = 100_000
+	maxMetered  = 50_000 // hosts in one shard, whether or not it has taken anything from them
 	expireEvery = 100 * time.Millisecond
 	// A collector sends once in five seconds, so this much in its epoch is usual whatever the meter knows.
 	// A server that has just started knows nobody's usual rate, and learns none while it is crowded.

@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/share"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -82,7 +83,7 @@ func newWriter(cfg *Config, stream string, peers *peers, groupCommit *groupCommi
 	return &writer{
 		cfg: cfg, stream: stream, peers: peers, groupCommit: groupCommit, logger: logger, wake: make(chan struct{}, 1),
 		lastSent: never, lastData: never, lastTick: never, barrierAfter: never, tickAfter: never,
-		writeQueue: writeQueue{absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
+		writeQueue: writeQueue{meter: share.Meter{Most: maxMetered}, absent: absent, expired: never, crowded: never, turnedAway: never, settled: never}, window: overQuotaWindow{cleared: never},
 	}
 }
 

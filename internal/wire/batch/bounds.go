@@ -65,10 +65,15 @@ func Shorten(text string, most int) string {
 	return strings.Clone(text[:most])
 }
 
+// CountBuckets counts its spans and its bounds too.
+func CountBuckets(h *histogram.FloatHistogram) int {
+	return len(h.PositiveSpans) + len(h.NegativeSpans) + len(h.PositiveBuckets) + len(h.NegativeBuckets) + len(h.CustomValues)
+}
+
 // CheckBuckets says which bound a valid histogram is over, if any. Prometheus takes buckets that no float could fall
 // into, and its arithmetic on their indexes then overflows and panics.
 func CheckBuckets(h *histogram.FloatHistogram) error {
-	if len(h.PositiveSpans)+len(h.NegativeSpans)+len(h.PositiveBuckets)+len(h.NegativeBuckets)+len(h.CustomValues) > MaxBuckets {
+	if CountBuckets(h) > MaxBuckets {
 		return fmt.Errorf("the histogram has more than %d buckets and spans; lower its resolution", MaxBuckets)
 	}
 	if h.UsesCustomBuckets() {
