@@ -6,6 +6,6 @@
 
 **Fix.** A host has one place and one usual share for all its ports. A host that alone is being refused pauses a shard for a few seconds, once in ten minutes; a longer pause takes at least two. A gateway reports no refusal of a host's token, and none among uploads that stall. A batch also weighs by its producer's series, so that thousands of empty ones cannot make the log lag.
 
-**Test.** The tests in `internal/storage/store/writequeue_test.go`, and `TestAHostsRefusedPushDoesNotPauseAbsence` and `TestIdleUploadsNeitherKeepOutAPushNorPauseAbsence` in `internal/collector/receive`.
+**Test.** The tests in `internal/storage/store/writequeue_test.go`, `TestAStormByOneHostsTokenIsNotReported` in `internal/collector/uplink`, and `TestAHostsRefusedPushDoesNotPauseAbsence` and `TestIdleUploadsNeitherKeepOutAPushNorPauseAbsence` in `internal/collector/receive`.
 
 **Cost.** A host that alone is turned away for more than about 15 s is declared absent until it gets through. So is one whose own token a full gateway refuses, if nobody else is refused there.

@@ -21,6 +21,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/sched/share"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -111,7 +112,7 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {
 			got, err = r.held.send(ctx, newOrder(o.encoded), rank, r.stopped)
 		}
-		if errors.Is(err, errNoRoom) {
+		if errors.Is(err, errNoRoom) && access.GrantOf(ctx).Has(access.Write) { // One host may not keep the others from being declared absent.
 			r.TurnedAway()
 		}
 		r.counters.count(len(o.encoded), got, err)

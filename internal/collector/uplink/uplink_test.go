@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
 
@@ -422,6 +423,28 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 		}
 		if !n.refusing {
 			t.Error("the cluster was not told, and would declare them absent")
+		}
+	})
+}
+
+func TestAStormByOneHostsTokenIsNotReported(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
+		n.set(condition{largeDelay: 2 * time.Second}, preferred)
+		host := access.WithGrant(new(http.Request).WithContext(t.Context()), access.Grant{Role: access.Host, Producer: "a"}).Context()
+		var wg sync.WaitGroup
+		var refused atomic.Int64
+		for i := range 1000 {
+			wg.Go(func() {
+				b := batch.Batch{Producer: fmt.Sprint(i, string(make([]byte, largeRequest)))}
+				if _, err := u.Send(host, [][]byte{b.AppendTo(nil)}); errors.Is(err, ErrOverloaded) {
+					refused.Add(1)
+				}
+			})
+		}
+		wg.Wait()
+		mustSave(t, u, 1)
+		if refused.Load() == 0 || n.refusing {
+			t.Errorf("%d were turned away, and that the cluster was told is %v", refused.Load(), n.refusing)
 		}
 	})
 }

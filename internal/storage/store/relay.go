@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
 
@@ -50,7 +51,9 @@ func (r *relay) pass(ctx context.Context, chosen []int, tried []string) (taken b
 func (r *relay) send(ctx context.Context, name string, group []int) bool {
 	defer r.relays.Add(-1)
 	if r.relays.Add(1) > maxRelays {
-		r.TurnedAway()
+		if access.GrantOf(ctx).Has(access.Write) { // A collector can go to an owner, and one host may not pause every shard.
+			r.TurnedAway()
+		}
 		for _, i := range group {
 			r.verdicts[i].Outcome = batch.Busy
 		}

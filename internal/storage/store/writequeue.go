@@ -21,6 +21,8 @@ const (
 	// A collector sends once in five seconds, so this much in its epoch is usual whatever the meter knows.
 	// A server that has just started knows nobody's usual rate, and learns none while it is crowded.
 	modestBytes = 12 << 10
+	// modestInAll is for what its host has lately sent, or a flood of such requests would all be usual.
+	modestInAll = 1 << 20
 	// However small a batch is, applying it takes a pass over its producer's series. So many of those count as a byte.
 	seriesPerByte = 8
 
@@ -131,7 +133,7 @@ func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
 
 func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 	rank := l.meter.Charge(k.host(), k.weight(), t, t < max(l.crowded, l.turnedAway)+refusingFor)
-	rank.OverQuota = rank.OverQuota && !modest
+	rank.OverQuota = rank.OverQuota && !(modest && rank.Bytes <= modestInAll)
 	if since, ok := l.refused[k.producer]; ok {
 		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
 	}

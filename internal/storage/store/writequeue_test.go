@@ -2,9 +2,12 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"vouch/internal/wire/batch"
 )
 
 func TestAHostTakesOnePlaceForTheBacklogsOfAllItsPorts(t *testing.T) {
@@ -52,5 +55,24 @@ func TestEmptyBatchesOfALargeProducerCannotMakeARecordTakeLong(t *testing.T) {
 	l.fill(p, recordBytes)
 	if p.batches > 20 || small.recordInFlight != p {
 		t.Errorf("the record has %d batches, or lacks the small producer's", p.batches)
+	}
+}
+
+func TestAFloodOfSmallRequestsIsOverQuota(t *testing.T) {
+	var l writeQueue
+	var waiting sync.WaitGroup
+	var k *pendingBatch
+	for port := range 1000 {
+		k = &pendingBatch{encoded: make([]byte, modestBytes), producer: fmt.Sprint("a:", port), waiting: &waiting}
+		l.add(k, 0, true)
+	}
+	if !k.overQuota {
+		t.Error("12 MB from one host pass for usual")
+	}
+}
+
+func TestAProducersNameIsBoundedBeforeTheLog(t *testing.T) {
+	if _, err := headerOf(batch.Probe(strings.Repeat("a", batch.MaxProducerBytes+1))); err == nil {
+		t.Error("it was let in")
 	}
 }
