@@ -4,6 +4,8 @@
 
 **Cause.** A replica is whole once its backfill has ended, and those steps can never be computed.
 
-**Fix.** Once it has met lost samples, it is whole when it has nothing else left to compute.
+**Fix.** One that has lost samples is whole as soon as it has nothing to compute for the moment.
 
 **Test.** `TestAReplicaBecomesWholeThoughItsSummariesNeedLostSamples` in `storage/store`.
+
+**Cost.** Such a shard may move before all its summaries have, and its first queries are then slower. The server still calls itself backfilling for up to 30 minutes after a start.

@@ -178,7 +178,7 @@ func (r *replica) serve(ctx context.Context) error {
 	r.writer.start(core.Position())
 
 	r.loadSummaries(core)
-	summarizing := startTask(ctx, (&summarizer{replica: r, core: core, tables: core.Tables()}).run)
+	summarizing := startTask(ctx, (&summarizer{r, core, core.Tables()}).run)
 	err = newFollower(r, db, core).run(ctx)
 	summarizing.stop()
 	r.computing.Store(false)

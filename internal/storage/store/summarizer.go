@@ -14,13 +14,11 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/turns"
-	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/tables"
 )
@@ -44,8 +42,6 @@ type summarizer struct {
 	*replica
 	core   *shard.Shard
 	tables *tables.Tables
-
-	metLoss atomic.Bool // some steps need samples that no replica has, so the backfill can never end
 }
 
 // longestResume bounds how long reads are put off after an outage, should the summaries never be filled.
@@ -129,7 +125,7 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
 		work := s.tables.History()
 		if work.Empty() {
-			s.filled.Store(s.filled.Load() || s.metLoss.Load() || !s.tables.Status().Backfilling)
+			s.filled.Store(s.filled.Load() || !s.tables.Status().Backfilling || s.hasLostSamples())
 			pause.For(ctx, lookEvery)
 			continue
 		}
@@ -139,6 +135,15 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		}
 		s.do(ctx, work, func(step func()) { s.store.cfg.Spare.Do(ctx, step) })
 	}
+}
+
+// hasLostSamples means that the backfill may never end, here or on the replica that this one waits for. That must not hold up a move.
+func (r *replica) hasLostSamples() bool {
+	lost := 0
+	if db := r.db.Load(); db != nil {
+		_, lost = db.Damage()
+	}
+	return lost > 0
 }
 
 // do runs a job for as much of the work as one should take, or several while the server is waiting for its summaries to be ready.
@@ -166,9 +171,6 @@ func (s *summarizer) finish(ctx context.Context, job *tables.Job, inTurn func(st
 		inTurn(func() { more = job.Step() })
 	}
 	s.summarized.raise()
-	if errors.Is(job.Err(), rawstore.ErrLost) {
-		s.metLoss.Store(true)
-	}
 	if job.Err() != nil {
 		s.logger.Warn("cannot compute some summaries; trying again shortly; answers are right meanwhile, but slower", "err", job.Err())
 	}
