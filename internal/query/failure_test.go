@@ -184,3 +184,30 @@ func TestAGatewaysWordTurnsMarkersIntoAFailure(t *testing.T) {
 		})
 	}
 }
+
+// The queue of up is stuck for so long that it ends, and the target fails twice meanwhile.
+func TestAFailureIsNamedThoughItsUpHadBeenGivenUp(t *testing.T) {
+	for _, failed := range []bool{true, false} {
+		t.Run(fmt.Sprint("failed: ", failed), func(t *testing.T) {
+			s := newScene(t)
+			s.senders["other"] = &sender{series: "y{instance='a',job='other'} 1", every: 10}
+			s.pushAt("up{instance='a'} 1\n"+paced, 10, 20, 30)
+			s.pushAt(`x{instance="a"} stale`, 40)
+			s.pushAt(paced, 900, 910)
+			s.pushAt(`x{instance="a"} stale`, 920)
+			s.pushAt(paced, 1000)
+			s.pushEvery(40, 10, "up{instance='a'} "+map[bool]string{true: "0x85 1 1 0x7 1", false: "1x96"}[failed])
+			s.wantNamed(`sum(x) or vector(0)`, 800, failed)
+			s.wantNamed(`sum(x) or vector(0)`, 950, failed)
+		})
+	}
+}
+
+func TestAMarkerAmongFailuresThatWereDroppedIsNoEnding(t *testing.T) {
+	s := newScene(t)
+	s.until(2402)
+	s.pushEvery(1, 1, "up{instance='a'} 1 1"+strings.Repeat(" 0 1", 1200))
+	s.pushEvery(1, 1, "x{instance='a'} 1 1"+strings.Repeat(" stale 1", 1200))
+	s.wantNamed(`sum(x) or vector(0)`, 3, true)
+	s.wantNamed(`sum(x) or vector(0)`, 2401, true)
+}

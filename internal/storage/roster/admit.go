@@ -168,6 +168,9 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 	} else if in.reopened {
 		r.review(p, false)
 	}
+	if in.failed { // Only now have its markers been read.
+		p.trimFailures(failuresInBacklog, batch.Forever)
+	}
 	if named {
 		p.revisedAt = r.position
 	}

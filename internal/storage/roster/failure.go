@@ -16,8 +16,10 @@ import (
 const (
 	// maxFailures is how many past failures a producer keeps, besides two for each of its targets.
 	maxFailures = 64
-	// failuresInBacklog is how many times more it keeps for a CutLife, in which the rest of a backlog may come.
-	failuresInBacklog = 16
+	// failuresInBacklog is how many it keeps for a CutLife, in which the rest of a backlog may come.
+	failuresInBacklog = 1024
+	// failureBytes is how much of an up's labels counts as one more failure.
+	failureBytes = 512
 )
 
 // A failure is a time during which a target's scrapes failed.
@@ -109,7 +111,12 @@ func bySeries(samples []Sample) func(yield func([]Sample) bool) {
 
 // joinFailures puts each target's failures back in order, and makes one of those that overlap.
 func (p *Producer) joinFailures() {
-	slices.SortStableFunc(p.failures, func(a, b failure) int { return cmp.Or(labels.Compare(a.up, b.up), cmp.Compare(a.from, b.from)) })
+	slices.SortStableFunc(p.failures, func(a, b failure) int {
+		if a.up == b.up { // This is quick however long they are, as a batch's failures of one target share their labels.
+			return cmp.Compare(a.from, b.from)
+		}
+		return labels.Compare(a.up, b.up)
+	})
 	kept := p.failures[:1]
 	for _, f := range p.failures[1:] {
 		if last := &kept[len(kept)-1]; f.from < last.to && labels.Equal(f.up, last.up) && !f.up.IsEmpty() {
@@ -190,9 +197,13 @@ func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) {
 
 // clearMarkers takes back what was noted for markers in a span before their ups came, if those show no failure.
 func (r *Roster) clearMarkers(in *Intake, span batch.Span) {
+	work := len(in.Producer.series) * (1 + min(len(in.Samples), maxAbsences)) // One sample must not cost a pass for each absence.
 	r.revisit(in, func(e absenceSpan) bool {
 		return e.unproven && e.Cause == Failing && span.From <= e.From && e.From < span.To
 	}, func(e absenceSpan, i int32) absenceSpan {
+		if work--; work < 0 {
+			return e
+		}
 		switch outcome, _ := r.targetsOf(in).scrapeAt(i, e.From+1); outcome {
 		case scrapeSucceeded:
 			e.To = e.From
@@ -253,33 +264,30 @@ func (r *Roster) expireFailures(p *Producer) {
 	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool {
 		return len(marked) == 0 && f.heard < recent && f.to < recent-r.limits.Late.Milliseconds()
 	})
-	p.trimFailures(1, recent)
+	p.trimFailures(maxFailures, recent)
 }
 
 // trimFailures bounds the failures that are over, and were last heard of before a time. It keeps the span
 // of those that it drops, and no marker in there is then taken for an ending.
-func (p *Producer) trimFailures(scale int, before int64) {
-	if len(p.failures) <= scale*maxFailures {
+func (p *Producer) trimFailures(most int, before int64) {
+	if len(p.failures) <= maxFailures {
 		return
-	}
-	most := maxFailures
-	for i := range p.series {
-		most += 2 * int(bit(p.series[i].has(isUp)))
 	}
 	// Those that a gateway told of count while they are open, as nothing else bounds them.
 	spare := func(f failure) bool { return f.heard < before && (!f.open() || f.up.IsEmpty()) }
-	var starts []int64
-	for _, f := range p.failures {
-		if spare(f) {
-			starts = append(starts, f.from)
+	for i := range p.series {
+		most += 2 * int(bit(p.series[i].has(isUp)))
+	}
+	newestFirst := slices.DeleteFunc(slices.Clone(p.failures), func(f failure) bool { return !spare(f) })
+	slices.SortFunc(newestFirst, func(a, b failure) int { return cmp.Compare(b.from, a.from) })
+	last := batch.Never // the start of the newest that goes
+	for _, f := range newestFirst {
+		if most -= 1 + int(f.up.ByteSize())/failureBytes; most < 0 {
+			last = f.from
+			break
 		}
 	}
-	if len(starts) <= scale*most {
-		return
-	}
-	slices.Sort(starts)
-	last := starts[len(starts)-scale*most-1]
-	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool {
+	p.failures = slices.Clone(slices.DeleteFunc(p.failures, func(f failure) bool {
 		if !spare(f) || f.from > last {
 			return false
 		}
@@ -289,5 +297,5 @@ func (p *Producer) trimFailures(scale int, before int64) {
 		}
 		p.droppedFailures = dropped
 		return true
-	})
+	}))
 }

@@ -51,6 +51,7 @@ type Intake struct {
 	news     bool    // a sample is the newest of its series
 	revision bool
 	unsure   bool                 // replicas may differ on how many of its samples they refuse; see Settle
+	failed   bool                 // it has news of a failure
 	reopened bool                 // a series that had ended has turned out to be failing
 	targets  *targetIndex         // nil until needed
 	proven   map[int32]provenPace // by series
@@ -330,9 +331,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	r.extendAll(in, isUp, 0)
 	r.clearMarkers(in, ups)
 	r.clearGaps(in)
-	if failed.From < failed.To {
-		p.trimFailures(failuresInBacklog, r.clock)
-	}
+	in.failed = failed.From < failed.To
 }
 
 // extendAll takes the saved samples of the series that have, among some flags, just those wanted.
@@ -444,6 +443,8 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		long = 0
 	}
 	switch {
+	case s.status == ended && s.has(stale) && !s.has(isUp) && r.mended() && r.targetsOf(in).givenUp(r.targetsOf(in).of(i), s.last):
+		r.noteMarker(in, i, s.last, sample.T)
 	case s.status == ended:
 		for _, a := range p.absences { // It had not ended after all, so later steps' windows lack that time too.
 			if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {

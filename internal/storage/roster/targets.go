@@ -67,12 +67,17 @@ func (r *Roster) indexTargets(p *Producer) *targetIndex {
 			}
 		}
 	}
+	var name labels.Labels
+	up, known := int32(0), false
 	for i, f := range p.failures {
 		if f.up.IsEmpty() {
 			t.foreign[f.from] = &p.failures[i]
 			continue
 		}
-		up, known := p.Find(f.up)
+		if f.up != name {
+			name = f.up
+			up, known = p.Find(name)
+		}
 		if known && f.open() && p.series[up].status == ended { // Its target was removed, and left no marker.
 			f.to = p.series[up].last + p.series[up].usual(0) + endAfter
 		}
@@ -154,7 +159,7 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 	}
 	// Labels can point to the wrong target, so they outweigh a failure of that very time only if it was that target's turn too.
 	if !anyOwn(func(up *series) bool {
-		return up.last == at || up.gaps[0] != 0 && up.keepsTime(max(at-up.last, up.last-at))
+		return up.turnAt(at)
 	}) {
 		if ends, ok := t.began[at]; ok {
 			return scrapeFailed, ends.last
@@ -176,10 +181,24 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 	}
 	if end := t.holeEnd(own, at); c == nil && end >= at {
 		return scrapeUnknown, t.recovery(own, end+1) // If up is 0 after its hole, the failure may well have begun in there.
-	} else if c == nil && own != nil && !anyOwn(func(up *series) bool { return up.first <= at }) {
+	} else if c == nil && own != nil && (t.givenUp(own, at) || !anyOwn(func(up *series) bool { return up.first <= at })) {
 		return scrapeUnknown, at
 	}
 	return scrapeSucceeded, at
+}
+
+// turnAt reports whether a time is that of one of an up's scrapes, past or to come.
+func (s *series) turnAt(at int64) bool {
+	interval, apart := s.interval(), max(at-s.last, s.last-at)
+	return apart == 0 || interval != 0 && (apart+interval/100)%interval <= interval/50
+}
+
+// givenUp reports whether one of some ups stopped before a time without a marker, and has ended. Its queue may yet come unstuck.
+func (t *targetIndex) givenUp(ups []int32, at int64) bool {
+	return slices.ContainsFunc(ups, func(i int32) bool {
+		up := &t.series[i]
+		return up.status == ended && !up.has(stale) && up.last < at && t.collectorOf(up) == nil
+	})
 }
 
 // recovery returns the end of the failure that some ups are in at a time, or else that time. For no ups, it
