@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -52,9 +53,10 @@ func unreachable() *probeResult {
 }
 
 // probe asks the peer for its state and its time. The only error is that it disagrees with our settings.
-func (p *peer) probe(ctx context.Context, ours apiv1.Settings, c *clock.Clock) (err error) {
+// history is this server's, or empty while it has none.
+func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c *clock.Clock) (err error) {
 	last, asked := p.seen.Load(), time.Now()
-	if d, ok := p.directory(ctx); ok {
+	if d, ok := p.directory(ctx); ok && !p.isStranger(d, history) {
 		if err = cmp.Or(format.Check(format.Newest(), d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
 			p.seen.Store(&probeResult{d.State, d.Owned, d.Support, last.alive, last.lose})
@@ -64,6 +66,13 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, c *clock.Clock) (
 	p.seen.Store(unreachable())
 	last.lose()
 	return err
+}
+
+// isStranger reports whether another server has the peer's address, or one of another cluster. It must be passed no request.
+func (p *peer) isStranger(d apiv1.Directory, history string) bool {
+	ours, _, _ := strings.Cut(history, "/")
+	theirs, _, _ := strings.Cut(d.History, "/")
+	return d.Self != "" && d.Self != p.Name || ours != "" && theirs != "" && ours != theirs
 }
 
 func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
@@ -86,7 +95,11 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
 	answered, missed := time.Now(), false
 	for warned := false; pause.For(ctx, probeEvery); {
-		err := p.probe(ctx, s.cfg.Settings, s.clock)
+		var history string
+		if b := s.Backend(); b != nil {
+			history = b.Log.History().String()
+		}
+		err := p.probe(ctx, s.cfg.Settings, history, s.clock)
 		s.reviewFormat()
 		if p.seen.Load().state != apiv1.Unreachable {
 			if missed {

@@ -148,7 +148,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 func (s *server) meetPeers(ctx context.Context) error {
 	var probes errgroup.Group
 	for _, p := range s.members.others() {
-		probes.Go(func() error { return p.probe(ctx, s.cfg.Settings, s.clock) })
+		probes.Go(func() error { return p.probe(ctx, s.cfg.Settings, "", s.clock) })
 	}
 	return probes.Wait()
 }

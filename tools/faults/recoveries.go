@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/tools/faults/record"
@@ -25,6 +26,7 @@ var ofRecoveries = []scenario{
 	{name: "old-witness", about: "one of the two servers that have some samples is frozen, and the other returns on an old disk", script: oldWitness, demands: healthyFleet},
 	{name: "old-snapshot", about: "likewise on a snapshot of its whole volume, without a reboot and with one", script: oldSnapshot, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
 	{name: "recover", about: "two servers lose their disks, an operator recovers, and then an old disk returns", script: recoverTwo},
+	{name: "recover-at-once", about: "likewise, but the command is run on every server at the same moment", script: recoverAtOnce},
 	{name: "flip-logs", about: "bits flip in the logs of all three servers while they are down", script: flipLogs, demands: healthyFleet},
 	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed in mid-write", script: replaceTorn, shards: 12, demands: healthyFleet},
 }
@@ -216,7 +218,27 @@ func (s *stage) loseWitness(save func(*rig.Process) (restore func())) {
 }
 
 // recoverTwo leaves the survivor with all that was acknowledged, so the recovery may lose nothing.
-func recoverTwo(s *stage) {
+func recoverTwo(s *stage) { s.loseTwo(func() { s.operate("recover", "--yes") }) }
+
+func recoverAtOnce(s *stage) {
+	s.loseTwo(func() {
+		s.await("vouch recover succeeds", func() bool {
+			var commands sync.WaitGroup
+			var accepted atomic.Bool
+			for _, p := range s.Servers {
+				commands.Go(func() {
+					if s.Operate(s.ctx, p, "recover", "--yes") {
+						accepted.Store(true)
+					}
+				})
+			}
+			commands.Wait()
+			return accepted.Load()
+		})
+	})
+}
+
+func (s *stage) loseTwo(recoverThem func()) {
 	a, b := s.Servers[0], s.Servers[1]
 	s.Kill(a)
 	s.BackUp(a)
@@ -227,7 +249,7 @@ func recoverTwo(s *stage) {
 	s.Wipe(b)
 	s.Start(a, b)
 	s.wait(5)
-	s.operate("recover", "--yes")
+	recoverThem()
 	s.record.Note(record.Forced, "", "")
 	s.load.AwaitRecovery(s.ctx)
 	s.settle()

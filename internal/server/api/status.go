@@ -25,7 +25,7 @@ func (a *API) status(c *call) error {
 
 func (a *API) describe() apiv1.Directory {
 	status := a.Node.Status()
-	d, places := apiv1.Directory{Settings: status.Settings, Support: status.Support, Turnover: status.Turnover}, map[string]int{}
+	d, places := apiv1.Directory{Settings: status.Settings, Support: status.Support, Turnover: status.Turnover, Self: status.Self}, map[string]int{}
 	for _, s := range status.Servers {
 		if !s.Joining && !s.Leaving {
 			places[s.Name], d.Servers = len(d.Servers), append(d.Servers, s.URL)

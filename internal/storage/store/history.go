@@ -92,8 +92,13 @@ func (r *replica) tellLog() {
 	c := r.closed
 	if core := r.core.Load(); core != nil {
 		c.Saved = r.checkpointed()
-		c.Applied = max(c.Saved, core.Position())
+		c.Applied = core.Position()
 	}
+	// While a restore is under way, the backup is a checkpoint too.
+	if b := r.store.cfg.Restore; b != nil && slices.Contains(r.store.cfg.Log.Breaks(r.stream), b.Piece(r.stream).Position) {
+		c.Saved = max(c.Saved, b.Piece(r.stream).Position)
+	}
+	c.Applied = max(c.Applied, c.Saved)
 	r.store.cfg.Log.SetCheckpoint(r.stream, c)
 }
 
@@ -104,12 +109,9 @@ func (r *replica) noteOpening() {
 	r.closed = consensus.UnknownCheckpoint
 }
 
-// noteClosed looks at what a closed replica would start from: its folder, or else the backup that the log follows on from.
+// noteClosed looks at what a closed replica would start from.
 func (r *replica) noteClosed() {
 	position, err := rawstore.Position(r.dir)
-	if b := r.store.cfg.Restore; b != nil && slices.Contains(r.store.cfg.Log.Breaks(r.stream), b.Piece(r.stream).Position) {
-		position = max(position, b.Piece(r.stream).Position)
-	}
 	r.telling.Lock()
 	defer r.telling.Unlock()
 	r.closed = shardlog.Checkpoint{Saved: position, Applied: position}

@@ -76,6 +76,7 @@ type Directory struct {
 	Owners   [][]int  `json:"owners,omitempty"` // of each shard, as places in Servers, the one to write to first
 	Turnover int      `json:"turnover"`         // see batch.TurnoverHeader
 	State    State    `json:"state"`            // of the server that was asked, like the rest
+	Self     string   `json:"self,omitempty"`   // its name
 
 	Serving   bool `json:"serving"`   // collectors may move to it
 	Owned     int  `json:"holding"`   // shards that it keeps a replica of
