@@ -20,6 +20,6 @@ inhibit_rules:
   - source_matchers: [alertname = DepotDark]
     target_matchers: [alertname = HostDead]
     equal: [depot]
-  # nor another for the rules that cannot see them.
+  # nor a ticket for the rules that cannot see them. A page that is held back may have another cause, and so gets through.
   - source_matchers: [alertname =~ DepotDark|HostDead]
-    target_matchers: [alertname = VouchRulesUnknown, cause = withheld]
+    target_matchers: [alertname = VouchRulesUnknown, cause = withheld, severity = ticket]

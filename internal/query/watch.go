@@ -62,6 +62,17 @@ func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64) int64 {
 	return first
 }
 
+// FirstAdded is like FirstRevised, but only for the samples that are known to have come.
+func (w *Watch) FirstAdded(shards []shard.Reader, after []uint64) int64 {
+	first := batch.Forever
+	for i, scope := range w.query.scopesFor(len(shards)) {
+		if from := shards[i].Roster().FirstAdded(scope, after[i]); from != batch.Never {
+			first = min(first, from)
+		}
+	}
+	return first
+}
+
 // Earliest returns a time before which the query's producers have no sample.
 func (w *Watch) Earliest(shards []shard.Reader) int64 {
 	earliest := batch.Forever

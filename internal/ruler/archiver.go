@@ -11,12 +11,14 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/query/archive"
+	"vouch/internal/query/coverage"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
@@ -100,6 +102,10 @@ type archiving struct {
 	steps     int64     // the most in a block; fewer after a failure, which may be for its size
 	through   int64     // as the archive was last seen
 	notBefore time.Time // zero while no block is due
+
+	positions []uint64 // by shard: revisions up to here have been noted
+	revised   int64    // samples have come for the archived steps from this one on; 0 if none have
+	revisedAt int64    // when the last did
 }
 
 // archive adds the steps that are too old for late samples to the archives, on whichever server comes first.
@@ -136,7 +142,15 @@ func (a *archiving) advance(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
+	a.noteRevisions(ctx, rules)
 	due, err := a.due(rules, a.through)
+	if err == nil && due.Len() == 0 && a.revised != 0 && a.cfg.Engine.Now()-a.revisedAt > settleFor && a.cfg.Format() >= format.Mended {
+		a.note(a.redo(ctx, l, func(add *alert.Addition) error {
+			_, err := a.write(ctx, alert.Record{Addition: add})
+			return err
+		}))
+		return false
+	}
 	if err == nil && (due.Len() == 0 || a.yields()) {
 		return false
 	}
@@ -154,12 +168,20 @@ func (a *archiving) advance(ctx context.Context) bool {
 // save evaluates some steps and writes them to a file, which the addition lists.
 func (a *archiving) save(ctx context.Context, l *alert.Ledger, g engine.Grid) (add alert.Addition, err error) {
 	old := l.Archives[a.name]
-	b, err := a.block(ctx, l.Rules().Recordings, g, old.Through())
+	b, err := a.nextBlock(ctx, l.Rules().Recordings, g, old.Through())
 	if err != nil {
 		return add, err
 	}
 	whole, file := old.Pack(ctx, b, a.ArchiveFile)
-	add = alert.Addition{Name: a.name, After: old.Through(), Basis: l.Edited(), Deadline: max(l.Now, a.now()) + listWithin, Block: whole}
+	if whole.From != b.From {
+		return a.list(ctx, l, whole, file, old.Blocks[len(old.Blocks)-1].File)
+	}
+	return a.list(ctx, l, whole, file, "")
+}
+
+// list saves a file, and returns what puts it in the archive, perhaps in the place of another.
+func (a *archiving) list(ctx context.Context, l *alert.Ledger, whole archive.Block, file []byte, replaces string) (add alert.Addition, err error) {
+	add = alert.Addition{Name: a.name, After: l.Archives[a.name].Through(), Basis: l.Edited(), Deadline: max(l.Now, a.now()) + listWithin, Block: whole, Replaces: replaces}
 	add.Block.File, err = a.cfg.ArchiveFiles.Put(ctx, add.Deadline, file)
 	return add, err
 }
@@ -251,15 +273,62 @@ func (a *archiving) due(rules *rule.Recordings, after int64) (engine.Grid, error
 	return g, nil
 }
 
-func (a *archiving) block(ctx context.Context, rules *rule.Recordings, g engine.Grid, after int64) (b archive.Block, _ error) {
-	c, answer, err := a.cfg.Engine.Record(ctx, query.Request{Expr: a.selector(), Grid: g, Options: a.cfg.Options, Quiet: true})
+// nextBlock takes g's steps up to the first at which a rule fails. That one is left for half the time that its samples
+// last, in which the rule may be mended. Then it is archived as withheld, or it would take the sound steps after it along.
+func (a *archiving) nextBlock(ctx context.Context, rules *rule.Recordings, g engine.Grid, after int64) (archive.Block, error) {
+	c, err := a.record(ctx, rules, a.selector(), g)
+	for errors.As(err, new(ruleFailure)) && g.Len() > 1 {
+		g.End = g.At(g.Len()/2 - 1)
+		c, err = a.record(ctx, rules, a.selector(), g)
+	}
+	if first, last, _ := a.final(rules); errors.As(err, new(ruleFailure)) && g.Start < first+(last-first)/2 {
+		c, err = a.recordSound(ctx, rules, g)
+	}
 	if err != nil {
-		return b, err
+		return archive.Block{}, err
+	}
+	return blockOf(c, archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step})
+}
+
+// A ruleFailure is an error of the expression itself.
+type ruleFailure struct{ error }
+
+// recordSound withholds the series of those of the name's rules that fail on g.
+func (a *archiving) recordSound(ctx context.Context, rules *rule.Recordings, g engine.Grid) (*archive.Contents, error) {
+	var withheld []coverage.Withheld
+	expr, _ := rules.ExpandSound(a.selector(), func(r *rule.Rule, alone string) bool {
+		_, err := a.record(ctx, rules, alone, g)
+		if !errors.As(err, new(ruleFailure)) {
+			return true
+		}
+		w := coverage.Withheld{From: g.Start, To: g.End}
+		if r.Name == a.name { // Else it is one that they use, and any of their series may lack its part.
+			r.Labels.Range(func(l labels.Label) { w.Pattern = append(w.Pattern, l) })
+		}
+		withheld = append(withheld, w)
+		return false
+	})
+	c, err := a.record(ctx, rules, expr, g)
+	if errors.As(err, new(ruleFailure)) {
+		c, withheld = &archive.Contents{Least: a.cfg.Options.MinCoverage}, []coverage.Withheld{{From: g.Start, To: g.End}}
+	} else if err != nil {
+		return nil, err
+	}
+	c.Usual, c.Strict = slices.Concat(c.Usual, withheld), slices.Concat(c.Strict, withheld)
+	return c, nil
+}
+
+func (a *archiving) record(ctx context.Context, rules *rule.Recordings, expr string, g engine.Grid) (*archive.Contents, error) {
+	c, answer, err := a.cfg.Engine.Record(ctx, query.Request{Expr: expr, Grid: g, Options: a.cfg.Options, Quiet: true})
+	if query.Failed(err) {
+		return nil, ruleFailure{err}
+	} else if err != nil {
+		return nil, err
 	}
 	if first, _, _ := a.final(rules); g.Start < first || answer.BeyondRetention {
-		return b, errors.New("the retention has overtaken the steps")
+		return nil, errors.New("the retention has overtaken the steps")
 	} else if answer.Certificate.Watermark < certificate.Seconds(g.End) {
-		return b, fmt.Errorf("the step at %s is not complete yet", timeText(g.End))
+		return nil, fmt.Errorf("the step at %s is not complete yet", timeText(g.End))
 	}
 	c.Absent = slices.DeleteFunc(c.Absent, func(p archive.Absence) bool { return p.From > g.End })
 	for i := range c.Absent {
@@ -267,7 +336,11 @@ func (a *archiving) block(ctx context.Context, rules *rule.Recordings, g engine.
 			p.State = "gap" // Those samples will never come now, and later ones may.
 		}
 	}
-	b = archive.Block{From: g.Start, To: g.End, Step: g.Step, Follows: g.Start-after <= g.Step, Data: c.Encode()}
+	return c, nil
+}
+
+func blockOf(c *archive.Contents, b archive.Block) (archive.Block, error) {
+	b.Data = c.Encode()
 	if len(b.Data) > maxBlockBytes {
 		return b, errors.New("it has too many series; aggregate further")
 	}

@@ -266,3 +266,40 @@ func TestARetentionWaitsForTheEndOfAnUpgrade(t *testing.T) {
 		t.Errorf("it gives %v, and has %v", err, r.Ledger().Files)
 	}
 }
+
+func TestAFailingStepIsWithheldAndStopsNoArchive(t *testing.T) {
+	d := newDesk(t, epoch+170*archiveMinute)
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, 3*time.Hour, func() int64 { return 0 }
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x170`+"\n"+`owner{instance="h",team="a"} 1x170`+"\n"+`owner{instance="h",team="b"} _x40 1 stale`)...)
+	const joined = `expr: 'sum(x * on (instance) group_left (team) owner)'`
+	d.load("rules", `groups: [{name: g, interval: 1m, labels: {vouch_retention: 30d}, rules: [{record: alone, `+joined+`},
+		{record: r, labels: {kind: joined}, `+joined+`}, {record: r, labels: {kind: plain}, expr: sum(x)}]}]`)
+	d.archiveAll()
+	for expr, want := range map[string]int{`r{kind="plain"}`: 21, `r{kind="joined"}`: 20, `alone`: 20, `sum(r)`: 20, `alone or vector(0)`: 20} {
+		a := must(d.Ask(expr, minutes(30, 50, time.Minute)))
+		if m := engine.ToMatrix(a.Value); m.TotalSamples() != want || a.Certificate.Verifiable == nil {
+			t.Errorf("%s gives %v", expr, m)
+		}
+	}
+}
+
+func TestSamplesThatComeForArchivedStepsGetIntoTheArchive(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	a := &archiving{Ruler: d.Ruler, name: "r", through: d.ledger.Archives["r"].Through()}
+	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="imported",depot="d9"} 42x5 stale`)...)
+	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+	var stale alert.Addition
+	must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error {
+		d.record(alert.Record{Addition: add})
+		stale = *add
+		return nil
+	}))
+	stale.Block.File = "another server's"
+	d.record(alert.Record{Addition: &stale})
+	d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
+	if got := d.ledger.Archives["r"].Through(); a.revised != 0 || got != a.through {
+		t.Errorf("the archive ends at %d and not %d, and is revised from %d", got, a.through, a.revised)
+	}
+}

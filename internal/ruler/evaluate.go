@@ -116,7 +116,7 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 		} else if at.tooSoon(result.Metric, partial) && !slices.ContainsFunc(s.Alerts, paging) {
 			continue
 		}
-		instance := e.instance(ctx, r, result, d.Step)
+		instance := e.instance(ctx, r, s, result, d.Step, maxDecisionBytes/4/len(at.results))
 		instance.Partial = partial
 		if bytes += instance.Size(); bytes > maxDecisionBytes {
 			return errTooLarge
@@ -161,7 +161,9 @@ func vectorOf(answer *query.Answer) promql.Vector {
 // variables are those that Prometheus gives a rule's templates.
 const variables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
 
-func (e *evaluator) instance(ctx context.Context, r *rule.Rule, result promql.Sample, step int64) alert.Instance {
+// instance gives the annotations so many bytes together, since a template that lists the dead hosts for each of them must not fail its rule.
+func (e *evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, result promql.Sample, step int64, room int) alert.Instance {
+	failed := false
 	expand := func(text string) string {
 		if !strings.Contains(text, "{{") {
 			return text
@@ -169,13 +171,25 @@ func (e *evaluator) instance(ctx context.Context, r *rule.Rule, result promql.Sa
 		data := template.AlertTemplateData(result.Metric.Map(), e.externalLabels, e.externalURL.String(), result)
 		text, err := template.NewTemplateExpander(ctx, variables+text, r.Name, data, model.Time(step), e.templateQuery, e.externalURL, nil).Expand()
 		if err != nil {
+			failed = true
 			return fmt.Sprintf("<error expanding template: %s>", err)
 		}
 		return strings.ToValidUTF8(text, "\uFFFD") // As the record's JSON would, and the key must not change on the way.
 	}
 	names, notes := labels.NewBuilder(result.Metric).Del(model.MetricNameLabel), labels.NewScratchBuilder(r.Annotations.Len())
 	r.Labels.Range(func(l labels.Label) { names.Set(l.Name, expand(l.Value)) })
-	r.Annotations.Range(func(l labels.Label) { notes.Add(l.Name, expand(l.Value)) })
+	if failed { // A query in a template may be refused for a moment. Other labels would resolve the alert, and raise another.
+		if i := slices.IndexFunc(s.Alerts, func(a alert.Alert) bool { return labels.Equal(a.Series, result.Metric) }); i >= 0 {
+			names.Reset(s.Alerts[i].Labels)
+		}
+	}
+	r.Annotations.Range(func(l labels.Label) {
+		text := expand(l.Value)
+		if most := len(l.Value) + room/r.Annotations.Len(); len(text) > most {
+			text = strings.ToValidUTF8(text[:most], "") + "…"
+		}
+		notes.Add(l.Name, text)
+	})
 	return alert.Instance{
 		Series: result.Metric, Labels: names.Set(labels.AlertName, r.Name).Labels(), Annotations: notes.Labels(),
 		Value: strconv.FormatFloat(result.F, 'e', -1, 64),

@@ -133,3 +133,46 @@ func TestARestartTakesTheRulesBackOnlyIfAllServersHaveGoneBack(t *testing.T) {
 	restart("b", 2, "old") // It has an old disk.
 	restart("a", 1, "old")
 }
+
+func TestARuleOnAlertsWaitsForOneThatIsCatchingUpButNotForOneThatIsStalled(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: vector(1)}, {alert: B, expr: 'ALERTS{alertname="A"}'}]}]`)
+	r, s := d.named("B")
+	for _, want := range []bool{false, true} {
+		d.Advance(5 * time.Minute)
+		d.record(alert.Record{})
+		if got := d.inTurn(d.slot(r), r.Next(s.Last)); got != want {
+			t.Errorf("at %d, it is its turn: %v", d.Now()-epoch, got)
+		}
+	}
+}
+
+func TestTemplatesNeitherResolveAnAlertNorFailItsRule(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, rules: [{alert: A, expr: x, labels: {team: '{{ query "owner" | first | label "team" }}'},
+		annotations: {list: '{{ range 1000 }}host {{ end }}'}}]}]`)
+	for _, owner := range []string{"1", "1", "stale"} {
+		d.Advance(15 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, `x{instance="h"} 1`+"\n"+`owner{instance="o",team="a"} `+owner)...)
+		d.catchUp()
+	}
+	wantTold(t, d.told, "firing A h")
+	r, s := d.named("A")
+	if list := d.evaluator.instance(t.Context(), r, s, promql.Sample{}, d.Now(), 100).Annotations.Get("list"); len(list) > 200 {
+		t.Errorf("with room for 100 bytes, an annotation has %d", len(list))
+	}
+}
+
+func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
+	d := newDesk(t, epoch)
+	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(epoch+300_000)
+	fired := &alert.Occurrence{Alert: alert.Alert{FiredAt: epoch}}
+	ended := &alert.Occurrence{Alert: fired.Alert, EndedAt: epoch + 90_000}
+	s.noteLate([]*alert.Occurrence{fired, ended}, now)
+	if a := s.notification(ended, now); !a.EndsAt.Equal(now.Add(90 * time.Second)) {
+		t.Errorf("at %s, it ends at %s", now, a.EndsAt)
+	}
+	if a := s.notification(ended, now.Add(2*time.Minute)); a.EndsAt.UnixMilli() != ended.EndedAt {
+		t.Errorf("afterwards, it ends at %s", a.EndsAt)
+	}
+}

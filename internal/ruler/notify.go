@@ -37,6 +37,8 @@ const (
 	// frozenAfter is a gap between rounds that means that the server was not running. It then has as
 	// long again to reach the others, before it takes itself for cut off.
 	frozenAfter = 30 * time.Second
+	// An alert is late if it is committed so long after its step. longestReplay is Alertmanager's usual group_interval.
+	lateAfter, longestReplay = 15 * time.Second, 5 * time.Minute
 )
 
 // A notifyLoop sends what the ledger says, and nothing that has not been committed.
@@ -46,6 +48,7 @@ type notifyLoop struct {
 	resentAt    time.Time            // zero while another server notifies
 	plainAt     time.Time            // when plain notifications were last looked through
 	plainSentAt map[string]time.Time // by alert
+	lateAt      map[firing]time.Time // when each was committed, of those that have lately fired for a step long past
 	longUnknown *notifier.Alert
 	unknownAt   time.Time // when that was sent
 
@@ -87,6 +90,7 @@ func (s *notifyLoop) round(ctx context.Context, now time.Time) {
 	current, notifying := s.confirmedLately(), s.notifying() || s.standsIn()
 	s.mu.Lock()
 	occurrences := s.outbox
+	s.noteLate(occurrences, now)
 	// With no rules left there are no heartbeats, and everyone says that their alerts have ended.
 	notifying, s.outbox = notifying || len(s.ledger.States) == 0, nil
 	switch since := now.Sub(s.resentAt); {
@@ -209,9 +213,39 @@ func (s *notifyLoop) notification(e *alert.Occurrence, now time.Time) *notifier.
 		a.Annotations, a.EndsAt = e.Annotations, now.Add(max(plainValidFor, 4*millis(e.Interval)))
 	}
 	if e.EndedAt != 0 {
-		a.EndsAt = time.UnixMilli(e.EndedAt)
+		a.EndsAt = s.endOf(e, now)
 	}
 	return a
+}
+
+// A firing is one time that an alert has fired.
+type firing struct {
+	key string
+	at  int64
+}
+
+func (s *notifyLoop) noteLate(news []*alert.Occurrence, now time.Time) {
+	maps.DeleteFunc(s.lateAt, func(_ firing, at time.Time) bool { return now.Sub(at) > longestReplay })
+	for _, e := range news {
+		if e.EndedAt == 0 && now.Sub(time.UnixMilli(e.FiredAt)) > lateAfter {
+			if s.lateAt == nil {
+				s.lateAt = map[firing]time.Time{}
+			}
+			s.lateAt[firing{e.Key(), e.FiredAt}] = now
+		}
+	}
+}
+
+// endOf lets an alert that was over before anybody could hear of it, as while rules catch up, last for as long as
+// it would have. Alertmanager pages nobody for one that it has known only as resolved.
+func (s *notifyLoop) endOf(e *alert.Occurrence, now time.Time) time.Time {
+	ended := time.UnixMilli(e.EndedAt)
+	if at, late := s.lateAt[firing{e.Key(), e.FiredAt}]; late && !ended.After(at) {
+		if until := at.Add(min(millis(e.EndedAt-e.FiredAt), longestReplay)); until.After(now) {
+			return until
+		}
+	}
+	return ended
 }
 
 // reportUnknownRules goes past the log, which may be the trouble. Every server works it out alike, so

@@ -45,7 +45,11 @@ type slot struct {
 	incomplete int64 // the last time at which its step was seen not to be complete
 	stride     int64 // while it catches up
 	decisions  []alert.Decision
+	before     map[rule.ID]progress // of the rules that it has waited for; see inTurn
 }
+
+// A progress is a rule's last step, and when that was first seen.
+type progress struct{ last, seen int64 }
 
 // schedule hands out each step once it is complete.
 func (r *Ruler) schedule(ctx context.Context) {
@@ -151,9 +155,19 @@ func (r *Ruler) inTurn(s *slot, step int64) bool {
 		if other.ID == s.rule.ID {
 			break
 		}
-		// One that waits for late producers, or is stalled, must not keep the others waiting for as long.
-		if state := r.ledger.States[other.ID]; state != nil && other.File == s.rule.File && other.Group.Name == s.rule.Group.Name &&
-			state.Last < step && r.ledger.Now-step-s.rule.Group.Offset < behindAfter {
+		state, now := r.ledger.States[other.ID], r.ledger.Now
+		if state == nil || other.File != s.rule.File || other.Group.Name != s.rule.Group.Name || state.Last >= step {
+			continue
+		}
+		if s.before == nil {
+			s.before = map[rule.ID]progress{}
+		}
+		if s.before[other.ID].last != state.Last {
+			s.before[other.ID] = progress{state.Last, now}
+		}
+		// One that is catching up is waited for. One that waits for late producers, or is stalled, must not keep the others waiting for as long.
+		catchingUp := state.StalenessBound == 0 && now-s.before[other.ID].seen < behindAfter
+		if catchingUp || now-step-s.rule.Group.Offset < behindAfter {
 			return false
 		}
 	}

@@ -4,8 +4,8 @@
 
 **Cause.** Many steps were decided from one query, which saw `ALERTS` as it was before the first.
 
-**Fix.** Such a rule catches up one step at a time.
+**Fix.** Such a rule catches up one step at a time. It also waits for the earlier rules of its group while those are catching up, where it gave up on any step over a minute old.
 
-**Test.** `TestARuleOnItsOwnAlertsCatchesUpAsItRunsLive` in `internal/ruler`.
+**Test.** `TestARuleOnItsOwnAlertsCatchesUpAsItRunsLive` and `TestARuleOnAlertsWaitsForOneThatIsCatchingUpButNotForOneThatIsStalled` in `internal/ruler`.
 
 **Cost.** It catches up at no more than 20 steps a second.

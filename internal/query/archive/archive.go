@@ -48,7 +48,27 @@ func (a *Archive) Pack(ctx context.Context, b Block, load Loader) (whole Block, 
 			blocks = earlier
 		}
 	}
-	blocks = append(blocks, b)
+	return pack(append(blocks, b))
+}
+
+// Repack is like Pack for the blocks that one stands for, each as a function has changed it. The file is nil if none has changed.
+func (whole Block) Repack(ctx context.Context, load Loader, change func(Block) (Block, error)) (_ Block, file []byte, _ error) {
+	blocks, err := load.blocks(ctx, whole.File)
+	changed := false
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		old := blocks[i].Data
+		blocks[i], err = change(blocks[i])
+		changed = changed || !bytes.Equal(old, blocks[i].Data)
+	}
+	if err != nil || !changed {
+		return whole, nil, err
+	}
+	whole, file = pack(blocks)
+	return whole, file, nil
+}
+
+func pack(blocks []Block) (whole Block, file []byte) {
+	b := blocks[len(blocks)-1]
 	var out bytes.Buffer
 	_ = gob.NewEncoder(&out).Encode(blocks) // Plain values cannot fail.
 	return Block{From: blocks[0].From, To: b.To, Step: b.Step, Follows: blocks[0].Follows, Size: int64(out.Len())}, out.Bytes()

@@ -20,13 +20,23 @@ type Addition struct {
 	// It is also void after its file's deadline, by which servers may have deleted that.
 	Deadline int64
 	Block    archive.Block
+	// Replaces is the file whose steps it has taken over, if any, which need not be the last. It is void unless that is still there.
+	Replaces string `json:",omitempty"`
 }
 
-func (l *Ledger) add(add *Addition) {
+func (l *Ledger) add(add *Addition, mended bool) {
 	if l.rules.Recordings.Retention(add.Name) == 0 || add.Basis != l.Edited() || l.Now > add.Deadline {
 		return
 	}
 	a, b := *l.Archives[add.Name], add.Block
+	if add.Replaces != "" && mended {
+		if i := slices.IndexFunc(a.Blocks, func(old archive.Block) bool { return old.File == add.Replaces }); i >= 0 && (b.To == a.Blocks[i].To || i == len(a.Blocks)-1) {
+			a.Blocks = slices.Clone(a.Blocks)
+			a.Blocks[i] = b
+			l.setArchive(add.Name, a)
+		}
+		return
+	}
 	if add.After != a.Through() || b.To <= add.After {
 		return
 	}

@@ -142,7 +142,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 		l.adjustArchives(before, r.mended())
 	}
 	if r.Addition != nil {
-		l.add(r.Addition)
+		l.add(r.Addition, r.mended())
 	}
 	if r.Disk != nil {
 		l.noteDisk(*r.Disk)

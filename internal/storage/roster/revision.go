@@ -88,14 +88,18 @@ func (r *Roster) revisionsAfter(position uint64) []Revision {
 
 // FirstRevised returns the earliest time of the revisions and deletions after a position that are in the scope, or batch.Forever.
 func (r *Roster) FirstRevised(s *Scope, after uint64) int64 {
-	first := min(unrevised, r.Deleted(s.selectors, after).From+1)
+	return min(r.Deleted(s.selectors, after).From+1, r.FirstAdded(s, after))
+}
+
+// FirstAdded is FirstRevised without the deletions. It is batch.Never if the position is too old to tell.
+func (r *Roster) FirstAdded(s *Scope, after uint64) int64 {
 	if r.LastRevision() <= after {
-		return first
+		return unrevised
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refresh(r)
-	first = min(first, r.firstOrphaned(after)) // After the refresh, which may drop the producer.
+	first := r.firstOrphaned(after) // After the refresh, which may drop the producer.
 	if len(s.onlyUnlisted) == 0 {
 		return min(first, s.sharedScope.firstRevised(r, after))
 	}

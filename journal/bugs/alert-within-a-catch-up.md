@@ -1,0 +1,9 @@
+# An alert that began and ended while rules caught up paged nobody
+
+**How it showed.** After an outage of half a minute, an alert was in `ALERTS`, and Alertmanager had only heard that it was resolved.
+
+**Cause.** Its beginning and its end were committed together, and only the last word on an alert is sent.
+
+**Fix.** An alert that is over before it could be sent is given an end that lies as far ahead as it had lasted, up to 5 minutes.
+
+**Test.** `TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring` in `internal/ruler`.
