@@ -82,6 +82,9 @@ var incidents = []incident{
 				p.busy = after
 			}
 		})},
+	{name: "a scale-down with stale markers", old: firstHalf(func(p *pod) { p.runs, p.marks = before, true }, func(p *pod) { p.doubled = after })},
+	{name: "new targets that are scraped every 2 minutes", old: func(int, *pod) {}, new: func(_ int, p *pod) { p.runs, p.every = after, 2*time.Minute }},
+	{name: "all samples are lost for 90 s", old: func(_ int, p *pod) { p.lost, p.noUp = span{0, 90}, true }, outage: true},
 	{name: "half are cut off for 45 s", old: firstHalf(func(p *pod) { p.cutOff = span{0, 45} }, nil), outage: true},
 	{name: "half go dark", old: firstHalf(goDark, nil), outage: true},
 	{name: "half go dark, and the rest fail", old: firstHalf(goDark, func(p *pod) { p.failing = after }), pages: failingPages, outage: true},
@@ -210,7 +213,7 @@ func (in incident) check(t *testing.T, vouch, prometheus outcome) {
 
 // TestIncidents prints the table of docs/alerts.md, in six minutes:
 //
-//	go test ./tools/alerts -long -run Incidents -parallel 14 -v
+//	go test ./tools/alerts -long -run Incidents -parallel 17 -v
 func TestIncidents(t *testing.T) {
 	if !*long {
 		t.Skip("it takes minutes; give -long")

@@ -109,3 +109,16 @@ func (p *pager) score(want []string) (wrong, missed []string) {
 	}
 	return wrong, missed
 }
+
+func TestTheExampleMutesNoPageThatIsHeldBack(t *testing.T) {
+	t.Parallel()
+	p := startPager(t)
+	post := func(labels string) {
+		_, err := harness.Do(t.Context(), "POST", "http://"+p.address+"/api/v2/alerts", []byte(`[{"labels": {`+labels+`}}]`), "Content-Type", "application/json")
+		harness.Must(t, err)
+	}
+	post(`"alertname": "HostDead"`)
+	p.await(t, "firing HostDead")
+	post(`"alertname": "VouchRulesUnknown", "cause": "withheld", "severity": "page"`)
+	p.await(t, "firing VouchRulesUnknown")
+}

@@ -1,6 +1,7 @@
 package alerts_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"vouch/internal/sched/pause"
 	"vouch/tools/harness"
@@ -31,15 +33,18 @@ var (
 
 func (s span) has(second float64) bool { return s.from < second && second <= s.to }
 
-// A pod serves 10 requests a second, and pushes with no stale markers.
+// A pod serves 10 requests a second, and pushes.
 type pod struct {
 	name  string
 	phase time.Duration
 	noUp  bool // it is no target of anybody's
 	delay time.Duration
+	every time.Duration // if not podEvery
+	marks bool          // when it no longer runs, it gets stale markers as from a Prometheus
 
 	runs     span
 	cutOff   span // its samples are kept, and sent afterwards
+	lost     span // its samples never come
 	failing  span // half of its requests fail, and are slow
 	busy     span // its load is 100, and not 10
 	doubled  span // it serves twice as many
@@ -83,10 +88,19 @@ func (p *pod) scrape(at time.Time, second float64) (samples []harness.Sample) {
 // push sends a copy of the pod's samples to a URL, until ctx ends.
 func (p pod) push(ctx context.Context, url string, start time.Time) {
 	var unsent []harness.Sample
-	for at := start.Add(p.phase - podHistory - p.delay); pause.For(ctx, time.Until(at.Add(p.delay))); at = at.Add(podEvery) {
+	every := cmp.Or(p.every, podEvery)
+	for at := start.Add(p.phase - podHistory - p.delay); pause.For(ctx, time.Until(at.Add(p.delay))); at = at.Add(every) {
 		second := at.Sub(start).Seconds()
 		if p.runs.has(second) {
 			unsent = append(unsent, p.scrape(at, second)...)
+		} else if p.marks && pause.For(ctx, every*11/10) {
+			unsent, p.marks = p.scrape(at, second), false
+			for i := range unsent {
+				unsent[i].V = math.Float64frombits(value.StaleNaN)
+			}
+		}
+		if p.lost.has(second) {
+			unsent = nil
 		}
 		for len(unsent) > 0 && !p.cutOff.has(second) && ctx.Err() == nil {
 			if harness.Write(ctx, url, unsent...) == nil || !pause.For(ctx, 100*time.Millisecond) {
