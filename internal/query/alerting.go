@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
@@ -56,13 +57,33 @@ func (a *attempt) assess() {
 	if a.evidence.Missing == 0 && holes == nil || a.grid.Len() == 0 {
 		return
 	}
-	completeness := a.completeness
-	if a.evidence.Missing > 0 { // Nobody misses a pod that has a successor.
-		completeness = coverage.Excuse(completeness, a.Replacements(a.shards))
-	}
 	if rule := a.coverageRule(); rule != nil {
-		a.answer.Withheld, a.answer.Assessment = rule.Judge(&a.query.selectorState.coverage, completeness, a.alerting.MinCoverage, a.grid, holes)
+		a.answer.Withheld, a.answer.Assessment = rule.Judge(&a.query.selectorState.coverage, a.excused(), a.alerting.MinCoverage, a.grid, holes)
 	}
+}
+
+// excused is the completeness report as an alerting rule sees it: nobody misses a pod that has a successor.
+func (a *attempt) excused() *roster.Completeness {
+	if a.evidence.Missing == 0 {
+		return a.completeness
+	}
+	return coverage.Excuse(a.completeness, a.Replacements(a.shards))
+}
+
+// sifted returns an alerting rule's expression without the withheld steps of its subqueries, or nil if it has none that matter.
+func (a *attempt) sifted() (parser.Expr, map[string]promql.Matrix) {
+	if a.alerting == nil || a.grid.Len() == 0 {
+		return nil, nil
+	}
+	a.narrow()
+	if a.evidence.Missing == 0 {
+		return nil, nil
+	}
+	rule := a.coverageRule()
+	if rule == nil || !rule.HasSubquery() {
+		return nil, nil
+	}
+	return rule.Sifted(&a.query.selectorState.coverage, a.excused(), a.alerting.MinCoverage, a.grid)
 }
 
 // holes returns what an alerting rule lacks besides its producers' samples, or nil if that is nothing: steps of

@@ -187,3 +187,15 @@ func TestSamplesThatWereDroppedForRoomDecideNothing(t *testing.T) {
 	}
 	wantTold(t, d.told, "firing Many a")
 }
+
+// The traffic is 60 a second, but for the gap, in which it seems to fade to nothing. Later it really halves.
+func TestTheWithheldStepsOfARecordedNameSwayNoRule(t *testing.T) {
+	t.Parallel()
+	pods := six("p", func(_ int, p *pod) { p.dark, p.failing = span{0, 120}, span{400, 1000} })
+	started := fmt.Sprint(" and on () vector(time()) > ", epoch/1000+120, "'") // The first rates are low too.
+	_, told := watchPods(t, pods, 480,
+		`record: good, expr: 'sum(rate(requests_total{code="200"}[1m]))`+started,
+		`record: own, expr: 'rate(requests_total{instance="p0",code="200"}[1m])`+started,
+		`alert: Least, expr: 'min_over_time(good[1h]) < 40'`, `alert: Own, expr: 'min_over_time(own[1h]) < 6'`)
+	wantTold(t, told, "firing Least at 435", "firing Own p0 at 435")
+}

@@ -1,8 +1,11 @@
 package coverage
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
@@ -42,6 +45,49 @@ func (r *Rule) Judge(cache *Cache, completeness *roster.Completeness, least floa
 		return nil, Assessment{}
 	}
 	return withheld, a.assess(cache)
+}
+
+// HasSubquery is false if Sifted can have nothing to do.
+func (r *Rule) HasSubquery() bool { return r.hasSubquery }
+
+// Sifted returns the expression that an alerting rule must evaluate for Judge to hold, with its placeholders, or nil
+// if that is the rule's own. A minimum over an hour would else keep the dip of a short gap, and page for it.
+func (r *Rule) Sifted(cache *Cache, completeness *roster.Completeness, least float64, g engine.Grid) (parser.Expr, map[string]promql.Matrix) {
+	own, placeholders := newRule(engine.Clone(r.expr), r.producerLabel, true), map[string]promql.Matrix{}
+	sieves := map[*parser.SubqueryExpr][]*parser.BinaryExpr{}
+	own.leaveOut = func(sq *parser.SubqueryExpr, steps []Withheld, every int64) {
+		byShape := map[string]string{} // the names of the placeholders
+		steps = joinRuns(steps, every)
+		for i, w := range steps {
+			matching := &parser.VectorMatching{Card: parser.CardManyToMany, On: !w.Bare}
+			for _, l := range w.Pattern {
+				matching.MatchingLabels = append(matching.MatchingLabels, l.Name)
+			}
+			shape := fmt.Sprintf("%t %q", w.Bare, matching.MatchingLabels)
+			if byShape[shape] == "" {
+				byShape[shape] = fmt.Sprint("withheld", len(placeholders))
+				sieves[sq] = append(sieves[sq], &parser.BinaryExpr{Op: parser.LUNLESS, RHS: engine.Placeholder(byShape[shape]), VectorMatching: matching})
+			}
+			m := placeholders[byShape[shape]]
+			if i == 0 || !sameGroup(steps[i-1], w) {
+				m = append(m, promql.Series{Metric: labels.New(w.Pattern...).WithoutEmpty()})
+			}
+			for t := w.From; t <= w.To; t += every {
+				m[len(m)-1].Floats = append(m[len(m)-1].Floats, promql.FPoint{T: t})
+			}
+			placeholders[byShape[shape]] = m
+		}
+	}
+	own.Withhold(cache, completeness, least, g)
+	if len(sieves) == 0 {
+		return nil, nil
+	}
+	for sq, each := range sieves {
+		for _, sieve := range each {
+			sieve.LHS, sq.Expr = sq.Expr, &parser.ParenExpr{Expr: sieve}
+		}
+	}
+	return own.expr, placeholders
 }
 
 // date sets Since, given the runs up to the first step of g.

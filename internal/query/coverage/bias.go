@@ -155,6 +155,9 @@ func (a *assessor) called(c *parser.Call) (b bias) {
 			continue
 		}
 		of := a.bias(arg)
+		if name == "min_over_time" && slices.ContainsFunc(of.uses, a.gapped) { // The least may be among the steps that are left out.
+			of.direction |= high
+		}
 		switch main := arg.Type() != parser.ValueTypeScalar || name == "vector"; {
 		case main && slices.Contains(rising, name):
 			b.total = of.total

@@ -38,8 +38,10 @@ type Rule struct {
 	expr          parser.Expr
 	producerLabel string
 	operands      map[parser.Expr]*operand
-	alerting      bool         // gaps are weighed against their windows
-	forAlerts     func() *Rule // the same, but alerting
+	hasSubquery   bool                                          // above its operands
+	alerting      bool                                          // gaps are weighed against their windows
+	forAlerts     func() *Rule                                  // the same, but alerting
+	leaveOut      func(*parser.SubqueryExpr, []Withheld, int64) // see climber
 }
 
 // NewRule analyses an expression in which durations and @ are resolved.
@@ -57,6 +59,8 @@ func newRule(expr parser.Expr, producerLabel string, alerting bool) *Rule {
 			r.operands[e] = newOperand(e, producerLabel, alerting)
 			return
 		}
+		_, isSubquery := e.(*parser.SubqueryExpr)
+		r.hasSubquery = r.hasSubquery || isSubquery
 		for _, child := range children(e) {
 			find(child)
 		}
@@ -113,7 +117,7 @@ func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least f
 
 // spread follows what each operand withholds up to the query's results.
 func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
-	withheld = climber{weighs: r.alerting, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
+	withheld = climber{weighs: r.alerting, leaveOut: r.leaveOut, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
 		o := r.operands[e]
 		if o == nil || len(o.sources) == 0 {
 			return nil, o != nil
@@ -137,6 +141,8 @@ func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withhe
 type climber struct {
 	leaf   func(parser.Expr, engine.Grid) (_ []Withheld, taken bool)
 	weighs bool // a few withheld steps need not withhold a long subquery
+	// leaveOut, if not nil, hears of the steps that a subquery must do without for that.
+	leaveOut func(sq *parser.SubqueryExpr, steps []Withheld, every int64)
 }
 
 // climb returns what is withheld from e's results.
@@ -171,11 +177,28 @@ func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
 // below is climb for one of e's children.
 func (c climber) below(e, child parser.Expr, g engine.Grid) []Withheld {
 	call, isCall := e.(*parser.Call)
-	if sq, ok := engine.Unwrap(child).(*parser.SubqueryExpr); ok && c.weighs && isCall && tolerates(call.Func.Name, sq) {
-		inner := engine.SubqueryGrid(g, sq)
-		return weighed(c.climb(sq.Expr, inner), sq, max(inner.Step, 1), longestTail, g)
+	sq, isSubquery := engine.Unwrap(child).(*parser.SubqueryExpr)
+	if !c.weighs || !isCall || !isSubquery {
+		return c.climb(child, g)
 	}
-	return c.climb(child, g)
+	inner := engine.SubqueryGrid(g, sq)
+	found, step := c.climb(sq.Expr, inner), max(inner.Step, 1)
+	if tolerates(call.Func.Name, sq) {
+		return weighed(found, sq, step, longestTail, g)
+	}
+	// The steps that are over are left out, and weighed. The others may yet be made good.
+	var over, rest []Withheld
+	for _, w := range found {
+		if sq.Timestamp == nil && w.To+step+sq.OriginalOffset.Milliseconds() <= g.Start {
+			over = append(over, w)
+		} else {
+			rest = append(rest, w)
+		}
+	}
+	if len(over) > 0 && c.leaveOut != nil {
+		c.leaveOut(sq, over, step)
+	}
+	return append(weighed(over, sq, step, longestTail, g), outOfSubquery(rest, sq, g)...)
 }
 
 // zeroFills reports whether e is `child or on() vector(...)`, whose other groups must not go

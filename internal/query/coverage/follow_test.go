@@ -122,3 +122,21 @@ func TestYesterdaysOutageStaysWithheldAndItsDeployShown(t *testing.T) {
 		f.Advance(20 * time.Minute)
 	}
 }
+
+// A producer keeps only so many absences, and merges the rest.
+func TestEachOfVeryManyOutagesStaysWithheld(t *testing.T) {
+	const outages, apart = 300, 16
+	f := playing(t, outages*apart, func(at int, say func(string, ...any)) {
+		if at%apart != 8 {
+			say(`x{instance="a"} 1`)
+		}
+		say(`y{instance="other"} 1`)
+	})
+	g := engine.Grid{Start: epoch + 8*step.Milliseconds(), End: f.Now(), Step: apart * step.Milliseconds()}
+	for range 2 {
+		if got := describe(f.Ask(`sum(count_over_time(x[15s])) or vector(0)`, g)); got != "refused: incomplete" {
+			t.Errorf("got %.100s", got)
+		}
+		f.Restart()
+	}
+}

@@ -69,15 +69,18 @@ func (group *group) needs(least float64) float64 {
 func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
 	running := false
 	for at, next := 0, 0; at < g.Len(); at = next {
-		complete, missing, back, through := 0, 0, false, batch.Forever
+		complete, missing, replaced, back, through := 0, 0, 0, false, batch.Forever
 		for _, c := range group.classes {
 			h, same := c.timeline.at(g.At(at))
 			complete, missing, through = complete+c.steady()+int(h.complete), missing+int(h.missing), min(through, same)
-			back = back || h.back > 0
+			replaced, back = replaced+int(h.replaced), back || h.back > 0
 		}
 		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)
 		if group.own { // Its one producer may not have been counted.
 			complete = 0
+		}
+		if complete == 0 { // Nothing shows that the group has outlived them.
+			missing += replaced
 		}
 		if covered(complete, missing, group.needs(least)) {
 			running = false

@@ -79,8 +79,9 @@ type doubt struct {
 type absence struct {
 	of      *roster.Absentee
 	missing [][2]int
-	born    int // before here it is not complete
-	gone    int // from here on it is not complete, even where it is not missing
+	excused [][2]int // where it is missing after all if nobody is complete
+	born    int      // before here it is not complete
+	gone    int      // from here on it is not complete, even where it is not missing
 }
 
 // after returns the first position in g at which the operand reads past a time.
@@ -100,6 +101,9 @@ func (o twin) excuse(d *doubt, replacements func() map[string]Replacement, g eng
 	for _, a := range d.absentees {
 		if r, ok := replacements()[a.of.ID]; ok && !d.pattern.contradicts(r.By.Common) {
 			gone := o.after(g, r.excuse(*a.of).Gone)
+			if !slices.Contains(o.fed(r.By), d.pattern.hash()) && unmarked(d.pattern).setsApart(a.of.Catalog, r.By) {
+				a.excused = slices.Clone(a.missing)
+			}
 			a.gone, a.missing = min(a.gone, gone), slices.DeleteFunc(a.missing, func(m [2]int) bool { return m[0] >= gone })
 			for i := range a.missing {
 				a.missing[i][1] = min(a.missing[i][1], gone-1)
@@ -207,7 +211,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 	edges := append([]int{g.Len()}, d.complete...)
 	for _, a := range d.absentees {
 		edges = append(edges, a.born, a.gone)
-		for _, m := range a.missing {
+		for _, m := range slices.Concat(a.missing, a.excused) {
 			edges = append(edges, m[0], m[1]+1)
 		}
 	}
@@ -221,6 +225,11 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 				missing++
 			} else if a.born <= at && at < a.gone {
 				complete++
+			}
+		}
+		for _, a := range d.absentees {
+			if complete == 0 && slices.ContainsFunc(a.excused, func(m [2]int) bool { return m[0] <= at && at <= m[1] }) {
+				missing++
 			}
 		}
 		if covered(complete, missing, least) {

@@ -309,6 +309,11 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 		}
 		here := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return !l.from.has(g) })
 		t.trace(t.classOf(g), here, feeds, excused, sign)
+		if excused != batch.Forever && len(here) > 0 && !t.remember(part{catalog: replaced.By}).has(g) && g.pattern.setsApart(a.Catalog, replaced.By) {
+			for _, m := range union(t.missing(here), batch.Forever) {
+				t.classOf(g).timeline.add(batch.Span{From: max(m.From, excused), To: m.To}, stepCount{replaced: 1}, sign)
+			}
+		}
 	}
 }
 
@@ -321,11 +326,7 @@ func (c *class) has(g *group) bool {
 // feeds, at which it is complete. After the step excused it is neither.
 func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused int64, sign int) {
 	gone := min(feeds.To, excused)
-	missing := make([]batch.Span, 0, 8)
 	for _, l := range lacks {
-		for i := range t.sources {
-			missing = append(missing, t.sources[i].steps(l.Span))
-		}
 		if l.Of != nil && l.Of.Open() {
 			gone = min(gone, t.lastStep(l.To))
 		}
@@ -333,7 +334,7 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused 
 	if len(lacks) > 0 {
 		c.lacking += sign
 	}
-	missing = union(missing, excused)
+	missing := union(t.missing(lacks), excused)
 	if after := t.tails(lacks, gone); len(after) > 0 {
 		for _, m := range missing {
 			c.timeline.add(m, stepCount{back: -1}, sign)
@@ -350,6 +351,16 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused 
 		done = m.To
 	}
 	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, stepCount{complete: 1}, sign)
+}
+
+// missing returns the steps that are inside what a producer lacks.
+func (o *operand) missing(lacks []lack) (steps []batch.Span) {
+	for _, l := range lacks {
+		for i := range o.sources {
+			steps = append(steps, o.sources[i].steps(l.Span))
+		}
+	}
+	return steps
 }
 
 // tails returns the steps up to gone at which a producer is back, and yet lacks too much of some window.

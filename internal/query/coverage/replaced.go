@@ -244,3 +244,12 @@ func (k *kind) hasLabels(c *roster.Catalog, jobs []labels.Labels) bool {
 func (p Pattern) contradicts(common labels.Labels) bool {
 	return slices.ContainsFunc(p, func(l labels.Label) bool { return common.Has(l.Name) && common.Get(l.Name) != l.Value })
 }
+
+// setsApart reports whether the pattern has a label that some series of an absentee has, and none of its successor.
+// That may be code="500" on a pod that has had no error yet, or service="db" on a host of another service.
+func (p Pattern) setsApart(absentee, successor *roster.Catalog) bool {
+	return slices.ContainsFunc(p, func(l labels.Label) bool {
+		with := roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value)})
+		return with.Has(absentee) && !with.Has(successor)
+	})
+}

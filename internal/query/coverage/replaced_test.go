@@ -136,3 +136,21 @@ func TestAStrangerReplacesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatNoSuccessorHasFedStaysWithheld(t *testing.T) {
+	f := playing(t, 24, func(at int, say func(string, ...any)) {
+		for i := range 3 {
+			if at <= 20 {
+				say("cpu{instance='old%d'} 1\nx{instance='old%[1]d',service='db'} 1\ny{instance='old%[1]d',code='500'} 1", i)
+			} else {
+				say("cpu{instance='new%d'} 1\nx{instance='new%[1]d',service='web'} 1\ny{instance='new%[1]d',code='200'} 1", i)
+			}
+		}
+		if at > 20 {
+			say("y{instance='new0',code='500'} 1")
+		}
+		say("x{instance='other',service='web'} 1")
+	})
+	f.want(`sum by (service) (count_over_time(x[15s]))`, 0.9, "web=4 -db")
+	f.want(`sum by (code) (count_over_time(y[15s]))`, 0.9, "200=3 500=1") // One of them has.
+}

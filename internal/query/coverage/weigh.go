@@ -60,7 +60,7 @@ func resumed(m roster.Missing) bool {
 // tolerates reports whether a function of a subquery is about right though a tenth of the steps are not. A minimum
 // is not, nor a rate, which takes a sum that dips for a reset. But any is of samples that only stand in for later ones.
 func tolerates(function string, sq *parser.SubqueryExpr) bool {
-	if slices.Contains([]string{"avg_over_time", "sum_over_time", "count_over_time", "last_over_time"}, function) {
+	if slices.Contains([]string{"avg_over_time", "sum_over_time", "count_over_time"}, function) {
 		return true
 	}
 	samples := true

@@ -49,6 +49,7 @@ type absenceSpan struct {
 	untimed    bool  // its series had one sample each, so nobody knows that more were due. It does not count against coverage
 	unproven   bool  // later samples may show that nothing was missing; see revisit
 	imported   bool  // it is open, and its series have come only by an import
+	merged     bool  // it stands for several, so a new outage may begin anywhere in it
 }
 
 // Open reports whether the series are still missing.
@@ -63,6 +64,8 @@ func (e absenceSpan) counted(down int64) batch.Span {
 	to := min(e.To, since+down)
 	if e.untimed {
 		return batch.Span{From: to, To: to}
+	} else if e.merged {
+		return e.Span
 	}
 	return batch.Span{From: e.From, To: to}
 }
@@ -70,7 +73,7 @@ func (e absenceSpan) counted(down int64) batch.Span {
 func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
 func (e absenceSpan) hull(o absenceSpan) absenceSpan {
-	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o, e.imported && o.imported}
+	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o, e.imported && o.imported, e.merged || o.merged}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.
@@ -196,6 +199,7 @@ func (r *Roster) record(p *Producer) {
 	for len(all) > maxAbsences {
 		i, j := mostAlike(all, r.clock)
 		all[i] = all[i].merge(all[j])
+		all[i].merged = r.mended()
 		all = slices.Delete(all, j, j+1)
 	}
 	r.noted = nil

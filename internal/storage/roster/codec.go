@@ -106,7 +106,7 @@ func putAbsences(e *encoding.Encbuf, all, known []*Absence) {
 		if place > 0 {
 			continue
 		}
-		e.PutByte(bit(a.unproven)<<7 | bit(a.imported)<<6 | byte(a.Cause)<<2 | bit(a.untimed)<<1 | bit(a.unlisted != nil))
+		e.PutByte(bit(a.unproven)<<7 | bit(a.imported)<<6 | bit(a.merged)<<5 | byte(a.Cause)<<2 | bit(a.untimed)<<1 | bit(a.unlisted != nil))
 		for _, t := range []int64{a.From, a.To, a.interval} {
 			e.PutVarint64(t)
 		}
@@ -178,7 +178,7 @@ func readAbsences(d *codec.Decoder, known []*Absence, series int) (all []*Absenc
 
 func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 	head := d.Byte()
-	a := &Absence{absenceSpan: absenceSpan{Cause(head >> 2 & 15), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0}}
+	a := &Absence{absenceSpan: absenceSpan{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0}}
 	for range d.Count() {
 		a.series = append(a.series, d.Uvarint64())
 	}
