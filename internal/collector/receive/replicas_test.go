@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
@@ -283,6 +284,47 @@ func TestAnImportOfOneReplicaIsCountedOnce(t *testing.T) {
 			if got := g.expectOnce("x", interval, end); !slices.Equal(got, []float64{2, 1, 2, 1}) {
 				t.Errorf("it has the replicas %v", got)
 			}
+		})
+	}
+}
+
+// Each replica loses scrapes, alone or in runs, and is now and then cut off, after which it sends its backlog in order.
+func TestEveryScrapeOfAPairIsSavedOnceWhateverEachLoses(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 2, 3, 17, 26, 44, 51, 60, 104, 151, 211, 225, 226, 232, 283, 580} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, rng := newGateway(t), rand.New(rand.NewPCG(seed, 1))
+				const interval, end = 4 * time.Second, 4 * time.Minute
+				var sent [2][]scheduled
+				for i := range sent {
+					var lostUntil, cutUntil time.Duration
+					lossy := 3 + rng.IntN(30)
+					for n, p := range g.scrapes("x", i+1, seconds(rng, interval), end, interval, 0) {
+						if rng.IntN(30) == 0 {
+							cutUntil = max(cutUntil, p.at+seconds(rng, time.Minute))
+						}
+						if n > 3 && p.at < end-10*interval && rng.IntN(lossy) == 0 {
+							lostUntil = p.at + 1 + seconds(rng, 5*interval)*time.Duration(rng.IntN(2))
+						}
+						if p.at >= lostUntil {
+							sent[i] = append(sent[i], scheduled{max(p.at, cutUntil), p.series})
+						}
+					}
+				}
+				g.play(end+2*time.Minute, func(time.Duration) {}, sent[0], sent[1])
+				saved := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats
+				for i := 1; i < len(saved); i++ {
+					if gap := saved[i].T - saved[i-1].T; gap < interval.Milliseconds()*45/100 {
+						t.Errorf("the scrape at %d is saved twice", saved[i].T-g.now)
+					}
+				}
+				for _, p := range slices.Concat(sent[:]...) {
+					at := p.series.Samples[0].Timestamp
+					if !slices.ContainsFunc(saved, func(s promql.FPoint) bool { return max(s.T-at, at-s.T) <= interval.Milliseconds()*3/4 }) {
+						t.Fatalf("the scrape at %d is lost", at-g.now)
+					}
+				}
+			})
 		})
 	}
 }

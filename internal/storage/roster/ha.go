@@ -163,7 +163,7 @@ func (e election) weigh(h heldSample) (due int64, _ need) {
 	interval := e.interval(h)
 	sameScrape := h.T <= s.last+interval/2
 	switch {
-	case e.passed(h) && shown == 0 && (own == 0 || s.gaps[1] == 0): // A single gap may be the very hole.
+	case e.passed(h) && shown == 0 && s.gaps[1] == 0: // A single gap may be the very hole.
 		return h.T + maxGap, undecided
 	case e.passed(h) && (s.has(stale) || h.T < s.last-interval/3):
 		return 0, neededIfMissed
@@ -184,7 +184,11 @@ func (e election) passed(h heldSample) bool { return e.mended && h.T <= e.series
 
 // interval is that of a held sample's series, or 0 if neither replica has shown it.
 func (e election) interval(h heldSample) int64 {
-	own, shown := e.series[h.Series].ownInterval(), e.intervals[replicaSeries{h.replica, h.Series}].gap
+	s := &e.series[h.Series]
+	own, shown := s.ownInterval(), e.intervals[replicaSeries{h.replica, h.Series}].gap
+	if e.passed(h) { // A rival hands nothing over, so the interval from before a handover will do.
+		own = s.scrapeInterval()
+	}
 	return min(cmp.Or(own, shown), cmp.Or(shown, own))
 }
 
@@ -194,8 +198,12 @@ func (s *series) ownInterval() int64 {
 	if s.flags&inherited != 0 {
 		return 0
 	}
-	return s.interval()
+	return s.scrapeInterval()
 }
+
+// scrapeInterval is the former one while the pace is in doubt. A replica that loses every other scrape looks
+// slower than it is, and that is just when the other's samples are needed.
+func (s *series) scrapeInterval() int64 { return min(s.interval(), cmp.Or(int64(s.former), maxGap)) }
 
 type replicaSeries struct {
 	replica batch.HAReplica

@@ -42,7 +42,9 @@ func hasRoom(gap, interval int64) bool { return interval > 0 && gap >= 2*interva
 func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
 	gap := sample.T - s.last
-	if s.former == 0 && !(s.has(regular) && hasRoom(gap, s.interval())) || !r.mended() || s.has(leftOut) {
+	// One of a pair need only keep its schedule, as the other's samples are dropped for the time that seems to lack none.
+	paced := s.has(regular) || s.replica != 0 && s.gaps[1] != 0 && s.keepsTime(int64(max(s.gaps[0], s.gaps[1]))) && s.keepsTime(gap)
+	if s.former == 0 && !(paced && hasRoom(gap, s.interval())) || !r.mended() || s.has(leftOut) {
 		return false
 	}
 	p.recatalog = true

@@ -14,7 +14,7 @@ import (
 
 // asRival gives a sample its series' interval, or else the best guess at that.
 func (p *Producer) asRival(s Sample, interval int64) Sample {
-	s.rival = int32(min(cmp.Or(interval, p.series[s.Series].interval(), p.interval, firstInterval), maxGap))
+	s.rival = int32(min(cmp.Or(interval, p.series[s.Series].scrapeInterval(), p.interval, firstInterval), maxGap))
 	return s
 }
 
