@@ -290,7 +290,7 @@ func TestAnImportOfOneReplicaIsCountedOnce(t *testing.T) {
 
 // Each replica loses scrapes, alone or in runs, and is now and then cut off, after which it sends its backlog in order.
 func TestEveryScrapeOfAPairIsSavedOnceWhateverEachLoses(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, 17, 26, 44, 51, 60, 104, 151, 211, 225, 226, 232, 283, 580} {
+	for _, seed := range []uint64{0, 1, 2, 3, 17, 26, 44, 51, 60, 104, 151, 211, 225, 226, 232, 283, 580, 1076, 2471} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g, rng := newGateway(t), rand.New(rand.NewPCG(seed, 1))

@@ -97,7 +97,7 @@ func (p *Producer) hasScrape(s *Sample, saved *scrapeTimes, d *doubts) bool {
 			return false
 		}
 		gap, beside := times[i]-times[i-1], times[j]-times[j-1]
-		return gap > int64(s.rival)*7/4 && max(gap-beside, beside-gap) <= jitter(beside)
+		return gap > int64(s.rival)*7/4 && max(gap-beside, beside-gap) <= beside/50
 	}
 	return (alike(i-1) || alike(i+1)) && !p.lacksAt(s.Series, s.T)
 }
