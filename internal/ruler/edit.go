@@ -207,21 +207,23 @@ func (r *Ruler) watchFiles(ctx context.Context) {
 		return
 	}
 	var loaded uint64
-	first := startup{Ruler: r, version: fingerprint(r.cfg.Files)}
-	for now, previous := first.version, first.version; ; previous, now = now, fingerprint(r.cfg.Files) {
+	found := foundFiles{Ruler: r, version: fingerprint(r.cfg.Files)}
+	for now, previous := found.version, found.version; ; previous, now = now, fingerprint(r.cfg.Files) {
 		if now != loaded && now == previous {
 			load := r.Reload
-			if loaded == 0 && now == first.version {
-				load = first.load
+			if now == found.version {
+				load = found.load
 			}
 			attempt, cancel := context.WithTimeout(ctx, editTimeout)
 			err := load(attempt)
 			cancel()
 			if _, refused := errors.AsType[Invalid](err); refused {
-				loaded = now
+				loaded, found.version = now, 0
 				r.cfg.Logger.Error("refusing the rule files; the old rules keep running; see VouchRuleFilesRefused in the runbook", "err", err)
 			} else if err == nil {
-				loaded = now
+				loaded, found.version = now, 0
+			} else if now != found.version {
+				found = foundFiles{Ruler: r, version: now}
 			}
 		}
 		if !pause.For(ctx, filesEvery) {
@@ -230,16 +232,16 @@ func (r *Ruler) watchFiles(ctx context.Context) {
 	}
 }
 
-// A startup is the rule files that a server finds when it starts.
-type startup struct {
+// foundFiles are rule files that may be out of date: a server has found them at its start, or while it was cut off.
+type foundFiles struct {
 	*Ruler
 	version uint64
-	changed bool // the server had others when it last ran
+	changed bool // the server had others before
 }
 
 // load reloads files that the cluster has never had. Any others are its own, or older ones that a server has kept
 // because it was down or has an old disk. They are taken for a rollback only once every server has them.
-func (s *startup) load(ctx context.Context) error {
+func (s *foundFiles) load(ctx context.Context) error {
 	if _, err := s.write(ctx, alert.Record{}); err != nil {
 		return err
 	}

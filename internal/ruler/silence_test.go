@@ -121,3 +121,26 @@ func TestATargetThatHasOnlyBeenImportedPagesNobody(t *testing.T) {
 		t.Errorf("once it has been live and has died, the pages are %q", s.heard)
 	}
 }
+
+func TestASlowJobsPausesAreNoDowntime(t *testing.T) {
+	const slow, fast = `up{instance="h",job="slow"} 1`, `up{instance="h",job="fast"} 1`
+	for name, neighbour := range map[string]string{"alone": "", "beside a fast job": fast} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, `alert: Flaky, expr: 'min_over_time(up[5m]) == 0'`)
+			for minute := int64(2); minute <= 10; minute += 2 {
+				s.until(60*minute, 5, neighbour)
+				s.Push(querytest.Series(t, s.Now(), 0, slow)...)
+			}
+			wantTold(t, s.heard)
+		})
+	}
+}
+
+func TestAJobThatSlowsDownIsSoonNoLongerTakenForDown(t *testing.T) {
+	s := newStory(t, `alert: Flaky, expr: 'min_over_time(up[3m]) == 0'`)
+	s.until(120, 15, hostUp)
+	s.until(720, 120, hostUp)
+	if _, state := s.named("Flaky"); len(state.Alerts) > 0 {
+		t.Errorf("after five scrapes at the new interval, it has told %q", s.heard)
+	}
+}

@@ -4,8 +4,8 @@
 
 **Cause.** There was a zero every 5 s, only while the host was silent, and up to the end of whatever the query read. All were made in advance.
 
-**Fix.** They come at the target's interval, stay in its gap, and stop at the present. They are made for one series at a time.
+**Fix.** They come at the target's interval, stay in its gap unless that may be a new and slower pace, and stop at the present. They are made for one series at a time.
 
-**Test.** `TestZerosComeAtTheTargetsIntervalAndStay` and `TestRulesOnThePresenceOfUpFireAsTheirQueriesDo` in `internal/ruler`.
+**Test.** `TestZerosComeAtTheTargetsIntervalAndStay`, `TestAJobThatSlowsDownIsSoonNoLongerTakenForDown` and `TestRulesOnThePresenceOfUpFireAsTheirQueriesDo` in `internal/ruler`.
 
 **Cost.** A rule on `up` is evaluated from raw samples for as long as its window holds such a gap.

@@ -50,6 +50,7 @@ type absenceSpan struct {
 	unproven   bool  // later samples may show that nothing was missing; see revisit
 	imported   bool  // it is open, and its series have come only by an import
 	merged     bool  // it stands for several, so a new outage may begin anywhere in it
+	ahead      bool  // it is the gap that its series will leave at their new pace; see slowed
 }
 
 // Open reports whether the series are still missing.
@@ -73,7 +74,7 @@ func (e absenceSpan) counted(down int64) batch.Span {
 func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
 func (e absenceSpan) hull(o absenceSpan) absenceSpan {
-	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o, e.imported && o.imported, e.merged || o.merged}
+	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o, e.imported && o.imported, e.merged || o.merged, e.ahead && o.ahead}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.

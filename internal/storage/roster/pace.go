@@ -79,7 +79,7 @@ func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 // slowed returns what a series will have missed, by its former interval, when its next sample comes. Queries do not wait for that.
 func (s *series) slowed() (e absenceSpan) {
 	if former := int64(s.former); s.status <= overdue && !s.has(stale|leftOut) && hasRoom(s.interval(), former) {
-		e = absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: s.last + s.interval()}, interval: former}
+		e = absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: s.last + s.interval()}, interval: former, ahead: true}
 	}
 	return e
 }

@@ -83,7 +83,7 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 	}
 	s.From = due + silentAfter
 	switch {
-	case s.To != batch.Forever && (m.Of.untimed || m.Of.interval == 0): // It may be a slow job's usual pause.
+	case s.To != batch.Forever && p.mayBePause(m.Of):
 		s.From = batch.Forever
 	case s.To != batch.Forever || p.excuse.until == 0:
 	case m.Of == nil:
@@ -103,6 +103,21 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 		}
 	}
 	return s
+}
+
+// mayBePause reports whether a gap may be only the time between two scrapes of a slow job, or of one that has slowed down.
+func (c *Catalog) mayBePause(gap *Absence) bool {
+	return gap.untimed || gap.interval == 0 || slices.ContainsFunc(c.absences, func(next *Absence) bool {
+		if !next.ahead || !gap.ahead && !gap.unproven || !similar(gap.To-gap.From, next.To-next.From) {
+			return false
+		}
+		for i := range gap.series.all {
+			if next.series.has(i) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // arrived returns when a producer first caught up or, if it has yet to, when it was last heard from.
