@@ -92,6 +92,7 @@ func TestAHostIsNotCompleteBeforeItsFirstSample(t *testing.T) {
 		}
 		if at > 20 {
 			say(`x{instance="second"} 1`)
+			say(`x{instance="other"} 1`) // A new job on an old host.
 		}
 		say(`y{instance="other"} 1`)
 	})

@@ -42,9 +42,9 @@ func (t *producerCount) doubts(least float64) (doubts []*group) {
 	safe := func(g *group) bool {
 		steady, lacking := 0, 0
 		for _, c := range g.classes {
-			steady, lacking = steady+max(0, c.members-c.aside-c.young), lacking+c.lacking
+			steady, lacking = steady+c.steady()-c.young, lacking+c.lacking
 		}
-		return covered(steady, lacking, g.needs(least))
+		return covered(max(steady, 0), lacking, g.needs(least))
 	}
 	for _, g := range t.groups {
 		for !safe(g) {

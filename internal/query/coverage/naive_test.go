@@ -93,6 +93,24 @@ func (o twin) after(g engine.Grid, t int64) int {
 	return first
 }
 
+// born returns the first position in g at which a producer has had a sample in a group.
+func (o twin) born(g engine.Grid, c *roster.Catalog, group uint64) int {
+	first := batch.Forever
+	for _, s := range o.sources {
+		s.selector.Began(c, func(l labels.Labels, began int64) {
+			o.groupsOf(&s, l, o.fleet.of(c), nil, func(p Pattern) {
+				if p.hash() == group {
+					first = min(first, began)
+				}
+			})
+		})
+	}
+	if first == batch.Forever { // Its series there are forgotten.
+		first = c.Born
+	}
+	return o.after(g, first-1)
+}
+
 // excuse stops holding against a group the absentees whose successors can feed it.
 func (o twin) excuse(d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
 	if o.owns(d.pattern) {
@@ -167,7 +185,7 @@ func (o twin) enter(doubts map[uint64]*doubt, a *roster.Absentee, g engine.Grid)
 	if gone := o.after(g, a.Gone); gone > 0 && a.State != roster.Retired {
 		for _, group := range o.fed(a.Catalog) {
 			if d := doubts[group]; d != nil {
-				d.absentees = append(d.absentees, &absence{of: a, born: o.after(g, a.Born-1), gone: gone})
+				d.absentees = append(d.absentees, &absence{of: a, born: o.born(g, a.Catalog, group), gone: gone})
 			}
 		}
 	}
@@ -197,7 +215,7 @@ func (o twin) count(doubts map[uint64]*doubt, complete []*roster.Catalog, g engi
 	for _, c := range complete {
 		for _, group := range o.fed(c) {
 			if d := doubts[group]; d != nil {
-				d.complete = append(d.complete, o.after(g, c.Born-1))
+				d.complete = append(d.complete, o.born(g, c, group))
 			}
 		}
 	}
@@ -269,7 +287,7 @@ func (o twin) former(r *listing, group uint64, d *doubt, g engine.Grid) {
 		if i < 0 {
 			i, d.absentees = len(d.absentees), append(d.absentees, &absence{of: &a})
 		}
-		d.absentees[i].born, d.absentees[i].gone = o.after(g, a.Born-1), gone
+		d.absentees[i].born, d.absentees[i].gone = o.born(g, a.Catalog, group), gone
 	}
 }
 
@@ -285,7 +303,7 @@ func (o twin) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 		if i < 0 {
 			i, d.absentees = len(d.absentees), append(d.absentees, &absence{of: &a})
 		}
-		d.absentees[i].born, d.absentees[i].gone = o.after(g, a.Born-1), o.after(g, a.Through-1)
+		d.absentees[i].born, d.absentees[i].gone = o.born(g, a.Catalog, group), o.after(g, a.Through-1)
 	}
 }
 

@@ -136,28 +136,84 @@ func (t *producerCount) countMore() (more bool) {
 func (t *producerCount) count(c *roster.Catalog, sign int) {
 	own := t.find(part{catalog: c})
 	own.members += sign
-	t.countLifetime(c, own, t.former(c, own), sign)
+	l := t.lifetimeOf(c, own)
+	t.countLifetime(l, own, sign)
+	if l.born >= t.horizon {
+		own.young += sign
+	}
+	for g := range l.joined {
+		t.classOf(g).young += sign
+	}
 }
 
-// former returns the steps at which a producer fed the groups in which all its series have ended since. It was
-// complete there, or else a label that changes would take steps out of a graph that had been shown.
-func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]batch.Span) {
+// A lifetime says when a member was there. It is complete in a group only from its first sample there on, or else
+// a new host, or a new job on an old one, would make good an outage that was over before it started.
+type lifetime struct {
+	born   int64            // the last step before its first sample
+	joined map[*group]int64 // likewise, for the groups that it came to feed later
+	former map[*group]int64 // the last step at which it fed those that it has left
+}
+
+func (t *producerCount) lifetimeOf(c *roster.Catalog, own *class) lifetime {
+	return lifetime{t.lastStep(c.Born - 1), t.joined(c), t.former(c, own)}
+}
+
+// from returns the step after which it feeds a group.
+func (l lifetime) from(g *group) int64 {
+	if joined, later := l.joined[g]; later {
+		return joined
+	}
+	return l.born
+}
+
+func (t *producerCount) joined(c *roster.Catalog) (joined map[*group]int64) {
+	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.selector.BeganSince(c, t.since(&s)) }) {
+		return nil
+	}
+	joined = map[*group]int64{}
 	f := t.fleet.of(c)
 	for i := range t.sources {
-		s, since := &t.sources[i], t.horizon-t.sources[i].lag
-		if s.pinned {
-			since = batch.Never
-		}
-		s.selector.Ended(c, since, func(l labels.Labels, last int64) {
+		s := &t.sources[i]
+		s.selector.Began(c, func(l labels.Labels, first int64) {
+			t.groupsOf(s, l, f, nil, func(pattern Pattern) {
+				if t.owns(pattern) {
+					return
+				}
+				g, from := t.group(pattern), t.lastStep(first-1)
+				if was, known := joined[g]; !known || from < was {
+					joined[g] = from
+				}
+			})
+		})
+	}
+	maps.DeleteFunc(joined, func(_ *group, from int64) bool { return from < t.horizon || from == t.lastStep(c.Born-1) })
+	return joined
+}
+
+// since returns the earliest time that a source reads at the steps from the horizon on.
+func (t *producerCount) since(s *source) int64 {
+	if s.pinned {
+		return batch.Never
+	}
+	return t.horizon - s.lag
+}
+
+// former returns the last steps at which a producer fed the groups in which all its series have ended since. It was
+// complete there, or else a label that changes would take steps out of a graph that had been shown.
+func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]int64) {
+	f := t.fleet.of(c)
+	for i := range t.sources {
+		s := &t.sources[i]
+		s.selector.Ended(c, t.since(s), func(l labels.Labels, last int64) {
 			t.groupsOf(s, l, f, nil, func(pattern Pattern) {
 				if t.owns(pattern) {
 					return
 				} else if fed == nil {
-					fed = map[*group]batch.Span{}
+					fed = map[*group]int64{}
 				}
 				g, to := t.group(pattern), t.lastStep(last)
-				if was, known := fed[g]; !own.has(g) && (!known || was.To < to) {
-					fed[g] = batch.Span{From: t.lastStep(c.Born - 1), To: to}
+				if was, known := fed[g]; !own.has(g) && (!known || was < to) {
+					fed[g] = to
 				}
 			})
 		})
@@ -165,15 +221,18 @@ func (t *producerCount) former(c *roster.Catalog, own *class) (fed map[*group]ba
 	return fed
 }
 
-// countLifetime says when a member was there. It is complete only from its first sample on, or else a new
-// host would make good an outage that was over before it started.
-func (t *producerCount) countLifetime(c *roster.Catalog, own *class, former map[*group]batch.Span, sign int) {
-	if unborn := t.lastStep(c.Born - 1); unborn >= t.horizon {
-		own.young += sign
-		own.timeline.add(batch.Span{From: batch.Never, To: unborn}, stepCount{complete: -1}, sign)
+// countLifetime corrects the count of a member, which its class takes for complete at every step.
+func (t *producerCount) countLifetime(l lifetime, own *class, sign int) {
+	if l.born >= t.horizon {
+		own.timeline.add(batch.Span{From: batch.Never, To: l.born}, stepCount{complete: -1}, sign)
 	}
-	for g, steps := range former {
-		t.classOf(g).timeline.add(steps, stepCount{complete: 1}, sign)
+	for g, joined := range l.joined {
+		if own.has(g) {
+			t.classOf(g).timeline.add(batch.Span{From: l.born, To: joined}, stepCount{complete: -1}, sign)
+		}
+	}
+	for g, to := range l.former {
+		t.classOf(g).timeline.add(batch.Span{From: l.from(g), To: to}, stepCount{complete: 1}, sign)
 	}
 }
 
@@ -277,9 +336,9 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	}
 	own := t.remember(part{catalog: a.Base()})
 	own.aside += sign
-	former := t.former(a.Base(), own)
-	t.countLifetime(a.Base(), own, former, -sign)
-	feeds := batch.Span{From: t.lastStep(a.Born - 1), To: t.lastStep(a.Gone)}
+	life := t.lifetimeOf(a.Base(), own)
+	t.countLifetime(life, own, -sign)
+	feeds := batch.Span{From: life.born, To: t.lastStep(a.Gone)}
 	if a.State != roster.Retired {
 		own.timeline.add(batch.Span{From: batch.Never, To: feeds.To}, stepCount{present: 1}, sign)
 	} else if len(lacks) > 0 || t.reaches(a.Through) {
@@ -288,7 +347,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 	} else {
 		return
 	}
-	if replaced.By == nil && len(former) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+	if replaced.By == nil && len(life.former)+len(life.joined) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
 		t.trace(own, lacks, feeds, batch.Forever, sign)
 		return
 	}
@@ -298,9 +357,11 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			groups[g] = batch.Span{}
 		}
 	}
-	maps.Copy(groups, former)
+	for g, to := range life.former {
+		groups[g] = batch.Span{From: life.from(g), To: to}
+	}
 	for _, g := range own.groups {
-		groups[g] = feeds
+		groups[g] = batch.Span{From: life.from(g), To: feeds.To}
 	}
 	for g, feeds := range groups {
 		excused := batch.Forever

@@ -211,7 +211,7 @@ func (p *pool) take(a *roster.Absentee, by int64) (taken *roster.Catalog) {
 		i, _ := slices.BinarySearchFunc(k.free, &roster.Catalog{Born: firstSuccessor(a)}, byBirth)
 		for ; i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0); i++ {
 			// One that went before the absentee, or along with it, has taken over nothing.
-			if last, stopped := p.stopped[k.free[i].ID]; (!stopped || last >= a.Through+generation) && k.hasLabels(k.free[i], jobs) {
+			if last, stopped := p.stopped[k.free[i].ID]; (!stopped || last > a.Through) && k.hasLabels(k.free[i], jobs) {
 				taken, from, place = k.free[i], k, i
 			}
 		}

@@ -26,7 +26,7 @@ func (r *Roster) noteBeneath(p *Producer, samples []Sample) {
 			interval := cmp.Or(int64(oldest.stated), medianGap(samples[from:to]), s.usual(firstInterval))
 			r.noted.addRest(absenceSpan{Cause: Gap, Span: batch.Span{From: oldest.T - 1, To: s.first - 1}, interval: interval}, samples[from:to])
 		}
-		s.first = oldest.T
+		s.first, p.recatalog = oldest.T, p.recatalog || r.mended()
 	}
 }
 

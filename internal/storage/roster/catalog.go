@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/wire/batch"
 )
 
 // A Catalog lists a producer's series. It never changes, so its address can key a cache.
@@ -31,10 +32,14 @@ type Catalog struct {
 	jobs atomic.Pointer[[]labels.Labels] // worked out when first asked for
 }
 
+// startingTogether is how far apart the first samples of a producer's series may be, as its targets' first scrapes are.
+const startingTogether = 30_000
+
 type catalogEntry struct {
 	added  uint64
 	metric uint32 // a hash of its name, to pass over most series without reading their labels
 	ended  uint32 // the time of its last sample, in seconds rounded up; 0 while more are expected
+	began  uint32 // likewise of its first; 0 if it may have been there for as long as its producer
 }
 
 func (e catalogEntry) active() bool { return e.ended == 0 }
@@ -97,7 +102,7 @@ func (c *Catalog) Jobs() []labels.Labels {
 }
 
 // catalog reuses what it can of the last one, which may be nil.
-func (p *Producer) catalog(old *Catalog) *Catalog {
+func (p *Producer) catalog(old *Catalog, mended bool) *Catalog {
 	c := &Catalog{ID: p.ID, Born: p.earliest, names: p.names.List, entries: make([]catalogEntry, len(p.series)),
 		absences: slices.Concat(p.absences, p.openAbsences()), times: p.times, renumbered: p.renumbered}
 	c.absences = append(c.absences, p.refusedMeanwhile(c.absences)...)
@@ -115,7 +120,11 @@ func (p *Producer) catalog(old *Catalog) *Catalog {
 			}
 			c.Common = intersect(c.Common, l)
 		}
-		c.entries[i].ended = 0
+		c.entries[i].ended, c.entries[i].began = 0, 0
+		// One that began about when a forgotten series ended may have taken over from that.
+		if first := p.series[i].first; mended && first != batch.Forever && first > max(p.earliest, p.forgotten)+startingTogether {
+			c.entries[i].began = uint32((first + 999) / 1000)
+		}
 		if s := &p.series[i]; s.status == ended {
 			c.entries[i].ended = uint32(max(1, (s.last+999)/1000))
 		}

@@ -121,7 +121,7 @@ func (b *update) encode(after uint64, has []published) Delta {
 		if b.mended && item.State == Absent {
 			e.PutUvarint64(uint64(item.excuse.until)<<1 | uint64(bit(item.excuse.fresh)))
 		}
-		e.putCatalog(old, item.catalog)
+		e.putCatalog(old, item.catalog, b.mended)
 	}
 	e.PutUvarint(len(b.revisions))
 	for _, v := range b.revisions {
@@ -143,7 +143,7 @@ func bit(set bool) byte {
 	return 0
 }
 
-func (e *labelEncoder) putCatalog(old, c *Catalog) {
+func (e *labelEncoder) putCatalog(old, c *Catalog, mended bool) {
 	kept := 0
 	switch {
 	case old == c:
@@ -176,7 +176,7 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 	if old == nil || old.renumbered != c.renumbered {
 		old = new(Catalog)
 	}
-	e.putEndings(endings(c.entries, old.entries[:kept]))
+	e.putEndings(endings(c.entries, old.entries[:kept]), mended)
 	for _, d := range c.times.fields() {
 		e.PutVarint64(d.Milliseconds())
 	}
@@ -184,12 +184,15 @@ func (e *labelEncoder) putCatalog(old, c *Catalog) {
 }
 
 // putEndings gives each as its difference from the one before, since series mostly end together.
-func (e *labelEncoder) putEndings(all []ending) {
+func (e *labelEncoder) putEndings(all []ending, mended bool) {
 	var before ending
 	e.PutUvarint(len(all))
 	for _, one := range all {
 		e.PutUvarint32(one.series - before.series)
 		e.PutVarint64(int64(one.ended) - int64(before.ended))
+		if mended {
+			e.PutVarint64(int64(one.began) - int64(before.began))
+		}
 		before = one
 	}
 }

@@ -104,7 +104,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 			packed := d.Uvarint64()
 			item.excuse = excuse{uint32(packed >> 1), packed&1 != 0}
 		}
-		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.catalog); !d.Require(item.State < Down && item.catalog != nil) {
+		if item.catalog = d.catalog(item.producer.ID, item.earliest, item.catalog, mended); !d.Require(item.State < Down && item.catalog != nil) {
 			return b
 		}
 		b.items = append(b.items, item)
@@ -121,7 +121,7 @@ func (d *labelDecoder) update(has []published, mended bool) (b update) {
 }
 
 // catalog returns nil for one that does not fit the old.
-func (d *labelDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
+func (d *labelDecoder) catalog(id string, born int64, old *Catalog, mended bool) *Catalog {
 	how := d.Byte()
 	if how == sameCatalog {
 		return old
@@ -143,7 +143,7 @@ func (d *labelDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
 		shapes, c.entries = append(shapes, l), append(c.entries, catalogEntry{added: d.Uvarint64(), metric: metricHash(metric)})
 	}
 	c.names = shape.NewList(c.Common, shapes)
-	if !d.endings(c.entries) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
+	if !d.endings(c.entries, mended) || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
 	for _, field := range c.times.fields() {
@@ -153,14 +153,17 @@ func (d *labelDecoder) catalog(id string, born int64, old *Catalog) *Catalog {
 	return c
 }
 
-func (d *labelDecoder) endings(into []catalogEntry) (ok bool) {
+func (d *labelDecoder) endings(into []catalogEntry, mended bool) (ok bool) {
 	var e ending
 	for range d.Count() {
-		e = ending{e.series + d.Uvarint32(), e.ended + uint32(d.Varint64())}
+		e = ending{e.series + d.Uvarint32(), e.ended + uint32(d.Varint64()), e.began}
+		if mended {
+			e.began += uint32(d.Varint64())
+		}
 		if int(e.series) >= len(into) {
 			return false
 		}
-		into[e.series].ended = e.ended
+		into[e.series].ended, into[e.series].began = e.ended, e.began
 	}
 	return true
 }

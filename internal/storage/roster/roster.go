@@ -126,7 +126,13 @@ func NewUnmended(label string) *Roster {
 }
 
 // Mend puts the roster in format.Mended, for good. It comes before the Begin of a record in that format.
-func (r *Roster) Mend() { r.unmended = false }
+func (r *Roster) Mend() {
+	for i := 0; r.unmended && i < len(r.producers); i++ { // Their catalogs now say when each series began.
+		r.producers[i].recatalog = true
+		r.touch(r.producers[i])
+	}
+	r.unmended = false
+}
 
 // mended reports whether the log has had a record in format.Mended. Until then a replica of the version before may be
 // applying the same log, or may have saved a checkpoint of it. So the roster must do just what that one does, faults and all.

@@ -178,6 +178,20 @@ func (s Selector) Ended(c *Catalog, since int64, visit func(l labels.Labels, las
 	})
 }
 
+// Began visits the selected series with the times of their first samples, or of their producer's if they began with it.
+func (s Selector) Began(c *Catalog, visit func(l labels.Labels, first int64)) {
+	s.each(c, nil, func(i int) bool { visit(c.names.At(i), max(c.Born, int64(c.entries[i].began)*1000)); return true })
+}
+
+// BeganSince reports whether a selected series began after its producer, and not before a time.
+func (s Selector) BeganSince(c *Catalog, since int64) (found bool) {
+	lately := func(e catalogEntry) bool { return e.began != 0 && int64(e.began)*1000 >= since }
+	if slices.ContainsFunc(c.entries, lately) {
+		s.each(c, nil, func(i int) bool { found = lately(c.entries[i]); return !found })
+	}
+	return found
+}
+
 // Active visits the selected series that the producer was still sending when last heard from.
 func (s Selector) Active(c *Catalog, visit func(labels.Labels)) { s.Missing(c, nil, visit) }
 

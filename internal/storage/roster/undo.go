@@ -15,20 +15,24 @@ type catalogUndo struct {
 	series   int
 	common   labels.Labels
 	born     int64
-	endings  []ending // as they were, of the series that have ended or come back
+	endings  []ending // as they were, of the series that have ended, come back or gained older samples
 	absences []*Absence
 	times    times
 	whole    *Catalog // instead of the rest, if series were forgotten
 }
 
-// An ending is a series' catalogEntry.ended.
-type ending struct{ series, ended uint32 }
+// An ending is a series' catalogEntry.ended and began.
+type ending struct{ series, ended, began uint32 }
 
-// endings lists those of some entries that differ in others. An entry that the others lack counts as active there.
+// endings lists those of some entries that differ in others. An entry that the others lack has neither time there.
 func endings(of, others []catalogEntry) (differ []ending) {
 	for i, e := range of {
-		if i < len(others) && e.ended != others[i].ended || i >= len(others) && !e.active() {
-			differ = append(differ, ending{uint32(i), e.ended})
+		var other catalogEntry
+		if i < len(others) {
+			other = others[i]
+		}
+		if e.ended != other.ended || e.began != other.began {
+			differ = append(differ, ending{uint32(i), e.ended, e.began})
 		}
 	}
 	return differ
@@ -69,7 +73,7 @@ func (p *published) catalogAt(position uint64) *Catalog {
 			c.entries, copied = slices.Clone(c.entries), true
 		}
 		for _, was := range e.endings {
-			c.entries[was.series].ended = was.ended
+			c.entries[was.series].ended, c.entries[was.series].began = was.ended, was.began
 		}
 	}
 	p.producer.rebuilt.Store(&rebuiltCatalog{undos[0].replaced, c})

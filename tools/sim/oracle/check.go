@@ -244,7 +244,8 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		a, named := c.named[v.id]
 		isComplete, isMissing := v.standing(t, v.within(group), named && isAway(a))
 		sure = sure && v.known()
-		count(&complete, isComplete && t >= v.born(), sure && !isMissing && (!named || t <= v.through+v.limits.Down))
+		surely, perhaps := v.joined(group)
+		count(&complete, isComplete && t >= perhaps, sure && t >= surely && !isMissing && (!named || t <= v.through+v.limits.Down))
 		count(&missing, isMissing, sure && !isComplete && t <= v.through+v.limits.Down)
 		if isMissing && sure && !isComplete && t <= v.through+v.limits.Down {
 			lacking = append(lacking, v)
@@ -275,6 +276,24 @@ func (v *view) feeds(group labels.Labels) (ever, still bool) {
 		ever, still = true, still || !s.last().marker() && s.last().t == v.through && v.remembers(s)
 	}
 	return ever, still
+}
+
+// joined returns the times from which the producer surely counts as having had a sample in a group, and from which it may.
+func (v *view) joined(group labels.Labels) (surely, perhaps int64) {
+	const startingTogether, rounding = 30_000, 1000
+	first, blurred := batch.Forever, v.born()
+	for _, s := range v.within(group) {
+		first = min(first, s.samples[0].t)
+	}
+	for _, s := range v.saved {
+		if !v.remembers(s) { // It may have gone on under another name.
+			blurred = max(blurred, s.last().t)
+		}
+	}
+	if first <= blurred+startingTogether {
+		return first + rounding, v.born()
+	}
+	return first + rounding, first
 }
 
 // within returns the matching series that have a group's labels.
