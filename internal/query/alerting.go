@@ -64,7 +64,7 @@ func (a *attempt) assess() {
 
 // excused is the completeness report as an alerting rule sees it: nobody misses a pod that has a successor.
 func (a *attempt) excused() *roster.Completeness {
-	if a.evidence.Missing == 0 {
+	if a.completeness.Count() == 0 {
 		return a.completeness
 	}
 	return coverage.Excuse(a.completeness, a.Replacements(a.shards))
@@ -72,11 +72,7 @@ func (a *attempt) excused() *roster.Completeness {
 
 // sifted returns an alerting rule's expression without the withheld steps of its subqueries, or nil if it has none that matter.
 func (a *attempt) sifted() (parser.Expr, map[string]promql.Matrix) {
-	if a.alerting == nil || a.grid.Len() == 0 {
-		return nil, nil
-	}
-	a.narrow()
-	if a.evidence.Missing == 0 {
+	if a.alerting == nil || a.grid.Len() == 0 || a.completeness.Count() == 0 {
 		return nil, nil
 	}
 	rule := a.coverageRule()

@@ -126,6 +126,7 @@ func TestTermsThatMayBeNegativeAreNoBound(t *testing.T) {
 func TestAnAlertRaisedByTheLastSamplesOfDarkHostsDoesNotResolve(t *testing.T) {
 	t.Parallel()
 	pods := six("p", func(i int, p *pod) {
+		p.failing = span{-300, -280} // So that they all have a series for errors.
 		if i < 3 {
 			p.dark, p.failing = span{0, 1000}, span{-45, 1000}
 		}
@@ -172,20 +173,22 @@ func TestAYoungArchivePagesForWhatItHas(t *testing.T) {
 func TestSamplesThatWereDroppedForRoomDecideNothing(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, epoch)
-	for range 5 * 60 {
-		d.Advance(time.Minute)
-		d.Push(querytest.Series(t, d.Now(), 0, `x{instance="a"} 1`)...)
-		if (d.Now()-epoch)%3600_000 == 0 {
-			d.Retain(time.Hour)
-		}
-	}
-	d.load("rules", `groups: [{name: g, interval: 1m, rules: [{alert: Few, expr: 'sum_over_time(x[5h]) < 280'}, {alert: Many, expr: 'sum_over_time(x[5h]) > 30'}]}]`)
+	d.Advance(time.Minute)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="a",pod="old"} 300 stale`)...)
+	d.Retain(time.Hour)
+	d.Jump(epoch + 3*3600_000)
+	d.Push(querytest.Series(t, d.Now()-60_000, time.Minute, `x{instance="a"} 40 1`)...)
+	d.Retain(time.Hour)
+	d.load("rules", `groups: [{name: g, interval: 1m, rules: [{alert: Few, expr: 'sum(sum_over_time(x[5h])) < 400'}, {alert: Many, expr: 'sum(sum_over_time(x[5h])) > 30'}]}]`)
 	for range 3 {
 		d.Advance(time.Minute)
 		d.Push(querytest.Series(t, d.Now(), 0, `x{instance="a"} 1`)...)
 		d.catchUp()
 	}
-	wantTold(t, d.told, "firing Many a")
+	wantTold(t, d.told, "firing Many ")
+	if a := must(d.Ask(`sum(sum_over_time(x[5h]))`, querytest.At(d.Now()))); !a.BeyondRetention {
+		t.Error("the horizon has not moved")
+	}
 }
 
 // The traffic is 60 a second, but for the gap, in which it seems to fade to nothing. Later it really halves.

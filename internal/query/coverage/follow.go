@@ -153,7 +153,7 @@ func (f *follower) follow(s *source, l labels.Labels, until *hop) []trail {
 
 func (f *follower) climb(t trail, h, until *hop) (ends []trail) {
 	for ; h != until; h = h.next {
-		if h.hides {
+		if h.hides && len(h.up(t.Pattern)) < len(t.Pattern) {
 			if f.credit--; f.credit < 0 {
 				return f.pay(nil)
 			}
@@ -200,13 +200,16 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 		return f.pay(ends), true
 	}
 	partners, seen := index[h.join.key(own).hash()], map[uint64]bool{}
+	if len(partners) > creditPerSeries/2 && !h.join.within { // It is one of a crowd, as in `and on (job)`, and is judged with that.
+		return nil, false
+	}
 	if f.credit -= len(partners); f.credit < 0 {
 		return f.pay(nil), true
 	}
-	for _, both := range partners {
-		for _, l := range own {
-			both = both.with(l.Name, l.Value)
-		}
+	for _, partner := range partners {
+		both := slices.Concat(own, partner)
+		slices.SortStableFunc(both, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+		both = slices.CompactFunc(both, func(a, b labels.Label) bool { return a.Name == b.Name })
 		for _, end := range f.climb(trail{Pattern: both, whole: true, blind: t.blind}, h.next, until) {
 			if hash := end.hash(); !seen[hash] || !end.whole {
 				seen[hash], ends = true, append(ends, end)

@@ -44,6 +44,7 @@ func TestADarkGroupIsWithheldHoweverItGetsItsLabel(t *testing.T) {
 		`sum by (site) (label_join(x, "site", "", "unset", "depot"))`,
 		`sum by (site) (label_replace(x{depot="dark"}, "site", "dark", "", "") or label_replace(x{depot="lit"}, "site", "lit", "unset", ""))`,
 		`sum by (depot) (x or on (instance) legacy)`,
+		`sum by (depot) (x` + strings.Repeat(` or on (instance) legacy`, 12) + `)`,
 	} {
 		f.want(expr, 0.9, "lit=38 -dark")
 	}
@@ -140,4 +141,15 @@ func TestEachOfVeryManyOutagesStaysWithheld(t *testing.T) {
 		}
 		f.Restart()
 	}
+}
+
+func TestAJoinOfCrowdsMayLackAFew(t *testing.T) {
+	f := playing(t, 8, func(at int, say func(string, ...any)) {
+		for i := range 400 {
+			if i > 2 || at < 5 {
+				say(`x{instance="h%d",job="shop",depot="d%d"} 1`, i, i%2)
+			}
+		}
+	})
+	f.want(`sum by (depot) (x and on (job) x)`, 0.9, "d0=200 d1=200")
 }
