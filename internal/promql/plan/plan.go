@@ -18,6 +18,9 @@ const (
 	MinStep = time.Second
 	// slack is history kept beyond the declared range, for clients whose "now" is a little old.
 	slack = 3 * time.Minute
+	// MostLearnedSteps is more than one request can have. A learned query that needs more is a question about the past, and
+	// nobody wants the steps between then and now.
+	MostLearnedSteps = 13_000
 )
 
 // A Query is an expression with the grid that it is asked on. An instant query has no Range.
@@ -32,9 +35,10 @@ type Query struct {
 // An Entry is a view with the history that is kept of it.
 type Entry struct {
 	*View
-	History int64
-	Urgent  bool
-	Learned bool
+	History  int64
+	Declared int64 // the part of that which declared queries need. The rest is kept only while it fits
+	Urgent   bool
+	Learned  bool
 }
 
 // A Plan is a numbered set of views. It never changes.
@@ -76,10 +80,18 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 		p.needs[q] = needs
 		for _, n := range needs {
 			n.Learned = learned
+			if !learned {
+				n.Declared = n.History
+			}
 			p.add(n)
 		}
 	}
 	for _, entries := range p.byPart {
+		for i, e := range entries {
+			if !e.Learned {
+				entries[i].History = max(e.Declared, min(e.History, MostLearnedSteps*e.Def.Step))
+			}
+		}
 		slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Def.Step, b.Def.Step) })
 		p.Entries = append(p.Entries, entries...)
 	}
@@ -101,7 +113,7 @@ func (p *Plan) add(n need) {
 	entries := p.byPart[n.key]
 	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.ID == n.ID }); i >= 0 {
 		entries[i].History, entries[i].Urgent = max(entries[i].History, n.History), entries[i].Urgent || n.Urgent
-		entries[i].Learned = entries[i].Learned && n.Learned
+		entries[i].Declared, entries[i].Learned = max(entries[i].Declared, n.Declared), entries[i].Learned && n.Learned
 	} else {
 		p.byPart[n.key] = append(entries, n.Entry)
 	}
@@ -142,7 +154,7 @@ func (h *Placeholder) Entry(q Query, shared map[ID]*Definition) Entry {
 		step = max(cmp.Or(sq.Step, engine.SubqueryStep), MinStep)
 		history += (sq.Range + sq.OriginalOffset + step).Milliseconds()
 	}
-	return Entry{h.Part.On(step.Milliseconds(), shared), history, q.Urgent, q.Learned}
+	return Entry{View: h.Part.On(step.Milliseconds(), shared), History: history, Urgent: q.Urgent, Learned: q.Learned}
 }
 
 // Lookup returns the grids that a part is planned on, finest first.

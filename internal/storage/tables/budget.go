@@ -71,6 +71,14 @@ func (b Budget) CheckView(bytes int64) string {
 // the largest other tables, whether or not those are growing. A small table likewise takes that of larger ones,
 // unless they go before it, so that nobody can close others' tables by filling the shard.
 func (t *Tables) enforceBudget(tb *table) {
+	if tb.bytes > t.budget.ViewBytes {
+		t.shorten(tb)
+	}
+	if tb.class < learned && t.bytes > t.budget.limitFor(tb) {
+		for _, other := range t.inOrder() {
+			t.shorten(other)
+		}
+	}
 	if t.bytes > t.budget.limitFor(tb) && (tb.class == forRule && tb.bytes <= t.budget.ViewBytes || tb.bytes <= t.budget.ViewBytes/16) {
 		others := slices.DeleteFunc(slices.Clone(t.inOrder()), func(o *table) bool {
 			return o.class == forRule || o.class < tb.class || o.bytes == 0 || tb.class != forRule && o.bytes <= tb.bytes

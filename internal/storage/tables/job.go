@@ -432,7 +432,9 @@ func (j *Job) keep(p *piece, r extent) {
 	tb := p.table
 	switch {
 	case p.overBudget != "":
-		j.close(tb, p.overBudget)
+		if !j.shorten(tb) && !j.cutOff(tb, p.grid) {
+			j.close(tb, p.overBudget)
+		}
 	case p.failure != nil && tb.class == learned:
 		j.close(tb, fmt.Sprintf("evaluating it fails: %.200s", p.failure))
 	case p.err == errTooWide:

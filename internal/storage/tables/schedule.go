@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
+	"vouch/internal/promql/plan"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
@@ -360,11 +361,13 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 				return isNew(n) && len(tb.extents) > 0 && tb.waiting || n.stale != nil && n.grid.Start > due-recent
 			})
 		}
-		if tb.class >= learned && tb.history > mostLearnedSteps*tb.step() {
+		if tb.class >= learned && tb.history > plan.MostLearnedSteps*tb.step() {
 			needs = lastAsked(tb, needs)
 		}
-		if tb.class >= learned && workOf(needs) > mostLearnedHistory {
-			w.t.close(tb, "filling its history would take too long for a query that nobody has declared")
+		if tb.history > tb.declared && workOf(needs) > mostLearnedHistory {
+			if !w.t.shorten(tb) {
+				w.t.close(tb, "filling its history would take too long for a query that nobody has declared")
+			}
 			return nil
 		} else if len(needs) == 0 && (!w.t.resuming.Load() || due+tb.step() > w.now.clock-backlogAfter) {
 			w.t.markFilled(tb)
@@ -386,10 +389,6 @@ func (w *Work) narrow(tb *table, due int64, needs []need) []need {
 	}
 	return kept
 }
-
-// mostLearnedSteps is more than one request can have. A learned view with more is for a question about the past, and
-// nobody wants the steps between then and now.
-const mostLearnedSteps = 13_000
 
 // lastAsked narrows some needs to the steps that a read has last found missing.
 func lastAsked(tb *table, needs []need) (kept []need) {

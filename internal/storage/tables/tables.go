@@ -97,13 +97,15 @@ type table struct {
 	cost       atomic.Int64                // of one step, in nanoseconds
 
 	// The rest is guarded by Tables.mu.
-	history   int64
-	class     class
-	extents   []extent // in order, and apart; appended to or replaced, and never changed
-	edits     uint64
-	bytes     int64
-	groups    int   // in its newest extent
-	plainCost int64 // what cost may be before the table counts as costly
+	history    int64
+	declared   int64 // the part of that which declared queries need
+	shortUntil int64 // it keeps no more than that, as the rest did not fit
+	class      class
+	extents    []extent // in order, and apart; appended to or replaced, and never changed
+	edits      uint64
+	bytes      int64
+	groups     int   // in its newest extent
+	plainCost  int64 // what cost may be before the table counts as costly
 
 	closed   bool
 	closedAt int64
@@ -173,10 +175,14 @@ func (t *Tables) SetPlan(p *plan.Plan) {
 		if tb == nil {
 			tb = t.create(e.View)
 		}
-		if e.History > tb.history || classOf(e) < tb.class {
+		if !e.Learned && clock < tb.shortUntil {
+			e.History = e.Declared
+		}
+		tb.behind = tb.behind || e.History > tb.history && !tb.closed
+		if e.Learned && e.History > tb.history || e.Declared > tb.declared || classOf(e) < tb.class {
 			t.markUnfilled(tb)
 		}
-		tb.history, tb.class = e.History, classOf(e)
+		tb.history, tb.declared, tb.class = e.History, e.Declared, classOf(e)
 		t.reachBack(tb, clock)
 	}
 	for id, tb := range t.tables {
@@ -262,6 +268,22 @@ func (t *Tables) close(tb *table, why string) {
 	}
 }
 
+// shorten takes from a declared table the history that only learned queries want, and reports whether it had any.
+// That goes first when something is over budget, so that no reader can have a declared table closed. The caller holds the lock.
+func (t *Tables) shorten(tb *table) bool {
+	if tb.class >= learned || tb.history <= tb.declared {
+		return false
+	}
+	tb.history, tb.shortUntil = tb.declared, t.clock()+retryClosed
+	t.setExtents(tb, appendWithin(nil, tb.extents, tb.oldest(t.clock()), batch.Forever))
+	return true
+}
+
+// cutOff reports whether some steps have been shortened away, while a job was computing them.
+func (t *Tables) cutOff(tb *table, g engine.Grid) bool {
+	return t.clock() < tb.shortUntil && g.Start < tb.oldest(t.clock())
+}
+
 func (t *Tables) setExtents(tb *table, extents []extent) {
 	var bytes int64
 	for _, r := range extents {
@@ -276,7 +298,10 @@ const runBytes = 64
 
 // store puts an extent in the place of whatever the table has for its steps. The caller holds the lock.
 func (t *Tables) store(tb *table, r extent) {
-	if tb.closed {
+	if t.cutOff(tb, r.Grid) {
+		r.Block = r.Within(tb.oldest(t.clock()), batch.Forever)
+	}
+	if tb.closed || r.Grid.Start > r.Grid.End {
 		return
 	}
 	if n := len(tb.extents); n > 0 && tb.extents[n-1].Grid.End < r.Grid.Start {

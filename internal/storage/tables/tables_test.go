@@ -225,3 +225,30 @@ func TestALearnedViewThatIsSlowToMatchIsClosedAndSentToNoCollector(t *testing.T)
 	}
 	f.expectRight("sum(x)")
 }
+
+func TestALookAtThePastNeitherClosesNorHoldsUpADeclaredView(t *testing.T) {
+	const expr = "sum by (instance, n) (x)"
+	for name, back := range map[string]time.Duration{"yesterday": 22 * time.Hour, "1970": time.Duration(epoch) * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			budget := tables.DefaultBudget()
+			budget.ViewBytes = 256 << 10
+			f.tables().SetBudget(budget)
+			var history strings.Builder
+			for i := range 100 {
+				fmt.Fprintf(&history, "x{instance=\"old\",n=\"%d\"} 0.1+1.7x345\n", i)
+			}
+			f.Push(querytest.Series(t, f.Now()-23*3600_000, 4*time.Minute, history.String())...)
+			f.Declare(panel(expr))
+			for range 2 { // Each change of plan offers it again.
+				f.SetPlan(panel(expr), plan.Query{Expr: expr, Step: 15 * time.Second, Range: back, Learned: true})
+				if f.tables().Status().Backfilling {
+					t.Fatal("a learned query has the declared one backfill")
+				}
+				f.Backfill()
+				f.scrape()
+				f.expectRight(expr)
+			}
+		})
+	}
+}
