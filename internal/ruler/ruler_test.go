@@ -130,6 +130,19 @@ func TestDashboardsOnRecordedNamesArePlanned(t *testing.T) {
 	eventually(t, "it is dropped", func() bool { return r.cfg.Control.Sets()[PlanSet] == nil })
 }
 
+func TestADashboardOnRecordedNamesIsPlannedBeforeItsSetIsAcknowledged(t *testing.T) {
+	log := openLog(t)
+	r, _ := start(t, log, "a")
+	other, _ := start(t, log, "b")
+	must(0, r.Put(t.Context(), "f", []byte("groups: [{name: g, rules: [{record: r, expr: sum(x)}]}]")))
+	must(other.cfg.Control.Put(t.Context(), "dashboard", []plan.Query{{Expr: "r", Step: time.Minute, Range: 6 * time.Hour}}))
+	version := must(other.PlanRecorded(t.Context()))
+	must(0, r.cfg.Control.Confirm(t.Context()))
+	if p := r.cfg.Control.Plan(); version == 0 || !p.Covers(plan.Query{Expr: "sum(x)", Step: time.Minute, Range: 6 * time.Hour}) {
+		t.Errorf("version %d was acknowledged, and %d lacks the expansion", version, p.Version)
+	}
+}
+
 func TestWithNoRulesNothingIsWritten(t *testing.T) {
 	log := openLog(t)
 	r, _ := start(t, log, "a")

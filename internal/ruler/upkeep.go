@@ -53,6 +53,20 @@ func (r *Ruler) upkeep(ctx context.Context) {
 	}
 }
 
+// PlanRecorded plans at once what the declared sets need of recording rules. It returns a version that has that, or 0 if there are none.
+func (r *Ruler) PlanRecorded(ctx context.Context) (version uint64, _ error) {
+	if _, err := r.write(ctx, alert.Record{}); err != nil {
+		return 0, fmt.Errorf("the set is saved, but this server cannot tell which names are recorded; send it again: %w", err)
+	}
+	if rules := r.rules.Load(); rules == nil {
+		return 0, errNotReady
+	} else if len(rules.Rules) == len(rules.Alerting) {
+		return 0, nil
+	}
+	err := r.declare(ctx)
+	return r.cfg.Control.Plan().Version, err
+}
+
 // declare makes PlanSet what the rules need.
 func (r *Ruler) declare(ctx context.Context) (err error) {
 	sets := r.cfg.Control.Sets()

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
 )
 
 // Stream is the name of the log's stream that this package keeps to itself.
@@ -44,8 +45,12 @@ type Control struct {
 	plan      atomic.Pointer[plan.Plan]
 	watcher   watcher
 	dropped   atomic.Pointer[map[keyID]string] // why
+	applied   atomic.Uint64                    // the position up to which plan has all edits
 	blamed    chan string                      // expressions that have panicked since the last audit
 	published atomic.Uint64                    // the position that plan and dropped reflect
+
+	confirming sync.Mutex // guards the next
+	confirmed  time.Time  // when the last record of Confirm was sent
 
 	publishing sync.Mutex // guards the next two, and is taken before mu
 	waiting    int        // learned queries that are not in the plan yet
@@ -87,6 +92,32 @@ func (c *Control) Ready() bool {
 	default:
 		return false
 	}
+}
+
+// Confirm returns once Plan and Sets have every edit that any node acknowledged before the call.
+// Callers share a record that was sent after they came, and records keep a distance, so that readers cannot fill the log.
+func (c *Control) Confirm(ctx context.Context) error {
+	const distance, patience = 25 * time.Millisecond, 3 * time.Second
+	came := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c.confirming.Lock()
+	defer c.confirming.Unlock()
+	if c.confirmed.After(came) {
+		return nil
+	}
+	pause.For(ctx, distance-time.Since(c.confirmed))
+	sent := time.Now()
+	position, err := c.append(ctx, record{})
+	for err == nil && (c.applied.Load() < position || !c.Ready()) {
+		if !pause.For(ctx, time.Millisecond) {
+			err = ctx.Err()
+		}
+	}
+	if err == nil {
+		c.confirmed = sent
+	}
+	return err
 }
 
 // Plan returns the newest plan that this node has. Until Ready, that is the empty version 0.

@@ -238,6 +238,26 @@ func TestALearnedQueryThatPanicsIsDropped(t *testing.T) {
 	eventually(t, "it is dropped", func() bool { return c.WhyDropped("key") != "" && !c.Plan().Covers(q) })
 }
 
+// A slowLog keeps its reader behind.
+type slowLog struct{ *shardlog.Log }
+
+func (l slowLog) Read(ctx context.Context, stream string, from uint64) ([]shardlog.Entry, error) {
+	time.Sleep(30 * time.Millisecond)
+	return l.Log.Read(ctx, stream, from)
+}
+
+func TestAConfirmedNodeHasWhatAnotherHasAcknowledged(t *testing.T) {
+	log := openLog(t)
+	c, slow := startNode(t, log), startNode(t, slowLog{log})
+	for i := range 5 {
+		version := must(c.Put(t.Context(), "set", []plan.Query{sum(i)}))
+		eventually(t, "it is confirmed", func() bool { return slow.Confirm(t.Context()) == nil })
+		if slow.Plan().Version < version || !sameSets(c, slow) {
+			t.Fatalf("it has version %d, after %d was acknowledged", slow.Plan().Version, version)
+		}
+	}
+}
+
 func TestALargePlanTakesInLearnedQueriesInAQuietStream(t *testing.T) {
 	c := startNode(t, openLog(t))
 	queries := make([]plan.Query, 3*upkeepEvery/2/restPerQuery)

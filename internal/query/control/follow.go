@@ -49,6 +49,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 		}
 	}
 	c.publish(urgency)
+	c.applied.Store(c.state.Position)
 	if anyEdited {
 		c.watcher.reconsider() // What a set covered until now may have to be learned.
 	}

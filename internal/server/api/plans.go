@@ -65,7 +65,11 @@ func putSet(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return changeFailed(err)
 	}
-	return c.sendJSON(apiv1.Version{Version: version})
+	expanded, err := b.Ruler.PlanRecorded(ctx) // Or the version would be active, and done with its backfill, before their queries were planned.
+	if err != nil {
+		return changeFailed(err)
+	}
+	return c.sendJSON(apiv1.Version{Version: max(version, expanded)})
 }
 
 func deleteSet(ctx context.Context, c *call, b *Backend) error {
@@ -94,9 +98,19 @@ func changeFailed(err error) error {
 	return refusal.New(refusal.Unavailable, "%v", err)
 }
 
-func listSets(_ context.Context, c *call, b *Backend) error {
+// confirmPlan comes before the plan is shown. No lease covers it, and a client that has changed it through one server asks another next.
+func confirmPlan(ctx context.Context, b *Backend) error {
 	if !b.Control.Ready() {
 		return errStarting
+	} else if err := b.Control.Confirm(ctx); err != nil {
+		return refusal.New(refusal.Unavailable, "this server cannot confirm that its plan is current (%v); retry, or ask another", err)
+	}
+	return nil
+}
+
+func listSets(ctx context.Context, c *call, b *Backend) error {
+	if err := confirmPlan(ctx, b); err != nil {
+		return err
 	}
 	sets, list := b.Control.Sets(), apiv1.SetList{Sets: []apiv1.SetSize{}}
 	for _, name := range slices.Sorted(maps.Keys(sets)) {
@@ -105,9 +119,9 @@ func listSets(_ context.Context, c *call, b *Backend) error {
 	return c.sendJSON(list)
 }
 
-func getSet(_ context.Context, c *call, b *Backend) error {
-	if !b.Control.Ready() {
-		return errStarting
+func getSet(ctx context.Context, c *call, b *Backend) error {
+	if err := confirmPlan(ctx, b); err != nil {
+		return err
 	}
 	name := c.r.PathValue("name")
 	queries, ok := b.Control.Sets()[name]
@@ -122,13 +136,13 @@ func getSet(_ context.Context, c *call, b *Backend) error {
 }
 
 // listLearned sends a page of the learned queries whose text has `search`.
-func listLearned(_ context.Context, c *call, b *Backend) error {
+func listLearned(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
 	search, offset, limit := p.Get("search"), param(&p, "offset", 0, parseLimit), pageSize(&p)
 	if p.err != nil {
 		return p.err
-	} else if !b.Control.Ready() {
-		return errStarting
+	} else if err := confirmPlan(ctx, b); err != nil {
+		return err
 	}
 	found := slices.DeleteFunc(b.Control.Learned(), func(l control.Learned) bool { return !strings.Contains(l.Query.Expr, search) })
 	list := apiv1.LearnedList{Count: len(found), Queries: []apiv1.Learned{}}
@@ -150,6 +164,9 @@ func dropLearned(ctx context.Context, c *call, b *Backend) error {
 }
 
 func rollout(ctx context.Context, c *call, b *Backend) error {
+	if err := confirmPlan(ctx, b); err != nil {
+		return err
+	}
 	r, err := b.Engine.Rollout(ctx)
 	if err != nil {
 		return err
