@@ -114,8 +114,25 @@ func TestARequestMakesOneHopAtMost(t *testing.T) {
 	r, w := httptest.NewRequest("POST", "/api/v1/query?max_staleness=7", strings.NewReader("query=up")), httptest.NewRecorder()
 	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	a.ServeHTTP(w, r)
+	if w.Header().Get(apiv1.RefusedHeader) != "unavailable" {
+		t.Errorf("a gateway cannot tell that another server may do better: %v", w.Header())
+	}
 	if len(hops) != 1 || w.Code != 503 || !strings.Contains(w.Body.String(), `"refused":"unavailable","plan":0,"watermark":0,"max_staleness":7`) {
 		t.Errorf("after %d hops: %d %s", len(hops), w.Code, w.Body)
+	}
+}
+
+func TestFormsAndTimesThatPrometheusTakes(t *testing.T) {
+	c := posted("")
+	c.r.Header.Set("Content-Type", "multipart/form-data; boundary=b")
+	c.body = []byte("--b\r\nContent-Disposition: form-data; name=\"query\"\r\n\r\n1+1\r\n--b--\r\n")
+	if p := c.params(); p.err != nil || p.Get("query") != "1+1" {
+		t.Errorf("the form is %v, %v", p.Values, p.err)
+	}
+	for text, want := range map[string]int64{"-292273086-05-16T16:47:06Z": -apiv1.Farthest, "292277025-08-18T07:12:54.999999999Z": apiv1.Farthest} {
+		if got, err := apiv1.ParseTime(text); got != want {
+			t.Errorf("%s is %d, %v", text, got, err)
+		}
 	}
 }
 

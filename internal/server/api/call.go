@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"mime"
+	"mime/multipart"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -70,13 +72,24 @@ func (c *call) readBody() error {
 }
 
 func isForm(r *http.Request) bool {
-	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-www-form-urlencoded")
+	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-www-form-urlencoded") || isMultipart(r)
+}
+
+func isMultipart(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get("Content-Type"), "multipart/form-data")
 }
 
 // params joins the parameters of a posted form and of the URL. The form's come first.
 func (c *call) params() params {
 	var form string
-	if isForm(c.r) {
+	if isMultipart(c.r) {
+		_, with, _ := mime.ParseMediaType(c.r.Header.Get("Content-Type")) // Without a boundary, the next call fails.
+		parts, err := multipart.NewReader(bytes.NewReader(c.body), with["boundary"]).ReadForm(maxBody)
+		if err != nil {
+			return params{err: badRequest("cannot read the form: %v", err)}
+		}
+		form = url.Values(parts.Value).Encode()
+	} else if isForm(c.r) {
 		form = string(c.body)
 	}
 	if c.r.URL.RawQuery != "" {

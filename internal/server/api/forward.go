@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
 
@@ -81,8 +82,10 @@ func (a *API) forwardTo(ctx context.Context, c *call, peer Peer, needsCut bool) 
 		c.cutDenied = true
 		return false
 	}
-	if after, ok := resp.Header["Retry-After"]; ok {
-		c.w.Header()["Retry-After"] = after
+	for _, name := range []string{"Retry-After", apiv1.RefusedHeader} {
+		if value, ok := resp.Header[name]; ok {
+			c.w.Header()[name] = value
+		}
 	}
 	if encoding, ok := resp.Header["Content-Encoding"]; ok { // Remote read has its own.
 		c.w.Header()["Content-Encoding"] = encoding

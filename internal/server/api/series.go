@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -195,7 +196,7 @@ func sendListed[T any](c *call, l *lookup, items []T) error {
 
 func metadata(ctx context.Context, c *call, b *Backend) error {
 	p := c.params()
-	only, limit, perMetric := p.Get("metric"), param(&p, "limit", 0, parseLimit), param(&p, "limit_per_metric", 0, parseLimit)
+	only, limit, perMetric := p.Get("metric"), param(&p, "limit", 0, strconv.Atoi), param(&p, "limit_per_metric", 0, strconv.Atoi) // In Prometheus, -1 is no limit here.
 	if p.err != nil {
 		return p.err
 	}

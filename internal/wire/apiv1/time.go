@@ -18,6 +18,12 @@ func ParseTime(text string) (int64, error) {
 	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
 		return t.UnixMilli(), nil
 	}
+	switch text { // Prometheus's clients send these for "all of time".
+	case "-292273086-05-16T16:47:06Z":
+		return -Farthest, nil
+	case "292277025-08-18T07:12:54.999999999Z":
+		return Farthest, nil
+	}
 	return 0, fmt.Errorf("%q is neither Unix seconds nor an RFC 3339 time", text)
 }
 

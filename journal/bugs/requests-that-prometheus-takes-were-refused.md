@@ -1,0 +1,9 @@
+# Three requests that Prometheus takes got a 400
+
+**How it showed.** They were `metadata?limit=-1`, Prometheus's own least and greatest times, and a multipart form.
+
+**Cause.** Each was parsed more narrowly than Prometheus does.
+
+**Fix.** All three are taken.
+
+**Test.** `TestFormsAndTimesThatPrometheusTakes` has the last two.
