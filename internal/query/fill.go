@@ -191,10 +191,7 @@ func (f *placeholderValue) addPoint(h *plan.Placeholder, series int, t int64, s 
 }
 
 func finishHistogram(h *plan.Placeholder, s *summary.State) (_ *histogram.FloatHistogram, ok bool) {
-	switch {
-	case h.StatsOnly && s.Count() > 1:
-		return nil, false
-	case h.Op == parser.AVG:
+	if h.Op == parser.AVG {
 		return s.HistogramAvg()
 	}
 	return s.HistogramSum()

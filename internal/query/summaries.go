@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/refusal"
 )
 
@@ -22,6 +24,13 @@ const firstLoadWait = 1500 * time.Millisecond
 
 // fromSummaries answers, or returns the check that failed.
 func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, err error) {
+	if q := a.query; q.split == nil && a.req.Source == certificate.Summary && slices.ContainsFunc(parser.ExtractSelectors(q.expr), meter.MayBeSlow) {
+		// Finding its producers could take the whole budget, and would not change the refusal.
+		a.evidence = certificate.Evidence{Source: certificate.Summary, Unplannable: q.unplannable}
+		checks, failure := a.evidence.Verify(nil)
+		a.answer.Certificate.Checks = checks[:1]
+		return failure, nil
+	}
 	for _, a.variant = range a.variants(make([]*variant, 0, 4)) {
 		if failure, err = a.try(ctx); failure == nil {
 			break

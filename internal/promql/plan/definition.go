@@ -76,7 +76,7 @@ func newPart(expr parser.Expr, merge Merge, filter Filter) *Part {
 		s.LabelMatchers, s.Offset = simplify(s.LabelMatchers), s.OriginalOffset
 	}
 	parser.Inspect(expr, shieldInfinity)
-	p := &Part{Text: expr.String(), Merge: merge, Filter: filter, expr: expr}
+	p := &Part{Text: engine.Print(expr), Merge: merge, Filter: filter, expr: expr}
 	p.lifted, p.values = lift(selectors)
 	p.Key = hash("%q %d %q %t %q %v", p.Text, merge.Kind, merge.Grouping, merge.Without, merge.Items, filter)
 	p.Shape = hash("%q %d %q %t %q %q", expr, merge.Kind, merge.Grouping, merge.Without, merge.Items, p.lifted)

@@ -169,7 +169,7 @@ func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
 			return
 		}
 		if (*e).Type() == parser.ValueTypeVector && local(*e) {
-			*e = placeholder(Piece{Expr: *e}, *e)
+			*e = inOrderOf(*e, placeholder(Piece{Expr: *e}, *e))
 		} else if c, ok := (*e).(*parser.Call); ok && readsStatsOnly(c.Func.Name) && !hasRange(c) {
 			return // The engine finds counter resets in the selectors below, and warns if it then adds them up.
 		} else if agg, ok := (*e).(*parser.AggregateExpr); ok && engine.Condensable(agg) && local(agg.Expr) {

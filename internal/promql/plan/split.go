@@ -78,6 +78,12 @@ func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (_ *Split, 
 		return nil, s.err
 	}
 	for _, h := range s.placeholders {
+		if h.StatsOnly && (h.Op == parser.SUM || h.Op == parser.AVG) {
+			return nil, errors.New("it adds up histograms under histogram_count, _sum or _avg, where the engine looks at each one's resets; apply the function before the sum")
+		}
+		if slices.ContainsFunc(h.subqueries, func(sq *parser.SubqueryExpr) bool { return sq.Step > 0 && sq.Step < MinStep }) {
+			return nil, errors.New("it has a subquery whose step is under a second")
+		}
 		if err := affordable(h.Part.expr, partLimit); err != nil {
 			return nil, err
 		}
@@ -272,7 +278,16 @@ func (s *splitter) rows(e parser.Expr) parser.Expr {
 			return b
 		}
 	}
-	return s.placeholder(e, Merge{Kind: summary.Value}, Filter{}, 0, 0)
+	return inOrderOf(e, s.placeholder(e, Merge{Kind: summary.Value}, Filter{}, 0, 0))
+}
+
+// inOrderOf keeps the order by value of a topk or bottomk whose results a placeholder has, by labels. Choosing twice changes nothing else.
+func inOrderOf(e, placeholder parser.Expr) parser.Expr {
+	a, ok := engine.Unwrap(e).(*parser.AggregateExpr)
+	if !ok || a.Op != parser.TOPK && a.Op != parser.BOTTOMK {
+		return placeholder
+	}
+	return &parser.AggregateExpr{Op: a.Op, Expr: placeholder, Param: engine.Clone(a.Param), Grouping: slices.Clone(a.Grouping), Without: a.Without, PosRange: a.PosRange}
 }
 
 func (s *splitter) placeholder(e parser.Expr, merge Merge, filter Filter, op parser.ItemType, rank float64, keep ...*labels.Matcher) parser.Expr {

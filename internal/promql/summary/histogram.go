@@ -12,7 +12,7 @@ import (
 )
 
 // HistogramSum returns the sum of the histograms in a Sum, or nil if there are
-// none. The caller owns it. Each field is rounded once for each layout.
+// none. The caller owns it. Each field is rounded once.
 //
 // It returns nil and false if Prometheus would drop the sum or annotate it: for
 // floats among the histograms, custom buckets among others, or counter reset
@@ -34,12 +34,33 @@ func (s *State) HistogramSum() (h *histogram.FloatHistogram, plain bool) {
 	if seen.has(histogram.CounterReset) && seen.has(histogram.NotCounterReset) || len(terms) > 1 && !addUpInAnyOrder(terms) {
 		return nil, false
 	}
-	for _, term := range terms[1:] {
-		if _, _, _, err := terms[0].Add(term); err != nil {
-			return nil, false
-		}
+	if len(terms) > 1 {
+		terms[0] = s.extras.layouts.coarsened(terms).histogram()
 	}
 	return terms[0].Compact(0), true
+}
+
+// coarsened adds the layouts up exactly, in the coarsest schema and with the widest zero bucket of their
+// histograms. Those must add up in any order, so that no other bucket falls into the zero bucket.
+func (ls layouts) coarsened(terms []*histogram.FloatHistogram) *layout {
+	schema, threshold := histogram.ExponentialSchemaMax, 0.0
+	for _, h := range terms {
+		schema, threshold = min(schema, h.Schema), max(threshold, h.ZeroThreshold)
+	}
+	sum := &layout{bounds: binary.BigEndian.AppendUint64([]byte{byte(schema)}, math.Float64bits(threshold))}
+	for _, l := range ls {
+		for i := range l.fields {
+			key := int64(l.fields[i].key)
+			if key >= negativeKey+math.MinInt32 {
+				side := key>>32<<32 + 1<<31
+				key = side + (key-side-1)>>(l.schema()-schema) + 1
+			}
+			field := sum.fields.at(uint64(key))
+			field.count += l.fields[i].count
+			field.sum.merge(&l.fields[i].sum, false)
+		}
+	}
+	return sum
 }
 
 // HistogramAvg is like HistogramSum. It also gives up on a sum that is infinite, since the mean may not be.

@@ -104,7 +104,7 @@ func (p point) holds(b certificate.Bound) bool {
 	if b.Kind == certificate.Rank {
 		return p.betweenEnds()
 	}
-	return p.distance() <= b.Bound+rounding
+	return b.Bound > 0 && p.distance() <= b.Bound+rounding // Without an error, both sources round alike.
 }
 
 func pointsOf(s *model.SampleStream) map[model.Time]fmt.Stringer {

@@ -40,6 +40,7 @@ func TestCompareFindsEveryKindOfDifference(t *testing.T) {
 	f(0.01, point("x", 1, "100.9"), point("x", 1, "100"), near)
 	f(0.01, point("x", 1, "101.1"), point("x", 1, "100"), wrong)
 	f(0, point("x", 1, "100.000001"), point("x", 1, "100"), wrong)
+	f(0, point("x", 1, "1000000000000001"), point("x", 1, "1e15"), wrong)
 	f(0.01, point("x", 1, "1e-300"), point("x", 1, "0"), wrong)
 	f(0.01, point("x", 1, "NaN"), point("x", 1, "1"), wrong)
 	f(0.01, point("x", 1, "1"), point("x", 1, "+Inf"), wrong)

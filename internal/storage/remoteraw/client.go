@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/storage/shard"
 )
 
@@ -42,7 +43,7 @@ func (c *Client) Latest(shard int, position uint64) storage.Queryable {
 // Evaluate has one of a shard's owners evaluate an expression that has no holes.
 func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
 	// The space keeps every node from position 0, where the engine puts a note that has no place.
-	text, room := " "+e.Expr.String(), &room{client: c}
+	text, room := " "+engine.Print(e.Expr), &room{client: c}
 	defer room.vacate()
 	r, err := c.ask(ctx, opEvaluate, request{
 		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense, EverySample: e.EverySample,

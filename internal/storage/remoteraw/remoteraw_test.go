@@ -187,6 +187,14 @@ func TestARemoteEvaluationIsTheLocalOne(t *testing.T) {
 	}
 }
 
+func TestTheReplacementCharacterReachesAnOwner(t *testing.T) {
+	rig, _ := newShard(t)
+	c := clientOf(t, remoteraw.NewHandler(holding(rig.Shards[0]), exact.Config{}))
+	if _, _, err := c.Evaluate(t.Context(), 0, evaluation(t, rig.Shards[0], `x{a="\ufffd"}`)); err != nil {
+		t.Error(err)
+	}
+}
+
 func sameSet(a, b []string) bool {
 	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }

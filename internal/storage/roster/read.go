@@ -17,6 +17,7 @@ type Demand struct {
 	Reads     batch.Span // at least the times of the samples that it covers
 	Time      int64      // that it is for, or the cut's if that is earlier
 	Staleness int64      // how far behind that the watermark may be
+	Taken     int64      // when the cut was, or 0
 }
 
 // leastDelay is the usual delay up to which a sender is waited for by every request.
@@ -27,9 +28,10 @@ func (d Demand) leaves(delay centis, seal int64) bool {
 	return seal < d.Time && delay.millis() > d.maxDelay()
 }
 
-// leavesDelayed is for series that summaries do not wait for either, and so need never make a query stale.
+// leavesDelayed is for series that summaries do not wait for either, and so need never make a query stale. It goes by
+// the cut's time, so that the same question about an earlier time, such as the answer's watermark, leaves them too.
 func (d Demand) leavesDelayed(g *Progress) bool {
-	return d.leaves(g.lateDelay, g.lateSeal()) || g.lateSeal() < d.Time-d.Staleness
+	return d.leaves(g.lateDelay, g.lateSeal()) || g.lateSeal() < min(d.Time, max(d.Time, d.Taken)-d.Staleness)
 }
 
 func (g *Progress) lateSeal() int64 { return g.Seal - int64(g.lateLag) }

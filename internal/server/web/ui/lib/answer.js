@@ -48,7 +48,7 @@ export async function verify(answer, signal) {
   return found;
 }
 
-// rounding is how far two ways of computing the same thing may differ, relative to its size.
+// rounding is how far two ways of computing the same thing may differ, relative to its size. Without a bound, they round alike.
 const rounding = 1e-12;
 
 // compare finds the points that only one side has, or that are further apart than a relative bound.
@@ -61,7 +61,7 @@ export function compare(got, want, bound) {
       const off = distance(a.get(time), b.get(time));
       result.points++;
       if (off === 0) result.identical++;
-      else if (off <= bound + rounding) result.worst = Math.max(result.worst, off);
+      else if (bound > 0 && off <= bound + rounding) result.worst = Math.max(result.worst, off);
       else result.differences.push({ name, time, got: a.get(time), want: b.get(time) });
     }
   }

@@ -1,0 +1,107 @@
+package query_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
+)
+
+// fromBothSources declares an expression on two shards that have some series at the epoch, and visits each source's answer.
+func fromBothSources(t *testing.T, expr string, series []promql.Series, visit func(certificate.Source, promql.Vector, error)) {
+	r := querytest.New(t, 2, epoch)
+	r.Push(series...)
+	r.Advance(2 * time.Second)
+	r.Declare(plan.Query{Expr: expr})
+	for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+		a, err := r.Ask(expr, querytest.At(epoch), querytest.From(source))
+		v, _ := a.Value.(promql.Vector)
+		visit(source, v, err)
+	}
+}
+
+func TestEachHostsTopSeriesComeInOrderOfValue(t *testing.T) {
+	series := querytest.Series(t, epoch, 0, "x{instance='a',n='0'} 2\nx{instance='a',n='1'} 4\nx{instance='a',n='2'} 3\nx{instance='a',n='3'} 1")
+	for expr, want := range map[string][]float64{"topk by (instance) (3, x)": {4, 3, 2}, "(bottomk without (n) (3, x))": {1, 2, 3}} {
+		fromBothSources(t, expr, series, func(source certificate.Source, v promql.Vector, err error) {
+			if !slices.EqualFunc(v, want, func(s promql.Sample, f float64) bool { return s.F == f }) {
+				t.Errorf("%s from %s: %v, %v", expr, source, v, err)
+			}
+		})
+	}
+}
+
+func TestASumOfHistogramsInSeveralSchemasIsRoundedOnce(t *testing.T) {
+	var series []promql.Series
+	for i, f := range []float64{0.1, 0.2, 0.3} {
+		h := &histogram.FloatHistogram{Schema: int32(i), Count: 2 * f, Sum: f, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{f},
+			NegativeSpans: []histogram.Span{{Offset: -int32(i), Length: 1}}, NegativeBuckets: []float64{f}}
+		series = append(series, promql.Series{Metric: labels.FromStrings("__name__", "h", "instance", fmt.Sprint(i)), Histograms: []promql.HPoint{{T: epoch, H: h}}})
+	}
+	fromBothSources(t, "sum(h)", series, func(source certificate.Source, v promql.Vector, err error) {
+		if want := "{count:1.2, sum:0.6, [-1,-0.5):0.6, (1,2]:0.6}"; len(v) != 1 || v[0].H.String() != want {
+			t.Errorf("from %s: %v, %v; want %s", source, v, err, want)
+		}
+	})
+}
+
+func TestADuplicateMatchIsAnErrorFromEitherSource(t *testing.T) {
+	series := querytest.Series(t, epoch, 0, "x{instance='a'} 1\ninfo{instance='a',v='1'} 1\ninfo{instance='b',v='1'} 1\ninfo{instance='b',v='2'} 1")
+	var symptom error
+	fromBothSources(t, "sum by (v) (x * on (instance) group_left (v) info)", series, func(source certificate.Source, v promql.Vector, err error) {
+		if err == nil {
+			symptom = errors.Join(symptom, fmt.Errorf("from %s it is %v", source, v))
+		}
+	})
+	testkit.KnownIssue(t, "a-duplicate-match-is-no-error-from-summaries", symptom)
+}
+
+func TestExplainPromisesNoSummariesThatCannotAnswer(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	for expr, want := range map[string]string{"histogram_count(sum(h))": "exact", "sum(histogram_count(h))": "summary",
+		"histogram_count(sum(rate(h[1m])))": "summary", "max_over_time(sum(x)[1m:500ms])": "exact", "max_over_time(sum(x)[1m:1s])": "summary"} {
+		if x, err := r.Engine.Explain(t.Context(), plan.Query{Expr: expr}); err != nil || x.Source != want {
+			t.Errorf("%s: %+v, %v", expr, x, err)
+		}
+	}
+}
+
+func TestAnUnplannableQueryIsRefusedSummariesWithoutBeingMatched(t *testing.T) {
+	slow := `x{id=~"` + strings.Repeat(".*", 290) + `[x-z]"}`
+	a, err := querytest.New(t, 1, epoch).Ask(slow+" or "+slow, querytest.At(epoch), querytest.From(certificate.Summary))
+	if c := a.Certificate; c.Refused != "unplanned" || c.Cut != "" || len(c.Checks) != 1 {
+		t.Errorf("%v: %+v", err, c)
+	}
+}
+
+// The canary and vouch verify ask again at the same cut, for the first answer's watermark.
+func TestAnAnswersWatermarkIsCompleteAtItsCutThoughALateSenderIsLaterStill(t *testing.T) {
+	s := newScene(t, `sum(x)`)
+	s.senders["late"], s.senders["prompt"] = &sender{series: `x{instance="a"} 1`, every: 5, delay: 58}, &sender{series: `x{instance="b"} 1`, every: 5, delay: 12}
+	s.until(400)
+	delete(s.senders, "late")
+	for now := 401; now < 414; now++ {
+		s.until(now)
+		first, err := s.Ask(`sum(x)`, querytest.At(s.Now()), querytest.MinCoverage(0))
+		if err != nil {
+			continue
+		}
+		c := first.Certificate
+		again, err := s.Ask(`sum(x)`, querytest.At(int64(c.Watermark*1000)), querytest.MinCoverage(0), querytest.From(certificate.Exact), func(r *query.Request) { r.Cut = c.Cut })
+		if err != nil || again.Certificate.Watermark != c.Watermark {
+			t.Errorf("at %d the watermark is %f, and then %f: %v", now, c.Watermark, again.Certificate.Watermark, err)
+		}
+	}
+}
