@@ -97,9 +97,9 @@ func (c *Control) Ready() bool {
 // Confirm returns once Plan and Sets have every edit that any node acknowledged before the call.
 // Callers share a record that was sent after they came, and records keep a distance, so that readers cannot fill the log.
 func (c *Control) Confirm(ctx context.Context) error {
-	const distance, patience = 25 * time.Millisecond, 3 * time.Second
+	const distance, longest = 25 * time.Millisecond, 3 * time.Second
 	came := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
 	c.confirming.Lock()
 	defer c.confirming.Unlock()
