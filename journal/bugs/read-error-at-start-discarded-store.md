@@ -6,4 +6,4 @@
 
 **Fix.** After a failed read the folder stays as it is, and the shard is opened again. If that has failed for about 13 s, a peer's checkpoint is fetched, which replaces ours only once it is whole. What is set aside gets a folder of its own each time.
 
-**Test.** `TestAManifestThatCannotBeReadIsLeftAlone` and `TestWhatWasSetAsideOutlastsTheNextTime` in `storage/rawstore`.
+**Test.** `TestAManifestThatCannotBeReadIsLeftAlone` and `TestWhatWasSetAsideOutlastsTheNextTime` in `storage/rawstore`, and `TestACheckpointThatStaysUnreadableIsReplacedByAPeers` in `storage/store`.
