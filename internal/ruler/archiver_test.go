@@ -290,6 +290,9 @@ func TestSamplesThatComeForArchivedStepsGetIntoTheArchive(t *testing.T) {
 	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
 	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `load{instance="imported",depot="d9"} 42x5 stale`)...)
 	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+	if a.revised == 0 || a.revised > epoch+5*archiveMinute {
+		t.Fatalf("the steps from %d on are to be done again", a.revised)
+	}
 	var stale alert.Addition
 	must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error {
 		d.record(alert.Record{Addition: add})

@@ -125,3 +125,14 @@ func TestNotifyingBeginsWhenTheCAFileComes(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(dir, "ca"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: endpoint.Certificate().Raw}), 0o644))
 	b.await(t, "VouchRulesUnknown")
 }
+
+func TestAPanicInTheNotifierIsNotHeldUp(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.outbox = []*alert.Occurrence{nil}
+	panicked := make(chan any, 1)
+	go func() {
+		defer func() { panicked <- recover() }()
+		d.notify(t.Context())
+	}()
+	eventually(t, "the panic has come out", func() bool { return len(panicked) > 0 })
+}

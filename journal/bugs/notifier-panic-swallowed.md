@@ -6,6 +6,6 @@
 
 **Fix.** An alert keeps its last evidence, and the notifier does without any. Once one of a rule's decisions in a record is void, so are the rest. The wait is no longer deferred.
 
-**Test.** `TestDecisionsThatFollowAVoidOneAreVoid` and `TestAnEditDuringACatchUpLosesNoEvidence` in `internal/ruler`.
+**Test.** `TestDecisionsThatFollowAVoidOneAreVoid`, `TestAPanicInTheNotifierIsNotHeldUp` and `TestAnEditDuringACatchUpLosesNoEvidence` in `internal/ruler`.
 
 **Cost.** Each record of the alerts' log now carries the cluster's format. The rest of a batch is void only in format 5.

@@ -211,9 +211,9 @@ func (in incident) check(t *testing.T, vouch, prometheus outcome) {
 	}
 }
 
-// TestIncidents prints the table of docs/alerts.md, in six minutes:
+// TestIncidents prints the table of docs/alerts.md, in twelve minutes:
 //
-//	go test ./tools/alerts -long -run Incidents -parallel 17 -v
+//	go test ./tools/alerts -long -run Incidents -parallel 9 -timeout 20m -v
 func TestIncidents(t *testing.T) {
 	if !*long {
 		t.Skip("it takes minutes; give -long")
