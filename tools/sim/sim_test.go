@@ -74,6 +74,13 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// A scrape is in flight while everything is suspended for 17 minutes. Its host must then be down, and not just late.
+func TestASealHeldThroughASuspensionIsNoDelay(t *testing.T) {
+	if _, err := runSeed(t, 78000137); err != nil {
+		t.Error(err)
+	}
+}
+
 // The same worlds, but for their raw stores, go back to a backup every minute or two.
 func TestRestores(t *testing.T) {
 	run := []uint64{13, 566, 996, 1138} // These once failed.

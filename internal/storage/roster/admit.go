@@ -195,8 +195,9 @@ func (r *Roster) Finish(in *Intake) (v batch.Verdict, after uint64) {
 func (r *Roster) advance(in *Intake) {
 	p, b, c := in.Producer, in.batch, in.stream
 	c.seq, c.heard = b.Seq, r.clock
-	if r.mended() {
-		c.held = min(max(b.Held, 0), maxDelay)
+	c.held = 0
+	if r.mended() && b.Held <= maxDelay { // Beyond that it is no delay, but a collector that is stuck.
+		c.held = max(b.Held, 0)
 	}
 	if b.Seal <= r.clock+r.limits.Ahead.Milliseconds() { // Else its samples were refused: it is not complete.
 		c.sealed = max(c.sealed, b.Seal)
