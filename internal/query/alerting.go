@@ -83,9 +83,9 @@ func (a *attempt) sifted() (parser.Expr, map[string]promql.Matrix) {
 }
 
 // holes returns what an alerting rule lacks besides its producers' samples, or nil if that is nothing: steps of
-// an archive, samples that were dropped for room, and the series of a recording rule that fails.
+// an archive, samples that were dropped for room or lost in a restore, and the series of a recording rule that fails.
 func (a *attempt) holes() coverage.Holes {
-	dropped := a.droppedEarly()
+	dropped := append(a.droppedEarly(), a.lostHoles()...)
 	if a.past == nil && dropped == nil && !a.req.salvaged {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// lostWeighs is how long after its end lost time can keep a rule from being decided, however long the rule's window.
+// lostWeighs is how long after its end lost time can keep a question about presence from being decided, however long the rule's window.
 const lostWeighs = 15 * 60_000
 
 // lost yields the times that a restore or a recovery may have taken from the shards that the query reads.
@@ -51,11 +51,21 @@ func (a *attempt) readsAnyOf(span batch.Span) bool {
 	return span.From < windows.To && span.To > windows.From
 }
 
-// assessLoss tells an alerting rule that it can conclude nothing at the steps that rest on lost time.
+// lostHoles gives an alerting rule the lost time that it reads. What is too high without those samples may still page.
+func (a *attempt) lostHoles() (holes []coverage.Withheld) {
+	for span := range a.lost {
+		if a.alerting.MinCoverage > 0 && a.readsAnyOf(span) {
+			holes = append(holes, coverage.Withheld{From: max(span.From, 0) + 1, To: span.To})
+		}
+	}
+	return holes
+}
+
+// assessLoss is for a rule that asks whether series are there. No hole holds that back, but in lost time it is just what is not known.
 func (a *attempt) assessLoss() {
 	for span := range a.lost {
 		rule := a.coverageRule()
-		if rule == nil || !a.readsAnyOf(span) {
+		if rule == nil || a.alerting.MinCoverage == 0 || !rule.AsksPresence() || !a.readsAnyOf(span) {
 			continue
 		}
 		if unknown := rule.RestingOn(span, lostWeighs, a.grid); len(unknown) > 0 {

@@ -32,13 +32,14 @@ func TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen(t *testing.T) {
 						warned, unknown bool
 					}{
 						{`sum(errors) or vector(0)`, 90, false, false},
-						{`sum(errors) or vector(0)`, 150, true, true},
+						{`(sum(errors) or vector(0)) < 1`, 150, true, true},
 						{`absent(errors)`, 150, true, true},
-						{`sum(errors) or vector(0)`, 230, true, true}, // Its next sample may not have come yet.
+						{`(sum(errors) or vector(0)) < 1`, 230, true, true}, // Its next sample may not have come yet.
 						{`sum(errors) or vector(0)`, 300, false, false},
-						{`sum(errors offset 30m) or sum(errors)`, 1950, true, true},
-						{`sum(increase(errors[5m]))`, 400, true, true},
-						{`sum(increase(errors[1d]))`, 400, true, false},
+						{`sum(errors offset 30m) < 1`, 1950, true, true},
+						{`sum(increase(errors[5m])) < 1`, 400, true, true},
+						{`sum(increase(errors[5m])) > 1`, 400, true, false},
+						{`sum(increase(errors[1d])) < 1`, 400, true, false},
 					} {
 						at := querytest.At(fromStart(c.at))
 						a, err := s.Ask(c.expr, at)

@@ -18,6 +18,15 @@ func (r *Rule) Windows(g engine.Grid) (windows batch.Span, first int64) {
 	return windows, first
 }
 
+// AsksPresence reports whether the query has absent, absent_over_time or present_over_time.
+func (r *Rule) AsksPresence() (asks bool) {
+	parser.Inspect(r.expr, func(n parser.Node, _ []parser.Node) error {
+		asks = asks || n != nil && asksPresence(n)
+		return nil
+	})
+	return asks
+}
+
 // RestingOn withholds everything at the steps of g where a span makes up over a tenth of what some selector reads,
 // and is not longer ago than a limit. Counting any overlap would silence a rule for as long as its window.
 func (r *Rule) RestingOn(span batch.Span, limit int64, g engine.Grid) (withheld []Withheld) {
