@@ -166,7 +166,7 @@ func TestTemplatesNeitherResolveAnAlertNorFailItsRule(t *testing.T) {
 func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
 	d := newDesk(t, epoch)
 	s, now := notifyLoop{Ruler: d.Ruler}, time.UnixMilli(epoch+300_000)
-	fired := &alert.Occurrence{Alert: alert.Alert{FiredAt: epoch}}
+	fired := &alert.Occurrence{Alert: alert.Alert{FiredAt: epoch}, RaisedAt: now.UnixMilli()}
 	ended := &alert.Occurrence{Alert: fired.Alert, EndedAt: epoch + 90_000}
 	s.noteLate([]*alert.Occurrence{fired, ended}, now)
 	if a := s.notification(ended, now); !a.EndsAt.Equal(now.Add(90 * time.Second)) {
@@ -174,5 +174,12 @@ func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
 	}
 	if a := s.notification(ended, now.Add(2*time.Minute)); a.EndsAt.UnixMilli() != ended.EndedAt {
 		t.Errorf("afterwards, it ends at %s", a.EndsAt)
+	}
+
+	// Only this server is late, as after a freeze. Another has sent the alert and its end.
+	s, fired.RaisedAt = notifyLoop{Ruler: d.Ruler}, epoch+1000
+	s.noteLate([]*alert.Occurrence{fired, ended}, now)
+	if a := s.notification(ended, now); a.EndsAt.UnixMilli() != ended.EndedAt {
+		t.Errorf("it is raised again until %s", a.EndsAt)
 	}
 }

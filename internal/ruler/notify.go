@@ -227,11 +227,11 @@ type firing struct {
 func (s *notifyLoop) noteLate(news []*alert.Occurrence, now time.Time) {
 	maps.DeleteFunc(s.lateAt, func(_ firing, at time.Time) bool { return now.Sub(at) > longestReplay })
 	for _, e := range news {
-		if e.EndedAt == 0 && now.Sub(time.UnixMilli(e.FiredAt)) > lateAfter {
+		if millis(e.RaisedAt-e.FiredAt) > lateAfter {
 			if s.lateAt == nil {
 				s.lateAt = map[firing]time.Time{}
 			}
-			s.lateAt[firing{e.Key(), e.FiredAt}] = now
+			s.lateAt[firing{e.Key(), e.FiredAt}] = time.UnixMilli(e.RaisedAt)
 		}
 	}
 }

@@ -4,6 +4,6 @@
 
 **Cause.** Its beginning and its end were committed together, and only the last word on an alert is sent.
 
-**Fix.** An alert that is over before it could be sent is given an end that lies as far ahead as it had lasted, up to 5 minutes.
+**Fix.** An alert that is over before it could be sent is given an end that lies as far ahead as it had lasted, up to 5 minutes. That goes by the log's time: by a server's own, one that had been frozen paged again for what another had sent and resolved.
 
 **Test.** `TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring` in `internal/ruler`.

@@ -56,6 +56,8 @@ type Occurrence struct {
 	Expr     string
 	Interval int64
 	EndedAt  int64 `json:",omitempty"`
+	// RaisedAt is the ledger's time when it came to page, however late a server applies that. Only Effects have it.
+	RaisedAt int64 `json:"-"`
 }
 
 // OccurrenceOf describes an alert that has not ended.
@@ -189,7 +191,9 @@ func (l *Ledger) decide(d *Decision, mended bool, e *Effects) (taken bool) {
 		e.Decided += steps
 	}
 	for _, a := range fired {
-		e.Notify = append(e.Notify, OccurrenceOf(r, a))
+		occurrence := OccurrenceOf(r, a)
+		occurrence.RaisedAt = l.Now
+		e.Notify = append(e.Notify, occurrence)
 	}
 	l.end(r, ended, d.Step, e)
 	return true
