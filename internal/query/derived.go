@@ -98,6 +98,15 @@ func (e *Engine) expand(ctx context.Context, expr string) (string, error) {
 	return e.derived.Expand(ctx, expr)
 }
 
+// needsNoRules reports whether a query can do without the rules that an error says are unavailable: it reads no series.
+func (a *attempt) needsNoRules(ctx context.Context, err error) bool {
+	if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.Unavailable {
+		return false
+	}
+	q, err := a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen())
+	return err == nil && len(q.selectors) == 0
+}
+
 // builtins counts the selectors on the cluster's own metrics, and on archives.
 func builtins(expr parser.Expr) (n int) {
 	for _, matchers := range parser.ExtractSelectors(expr) {

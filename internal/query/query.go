@@ -187,7 +187,9 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
 	ctx = &a.metered
 	defer a.metered.Meter.Close()
-	if a.req.Expr, err = a.expandOrAlias(ctx); err != nil {
+	if text, err := a.expandOrAlias(ctx); err == nil {
+		a.req.Expr = text
+	} else if !a.needsNoRules(ctx, err) {
 		return err
 	}
 	if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {

@@ -64,8 +64,8 @@ func (r *Ruler) publishArchives() {
 
 // Archived implements query.Derived.
 func (r *Ruler) Archived(ctx context.Context, expr string) (string, archive.Set, error) {
-	if r.rulesFor(ctx) == nil {
-		return "", nil, errNotReady
+	if _, err := r.rulesFor(ctx); err != nil {
+		return "", nil, err
 	}
 	if a := r.archived.Load(); a != nil {
 		if expanded, mentions, err := a.others.Expand(expr); mentions || err != nil {

@@ -24,22 +24,30 @@ import (
 // recorded name from one that has no series.
 var errNotReady = refusal.New(refusal.Unavailable, "this server has not caught up with the rules yet; retry, or ask another")
 
-// rulesFor is nil until the ruler is ready, unless the read may be unconfirmed.
-func (r *Ruler) rulesFor(ctx context.Context) *rule.Set {
-	rules := r.rules.Load()
-	if rules != nil || !query.MayDoubt(ctx, r.cfg.Name+" has not caught up with the rules") {
-		return rules
+// rulesFor returns rules that have every acknowledged edit, unless the read may be unconfirmed.
+func (r *Ruler) rulesFor(ctx context.Context) (*rule.Set, error) {
+	ready := r.Ready()
+	switch {
+	case ready && r.awaitLease(ctx):
+		return r.rules.Load(), nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case query.MayDoubt(ctx, r.cfg.Name+" cannot tell whether it has caught up with the rules"):
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		return r.ledger.Rules(), nil
+	case !ready:
+		return nil, errNotReady
 	}
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.ledger.Rules()
+	return nil, refusal.New(refusal.Unavailable,
+		"%s cannot confirm that its rules are current; retry, ask another server, or see what it has with unconfirmed=allow", r.cfg.Name)
 }
 
 // Expand implements query.Derived.
 func (r *Ruler) Expand(ctx context.Context, expr string) (string, error) {
-	rules := r.rulesFor(ctx)
-	if rules == nil {
-		return "", errNotReady
+	rules, err := r.rulesFor(ctx)
+	if err != nil {
+		return "", err
 	}
 	return rules.Recordings.Expand(expr)
 }

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +36,8 @@ type Invalid struct{ error }
 
 func (e Invalid) Unwrap() error { return e.error }
 
-// Put adds a rule file, or replaces the one of that name. Rules that stay keep their alerts. After
-// an error other than Invalid, it may or may not take effect, but never over a later edit.
+// Put adds a rule file, or replaces the one of that name. Rules that stay keep their alerts. Once it has succeeded,
+// no server answers by the old rules. After an error other than Invalid, it may or may not take effect, but never over a later edit.
 func (r *Ruler) Put(ctx context.Context, name string, content []byte) error {
 	if name == "" || len(name) > maxFileName || !utf8.ValidString(name) {
 		return Invalid{fmt.Errorf("a rule file's name must be 1 to %d bytes of UTF-8", maxFileName)}
@@ -101,7 +102,7 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		e := change(before.Rules())
 		e.Basis = before.Edited()
 		if len(e.Put)+len(e.Remove) == 0 {
-			return nil
+			return r.awaitPeers(ctx) // An earlier try may have saved it.
 		}
 		after := before.Rules().With(e.Put, e.Remove)
 		if err := check(after); err != nil {
@@ -118,7 +119,7 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		}
 		if slices.Contains(r.Ledger().Edits, position) {
 			r.cfg.Logger.Info("changed the rules", "files", len(e.Put)+len(e.Remove))
-			return r.declare(ctx)
+			return cmp.Or(r.declare(ctx), r.awaitPeers(ctx))
 		}
 	}
 }

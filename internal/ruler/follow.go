@@ -77,7 +77,12 @@ func (r *Ruler) report(effects alert.Effects) {
 func (r *Ruler) publish() {
 	r.publishArchives()
 	if r.ledger.Position >= r.barrier.Load() {
+		// Neither the lease nor a peer may count on an edit before queries see it, and a peer must never hear of too few.
+		if !r.Ready() {
+			r.lease.edited.Store(r.ledger.Edited())
+		}
 		r.rules.Store(r.ledger.Rules())
+		r.lease.edited.Store(r.ledger.Edited())
 	}
 	close(r.applied)
 	r.applied = make(chan struct{})

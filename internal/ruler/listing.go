@@ -21,9 +21,9 @@ const listedSteps = 1440
 
 // List implements query.Derived.
 func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
-	rules := r.rulesFor(ctx)
-	if rules == nil {
-		return nil, errNotReady
+	rules, err := r.rulesFor(ctx)
+	if err != nil {
+		return nil, err
 	}
 	start, end = max(start, 0), min(end, r.cfg.Engine.Now())
 	found := map[string]labels.Labels{}

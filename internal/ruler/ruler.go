@@ -40,8 +40,13 @@ type Settings struct {
 // Config ties a ruler to its server. All of it is required.
 type Config struct {
 	Settings
-	Name         string
-	Members      func() []string // all servers' names
+	Name    string
+	Members func() []string // all servers' names
+	// Peers names the other servers, with those that are joining. It is nil if the ruler is to take itself for alone.
+	// Their reports must be passed to Hear several times a second, and Ask has one fetched soon.
+	Peers        func() []string
+	Ask          func(peer string)
+	BarrierReads bool // queries hold no lease on the rules
 	Log          statelog.Log
 	ArchiveFiles *filestore.Store
 	Control      *control.Control
@@ -70,9 +75,10 @@ type Ruler struct {
 	barrier   atomic.Uint64 // the ruler is ready once it has applied this position
 
 	rules     atomic.Pointer[rule.Set] // nil until it is ready
-	confirmed atomic.Int64             // since opened: when the last record of its own that it has applied was sent
-	sightless atomic.Bool              // the shards could not be read at the last try
-	share     atomic.Pointer[[]*slot]  // the rules that it owns
+	lease     rulesLease
+	confirmed atomic.Int64            // since opened: when the last record of its own that it has applied was sent
+	sightless atomic.Bool             // the shards could not be read at the last try
+	share     atomic.Pointer[[]*slot] // the rules that it owns
 
 	refused     atomic.Pointer[alert.Alert] // nil unless samples were refused lately
 	health      sync.Map                    // of recording rules: a Health by healthKey
@@ -107,6 +113,7 @@ func New(cfg Config) (*Ruler, error) {
 		fast:      make(chan *slot, maxAlerting), slow: make(chan *slot, maxAlerting), late: make(chan *slot, maxAlerting),
 		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
+	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
 	r.share.Store(new([]*slot))
 	r.metrics = newMetrics(r)
 	r.barrier.Store(math.MaxUint64)
@@ -137,7 +144,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
+	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notify, r.upkeep, r.checkRecordings, r.archive, r.tendFiles, r.watchRefusals} {
 		wg.Go(func() { loop(ctx) })
 	}
 }
@@ -218,12 +225,13 @@ func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
 
 // write returns once the ledger has applied a record, and so everything committed before it.
 func (r *Ruler) write(ctx context.Context, record alert.Record) (position uint64, err error) {
-	sent := time.Since(r.opened)
+	sent := time.Now()
 	if position, err = r.append(ctx, &entry{Record: record}); err != nil {
 		return 0, err
 	}
 	if err = r.await(ctx, func(l *alert.Ledger) bool { return l.Position >= position }); err == nil {
-		r.confirmed.Store(int64(sent))
+		r.confirmed.Store(int64(sent.Sub(r.opened)))
+		r.lease.renew(sent)
 	}
 	return position, err
 }

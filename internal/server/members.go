@@ -84,6 +84,19 @@ func (m *members) otherURLs() (urls []string) {
 	return urls
 }
 
+func (m *members) otherNames() (names []string) {
+	for _, p := range m.others() {
+		names = append(names, p.Name)
+	}
+	return names
+}
+
+func (m *members) probeSoon(name string) {
+	if p := m.peer(name); p != nil {
+		pause.Nudge(p.wanted)
+	}
+}
+
 func (m *members) isRemoved() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -30,6 +30,7 @@ type peer struct {
 	url    string
 	client *http.Client
 	seen   atomic.Pointer[probeResult]
+	wanted chan struct{} // brings the next probe forward
 }
 
 // A probeResult's alive ends when the peer next fails to respond.
@@ -37,19 +38,20 @@ type probeResult struct {
 	state   apiv1.State
 	holding int // shards
 	support format.Support
+	edited  *uint64 // as Directory.RulesEdited, if it is in our history
 	alive   context.Context
 	lose    context.CancelFunc
 }
 
 func (c Config) newPeer(m Member) *peer {
-	p := &peer{Member: m, url: c.urlOf(m), client: &http.Client{Transport: c.Port.Credentials.Transport(&http.Transport{}), Timeout: probeTimeout}}
+	p := &peer{Member: m, wanted: make(chan struct{}, 1), url: c.urlOf(m), client: &http.Client{Transport: c.Port.Credentials.Transport(&http.Transport{}), Timeout: probeTimeout}}
 	p.seen.Store(unreachable())
 	return p
 }
 
 func unreachable() *probeResult {
 	alive, lose := context.WithCancel(context.Background())
-	return &probeResult{apiv1.Unreachable, 0, format.Support{}, alive, lose}
+	return &probeResult{apiv1.Unreachable, 0, format.Support{}, nil, alive, lose}
 }
 
 // probe asks the peer for its state and its time. The only error is that it disagrees with our settings.
@@ -59,7 +61,10 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c
 	if d, ok := p.directory(ctx); ok && !p.isStranger(d, history) {
 		if err = cmp.Or(format.Check(format.Newest(), d.Format, p.Name), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
-			p.seen.Store(&probeResult{d.State, d.Owned, d.Support, last.alive, last.lose})
+			if d.History != history {
+				d.RulesEdited = nil
+			}
+			p.seen.Store(&probeResult{d.State, d.Owned, d.Support, d.RulesEdited, last.alive, last.lose})
 			return nil
 		}
 	}
@@ -94,12 +99,16 @@ func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {
 func (s *server) watch(ctx context.Context, p *peer) error {
 	defer p.client.CloseIdleConnections()
 	answered, missed := time.Now(), false
-	for warned := false; pause.For(ctx, probeEvery); {
+	for warned := false; pause.Until(ctx, p.wanted, probeEvery); {
 		var history string
-		if b := s.Backend(); b != nil {
+		b, asked := s.Backend(), time.Now()
+		if b != nil {
 			history = b.Log.History().String()
 		}
 		err := p.probe(ctx, s.cfg.Settings, history, s.clock)
+		if edited := p.seen.Load().edited; edited != nil && b != nil {
+			b.Ruler.Hear(p.Name, *edited, asked)
+		}
 		s.reviewFormat()
 		if p.seen.Load().state != apiv1.Unreachable {
 			if missed {

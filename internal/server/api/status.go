@@ -38,7 +38,7 @@ func (a *API) describe() apiv1.Directory {
 	if b := a.Node.Backend(); b != nil {
 		d.Retention = apiv1.Duration(b.Store.Retention())
 		d.Serving, d.Producers = d.State == apiv1.Ready || d.State == apiv1.Backfilling, b.Store.Producers()
-		d.Owned, d.History = b.Store.Owned(), b.Log.History().String()
+		d.Owned, d.History, d.RulesEdited = b.Store.Owned(), b.Log.History().String(), b.Ruler.Edited()
 		d.Owners = make([][]int, d.Shards)
 		for shard, stream := range store.Streams(d.Shards) {
 			for _, name := range b.Log.Owners(stream) {

@@ -1,0 +1,184 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/control"
+	"vouch/internal/query/querytest"
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/format"
+	"vouch/internal/wire/refusal"
+)
+
+// A sharedLog keeps streams in memory.
+type sharedLog struct {
+	mu      sync.Mutex
+	streams map[string][]shardlog.Entry
+}
+
+// A wiredRuler has a line to the log and one to its peers, and either can be cut.
+type wiredRuler struct {
+	*Ruler
+	log     *sharedLog
+	logless atomic.Bool
+	side    atomic.Int32 // it hears the peers that are on the same
+}
+
+func (w *wiredRuler) Append(ctx context.Context, stream string, data []byte) (uint64, error) {
+	for w.logless.Load() {
+		if !pause.For(ctx, 10*time.Millisecond) {
+			return 0, ctx.Err()
+		}
+	}
+	w.log.mu.Lock()
+	defer w.log.mu.Unlock()
+	e := shardlog.Entry{Position: uint64(len(w.log.streams[stream]) + 1), Data: data}
+	w.log.streams[stream] = append(w.log.streams[stream], e)
+	return e.Position, nil
+}
+
+func (w *wiredRuler) Read(ctx context.Context, stream string, from uint64) ([]shardlog.Entry, error) {
+	for pause.For(ctx, 10*time.Millisecond) {
+		w.log.mu.Lock()
+		entries := w.log.streams[stream][from-1:]
+		w.log.mu.Unlock()
+		if len(entries) > 0 && !w.logless.Load() {
+			return entries, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (*wiredRuler) First(context.Context, string) (uint64, error) { return 1, nil }
+func (*wiredRuler) Trim(context.Context, string, uint64) error    { return nil }
+
+// withWiredRulers gives a story five rulers, in simulated time.
+func withWiredRulers(t *testing.T, story func(t *testing.T, all []*wiredRuler)) {
+	// The compressors make channels on their first use, which must not belong to the simulation.
+	must(0, errors.Join(statelog.Decode(statelog.Encode(0), new(int)), statelog.Decode(statelog.EncodeQuickly(0), new(int))))
+	synctest.Test(t, func(t *testing.T) {
+		names, log, silent := []string{"a", "b", "c", "d", "e"}, &sharedLog{streams: map[string][]shardlog.Entry{}}, slog.New(slog.DiscardHandler)
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		var all []*wiredRuler
+		for i, name := range names {
+			w := &wiredRuler{log: log}
+			c := control.New(control.Config{Log: w, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: silent})
+			w.Ruler = must(New(Config{
+				Name: name, Members: func() []string { return names }, Log: w, Control: c, ArchiveFiles: alone(t),
+				Peers: func() []string { return slices.Delete(slices.Clone(names), i, i+1) }, Ask: func(string) {},
+				Engine: querytest.New(t, 1, time.Now().UnixMilli()).Engine, Options: query.Defaults(),
+				Format: format.Newest, Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: silent,
+			}))
+			running.Go(func() { c.Run(ctx) })
+			running.Go(func() { w.Run(ctx) })
+			all = append(all, w)
+		}
+		running.Go(func() {
+			for pause.For(ctx, 250*time.Millisecond) {
+				for _, w := range all {
+					for _, peer := range all {
+						if edited := peer.Edited(); edited != nil && peer != w && peer.side.Load() == w.side.Load() {
+							w.Hear(peer.cfg.Name, *edited, time.Now())
+						}
+					}
+				}
+			}
+		})
+		time.Sleep(time.Second)
+		story(t, all)
+	})
+}
+
+const recordsTotal = "groups: [{name: g, rules: [{record: total, expr: sum(x)}]}]"
+
+// knowsTotal says whether a ruler expands the name, or why it will not say.
+func (w *wiredRuler) knowsTotal(ctx context.Context) (bool, error) {
+	text, err := w.Expand(ctx, "total")
+	return strings.Contains(text, "sum"), err
+}
+
+func TestNoServerAnswersByRulesThatAnAcknowledgedEditHasReplaced(t *testing.T) {
+	for name, side := range map[string]int32{"two are behind": 0, "two are cut off together": 1} {
+		t.Run(name, func(t *testing.T) {
+			withWiredRulers(t, func(t *testing.T, all []*wiredRuler) {
+				for _, w := range all[3:] {
+					w.logless.Store(true)
+					w.side.Store(side)
+				}
+				must(0, all[0].Put(t.Context(), "f", []byte(recordsTotal)))
+				for i, w := range slices.Backward(all) {
+					knows, err := w.knowsTotal(t.Context())
+					if refused, ok := errors.AsType[*refusal.Error](err); !knows && (i < 3 || !ok || refused.Reason != refusal.Unavailable) {
+						t.Errorf("%s goes by the old rules, with the error %v", w.cfg.Name, err)
+					}
+				}
+				lost := all[4]
+				ctx, doubt := query.AllowUnconfirmed(t.Context())
+				if _, err := lost.knowsTotal(ctx); err != nil || doubt.Warning() == "" {
+					t.Errorf("an unconfirmed read gets %v, and the warning %q", err, doubt.Warning())
+				}
+				if _, err := lost.cfg.Engine.Query(t.Context(), query.Request{Expr: "1+1", Options: query.Defaults()}); err != nil {
+					t.Errorf("a query that reads no series gets %v", err)
+				}
+				lost.logless.Store(false)
+				time.Sleep(100 * time.Millisecond)
+				if knows, err := lost.knowsTotal(t.Context()); !knows {
+					t.Errorf("with the log back, it still lacks the rule: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnEditThatAMajorityLacksIsNotAcknowledged(t *testing.T) {
+	withWiredRulers(t, func(t *testing.T, all []*wiredRuler) {
+		for _, w := range all[2:] { // They keep each other's leases alive.
+			w.logless.Store(true)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), editTimeout)
+		defer cancel()
+		if err := all[0].Put(ctx, "f", []byte(recordsTotal)); err == nil || !strings.Contains(err.Error(), "[c d e]") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestQueriesDoNotNeedTheAlertsLogWhileMostServersAreInTouch(t *testing.T) {
+	withWiredRulers(t, func(t *testing.T, all []*wiredRuler) {
+		began := time.Now()
+		must(0, all[0].Put(t.Context(), "f", []byte(recordsTotal)))
+		if took := time.Since(began); took >= rulesTerm {
+			t.Errorf("an edit that all servers have took %v", took)
+		}
+		for i, w := range all {
+			w.logless.Store(true)
+			w.side.Store(int32(i / 3))
+		}
+		time.Sleep(time.Minute)
+		began = time.Now()
+		if knows, err := all[0].knowsTotal(t.Context()); !knows {
+			t.Errorf("one of three gets %v", err)
+		}
+		if _, err := all[4].knowsTotal(t.Context()); err == nil || time.Since(began) > 0 {
+			t.Errorf("one of two gets %v, after %v", err, time.Since(began))
+		}
+	})
+}

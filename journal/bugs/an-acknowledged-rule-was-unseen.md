@@ -1,0 +1,11 @@
+# A server answered by rules that an acknowledged edit had replaced
+
+**How it showed.** One server acknowledged a rule file. Another, which was a moment behind or had been paused, gave a clean and empty answer for the recorded name.
+
+**Cause.** Leases covered only the shards. A query was expanded by whatever its server had applied of the alerts' log, however old.
+
+**Fix.** A server holds a lease of 1.5 s on its rules, from a time at which half of the servers had no later edit than it has. That rides on the probes that servers already send each other, so queries outlive the alerts' log. An edit is acknowledged once every server has it, or a whole lease after a majority had it. A server that hears from too few renews its lease through the log, or refuses.
+
+**Test.** `TestNoServerAnswersByRulesThatAnAcknowledgedEditHasReplaced`, `TestAnEditThatAMajorityLacksIsNotAcknowledged` and `TestQueriesDoNotNeedTheAlertsLogWhileMostServersAreInTouch`.
+
+**Cost.** An edit takes 10 ms longer, or 1.75 s while a server is down, and is not acknowledged without a majority of the servers. A server that can reach neither half of the servers nor the alerts' log refuses queries even on a healthy shard. With `--barrier-reads`, a query also waits for that log. The reply to a probe has a new field.
