@@ -89,7 +89,7 @@ func changeCredentials(dir string, life time.Duration, revoke, renew []string, h
 	}
 	made = lists
 	for _, pattern := range renew {
-		renewed, err := authority.Renew(pattern)
+		renewed, err := authority.Renew(pattern, holders...)
 		made = append(made, renewed...)
 		if err != nil {
 			return made, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 		Example: `  vouch server --dir /var/lib/vouch
   vouch server --dir /var/lib/vouch --name a --credentials certs/servers/a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090
   vouch server --dir /var/lib/vouch --name d --credentials certs/servers/d --listen 10.0.0.4:9090 --join 10.0.0.1:9090`,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			for _, text := range members {
 				m, err := server.ParseMember(text)
 				if err != nil {
@@ -41,19 +42,18 @@ A server that joins a running cluster takes the other flags from it, and then it
 				}
 				cfg.Members = append(cfg.Members, m)
 			}
-			cfg.Own = given(tuning)
+			cfg.Reload = hangups() // Joining can take a minute, in which a reload must not end the process.
+			cfg.Own, cfg.Flags = given(tuning), given(tuning)
 			if len(join) > 0 {
-				if err := joinCluster(cmd, &cfg, tuning, join, cmp.Or(advertise, cfg.Listen), logs.logger(cmd)); err != nil {
+				if cfg, err = joinCluster(cmd, cfg, join, cmp.Or(advertise, cfg.Listen), logs.logger(cmd)); err != nil {
 					return err
 				}
 			}
-			cfg.Flags = given(tuning)
 			if cores > 0 && cores < runtime.GOMAXPROCS(0) {
 				// The exact path keeps its quarter of the machine, up to half of the share.
 				cfg.Exact.Slots = cmp.Or(cfg.Exact.Slots, max(2, min(runtime.GOMAXPROCS(0)/4, cores/2)))
 				runtime.GOMAXPROCS(cores)
 			}
-			cfg.Reload = hangups()
 			return server.Run(cmd.Context(), cfg, logs.logger(cmd))
 		},
 	}
@@ -61,7 +61,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for this server's data (required)")
 	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
-	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one replica")
+	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one replica. With --join: only servers whose address has changed")
 	f.StringSliceVar(&join, "join", nil, "`host:port` of one or more servers of a running cluster, to become a member of it")
 	f.StringVar(&advertise, "advertise", "", "with --join: the `host:port` at which the others reach this server (default: --listen)")
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
@@ -75,32 +75,39 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.MarkHidden("unsafe-no-sync")
 	logs = newLogging(cmd)
 	cmd.MarkFlagRequired("dir")
-	cmd.MarkFlagsMutuallyExclusive("members", "join")
 	cmd.MarkFlagsMutuallyExclusive("restore", "join")
 	f.AddFlagSet(tuning)
 	return cmd
 }
 
 // joinCluster makes the server a member, and gives it the cluster's value of each flag that it was not given itself.
-func joinCluster(cmd *cobra.Command, cfg *server.Config, tuning *pflag.FlagSet, through []string, address string, log *slog.Logger) error {
+func joinCluster(cmd *cobra.Command, cfg server.Config, through []string, address string, log *slog.Logger) (server.Config, error) {
 	if !cmd.Flags().Changed("name") || address == "" {
-		return errors.New("--join needs a --name that is new to the cluster, and a --listen address")
+		return cfg, errors.New("--join needs a --name that is new to the cluster, and a --listen address")
 	}
-	cfg.Members = []server.Member{{Name: cfg.Name, Addr: address}}
-	reply, err := server.Join(cmd.Context(), *cfg, through, log)
-	if err != nil {
-		return err
-	}
-	cfg.Joined = &reply.Placement
-	for _, flag := range reply.Flags {
-		// The rules reach it through the log. Their files are on another machine.
-		if name, value, _ := strings.Cut(flag, "="); name != "rules" && !tuning.Changed(name) {
+	others := slices.DeleteFunc(cfg.Members, func(m server.Member) bool { return m.Name == cfg.Name })
+	cfg.Members = append(others, server.Member{Name: cfg.Name, Addr: address})
+	return server.Join(cmd.Context(), cfg, through, func(flags []string) (server.Config, error) { return inherit(cfg, flags) }, log)
+}
+
+// inherit returns a server's configuration with the cluster's flags beneath its own.
+func inherit(own server.Config, flags []string) (server.Config, error) {
+	cfg := own
+	cfg.Tuning = server.Defaults()
+	tuning := tuningFlags(&cfg.Tuning)
+	for i, flag := range slices.Concat(own.Own, flags) {
+		name, value, _ := strings.Cut(flag, "=")
+		if name == "rules" { // They reach it through the log. The cluster's files are on another machine.
+			continue
+		}
+		if i < len(own.Own) || !tuning.Changed(name) {
 			if err := tuning.Set(name, value); err != nil {
-				return fmt.Errorf("cannot take the cluster's --%s: %w", flag, err)
+				return cfg, fmt.Errorf("cannot take the cluster's --%s: %w", flag, err)
 			}
 		}
 	}
-	return nil
+	cfg.Alerting.Files, cfg.Flags = own.Alerting.Files, given(tuning)
+	return cfg, nil
 }
 
 // given lists the flags that were set, as name=value.

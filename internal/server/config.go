@@ -37,7 +37,7 @@ type Config struct {
 	Dir     string
 	Listen  string   // host:port; by default this member's address
 	Members []Member // all servers, this one included; none if it is alone
-	// Joined comes from the ticket of a server that did not found its cluster. Members is then only itself.
+	// Joined comes from the ticket of a server that did not found its cluster. Members is then itself, and any addresses that override the cluster's.
 	Joined *placement.Map
 	Flags  []string // the Tuning as it was given, for servers that join through this one
 	Own    []string // the part of Flags that is from its own command line

@@ -2,15 +2,15 @@ package server
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"vouch/internal/durable"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 )
@@ -33,8 +33,8 @@ func (c Config) identity(f int) identity {
 func (c Config) identityFile() string { return filepath.Join(c.Dir, "server.json") }
 
 // lockFolder takes the folder for this process, if it is new or was this server's, and returns its format.
-func (c Config) lockFolder() (fileutil.Releaser, int, error) {
-	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+func (c Config) lockFolder(log *slog.Logger) (fileutil.Releaser, int, error) {
+	if err := durable.MkdirAll(c.Dir, 0o755); err != nil {
 		return nil, 0, fmt.Errorf("cannot use --dir: %w", err)
 	}
 	lock, _, err := fileutil.Flock(filepath.Join(c.Dir, "lock"))
@@ -42,23 +42,25 @@ func (c Config) lockFolder() (fileutil.Releaser, int, error) {
 		return nil, 0, fmt.Errorf("cannot lock %s (%w); stop the server that uses it, or choose another --dir", c.Dir, err)
 	}
 	was := c.identity(format.Oldest())
-	if err := c.checkIdentity(&was); err != nil {
+	if err := c.checkIdentity(&was, log); err != nil {
 		return nil, 0, errors.Join(err, lock.Release())
 	}
 	return lock, was.Format, nil
 }
 
 // checkIdentity replaces was with the folder's identity, if it has one.
-func (c Config) checkIdentity(was *identity) error {
-	text, err := os.ReadFile(c.identityFile())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	*was = identity{Format: 1} // The first was not always written down.
+func (c Config) checkIdentity(was *identity, log *slog.Logger) error {
+	found := identity{Format: 1} // The first was not always written down.
+	err := readJSON(c.identityFile(), &found)
 	if err == nil {
-		err = json.Unmarshal(text, was)
+		*was = found
 	}
 	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil && !c.alone(): // The log checks the name and the members, and the peers check the rest.
+		log.Warn("the file that says whose folder this is cannot be read, and is written anew from the flags; check the disk", "file", c.identityFile(), "err", err)
+		return nil
 	case err != nil:
 		return fmt.Errorf("cannot read %s (%w); if the flags are those that the folder was made with, delete that file", c.identityFile(), err)
 	case was.Name != c.Name || (was.Servers == 1) != c.alone():
@@ -80,15 +82,3 @@ func agree(ours, theirs apiv1.Settings, whose string) error {
 
 // markFolder makes the identity durable. It must precede any data.
 func (c Config) markFolder(f int) error { return writeJSON(c.identityFile(), c.identity(f)) }
-
-// writeJSON replaces a file, atomically and durably.
-func writeJSON(path string, v any) error {
-	f, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(f).Encode(v), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return fileutil.Rename(f.Name(), path)
-}

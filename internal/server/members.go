@@ -48,7 +48,7 @@ func (m *members) follow(in placement.Map) {
 	defer m.mu.Unlock()
 	var peers []*peer
 	for _, member := range in.Members {
-		if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.Name == member.Name }); i >= 0 {
+		if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.Member == m.cfg.memberOf(member) }); i >= 0 {
 			peers = append(peers, m.peers[i])
 		} else if member.Name != m.cfg.Name {
 			peers = append(peers, m.cfg.newPeer(m.cfg.memberOf(member)))

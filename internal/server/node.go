@@ -67,6 +67,11 @@ func (s *server) relieved() bool {
 	return len(s.peersIn(apiv1.Ready)) > len(s.peersIn(apiv1.Backfilling))
 }
 
+// dispensable reports whether the cluster is working without this server.
+func (s *server) dispensable() bool {
+	return len(s.peersIn(apiv1.Ready)) >= max(1, len(s.members.others()))
+}
+
 // Peers implements api.Node. Those that are backfilling will do if this server cannot answer at all.
 func (s *server) Peers() []api.Peer {
 	if s.state() == apiv1.Backfilling && !s.relieved() {

@@ -91,7 +91,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	lock, folderFormat, err := cfg.lockFolder()
+	lock, folderFormat, err := cfg.lockFolder(log)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.cfg.Port.Credentials.Export(s.registry)
-	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Retention: s.cfg.Retention, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags,
+	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Retention: s.cfg.Retention, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Founder: s.cfg.Joined == nil,
 		Files: s.archives, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
@@ -188,7 +188,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	budget = exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log,
-		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Client: cfg.Port.Credentials.Client(),
+		Peers: s.members.urls, Answering: s.members.answering, LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
 		Budget: cfg.planBudget(len(s.members.all())), Format: s.Format, Pressure: s.pressure, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
@@ -283,7 +283,7 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
 		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases,
 		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnPlacement: s.members.follow,
-		Checkpointed: store.Streams(s.cfg.Shards), Dispensable: func() bool { return len(s.peersIn(apiv1.Ready)) >= max(1, len(s.members.others())) },
+		Checkpointed: store.Streams(s.cfg.Shards), Dispensable: s.dispensable,
 		TLS: s.cfg.Port.Credentials.WithMembers(), ConsentToRecovery: s.cfg.ForceJoin, TrustVolume: s.cfg.TrustVolume, UnsafeNoSync: s.cfg.UnsafeNoSync, Clock: s.clock, Logger: s.log,
 	}
 	if s.restore != nil {

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
+	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -237,4 +240,149 @@ func TestOnlyAServersCredentialsCanJoinASecureCluster(t *testing.T) {
 		output, _ := c.Vouch("status", "--credentials", admin)
 		return lacks(output, "https://"+testkit.Address(c.Port+3), "safe to stop any one server")
 	})
+}
+
+func awaitSettledWith(t *testing.T, c *harness.Cluster, parts ...string) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		output, _ := c.Vouch("status")
+		return lacks(output, append(parts, "safe to stop any one server")...)
+	})
+}
+
+func TestServersThatJoinFollowAFounderToItsNewAddressAndFlags(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--gateways=0", "--shards=2", "--max-staleness=50s")
+	argv := joinArgv(t, c, 3)
+	early := harness.Start(t, argv...)
+	awaitSettledWith(t, c, "server-3")
+
+	moved := testkit.Address(c.Port + 5)
+	change := strings.NewReplacer(testkit.Address(c.Port+1), moved, "--max-staleness=50s", "--max-staleness=70s")
+	for _, p := range slices.Backward(c.Processes) {
+		for i := range p.Argv {
+			p.Argv[i] = change.Replace(p.Argv[i])
+		}
+		c.Kill(p.Name)
+	}
+	for _, p := range c.Processes {
+		harness.Start(t, p.Argv...)
+	}
+	harness.Start(t, joinArgv(t, c, 4)...)
+	awaitSettledWith(t, c, "server-4", moved)
+
+	c.Use([]string{"http://" + testkit.Address(c.Port+3)})
+	awaitSettledWith(t, c, "server-4", moved)
+	harness.Eventually(t, func() error { // On a busy machine, the founders may answer too late for one start.
+		early.Stop(syscall.SIGTERM)
+		early = harness.Start(t, argv...)
+		awaitSettledWith(t, c)
+		reply, err := c.Ask(0, "1")
+		if err != nil {
+			return err
+		}
+		return lacks(string(reply.JSON), `"max_staleness":70`)
+	})
+}
+
+func TestAServerThatCouldNotStartIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	config := harness.File(t, "prometheus.yml", "global: {external_labels: {site: north}}")
+	c := harness.Up(t, "--gateways=0", "--shards=2", "--alerting-config", config)
+	refused := func(why string, flags ...string) {
+		t.Helper()
+		output, _ := harness.Run(t, append(joinArgv(t, c, 3), flags...)...)
+		harness.Must(t, lacks(output, why))
+		if status, _ := c.Vouch("status"); strings.Contains(status, "server-3") {
+			t.Fatalf("it was admitted, and then said: %s", output)
+		}
+	}
+	refused("--shards 2", "--shards=3")
+	refused("choose another --listen", "--listen", testkit.Address(c.Port+1), "--advertise", testkit.Address(c.Port+3))
+	harness.Must(t, os.Remove(config))
+	refused("--alerting-config")
+}
+
+func TestAReloadDoesNotEndAServerThatIsStillJoining(t *testing.T) {
+	t.Parallel()
+	port := testkit.Ports(t)
+	listener, err := net.Listen("tcp", testkit.Address(port))
+	harness.Must(t, err)
+	var asked atomic.Int64
+	busy := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})}
+	go busy.Serve(listener)
+	defer busy.Close()
+	joiner := harness.Start(t, joinArgv(t, &harness.Cluster{Port: port}, 1)...)
+	testkit.Within(harness.Timeout)(t, "it asks", func() bool { return asked.Load() > 0 })
+	joiner.Signal(syscall.SIGHUP)
+	before := asked.Load()
+	testkit.Within(harness.Timeout)(t, "it asks on, or ends", func() bool { return asked.Load() > before+1 || !joiner.Running() })
+	if !joiner.Running() {
+		t.Error("it has ended")
+	}
+}
+
+func TestUpResumesWithoutAServerThatWasDrained(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes=4", "--shards=2")
+	tr := newTraffic(t, c)
+	stop := tr.run(t)
+	tr.awaitMore(t)
+	stop()
+	c.Use(c.Query[1:])
+	left := slices.Clone(c.Query)
+	succeeds(t, c, []string{"drain", "server-0", waitFlag})
+	c.Up.Stop(syscall.SIGINT)
+	c.Resume()
+	if !slices.Equal(c.Query, left) || c.Processes[0].Name != "server-1" || !slices.Contains(c.Process("gateway-0").Argv, strings.Join(left, ",")) {
+		t.Errorf("cluster.json has %+v", c.Manifest)
+	}
+	stop = tr.run(t)
+	tr.awaitMore(t)
+	stop()
+	tr.auditAll(t)
+}
+
+func TestAServerStartsThoughTheFilesThatSayWhoItIsAreDamaged(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards=2")
+	argv := joinArgv(t, c, 3)
+	joiner, dir := harness.Start(t, argv...), argv[slices.Index(argv, "--dir")+1]
+	tr := newTraffic(t, c)
+	stop := tr.run(t)
+	tr.awaitMore(t)
+	stop()
+	flip := func(after string) func([]byte) []byte {
+		return func(b []byte) []byte { b[strings.Index(string(b), after)+len(after)] ^= 1; return b }
+	}
+	cut := func(b []byte) []byte { return b[:len(b)/2] }
+	lose := func([]byte) []byte { return nil }
+	for _, harms := range []map[string]func([]byte) []byte{
+		{"server.json": flip(`"shards":`), "joined.json": flip("shards=")},
+		{"server.json": cut, "joined.json": cut},
+		{"joined.json": lose, "store/history-*": lose},
+	} {
+		awaitSettledWith(t, c, "server-3")
+		joiner.Stop(syscall.SIGTERM)
+		for pattern, harm := range harms {
+			paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+			content, err := os.ReadFile(paths[0])
+			harness.Must(t, errors.Join(err, os.Remove(paths[0])))
+			if content = harm(content); content != nil {
+				harness.Must(t, os.WriteFile(paths[0], content, 0o600))
+			}
+		}
+		joiner = harness.Start(t, argv...)
+		testkit.Within(harness.Timeout)(t, "it is ready, or has ended", func() bool {
+			return !joiner.Running() || strings.Contains(joiner.Output(), "msg=ready")
+		})
+		if !joiner.Running() {
+			t.Fatal(joiner.Output())
+		}
+	}
+	c.Use([]string{"http://" + testkit.Address(c.Port+3)})
+	tr.auditAll(t)
 }

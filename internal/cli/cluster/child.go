@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -45,6 +46,11 @@ func (c *child) stop(timeout time.Duration) (killed bool) {
 	kill := time.AfterFunc(timeout, func() { c.cmd.Process.Kill() })
 	<-c.done
 	return !kill.Stop()
+}
+
+// wasRemoved reports whether a server has ended because it is no longer a member. It says so whether it knew at its start or learned it then.
+func (c *child) wasRemoved() bool {
+	return c.Role == Server && c.cmd.ProcessState.Exited() && strings.Contains(c.lastWords(), "removed from the cluster")
 }
 
 // lastWords is the last line of the child's log, which says why it ended if it chose to.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,12 +71,12 @@ func (c *Cluster) start(ctx context.Context, cfg Config) error {
 	}
 	for _, stage := range []struct {
 		role string
-		urls []string
-	}{{Server, c.Query}, {Gateway, c.Push}, {Host, nil}} {
+		urls *[]string
+	}{{Server, &c.Query}, {Gateway, &c.Push}, {Host, new([]string)}} {
 		if err := c.spawnAll(stage.role); err != nil {
 			return err
 		}
-		for _, url := range stage.urls {
+		for _, url := range slices.Clone(*stage.urls) {
 			if err := c.await(ctx, client, url); err != nil {
 				return err
 			}
@@ -133,11 +134,16 @@ func (c *Cluster) await(ctx context.Context, client *http.Client, url string) er
 	poll, remind := time.NewTicker(50*time.Millisecond), time.NewTicker(15*time.Second)
 	defer poll.Stop()
 	defer remind.Stop()
-	for !ready(ctx, client, url) {
+	for slices.Contains(slices.Concat(c.Query, c.Push), url) && !ready(ctx, client, url) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case child := <-c.died:
+			if child.wasRemoved() && len(c.Query) > 1 {
+				c.log.Info("leaving out a server that was removed from the cluster", "name", child.Name)
+				c.leaveOut(child.Name)
+				continue
+			}
 			return fmt.Errorf("%s ended while the cluster was starting (%s). %s ends with: %s",
 				child.Name, child.cmd.ProcessState, child.logPath(), child.lastWords())
 		case <-remind.C:

@@ -152,3 +152,14 @@ func (c Config) manifest() Manifest {
 	}
 	return m
 }
+
+// leaveOut forgets a server, and keeps those who have yet to start from sending to it.
+func (m *Manifest) leaveOut(server string) {
+	i := slices.IndexFunc(m.Processes, func(p Process) bool { return p.Name == server }) // Servers come first, in the order of Query.
+	m.Processes, m.Query = slices.Delete(m.Processes, i, i+1), slices.Delete(m.Query, i, i+1)
+	for _, p := range m.Processes {
+		if flag := slices.Index(p.Argv, "--servers"); flag >= 0 {
+			p.Argv[flag+1] = strings.Join(m.Query, ",")
+		}
+	}
+}

@@ -59,6 +59,7 @@ type Log struct {
 	advanced  []chan struct{}   // By stream. Each is closed when its readers should look again, and nil while none waits.
 	callers   map[string]string // The addresses of those who may be members that this one has not heard of.
 	isolated  bool              // It listens to them.
+	claimed   map[string]string // The address that each member last gave for itself.
 	message   *consensus.Message
 	encode    func([]byte) []byte // Encodes that.
 
@@ -85,7 +86,7 @@ func Open(ctx context.Context, cfg Config) (*Log, error) {
 	}
 	l := &Log{
 		cfg: cfg, streams: map[string]int{}, results: map[uint64]chan consensus.Result{}, fetches: map[uint64]chan page{}, callers: map[string]string{},
-		writable: make(chan struct{}, 1), joined: make(chan struct{}),
+		claimed: map[string]string{}, writable: make(chan struct{}, 1), joined: make(chan struct{}),
 	}
 	l.life, l.end = context.WithCancel(context.Background())
 	l.open, l.shut = context.WithCancel(l.life)

@@ -62,6 +62,9 @@ func (l *Log) dial() {
 func (l *Log) greet(name, addr string) {
 	l.do(func() {
 		l.node.Greet()
+		if m := l.Placement().Member(name); m != nil {
+			l.claimed[name] = addr
+		}
 		if !l.Placement().Knows(name) && len(l.callers) < placement.MaxMembers {
 			l.callers[name] = addr
 		}
@@ -128,8 +131,10 @@ type StateMachines interface {
 
 // Balance moves replicas to new members and off leaving ones, and removes those that are empty, until ctx ends.
 // Every member runs it, and the leader of the placement's stream acts. It only changes the placement, which each stream's leader follows.
+// Any member may correct an address.
 func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
 	for !l.cfg.alone() && l.pause(ctx, balanceEvery) == nil {
+		l.correctAddresses(ctx)
 		if l.Stream(consensus.PlacementStream).Leader != l.cfg.Name {
 			continue
 		}
@@ -147,6 +152,35 @@ func (l *Log) Balance(ctx context.Context, stateMachines StateMachines) {
 			if err == nil && s.Moving() && s.To != base.Streams[i].To {
 				l.cfg.Logger.Info("moving a replica", "stream", s.Name, "from", s.From, "to", s.To)
 			}
+		}
+	}
+}
+
+// correctAddresses tells the cluster of members that have moved, for the sake of those who join and have no list of their own.
+// The member that has moved may be out of their reach, so others speak for it too. They do so only for an address
+// that they were given and that it gives itself, or members with different lists would undo each other's word.
+func (l *Log) correctAddresses(ctx context.Context) {
+	for _, given := range l.cfg.Members {
+		if m := l.Placement().Member(given.Name); m == nil || m.Addr == given.Addr {
+			continue
+		}
+		sure := l.cfg.isSelf(given)
+		l.do(func() {
+			sure = sure || l.claimed[given.Name] == given.Addr && slices.Contains(l.node.Health().Up, given.Name)
+		})
+		if !sure {
+			continue
+		}
+		limited, cancel := context.WithTimeout(ctx, balanceTimeout)
+		_, err := l.change(limited, func(next *placement.Map) error {
+			if m := next.Member(given.Name); m != nil {
+				m.Addr = given.Addr
+			}
+			return nil
+		})
+		cancel()
+		if err == nil {
+			l.cfg.Logger.Info("the cluster now has a server's new address", "server", given.Name, "log", given.Addr)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func roleFor(pattern string) access.Role {
 		return access.Host
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone
-	case "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
+	case "GET " + JoinPath, "POST " + JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
 		return access.Member
 	case backupRoute:
 		return access.Admin

@@ -66,6 +66,7 @@ type Config struct {
 	ReplyBytes int64    // that clients have yet to read; zero for the most
 	BodyBytes  int64    // of one role's requests; likewise
 	Flags      []string // the tuning that servers take over when they join
+	Founder    bool     // this server did not join
 }
 
 // An API is an http.Handler.
@@ -142,6 +143,7 @@ func New(cfg Config) *API {
 	mux.Handle("DELETE /api/v1/servers/{name}", a.once(a.remove))
 	mux.Handle("POST /api/v1/recover", handle(a.recover))
 	mux.Handle(backupRoute, handle(a.backup))
+	mux.Handle("GET "+JoinPath, handle(a.joinTerms))
 	mux.Handle("POST "+JoinPath, a.once(a.join))
 
 	mux.Handle("POST /internal/v1/batches", handle(a.batches))

@@ -11,7 +11,7 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-// JoinPath is where a new server posts a Joiner, and gets a Ticket.
+// JoinPath is where a new server posts a Joiner, and gets a JoinReply. A GET gives that reply as things stand, and admits nobody.
 const JoinPath = "/internal/v1/join"
 
 // A Joiner is a server that asks to become a member.
@@ -25,6 +25,9 @@ type Joiner struct {
 type JoinReply struct {
 	Placement placement.Map `json:"placement"`
 	Flags     []string      `json:"flags"` // the tuning that the admitting server was given, as name=value
+
+	Settings apiv1.Settings `json:"settings,omitzero"`
+	Founder  bool           `json:"founder,omitempty"` // the server that replies is one, so its flags are the operator's own
 }
 
 func placementOf(b *Backend, status apiv1.Status) *apiv1.Placement {
@@ -84,7 +87,18 @@ func (a *API) join(ctx context.Context, c *call, b *Backend) error {
 	if err != nil {
 		return membersFailure(err)
 	}
-	return c.sendJSON(JoinReply{joined, a.Flags})
+	return c.sendJSON(a.joinReply(joined))
+}
+
+func (a *API) joinTerms(c *call) error {
+	if b := a.Node.Backend(); b != nil {
+		return c.sendJSON(a.joinReply(b.Log.Placement()))
+	}
+	return errStarting
+}
+
+func (a *API) joinReply(in placement.Map) JoinReply {
+	return JoinReply{in, a.Flags, a.Node.Status().Settings, a.Founder}
 }
 
 // drain starts to move a server's replicas off. The cluster removes it once it has none.

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"vouch/internal/durable"
 )
 
 // A Writer makes a backup.
@@ -18,7 +20,7 @@ type Writer struct{ dir string }
 
 // Create starts a backup in a folder that is new or empty, so that it can spoil no other.
 func Create(dir string) (Writer, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return Writer{}, err
 	}
 	found, err := os.ReadDir(dir)

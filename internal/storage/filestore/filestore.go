@@ -26,6 +26,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"vouch/internal/durable"
 	"vouch/internal/wire/codec"
 )
 
@@ -93,7 +94,7 @@ func (s *Store) Install(name string, data []byte) error {
 	if !sound(name, data) {
 		return fmt.Errorf("the file %q fails its checksum", name)
 	}
-	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
+	if err := durable.MkdirAll(s.Dir, 0o700); err != nil {
 		return err
 	}
 	draft, err := os.CreateTemp(s.Dir, name+".") // If it is left behind, Tend deletes it.

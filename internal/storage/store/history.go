@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,13 +59,24 @@ func adoptFolder(ctx context.Context, cfg Config) error {
 	if len(marks) == 1 {
 		old = filepath.Join(cfg.Dir, marks[0])
 	}
-	return errors.Join(os.WriteFile(old, nil, 0o600), fileutil.Rename(old, filepath.Join(cfg.Dir, historyPrefix+is.Cluster+"-"+is.ID)))
+	return errors.Join(os.WriteFile(old, nil, 0o600), fileutil.Rename(old, filepath.Join(cfg.Dir, markOf(is))))
 }
 
 func adoptReplica(ctx context.Context, cfg Config, stream string, was shardlog.History) error {
 	dir, is := filepath.Join(cfg.Dir, stream), cfg.Log.History()
 	if files, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
 		return nil
+	}
+	if was == (shardlog.History{}) && cfg.Dispensable != nil && len(cfg.Log.Members()) > 1 {
+		// The mark is lost, so nobody can tell which history the replica is of. It may be the only copy until the others are ready.
+		for !cfg.Dispensable() {
+			cfg.Logger.Error("the store's folder has lost the file that names its history; waiting until all other servers are ready, and can refill it; "+
+				"or, if you are sure that it is of the present history, make that file and restart", "file", filepath.Join(cfg.Dir, markOf(is)))
+			if !pause.For(ctx, maxReopenBackoff) {
+				return ctx.Err()
+			}
+		}
+		return setAside(cfg, stream, was)
 	}
 	if was.Cluster != is.Cluster { // To carry on without it would show a cluster that has lost its logs as empty.
 		return fmt.Errorf("%s holds samples of the cluster %q, and the log is that of %q; correct --members or --dir, "+
@@ -80,7 +92,13 @@ func adoptReplica(ctx context.Context, cfg Config, stream string, was shardlog.H
 	if cfg.Log.Inherits(was, stream, position) {
 		return nil
 	}
-	aside := filepath.Join(cfg.Dir, otherHistory, was.ID+"-"+stream)
+	return setAside(cfg, stream, was)
+}
+
+func markOf(h shardlog.History) string { return historyPrefix + h.Cluster + "-" + h.ID }
+
+func setAside(cfg Config, stream string, was shardlog.History) error {
+	dir, aside, is := filepath.Join(cfg.Dir, stream), filepath.Join(cfg.Dir, otherHistory, cmp.Or(was.ID, "unknown")+"-"+stream), cfg.Log.History()
 	cfg.Logger.Warn("setting aside a replica from another history; it can be deleted", "was", was, "is", is, "folder", aside)
 	return errors.Join(os.MkdirAll(filepath.Dir(aside), 0o700), os.RemoveAll(aside), fileutil.Rename(dir, aside))
 }

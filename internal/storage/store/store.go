@@ -9,7 +9,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/clock"
+	"vouch/internal/durable"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
@@ -56,7 +56,9 @@ type Config struct {
 	Answering func(name string) context.Context
 	// LacksMajority, if not nil, says whether most of a stream's owners seem to be gone.
 	LacksMajority func(stream string) bool
-	Client        *http.Client // for fetching from peers; nil for the default
+	// Dispensable, if not nil, says whether the cluster is working without this node.
+	Dispensable func() bool
+	Client      *http.Client // for fetching from peers; nil for the default
 
 	Retention       time.Duration // zero keeps samples of any age
 	RetentionBytes  int64         // for all shards together; zero sets no limit
@@ -132,7 +134,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	cfg.Budget = cmp.Or(cfg.Budget, tables.DefaultBudget())
 	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
-	if err := os.MkdirAll(cfg.Dir, 0o777); err != nil {
+	if err := durable.MkdirAll(cfg.Dir, 0o777); err != nil {
 		return nil, fmt.Errorf("cannot create the store's folder: %w", err)
 	}
 	lock, _, err := fileutil.Flock(filepath.Join(cfg.Dir, "lock"))

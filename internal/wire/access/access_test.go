@@ -2,6 +2,7 @@ package access
 
 import (
 	"encoding/base64"
+	"errors"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -151,5 +152,19 @@ func BenchmarkIdentify(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestARenewalAddsTheAddressesThatItIsGiven(t *testing.T) {
+	dir, old, moved := t.TempDir(), ForServer("a", "10.0.0.1", "*.example.com"), ForServer("a", "10.0.0.2")
+	issued(t, dir, old)
+	if _, err := Issue(dir, moved); err == nil || !strings.Contains(err.Error(), "--renew servers/a") {
+		t.Errorf("a new address without a renewal gets %v", err)
+	}
+	if _, err := authorityIn(t, dir).Renew("servers/*", moved); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(issued(t, dir, old).CheckMember("10.0.0.1"), issued(t, dir, moved).CheckMember("10.0.0.2")); err != nil {
+		t.Error(err)
 	}
 }

@@ -109,6 +109,9 @@ func (a *Authority) Issue(holders ...Holder) (made []string, _ error) {
 	for _, h := range append([]Holder{ForRole(Read), ForRole(Write), ForRole(Admin)}, holders...) {
 		path := filepath.Join(a.dir, h.Folder)
 		if _, err := os.Stat(path); err == nil {
+			if err := a.checkAddresses(h); err != nil {
+				return made, err
+			}
 			continue
 		} else if err := a.write(h); err != nil {
 			return made, err
@@ -116,6 +119,17 @@ func (a *Authority) Issue(holders ...Holder) (made []string, _ error) {
 		made = append(made, path)
 	}
 	return made, nil
+}
+
+// checkAddresses fails if a holder's certificate exists, and lacks one of its addresses.
+func (a *Authority) checkAddresses(h Holder) error {
+	cert, err := readCertificate(filepath.Join(a.dir, h.Folder, CertFile))
+	for _, address := range h.Addresses {
+		if err == nil && !slices.Contains(cert.DNSNames, address) && cert.VerifyHostname(address) != nil {
+			return fmt.Errorf("the certificate in %s is not for %s; add that address with: vouch certs --renew %s, and the same flags", filepath.Join(a.dir, h.Folder), address, h.Folder)
+		}
+	}
+	return nil
 }
 
 func (a *Authority) write(h Holder) error {
@@ -131,10 +145,15 @@ func (a *Authority) write(h Holder) error {
 }
 
 // Renew gives new keys, certificates and tokens to the holders whose folders match a pattern, such as hosts/*.
-// The old ones stay good until they expire.
-func (a *Authority) Renew(pattern string) (renewed []string, _ error) {
+// The old ones stay good until they expire. A holder gains the addresses that it has in given. It keeps its own, at which it may still be running.
+func (a *Authority) Renew(pattern string, given ...Holder) (renewed []string, _ error) {
 	holders, err := a.holders(pattern)
 	for _, h := range holders {
+		for _, g := range given {
+			if g.Folder == h.Folder {
+				h.Addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.Addresses, g.Addresses))))
+			}
+		}
 		if err := a.write(h); err != nil {
 			return renewed, err
 		}
