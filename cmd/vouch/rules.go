@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"vouch/internal/cli/render"
 	"vouch/internal/ruler"
+	"vouch/internal/wire/apiv1"
 )
 
 func rulesCommand() *cobra.Command {
@@ -37,6 +39,15 @@ func rulesCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var loaded []string
 			var errs []error
+			before, _ := r.Rules(cmd.Context()) // If that fails, so do the changes.
+			defer func() {
+				if len(loaded) == 0 {
+					return
+				}
+				if after, err := r.Rules(cmd.Context()); err == nil {
+					warnOfDropped(cmd.ErrOrStderr(), loaded, before, after)
+				}
+			}()
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				if err == nil {
@@ -75,6 +86,29 @@ func rulesCommand() *cobra.Command {
 		},
 	})
 	return cmd
+}
+
+// warnOfDropped names the rules that went when files were replaced. Another team's file may have had the same base name.
+func warnOfDropped(w io.Writer, files []string, before, after []apiv1.RuleGroup) {
+	namesIn := func(groups []apiv1.RuleGroup, file string) map[string]bool {
+		names := map[string]bool{}
+		for _, g := range groups {
+			for _, r := range g.Rules {
+				if g.File == file {
+					names[r.Name] = true
+				}
+			}
+		}
+		return names
+	}
+	for _, file := range files {
+		had, has := namesIn(before, file), namesIn(after, file)
+		maps.DeleteFunc(had, func(name string, _ bool) bool { return has[name] })
+		if len(had) > 0 {
+			fmt.Fprintf(w, "vouch: %s has replaced a file of that name, and no longer has these rules: %s. If you meant to keep both files, apply them in one command.\n",
+				file, strings.Join(slices.Sorted(maps.Keys(had)), ", "))
+		}
+	}
 }
 
 func showFiles(cmd *cobra.Command, r *remote, verb string, names []string) error {

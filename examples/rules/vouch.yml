@@ -31,10 +31,12 @@ groups:
           runbook_url: "{{ $externalURL }}/runbook/VouchMemoryHigh"
 
       - alert: VouchCredentialsExpiring
-        expr: vouch_credentials_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: |
+          vouch_credentials_expiry_timestamp_seconds - time() < 14 * 86400
+          or min by (role) (vouch_caller_credentials_expiry_timestamp_seconds) - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "The token or TLS certificate of {{ $labels.instance }} expires within two weeks. Renew it with `vouch certs --renew`."
+          summary: "{{ if $labels.role }}A {{ $labels.role }} token that is in use{{ else }}The token or TLS certificate of {{ $labels.instance }}{{ end }} expires within two weeks. Renew it with `vouch certs --renew`."
           runbook_url: "{{ $externalURL }}/runbook/VouchCredentialsExpiring"
 
       - alert: VouchRuleFilesRefused

@@ -155,7 +155,8 @@ func (r *Ruler) renewLease(ctx context.Context) {
 		select {
 		case <-r.lease.wanted:
 		case <-time.After(rulesTerm / 3):
-			if r.reviewLease(); r.cfg.BarrierReads || !r.Ready() || r.leased(time.Now()) {
+			r.reviewLease()
+			if r.cfg.BarrierReads || !r.Ready() || r.leased(time.Now()) {
 				continue
 			}
 		case <-ctx.Done():

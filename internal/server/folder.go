@@ -15,6 +15,9 @@ import (
 	"vouch/internal/wire/format"
 )
 
+// firstReleaseFormat is that of 0.1, from which there is no rolling upgrade.
+const firstReleaseFormat = 2
+
 // An identity is what a folder's data was written under, and can only be read under.
 type identity struct {
 	Format  int    `json:"format"`
@@ -66,6 +69,9 @@ func (c Config) checkIdentity(was *identity, log *slog.Logger) error {
 	case was.Name != c.Name || (was.Servers == 1) != c.alone():
 		return fmt.Errorf("%s belongs to %s in a cluster of %d, not to %s in one of %d; correct --name and --members or --join, or choose another --dir",
 			c.Dir, was.Name, was.Servers, c.Name, c.identity(0).Servers)
+	}
+	if was.Format <= firstReleaseFormat {
+		return fmt.Errorf("%s was written by Vouch 0.1, which no later version opens; stop the collectors and gateways, take a backup with 0.1, and start on an empty --dir with --restore", c.Dir)
 	}
 	whose := "the data in " + c.Dir
 	return cmp.Or(format.Check(format.Newest(), was.Format, whose), agree(c.Settings, was.Settings, whose))

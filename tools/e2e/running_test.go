@@ -121,3 +121,13 @@ func TestAWellClusterIsQuietAndShowsItsState(t *testing.T) {
 	output, _ := harness.Run(t, p.Argv...)
 	harness.Must(t, lacks(output, fmt.Sprint("has format 99, and this version of Vouch knows ", format.Oldest())))
 }
+
+func TestApplyingARuleFileNamesTheRulesThatItReplaces(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes=1", "--gateways=0", "--shards=1")
+	file := func(name string) string {
+		return harness.File(t, "alerts.yml", "groups: [{name: g, rules: [{record: kept, expr: x}, {record: "+name+", expr: x}]}]")
+	}
+	succeeds(t, c, []string{"rules", "apply", file("ours")}, "Loaded alerts.yml")
+	succeeds(t, c, []string{"rules", "apply", file("theirs")}, "no longer has these rules: ours.")
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // Ports and their refusals are tested on real processes, in tools/e2e.
@@ -167,4 +168,34 @@ func TestARenewalAddsTheAddressesThatItIsGiven(t *testing.T) {
 	if err := errors.Join(issued(t, dir, old).CheckMember("10.0.0.1"), issued(t, dir, moved).CheckMember("10.0.0.2")); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAServerReportsWhenTheTokensOfItsHostsExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, registry := t.TempDir(), prometheus.NewRegistry()
+		server, authority := issued(t, dir, ForServer("a", "127.0.0.1")), authorityIn(t, dir)
+		server.Export(registry)
+		identify := Port{Credentials: server}.identifier()
+		authority.Life = 24 * time.Hour
+		if _, err := authority.Issue(ForHost("soon")); err != nil {
+			t.Fatal(err)
+		}
+		soon, late := issued(t, dir, ForHost("soon")), issued(t, dir, ForHost("late"))
+		f := func(want *Credentials, callers ...*Credentials) {
+			t.Helper()
+			for range 3 {
+				time.Sleep(inUseFor)
+				for _, c := range callers {
+					r := httptest.NewRequest("GET", "/", nil)
+					r.Header.Set("Authorization", "Bearer "+c.current().token)
+					identify(r)
+				}
+			}
+			if got, err := registry.Gather(); len(got) != 2 || got[0].Metric[0].Gauge.GetValue() != float64(want.Expires().Unix()) {
+				t.Errorf("got %v (%v), want %v", got, err, want.Expires())
+			}
+		}
+		f(soon, late, soon, late)
+		f(late, late) // The other has been renewed.
+	})
 }

@@ -45,6 +45,7 @@ type Credentials struct {
 
 	latest  atomic.Pointer[contents]
 	reading sync.Mutex // held by whoever reads the folder again
+	callers callers
 }
 
 // contents are what a folder held at one time.
@@ -190,10 +191,10 @@ func (c *Credentials) Expires() time.Time {
 	return in.cert.Leaf.NotAfter
 }
 
-// Export adds Expires to a node's metrics, unless it has no credentials.
+// Export adds Expires, and that of its callers' tokens, to a node's metrics, unless it has no credentials.
 func (c *Credentials) Export(to prometheus.Registerer) {
 	if c != nil {
-		to.MustRegister(prometheus.NewGaugeFunc(
+		to.MustRegister(&c.callers, prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: "vouch_credentials_expiry_timestamp_seconds", Help: "When this node's own token or certificate expires."},
 			func() float64 { return float64(c.Expires().Unix()) }))
 	}

@@ -158,6 +158,7 @@ func (v *verifier) identify(r *http.Request) (Grant, error) {
 	case !time.Now().Before(c.ExpiresAt.Time):
 		return Grant{}, fmt.Errorf("token %s expired at %s; get another from `vouch certs --renew`", c.ID, c.ExpiresAt.UTC().Format(time.RFC3339))
 	}
+	v.callers.saw(c)
 	return c.grant(), nil
 }
 

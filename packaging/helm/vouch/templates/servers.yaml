@@ -18,7 +18,8 @@ spec:
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: {{ .Release.Name }}-rules, labels: {{ $labels }}}
-data: {{ toJson .Values.rules }}
+# Servers do not restart on an upgrade, and refuse a pattern that matches nothing. So they always watch this folder, and it is never empty.
+data: {{ merge (dict "vouch-empty.yml" "groups: []") (.Values.rules | default dict) | toJson }}
 {{- range $set, $count := dict "server" .Values.servers.founders "added" .Values.servers.added }}
 {{- $own := merge (dict "vouch/set" $set) (fromYaml $labels) | toJson }}
 {{- with $ }}
@@ -58,9 +59,7 @@ spec:
             - --join={{ include "vouch.urls" . }}
             - --advertise=$(POD).{{ include "vouch.domain" . }}:9090
             {{- end }}
-            {{- if .Values.rules }}
             - --rules=/etc/vouch/rules/[^.]*
-            {{- end }}
             {{- range .Values.servers.flags }}
             - {{ quote . }}
             {{- end }}
