@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"vouch/internal/query/querytest"
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -143,4 +146,18 @@ func TestAJobThatSlowsDownIsSoonNoLongerTakenForDown(t *testing.T) {
 	if _, state := s.named("Flaky"); len(state.Alerts) > 0 {
 		t.Errorf("after five scrapes at the new interval, it has told %q", s.heard)
 	}
+}
+
+func TestAHostThatAloneIsTurnedAwayPagesOnlyOnceItStopsTrying(t *testing.T) {
+	s := newStory(t, hostDown, hostDead)
+	s.until(60, 5, hostUp+"\n"+`up{instance="refused"} 1`+"\n"+`up{instance="dead"} 1`)
+	s.Limits.TurnedAway = roster.TurnedAway{xxhash.Sum64String("refused")}
+	s.until(150, 5, hostUp)
+	s.Limits.TurnedAway[1] = xxhash.Sum64String("dead") // That takes back no page.
+	s.Checkpoint()
+	s.Restart()
+	s.until(300, 5, hostUp)
+	s.Limits.TurnedAway = roster.TurnedAway{}
+	s.until(400, 5, hostUp)
+	wantTold(t, s.heard, "firing Dead dead at 85", "firing Down dead at 95", "firing Down refused at 330", "firing Dead refused at 330")
 }

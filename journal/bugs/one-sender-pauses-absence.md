@@ -4,8 +4,8 @@
 
 **Cause.** While a shard refuses senders it declares nobody absent, and any one refusal was enough for that. A host could be refused at will, since each of its ports took a place for a backlog. A gateway reported every refusal, whatever its reason and whose it was.
 
-**Fix.** A host has one place and one usual share for all its ports. A host that alone is being refused pauses a shard for a few seconds, once in ten minutes; a longer pause takes at least two. A gateway reports no refusal of a host's token, and none among uploads that stall. A batch also weighs by its producer's series, so that thousands of empty ones cannot make the log lag.
+**Fix.** A host has one place and one usual share for all its ports. A host that alone is being refused pauses a shard for a few seconds, once in ten minutes; a longer pause takes at least two. A gateway reports no refusal of one host's token alone, and none among uploads that stall. A batch also weighs by its producer's series, so that thousands of empty ones cannot make the log lag.
 
 **Test.** The tests in `internal/storage/store/writequeue_test.go`, `TestAStormByOneHostsTokenIsNotReported` in `internal/collector/uplink`, and `TestAHostsRefusedPushDoesNotPauseAbsence` and `TestIdleUploadsNeitherKeepOutAPushNorPauseAbsence` in `internal/collector/receive`.
 
-**Cost.** A host that alone is turned away for more than about 15 s is declared absent until it gets through. So is one whose own token a full gateway refuses, if nobody else is refused there.
+**Cost.** A host that alone is turned away for more than about 15 s is declared absent until it gets through. So is one whose own token a full gateway refuses, if nobody else is refused there. Two hosts' tokens together, or a write token, can still pause absence for as long as they flood a shard.

@@ -69,6 +69,8 @@ type receiver struct {
 	decoders    *decoders
 	seriesLists *seriesLists
 	backlogs    backlogs
+	crowd       share.Crowd // of the hosts that push with tokens of their own
+	started     time.Time
 	failures    failedScrapes
 }
 
@@ -84,6 +86,7 @@ func Handler(cluster Cluster, replicaLabel string) http.Handler {
 func newReceiver(cluster Cluster, replicaLabel string, memory int64) *receiver {
 	return &receiver{
 		cluster:     cluster,
+		started:     time.Now(),
 		memory:      &share.Uploads{Room: share.Room{Bytes: memory}},
 		decoders:    newDecoders(replicaLabel),
 		seriesLists: newSeriesLists(),
@@ -181,7 +184,8 @@ func readBody(w http.ResponseWriter, req *http.Request, held *reservation) ([]by
 }
 
 // crowdedOut reports whether a push for which there was no room shows that others are being refused too. The cluster then declares
-// nobody absent. So one host's push does not count, nor one that has only made way among uploads that stall.
+// nobody absent. So one host alone does not count, nor a push that has only made way among uploads that stall.
 func (r *receiver) crowdedOut(req *http.Request, arrived bool) bool {
-	return access.GrantOf(req.Context()).Has(access.Write) && (arrived || r.memory.Used()-r.memory.Arriving() > r.memory.Bytes/4)
+	grant, full := access.GrantOf(req.Context()), arrived || r.memory.Used()-r.memory.Arriving() > r.memory.Bytes/4
+	return full && (grant.Has(access.Write) || r.crowd.Refuse(grant.Producer, time.Since(r.started)))
 }

@@ -57,6 +57,7 @@ type Uplink struct {
 	opened  chan *route // for Run to start
 	stopped chan struct{}
 	started time.Time
+	crowd   share.Crowd // of the hosts that push with tokens of their own
 
 	mu            sync.Mutex // guards the rest
 	routes        []*route
@@ -112,7 +113,8 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		if slices.ContainsFunc(got, func(v batch.Verdict) bool { return v.Outcome == batch.Held }) {
 			got, err = r.held.send(ctx, newOrder(o.encoded), rank, r.stopped)
 		}
-		if errors.Is(err, errNoRoom) && access.GrantOf(ctx).Has(access.Write) { // One host may not keep the others from being declared absent.
+		// One host may not keep the others from being declared absent.
+		if g := access.GrantOf(ctx); errors.Is(err, errNoRoom) && (g.Has(access.Write) || r.crowd.Refuse(g.Producer, time.Since(r.started))) {
 			r.TurnedAway()
 		}
 		r.counters.count(len(o.encoded), got, err)

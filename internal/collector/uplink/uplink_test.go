@@ -427,13 +427,17 @@ func TestAStormHoldsUpNobodyElseAndIsTurnedAway(t *testing.T) {
 	})
 }
 
-func TestAStormByOneHostsTokenIsNotReported(t *testing.T) {
+func TestAStormByOneHostsTokenIsNotReported(t *testing.T) { stormByHostsTokens(t, 1) }
+
+func TestAStormBySeveralHostsTokensIsReported(t *testing.T) { stormByHostsTokens(t, 1000) }
+
+func stormByHostsTokens(t *testing.T, hosts int) {
 	run(t, func(t *testing.T, u *Uplink, n *network, preferred string) {
 		n.set(condition{largeDelay: 2 * time.Second}, preferred)
-		host := access.WithGrant(new(http.Request).WithContext(t.Context()), access.Grant{Role: access.Host, Producer: "a"}).Context()
 		var wg sync.WaitGroup
 		var refused atomic.Int64
 		for i := range 1000 {
+			host := access.WithGrant(new(http.Request).WithContext(t.Context()), access.Grant{Role: access.Host, Producer: fmt.Sprint(i % hosts)}).Context()
 			wg.Go(func() {
 				b := batch.Batch{Producer: fmt.Sprint(i, string(make([]byte, largeRequest)))}
 				if _, err := u.Send(host, [][]byte{b.AppendTo(nil)}); errors.Is(err, ErrOverloaded) {
@@ -443,7 +447,7 @@ func TestAStormByOneHostsTokenIsNotReported(t *testing.T) {
 		}
 		wg.Wait()
 		mustSave(t, u, 1)
-		if refused.Load() == 0 || n.refusing {
+		if refused.Load() == 0 || n.refusing != (hosts > 1) {
 			t.Errorf("%d were turned away, and that the cluster was told is %v", refused.Load(), n.refusing)
 		}
 	})

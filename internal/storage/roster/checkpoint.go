@@ -132,6 +132,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 
 // encodeDoubts adds what format.Mended keeps for the sake of samples that may yet come.
 func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
+	e.PutVarint64(p.excusedUntil)
 	e.PutVarint64(p.droppedFailures.From)
 	e.PutVarint64(p.droppedFailures.To)
 	for _, f := range p.failures {
@@ -143,6 +144,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
+	p.excusedUntil = d.Varint64()
 	p.droppedFailures = batch.Span{From: d.Varint64(), To: d.Varint64()}
 	for i := range p.failures {
 		p.failures[i].heard = d.Varint64()

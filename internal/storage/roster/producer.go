@@ -32,6 +32,7 @@ type Producer struct {
 	foreign   int64 // the newest sample that the collector's epoch and the shard may disagree on
 	forgotten int64 // the newest sample of any series that the roster has dropped
 
+	excusedUntil    int64 // its silence may be a server's doing; see TurnedAway
 	streams         []stream
 	lastCollector   batch.Stream // the collector that sent its last sealed batch
 	names           shape.Set

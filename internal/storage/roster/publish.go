@@ -34,6 +34,7 @@ func (p *Producer) progress(position uint64) Progress {
 	}
 	if g.State == Absent {
 		g.excuse = p.excuse()
+		g.excuse.until = max(g.excuse.until, uint32(p.excusedUntil/1000))
 	}
 	return g
 }

@@ -175,7 +175,8 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 		r.pressedUntil[level] = r.clock + pressureLife
 	}
 	r.noteFullHosts(limits.FullHosts)
-	limits.Pressure, limits.FullHosts = PressureNone, FullHosts{}
+	r.noteTurnedAway(limits.TurnedAway)
+	limits.Pressure, limits.FullHosts, limits.TurnedAway = PressureNone, FullHosts{}, TurnedAway{}
 	r.setLimits(limits)
 	if refusing {
 		r.listening = r.clock

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/promql/engine"
@@ -23,7 +24,7 @@ const (
 	maxOutages    = 64
 )
 
-// An excuse says until when a pusher's silence may be innocent. It is zero for a collector, which says what it has done.
+// An excuse says until when a producer's silence may be innocent. A collector says what it has done, and has one only if it was turned away.
 type excuse struct {
 	until uint32 // in seconds
 	fresh bool   // it has sent only one sample. Otherwise it may have been removed
@@ -67,6 +68,23 @@ func (p *Producer) excuse() (first excuse) {
 		}
 	}
 	return first
+}
+
+// TurnedAway holds hashes of the producers that a server is refusing, though it takes everybody else's batches. They are
+// declared absent like any other, but they are not down. The rest of the array is zero.
+type TurnedAway [16]uint64
+
+// noteTurnedAway excuses no producer that fell silent by itself, so that it takes back no page.
+func (r *Roster) noteTurnedAway(list TurnedAway) {
+	if list == (TurnedAway{}) || !r.mended() {
+		return
+	}
+	for _, p := range r.producers {
+		if (p.state == Live || r.clock < p.excusedUntil) && slices.Contains(list[:], xxhash.Sum64String(p.ID)) {
+			p.excusedUntil = r.clock + silentAfter
+			r.touch(p)
+		}
+	}
 }
 
 // A Silence is the times at which a target is taken to be down: one each interval, from one time up to another.

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/share"
 	"vouch/internal/sched/spare"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/backup"
@@ -101,6 +102,7 @@ type Store struct {
 	summaryTurns       *turns.Queue  // for new steps, and for those that reads lack
 	delegated          chan struct{} // has one for each job that is being done for another server
 	relays, prefetches atomic.Int32  // under way
+	unrelayed          share.Crowd   // the hosts for which there were too many relays
 	verdicts           [len(outcomeNames)]atomic.Uint64
 	refusingUntil      atomic.Int64 // one of our gateways has lately turned senders away
 

@@ -5,7 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"vouch/internal/sched/share"
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -28,6 +31,8 @@ const (
 
 	// A host that alone is being refused keeps its shard from declaring anybody absent for excuseFor, once in excuseEvery.
 	excuseFor, excuseEvery = 2500 * time.Millisecond, 10 * time.Minute
+	// Ticks list at most maxAlone of its producers, each for aloneFor after its last refusal, by when it has tried again.
+	maxAlone, aloneFor = 128, 15 * time.Second
 )
 
 // A pendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
@@ -63,12 +68,15 @@ type writeQueue struct {
 	backlogAdmission backlogAdmission
 	absent           func(producer string) bool // it has been declared so already
 
-	expired                   time.Duration            // when the queue was last searched for batches that waited too long
-	crowded                   time.Duration            // when anybody was last refused
-	turnedAway                time.Duration            // likewise, of those who could be declared absent for it
-	lastRefused, otherRefused refusedHost              // the last two hosts among those
-	excused                   map[string]time.Duration // since when each host's refusals have counted by themselves
-	settled                   time.Duration            // when a record of ours last came back from the log
+	expired    time.Duration // when the queue was last searched for batches that waited too long
+	crowded    time.Duration // when anybody was last refused
+	turnedAway time.Duration // likewise, of those who could be declared absent for it
+	settled    time.Duration // when a record of ours last came back from the log
+	moved      time.Duration // when the last of those that had batches was sent
+
+	crowd   share.Crowd              // of the hosts that could be declared absent
+	excused map[string]time.Duration // since when each host's refusals have counted by themselves
+	alone   map[string]time.Duration // when each producer was last refused, if that began while no other host was
 }
 
 // refusing reports whether some producer's silence may be our own doing.
@@ -78,27 +86,29 @@ func (l *writeQueue) refusing(t time.Duration) bool { return t < l.turnedAway+re
 // and another server should be tried.
 func (l *writeQueue) refuse(k *pendingBatch, t time.Duration) {
 	k.busy, l.crowded = t-l.settled < maxLag, t
-	if k.kind == batch.Push || !l.absent(k.producer) {
-		l.excuse(k.host(), t)
+	if _, already := l.alone[k.producer]; already {
+		l.alone[k.producer] = t
 	}
-}
-
-type refusedHost struct {
-	name  string
-	until time.Duration // for so long it counts as being refused
+	if k.kind == batch.Push || !l.absent(k.producer) {
+		l.excuse(k, t)
+	}
 }
 
 // excuse notes that a host's silence may be our own doing, which keeps the whole shard from declaring anybody absent. That
 // lasts as long as several hosts are being refused. One alone gets only a moment, since it can be refused at will: to name
-// it as absent is true, and better than having every query that a dead host could match refused as stale.
-func (l *writeQueue) excuse(host string, t time.Duration) {
-	if host != l.lastRefused.name {
-		l.otherRefused = l.lastRefused
-	}
-	l.lastRefused = refusedHost{host, t + ageingSpan + refusingFor}
-	if t < l.otherRefused.until {
+// it as absent is true, and better than having every query that a dead host could match refused as stale. To page for it
+// would be false, so the ticks list it.
+func (l *writeQueue) excuse(k *pendingBatch, t time.Duration) {
+	host := k.host()
+	if l.crowd.Refuse(host, t) {
 		l.turnedAway = t
 		return
+	}
+	if l.alone == nil {
+		l.alone = map[string]time.Duration{}
+	}
+	if len(l.alone) < maxAlone {
+		l.alone[k.producer] = t
 	}
 	since, known := l.excused[host]
 	if !known || t > since+excuseEvery {
@@ -110,6 +120,19 @@ func (l *writeQueue) excuse(host string, t time.Duration) {
 	if t < since+excuseFor {
 		l.turnedAway = t
 	}
+}
+
+// listAlone returns some of the producers that are being refused alone. If they are many, each tick has others.
+func (l *writeQueue) listAlone(t time.Duration) (list roster.TurnedAway) {
+	n := 0
+	for producer, refused := range l.alone {
+		if t > refused+aloneFor {
+			delete(l.alone, producer)
+		} else if n < len(list) {
+			list[n], n = xxhash.Sum64String(producer), n+1
+		}
+	}
+	return list
 }
 
 // addAll lines up the pending batches of one call, and answers its probes.
@@ -147,9 +170,10 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 	})
 }
 
-// stalled reports whether even the first in line has waited too long, so that the log must be away.
+// stalled reports whether even the first in line has waited too long, so that the log must be away or too slow.
+// One host's batches show neither while the log moves: it may have made a flood its usual share, and others pass it.
 func (l *writeQueue) stalled(t time.Duration) bool {
-	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag
+	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag && (t-l.moved > maxLag || l.crowd.Several(t))
 }
 
 // expire turns away the over-quota data that has waited too long. The rest may wait out an election.
@@ -168,7 +192,7 @@ func (l *writeQueue) expire(t time.Duration) {
 		if k.overQuota {
 			l.refuse(k, t)
 		} else {
-			l.excuse(k.host(), t)
+			l.excuse(k, t)
 		}
 		return k.overQuota
 	})

@@ -2,11 +2,15 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
 )
 
@@ -75,4 +79,42 @@ func TestAProducersNameIsBoundedBeforeTheLog(t *testing.T) {
 	if _, err := headerOf(batch.Probe(strings.Repeat("a", batch.MaxProducerBytes+1))); err == nil {
 		t.Error("it was let in")
 	}
+}
+
+func TestTicksListAHostThatAloneIsRefusedAlsoOnceItIsAbsent(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		absent, listed := false, roster.TurnedAway{}
+		w.writeQueue.absent = func(producer string) bool { return absent || producer != "a" }
+		for second := range 90 {
+			absent = second > 15
+			if second%4 == 0 && second < 60 {
+				w.writeQueue.refuse(&pendingBatch{producer: "a", kind: batch.Sequenced}, now())
+				w.writeQueue.refuse(&pendingBatch{producer: "long gone", kind: batch.Sequenced}, now())
+			}
+			time.Sleep(tickEvery)
+			p, _ := w.next()
+			listed = settle(w, p).header.limits.TurnedAway
+			if second < 60 && listed != (roster.TurnedAway{xxhash.Sum64String("a")}) {
+				t.Fatalf("after %d s a tick lists %v", second, listed)
+			}
+		}
+		if listed != (roster.TurnedAway{}) {
+			t.Error("it is listed for good")
+		}
+	})
+}
+
+func TestOneHostsUsualFloodKeepsOutNobodyWhileTheLogMoves(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *writer) {
+		w.writeQueue.meter.Charge("heavy", 100*maxQueuedBytes, now()-2*time.Minute, false)
+		offerAs(w, "heavy", slices.Repeat([][]byte{make([]byte, recordBytes)}, 50)...)
+		for range 20 {
+			time.Sleep(250 * time.Millisecond)
+			p, _ := w.next()
+			settle(w, p)
+		}
+		if _, taken := offerAs(w, "light", []byte("x")); !taken {
+			t.Error("a light host was refused")
+		}
+	})
 }

@@ -219,6 +219,7 @@ func (w *writer) next() (p *recordInFlight, wait time.Duration) {
 		if w.keep != nil {
 			p.header.limits.Keep = w.keep()
 		}
+		p.header.limits.TurnedAway = w.writeQueue.listAlone(t)
 		if w.fullHosts != nil {
 			p.header.limits.FullHosts = w.fullHosts()
 		}
@@ -355,6 +356,9 @@ func (w *writer) settle(a applied, hold lease.Hold) *recordInFlight {
 	w.recordsInFlight = slices.Delete(w.recordsInFlight, i, i+1)
 	p.decisions, p.position, p.hold = a.decisions, a.position, hold
 	w.writeQueue.settled = now()
+	if p.batches > 0 {
+		w.writeQueue.moved = p.sent
+	}
 	p.appended = cmp.Or(p.appended, now()) // The follower may be quicker than the log's reply.
 	close(p.done)
 	if p.header.has(isTick) && !p.header.has(claimsLease) && !w.cfg.BarrierReads {
