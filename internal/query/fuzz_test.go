@@ -8,7 +8,6 @@ import (
 	oldrand "math/rand"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -153,10 +152,6 @@ func (w *world) compare(t *testing.T, text string, g engine.Grid) (outcome, diff
 	switch {
 	case err != nil && wantErr != nil:
 		return "errors on both sides", ""
-	case err == nil && wantErr != nil && strings.Contains(wantErr.Error(), "found duplicate series for the match group"):
-		// The engine minds duplicates on the one side of a join even if they match nothing, but only
-		// if the other side has some series. A producer looks at its own other side.
-		return "answered where the engine minds duplicates that match nothing", ""
 	case err != nil || wantErr != nil:
 		outcome, difference = "one error", fmt.Sprintf("got %v, want %v", err, wantErr)
 	case a.Certificate.Source == certificate.Exact:

@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,10 +12,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 // fromBothSources declares an expression on two shards that have some series at the epoch, and visits each source's answer.
@@ -58,14 +57,24 @@ func TestASumOfHistogramsInSeveralSchemasIsRoundedOnce(t *testing.T) {
 }
 
 func TestADuplicateMatchIsAnErrorFromEitherSource(t *testing.T) {
-	series := querytest.Series(t, epoch, 0, "x{instance='a'} 1\ninfo{instance='a',v='1'} 1\ninfo{instance='b',v='1'} 1\ninfo{instance='b',v='2'} 1")
-	var symptom error
-	fromBothSources(t, "sum by (v) (x * on (instance) group_left (v) info)", series, func(source certificate.Source, v promql.Vector, err error) {
-		if err == nil {
-			symptom = errors.Join(symptom, fmt.Errorf("from %s it is %v", source, v))
+	r := querytest.New(t, 16, epoch)
+	r.Engine.ScatterFrom(0)
+	r.Push(querytest.Series(t, epoch, 0, "x{instance='a'} 1\ninfo{instance='a',v='1'} 1\ninfo{instance='b',v='1'} 1\ninfo{instance='b',v='2'} 1")...)
+	r.Advance(2 * time.Second)
+	for expr, fails := range map[string]bool{
+		"sum by (v) (x * on (instance) group_left (v) info)": true,
+		"info * on (instance) group_right (v) x":             true,
+		"x / ignoring (v) info":                              true,
+		"(x > 1) * on (instance) group_left (v) info":        false, // Nobody has a series on the left.
+		"x * on (instance) group_left (v) info{v='1'}":       false,
+	} {
+		r.Declare(plan.Query{Expr: expr})
+		for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
+			if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(source)); engine.IsDuplicateMatch(err) != fails || !fails && err != nil {
+				t.Errorf("%s from %s: %v, %v", expr, source, a.Value, err)
+			}
 		}
-	})
-	testkit.KnownIssue(t, "a-duplicate-match-is-no-error-from-summaries", symptom)
+	}
 }
 
 func TestExplainPromisesNoSummariesThatCannotAnswer(t *testing.T) {

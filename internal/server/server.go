@@ -206,10 +206,12 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)
-	bugs := promauto.With(s.registry).NewCounter(prometheus.CounterOpts{Name: "vouch_query_panics_total", Help: "Queries that have failed on a bug in Vouch, which the log shows."})
+	var bugs atomic.Uint64
+	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_panics_total", Help: "Queries and views that have met a bug in Vouch."},
+		func() float64 { return float64(bugs.Load() + partial.Panics.Load()) })
 	b.Engine = query.New(query.Config{
 		OnBug: func(expr string, bug *query.Bug) {
-			bugs.Inc()
+			bugs.Add(1)
 			s.log.Error("a query has panicked, and only it has failed; report this as a bug", "expr", fmt.Sprintf("%.1000s", expr), "panic", bug.Value, "stack", string(bug.Stack))
 			b.Control.Blame(expr)
 		},

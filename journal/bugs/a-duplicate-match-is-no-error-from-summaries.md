@@ -1,9 +1,11 @@
-# A duplicate match is no error from summaries (open)
+# A duplicate match was no error from summaries
 
-**How it showed.** Host b has two `info` series and no `x`. PromQL makes `x * on (instance) group_left (version) info` an error then. Summaries give the values of the other hosts.
+**How it showed.** Host b has two `info` series and no `x`. PromQL makes `x * on (instance) group_left (version) info` an error then. Summaries gave the values of the other hosts, and so did an exact query whose shards worked apart.
 
 **Cause.** A join is evaluated for each producer, or for each shard, and Prometheus's engine looks for duplicates only if the other side has some series.
 
-**Fix.** None yet. One way is to add a series that matches nothing to the other side, wherever a part of the fleet is evaluated alone, and to let the exact path decide a step that then fails.
+**Fix.** Wherever a part of the fleet is evaluated alone, the other side gets a series that matches nothing. A step that then fails is decided over all the raw samples together.
 
-**Test.** `TestADuplicateMatchIsAnErrorFromEitherSource`, which is expected to fail.
+**Test.** `TestADuplicateMatchIsAnErrorFromEitherSource`. `TestRandomQueriesAgreeWithTheEngine` no longer excuses this difference.
+
+**Cost.** While a host has such a duplicate, the query is answered from raw samples, also if the other side is empty everywhere and there is no error. A join that has no kernel takes one more operator.

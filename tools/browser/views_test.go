@@ -107,3 +107,23 @@ func TestHelpAndRunbooksAreAtHand(t *testing.T) {
 	b.expect(".help", "wait_count (summary) Seconds at the gate.")
 	b.screenshot("query-help")
 }
+
+func TestTotalsLeaveOutTheStepsAtWhichAGroupIsWithheld(t *testing.T) {
+	t.Parallel()
+	b, c := newTab(t), harness.Up(t, "--nodes", "1", "--shards", "2", "--max-staleness", "10m")
+	end := time.Now().Truncate(15 * time.Second).Add(-30 * time.Second)
+	for ago := 40; ago >= 0; ago-- {
+		var samples []harness.Sample
+		for _, host := range []string{"a", "b"} {
+			if host == "a" || ago < 10 || ago > 20 {
+				samples = append(samples, harness.Sample{Labels: labels.FromStrings("__name__", "x", "instance", host), T: end.UnixMilli() - int64(ago)*15_000, V: 1})
+			}
+		}
+		harness.Must(t, harness.Write(t.Context(), c.Push[0], samples...))
+	}
+	b.open(fmt.Sprint(c.Query[0], "/#/query?range=480&step=15&view=stacked&expr=x&end=", end.Unix()))
+	b.expectCount("rect.withheld", 1)
+	if runs, err := eval[string](b, `String([...document.querySelectorAll('path.layer')].map(p => p.getAttribute('d').split('M').length - 1))`); runs != "2,2" {
+		t.Errorf("the layers have %s runs, and each should break at the gap (%v)", runs, err)
+	}
+}

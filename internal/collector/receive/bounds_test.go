@@ -92,10 +92,12 @@ func TestAGatewayThatRefusesSeveralHostsTokensSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &countingCluster{Cluster: clusterFunc(nil)}
 		body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(1, 1, "__name__", "x", "instance", "a")}})
-		handler := newReceiver(cluster, DefaultReplicaLabel, int64(2*(pushOverhead+len(body)))).routes()
+		full := newReceiver(cluster, DefaultReplicaLabel, 4*pushOverhead)
+		others := full.memory.Claim()
+		others.Grow(2 * pushOverhead)
 		for i, host := range []string{"a", "a", "b"} {
 			r := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(body))
-			handler.ServeHTTP(httptest.NewRecorder(), access.WithGrant(r, access.Grant{Role: access.Host, Producer: host}))
+			full.routes().ServeHTTP(httptest.NewRecorder(), access.WithGrant(r, access.Grant{Role: access.Host, Producer: host}))
 			if n := cluster.turnedAway.Load(); n != int32(i/2) {
 				t.Errorf("after %d refusals, the cluster was told of %d", i+1, n)
 			}

@@ -53,6 +53,8 @@ type Input struct {
 	MaxSamples int           // in memory at once
 	// EverySample has each window computed from all its samples, and not from aggregates, to check those.
 	EverySample bool
+	// Apart means that Raw has only some of the producers. See IsDuplicateMatch.
+	Apart bool
 }
 
 // Eval evaluates expr on g. It modifies neither expr nor the placeholders, and the caller owns the result,
@@ -241,6 +243,9 @@ func (ev *evaluation) substituteWithin(expr parser.Expr, g Grid) (err error) {
 			err = ev.substitute(child, g)
 		}
 	})
+	if b, ok := Unwrap(expr).(*parser.BinaryExpr); ok && ev.in.Apart {
+		exposeDuplicates(b, g)
+	}
 	return err
 }
 

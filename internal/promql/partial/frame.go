@@ -57,6 +57,7 @@ func (f *Frame) Evaluate(t *Task, g engine.Grid) (r *Result) {
 	// The view would meet the same samples after a restart, so a bug that it provokes must not end the process.
 	defer func() {
 		if bug := recover(); bug != nil {
+			Panics.Add(1)
 			f.result.Err, r = overrun(bug), &f.result
 		}
 	}()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -37,6 +38,9 @@ const (
 // Working counts what views hold while they are evaluated, so that it is not taken for the memory of series.
 // It is of the process, as its memory is, and sets no limit.
 var Working = share.Room{Bytes: 1 << 60}
+
+// Panics counts those that views have caused in this process.
+var Panics atomic.Uint64
 
 // ErrOverrun is in the error of an evaluation that passed a limit. Whoever gets it must drop the view,
 // since the next step would cost as much.
@@ -89,7 +93,7 @@ func (f *Frame) evalWithin(t *Task, g engine.Grid, raw storage.Queryable) (v par
 		limit := meter.Cost{Bytes: min(cmp.Or(f.MaxBytes, maxBytes), maxBytes), Work: 2 * allowed.Nanoseconds() / 30}
 		metered := &meter.Context{Context: context.Background(), Meter: meter.Meter{Limit: limit, Room: &Working}}
 		ctx, cancel := context.WithTimeout(metered, allowed)
-		v, annos, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples})
+		v, annos, err = engine.Eval(ctx, t.View.Def.Expr, g, engine.Input{Raw: raw, MaxSamples: maxSamples, Apart: true})
 		late := err != nil && ctx.Err() != nil
 		cancel()
 		metered.Meter.Close()

@@ -89,3 +89,11 @@ func TestACollectorBeginsNoViewOnceItsTimeIsUp(t *testing.T) {
 		t.Errorf("the samples waited for %s", took)
 	}
 }
+
+func TestAPanicInBindingLeavesTheViewToTheEngine(t *testing.T) {
+	before := Panics.Load()
+	b := new(Binder).Bind(plan.Match{View: viewsOf("sum(x)")[0], Series: []int32{7}}, nil) // There is no such series.
+	if b.Program == nil || b.kernel != nil || Panics.Load() == before {
+		t.Errorf("the binding is %+v, or the panic was not counted", b)
+	}
+}

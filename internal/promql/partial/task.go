@@ -76,7 +76,14 @@ type Binder struct {
 const recentPrograms, maxRemembered = 4, 1 << 14
 
 // Bind settles everything that depends on labels only, so that a step costs just arithmetic.
-func (b *Binder) Bind(m plan.Match, series []labels.Labels) Binding {
+func (b *Binder) Bind(m plan.Match, series []labels.Labels) (bound Binding) {
+	// As in Frame.Evaluate, a bug must not end the process. The engine can do without a binding.
+	defer func() {
+		if recover() != nil {
+			Panics.Add(1)
+			bound = Binding{Program: &Program{Series: m.Series}}
+		}
+	}()
 	p := &Program{Series: m.Series}
 	c := compiler{all: series, fed: m.Series, until: time.Now().Add(baseTime + compileTime*time.Duration(len(m.Series)))}
 	k := c.compile(m.View.Def.Expr)

@@ -16,7 +16,7 @@ var ErrNoRoom = errors.New("there is no room for the request")
 // Uploads lends a Room to the bodies of requests, so that no sender can keep the others out of it.
 //
 // A body takes room as it arrives, and not for the length that it declares. Those that are still arriving have a quarter
-// of the room, in which the oldest is cut off to make way, so bodies that stall keep out nobody. And the requests of
+// of the room, in which the oldest of the larger ones is cut off to make way, so bodies that stall keep out nobody. And the requests of
 // one sender have an eighth of it, unless there is only one. It is safe for concurrent use.
 type Uploads struct {
 	Room
@@ -99,10 +99,11 @@ func (up *Upload) grow(bytes int) bool {
 		return true
 	}
 	u.arrivingBytes += more
+	average := (u.arrivingBytes - up.claim.bytes) / int64(max(1, u.arriving.Len()-1)) // Large bodies that keep coming must not cut off small, slow ones.
 	for next := u.arriving.Front(); next != nil && u.arrivingBytes-up.claim.bytes > u.Bytes/4; {
 		oldest := next.Value.(*Upload)
 		next = next.Next()
-		if oldest != up && oldest.claim.bytes > 0 {
+		if oldest != up && oldest.claim.bytes >= max(1, average) {
 			oldest.leaveLine()
 			oldest.cutOff = true
 			oldest.from.Abort()

@@ -56,3 +56,17 @@ func TestOneSenderHasOnlyAShareOfTheRoom(t *testing.T) {
 		t.Errorf("afterwards: %v, and %d were cut off", err, aborted)
 	}
 }
+
+func TestLargeUploadsThatKeepComingDoNotCutOffASmallSlowOne(t *testing.T) {
+	u, aborted := &Uploads{Room: Room{Bytes: 4 << 20}}, 0
+	slow, _ := arrive(u, "honest", 1000, 2000, &aborted)
+	for range 10 {
+		large, _ := arrive(u, "hostile", 1<<20, 2<<20, &aborted)
+		other, _ := arrive(u, "other", 1000, 2000, &aborted)
+		large.Release()
+		other.Release()
+	}
+	if _, err := slow.Read(make([]byte, 1000)); err != nil || aborted != 10 {
+		t.Errorf("%v, and %d were cut off", err, aborted)
+	}
+}

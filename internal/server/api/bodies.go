@@ -51,7 +51,13 @@ func holdBodies(room int64, next http.Handler) http.Handler {
 		}
 		most := min(maxBody, uploads.Bytes/2/int64(copies)) // A Room gives no claim more than half.
 		if r.ContentLength > most {
+			// A client may send all of its body before it reads the reply, which it would lose if the connection were reset.
+			w.Header().Set("Connection", "close")
+			readsOn := control.EnableFullDuplex() == nil
 			classify(tooLarge(most)).send(&call{w: w, r: r}, nil)
+			if readsOn && control.Flush() == nil {
+				_, _ = io.CopyN(io.Discard, r.Body, 2*maxBody) // It is refused either way.
+			}
 			return
 		}
 		upload := uploads.Begin(share.Source{Sender: grant.Producer, Body: http.MaxBytesReader(w, r.Body, most), Length: r.ContentLength, Copies: copies,

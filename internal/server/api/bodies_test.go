@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -70,5 +72,22 @@ func TestAFormThatCanNeverFitTheMemoryIsTooLarge(t *testing.T) {
 		if w.Code != http.StatusRequestEntityTooLarge {
 			t.Errorf("one of length %d got %d", length, w.Code)
 		}
+	}
+}
+
+func TestAClientThatSendsAllOfATooLargeBodyLearnsWhyItIsRefused(t *testing.T) {
+	server := httptest.NewServer(holdBodies(1<<20, handle(func(*call) error { return nil })))
+	defer server.Close()
+	conn, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	r, _ := http.NewRequest(http.MethodPost, server.URL, bytes.NewReader(make([]byte, 32<<20)))
+	if err := r.Write(conn); err != nil {
+		t.Fatal(err)
+	}
+	if reply, err := http.ReadResponse(bufio.NewReader(conn), r); err != nil || reply.StatusCode != http.StatusRequestEntityTooLarge {
+		t.Errorf("%v, %v", reply, err)
 	}
 }

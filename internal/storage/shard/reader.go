@@ -50,7 +50,7 @@ type Evaluation struct {
 
 // Evaluate runs an evaluation.
 func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, annotations.Annotations, error) {
-	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples, EverySample: e.EverySample}
+	in := engine.Input{Raw: s.At(e.Position, e.Through), Lookback: e.Lookback, MaxSamples: e.MaxSamples, EverySample: e.EverySample, Apart: true}
 	if agg, ok := e.Expr.(*parser.AggregateExpr); ok && e.Condense {
 		return engine.Condense(ctx, agg, e.Grid, in)
 	}

@@ -48,11 +48,14 @@ type matchTimer struct {
 }
 
 // tick comes before a series is tried, and reports whether it may be. A nil timer lets everything go on.
+// Once it has said no it counts no more, or the series that were skipped would earn an allowance, and the overrun would not show.
 func (m *matchTimer) tick() bool {
 	// Anything beyond longest, between two looks at the clock, is taken for a pause of the process.
 	const every, longest = 4, 4 * time.Millisecond
 	if m == nil || m.leeway == 0 {
 		return true
+	} else if m.overrun() {
+		return false
 	}
 	if m.tried++; m.tried%every == 0 {
 		now := time.Now()

@@ -28,6 +28,13 @@ export async function ask(params, signal) {
   return { params, series, certificate, annotations, truncated: warnings.includes(truncation) };
 }
 
+// whereWhole returns an answer's series without the steps at which some group is withheld. A total there would count it as zero.
+export function whereWhole({ series, certificate: { withheld } }) {
+  const times = new Set(series.flatMap(s => [...s.points.keys()]));
+  const whole = new Set([...times].filter(time => !withheld.some(({ from, to }) => from <= time && time <= to)));
+  return series.map(s => ({ ...s, points: new Map([...s.points].filter(([time]) => whole.has(time))) }));
+}
+
 export const toNumber = value => (typeof value === 'string' ? Number(value.replace('Inf', 'Infinity')) : NaN);
 
 // upToWatermark gives the parameters that ask for just the times that an answer covers.

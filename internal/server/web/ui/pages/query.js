@@ -1,5 +1,5 @@
 // Some queries, as a graph or a table, beside their certificates.
-import { ask, grid, toNumber } from '../lib/answer.js';
+import { ask, grid, toNumber, whereWhole } from '../lib/answer.js';
 import { now } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
 import { clock, count, duration, percent, sentence, seriesName, whole } from '../lib/format.js';
@@ -194,7 +194,9 @@ function values(answer, route, chart, end) {
 function graph(answer, view, chart, end) {
   const addsUp = view === 'stacked' || view === 'heatmap';
   if (addsUp && answer.truncated) return empty('Some series are missing', 'Their total would be too low, so only the plain graph shows the rest.');
-  const series = view === 'heatmap' ? buckets(answer.series) : answer.series;
+  const drawn = addsUp ? whereWhole(answer) : answer.series;
+  if (addsUp && answer.certificate.withheld_count && !drawn.some(s => s.points.size)) return empty('Some groups are withheld', 'The total would be too low at every step, so only the plain graph shows the rest.');
+  const series = view === 'heatmap' ? buckets(drawn) : drawn;
   if (!series.length) return empty('These are no histograms', 'A heatmap needs native histograms, or buckets as in ', h('code', 'sum by (le) (rate(NAME_bucket[5m]))'), '.');
   chart.show({ ...answer, series }, answer.params.start, end, view);
   const undrawn = series.some(s => [...s.points.values()].some(value => !Number.isFinite(toNumber(value))));

@@ -112,7 +112,7 @@ export class Chart {
     return [
       rows.slice(0, mostReadings).map(([series, value]) => h('p', swatch(series), h('span', series.text), h('b', value))),
       rows.length > mostReadings && h('p', `and ${rows.length - mostReadings} more`),
-      rows.length === 0 && h('p', 'No samples'),
+      rows.length === 0 && h('p', groups.length ? 'Some groups are withheld' : 'No samples'),
     ];
   }
 }
