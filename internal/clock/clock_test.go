@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 const (
@@ -358,4 +360,32 @@ func TestTwoWrongClocksOfFiveThatComeUpFirst(t *testing.T) {
 		}
 	}
 	c.want(nil, 0)
+}
+
+func TestRebootsDoNotMakeALongLeapForgotten(t *testing.T) {
+	c := newCluster(t, 1)
+	m := c.machines[0]
+	off := func(d time.Duration) {
+		c.stop(m)
+		c.now, m.boots = c.now+d, m.boots+1
+		c.start(m)
+		c.run(31 * time.Minute)
+		c.want(nil, 0)
+	}
+	off(30 * day)
+	for range 2 * len(m.leaps) {
+		off(5 * time.Minute)
+	}
+	if leapt := m.Leapt(day); leapt < 30*day {
+		t.Errorf("it has leapt %s", leapt)
+	}
+}
+
+func TestAClusterThatHasFollowedAWrongJumpWorksOnceItsClocksAreRight(t *testing.T) {
+	c := newCluster(t, 3)
+	c.skewAll(time.Hour)
+	c.run(2 * longestWait)
+	c.skewAll(0)
+	c.run(5 * longestWait)
+	testkit.KnownIssue(t, "a-wrong-jump-that-was-followed", c.machines[0].Doubt())
 }

@@ -37,8 +37,8 @@ type Config struct {
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.
 	Horizon func() int64
-	// Retention is how long raw samples are kept while there is room, or 0 for ever.
-	Retention time.Duration
+	// Retention, if not nil, says how long the cluster keeps raw samples while there is room, or 0 for ever.
+	Retention func() time.Duration
 	// History names the history of the log that the shards' positions are in.
 	History string
 	Plan    func() *plan.Plan

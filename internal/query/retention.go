@@ -46,10 +46,15 @@ func (a *attempt) warnOfRetention() {
 // over. A rule whose window is longer than the retention makes do with what there is, as in Prometheus.
 func (a *attempt) droppedEarly() []coverage.Withheld {
 	horizon, due := a.horizon(), int64(0)
-	if a.cfg.Retention > 0 {
-		due = a.now - a.cfg.Retention.Milliseconds()
+	if a.alerting.MinCoverage == 0 || horizon <= 0 || !a.readsBefore(horizon) {
+		return nil
 	}
-	if a.alerting.MinCoverage == 0 || horizon <= max(due, 0) || !a.readsBefore(horizon) {
+	if a.cfg.Retention != nil {
+		if kept := a.cfg.Retention(); kept > 0 {
+			due = a.now - kept.Milliseconds()
+		}
+	}
+	if horizon <= due {
 		return nil
 	}
 	return []coverage.Withheld{{From: due, To: horizon - 1}}

@@ -211,9 +211,9 @@ func (a *archiving) selector() string { return fmt.Sprintf("{%q}", a.name) }
 
 // final returns the steps that no late sample can change, and of which the samples and absences are all still there.
 func (a *archiving) final(rules *rule.Recordings) (first, last int64, _ error) {
-	retention, raw, now := rules.Retention(a.name), a.cfg.Retention.Milliseconds(), a.cfg.Engine.Now()
+	retention, raw, now := rules.Retention(a.name), a.cfg.Retention().Milliseconds(), a.cfg.Engine.Now()
 	if retention <= raw {
-		return 0, 0, fmt.Errorf("%s is no longer than the cluster's --retention of %s", rule.RetentionOption, model.Duration(a.cfg.Retention))
+		return 0, 0, fmt.Errorf("%s is no longer than the cluster's --retention of %s", rule.RetentionOption, model.Duration(millis(raw)))
 	}
 	text, err := rules.Expand(a.selector())
 	if err != nil {

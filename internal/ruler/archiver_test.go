@@ -3,7 +3,9 @@ package ruler
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"sort"
 	"strings"
@@ -11,11 +13,14 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
+	"vouch/internal/clock"
+	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
 )
@@ -27,10 +32,12 @@ func retainedRule(interval, expr string) string {
 		{record: h, expr: sum(latency), labels: {vouch_retention: 30d}}, {record: twice, expr: 2 * r}]}]`, interval, expr)
 }
 
+func keeping(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
 // newArchiveDesk has an hour of three depots. One host of d0 loses ten minutes, and all of d1 five.
 func newArchiveDesk(t *testing.T) *desk {
 	d := newDesk(t, epoch)
-	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, 3*time.Hour, func() int64 { return 0 }
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(3*time.Hour), func() int64 { return 0 }
 	hosts := newHosts(3, 3)
 	for now := int64(epoch); now <= epoch+60*archiveMinute; now += 1000 {
 		d.Jump(now)
@@ -244,7 +251,7 @@ func TestABlockIsAddedOnceAndOnlyByTheCurrentRule(t *testing.T) {
 
 func TestARuleThatCannotBeArchivedSaysWhy(t *testing.T) {
 	d := newDesk(t, epoch)
-	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = time.Hour, 24*time.Hour, func() int64 { return 0 }
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = time.Hour, keeping(24*time.Hour), func() int64 { return 0 }
 	for expr, why := range map[string]string{`rate(x[1d])`: "shorter window", `x @ 5`: "uses @", `count(ALERTS)`: "own metrics"} {
 		d.load("rules", retainedRule("1m", expr))
 		a := &archiving{Ruler: d.Ruler, name: "r"}
@@ -269,7 +276,7 @@ func TestARetentionWaitsForTheEndOfAnUpgrade(t *testing.T) {
 
 func TestAFailingStepIsWithheldAndStopsNoArchive(t *testing.T) {
 	d := newDesk(t, epoch+170*archiveMinute)
-	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, 3*time.Hour, func() int64 { return 0 }
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(3*time.Hour), func() int64 { return 0 }
 	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x170`+"\n"+`owner{instance="h",team="a"} 1x170`+"\n"+`owner{instance="h",team="b"} _x40 1 stale`)...)
 	const joined = `expr: 'sum(x * on (instance) group_left (team) owner)'`
 	d.load("rules", `groups: [{name: g, interval: 1m, labels: {vouch_retention: 30d}, rules: [{record: alone, `+joined+`},
@@ -304,5 +311,41 @@ func TestSamplesThatComeForArchivedStepsGetIntoTheArchive(t *testing.T) {
 	d.wantValues(`r{depot="d9"}`, epoch+8*archiveMinute, "archive", 42)
 	if got := d.ledger.Archives["r"].Through(); a.revised != 0 || got != a.through {
 		t.Errorf("the archive ends at %d and not %d, and is revised from %d", got, a.through, a.revised)
+	}
+}
+
+func TestALeapOfTheClockExpiresNoArchive(t *testing.T) {
+	const day = 24 * time.Hour
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	leaps := clock.Leaps{{End: millis(d.Now()) + 60*day, By: 60 * day}}
+	f := func(later time.Duration, leaps clock.Leaps, wantFiles int) {
+		t.Helper()
+		e := entry{Record: alert.Record{Format: format.Mended, Leaps: leaps}, Time: d.Now() + later.Milliseconds()}
+		d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: statelog.EncodeQuickly(&e)})
+		if got := len(d.ledger.Archives.Files()); got != wantFiles {
+			t.Fatalf("%s later the archives have %d files, want %d", later, got, wantFiles)
+		}
+	}
+	f(60*day, leaps, 2)
+	f(time.Minute, clock.Leaps{}, 2) // This server has not followed the others yet.
+	f(89*day, leaps, 2)
+	f(91*day, leaps, 0)
+}
+
+func TestFilesThatARecoveryHasUnlistedAreKept(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	files := d.ledger.Archives.Files()
+	must(0, d.Ruler.load(statelog.Encode(struct{ Position uint64 }{100}))) // The snapshot was blanked.
+	d.breaks = []uint64{100}
+	d.apply(shardlog.Entry{Position: 101, Data: statelog.EncodeQuickly(&entry{Time: d.now()})})
+	for range 2 {
+		must(0, d.cfg.ArchiveFiles.Tend(t.Context(), nil, math.MaxInt64))
+	}
+	for _, name := range files {
+		if _, err := os.Stat(filepath.Join(d.cfg.ArchiveFiles.Dir, "unlisted", name)); err != nil {
+			t.Error(err)
+		}
 	}
 }

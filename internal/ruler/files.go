@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -57,6 +58,14 @@ func (r *Ruler) tendFiles(ctx context.Context) {
 			r.tended.Store(true)
 		}
 		pause.For(ctx, tendEvery)
+	}
+}
+
+// keepUnlisted is for the first record after a recovery, which may have lost the ledger's list and not the files. Only the follower may call it.
+func (r *Ruler) keepUnlisted(now int64) {
+	if kept, err := r.cfg.ArchiveFiles.KeepUnlisted(r.ledger.Archives.Files(), now+listWithin); kept > 0 || err != nil {
+		r.cfg.Logger.Warn("setting aside files of archives that the rules do not list since a recovery; they can be deleted",
+			"files", kept, "folder", filepath.Join(r.cfg.ArchiveFiles.Dir, filestore.Unlisted), "err", err)
 	}
 }
 

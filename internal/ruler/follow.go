@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"slices"
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
@@ -40,6 +41,9 @@ func (r *Ruler) apply(raw shardlog.Entry) {
 		// Every server passes over the same entry, so they still agree.
 		r.cfg.Logger.Error("skipping an unreadable record of the alerts' log; check `vouch rules`, and report this as a bug", "position", raw.Position, "err", err)
 		e = entry{}
+	}
+	if slices.Contains(r.breaks, raw.Position-1) {
+		r.keepUnlisted(e.Time)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

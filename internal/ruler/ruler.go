@@ -53,10 +53,11 @@ type Config struct {
 	Engine       *query.Engine
 	Options      query.Options // the cluster's defaults
 	Overdue      time.Duration // of a producer
-	// Late and Retention are --max-late and --retention, and Horizon is as for the engine.
-	Late, Retention time.Duration
-	Horizon         func() int64
-	Format          func() int // the cluster's
+	// Late is --max-late, and Retention and Horizon are as for the engine.
+	Late      time.Duration
+	Retention func() time.Duration
+	Horizon   func() int64
+	Format    func() int // the cluster's
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
 	Clock    *clock.Clock
@@ -68,6 +69,7 @@ type Config struct {
 type Ruler struct {
 	cfg       Config
 	stream    statelog.Stream
+	breaks    []uint64 // the stream's
 	alerting  *config.Config
 	evaluator evaluator
 	metrics   metrics
@@ -114,6 +116,7 @@ func New(cfg Config) (*Ruler, error) {
 		decided: make(chan *slot, maxAlerting), freed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	r.lease.reports, r.lease.wanted = map[string]report{}, make(chan struct{}, 1)
+	r.breaks = r.stream.Breaks()
 	r.share.Store(new([]*slot))
 	r.metrics = newMetrics(r)
 	r.barrier.Store(math.MaxUint64)
@@ -220,6 +223,7 @@ func (r *Ruler) awaitAlerting(ctx context.Context) bool {
 
 func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
 	e.Time, e.Format = r.now(), r.cfg.Format()
+	e.Leaps = r.cfg.Clock.Read().Leaps
 	return r.stream.Append(ctx, statelog.EncodeQuickly(e))
 }
 

@@ -156,7 +156,7 @@ func (s *server) meetPeers(ctx context.Context) error {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.cfg.Port.Credentials.Export(s.registry)
-	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Retention: s.cfg.Retention, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Founder: s.cfg.Joined == nil,
+	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Founder: s.cfg.Joined == nil,
 		Files: s.archives, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
@@ -216,14 +216,14 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 			b.Control.Blame(expr)
 		},
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
-		Horizon: b.Store.Horizon, Retention: cfg.Retention, History: b.Log.History().String(),
+		Horizon: b.Store.Horizon, Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		IsHome: s.isHome, Budget: budget, Memory: cfg.Memory, Now: s.clock.Now,
 	})
 	b.Ruler, err = ruler.New(ruler.Config{
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, ArchiveFiles: s.archives,
-		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: cfg.Retention, Horizon: b.Store.Horizon,
+		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: b.Store.Retention, Horizon: b.Store.Horizon,
 		Format: s.Format, Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {

@@ -1,9 +1,11 @@
 package e2e_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -141,4 +143,21 @@ func TestARuleWithARetentionOutlivesItsSamples(t *testing.T) {
 	if _, err := c.Ask(0, "sum(depot:weight)", "time", at(9)); err == nil || !strings.Contains(err.Error(), "incomplete") {
 		t.Errorf("a sum without the south: %v", err)
 	}
+}
+
+func TestArchivingGoesByTheClustersRetentionAndNotByAForgottenFlag(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes", "1", "--shards", "1", "--retention", "500d")
+	harness.Eventually(t, func() error {
+		return harness.Write(t.Context(), c.Push[0], weight("n1", "north", time.Now().Unix(), 1))
+	})
+	c.Kill("server-0")
+	server := c.Process("server-0")
+	server.Argv = slices.DeleteFunc(server.Argv, func(arg string) bool { return strings.HasPrefix(arg, "--retention") })
+	c.Restart("server-0")
+	harness.Eventually(t, func() error { return c.Server(0).PutRules(t.Context(), "weights.yml", archivedRule(1)) })
+	harness.Eventually(t, func() error {
+		rules, err := harness.Do(t.Context(), "GET", c.Query[0]+"/api/v1/rules", nil)
+		return cmp.Or(err, lacks(rules.Text, "no longer than the cluster's --retention of 500d"))
+	})
 }

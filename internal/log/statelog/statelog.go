@@ -135,6 +135,14 @@ func (s Stream) WriteSnapshot(ctx context.Context, position uint64, snapshot []b
 	return nil
 }
 
+// Breaks returns the positions after which a restore or a recovery may have lost entries.
+func (s Stream) Breaks() []uint64 {
+	if log, ok := s.Log.(recoverable); ok {
+		return log.Breaks(s.Name)
+	}
+	return nil
+}
+
 // findSnapshot returns the first whole snapshot from which the stream can still be followed.
 //
 // A recovery empties damaged entries, and those may have held the only one. That is sure once all that the recovery kept
@@ -144,11 +152,7 @@ func (s Stream) findSnapshot(ctx context.Context, logger *slog.Logger) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	var breaks []uint64
-	if log, ok := s.Log.(recoverable); ok {
-		breaks = log.Breaks(s.Name)
-	}
-	gathered, blanked := map[uint64][][]byte{}, false
+	gathered, breaks, blanked := map[uint64][][]byte{}, s.Breaks(), false
 	for next := first; ; {
 		entries, err := s.Log.Read(ctx, s.Name, next)
 		if err != nil {

@@ -3,9 +3,11 @@ package alert
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/clock"
 	"vouch/internal/query/archive"
 	"vouch/internal/ruler/rule"
 )
@@ -78,9 +80,10 @@ func lowered(before, after *rule.Set, name string, retention int64) bool {
 	})
 }
 
-func (l *Ledger) expireArchives() {
+func (l *Ledger) expireArchives(now int64, leaps clock.Leaps) {
 	for name, a := range l.Archives {
-		if blocks := a.Unexpired(l.Now); len(blocks) < len(a.Blocks) {
+		leapt := leaps.Within(time.Duration(a.Retention)*time.Millisecond, time.Duration(now)*time.Millisecond)
+		if blocks := a.Unexpired(now - leapt.Milliseconds()); len(blocks) < len(a.Blocks) {
 			l.setArchive(name, archive.Archive{Retention: a.Retention, Interval: a.Interval, Blocks: blocks})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/clock"
 	"vouch/internal/query/archive"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/format"
@@ -29,6 +30,8 @@ type Record struct {
 	Mute string `json:",omitempty"`
 	// Format is the cluster's, as the writer knew it. All servers apply the record by it, whatever their builds.
 	Format int `json:",omitempty"`
+	// Leaps are those of the writer's clock. They make no archived step older.
+	Leaps clock.Leaps `json:",omitzero"`
 
 	Edit        *Edit        `json:",omitempty"`
 	Decisions   []Decision   `json:",omitempty"`
@@ -149,7 +152,11 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	if r.Disk != nil {
 		l.noteDisk(*r.Disk)
 	}
-	l.expireArchives()
+	if r.mended() {
+		l.expireArchives(logTime, r.Leaps) // The ledger's own time may have made a leap that this writer has yet to hear of.
+	} else {
+		l.expireArchives(l.Now, clock.Leaps{})
+	}
 	// Each of a rule's decisions was made on the state that the one before would lead to, and so is void if that one is.
 	for i, void := 0, false; i < len(r.Decisions); i++ {
 		if d := &r.Decisions[i]; !void || d.Rule != r.Decisions[i-1].Rule || !r.mended() {

@@ -59,7 +59,6 @@ type Config struct {
 	Clock      *clock.Clock
 	Defaults   query.Options
 	Timeout    time.Duration // of any read; a request may ask for less
-	Retention  time.Duration // until there is a store to ask; 0 for ever
 	Registry   *prometheus.Registry
 	Files      *filestore.Store
 	Port       access.Port

@@ -34,10 +34,11 @@ func (a *API) describe() apiv1.Directory {
 			d.State = s.State
 		}
 	}
-	d.Retention = apiv1.Duration(a.Retention)
 	if b := a.Node.Backend(); b != nil {
-		d.Retention = apiv1.Duration(b.Store.Retention())
 		d.Serving, d.Producers = d.State == apiv1.Ready || d.State == apiv1.Backfilling, b.Store.Producers()
+		if d.Serving { // Until then it may know only its own flag, and an import would leave out what the cluster keeps.
+			d.Retention = apiv1.Duration(b.Store.Retention())
+		}
 		d.Owned, d.History, d.RulesEdited = b.Store.Owned(), b.Log.History().String(), b.Ruler.Edited()
 		d.Owners = make([][]int, d.Shards)
 		for shard, stream := range store.Streams(d.Shards) {

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -65,6 +67,30 @@ func (s *Store) Tend(ctx context.Context, listed []string, now int64) (failure e
 	}
 	s.unlisted = here
 	return failure
+}
+
+// Unlisted is the folder within Dir that KeepUnlisted fills. Nothing in it is ever deleted.
+const Unlisted = "unlisted"
+
+// KeepUnlisted saves from Tend the files that are not listed, up to a deadline. They stay where they are too, so it may be repeated at any time.
+func (s *Store) KeepUnlisted(listed []string, deadline int64) (kept int, failure error) {
+	entries, err := os.ReadDir(s.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	listed = slices.Sorted(slices.Values(listed))
+	for _, e := range entries {
+		name, aside := e.Name(), filepath.Join(s.Dir, Unlisted)
+		if _, found := slices.BinarySearch(listed, name); found || Deadline(name) == 0 || Deadline(name) > deadline {
+			continue
+		}
+		if err := cmp.Or(os.MkdirAll(aside, 0o700), os.Link(filepath.Join(s.Dir, name), filepath.Join(aside, name))); err == nil {
+			kept++
+		} else if !errors.Is(err, fs.ErrExist) {
+			failure = err
+		}
+	}
+	return kept, failure
 }
 
 func (s *Store) soundOnDisk(ctx context.Context, name string) bool {
