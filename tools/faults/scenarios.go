@@ -46,6 +46,8 @@ var ofThree = []scenario{
 	{name: "collectors", about: "collectors die with their spools intact, cut short, old and gone", script: collectors, demands: stragglersOnly, needsRoot: true, short: true},
 	{name: "kill-all", about: "all servers are killed at once, then every process", script: killAll, short: true},
 	{name: "pause", about: "each server in turn is frozen", script: pause, demands: oneServerLost},
+	{name: "suspend", about: "each server's machine in turn is suspended, so that its monotonic clock stands still", script: suspend, demands: oneServerLost, needsRoot: true},
+	{name: "failing-reads", about: "reads of samples and of the log fail for a while, on one server and then on all; needs strace", script: failingReads, demands: healthyFleet, needsRoot: true},
 	{name: "flip", about: "bits flip in every file of a server, then of another", script: flip, demands: oneServerLost},
 	{name: "rot", about: "bits flip in the stored samples of all servers, while they run and while they are down", script: rot, demands: healthyFleet},
 	{name: "second-failure", about: "servers die while another catches up", script: secondFailure, demands: healthyFleet},
@@ -88,6 +90,39 @@ func pause(s *stage) {
 		s.Resume(server)
 		s.wait(8)
 	}
+}
+
+// suspend wakes each server a little before its network, so that it has only its own clocks to tell it that its leases are over.
+func suspend(s *stage) {
+	for i, server := range s.Servers {
+		wake := s.Suspend(server)
+		s.Separate(rig.Everything, s.Servers[i:i+1], slices.Concat(s.Servers[:i], s.Servers[i+1:]))
+		s.wait(15)
+		wake()
+		s.wait(2)
+		s.Heal()
+		s.wait(8)
+	}
+}
+
+// failingReads ends with a restart, which is when a file that was wrongly given up would be missed.
+func failingReads(s *stage) {
+	s.trim()
+	for _, failing := range [][]*rig.Process{s.Servers[:1], s.Servers} {
+		var mends []func()
+		for _, server := range failing {
+			mends = append(mends, s.FailReads(server, "store/*/segment-*", "store/*/manifest", "log/*"))
+		}
+		s.wait(15)
+		for _, mend := range mends {
+			mend()
+		}
+		s.load.AwaitRecovery(s.ctx)
+		s.wait(10)
+	}
+	s.Kill(s.Servers...)
+	s.StartAll()
+	s.wait(20)
 }
 
 // lean kills a server for a while, so that the cluster depends on one that was harmed before.
