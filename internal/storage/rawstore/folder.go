@@ -22,6 +22,7 @@ const (
 	manifestFile  = "manifest"
 	draftPrefix   = "draft-"
 	segmentPrefix = "segment-"
+	freedSuffix   = ".freed"
 	damagedDir    = "damaged"
 
 	firstFormatPrefix = "checkpoint-"
@@ -120,7 +121,7 @@ func sweep(dir string, listed []file) error {
 	drafts, _ := filepath.Glob(filepath.Join(dir, draftPrefix+"*")) // A name that spoils the pattern only leaves them there.
 	paths = append(paths, drafts...)
 	for _, f := range listed {
-		paths = slices.DeleteFunc(paths, func(path string) bool { return path == f.in(dir) })
+		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.TrimSuffix(path, freedSuffix) == f.in(dir) })
 	}
 	// Without the sync, a power cut could bring back an older manifest.
 	if err = errors.Join(err, syncDirs(dir)); err != nil {

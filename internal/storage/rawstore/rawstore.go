@@ -123,6 +123,9 @@ func (db *DB) restore() (State, error) {
 	for _, f := range m.Files {
 		if f.Names {
 			n.coldIndexes = append(n.coldIndexes, &coldIndex{stored: newStored(dir, f), label: db.cfg.ProducerLabel, onDisk: true})
+		} else if f.wasFreed(dir) {
+			db.spilled, db.dropped = db.spilled+1, max(db.dropped, f.Span.Last+1)
+			db.horizon.Store(max(db.Horizon(), db.dropped))
 		} else if s, unopened := openStored(dir, f); unopened == nil {
 			db.spilled++
 			s.spill, db.segments = db.spilled, append(db.segments, s)

@@ -58,15 +58,22 @@ func (db *DB) expire(now time.Time) {
 	}
 }
 
-// free deletes files that the checkpoint still lists. On a full disk no other can be saved until they have gone. Should the
-// process stop before then, they are found missing: their times are refused, or borrowed, until they are dropped again.
+// free deletes files that the checkpoint still lists. On a full disk no other can be saved until they have gone. Each leaves
+// an empty file, which takes no room, so that a start from that checkpoint does not take its samples for lost.
 func free(dropped []*stored) {
 	for _, s := range dropped {
-		os.Remove(s.path) // If it is still there, the next checkpoint lets go of it.
+		_ = os.WriteFile(s.path+freedSuffix, nil, 0o666) // Without it, they would be refused as damaged.
+		os.Remove(s.path)                                // If it is still there, the next checkpoint lets go of it.
 		if s.refs.Load() == 1 {
 			s.close()
 		}
 	}
+}
+
+// wasFreed reports whether free has deleted a file of the checkpoint.
+func (f file) wasFreed(dir string) bool {
+	_, err := os.Stat(f.in(dir) + freedSuffix)
+	return err == nil
 }
 
 // doom moves the horizon past the segments that are too old or too much. The caller holds the lock.

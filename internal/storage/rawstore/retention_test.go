@@ -2,6 +2,8 @@ package rawstore
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,19 +45,27 @@ func TestTheRetentionFreesAFullDiskWithoutACheckpoint(t *testing.T) {
 	usual := spareRoom
 	spareRoom = 1 << 62
 	defer func() { spareRoom = usual }()
-	had := len(f.segmentFiles())
+	files := func() int {
+		return len(slices.DeleteFunc(f.segmentFiles(), func(path string) bool { return strings.HasSuffix(path, freedSuffix) }))
+	}
+	had := files()
 	f.db.SetRetention(0, 1)
 	f.db.expire(time.Now())
 	f.db.expire(time.Now().Add(notice))
-	if left := len(f.segmentFiles()); left == had || left != len(f.db.segments) {
+	if left := files(); left == had || left != len(f.db.segments) {
 		t.Fatalf("of %d files, %d are left, and %d are needed", had, left, len(f.db.segments))
 	}
 
-	f.close() // It stops before the next checkpoint.
-	db, _, err := Open(configFor(f.dir))
+	horizon := f.db.Horizon()
+	want, err := readAll(f.db, math.MinInt64)
 	f.must(err)
-	defer db.Close()
-	if found, err := readAll(db, math.MinInt64); err == nil {
-		t.Errorf("it gave %d samples of %d, and has no horizon", len(found), len(f.points))
+	f.close() // It stops before the next checkpoint, and then once more.
+	for range 2 {
+		db, _, err := Open(configFor(f.dir))
+		f.must(err)
+		if found, err := readAll(db, math.MinInt64); err != nil || len(found) != len(want) || db.Horizon() != horizon {
+			t.Errorf("it gives %d samples of %d, with a horizon of %d for %d: %v", len(found), len(want), db.Horizon(), horizon, err)
+		}
+		f.must(db.Close())
 	}
 }
