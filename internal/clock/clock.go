@@ -51,6 +51,7 @@ type Clock struct {
 	proposed time.Duration // at this origin
 	faults   map[WrongClock]observation
 	leaps    Leaps
+	polled   time.Duration // the monotonic time since which the readings of most servers have gone into the estimate
 
 	// A collector's.
 	followed bool

@@ -389,3 +389,21 @@ func TestAClusterThatHasFollowedAWrongJumpWorksOnceItsClocksAreRight(t *testing.
 	c.run(5 * longestWait)
 	testkit.KnownIssue(t, "a-wrong-jump-that-was-followed", c.machines[0].Doubt())
 }
+
+func TestAServerMayHaveSleptUntilItHasAskedTheOthers(t *testing.T) {
+	c := newCluster(t, 3)
+	m := c.machines[0]
+	m.started += time.Hour
+	c.now += time.Hour + round
+	if m.Steer(3); m.Doubt() != nil || !m.MayHaveSlept(round/2) {
+		t.Errorf("by readings from before it was suspended, it is %s ahead", c.errorOf(m))
+	}
+	c.run(round)
+	if m.MayHaveSlept(round) || c.errorOf(m) != 0 {
+		t.Errorf("it has asked the others, and is %s ahead", c.errorOf(m))
+	}
+	m.skew = time.Hour // Its wall clock was only set wrong.
+	if c.run(2 * round); m.MayHaveSlept(round) {
+		t.Error("one wrong clock keeps it in doubt")
+	}
+}

@@ -34,7 +34,7 @@ type Reading struct {
 type peer struct {
 	wall, estimate time.Duration
 	doubts         bool
-	heard          time.Duration
+	asked, heard   time.Duration
 	hosts          []Fault
 	passed         time.Duration // a time, and no origin
 	leaps          Leaps
@@ -67,7 +67,7 @@ func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
 	defer c.mu.Unlock()
 	_, monotonic := c.source()
 	taken := monotonic - roundTrip/2
-	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps}
+	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, asked: monotonic - roundTrip, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps}
 	if r.Time != 0 {
 		p.estimate = millis(r.Time) - taken
 	}
@@ -80,9 +80,13 @@ func (c *Clock) Steer(servers int) {
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
 	maps.DeleteFunc(c.peers, func(_ string, p peer) bool { return monotonic-p.heard > readingLife })
-	walls := []time.Duration{wall - monotonic}
+	walls, asked := []time.Duration{wall - monotonic}, []time.Duration{monotonic}
 	for _, p := range c.peers {
-		walls = append(walls, p.wall)
+		walls, asked = append(walls, p.wall), append(asked, p.asked)
+	}
+	if most := servers/2 + 1; len(asked) >= most {
+		slices.Sort(asked)
+		c.polled = asked[len(asked)-most]
 	}
 	if c.origin == 0 {
 		c.doubt = c.begin(walls, servers, monotonic)
@@ -93,6 +97,18 @@ func (c *Clock) Steer(servers int) {
 	}
 	c.steered = true
 	c.noteFaults(walls[0], monotonic)
+}
+
+// MayHaveSlept reports whether the estimate may lack the time of a suspension that ended a while ago: the wall clock
+// is ahead of it, and most servers have not been asked since. The monotonic clock stands still in a suspension.
+func (c *Clock) MayHaveSlept(ago time.Duration) bool {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, monotonic := c.source()
+	return wall-monotonic-c.origin > Tolerance && monotonic-c.polled > ago
 }
 
 // vote returns the median of the largest group of clocks that agree, if that is a quorum. The first clock is ours.

@@ -4,8 +4,8 @@
 
 **Cause.** Dropped files were deleted only after the next checkpoint, which needs a record in the log and room for its own files.
 
-**Fix.** On a disk that is nearly full they are deleted at once, though the checkpoint still lists them.
+**Fix.** On a disk that is nearly full they are deleted at once, though the checkpoint still lists them. Each leaves an empty file, or a server that stopped just then would take its samples for lost, and refuse their times.
 
 **Test.** `TestTheRetentionFreesAFullDiskWithoutACheckpoint` in `storage/rawstore`.
 
-**Cost.** Until the next checkpoint that replica cannot be sent to a peer. If it stops before then, it finds the files missing, and refuses their times until it has dropped them again. A server still needs a few free blocks to start.
+**Cost.** Until the next checkpoint that replica cannot be sent to a peer. A server still needs a few free blocks to start.

@@ -10,10 +10,13 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vouch/internal/certificate"
+	"vouch/internal/clock"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/promjson"
@@ -184,5 +187,26 @@ func BenchmarkSend(b *testing.B) {
 				b.ReportMetric(float64(n), "B/reply")
 			}
 		})
+	}
+}
+
+// serving is a server that has only an engine.
+type serving struct {
+	starting
+	backend Backend
+}
+
+func (s *serving) Backend() *Backend { return &s.backend }
+func (*serving) Ready() bool         { return true }
+
+func TestAQueryIsDatedAgainIfTheServerLearnsThatItHasSlept(t *testing.T) {
+	c := clock.NewCollector(func() (wall, monotonic time.Duration) { return 1000 * time.Second, 0 })
+	waking := func() *plan.Plan { c.Follow(4600_000, 0); return new(plan.Plan) }
+	node := &serving{backend: Backend{Engine: query.New(query.Config{Plan: waking, Now: c.Now})}}
+	a := New(Config{Node: node, Clock: c, Defaults: query.Defaults(), Timeout: time.Hour, Registry: prometheus.NewRegistry()})
+	w := httptest.NewRecorder()
+	a.ServeHTTP(w, httptest.NewRequest("GET", "/api/v1/query?query=time()", nil))
+	if !strings.Contains(w.Body.String(), `"result":[4600,"4600"]`) {
+		t.Errorf("it answers %s", w.Body)
 	}
 }

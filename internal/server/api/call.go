@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/codec"
@@ -40,6 +41,8 @@ type call struct {
 	w    http.ResponseWriter
 	r    *http.Request
 	body []byte
+
+	now, parsed time.Time // when a query was parsed, by the cluster's clock and by this machine's
 
 	cutDenied  bool   // a peer has said that it does not keep the cut either
 	closeMeter func() // nil if it has none

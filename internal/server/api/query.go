@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
+	"vouch/internal/clock"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/wire/apiv1"
@@ -40,6 +41,11 @@ func (a *API) queries(grid func(*params) engine.Grid) http.HandlerFunc {
 		defer replies.Put(buf)
 		req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
 		answer, err := a.answer(ctx, c, req)
+		if a.misdated(c) {
+			req, _, _ = a.parseQuery(c, grid)
+			req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
+			answer, err = a.answer(ctx, c, req)
+		}
 		if err != nil {
 			f := classify(err)
 			passedOn := !early && (f.refused == refusal.Unavailable && a.forward(ctx, c) ||
@@ -73,7 +79,9 @@ func (a *API) readQuery(c *call, grid func(*params) engine.Grid) (query.Request,
 func (a *API) parseQuery(c *call, grid func(*params) engine.Grid) (query.Request, time.Duration, error) {
 	p := c.params()
 	p.require("query")
-	p.now = a.Clock.Now().UnixMilli()
+	c.parsed = time.Now()
+	c.now = a.Clock.Now()
+	p.now = c.now.UnixMilli()
 	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: p.options(a.Defaults)}
 	c.unconfirmed = p.allowsUnconfirmed() && req.Cut == "" // An answer at a cut is the same for ever.
 	timeout := param(&p, "timeout", 0, apiv1.ParseDuration)
@@ -81,6 +89,12 @@ func (a *API) parseQuery(c *call, grid func(*params) engine.Grid) (query.Request
 		timeout = a.Timeout
 	}
 	return req, timeout, p.err
+}
+
+// misdated reports whether the cluster's time has jumped since a query was parsed, as it does on a server that has
+// been suspended. The query's default time and its staleness then went by a present that was long past.
+func (a *API) misdated(c *call) bool {
+	return a.Clock.Now().Sub(c.now)-time.Since(c.parsed) > clock.Tolerance/4
 }
 
 func (a *API) answer(ctx context.Context, c *call, req query.Request) (*query.Answer, error) {

@@ -236,7 +236,7 @@ func (db *DB) Aggregate(from *Selection, chosen []int32, into *window.Series, vi
 		}
 	}, into.Span().First)
 	if err != nil {
-		return err
+		return refuseIfDamaged(err)
 	}
 	a := aggregators.Get().(*aggregator)
 	defer aggregators.Put(a)
@@ -244,7 +244,7 @@ func (db *DB) Aggregate(from *Selection, chosen []int32, into *window.Series, vi
 	for len(chosen) > 0 {
 		slots, n := slotsOf(chosen, func(i int32) storage.SeriesRef { return from.Refs[i] })
 		if err := a.aggregateBundle(db, from, chosen[:n], slots, into, visit); err != nil {
-			return err
+			return refuseIfDamaged(err)
 		}
 		chosen = chosen[n:]
 	}

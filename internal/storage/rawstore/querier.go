@@ -3,6 +3,7 @@ package rawstore
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -136,9 +137,9 @@ func (q *querier) readAhead(series []catalog.Series) error {
 	return refuseIfDamaged(err)
 }
 
-// refuseIfDamaged has the query go to another server.
+// refuseIfDamaged has the query go to another server. Any other error would count as the expression's own, and so as a rule's.
 func refuseIfDamaged(err error) error {
-	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) {
+	if _, failed := errors.AsType[*fs.PathError](err); failed || errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) {
 		return errors.Join(refusal.New(refusal.Unavailable, "this server cannot read what the query needs; see VouchDataDamaged in the runbook"), err)
 	}
 	return err

@@ -18,7 +18,11 @@ import (
 // for the series of one producer in the order in which they first came. Any goroutine may call it.
 //
 // After ErrLost, into has all that is left on any replica.
-func (db *DB) Read(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) (lost error) {
+func (db *DB) Read(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) error {
+	return refuseIfDamaged(db.readSeries(into, names, refs, after, through))
+}
+
+func (db *DB) readSeries(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) (lost error) {
 	if !db.enter() {
 		return ErrClosed
 	}

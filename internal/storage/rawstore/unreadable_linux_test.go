@@ -7,6 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/shape"
+	"vouch/internal/wire/refusal"
 )
 
 // failReads has every read of some files fail with EIO, as those of a process's unmapped memory do. No DB may have them open.
@@ -88,4 +94,23 @@ func TestAManifestThatCannotBeReadIsLeftAlone(t *testing.T) {
 	}
 	mend()
 	f.open()
+}
+
+func TestAFailedReadForSummariesIsARefusal(t *testing.T) {
+	f := withEverything(t)
+	q, err := f.db.Querier(math.MinInt64, math.MaxInt64)
+	f.must(err)
+	set := q.Select(t.Context(), true, nil)
+	set.Next()
+	names := shape.Of(set.At().Labels())
+	f.must(q.Close())
+	f.close()
+	failReads(t, f.segmentFiles()...)
+	db, _, err := Open(configFor(f.dir))
+	f.must(err)
+	defer db.Close()
+	err = db.Read(make([]promql.Series, 1), names, make([]storage.SeriesRef, 1), []int64{0}, math.MaxInt64)
+	if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.Unavailable {
+		t.Errorf("it fails with %v, which would count against the expression", err)
+	}
 }

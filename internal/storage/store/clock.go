@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // checkClock refuses while the time is in doubt. Staleness cannot be judged then, and a timely sample
 // could be refused for good as too far ahead.
 func (s *Store) checkClock() error {
-	if doubt := s.cfg.Clock.Doubt(); doubt != nil {
+	if doubt := cmp.Or(s.suspensions.doubt(s.cfg.Clock), s.cfg.Clock.Doubt()); doubt != nil {
 		return refusal.New(refusal.Unavailable, "%s does not know the time: %v; retry, or ask another server", s.cfg.Name, doubt)
 	}
 	return nil

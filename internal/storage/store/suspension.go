@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -34,6 +35,9 @@ func (s *suspensions) last() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	wall, monotonic := s.source()
+	if wall-monotonic < s.lead-leastSuspension/2 { // The thread may only have been held up between the two clocks.
+		wall, monotonic = s.source()
+	}
 	if lead := wall - monotonic; lead > s.lead+leastSuspension {
 		s.lead, s.ended = lead, now()
 	} else {
@@ -42,11 +46,20 @@ func (s *suspensions) last() time.Duration {
 	return s.ended
 }
 
-// outlast waits until no contact that was promised before a suspension can seem to hold. By then the cluster's time
-// has been steered again too, or is in doubt.
+// outlast waits until no contact that was promised before a suspension can seem to hold.
 func (s *suspensions) outlast(ctx context.Context) error {
 	if wait := s.last() + lease.Silence - now(); wait > 0 && !pause.For(ctx, wait) {
 		return ctx.Err()
+	}
+	return nil
+}
+
+var errWoken = errors.New("its machine may have been suspended, and it has yet to hear from most servers")
+
+// doubt is errWoken while the cluster's time, as this server has it, may still be that of the moment at which it was paused.
+func (s *suspensions) doubt(c *clock.Clock) error {
+	if ended := s.last(); ended != never && c.MayHaveSlept(now()-ended) {
+		return errWoken
 	}
 	return nil
 }

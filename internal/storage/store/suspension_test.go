@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/storage/lease"
+	"vouch/tools/testkit"
 )
 
 // gain has the wall clock gain on the monotonic one, as it does while a machine is suspended.
@@ -54,5 +56,34 @@ func TestSuspensionsAreNoticedHoweverTheWallClockWasSetBefore(t *testing.T) {
 	}
 	if err := s.outlast(ended); !errors.Is(err, context.Canceled) && now() < began+lease.Silence {
 		t.Errorf("a query need not wait: %v", err)
+	}
+}
+
+func TestAWokenServerTakesNothingUntilItKnowsTheTime(t *testing.T) {
+	var slept time.Duration
+	source := func() (wall, monotonic time.Duration) { return time.Hour + slept + now(), now() }
+	c := clock.NewServer("a", source)
+	poll := func() {
+		at := (time.Hour + slept + now()).Milliseconds()
+		c.Hear("b", clock.Reading{Wall: at, Time: at}, 0)
+		c.Steer(3)
+	}
+	s := &Store{cfg: Config{Clock: c}, suspensions: newSuspensions(source)}
+	poll()
+	slept = time.Hour
+	if s.checkClock() == nil {
+		t.Error("it would refuse timely samples as an hour ahead, and call an hour-old answer fresh")
+	}
+	testkit.Within(timeout)(t, "it has the time from a peer", func() bool { poll(); return s.checkClock() == nil })
+}
+
+func TestAThreadThatIsHeldUpBetweenTwoClocksIsNoSuspension(t *testing.T) {
+	delays := []time.Duration{0, time.Second, 0, 0}
+	s := newSuspensions(func() (wall, monotonic time.Duration) {
+		monotonic, delays = delays[0], delays[1:]
+		return 0, monotonic
+	})
+	if s.last() != never || s.last() != never {
+		t.Error("queries have to wait")
 	}
 }
