@@ -395,7 +395,8 @@ func TestAServerMayHaveSleptUntilItHasAskedTheOthers(t *testing.T) {
 	m := c.machines[0]
 	m.started += time.Hour
 	c.now += time.Hour + round
-	if m.Steer(3); m.Doubt() != nil || !m.MayHaveSlept(round/2) {
+	m.Steer(3)
+	if m.Doubt() != nil || !m.MayHaveSlept(round/2) {
 		t.Errorf("by readings from before it was suspended, it is %s ahead", c.errorOf(m))
 	}
 	c.run(round)
@@ -403,7 +404,8 @@ func TestAServerMayHaveSleptUntilItHasAskedTheOthers(t *testing.T) {
 		t.Errorf("it has asked the others, and is %s ahead", c.errorOf(m))
 	}
 	m.skew = time.Hour // Its wall clock was only set wrong.
-	if c.run(2 * round); m.MayHaveSlept(round) {
+	c.run(2 * round)
+	if m.MayHaveSlept(round) {
 		t.Error("one wrong clock keeps it in doubt")
 	}
 }

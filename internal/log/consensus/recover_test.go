@@ -134,19 +134,30 @@ func TestARecoveryNamesTheEntriesThatItBlanks(t *testing.T) {
 }
 
 func TestDamageThatACheckpointCoversCostsNothing(t *testing.T) {
-	eachSeed(t, 3, func(w *world, m []*member) {
-		w.trimming = false
-		was, last := m[0].Node.History(), w.leaveOnly(m)
-		sure := w.damageX(m[2])
-		w.startWithCheckpoints(map[*member]uint64{m[2]: last - 1}, m...)
-		if loss := w.recover(m[0])[0]; loss.Blanked != 0 || loss.Kept != last {
-			w.t.Fatalf("the plan has %+v", loss)
-		}
-		w.settle()
-		if n := m[2].Node; len(n.Blanks("x")) > 0 || !n.Inherits(was, "x", last-1) || n.First(0) <= sure+1 {
-			w.t.Errorf("the log begins at %d, so the others would replay the damage after %d", n.First(0), sure)
-		}
-	})
+	for name, wait := range map[string]int64{"at once": 0, "once the log has trimmed itself": 5 * second} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(w *world, m []*member) {
+				w.trimming = false
+				was, last := m[0].Node.History(), w.leaveOnly(m)
+				sure := w.damageX(m[2])
+				m[2].Config.Checkpointed = []string{"x"}
+				w.start(m...)
+				w.idle(2 * second)
+				m[2].Do(func(n *consensus.Node) { n.SetCheckpoint(0, consensus.Checkpoint{Saved: last - 1, Applied: last - 1}) })
+				w.idle(wait)
+				if _, err := m[2].Node.PlanRecovery(nil); err != nil && strings.Contains(err.Error(), "of x;") { // No checkpoint covers the others.
+					w.t.Fatal(err)
+				}
+				if loss := w.recover(m[2])[0]; loss.Blanked != 0 || loss.Kept != last {
+					w.t.Fatalf("the plan has %+v", loss)
+				}
+				w.settle()
+				if n := m[2].Node; len(n.Blanks("x")) > 0 || !n.Inherits(was, "x", last-1) || n.First(0) <= sure+1 {
+					w.t.Errorf("the log begins at %d, so the others would replay the damage after %d", n.First(0), sure)
+				}
+			})
+		})
+	}
 }
 
 // loseTheOtherCopies leaves the only copy of some entries of x on a, damaged. The stream still has its majority.
