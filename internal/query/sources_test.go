@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -57,7 +58,7 @@ func TestASumOfHistogramsInSeveralSchemasIsRoundedOnce(t *testing.T) {
 }
 
 func TestADuplicateMatchIsAnErrorFromEitherSource(t *testing.T) {
-	r := querytest.New(t, 16, epoch)
+	r := querytest.New(t, 3, epoch)
 	r.Engine.ScatterFrom(0)
 	r.Push(querytest.Series(t, epoch, 0, "x{instance='a'} 1\ninfo{instance='a',v='1'} 1\ninfo{instance='b',v='1'} 1\ninfo{instance='b',v='2'} 1")...)
 	r.Advance(2 * time.Second)
@@ -65,7 +66,7 @@ func TestADuplicateMatchIsAnErrorFromEitherSource(t *testing.T) {
 		"sum by (v) (x * on (instance) group_left (v) info)": true,
 		"info * on (instance) group_right (v) x":             true,
 		"x / ignoring (v) info":                              true,
-		"(x > 1) * on (instance) group_left (v) info":        false, // Nobody has a series on the left.
+		"sum((x > 1) * on (instance) group_left (v) info)":   false, // Nobody has a series on the left.
 		"x * on (instance) group_left (v) info{v='1'}":       false,
 	} {
 		r.Declare(plan.Query{Expr: expr})
@@ -111,6 +112,29 @@ func TestAnAnswersWatermarkIsCompleteAtItsCutThoughALateSenderIsLaterStill(t *te
 		again, err := s.Ask(`sum(x)`, querytest.At(int64(c.Watermark*1000)), querytest.MinCoverage(0), querytest.From(certificate.Exact), func(r *query.Request) { r.Cut = c.Cut })
 		if err != nil || again.Certificate.Watermark != c.Watermark {
 			t.Errorf("at %d the watermark is %f, and then %f: %v", now, c.Watermark, again.Certificate.Watermark, err)
+		}
+	}
+}
+
+// Prometheus adds up such histograms one by one, so the sum depends on their order.
+func TestHistogramsWithDifferentZeroBucketsAddUpAlikeFromEitherSource(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for range 20 {
+		var series []promql.Series
+		for i := range 4 {
+			h := &histogram.FloatHistogram{Schema: rng.Int32N(4), ZeroThreshold: 0.55 * float64(rng.IntN(2)), Sum: rng.Float64(),
+				PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{1}, Count: 1}
+			h.PositiveSpans[0].Offset = 2
+			if h.ZeroThreshold == 0 {
+				h.PositiveSpans[0].Offset = 1 - 1<<h.Schema // Its bucket has the others' threshold in it.
+			}
+			l := labels.FromStrings("__name__", "h", "instance", fmt.Sprint(rng.Int()), "job", fmt.Sprint(i))
+			series = append(series, promql.Series{Metric: l, Histograms: []promql.HPoint{{T: epoch, H: h}}})
+		}
+		var got []string
+		fromBothSources(t, "sum(sum by (job) (h))", series, func(_ certificate.Source, v promql.Vector, err error) { got = append(got, fmt.Sprint(v, err)) })
+		if got[0] != got[1] {
+			t.Fatalf("from summaries %s, and from raw samples %s", got[0], got[1])
 		}
 	}
 }

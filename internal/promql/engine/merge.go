@@ -67,6 +67,8 @@ func (ev *evaluation) merge(agg *parser.AggregateExpr, g Grid) (promql.Matrix, e
 	}
 	if hasHistograms(operand) {
 		members := slices.DeleteFunc(slices.Clone(operand), func(s promql.Series) bool { return s.Metric.Has(seriesCount) })
+		// Where summaries give no sum, the stock engine's depends on the order, which must not depend on the source.
+		slices.SortStableFunc(members, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 		agg.Expr = standIn(filled(members, g), position)
 		if results, err = ev.withHistograms(agg, results, groups, g); err != nil {
 			return nil, err

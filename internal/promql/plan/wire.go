@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"runtime"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -17,7 +18,10 @@ const wireFormat = 3
 type wirePlan struct {
 	Format  int
 	Version uint64
-	Views   []wireView
+	// Processor is the server's kind. Another kind rounds some functions otherwise, and an answer must have the same
+	// bits from partials as from raw samples.
+	Processor string `json:",omitempty"`
+	Views     []wireView
 }
 
 type wireView struct {
@@ -30,7 +34,7 @@ type wireView struct {
 
 // Encode writes the part of a plan that one collector is sent.
 func Encode(version uint64, slices []*View) []byte {
-	w := wirePlan{Format: wireFormat, Version: version}
+	w := wirePlan{Format: wireFormat, Version: version, Processor: runtime.GOARCH}
 	for _, s := range slices {
 		w.Views = append(w.Views, wireView{s.Text, s.Def.Merge, s.Def.Step, s.Filter.Op, math.Float64bits(s.Filter.Threshold)})
 	}
@@ -50,6 +54,9 @@ func Decode(text []byte) (version uint64, slices []*View, err error) {
 	}
 	if w.Format != wireFormat {
 		return 0, nil, fmt.Errorf("the plan has format %d, not %d; run the servers' version of Vouch here", w.Format, wireFormat)
+	}
+	if w.Processor != "" && w.Processor != runtime.GOARCH {
+		return w.Version, nil, nil
 	}
 	shared := map[ID]*Definition{}
 	for _, s := range w.Views {

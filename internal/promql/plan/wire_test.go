@@ -1,6 +1,8 @@
 package plan_test
 
 import (
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +48,14 @@ func FuzzDecode(f *testing.F) {
 		}
 		partial.NewEvaluator(slices).Partials(series, 1, 0, now-5000, now)
 	})
+}
+
+func TestACollectorOnAnotherKindOfProcessorEvaluatesNothing(t *testing.T) {
+	sent := plan.Encode(7, []*plan.View{plan.Build(7, []plan.Query{{Expr: "sum(deriv(x[1m]))"}}, "instance", nil).Entries[0].View})
+	for processor, want := range map[string]int{runtime.GOARCH: 1, "": 1, "other": 0} {
+		version, views, err := plan.Decode([]byte(strings.Replace(string(sent), runtime.GOARCH, processor, 1)))
+		if version != 7 || len(views) != want || err != nil {
+			t.Errorf("from %q it has %d views of version %d: %v", processor, len(views), version, err)
+		}
+	}
 }
