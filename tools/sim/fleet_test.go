@@ -68,3 +68,11 @@ func TestFleets(t *testing.T) {
 		}
 	}
 }
+
+func TestFleetsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{6701103} {
+		if _, err := runFleet(t, seed); err != nil {
+			t.Errorf("seed %d %v", seed, err)
+		}
+	}
+}

@@ -27,7 +27,9 @@ func (c *check) owed(s *Series, hopeful, ended bool) (points []promql.FPoint) {
 		if x.t <= c.Start-c.window || x.t > c.End {
 			continue
 		}
-		if there && !(ended && x.refused && !hopeful) || hopeful && x.sent <= c.Returned || timed && !ended && !c.lapsed(s, last.t, x.t) {
+		// The end of a scraped series needs no interval to be known: the next scrape that succeeds shows it.
+		expected := timed || s.Scraped && x.marker()
+		if there && !(ended && x.refused && !hopeful) || hopeful && x.sent <= c.Returned || expected && !ended && !c.lapsed(s, last.t, x.t) {
 			points = append(points, promql.FPoint{T: x.t, F: x.v})
 		}
 	}

@@ -200,6 +200,9 @@ func (s series) steadyUpTo(i int) int64 {
 
 // lacks reports whether a debt is unpaid, and is one that the cluster is bound to wait for.
 func (v *view) lacks(d debt) bool {
+	if d.every == 0 && v.signedOffBefore(d.t) {
+		return false
+	}
 	i := slices.IndexFunc(v.saved, func(s series) bool { return labels.Equal(s.labels, d.labels) })
 	if i < 0 {
 		return d.every == 0
@@ -215,6 +218,22 @@ func (v *view) lacks(d debt) bool {
 	last := s.last()
 	return at == len(s.samples) && s.steadyUpTo(at-1) == d.every && last.t+d.every == d.t && !v.lapsed(last) &&
 		v.rhythm == d.every && max(v.now().clock, v.through) <= d.t+v.limits.Overdue
+}
+
+// signedOffBefore reports whether every series that was scraped had been ended by a sign-off before a time, and has had
+// no sample since. A collector that has started again is then as unknown as that of a new host.
+func (v *view) signedOffBefore(t int64) bool {
+	ended := false
+	for _, s := range v.saved {
+		if last := s.last(); !last.pushed && !last.marker() {
+			if ended = slices.ContainsFunc(v.heard, func(a arrival) bool {
+				return a.kind == batch.Retire && a.stream == last.stream && a.position >= last.position && v.log[a.position].clock < t
+			}); !ended {
+				break
+			}
+		}
+	}
+	return ended
 }
 
 // wentPast reports whether a debt's series has a later sample.
