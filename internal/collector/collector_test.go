@@ -276,3 +276,19 @@ func TestABadConfigurationSaysWhatToDo(t *testing.T) {
 		}
 	}
 }
+
+// A full disk or a power cut would leave a file that is written in place empty.
+func TestARestartDoesNotWriteTheProducerLabelAgain(t *testing.T) {
+	t.Parallel()
+	var scrapes atomic.Int64
+	cfg := staticConfig(t, shardtest.New(t, "host"), "1s", target(t, &scrapes))
+	path, written := writeFile(t, filepath.Join(cfg.Dir, labelFile), "host"), time.Unix(1e9, 0)
+	if err := os.Chtimes(path, written, written); err != nil {
+		t.Fatal(err)
+	}
+	start(t, cfg)
+	eventually(t, "it scrapes", func() bool { return scrapes.Load() > 0 })
+	if info, err := os.Stat(path); err != nil || !info.ModTime().Equal(written) {
+		t.Errorf("it was written again: %v", err)
+	}
+}

@@ -86,7 +86,7 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, status *status) er
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(cfg.Dir, labelFile), []byte(link.label), 0o600); err != nil {
+	if err := rememberLabel(cfg.Dir, link.label); err != nil {
 		cfg.Logger.Warn("cannot remember the producer label; check that --dir is writable and has room", "err", err)
 	}
 	status.spool.Store(sp)
@@ -104,6 +104,23 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, status *status) er
 		}
 	})
 	return status.targets.scrape(ctx, link.label, streams)
+}
+
+// rememberLabel never leaves the file empty. A start without it, while the cluster is away, guesses the label, and a wrong guess costs the spool.
+func rememberLabel(dir, label string) error {
+	path := filepath.Join(dir, labelFile)
+	if old, _ := os.ReadFile(path); string(old) == label {
+		return nil
+	}
+	f, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString(label)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return fileutil.Rename(path+".new", path)
 }
 
 // labelled is an uplink for batches that were divided by a certain label, and dated by the clock as it

@@ -9,10 +9,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
-	"github.com/prometheus/prometheus/discovery"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/scrape"
 
+	"vouch/internal/collector/stream"
 	"vouch/internal/wire/batch"
 )
 
@@ -34,7 +34,7 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 		id := identity{s.withExternal(scraped.Labels(builder), builder), xxhash.Sum64String(scraped.URL().String())}
 		interval, _ := model.ParseDuration(scraped.GetValue(model.ScrapeIntervalLabel)) // The library has checked it.
 		s.targets[scraped] = &target{
-			identity: id, born: s.reviews, interval: time.Duration(interval).Milliseconds(),
+			identity: id, born: s.reviews, home: s.home, interval: time.Duration(interval).Milliseconds(),
 			series: map[labels.Labels]*series{}, ended: map[labels.Labels]ending{}, producers: []string{id.labels.Get(s.ProducerLabel)},
 		}
 	}
@@ -42,8 +42,8 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 }
 
 // review follows discovery. Streams seal for a target from when it is found. One that has gone
-// passes its series on to another with its labels, or else they end.
-func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string][]*scrape.Target) {
+// passes its series on to another with its labels, or else they end. answered says whether all of a job's targets have been found.
+func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string][]*scrape.Target, answered func(*config.ScrapeConfig) bool) {
 	s.mu.Lock()
 	s.reviews++
 	s.mu.Unlock()
@@ -70,27 +70,19 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 	if len(s.orphans) == 0 {
 		return
 	}
-	successors := map[identity]*target{} // with no URL, for one whose own URL has changed
-	for t := range active {
-		successors[t.identity], successors[identity{labels: t.labels}] = t, t
-	}
+	others := surveyOf(active)
 	s.orphans = slices.DeleteFunc(s.orphans, func(t *target) bool {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if successor := cmp.Or(successors[t.identity], successors[identity{labels: t.labels}]); successor != nil && !t.empty() {
+		if successor := cmp.Or(others.successors[t.identity], others.successors[identity{labels: t.labels}]); successor != nil && !t.empty() {
 			s.passOn(t, successor)
 			return true
 		}
 		_, listed := pools[t.job]
 		s.forgetEnded(t)
-		return s.end(t, jobs[t.job] == nil || listed && isStatic(jobs[t.job])) && t.empty()
-	})
-}
-
-func isStatic(job *config.ScrapeConfig) bool {
-	return !slices.ContainsFunc(job.ServiceDiscoveryConfigs, func(c discovery.Config) bool {
-		_, static := c.(discovery.StaticConfig)
-		return !static
+		// One with a hold has been discovered in this run.
+		sure := t.next != nil || t.last != 0 || t.home == s.home && (jobs[t.job] == nil || listed && answered(jobs[t.job]))
+		return s.end(t, sure, others) && t.empty()
 	})
 }
 
@@ -136,15 +128,22 @@ func (s *sink) passOn(t, successor *target) {
 			successor.ended[l] = e
 		}
 	}
-	t.series, t.ended, successor.changed, successor.usuallyDropped = nil, nil, true, t.usuallyDropped
+	dated := false
+	for _, state := range t.series {
+		dated = dated || state.stamped > 0
+	}
+	t.series, t.ended, successor.changed = nil, nil, true
+	successor.usuallyDropped, successor.droppedBefore = t.usuallyDropped, max(t.usuallyDropped, t.droppedBefore)
 	s.save(t) // The successor's file may have the same name, and so is written after this one is deleted.
 	switch {
 	case successor.last > t.last: // It has been scraped already.
 		s.account(successor, nil, scrapes{})
 	case successor.last != 0:
 		s.handOver(successor, nil, scrapes{}, 0, successor.last+successor.interval)
-	case t.next != nil && t.last != 0: // The scrape that was due must not be passed over.
-		s.handOver(successor, nil, scrapes{}, 0, t.last+max(t.interval, successor.interval))
+	case t.next != nil && t.last != 0 && dated: // Once a seal had passed their turn, they would be overdue.
+		s.handOver(successor, nil, scrapes{}, 0, t.last+t.interval)
+	case t.next != nil && t.last != 0: // Its first scrape may take a whole interval, and must not be passed over.
+		s.handOver(successor, nil, scrapes{}, 0, t.last+t.interval+successor.interval)
 	default:
 		s.handOver(successor, nil, scrapes{}, 0, batch.Forever)
 	}
@@ -152,17 +151,56 @@ func (s *sink) passOn(t, successor *target) {
 	s.handOver(t, nil, scrapes{}, 0, batch.Never) // Its failures end only now that they are the successor's.
 }
 
+// A survey is what a review knows of the targets that are being scraped.
+type survey struct {
+	successors map[identity]*target // with no URL, for one whose own URL has changed
+	byProducer map[string][]*target
+	unscraped  bool // one has yet to show its series
+}
+
+func surveyOf(active map[*target]bool) survey {
+	v := survey{successors: map[identity]*target{}, byProducer: map[string][]*target{}}
+	for t := range active {
+		t.mu.Lock()
+		v.successors[t.identity], v.successors[identity{labels: t.labels}], v.unscraped = t, t, v.unscraped || t.last == 0
+		for _, producer := range t.producers {
+			v.byProducer[producer] = append(v.byProducer[producer], t)
+		}
+		t.mu.Unlock()
+	}
+	return v
+}
+
+func (v survey) has(producer string, l labels.Labels) bool {
+	return slices.ContainsFunc(v.byProducer[producer], func(t *target) bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.series[l] != nil
+	})
+}
+
+// owns reports whether a series has all of a target's labels. With honor_labels or relabeling it may not, and
+// another target can then have the very same series, as when an exporter's address changes.
+func (t *target) owns(l labels.Labels) bool {
+	owns := true
+	t.labels.Range(func(own labels.Label) { owns = owns && l.Get(own.Name) == own.Value })
+	return owns
+}
+
 // end ends an orphan's series when it is time to, and reports whether they have. A target of an earlier run has been
 // removed only if that is sure. Otherwise discovery may just be failing, and the cluster must go on missing its series.
-func (s *sink) end(t *target, sure bool) bool {
+func (s *sink) end(t *target, sure bool, others survey) bool {
 	now := s.streams.Clock().Now().UnixMilli()
 	first := t.orphaned == 0
 	t.orphaned = cmp.Or(t.orphaned, now)
+	if first || !sure {
+		t.unsure = now
+	}
 	// As Prometheus does, we date the markers at the first scrape that was not made, and wait for the target to come back.
 	at, wait := t.last+t.interval, max(t.interval*11/10, leastWait)
 	switch {
 	case t.last != 0:
-	case len(t.series) == 0, (sure || t.next != nil) && now > t.orphaned+leastWait: // One with a hold has been discovered in this run.
+	case len(t.series) == 0, now > t.unsure+leastWait:
 		at, wait = now, 0
 	case now < t.orphaned+forgetAfter:
 		return false
@@ -170,20 +208,30 @@ func (s *sink) end(t *target, sure bool) bool {
 		at, wait, t.series, t.changed = now, 0, nil, true
 	}
 	over, found, due := now >= at+wait, scrapes{}, batch.Never
-	if !first && !over {
-		return false
-	}
 	for l, state := range t.series {
-		switch {
-		case state.stamped > 0 && (over || !t.tracks): // It would be overdue before the wait was over.
-			t.lack(found.of(l.Get(s.ProducerLabel)), l, min(at, now), batch.Gone)
-		case over:
-			t.lack(found.of(l.Get(s.ProducerLabel)), l, at, batch.Removed)
+		// One that its target dates would be overdue before the wait was over.
+		if !over && (state.stamped == 0 || now < at) {
+			continue
+		}
+		switch producer := l.Get(s.ProducerLabel); {
+		case others.has(producer, l):
+			delete(t.series, l)
+			t.changed = true
+		case t.last == 0 && others.unscraped && !t.owns(l):
+		case state.stamped == 0:
+			t.lack(found.of(producer), l, at, batch.Removed)
+		case over || !t.tracks:
+			t.lack(found.of(producer), l, at, batch.Gone)
+		default: // Its marker waits like any other.
+			found.of(producer).Lacking = append(found.of(producer).Lacking, stream.Lack{Labels: l, Why: batch.Gone})
+			state.stamped, t.changed = 0, true
 		}
 	}
 	if !over && wait == leastWait {
 		due = at
 	}
-	s.handOver(t, nil, found, min(at, now), due)
+	if first || over || t.changed {
+		s.handOver(t, nil, found, at, due)
+	}
 	return over
 }

@@ -17,12 +17,18 @@ import (
 
 // Each target has a file, which is written again whenever a series comes, goes or begins to fail:
 //
-//	hash of the rest (8) | snappy(version | job | tracks | URL's hash | usually dropped | label sets | for each series: stamped, failed at)
+//	hash of the rest (8) | snappy(version | job | tracks | URL's hash | home | usually dropped | label sets | for each series: stamped, failed at)
 //
 // The first label set is the target's own. The last are of series that have just ended, in case their markers are lost.
 // Nothing is synced, and a file that cannot be used is deleted: the
 // cluster then names the series that do not come back, and ends them after five minutes.
 const savedVersion = 1
+
+func homeOf(dir string) uint64 {
+	host, _ := os.Hostname() // Without either, the other still tells.
+	dir, _ = filepath.Abs(dir)
+	return xxhash.Sum64String(host + dir)
+}
 
 func (s *sink) path(t *target) string {
 	return filepath.Join(s.Dir, fmt.Sprintf("%016x%016x", labels.StableHash(t.labels), t.url))
@@ -62,7 +68,7 @@ func (t *target) encode() []byte {
 	} else {
 		b = append(b, 0)
 	}
-	b = binary.AppendVarint(binary.AppendUvarint(b, t.url), int64(t.usuallyDropped))
+	b = binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(b, t.url), t.home), int64(t.usuallyDropped))
 	b = snappy.Encode(nil, append(append(binary.AppendUvarint(b, uint64(len(names))), names...), states...))
 	return append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(b)), b...)
 }
@@ -78,7 +84,7 @@ func decodeTarget(file []byte) *target {
 		return nil
 	}
 	t := &target{job: d.Text(), tracks: d.Byte() != 0, series: map[labels.Labels]*series{}, ended: map[labels.Labels]ending{}, saved: true}
-	t.url, t.usuallyDropped = d.Uvarint64(), int(d.Varint64())
+	t.url, t.home, t.usuallyDropped = d.Uvarint64(), d.Uvarint64(), int(d.Varint64())
 	names, err := batch.SeriesList(d.Bytes()).Decode()
 	if err != nil || len(names) == 0 {
 		return nil
@@ -94,7 +100,8 @@ func decodeTarget(file []byte) *target {
 }
 
 // restore returns the targets of earlier runs. Their streams hear of their failures before they
-// seal anything, since a batch without a failure tells the shard that it is over.
+// seal anything, since a batch without a failure tells the shard that it is over. A target from a copy of
+// another collector's folder may still be that collector's, so nothing is said of it unless we discover it too.
 func (s *sink) restore() (targets []*target) {
 	files, _ := os.ReadDir(s.Dir) // It is missing at the first start.
 	failing := scrapes{}
@@ -102,7 +109,9 @@ func (s *sink) restore() (targets []*target) {
 		path := filepath.Join(s.Dir, file.Name())
 		content, _ := os.ReadFile(path)
 		if t := decodeTarget(content); t != nil && s.path(t) == path {
-			s.tellFailures(t, failing)
+			if t.home == s.home {
+				s.tellFailures(t, failing)
+			}
 			targets = append(targets, t)
 		} else {
 			_ = os.Remove(path) // If this fails, so will saving, which warns.

@@ -38,6 +38,7 @@ type Scraper struct {
 	sink       *sink
 	discoverer *discovery.Manager
 	manager    *scrape.Manager
+	metrics    prometheus.Gatherer // of discovery
 
 	mu      sync.Mutex // guards applied, and lets one configuration be applied at a time
 	applied *config.Config
@@ -69,6 +70,7 @@ func New(ctx context.Context, cfg *config.Config, streams *stream.Set, settings 
 	}
 	s := &Scraper{
 		sink:       newSink(streams, settings, settings.externalLabels(cfg)),
+		metrics:    registry,
 		discoverer: discovery.NewManager(ctx, logger, registry, metrics, discovery.Updatert(reloadEvery)),
 	}
 	if s.discoverer == nil {
@@ -80,7 +82,7 @@ func New(ctx context.Context, cfg *config.Config, streams *stream.Set, settings 
 		DiscoveryReloadOnStartup: true,
 		DiscoveryReloadInterval:  model.Duration(reloadEvery),
 	}
-	if s.manager, err = scrape.NewManager(options, logger, nil, nil, s.sink, registry); err != nil {
+	if s.manager, err = scrape.NewManager(options, logger, nil, nil, s.sink, prometheus.NewRegistry()); err != nil {
 		return nil, fmt.Errorf("cannot start scraping: %w", err)
 	}
 	return s, s.Apply(cfg)
@@ -124,11 +126,22 @@ func (s *Scraper) watch(done <-chan struct{}) {
 		case <-done:
 			return
 		case <-ticker.C:
-			s.mu.Lock()
-			s.sink.review(s.applied.ScrapeConfigs, s.manager.TargetsActive)
-			s.mu.Unlock()
+			s.review()
 		}
 	}
+}
+
+func (s *Scraper) review() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var active map[string][]*scrape.Target
+	dropped, failed := s.manager.TargetsDroppedCounts(), sync.OnceValue(func() bool { return hasFailed(s.metrics) })
+	s.sink.review(s.applied.ScrapeConfigs, func() map[string][]*scrape.Target {
+		active = s.manager.TargetsActive()
+		return active
+	}, func(job *config.ScrapeConfig) bool {
+		return hasAnswered(job, len(active[job.JobName])+dropped[job.JobName] > 0, failed())
+	})
 }
 
 // Run scrapes until New's context ends.

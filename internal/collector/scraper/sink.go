@@ -26,6 +26,7 @@ type sink struct {
 	Settings
 	streams  *stream.Set
 	external labels.Labels
+	home     uint64    // tells this machine and folder from those that the folder may have been copied from
 	warned   sync.Once // that the folder cannot be written
 
 	mu      sync.Mutex // guards the rest, and comes before a target's
@@ -35,7 +36,7 @@ type sink struct {
 }
 
 func newSink(streams *stream.Set, settings Settings, external labels.Labels) *sink {
-	s := &sink{Settings: settings, streams: streams, external: external, targets: map[*scrape.Target]*target{}}
+	s := &sink{Settings: settings, streams: streams, external: external, home: homeOf(settings.Dir), targets: map[*scrape.Target]*target{}}
 	s.orphans = s.restore()
 	return s
 }
@@ -146,10 +147,13 @@ func (a *appender) Commit() error {
 	defer t.scrapes.Add(-1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for _, found := range a.scrapes {
+		found.First = t.last == 0
+	}
 	t.alignment = a.timestamper.follow(t.alignment)
 	a.timestamper.apply(a.scrapes, t.last)
-	t.see(a.scrapes)
 	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+a.appended-a.scrapes.samples()
+	t.see(a.scrapes)
 	a.account(t, a.hold, a.scrapes)
 	return nil
 }

@@ -90,7 +90,7 @@ func (s *site) start() {
 				s.mu.Lock()
 				defer s.mu.Unlock()
 				return map[string][]*scrape.Target{"j": s.active}
-			})
+			}, func(job *config.ScrapeConfig) bool { return hasAnswered(job, false, false) })
 		}
 	})
 	s.stop = sync.OnceFunc(func() {
@@ -101,8 +101,10 @@ func (s *site) start() {
 }
 
 // discover makes the target h the only one, with a new loop.
-func (s *site) discover(interval, path string) *loop {
-	set := labels.FromStrings("instance", "h", "job", "j", "__address__", "h", "__metrics_path__", path, "__scrape_interval__", interval)
+func (s *site) discover(interval, path string) *loop { return s.discoverAs("h", interval, path) }
+
+func (s *site) discoverAs(instance, interval, path string) *loop {
+	set := labels.FromStrings("instance", instance, "job", "j", "__address__", "h", "__metrics_path__", path, "__scrape_interval__", interval)
 	l := &loop{site: s, target: scrape.NewTarget(set, s.job, nil, nil)}
 	l.interval, _ = time.ParseDuration(interval)
 	s.list(l.target)
@@ -144,13 +146,20 @@ func named(name string) labels.Labels {
 	return labels.FromStrings("__name__", metric, "instance", producer, "job", "pushed")
 }
 
+func (l *loop) named(name string) labels.Labels {
+	if strings.Contains(name, "@") {
+		return named(name)
+	}
+	return labels.NewBuilder(named(name)).Set("instance", l.target.GetValue("instance")).Labels()
+}
+
 // scrape does what the library does, which writes no stale markers for this sink, and then waits until the next is due.
 func (l *loop) scrape(up float64, page []exposed) {
 	now := time.Now()
 	a := l.sink.AppenderV2(scrape.ContextWithTarget(context.Background(), l.target))
 	time.Sleep(l.takes)
 	add := func(name string, t int64, v float64) {
-		if _, err := a.Append(0, named(name), 0, t, v, nil, nil, storage.AOptions{}); err != nil {
+		if _, err := a.Append(0, l.named(name), 0, t, v, nil, nil, storage.AOptions{}); err != nil {
 			l.Fatal(err)
 		}
 	}

@@ -14,15 +14,20 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// stampedFor is for how many scrapes a series counts as dated by its target after it last proved to be.
-// Now and then the target's timestamp is the loop's by chance.
-const stampedFor = 3
+const (
+	// stampedFor is for how many scrapes a series counts as dated by its target after it last proved to be.
+	// Now and then the target's timestamp is the loop's by chance.
+	stampedFor = 3
+	// lookback is for how many milliseconds a query sees a sample.
+	lookback = 5 * 60_000
+)
 
 // A target is what the sink knows of one. It outlasts the scrape loops, and the process.
 type target struct {
 	identity
 	scrapes atomic.Int32 // in flight
 	born    int          // how many reviews had begun when the sink first met it
+	home    uint64       // that of the sink which scraped it
 
 	mu       sync.Mutex // guards the rest
 	job      string
@@ -35,13 +40,15 @@ type target struct {
 
 	alignment      // whose last is the time of its last scrape in this run, or 0
 	failed    bool // that scrape did
-	// dropped counts the samples which that scrape had and we could not use. As many are usual if nothing is lacking for it.
-	dropped, usuallyDropped int
+	// dropped counts the samples which that scrape had and we never saw, and droppedBefore those of the good
+	// scrape before. As many are usual if nothing is lacking for it.
+	dropped, droppedBefore, usuallyDropped int
 
 	producers []string         // of its up and its series. With honor_labels or relabeling, there may be any number
 	failures  map[failure]bool // that their streams know of
 	next      *stream.Hold     // for its next scrape
 	orphaned  int64            // when it was found to have no loop
+	unsure    int64            // the last time at which discovery might yet have found it
 }
 
 // An identity tells a target from the others.
@@ -51,10 +58,19 @@ type identity struct {
 }
 
 type series struct {
-	seen     int64 // the last scrape that had it
-	failedAt int64 // the first that has lacked it since without its having ended, or 0
-	marked   bool  // this run has told of that
+	seen     int64 // the last scrape that had a sample of it that can be saved
+	failedAt int64 // the first that has lacked one since without its having ended, or 0
+	newest   int64 // of its samples in this run
+	behind   *setback
+	marked   bool  // this run has told of its failure
+	doubted  bool  // its samples may be among those that are dropped
 	stamped  uint8 // counts down from stampedFor
+}
+
+// A setback is that of a series whose target dates a sample before one that it has already.
+type setback struct {
+	stamp       int64
+	first, last int64 // the scrapes that had this stamp
 }
 
 // An ending is that of a series. Its stale marker would die with the collector until it is delivered or spooled.
@@ -70,37 +86,58 @@ type failure struct {
 
 func (t *target) empty() bool { return len(t.series)+len(t.ended) == 0 }
 
-// see takes the series of the last scrape.
+// see takes the series of the last scrape, and drops the samples that are of no use.
 func (t *target) see(found scrapes) {
 	for _, scrape := range found {
-		for i := range scrape.Samples {
-			sample := &scrape.Samples[i]
+		kept := scrape.Samples[:0]
+		for _, sample := range scrape.Samples {
 			s := t.series[sample.Labels]
 			if s == nil {
 				s = new(series)
 				t.series[sample.Labels] = s
 				delete(t.ended, sample.Labels)
 			}
-			now := series{seen: t.last, stamped: max(s.stamped, 1) - 1}
+			if sample.Stamped && t.isBehind(s, sample.T) {
+				continue
+			}
+			now := series{seen: t.last, newest: max(s.newest, sample.T), behind: s.behind, stamped: max(s.stamped, 1) - 1}
 			if sample.Stamped {
 				now.stamped = stampedFor
 			}
 			sample.Stamped = now.stamped > 0
 			t.changed = t.changed || s.seen == 0 || s.failedAt != 0 || sample.Stamped != (s.stamped > 0)
-			*s = now
+			*s, kept = now, append(kept, sample)
 		}
+		scrape.Samples = kept
 	}
+}
+
+// isBehind reports whether a sample is lost for being older than its series' newest, or than the stale marker of its failure.
+// Nothing is lost for a timestamp that has stood still for so long that no query would see it.
+func (t *target) isBehind(s *series, stamp int64) bool {
+	if stamp >= s.newest && (!t.tracks || stamp > s.failedAt || stamp < t.last-lookback) {
+		s.behind = nil
+		return false
+	}
+	if s.behind == nil || s.behind.stamp != stamp {
+		s.behind = &setback{stamp: stamp, first: t.last}
+	}
+	s.behind.last, s.stamped = t.last, stampedFor
+	return t.last <= s.behind.first+lookback
 }
 
 // account adds to what a target's last scrape has found the series that it lacks, and hands all over.
 func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
-	// The library does not say which samples it drops for being dated far ahead, so any that is lacking may be one.
-	doubtful, inDoubt := t.dropped > t.usuallyDropped, false
+	// The library does not say which samples it drops for being dated far ahead, so any that goes as they grow in number may be one.
+	inDoubt := false
 	for l, state := range t.series {
+		if !t.failed && state.seen != t.last && state.stamped > 0 {
+			state.doubted = t.dropped > t.droppedBefore || state.doubted && t.dropped > t.usuallyDropped
+			inDoubt = inDoubt || state.doubted
+		}
 		switch {
 		case state.seen == t.last:
-		case t.failed || doubtful && state.stamped > 0:
-			inDoubt = true
+		case t.failed || state.doubted || state.behind != nil && state.behind.last == t.last:
 			if !state.marked {
 				state.failedAt, t.changed = t.last, true
 			}
@@ -108,6 +145,9 @@ func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
 		default:
 			t.lack(found.of(l.Get(s.ProducerLabel)), l, t.last, batch.Gone)
 		}
+	}
+	if !t.failed {
+		t.droppedBefore = t.dropped
 	}
 	if !t.failed && !inDoubt && t.usuallyDropped != t.dropped {
 		t.usuallyDropped, t.changed = t.dropped, true

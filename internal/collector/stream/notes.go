@@ -43,22 +43,30 @@ func (l lag) allowed(interval int64) int64 {
 
 // noteSample tells the shard what it could not infer from a sample that is about to be added.
 func (w *window) noteSample(i int, sample Sample, scrape *Scrape) {
-	state := &w.states[i]
-	switch off := sample.T - state.newest - scrape.Interval; {
-	case scrape.Interval == 0 || sample.isMarker() || sample.T < state.newest:
+	if scrape.Interval == 0 || sample.isMarker() {
+		return
+	}
+	state, interval := &w.states[i], scrape.Interval
+	if gap := scrape.At - state.scraped; scrape.First && gap < state.every+interval-holdMargin.Milliseconds() {
+		// Its turn has moved, and no scrape was left out. The shard takes over an interval and a half for a gap.
+		interval = max(interval, gap*2/3+1)
+	}
+	state.scraped, state.every = scrape.At, scrape.Interval
+	switch off := sample.T - state.newest - interval; {
 	case sample.Stamped:
 		state.lag.follow(scrape.At-sample.T, sample.T > state.newest, state.newest == batch.Never)
 		state.interval, state.stale = 0, false
-		w.note(i, batch.Stamped, scrape, state.lag.allowed(scrape.Interval))
-	case state.interval != scrape.Interval || max(off, -off) > scrape.Interval/10:
-		state.interval = scrape.Interval
-		w.note(i, batch.Scraped, scrape, 0)
+		w.note(i, batch.Stamped, scrape.At, interval, state.lag.allowed(scrape.Interval)+interval-scrape.Interval)
+	case sample.T < state.newest:
+	case state.interval != interval || max(off, -off) > interval/10:
+		state.interval = interval
+		w.note(i, batch.Scraped, scrape.At, interval, 0)
 	}
 }
 
-func (w *window) note(i int, kind batch.NoteKind, scrape *Scrape, lag int64) {
+func (w *window) note(i int, kind batch.NoteKind, at, interval, lag int64) {
 	w.states[i].noted = true
 	w.notes = append(w.notes, batch.Note{
-		T: scrape.At, Series: uint32(i), Kind: kind, Interval: uint32(min(scrape.Interval, math.MaxUint32)), Lag: uint32(min(lag, math.MaxUint32)),
+		T: at, Series: uint32(i), Kind: kind, Interval: uint32(min(interval, math.MaxUint32)), Lag: uint32(min(lag, math.MaxUint32)),
 	})
 }

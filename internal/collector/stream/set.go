@@ -43,6 +43,7 @@ type Scrape struct {
 	Metadata []batch.Metadata
 	// At and Interval are the scrape's time and its target's interval. Both are 0 if they are not known.
 	At, Interval int64
+	First        bool // of its loop. A reload that replaces a loop gives the target another turn
 	Lacking      []Lack
 	// Failed and Recovered are the failures that have begun and that are over, by the times of their stale
 	// markers. The shard could not otherwise tell those from the markers of series that have ended.

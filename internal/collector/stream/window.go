@@ -45,6 +45,8 @@ type seriesState struct {
 	// A target shows an exemplar until it has a newer one. The last is known by its time or, if it had none, by a hash.
 	exemplar int64
 	interval int64 // that the shard has been told, or 0
+	scraped  int64 // the time of its last scrape
+	every    int64 // that scrape's interval
 	lag      lag
 	stale    bool
 	noted    bool // the next batch has a note on it
@@ -84,7 +86,7 @@ func (w *window) add(scrape Scrape, now time.Time) {
 	for _, lack := range scrape.Lacking {
 		i, _ := w.find(lack.Labels, true)
 		w.states[i].seen, w.states[i].stale = now, lack.Why != batch.Failed
-		w.note(i, lack.Why, &scrape, 0)
+		w.note(i, lack.Why, scrape.At, scrape.Interval, 0)
 	}
 	for _, m := range scrape.Metadata {
 		if !w.described[m] {

@@ -1,0 +1,191 @@
+package scraper
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/discovery"
+
+	"vouch/internal/storage/roster"
+)
+
+// neverNamed looks every second for a while, as a dashboard would. Some naming is later taken back.
+func (s *site) neverNamed(producer string, span time.Duration) {
+	s.Helper()
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
+		if state := s.cluster.Named(producer); state != "" {
+			s.Errorf("%s is named as %s with %s to go", producer, state, time.Until(end))
+			return
+		}
+	}
+}
+
+func stamped(age time.Duration, names ...string) (all []exposed) {
+	for _, name := range names {
+		all = append(all, exposed{name: name, stamp: ago(age)})
+	}
+	return all
+}
+
+// The library derives a target's turn from its URL, its interval and its timeout.
+func TestAReloadThatMovesATargetsTurnLeavesNoGap(t *testing.T) {
+	for _, c := range []struct {
+		before, after string
+		pause         time.Duration // from the reload, which comes just as a scrape is due, to the first scrape
+		want          string
+	}{{"1s", "1s", 900 * time.Millisecond, ""}, {"15s", "15s", 14 * time.Second, ""}, {"15s", "20s", 19 * time.Second, ""},
+		{"1m", "1m", 59 * time.Second, ""}, {"1m", "30s", 29 * time.Second, ""}, {"15s", "15s", 30 * time.Second, "gap"}} {
+		withSite(t, func(s *site) {
+			l := s.discover(c.before, "/")
+			for range 5 {
+				l.scrape(1, append(page("x"), stamped(time.Second, "y")...))
+			}
+			l = s.discover(c.after, "/other")
+			if c.want == "" && c.pause > time.Second {
+				s.neverNamed("h", c.pause)
+			} else {
+				time.Sleep(c.pause)
+			}
+			for range 12 {
+				l.scrape(1, append(page("x"), stamped(time.Second, "y")...))
+			}
+			s.expectEverNamed("h", c.want)
+		})
+	}
+}
+
+// With honor_labels, an exporter's series stay the same when its own address changes.
+func TestARemovedTargetLeavesAloneTheSeriesThatAnotherHasTaken(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		for _, pause := range []time.Duration{2 * time.Second, 25 * time.Second} {
+			withSite(t, func(s *site) {
+				s.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}
+				l := s.discover("30s", "/")
+				for range 3 {
+					l.scrape(1, append(page("stays@node", "goes@node"), stamped(time.Second, "x@dated")...))
+					l.interval = max(l.interval-15*time.Second, 5*time.Second)
+				}
+				if restart {
+					s.stop()
+					s.start()
+				}
+				l = s.discoverAs("new", "30s", "/")
+				time.Sleep(pause)
+				l.scrape(1, append(page("stays@node"), stamped(time.Second, "x@dated")...))
+				s.expectMarkers("stays@node", 0)
+				l.fail(20)
+				s.expectMarkers("goes@node", 1)
+				s.expectMarkers("up", 1)
+				s.expectNamed("dated", "failing")
+			})
+		}
+	}
+}
+
+func TestARemovedTargetWhoseTimestampsAreTrackedIsNeverNamed(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.job.TrackTimestampsStaleness = true
+		l := s.discover("30s", "/")
+		for range 5 {
+			l.scrape(1, stamped(time.Second, "x"))
+		}
+		s.list()
+		s.neverNamed("h", 2*time.Minute)
+		s.expectMarkers("x", 1)
+	})
+}
+
+func TestAFailingTargetThatDiscoveryLosesForAMomentIsStillFailing(t *testing.T) {
+	for _, failed := range []int{0, 3} {
+		withSite(t, func(s *site) {
+			l := s.discover("15s", "/")
+			for range 5 {
+				l.scrape(1, stamped(time.Second, "x@pod"))
+			}
+			l.fail(failed)
+			l.interval = 0
+			l.scrape(float64(1-min(failed, 1)), stamped(time.Second, "x@pod")[:1-min(failed, 1)])
+			s.list()
+			time.Sleep(3 * time.Second)
+			l = s.discover("15s", "/")
+			time.Sleep(12 * time.Second)
+			l.fail(40)
+			s.expectNamed("pod", "failing")
+		})
+	}
+}
+
+func TestACopyOfAFolderEndsNoSeriesOfTheCollectorThatItCameFrom(t *testing.T) {
+	withSite(t, func(s *site) {
+		l := s.discover("1m", "/")
+		l.interval = 10 * time.Second
+		l.run(1, "x")
+		clone := newSite(s.T, s.cluster)
+		clone.stop()
+		if err := os.RemoveAll(clone.dir); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.CopyFS(clone.dir, os.DirFS(s.dir)); err != nil {
+			t.Fatal(err)
+		}
+		clone.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}
+		clone.start()
+		time.Sleep(30 * time.Second)
+		s.expectMarkers("x", 0)
+		if state := s.cluster.Member("h").State; state != roster.Live {
+			t.Errorf("it is %v", state)
+		}
+	})
+}
+
+func TestASeriesWhoseTimestampsGoBackIsFailingUntilTheyHaveCaughtUp(t *testing.T) {
+	withSite(t, func(s *site) {
+		l := s.discover("15s", "/")
+		for i := range 5 + 70 {
+			l.scrape(1, stamped(time.Second+20*time.Minute*time.Duration(min(i/5, 1)), "x"))
+		}
+		s.expectNamed("h", "failing")
+		for range 5 {
+			l.scrape(1, stamped(time.Second, "x"))
+		}
+		s.expectNamed("h", "")
+	})
+}
+
+func TestATrackedSeriesIsFailingUntilASampleComesAfterItsMarker(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.job.TrackTimestampsStaleness = true
+		l, dormant := s.discover("15s", "/"), stamped(time.Hour, "dormant")
+		for range 5 {
+			l.scrape(1, append(stamped(20*time.Second, "x"), dormant...))
+		}
+		l.fail(1)
+		l.scrape(1, append(stamped(20*time.Second, "x"), dormant...))
+		s.expectNamed("h", "failing")
+		for range 5 {
+			l.scrape(1, append(stamped(20*time.Second, "x"), dormant...))
+		}
+		s.expectNamed("h", "")
+	})
+}
+
+func TestASeriesThatIsDatedAheadKeepsNoOtherFromEnding(t *testing.T) {
+	for _, ahead := range []time.Duration{2 * time.Minute, time.Hour} {
+		withSite(t, func(s *site) {
+			l := s.discover("15s", "/")
+			for i := range 40 {
+				all := stamped(time.Second-ahead*time.Duration(min(i/5, 1)), "x")
+				if i < 20 {
+					all = append(all, stamped(time.Second, "y@pod")...)
+				}
+				if i == 10 {
+					l.fail(1)
+				}
+				l.scrape(1, all)
+			}
+			s.expectNamed("h", "failing")
+			s.expectNamed("pod", "")
+		})
+	}
+}
