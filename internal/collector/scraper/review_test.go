@@ -58,7 +58,7 @@ func TestAReloadThatMovesATargetsTurnLeavesNoGap(t *testing.T) {
 // With honor_labels, an exporter's series stay the same when its own address changes.
 func TestARemovedTargetLeavesAloneTheSeriesThatAnotherHasTaken(t *testing.T) {
 	for _, restart := range []bool{false, true} {
-		for _, pause := range []time.Duration{2 * time.Second, 25 * time.Second} {
+		for _, pause := range []time.Duration{2 * time.Second, 22 * time.Second, 27 * time.Second} {
 			withSite(t, func(s *site) {
 				s.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}
 				l := s.discover("30s", "/")

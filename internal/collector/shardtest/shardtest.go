@@ -19,6 +19,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
@@ -128,14 +129,12 @@ func (c *Cluster) Clock() *clock.Clock { return nil }
 func (c *Cluster) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
 	c.mu.Lock()
 	verdicts, err := c.receive(encoded)
-	reply := time.After(c.delay)
+	delay := c.delay
 	c.mu.Unlock()
-	select {
-	case <-reply:
-		return verdicts, err
-	case <-ctx.Done():
+	if !pause.For(ctx, delay) {
 		return nil, ctx.Err()
 	}
+	return verdicts, err
 }
 
 func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
