@@ -119,6 +119,40 @@ func TestASeriesThatKeepsReturningToExportsIsMissed(t *testing.T) {
 	s.wantNamed(`sum(count_over_time(x[45s]))`, 170, true)
 }
 
+func TestALateExportIsNoMissingOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		gaps  []int64 // between the exports, of which the last leaves x out
+		named bool
+	}{
+		"one late, and then another":   {[]int64{15_400, 21_200, 26_000}, false},
+		"one lost":                     {[]int64{20_000, 20_000, 40_000}, true},
+		"one late, and then one lost":  {[]int64{15_400, 21_200, 39_000}, true},
+		"two lost, with one that came": {[]int64{20_000, 20_000, 40_000, 40_000}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			export := func(after int64, text string) {
+				s.Advance(time.Duration(after) * time.Millisecond)
+				b := &batch.Batch{Producer: "a", Stream: 7}
+				for _, series := range querytest.Series(t, s.Now(), 0, "y{instance='a'} 1\n"+text) {
+					b.Samples.Add(series.Metric, series.Floats, nil)
+				}
+				s.Send(b)
+			}
+			last := len(c.gaps) - 1
+			export(1000, paced)
+			for _, gap := range c.gaps[:last] {
+				export(gap, paced)
+			}
+			export(c.gaps[last], "")
+			justBefore := int(s.Now()-epoch)/1000 - 1
+			export(20_000, "")
+			export(20_000, "")
+			s.wantNamed(`sum(count_over_time(x[5s]))`, justBefore, c.named)
+		})
+	}
+}
+
 func TestALateSendersEndingsHoldNobodyUp(t *testing.T) {
 	for _, way := range []string{"left out", "failed"} {
 		t.Run(way, func(t *testing.T) {

@@ -110,7 +110,9 @@ func (r *Roster) leaveOut(in *Intake) {
 			return
 		}
 		s.flags |= leftOut
-		if usual := s.usual(p.interval); oldest-s.last > usual*3/2 { // The exports before this one are missing, and may have had it.
+		gap := oldest - s.last
+		drifts := r.mended() && s.gaps[1] != 0 && s.interval() <= maxInterval && !s.skips(gap, 0) // One late export makes the next gap short.
+		if gap > s.usual(p.interval)*3/2 && !drifts {                                             // The exports before this one are missing, and may have had it.
 			r.noted.add(s.missing(Overdue, oldest), i)
 		}
 	})

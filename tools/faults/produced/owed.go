@@ -96,7 +96,21 @@ func (c *check) holes(s *Series) (all []span) {
 	if open || !last.marker() && (s.ended == nil || !c.saved(*s.ended)) {
 		all = append(all, span{from, Never})
 	}
-	return append(all, s.refusals()...)
+	return slices.Concat(all, c.pauses(s), s.refusals())
+}
+
+// pauses returns the times in which a pusher has been seen to skip a turn: before a sample, or before the export that left the series out.
+func (c *check) pauses(s *Series) (all []span) {
+	for i, x := range s.samples {
+		next := s.ended
+		if i+1 < len(s.samples) {
+			next = &s.samples[i+1]
+		}
+		if !s.Scraped && !x.marker() && next != nil && next.sent <= c.Returned && next.t-x.t > s.Every*3/2 {
+			all = append(all, span{x.t, next.t + 1})
+		}
+	}
+	return all
 }
 
 // awaitsUp reports whether the up of a scrape is missing, without which its stale markers may be those of a failure.
@@ -109,7 +123,7 @@ func (c *check) awaitsUp(s *Series, t int64) bool {
 
 // troubled reports whether a series' holes in a span are more than the wait for a sample that is on time.
 func (c *check) troubled(s *Series, in span) bool {
-	return c.mayBeAbsent(s.producer) || slices.ContainsFunc(s.refusals(), in.overlaps) ||
+	return c.mayBeAbsent(s.producer) || slices.ContainsFunc(s.refusals(), in.overlaps) || slices.ContainsFunc(c.pauses(s), in.overlaps) ||
 		slices.ContainsFunc(c.holes(s), func(h span) bool { return h.overlaps(in) && c.wasLate(s, h) })
 }
 
