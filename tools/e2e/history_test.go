@@ -1,11 +1,13 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -84,12 +86,20 @@ func recoverFrom(t *testing.T, c *harness.Cluster, survivor string, lost ...stri
 		output, _ := c.Vouch("recover")
 		return lacks(output, "shard-0", survivor, "all that was acknowledged after", "run this again with --yes")
 	})
-	succeeds(t, c, []string{"recover", "--yes"}, survivor)
+	harness.Eventually(t, func() error { // A server that comes into touch only now must first say what checkpoints it has.
+		output, err := c.Vouch("recover", "--yes")
+		if err != nil && !strings.Contains(output, "has yet to read or to save its checkpoint") {
+			t.Fatalf("vouch recover --yes: %v\n%s", err, output)
+		}
+		return errors.Join(err, lacks(output, survivor))
+	})
 }
 
+// cutOf returns a cut that shows the newest samples. A cut fixes the watermark too, and that of a learned
+// instant query is the last step of its grid, up to 15 s before them.
 func cutOf(t *testing.T, c *harness.Cluster, expr string) string {
 	t.Helper()
-	reply, err := c.Ask(0, expr, "min_coverage", "0")
+	reply, err := c.Ask(0, expr, "min_coverage", "0", "source", "exact")
 	harness.Must(t, err)
 	return reply.Certificate.Cut
 }

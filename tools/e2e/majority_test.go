@@ -178,8 +178,7 @@ groups:
 			return lacks(askRaw(t, server, "query", "query", own), "200", `,"2"]`)
 		})
 		cut := cutOf(t, c, own)
-		// Summaries would answer at the last step before the cut, which may precede the push. At a fixed cut, waiting cannot help.
-		awaitValue(t, c, i, 2, fmt.Sprintf("sum(heat{instance=~%q})", healthy+"|"+producerIn(healthyShard, shards)), "cut", cut, "min_coverage", "0", "source", "exact")
+		awaitValue(t, c, i, 2, fmt.Sprintf("sum(heat{instance=~%q})", healthy+"|"+producerIn(healthyShard, shards)), "cut", cut, "min_coverage", "0")
 		harness.Must(t, lacks(askRaw(t, server, "series", "match[]", own), "200", healthy))
 
 		// The sick shard may have acknowledged a series that these match, whatever its roster last said.

@@ -74,3 +74,21 @@ func TestOnlyAScrapeThatSharesItsStampAfterAThawMayBeMissing(t *testing.T) {
 	f(3, 10_001, false)
 	f(6, 20_001, false)
 }
+
+func TestATwinExcusesOnlyAGapThatItHasOvertaken(t *testing.T) {
+	c := checkerOf(record.Record{Events: []record.Event{{At: second(20), Kind: record.Contested, Subject: "h"}}})
+	f := func(later string, asked, from, to float64, want bool) {
+		t.Helper()
+		p := &history{Producer: workload.Producer{ID: "h"}, writes: []*write{
+			{t: 19_000, sent: second(19), collector: "h"}, {t: 22_000, sent: second(22), collector: later},
+		}}
+		if got := c.twinHolds(p, &answer{asked: second(asked), returned: second(asked)}, int64(from*1000), int64(to*1000)); got != want {
+			t.Errorf("asked at %v about %v to %v, with a later scrape by %s: %t", asked, from, to, later, got)
+		}
+	}
+	f("twin", 23, 0, 22, true)
+	f("twin", 21, 0, 21, false)
+	f("twin", 30, 0, 30, false)
+	f("twin", 23, 0, 10, false)
+	f("h", 23, 0, 22, false)
+}

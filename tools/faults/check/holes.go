@@ -61,9 +61,7 @@ func (c *checker) gaps(a *answer) {
 	})
 	for _, p := range a.feeders {
 		excused := c.happened(record.AtRisk, p.ID, c.begin, a.returned) // It may have reported more than it lost.
-		excused = excused || c.happened(record.Contested, p.ID, c.begin, a.returned) && slices.ContainsFunc(p.writes, func(w *write) bool {
-			return a.asked.After(w.sent.Add(inHand)) && c.stillInHand(w, a.asked) // A frozen twin has what is missing.
-		})
+		excused = excused || c.twinHolds(p, a, a.grid.start-window.Milliseconds()-1, a.grid.end)
 		excused = excused || c.recoveredAround(a.grid.start-window.Milliseconds()-1, a.grid.end)
 		if a.hasGap(p.ID) && a.grid.start <= a.grid.end && !excused && !p.lacks(a.grid.start-window.Milliseconds()-1, a.grid.end) {
 			c.broke(Named, a.Sent, "%s: %s has a gap, though no scrape that the answer reads is missing", a, p.ID)
@@ -86,6 +84,20 @@ func (c *checker) gaps(a *answer) {
 			}
 		}
 	}
+}
+
+// twinHolds reports whether a host had two collectors, and one of them may still have had in hand a scrape that was
+// due from one time to another. The other's later scrapes can overtake it. Then the gap is real, though it is soon filled.
+func (c *checker) twinHolds(p *history, a *answer, from, to int64) bool {
+	return c.happened(record.Contested, p.ID, c.begin, a.returned) && slices.ContainsFunc(p.writes, func(held *write) bool {
+		if held.sent.IsZero() || !c.stillInHand(held, a.asked) {
+			return false
+		}
+		return slices.ContainsFunc(p.writes, func(w *write) bool {
+			return w.collector != "" && w.collector != held.collector && w.t > held.t && w.sent.Before(a.returned) &&
+				hole{after: held.t - workload.Interval*3/2, before: w.t}.overlaps(from, to)
+		})
+	})
 }
 
 // recoveredAround reports whether some time from one to another lies between the loss of a majority and its recovery.
