@@ -31,7 +31,7 @@ func ownNetwork(t *testing.T, programs ...string) bool {
 		unshare = append(unshare, "--map-root-user")
 	}
 	if output, err := harness.Run(t, append(unshare, "mount", "--bind", "/dev/null", "/etc/resolv.conf")...); err != nil {
-		t.Skipf("this machine does not let a test have namespaces of its own: %v %s", err, output)
+		harness.Skip(t, "this machine does not let a test have namespaces of its own: %v %s", err, output)
 	}
 	t.Parallel()
 	again := exec.CommandContext(t.Context(), unshare[0], append(unshare[1:], os.Args[0], fmt.Sprint("-long=", *long), "-test.v", "-test.run", "^"+t.Name()+"$")...)

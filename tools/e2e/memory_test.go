@@ -44,9 +44,12 @@ func TestAFloodOfNewSeriesStopsShortOfTheMemoryFlag(t *testing.T) {
 		return lacks(askRaw(t, c.Query[0], "query", "query", "known"), `"2"]`)
 	})
 	info, _ := debug.ReadBuildInfo()
+	if slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return // The detector takes memory of its own, so CI runs this test once more without it.
+	}
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Process("server-0").Pid))
-	if err != nil || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) { // The detector takes memory of its own.
-		return
+	if err != nil {
+		harness.Skip(t, "the server's peak is unknown: %v", err)
 	}
 	var peakKiB int
 	_, peak, _ := strings.Cut(string(status), "VmHWM:")

@@ -7,7 +7,8 @@
 //	go run ./tools/faults seeded [BUG...]                  show that each bug in testdata is caught
 //
 // It imports nothing from the system under test. Scenarios that cut the network or fill a disk need
-// root, ip and nft, and are skipped without them. Those that cut the power also need mkfs.ext4 and loop devices.
+// root, ip and nft, and are skipped without them, which is a failure if CI is set.
+// Those that cut the power also need mkfs.ext4 and loop devices.
 package main
 
 import (

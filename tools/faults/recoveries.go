@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,9 +76,15 @@ func powerCut(s *stage, thirdFollows bool) {
 		s.CutPower(s.Servers...)
 		s.Reboot()
 		s.load.Dismiss(lost.URL)
-		s.Start(slices.Concat(s.Servers[:i], s.Servers[i+1:])...)
+		two := slices.Concat(s.Servers[:i], s.Servers[i+1:])
+		s.Start(two...)
 		if thirdFollows {
 			s.wait(10)
+			for _, server := range two {
+				if e := s.load.Get(s.ctx, server.URL+"/api/v1/query?query=count(up)&min_coverage=0&max_staleness=1h"); e.OK() {
+					s.err = errors.Join(s.err, fmt.Errorf("%s answers after a reboot, though it has not heard from %s", server.Name, lost.Name))
+				}
+			}
 			s.Start(lost)
 		}
 		if !s.load.AwaitRecovery(s.ctx) {

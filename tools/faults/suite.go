@@ -76,6 +76,9 @@ func runSuite(ctx context.Context, args []string) error {
 	for i, scenario := range chosen {
 		if scenario.needsRoot && !s.isolated {
 			fmt.Printf("SKIP %s: it needs root, ip and nft\n", scenario.name)
+			if os.Getenv("CI") != "" {
+				failures[i] = fmt.Errorf("%s was skipped, which CI does not allow", scenario.name)
+			}
 			continue
 		}
 		port := <-s.ports

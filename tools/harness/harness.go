@@ -62,14 +62,25 @@ func goBuild(flags ...string) error {
 // Vouch is the path of the binary under test.
 func Vouch() string { return filepath.Join(binaries, "vouch") }
 
+// InCI reports whether this is a run of continuous integration, which leaves out nothing that it could check.
+func InCI() bool { return os.Getenv("CI") != "" }
+
+// Skip ends a test that cannot be run here. In CI that is a failure.
+func Skip(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if InCI() {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
+}
+
 // Installed finds a program. Without it the test is skipped, except in CI, where it fails.
 func Installed(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("%s is not installed", name)
+	if err != nil {
+		Skip(t, "%s is not installed: %v", name, err)
 	}
-	Must(t, err)
 	return path
 }
 

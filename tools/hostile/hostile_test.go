@@ -49,12 +49,16 @@ var dashboard = []string{"sum by (code) (rate(load_total[1m]))", "max by (path) 
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	if *attack > 0 {
-		harness.Main(m)
+	if *attack == 0 {
+		os.Exit(m.Run()) // The test is skipped, and needs no binaries.
 	}
+	harness.Main(m)
 }
 
 func TestHostileQueriesLeaveOthersAlone(t *testing.T) {
+	if *attack == 0 {
+		t.Skip("it needs a quiet machine; give -attack")
+	}
 	flags := []string{"--hosts", "3", "--browser=false"}
 	if *limited {
 		flags = append(flags, "--memory", fmt.Sprint(*memoryMiB, "MiB"))

@@ -58,7 +58,7 @@ func TestAFleetCatchesUpThoughItsUsualPushesNeedMoreThanTheTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		returning(t, &backlogs{maxBytes: 1 << 20}, 600, time.Second, 0, time.Minute)
-		if took := time.Since(began) - time.Minute; took > 5*time.Minute {
+		if took := time.Since(began) - time.Minute; took > 6*widenEvery { // The turns must double four times before they suffice.
 			t.Errorf("it took %s", took)
 		}
 	})
@@ -68,6 +68,9 @@ func TestNoPushWaitsLongOrForBeingAsLateAsUsual(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 900, near, 0, 10*time.Minute); longest != longestBacklogWait {
 			t.Errorf("after a long outage the longest wait was %s", longest)
+		}
+		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, near, 0, 10*time.Minute); longest == 0 || longest >= longestBacklogWait {
+			t.Errorf("in a crowd that the turns suffice for, the longest wait was %s", longest)
 		}
 		if _, longest := returning(t, &backlogs{maxBytes: 1 << 20}, 300, near, 4*time.Minute, 2*scrapeEvery); longest != 0 {
 			t.Errorf("a sender that is always late waited for %s", longest)

@@ -62,22 +62,25 @@ func (l *Load) WithDeletions(ctx context.Context, faults func()) {
 	}
 	l.record.Add(record.Probe{Exchange: l.declareQuietly(ctx, 0, "doomed", queries), Kind: "a doomed plan", Required: true})
 
-	var begun, acked, answered atomic.Int64
+	var begun, acked, asked, answered atomic.Int64
 	clients.Go(func() {
 		every(ctx, 40*time.Millisecond, func(ctx context.Context, n int) {
 			most := float64(producers * (seconds - acked.Load()))
 			e := l.send(ctx, l.question(record.Recurring, queries[n%2], time.Now(), "min_coverage", "0"), n/2, queryTimeout)
 			reply, least := e.Reply(), float64(producers*(seconds-begun.Load()))
-			if !e.OK() || reply.Data == nil {
+			asked.Add(1)
+			if e.Status == 0 { // That server is the one that has been harmed.
 				return
 			}
 			p := record.Probe{Exchange: e, Kind: "sums of what is being deleted", Min: least, Max: most}
-			if len(reply.Data.Result) > 0 {
+			if reply.Data != nil && len(reply.Data.Result) > 0 {
 				points := reply.Data.Result[0].Points()
 				p.Got = points[max(0, slices.IndexFunc(points, func(p record.Point) bool { return p.V < least || p.V > most }))].V
 			}
 			l.record.Add(p)
-			answered.Add(1)
+			if e.OK() {
+				answered.Add(1)
+			}
 		})
 	})
 	clients.Go(func() {
@@ -91,7 +94,7 @@ func (l *Load) WithDeletions(ctx context.Context, faults func()) {
 		}
 	})
 	faults()
-	if acked.Load() < 3 || answered.Load() < 100 {
-		l.record.Note(record.Unsettled, "", fmt.Sprintf("only %d deletions were acknowledged, and %d sums answered", acked.Load(), answered.Load()))
+	if acked.Load() < 3 || answered.Load() < max(100, asked.Load()/2) {
+		l.record.Note(record.Unsettled, "", fmt.Sprintf("only %d deletions were acknowledged, and %d of %d sums answered", acked.Load(), answered.Load(), asked.Load()))
 	}
 }

@@ -62,7 +62,9 @@ func (v *view) mayLack(among []series, span batch.Span) bool {
 			lost = batch.Span{From: min(lost.From, s.From), To: max(lost.To, s.To)}
 		}
 		for _, d := range a.tooOld {
-			lost.To = max(lost.To, v.silentUntil(batch.Span{From: d.t, To: v.missedUntil(d)}))
+			if overlaps(batch.Span{From: d.t - 1, To: v.silentUntil(batch.Span{From: d.t, To: v.missedUntil(d)})}) {
+				return true
+			}
 		}
 	}
 	return overlaps(lost) || slices.ContainsFunc(among, func(s series) bool {
