@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/certificate"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
@@ -210,4 +211,112 @@ func TestAMarkerAmongFailuresThatWereDroppedIsNoEnding(t *testing.T) {
 	s.pushEvery(1, 1, "x{instance='a'} 1 1"+strings.Repeat(" stale 1", 1200))
 	s.wantNamed(`sum(x) or vector(0)`, 3, true)
 	s.wantNamed(`sum(x) or vector(0)`, 2401, true)
+}
+
+// Each series of a pair follows the replica that sent it first, so its markers and its up may be from different scrapes.
+func TestAPairsFailureIsNamedWhicheverReplicaASeriesFollows(t *testing.T) {
+	const up, x = "up{instance='a',job='j'} ", "x{instance='a',job='j'} "
+	for _, c := range []struct {
+		name      string
+		fails     [2]bool // from 100 s to 200 s, by replica
+		upLate    int     // after the markers of its scrape
+		until     int
+		wantNamed bool
+	}{
+		{"for both", [2]bool{true, true}, 0, 200, true},
+		{"for both, with up in a slower queue", [2]bool{true, true}, 3, 200, true},
+		{"for both, with up in a stalled queue", [2]bool{true, true}, 500, 200, true},
+		{"for the series' replica alone", [2]bool{false, true}, 3, 110, true},
+		{"for neither, as the series ends", [2]bool{}, 3, 200, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newScene(t)
+			push := func(replica, at int, text string) {
+				b := &batch.Batch{Producer: "a", HAReplica: batch.HAReplica(replica + 1)}
+				series := querytest.Series(t, fromStart(at), 0, text)[0]
+				b.Samples.Add(series.Metric, series.Floats, nil)
+				s.Send(b)
+			}
+			failed := func(replica, at int) bool { return c.fails[replica] && 100 <= at && at < 200 }
+			for now := 10; now < 260; now++ {
+				s.until(now)
+				for replica, turn := range []int{10, 0} { // up follows the first, and x the second.
+					if gone := failed(replica, now) || !c.wantNamed && now >= 100; now%20 == turn && now >= 20 && !gone {
+						push(replica, now, x+"1")
+					} else if now%20 == turn && gone && now < 120 {
+						push(replica, now, x+"stale")
+					}
+					if at := now - c.upLate*replica; at%20 == turn && at >= 10 {
+						push(replica, at, up+map[bool]string{true: "0", false: "1"}[failed(replica, at)])
+					}
+				}
+				if now >= 100 && now < c.until && c.upLate < 10 {
+					a, err := s.Ask(`sum(x)`, querytest.At(s.Now()), querytest.MinCoverage(0))
+					if named := a.Certificate.Producers.AbsentCount > 0; err != nil || a.Certificate.Watermark >= certificate.Seconds(fromStart(100)) && named != c.wantNamed {
+						t.Fatalf("at %d, %v names %v (%v)", now, a.Value, a.Certificate.Producers.Absent, err)
+					}
+				}
+			}
+			s.wantNamed(`sum(x)`, 101, c.wantNamed)
+			s.wantNamed(`sum(x)`, c.until-1, c.wantNamed)
+			s.wantNamed(`sum(x)`, 240, false)
+		})
+	}
+}
+
+func TestAFailureIsNamedThoughItsSeriesCameBackBeforeAnyWordOfIt(t *testing.T) {
+	for _, word := range []string{"a first up", "a gateway's", "an up that never failed"} {
+		for _, outages := range []int{1, 40} {
+			t.Run(fmt.Sprint(word, ", ", outages), func(t *testing.T) {
+				s := newScene(t, `sum(x)`)
+				for at := 10; at < 10+40*outages; at += 40 {
+					s.pushAt(paced, at, at+10)
+					s.pushAt(`x{instance="a"} stale`, at+20)
+				}
+				s.pushAt(paced, 10+40*outages)
+				s.wantNamed(`sum(x)`, 35, false)
+				s.Restart()
+				s.Backfill()
+				switch word {
+				case "a first up":
+					s.pushEvery(10, 10, fmt.Sprint("up{instance='a'} 1 1 0 0 1x", 4*outages-4))
+				case "a gateway's":
+					s.Send(&batch.Batch{Producer: "a", Failing: []int64{fromStart(30)}})
+				default:
+					s.pushEvery(10, 10, fmt.Sprint("up{instance='a'} 1x", 4*outages))
+				}
+				s.wantNamed(`sum(x)`, 35, word != "an up that never failed")
+				s.wantNamed(`sum(x)`, 10+40*outages, false)
+			})
+		}
+	}
+}
+
+func TestAMarkerAwaitsTheUpOfItsScrape(t *testing.T) {
+	const x = "x{instance='a',job='j'} "
+	t.Run("though its labels point to another", func(t *testing.T) {
+		s := newScene(t)
+		for at := 10; at < 100; at += 10 {
+			s.pushAt("up{instance='a',job='federate'} 1\n"+x+"1", at)
+			s.pushAt("up{instance='a',job='j'} 1", at+5)
+		}
+		s.pushAt(x+"stale", 100)
+		s.pushAt("up{instance='a',job='j'} 1", 105, 115)
+		s.wantNamed(`sum(x) or vector(0)`, 115, true)
+	})
+	t.Run("though the scrape before was late", func(t *testing.T) {
+		s := newScene(t)
+		s.pushAt("up{instance='a',job='j'} 1\n"+x+"1", 10, 20, 30, 42)
+		s.pushAt(x+"stale", 50)
+		s.want(`sum(x) or vector(0)`, 50, "1")
+	})
+	t.Run("though the last that has come is 0", func(t *testing.T) {
+		s := newScene(t)
+		s.pushAt("up{instance='a',job='j'} 0", 10, 20, 30)
+		s.pushAt(x+"1", 40)
+		s.pushAt(x+"stale", 50)
+		s.pushAt(x+"1", 70)
+		s.pushEvery(40, 10, "up{instance='a',job='j'} 1x3")
+		s.wantNamed(`sum(x)`, 60, false)
+	})
 }

@@ -141,6 +141,7 @@ func (p *Producer) encodeDoubts(e *encoding.Encbuf) {
 	for _, s := range p.series {
 		e.PutUvarint64(uint64(s.former)*newPaceAfter + uint64(s.alike))
 	}
+	putAbsences(e, p.unexplained, nil)
 }
 
 func (p *Producer) decodeDoubts(d *codec.Decoder) {
@@ -153,6 +154,7 @@ func (p *Producer) decodeDoubts(d *codec.Decoder) {
 		packed := d.UpTo((maxGap + 1) * newPaceAfter)
 		p.series[i].former, p.series[i].alike = int32(packed/newPaceAfter), uint8(packed%newPaceAfter)
 	}
+	p.unexplained = readAbsences(d, nil, len(p.series))
 }
 
 var errDamaged = errors.New("the checkpoint is damaged")

@@ -24,7 +24,7 @@ const (
 
 // A failure is a time during which a target's scrapes failed.
 type failure struct {
-	up       labels.Labels // empty if it is another producer's, and a gateway has told us
+	up       labels.Labels // empty if it is another producer's, and a gateway has told us, or another replica's
 	from, to int64         // the first scrape that failed, and the first that did not, or batch.Forever
 	heard    int64         // the log time of its last news
 }
@@ -78,11 +78,14 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 			case !fails && sample.isZero():
 				current, fails = len(p.failures), true
 				add(up, sample.T, batch.Forever)
+				if s.replica != 0 { // The other replica's markers may be from just before.
+					change(sample.T-interval-jitter(interval), sample.T)
+				}
 			}
 		}
 	}
 	if in.batch.Kind == batch.Push {
-		for _, t := range in.batch.Failing[:min(len(in.batch.Failing), maxFailures)] {
+		for _, t := range slices.Concat(in.batch.Failing[:min(len(in.batch.Failing), maxFailures)], in.standbyFailures(open)) {
 			told := func(f failure) bool { return f.up.IsEmpty() && f.from == t }
 			if batch.Never < t && t <= r.clock+r.limits.Ahead.Milliseconds() && !slices.ContainsFunc(p.failures, told) {
 				add(labels.EmptyLabels(), t, batch.Forever)
@@ -93,6 +96,36 @@ func (r *Roster) noteFailures(in *Intake) (changed batch.Span) {
 		p.joinFailures()
 	}
 	return changed
+}
+
+// standbyFailures returns the times at which a batch's replica failed to scrape, where that is news. Such a zero is not
+// saved, since its up follows the other replica. But some of its target's series may follow this one, and get markers.
+func (in *Intake) standbyFailures(open map[labels.Labels]int) (times []int64) {
+	p := in.Producer
+	if len(in.standby) == 0 {
+		return nil
+	}
+	reach := batch.Never // up to when one of the replica's series has had a sample, or may have its next
+	for i := range p.series {
+		if s := &p.series[i]; s.replica == in.batch.HAReplica && s.status < failing {
+			reach = batch.Forever
+		} else if s.replica == in.batch.HAReplica {
+			reach = max(reach, s.last)
+		}
+	}
+	for _, a := range slices.Concat(p.unexplained, p.absences) { // Its series may have gone over to the other since.
+		if a.unproven && a.Cause == Failing {
+			reach = max(reach, a.From+1)
+		}
+	}
+	for _, zero := range in.standby {
+		n, fails := open[p.name(zero.Series)]
+		known := fails && p.failures[n].from <= zero.T
+		if zero.T <= reach && !known && len(times) < maxFailures && !slices.Contains(times, zero.T) {
+			times = append(times, zero.T)
+		}
+	}
+	return times
 }
 
 // bySeries yields the samples of each series in turn.
@@ -188,10 +221,16 @@ func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) {
 	outcome, _ := t.scrapeAt(i, marked)
 	if outcome != scrapeSucceeded {
 		r.noted.add(absenceSpan{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, unproven: outcome != scrapeFailed}, i)
+	} else {
+		r.keepUnexplained(in, i, marked, next)
 	}
-	// No up of this producer will tell when another's target has recovered, but its series do.
+	t.resumed(marked, next, r.clock)
+}
+
+// resumed is for a series that is back after a marker. No up of this producer will tell when another's target has recovered, but its series do.
+func (t *targetIndex) resumed(marked, next, clock int64) {
 	if f := t.foreign[marked]; f != nil && f.open() {
-		f.to, f.heard = next, r.clock
+		f.to, f.heard = next, clock
 	}
 }
 
@@ -206,6 +245,7 @@ func (r *Roster) clearMarkers(in *Intake, span batch.Span) {
 		}
 		switch outcome, _ := r.targetsOf(in).scrapeAt(i, e.From+1); outcome {
 		case scrapeSucceeded:
+			r.keepUnexplained(in, i, e.From+1, e.To+1)
 			e.To = e.From
 		case scrapeFailed:
 			e.unproven = false

@@ -75,6 +75,9 @@ func (r *Roster) elect(in *Intake) {
 		state := &p.series[s.Series]
 		if state.last != batch.Never && state.replica != replica {
 			p.held = append(p.held, heldSample{s, replica})
+			if state.has(isUp) && s.isZero() {
+				in.standby = append(in.standby, s)
+			}
 			return true
 		}
 		if r.mended() || s.T > state.last || p.fill(s) {

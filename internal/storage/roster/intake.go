@@ -55,6 +55,7 @@ type Intake struct {
 	reopened bool                 // a series that had ended has turned out to be failing
 	targets  *targetIndex         // nil until needed
 	proven   map[int32]provenPace // by series
+	standby  []Sample             // the zeros of ups that follow another replica
 }
 
 // A Sample is one that may be saved.
@@ -328,6 +329,7 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 		r.extendAll(in, isUp, isUp) // First, since they say what the others' stale markers mean.
 	}
 	r.reopen(in, failed)
+	r.explain(in, failed)
 	r.extendAll(in, isUp, 0)
 	r.clearMarkers(in, ups)
 	r.clearGaps(in)
@@ -446,6 +448,9 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 	case s.status == ended && s.has(stale) && !s.has(isUp) && r.mended() && r.targetsOf(in).givenUp(r.targetsOf(in).of(i), s.last):
 		r.noteMarker(in, i, s.last, sample.T)
 	case s.status == ended:
+		if s.has(stale) && !s.has(isUp) && r.mended() {
+			r.keepUnexplained(in, i, s.last, sample.T)
+		}
 		for _, a := range p.absences { // It had not ended after all, so later steps' windows lack that time too.
 			if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {
 				r.noted.add(absenceSpan{Cause: Gap, Span: a.Span, interval: a.interval, untimed: a.untimed}, i)

@@ -37,10 +37,11 @@ type Producer struct {
 	lastCollector   batch.Stream // the collector that sent its last sealed batch
 	names           shape.Set
 	series          []series
-	lists           []seriesList // newest last
-	failures        []failure    // each target's in order
-	droppedFailures batch.Span   // covers those that were too many to keep
-	absences        []*Absence   // the closed ones; replaced, never changed
+	lists           []seriesList   // newest last
+	failures        []failure      // each target's in order
+	droppedFailures batch.Span     // covers those that were too many to keep
+	unexplained     absenceBuilder // see unexplained.go
+	absences        []*Absence     // the closed ones; replaced, never changed
 	haState
 	refused []refusedSeries // in order
 
@@ -168,6 +169,7 @@ func (r *Roster) tidy(p *Producer) {
 	r.account(p)
 	p.expireMissed(r.clock)
 	r.expireFailures(p)
+	p.expireUnexplained(r.clock)
 	r.expireRefused(p)
 	expired := func(a *Absence) bool { return a.To < r.clock-r.limits.Keep.Milliseconds()-maxGap }
 	if r.limits.Keep > 0 && slices.ContainsFunc(p.absences, expired) {
@@ -205,6 +207,9 @@ func (r *Roster) forget(p *Producer) {
 		absences = append(absences, a.renumber(places, names))
 	}
 	r.setAbsences(p, absences)
+	for i, a := range p.unexplained {
+		p.unexplained[i] = &Absence{absenceSpan: a.absenceSpan, series: a.renumber(places, names).series}
+	}
 	p.override = len(r.overrides) - 1
 	r.classify(p, p.names.List)
 	p.generation++

@@ -190,6 +190,11 @@ func (v *review) readMarker(i int32) bool {
 		return false
 	case outcome == scrapeAwaited:
 		return true
+	case outcome == scrapeSucceeded && v.mended() && v.now < s.heardAt()+v.overdue*3/4 && v.indexed().isApart(i):
+		// Its replica's up is not saved, so nothing shows that it has come. If that is 0, it should be here in a moment.
+		v.complete, v.next = min(v.complete, s.last-1+v.lead(s)), min(v.next, s.heardAt()-v.overdue/4)
+		v.timely = v.timely || s.status == expected
+		return false
 	case outcome == scrapeSucceeded:
 	case recovered == batch.Forever:
 		v.followCollector(c)

@@ -63,7 +63,7 @@ func (r *Roster) indexTargets(p *Producer) *targetIndex {
 			t.ups.add(int32(i))
 			if s.goesOn() && s.gaps[0] != 0 {
 				next := &t.next[bit(p.collectorOf(s) != nil)]
-				*next = min(*next, shortOf(s.last, s.interval()))
+				*next = min(*next, s.beforeNextScrape())
 			}
 		}
 	}
@@ -151,19 +151,30 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 		return scrapeFailed, batch.Forever
 	}
 	own, c := t.of(i), t.collectorOf(s)
-	if until := t.recovery(own, at); until > at {
-		return scrapeFailed, until
-	}
 	anyOwn := func(such func(up *series) bool) bool {
 		return slices.ContainsFunc(own, func(up int32) bool { return such(&t.series[up]) })
 	}
+	itsTurn := anyOwn(func(up *series) bool { return t.isFrom(up, s, at) })
+	toCome := anyOwn(func(up *series) bool {
+		return up.goesOn() && up.last < at && up.beforeNextScrape() <= at && up.replica == s.replica && (c != nil || t.collectorOf(up) == nil)
+	})
+	// The replicas of a pair scrape in turns, so a failure that this one has met begins for the other at its next scrape.
+	by := at
+	if interval := s.usual(firstInterval); s.replica != 0 && !itsTurn {
+		by += interval + jitter(interval)
+	}
+	if until := t.recoveryBy(own, at, by); until == batch.Forever && toCome && c == nil { // Its next may be 1 again.
+		return scrapeAwaited, at
+	} else if until > at {
+		return scrapeFailed, until
+	}
 	// Labels can point to the wrong target, so they outweigh a failure of that very time only if it was that target's turn too.
-	if !anyOwn(func(up *series) bool {
-		return up.turnAt(at)
-	}) {
+	if !itsTurn {
 		if ends, ok := t.began[at]; ok {
 			return scrapeFailed, ends.last
-		} else if f := t.foreign[at]; f != nil {
+		} else if f := t.foreign[at]; f != nil && by > at && anyOwn(func(up *series) bool { return up.last > at }) {
+			return scrapeFailed, by // The other replica has reached the target since.
+		} else if f != nil {
 			return scrapeFailed, f.to
 		}
 	}
@@ -174,9 +185,7 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 	} else if c != nil && c.sealed >= at { // A collector sends a scrape's up before it seals that time.
 		return scrapeSucceeded, at
 	}
-	if own == nil && t.next[bit(c != nil)] <= at || anyOwn(func(up *series) bool {
-		return up.goesOn() && up.last < at && shortOf(up.last, up.interval()) <= at && (c != nil || t.collectorOf(up) == nil)
-	}) {
+	if toCome || !itsTurn && t.next[bit(c != nil)] <= at {
 		return scrapeAwaited, at
 	}
 	if end := t.holeEnd(own, at); c == nil && end >= at {
@@ -185,6 +194,30 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 		return scrapeUnknown, at
 	}
 	return scrapeSucceeded, at
+}
+
+// isApart reports whether a series follows one replica of a pair, and its up may follow the other.
+func (t *targetIndex) isApart(i int32) bool {
+	s := &t.series[i]
+	if s.replica == 0 || s.has(isUp) || len(t.ups) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(t.of(i), func(up int32) bool { return t.series[up].replica == s.replica })
+}
+
+// beforeNextScrape returns a time just before an up's next sample. A scrape that was late does not delay the next.
+func (s *series) beforeNextScrape() int64 {
+	late := int64(s.gaps[0]) - s.interval()
+	if late > s.interval()/2 {
+		late = 0
+	}
+	return shortOf(s.last-late, s.interval())
+}
+
+// isFrom reports whether a series' marker at a time may be from one of an up's own scrapes. Of a pair, that
+// takes the same replica, and only since the last handover is it known which that was.
+func (p *Producer) isFrom(up, s *series, at int64) bool {
+	return up.turnAt(at) && up.replica == s.replica && (s.replica == 0 || at > p.handover)
 }
 
 // turnAt reports whether a time is that of one of an up's scrapes, past or to come.
@@ -207,10 +240,15 @@ func (t *targetIndex) recovery(ups []int32, at int64) int64 {
 	if ends, ok := t.began[at]; ok && ups == nil {
 		return ends.last
 	}
+	return t.recoveryBy(ups, at, at)
+}
+
+// recoveryBy also takes a failure of the ups that has begun by a later time.
+func (t *targetIndex) recoveryBy(ups []int32, at, by int64) int64 {
 	until := at
 	for _, up := range ups {
 		all := t.failuresOf[up]
-		if n := sort.Search(len(all), func(n int) bool { return all[n].from > at }); n > 0 {
+		if n := sort.Search(len(all), func(n int) bool { return all[n].from > by }); n > 0 {
 			until = max(until, all[n-1].to)
 		}
 	}

@@ -1,0 +1,56 @@
+package roster
+
+import (
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// A pushed marker that no up speaks for is an ending, since many senders have no up. But one may yet turn up: a new
+// target's is in a queue that has stalled, or a gateway's word comes late. While the marker is its series' newest
+// sample, reopen sees to that. Once the series has resumed, the time between is kept here, where it names nobody.
+
+// unexplainedLife is about how long a Prometheus server keeps what it could not send.
+const unexplainedLife = 2 * 3600_000
+
+// keepUnexplained takes the time from a marker that was read as an ending until its series' next sample.
+func (r *Roster) keepUnexplained(in *Intake, i int32, marked, next int64) {
+	p, t := in.Producer, r.targetsOf(in)
+	if in.batch.Kind != batch.Push || in.batch.Imported || slices.ContainsFunc(t.of(i), func(j int32) bool {
+		up := &p.series[j]
+		return up.first <= marked && marked <= up.last && p.isFrom(up, &p.series[i], marked)
+	}) {
+		return
+	}
+	p.unexplained.add(absenceSpan{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, unproven: true}, i)
+}
+
+// explain names those of the times whose markers, in a span, have turned out to be those of a failure.
+// Times that have been merged no longer say when their markers were, so any failure in them will do.
+func (r *Roster) explain(in *Intake, span batch.Span) {
+	p := in.Producer
+	work := 2 * len(p.series) // One sample must not cost a pass for each.
+	for _, a := range p.unexplained {
+		if !a.overlaps(span) || a.unproven && a.From < span.From {
+			continue
+		}
+		for i := range slices.Clone(a.series).all {
+			t := r.targetsOf(in)
+			if work--; work >= 0 && a.unproven {
+				if outcome, _ := t.scrapeAt(i, a.From+1); outcome != scrapeFailed {
+					continue
+				}
+			}
+			r.noted.add(absenceSpan{Cause: Failing, Span: a.Span}, i)
+			t.resumed(a.From+1, a.To+1, r.clock)
+			a.series.remove(i)
+			in.filled = true
+		}
+	}
+}
+
+func (p *Producer) expireUnexplained(clock int64) {
+	p.unexplained = slices.DeleteFunc(p.unexplained, func(a *Absence) bool {
+		return len(a.series) == 0 || a.To+unexplainedLife < min(clock, p.through)
+	})
+}
