@@ -59,3 +59,17 @@ func TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestLostTimeBeginsWhereALateSenderHadGotTo(t *testing.T) {
+	s := newScene(t)
+	s.senders["a"] = &sender{series: paced, every: 5, delay: 30}
+	s.until(100)
+	s.ShardOf("a").Restored(fromStart(200))
+	s.Jump(fromStart(200))
+	s.until(300)
+	for at, want := range map[int]bool{60: false, 90: true} {
+		if a, err := s.Ask(`sum(errors) or vector(0)`, querytest.At(fromStart(at))); err != nil || len(a.Warnings) > 0 != want {
+			t.Errorf("at %d, the warnings are %q (%v)", at, a.Warnings, err)
+		}
+	}
+}

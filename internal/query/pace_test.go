@@ -194,3 +194,66 @@ func TestASampleThatWasTooOldIsMissingOnlyUntilTheNext(t *testing.T) {
 	s.wantNamed(`sum(x)`, 35, true)
 	s.want(`sum(x)`, 100, "1")
 }
+
+// pushAtMillis pushes series at some milliseconds of the scene, each when it is due.
+func (s *scene) pushAtMillis(stream batch.Stream, text string, millis ...int64) {
+	for _, at := range millis {
+		s.Advance(time.Duration(epoch+at-s.Now()) * time.Millisecond)
+		b := &batch.Batch{Producer: "a", Stream: stream}
+		for _, series := range querytest.Series(s.t, epoch+at, 0, text) {
+			b.Samples.Add(series.Metric, series.Floats, nil)
+		}
+		s.Send(b)
+	}
+}
+
+func TestLossesAreNamedThoughTheSeriesIsNotRegularJustThen(t *testing.T) {
+	for name, c := range map[string]struct {
+		millis []int64
+		lost   int
+	}{
+		"one, after a late sample":      {[]int64{5000, 10_000, 15_000, 20_000, 25_700, 35_000, 40_000}, 31},
+		"one, soon after a late sample": {[]int64{5000, 10_000, 15_000, 20_000, 25_600, 30_000, 35_000, 40_000, 50_700, 55_000}, 46},
+		"one, after slight jitter":      {[]int64{5000, 10_000, 15_000, 20_000, 25_300, 30_000, 35_000, 45_000, 50_000}, 41},
+		"many, after a late sample":     {[]int64{5000, 10_000, 15_000, 20_000, 26_000, 45_000, 65_000, 85_000, 105_000}, 95},
+		"many, in a young series":       {[]int64{5000, 10_000, 15_000, 35_000, 55_000, 75_000, 95_000}, 85},
+		"after the first scrape":        {[]int64{5000, 45_000, 50_000, 55_000}, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.pushAtMillis(0, "up{instance='a'} 1\n"+paced, c.millis...)
+			s.wantNamed(`sum(x)`, c.lost, true)
+		})
+	}
+}
+
+// A reload that changes an interval also moves the schedule, so the gap between the two may be of any length.
+func TestAChangedIntervalLeavesNoGap(t *testing.T) {
+	for _, c := range []struct{ from, between, to int64 }{{10, 4, 30}, {10, 13, 30}, {10, 21, 30}, {10, 38, 30}, {30, 50, 50}, {30, 46, 45}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newScene(t)
+			for n := range int64(6) {
+				s.pushAtMillis(0, paced, (n+1)*c.from*1000)
+			}
+			for n := range int64(12) {
+				s.pushAtMillis(0, paced, (6*c.from+c.between+n*c.to)*1000)
+			}
+			s.wantNamed(`sum(count_over_time(x[1h]))`, int(s.Now()-epoch)/1000, false)
+		})
+	}
+}
+
+func TestASenderThatStallsForAMomentLacksNothing(t *testing.T) {
+	const stays = "y{instance='a'} 1"
+	t.Run("before its second sample", func(t *testing.T) {
+		s := newScene(t)
+		s.pushAtMillis(7, paced, 3900, 4000, 6000, 8000, 10_000)
+		s.wantNamed(`sum(count_over_time(x[1h]))`, 10, false)
+	})
+	t.Run("before the export that leaves a series out", func(t *testing.T) {
+		s := newScene(t)
+		s.pushAtMillis(7, stays+"\n"+paced, 2000, 4008, 6326, 8314, 10_095, 11_998)
+		s.pushAtMillis(7, stays, 14_900, 16_000, 18_000, 20_000, 22_000)
+		s.wantNamed(`sum(x)`, 14, false)
+	})
+}

@@ -389,8 +389,8 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 		case s.status != ended || !s.has(leftOut):
 			s.learnGap(gap, b.Kind == batch.Push, p.steady(s) && p.missingUntil <= s.last-2*s.interval())
 			in.early = in.early || s.has(early)
-			if young && s.gaps[1] != 0 && len(p.absences)+len(r.noted) > 0 {
-				in.prove(sample.Series, provenPace{interval: gap, first: int64(s.gaps[1])})
+			if young && s.gaps[1] != 0 {
+				r.judgeFirstGap(in, sample)
 			}
 		case r.mended():
 			s.learnReturn(gap)
@@ -464,10 +464,13 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		if _, failed := p.failedUntilUnmended(i); failed && !s.has(isUp) {
 			r.noted.add(s.missing(Failing, sample.T-1), i)
 		}
+	case r.mended() && s.gaps[1] == 0 && s.gaps[0] != 0 && s.gaps[0] < oneRound && gap <= long: // A sender that has stalled sends two at once.
 	case s.skips(gap, long), r.flaps(p, i, gap, long),
 		s.gaps[0] == 0 && (p.interval != 0 || r.mended() && in.batch.Kind == batch.Push) && gap > max(p.times.firstWait(), p.interval*3/2),
 		r.mended() && s.replica != in.batch.HAReplica && hasRoom(gap, s.interval()): // Each replica has a schedule of its own.
-		r.noted.add(s.missing(Gap, sample.T-1), i)
+		e := s.missing(Gap, sample.T-1)
+		e.unproven = s.former != 0
+		r.noted.add(e, i)
 	}
 }
 

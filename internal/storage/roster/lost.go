@@ -21,6 +21,11 @@ const maxLost = 32
 // noteLost takes the time of the first record after a break. If that has none, Begin ends the span.
 func (r *Roster) noteLost(restored int64) {
 	lost := batch.Span{From: r.clock, To: batch.Forever}
+	for _, p := range r.producers { // What they had yet to send by then may have had new series.
+		if p.state == Live {
+			lost.From = min(lost.From, p.seal, p.lateSeal)
+		}
+	}
 	if r.clock == 0 {
 		lost.From = batch.Never
 	}

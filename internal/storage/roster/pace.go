@@ -1,13 +1,15 @@
 package roster
 
 import (
+	"cmp"
+
 	"vouch/internal/wire/batch"
 )
 
 // A pusher does not say what its interval is, and a slower one looks just like lost samples. So a long
 // gap is named at once, and taken back if the gaps after it show that it was an interval:
 //
-//   - A series' first gap is one if the second is as long.
+//   - A series' first gap is one if the second is as long. A short one is named only once the second has shown that it was none.
 //   - A series that has been regular is held to that former interval until it has had newPaceAfter gaps alike. Only naming
 //     goes by that. Its next sample is awaited by its latest gaps as ever, so it is not overdue, and pages nobody.
 //
@@ -23,7 +25,7 @@ const (
 type provenPace struct {
 	interval int64
 	first    int64 // its first gap, if the interval is its second
-	since    int64 // or else from when it has kept the interval
+	since    int64 // or else from just before it has kept the interval
 }
 
 func (in *Intake) prove(i int32, pace provenPace) {
@@ -42,38 +44,64 @@ func hasRoom(gap, interval int64) bool { return interval > 0 && gap >= 2*interva
 func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
 	gap := sample.T - s.last
-	// One of a pair need only keep its schedule, as the other's samples are dropped for the time that seems to lack none.
-	paced := s.has(regular) || s.replica != 0 && s.gaps[1] != 0 && s.keepsTime(int64(max(s.gaps[0], s.gaps[1]))) && s.keepsTime(gap)
-	if s.former == 0 && !(paced && hasRoom(gap, s.interval())) || !r.mended() || s.has(leftOut) {
+	if s.former == 0 && !s.leavesPace(gap) || !r.mended() || s.has(leftOut) {
 		return false
 	}
-	p.recatalog = true
+	former := cmp.Or(int64(s.former), s.interval())
+	long := hasRoom(gap+s.lateness(former), former)
+	p.recatalog = p.recatalog || long || hasRoom(s.interval(), former) // See slowed.
 	if in.batch.Kind != batch.Push || in.batch.Imported || p.collectorOf(s) != nil || s.status == ended {
 		s.former, s.alike = 0, 0
 		return false
-	} else if s.has(stale) {
-		return false
 	}
-	if s.former == 0 {
-		s.former = int32(s.interval())
+	s.former = int32(former)
+	if s.has(stale) {
+		return false
 	}
 	if !similar(gap, int64(s.gaps[0])) {
 		s.alike = 0
 	}
 	s.alike++
-	switch former := int64(s.former); {
-	case !hasRoom(gap, former):
-		if s.alike >= regularAfter {
-			s.former, s.alike = 0, 0
+	switch {
+	case s.alike >= newPaceAfter || !long && s.alike >= regularAfter && s.has(regular):
+		if !similar(gap, former) {
+			in.prove(sample.Series, provenPace{interval: gap, since: sample.T - int64(s.alike)*gap - gap/2})
 		}
-		return false
-	case s.alike >= newPaceAfter:
 		s.former, s.alike = 0, 0
-		in.prove(sample.Series, provenPace{interval: gap, since: sample.T - newPaceAfter*gap + gap/2})
-	default:
+	case long:
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last, former), To: sample.T - 1}, interval: former, unproven: true}, sample.Series)
 	}
-	return true
+	return long
+}
+
+// leavesPace reports whether a gap puts in doubt an interval that is worth holding the series to. For a regular one any
+// odd gap does, or a late sample would leave it open to the losses that follow. Others must have skipped a sample on their schedule.
+func (s *series) leavesPace(gap int64) bool {
+	interval, longer := s.interval(), int64(max(s.gaps[0], s.gaps[1]))
+	if s.has(regular) {
+		return max(gap, longer)-min(gap, interval) > jitter(interval)
+	} else if s.gaps[1] == 0 || !hasRoom(gap, interval) {
+		return false
+	} else if s.replica != 0 { // The other's samples are dropped for the time that seems to lack none.
+		return s.keepsTime(longer) && s.keepsTime(gap)
+	}
+	return longer-interval <= jitter(interval) && s.skips(gap, maxGap)
+}
+
+// judgeFirstGap comes with a series' third sample, once it has learned the second gap. A first gap that was too short
+// to name may now show a hole. But only a scraper is sure to have kept its schedule from the start.
+func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
+	p, i := in.Producer, sample.Series
+	s := &p.series[i]
+	first, gap := int64(s.gaps[1]), sample.T-s.last
+	if len(p.absences)+len(r.noted) > 0 {
+		in.prove(i, provenPace{interval: gap, first: first})
+	}
+	remoteWrite := in.batch.Kind == batch.Push && in.stream == nil && !in.batch.Imported
+	if r.mended() && remoteWrite && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
+		!sample.isMarker() && !s.has(stale|inherited) && r.targetsOf(in).of(i) != nil {
+		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, interval: gap}, i)
+	}
 }
 
 // slowed returns what a series will have missed, by its former interval, when its next sample comes. Queries do not wait for that.
@@ -110,7 +138,7 @@ func (r *Roster) clearGaps(in *Intake) {
 		switch {
 		case !ok:
 		case pace.first == 0:
-			if !e.untimed && e.To > pace.since && similar(length, pace.interval) {
+			if !e.untimed && e.To > pace.since && length <= pace.interval*3/2 { // The gap that led to the new schedule is of any length.
 				return absenceSpan{}
 			}
 		case pace.interval > pace.first*3/2: // The second gap is the doubtful one.

@@ -120,6 +120,14 @@ func (s *series) keepsTime(gap int64) bool {
 	return interval == 0 || (gap+jitter(interval))%interval <= 2*jitter(interval)
 }
 
+// lateness is by how much the newest sample was a little late for an interval. The next may well be on time all the same.
+func (s *series) lateness(interval int64) int64 {
+	if late := int64(s.gaps[0]) - interval; 0 < late && late < interval/3 {
+		return late
+	}
+	return 0
+}
+
 // returnsToSchedule reports whether a gap is short only because the sample before it was late. A scraper that has been
 // held up scrapes at once, and then at its usual times.
 func (s *series) returnsToSchedule(gap int64) bool {

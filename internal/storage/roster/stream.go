@@ -110,9 +110,13 @@ func (r *Roster) leaveOut(in *Intake) {
 			return
 		}
 		s.flags |= leftOut
-		gap := oldest - s.last
-		drifts := r.mended() && s.gaps[1] != 0 && s.interval() <= maxInterval && !s.skips(gap, 0) // One late export makes the next gap short.
-		if gap > s.usual(p.interval)*3/2 && !drifts {                                             // The exports before this one are missing, and may have had it.
+		gap, long := oldest-s.last, p.times.Overdue.Milliseconds()
+		if hasRoom(gap, s.interval()) {
+			long = 0
+		}
+		// One late export makes the next gap short.
+		drifts := r.mended() && s.gaps[1] != 0 && s.interval() <= maxInterval && !s.skips(gap, long)
+		if gap > s.usual(p.interval)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
 			r.noted.add(s.missing(Overdue, oldest), i)
 		}
 	})

@@ -205,13 +205,9 @@ func (t *targetIndex) isApart(i int32) bool {
 	return !slices.ContainsFunc(t.of(i), func(up int32) bool { return t.series[up].replica == s.replica })
 }
 
-// beforeNextScrape returns a time just before an up's next sample. A scrape that was late does not delay the next.
+// beforeNextScrape returns a time just before an up's next sample.
 func (s *series) beforeNextScrape() int64 {
-	late := int64(s.gaps[0]) - s.interval()
-	if late > s.interval()/2 {
-		late = 0
-	}
-	return shortOf(s.last-late, s.interval())
+	return shortOf(s.last-s.lateness(s.interval()), s.interval())
 }
 
 // isFrom reports whether a series' marker at a time may be from one of an up's own scrapes. Of a pair, that
