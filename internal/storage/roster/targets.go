@@ -160,7 +160,8 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 	})
 	// The replicas of a pair scrape in turns, so a failure that this one has met begins for the other at its next scrape.
 	by := at
-	if interval := s.usual(firstInterval); s.replica != 0 && !itsTurn {
+	if s.replica != 0 && !itsTurn {
+		interval := s.usual(firstInterval)
 		by += interval + jitter(interval)
 	}
 	if until := t.recoveryBy(own, at, by); until == batch.Forever && toCome && c == nil { // Its next may be 1 again.
