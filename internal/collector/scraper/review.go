@@ -33,9 +33,19 @@ func (s *sink) targetOf(scraped *scrape.Target) *target {
 		builder := labels.NewBuilder(labels.EmptyLabels())
 		id := identity{s.withExternal(scraped.Labels(builder), builder), xxhash.Sum64String(scraped.URL().String())}
 		interval, _ := model.ParseDuration(scraped.GetValue(model.ScrapeIntervalLabel)) // The library has checked it.
-		s.targets[scraped] = &target{
+		t := &target{
 			identity: id, born: s.reviews, home: s.home, interval: time.Duration(interval).Milliseconds(),
 			series: map[labels.Labels]*series{}, ended: map[labels.Labels]ending{}, producers: []string{id.labels.Get(s.ProducerLabel)},
+		}
+		s.targets[scraped] = t
+		// Its first scrape may come before the next review, and would overwrite the file of an orphan with its identity.
+		if i := slices.IndexFunc(s.orphans, func(o *target) bool { return o.identity == id }); i >= 0 {
+			orphan := s.orphans[i]
+			s.orphans = slices.Delete(s.orphans, i, i+1)
+			orphan.mu.Lock()
+			defer orphan.mu.Unlock()
+			t.job, t.tracks = orphan.job, orphan.tracks
+			s.passOn(orphan, t)
 		}
 	}
 	return s.targets[scraped]

@@ -1,13 +1,20 @@
 package scraper
 
 import (
+	"fmt"
+	"math"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/discovery/kubernetes"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // neverNamed looks every second for a while, as a dashboard would. Some naming is later taken back.
@@ -188,4 +195,75 @@ func TestASeriesThatIsDatedAheadKeepsNoOtherFromEnding(t *testing.T) {
 			s.expectNamed("pod", "")
 		})
 	}
+}
+
+func TestACollectorThatIsKilledAtItsFirstScrapeRemembersTheRunBefore(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.discover("1s", "/").run(5, "stays", "goes")
+		s.stop()
+		s.start()
+		l := s.discover("1s", "/")
+		l.interval = 0
+		l.run(1, "stays")
+		s.stop()
+		s.start()
+		s.discover("1s", "/").run(10, "stays")
+		s.expectMarkers("goes", 1)
+	})
+}
+
+func TestAPrometheusThatLetsGoOfATargetHidesNoSamplesOfItsCollector(t *testing.T) {
+	withSite(t, func(s *site) {
+		push := func(name string, t int64, v float64) {
+			b := batch.Batch{Producer: "h", Kind: batch.Push}
+			b.Samples.Add(named(name), []promql.FPoint{{T: t, F: v}}, nil)
+			if verdicts, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil || verdicts[0].Outcome != batch.Saved {
+				s.Fatal(verdicts, err)
+			}
+		}
+		l := s.discover("15s", "/")
+		for range 5 {
+			l.run(1, "x")
+			push("x", ago(5*time.Second), 1)
+			push("unscraped", ago(5*time.Second), 1)
+		}
+		removed := ago(0) + 10_000
+		l.run(2, "x")
+		for _, name := range []string{"x", "unscraped"} {
+			push(name, removed, math.Float64frombits(value.StaleNaN))
+		}
+		s.expectMarkers("x", 0)
+		s.expectMarkers("unscraped", 1)
+	})
+}
+
+func TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.discover("5s", "/").run(5, "stays", "goes")
+		s.stop()
+		s.dir = t.TempDir()
+		s.start()
+		s.discover("5s", "/").run(12, "stays")
+		var symptom error
+		if state := s.cluster.NamedIn("h", batch.Span{From: ago(6 * time.Second), To: ago(0)}); state != "" {
+			symptom = fmt.Errorf("a minute later its host is named as %s", state)
+		}
+		testkit.KnownIssue(s, "series-that-goes-with-a-lost-folder", symptom)
+	})
+}
+
+func TestTheLastTargetOfASourceOnTheNetworkEndsIfItGoesDuringARestart(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.job.ServiceDiscoveryConfigs = discovery.Configs{&kubernetes.SDConfig{}}
+		s.discover("5s", "/").run(5, "x")
+		s.stop()
+		s.list()
+		s.start()
+		time.Sleep(10 * time.Minute)
+		var symptom error
+		if state := s.cluster.Member("h").State; state != roster.Retired {
+			symptom = fmt.Errorf("it is %v", state)
+		}
+		testkit.KnownIssue(s, "last-target-removed-during-a-restart", symptom)
+	})
 }

@@ -17,6 +17,9 @@ const rounding = 500
 
 // readNotes keeps those of a batch's notes that can be used, with their series' places in the producer, and in order.
 func (r *Roster) readNotes(in *Intake) {
+	if r.mended() && in.batch.Kind == batch.Push && !in.batch.Imported {
+		in.dropStrayMarkers()
+	}
 	if !r.mended() || in.stream == nil || in.batch.Kind == batch.Push {
 		return
 	}
@@ -58,6 +61,20 @@ func (in *Intake) dropRemovals() {
 			p.foreign = max(p.foreign, marker.T)
 		}
 		return moved
+	})
+}
+
+// dropStrayMarkers does the same for a Prometheus that has let go of a target, or fails to scrape it, while a collector has it.
+// The collector marks the series itself when it goes.
+func (in *Intake) dropStrayMarkers() {
+	p := in.Producer
+	if !slices.ContainsFunc(p.streams, func(c stream) bool { return !c.exports }) {
+		return
+	}
+	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
+		s := &p.series[marker.Series]
+		scraped := marker.isMarker() && p.collectorOf(s) != nil && s.status < failing && !s.has(stale)
+		return scraped && s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
 	})
 }
 
