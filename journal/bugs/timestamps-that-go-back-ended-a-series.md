@@ -4,8 +4,8 @@
 
 **Cause.** A sample behind its series' newest was dropped without a word. The library does not say which samples it drops for being ahead, and any series that went while it dropped some was in doubt.
 
-**Fix.** A series whose samples are behind is failing, unless its timestamp has stood still for five minutes. A series is in doubt only if it went in a scrape that dropped more than the one before.
+**Fix.** A series whose samples are behind is failing, unless its timestamp has stood still for five minutes. After a restart only the shard knows that, and keeps it overdue. A series is in doubt only if it went in a scrape that dropped more than the one before.
 
-**Test.** `TestASeriesWhoseTimestampsGoBackIsFailingUntilTheyHaveCaughtUp`, `TestATrackedSeriesIsFailingUntilASampleComesAfterItsMarker`, `TestASeriesThatIsDatedAheadKeepsNoOtherFromEnding`.
+**Test.** `TestASeriesWhoseTimestampsGoBackIsNamedUntilTheyHaveCaughtUp`, `TestATrackedSeriesIsFailingUntilASampleComesAfterItsMarker`, `TestASeriesThatIsDatedAheadKeepsNoOtherFromEnding`.
 
 **Cost.** 40 bytes more for each series in a collector.

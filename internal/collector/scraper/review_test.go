@@ -146,18 +146,26 @@ func TestACopyOfAFolderEndsNoSeriesOfTheCollectorThatItCameFrom(t *testing.T) {
 	})
 }
 
-func TestASeriesWhoseTimestampsGoBackIsFailingUntilTheyHaveCaughtUp(t *testing.T) {
-	withSite(t, func(s *site) {
-		l := s.discover("15s", "/")
-		for i := range 5 + 70 {
-			l.scrape(1, stamped(time.Second+20*time.Minute*time.Duration(min(i/5, 1)), "x"))
-		}
-		s.expectNamed("h", "failing")
-		for range 5 {
-			l.scrape(1, stamped(time.Second, "x"))
-		}
-		s.expectNamed("h", "")
-	})
+func TestASeriesWhoseTimestampsGoBackIsNamedUntilTheyHaveCaughtUp(t *testing.T) {
+	// A collector that has restarted does not know that they have gone back, but only that they are very old.
+	for restartAt, want := range map[int]string{-1: "failing", 5: "down", 10: "down"} {
+		withSite(t, func(s *site) {
+			l := s.discover("15s", "/")
+			for i := range 5 + 70 {
+				if i == restartAt {
+					s.stop()
+					s.start()
+					l = s.discover("15s", "/")
+				}
+				l.scrape(1, stamped(time.Second+20*time.Minute*time.Duration(min(i/5, 1)), "x"))
+			}
+			s.expectNamed("h", want)
+			for range 30 {
+				l.scrape(1, stamped(time.Second, "x"))
+			}
+			s.expectNamed("h", "")
+		})
+	}
 }
 
 func TestATrackedSeriesIsFailingUntilASampleComesAfterItsMarker(t *testing.T) {

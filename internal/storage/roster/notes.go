@@ -24,8 +24,7 @@ func (r *Roster) readNotes(in *Intake) {
 		return
 	}
 	for _, n := range in.batch.Samples.Notes {
-		// A series that lags by more than any answer would wait is left to be found overdue.
-		if i := in.series[n.Series]; i >= 0 && n.T > 0 && n.T <= r.clock+r.limits.Ahead.Milliseconds() && n.Lag <= maxDelay {
+		if i := in.series[n.Series]; i >= 0 && n.T > 0 && n.T <= r.clock+r.limits.Ahead.Milliseconds() {
 			n.Series, n.Interval = uint32(i), min(n.Interval, maxGap)
 			in.notes = append(in.notes, n)
 		}
@@ -111,6 +110,13 @@ func (r *Roster) followScrapes(in *Intake) {
 			continue
 		}
 		i, s := int32(n.Series), &p.series[n.Series]
+		if n.Lag > maxDelay { // No answer would wait that long, so it is judged by its samples, and found overdue.
+			if s.status != ended && n.T-int64(n.Lag) < s.last { // They are behind its newest, and would not show that it is still there.
+				s.flags = s.flags&^stamped | unsealed
+				s.hear(r.clock)
+			}
+			continue
+		}
 		in.stamped.add(i)
 		switch second := (n.T + rounding) / 1000; {
 		case !s.has(stamped):
