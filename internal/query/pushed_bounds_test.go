@@ -313,3 +313,46 @@ func TestWhatIsHeldForReplicasIsBounded(t *testing.T) {
 		t.Errorf("%d of 100 more replicas were refused", refused)
 	}
 }
+
+func TestAStandInWithholdsTheGroupsThatItMayFeed(t *testing.T) {
+	r := newBoundsRig(t, 1)
+	scrape := func(prefix, job string, hosts int) {
+		for i := range hosts {
+			r.Send(r.one(fmt.Sprint(prefix, i), "x", "job", job))
+		}
+	}
+	scrape("old-", "grown", 20)
+	scrape("other-", "steady", 20)
+	r.Limits.Pressure = roster.PressureCritical
+	for range 3 {
+		r.Advance(5 * time.Second)
+		scrape("first-", "churning", 1100)
+		scrape("new-", "grown", 200)
+		scrape("old-", "grown", 20)
+		scrape("other-", "steady", 20)
+	}
+	a, err := r.Ask(`sum by (job) (x)`, querytest.At(r.Now()))
+	if v, _ := a.Value.(promql.Vector); err != nil || len(v) != 1 || v[0].Metric.Get("job") != "steady" {
+		t.Errorf("with 200 of a job's 220 hosts refused, it shows %v: %v", a.Value, err)
+	}
+}
+
+func TestWhatIsHeldForReplicasIsBoundedForAllOfAHostsPorts(t *testing.T) {
+	r := newBoundsRig(t, 1)
+	h := &histogram.FloatHistogram{Schema: 8, PositiveSpans: []histogram.Span{{Length: 30_000}}, PositiveBuckets: make([]float64, 30_000)}
+	from := func(replica batch.HAReplica, h *histogram.FloatHistogram) {
+		r.Jump(r.Now() + 1)
+		for port := range 100 {
+			b := &batch.Batch{Producer: fmt.Sprint("a:", port), HAReplica: replica}
+			b.Samples.Add(labels.FromStrings("__name__", "x", "instance", b.Producer), nil, []promql.HPoint{{T: r.Now(), H: h}})
+			r.Send(b)
+		}
+	}
+	from(1, &histogram.FloatHistogram{})
+	for range 5 {
+		from(2, h)
+	}
+	if size := len(r.Shards[0].Checkpoint()); size > 9<<20 {
+		t.Errorf("%d KiB are held", size>>10)
+	}
+}

@@ -6,6 +6,6 @@
 
 **Fix.** `--max-label-bytes` is for all the ports of a host. A shard adds up its own, and each server's ticks list the hosts that are over the limit in all the shards that it holds. Producers that have had no sample saved are counted. A shard takes 2,048 of them from one host, and while memory is full 1,024 in all. Past that, refused samples are named under one stand-in, called after the first of them, such as `pod-1024 and other producers`. A collector's producer is told that the shard is busy, so it keeps its samples and asks again.
 
-**Test.** `TestAFullShardNamesOneStandInForMostNewProducers`, `TestTheLimitsOfAHostAreForAllItsPorts` and `TestAHostsPortsInAllShardsCountTogether` in `internal/query`.
+**Test.** `TestAFullShardNamesOneStandInForMostNewProducers`, `TestAStandInWithholdsTheGroupsThatItMayFeed`, `TestTheLimitsOfAHostAreForAllItsPorts` and `TestAHostsPortsInAllShardsCountTogether` in `internal/query`.
 
-**Cost.** It holds from format 5, whose checkpoint has those hosts, and says which producer is the stand-in. That counts as one producer in a group's coverage, however many it stands for.
+**Cost.** It holds from format 5, whose checkpoint has those hosts, and says which producer is the stand-in. That counts as 1,024 producers in a group's coverage, however many it stands for, so most groups that it may feed are withheld.

@@ -348,7 +348,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 		return
 	}
 	if replaced.By == nil && len(life.former)+len(life.joined) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
-		t.trace(own, lacks, feeds, batch.Forever, sign)
+		t.trace(own, lacks, feeds, batch.Forever, a.StandsFor(), sign)
 		return
 	}
 	groups := map[*group]batch.Span{} // with the steps at which it feeds them
@@ -369,7 +369,7 @@ func (t *producerCount) enterAs(a *roster.Absentee, replaced Replacement, sign i
 			excused = t.lastStep(replaced.gone(a))
 		}
 		here := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return !l.from.has(g) })
-		t.trace(t.classOf(g), here, feeds, excused, sign)
+		t.trace(t.classOf(g), here, feeds, excused, a.StandsFor(), sign)
 		if excused != batch.Forever && len(here) > 0 && !t.remember(part{catalog: replaced.By}).has(g) && g.pattern.setsApart(a.Catalog, replaced.By) {
 			for _, m := range union(t.missing(here), batch.Forever) {
 				t.classOf(g).timeline.add(batch.Span{From: max(m.From, excused), To: m.To}, stepCount{replaced: 1}, sign)
@@ -385,7 +385,7 @@ func (c *class) has(g *group) bool {
 
 // trace adds to a class's timeline the steps at which an absentee is missing, and the others of those that it
 // feeds, at which it is complete. After the step excused it is neither.
-func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused int64, sign int) {
+func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused int64, producers, sign int) {
 	gone := min(feeds.To, excused)
 	for _, l := range lacks {
 		if l.Of != nil && l.Of.Open() {
@@ -393,7 +393,7 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused 
 		}
 	}
 	if len(lacks) > 0 {
-		c.lacking += sign
+		c.lacking += sign * producers
 	}
 	missing := union(t.missing(lacks), excused)
 	if after := t.tails(lacks, gone); len(after) > 0 {
@@ -408,7 +408,7 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, excused 
 	done := batch.Never
 	for _, m := range missing {
 		c.timeline.add(batch.Span{From: max(done, feeds.From), To: min(m.From, gone)}, stepCount{complete: 1}, sign)
-		c.timeline.add(m, stepCount{missing: 1}, sign)
+		c.timeline.add(m, stepCount{missing: int32(producers)}, sign)
 		done = m.To
 	}
 	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, stepCount{complete: 1}, sign)

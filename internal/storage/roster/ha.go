@@ -85,7 +85,7 @@ func (r *Roster) elect(in *Intake) {
 		}
 		return s.T <= p.handover // It may be from another replica's time.
 	})
-	crowded := len(p.held) > leastHeld+heldPerSeries*len(p.series) || r.mended() && p.heldBuckets() > maxHeldBuckets
+	crowded := r.holdsTooMuch(p)
 	e := election{Producer: p, intervals: p.heldIntervals(r.mended()), mended: r.mended()}
 	own, mixedUntil := len(in.Samples), p.handover
 	if p.leader == 0 || slices.ContainsFunc(p.held, func(h heldSample) bool {
@@ -115,6 +115,16 @@ func (r *Roster) elect(in *Intake) {
 			in.Samples[i] = rival
 		}
 	}
+}
+
+// holdsTooMuch shares the bounds among a host's ports once those are many, or one token would have them 65,536 times.
+func (r *Roster) holdsTooMuch(p *Producer) bool {
+	const fewPorts = 8
+	if !r.mended() {
+		return len(p.held) > leastHeld+heldPerSeries*len(p.series)
+	}
+	shares := 1 + r.hostOf(p.ID).producers/fewPorts
+	return len(p.held) > leastHeld/shares+heldPerSeries*len(p.series) || p.heldBuckets() > maxHeldBuckets/shares
 }
 
 func (p *Producer) heldBuckets() (n int) {

@@ -141,8 +141,19 @@ func (r *Roster) standInFor(producer string) *Producer {
 	return r.standIn
 }
 
+const andOthers = " and other producers"
+
+// StandsFor is how many producers it counts as where it is missing. Nobody knows that of a stand-in, and to take it for
+// one would show a group that lacks most of its hosts. So it counts as many as were refused before it.
+func (c *Catalog) StandsFor() int {
+	if strings.Contains(c.ID, andOthers) {
+		return maxUnsavedWhenFull
+	}
+	return 1
+}
+
 func (r *Roster) addOthers(like string, index int) *Producer {
-	id := fmt.Sprintf("%s and other producers", strings.ToValidUTF8(batch.Shorten(like, 200), "?"))
+	id := strings.ToValidUTF8(batch.Shorten(like, 200), "?") + andOthers
 	for base, n := id, len(r.producers); r.byID[id] != nil; n++ {
 		id = fmt.Sprint(base, " ", n)
 	}

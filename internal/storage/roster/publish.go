@@ -148,10 +148,7 @@ func (r *Roster) show(b *update) {
 		r.shownOutages = b.outages
 	}
 	r.publications = append(r.publications, b.publication)
-	for len(r.publications) > 1 && r.publications[0].clock < b.clock-CutLife.Milliseconds()-tidyEvery {
-		r.publications = r.publications[1:]
-	}
-	r.oldest = max(r.oldest, r.publications[0].position)
+	r.expirePublications(b.clock - CutLife.Milliseconds() - tidyEvery)
 	r.noteStateChanges(b)
 	for _, item := range b.items {
 		p := item.producer
@@ -171,10 +168,19 @@ func (r *Roster) show(b *update) {
 			r.published[i].producer.expire(r.oldest)
 		}
 	}
+	r.boundUndos(b.clock)
 	r.listRevisions(b.revisions)
 	r.publications[len(r.publications)-1].transitions = r.transitions.end()
 	r.changes.trim(len(r.published))
 	r.transitions.trim(len(r.published))
+}
+
+// expirePublications keeps the newest, and those from a time on.
+func (r *Roster) expirePublications(from int64) {
+	for len(r.publications) > 1 && r.publications[0].clock < from {
+		r.publications = r.publications[1:]
+	}
+	r.oldest = max(r.oldest, r.publications[0].position)
 }
 
 // derive notes what has changed about a producer, for the readers that have to catch up with it.
@@ -190,6 +196,7 @@ func (r *Roster) derive(was, now *published, position uint64) {
 		}
 		if old != nil {
 			p.undos = append(p.undos, newCatalogUndo(position, old, now.catalog))
+			r.newEndings += len(p.undos[len(p.undos)-1].endings)
 			if old.renumbered != now.catalog.renumbered {
 				r.forgotAt = position
 				r.noteOrphans(now)

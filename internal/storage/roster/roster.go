@@ -90,6 +90,7 @@ type Roster struct {
 	publications []publication
 	oldest       uint64     // the first position that can still be read
 	lateBytes    int        // of all producers
+	newEndings   int        // since boundUndos last looked
 	forgotAt     uint64     // the last at which series were forgotten
 	revisions    []Revision // only appended to, or cut from the front
 	orphans      []Revision // in no order: those that may be of series which have been forgotten since

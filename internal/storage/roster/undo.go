@@ -46,6 +46,35 @@ func newCatalogUndo(position uint64, old, now *Catalog) catalogUndo {
 		endings: endings(old.entries, now.entries), absences: old.absences, times: old.times}
 }
 
+// A sender that keeps ending and resuming its series makes an ending of each sample. So a shard keeps leastEndings, and
+// endingsPerSeries for a fleet that fails all at once. Beyond that, cuts expire early, though none that is under leastCutLife old.
+const leastEndings, endingsPerSeries, leastCutLife = 1 << 21, 4, 10_000
+
+// boundUndos looks only once many endings have been added. The caller holds the lock.
+func (r *Roster) boundUndos(clock int64) {
+	if r.newEndings < leastEndings/4 {
+		return
+	}
+	r.newEndings = 0
+	for life := CutLife.Milliseconds() / 2; life >= leastCutLife && r.hasTooManyEndings(); life /= 2 {
+		r.expirePublications(clock - life)
+		for i := range r.published {
+			r.published[i].producer.expire(r.oldest)
+		}
+	}
+}
+
+func (r *Roster) hasTooManyEndings() bool {
+	room := leastEndings
+	for i := range r.published {
+		room += endingsPerSeries * len(r.published[i].catalog.entries)
+		for _, undo := range r.published[i].producer.undos {
+			room -= len(undo.endings)
+		}
+	}
+	return room < 0
+}
+
 // A rebuiltCatalog is the one that was replaced at a position.
 type rebuiltCatalog struct {
 	replaced uint64

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -47,7 +48,8 @@ func (s *Store) ShardsFor(ctx context.Context, need shard.Need) (_ []shard.Reade
 	if behind == nil {
 		return readers, doubt, nil
 	}
-	return s.makeDo(readers, behind, need)
+	readers, unconfirmed, err := s.makeDo(readers, behind, need)
+	return readers, cmp.Or(unconfirmed, doubt), err
 }
 
 // confirmAfter says after when a shard's newest published record of ours must have been sent, for a query that began at a time.

@@ -3,11 +3,14 @@ package store
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"vouch/internal/clock"
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/shard"
 	"vouch/tools/testkit"
 )
 
@@ -86,4 +89,17 @@ func TestAThreadThatIsHeldUpBetweenTwoClocksIsNoSuspension(t *testing.T) {
 	if s.last() != never || s.last() != never {
 		t.Error("queries have to wait")
 	}
+}
+
+func TestNotKnowingTheTimeIsSaidThoughAnotherShardIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(started) + time.Hour) // The fake clock begins before ours.
+		source := func() (wall, monotonic time.Duration) { return now(), now() }
+		s := &Store{cfg: Config{Name: "a", BarrierReads: true, Clock: clock.NewServer("a", source)}, suspensions: newSuspensions(source)}
+		s.handles = []*handle{{store: s, replica: &replica{writer: new(writer)}}}
+		s.readers.Store(&[]shard.Reader{nil})
+		if readers, doubt, err := s.ShardsFor(t.Context(), shard.Need{Unconfirmed: true}); err != nil || readers[0] != shard.Omitted || !strings.Contains(doubt, "time") {
+			t.Errorf("its doubt is %q: %v", doubt, err)
+		}
+	})
 }

@@ -1,0 +1,9 @@
+# A server that did not know the time could certify an answer
+
+**How it showed.** By reading. It took `unconfirmed=allow`, and a shard that the query did not need being behind as well.
+
+**Cause.** Leaving that shard out raised no doubt, and its lack of one replaced the doubt about the time.
+
+**Fix.** Either doubt is kept.
+
+**Test.** `TestNotKnowingTheTimeIsSaidThoughAnotherShardIsBehind` in `internal/storage/store`.
