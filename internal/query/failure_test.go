@@ -304,6 +304,14 @@ func TestAMarkerAwaitsTheUpOfItsScrape(t *testing.T) {
 		s.pushAt("up{instance='a',job='j'} 1", 105, 115)
 		s.wantNamed(`sum(x) or vector(0)`, 115, true)
 	})
+	t.Run("though its labels point to one that recovers sooner", func(t *testing.T) {
+		s := newScene(t)
+		s.until(100)
+		s.pushEvery(5, 10, "up{instance='a',job='j'} 0 0 0 0 1x5")
+		s.pushEvery(10, 10, "up{instance='a',job='federate'} 1 1 0x7\n"+x+"1 1 stale")
+		s.pushAt("up{instance='a',job='federate'} 1\n"+x+"1", 110)
+		s.wantNamed(`sum(x)`, 70, true)
+	})
 	t.Run("though the scrape before was late", func(t *testing.T) {
 		s := newScene(t)
 		s.pushAt("up{instance='a',job='j'} 1\n"+x+"1", 10, 20, 30, 42)
@@ -319,4 +327,21 @@ func TestAMarkerAwaitsTheUpOfItsScrape(t *testing.T) {
 		s.pushEvery(40, 10, "up{instance='a',job='j'} 1x3")
 		s.wantNamed(`sum(x)`, 60, false)
 	})
+}
+
+// There are more of them than a batch's absences can keep apart.
+func TestTheMarkersOfALongBacklogAreEndingsOnceTheirUpsHaveCome(t *testing.T) {
+	for _, failed := range []bool{false, true} {
+		t.Run(fmt.Sprint("one scrape failed: ", failed), func(t *testing.T) {
+			const up, x = "up{instance='a'} ", "x{instance='a'} "
+			s := newScene(t)
+			s.pushAt(up+"1\n"+x+"1", 1, 2, 3)
+			s.until(203)
+			s.pushEvery(4, 1, x+strings.Repeat("stale 1 ", 100))
+			s.pushEvery(4, 1, up+"1x149")
+			s.pushEvery(154, 1, up+map[bool]string{true: "0", false: "1"}[failed]+" 1x48")
+			s.wantNamed(`sum(x)`, 154, failed)
+			s.wantNamed(`sum(count_over_time(x[1h]))`, 203, failed)
+		})
+	}
 }

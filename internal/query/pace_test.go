@@ -257,3 +257,20 @@ func TestASenderThatStallsForAMomentLacksNothing(t *testing.T) {
 		s.wantNamed(`sum(x)`, 14, false)
 	})
 }
+
+func TestANewSeriesOfASlowJobIsNotDueWithAQuickOne(t *testing.T) {
+	const slow = "up{instance='a',job='slow'} 1"
+	s := newScene(t, `sum(x)`)
+	job := &sender{series: slow, every: 60}
+	s.senders["quick"], s.senders["slow"] = &sender{series: "up{instance='a',job='quick'} 1", every: 5}, job
+	s.until(190)
+	job.series += "\nx{instance='a',job='slow'} 1"
+	s.until(250)
+	s.Restart()
+	s.Backfill()
+	job.series = slow
+	s.until(295)
+	s.want(`sum(x)`, 295, "1")
+	s.until(315)
+	s.wantNamed(`sum(x)`, 315, true)
+}

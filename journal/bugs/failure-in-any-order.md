@@ -6,6 +6,6 @@
 
 **Fix.** A marker counts as a failure while its `up` is still to come or lies in a hole. What is noted for it is taken back if that `up` turns out to be 1. Late zeros note failures too, and reopen series that had ended. Failures are kept as long as late samples are taken.
 
-**Test.** `TestAMarkerIsJudgedAlikeInAnyOrder` and `TestAFailureInHistoryBeneathALiveUpIsNamed`.
+**Test.** `TestAMarkerIsJudgedAlikeInAnyOrder` and `TestAFailureInHistoryBeneathALiveUpIsNamed`. `TestTheMarkersOfALongBacklogAreEndingsOnceTheirUpsHaveCome` has more markers than are kept apart. They are taken back together, if no scrape among them failed.
 
 **Cost.** It takes format 5. A series that really ended is named for the hole if that scrape's `up` is lost.

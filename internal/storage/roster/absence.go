@@ -56,6 +56,9 @@ type absenceSpan struct {
 // Open reports whether the series are still missing.
 func (e absenceSpan) Open() bool { return e.To == batch.Forever }
 
+// awaitsUp reports whether it follows stale markers that no up has yet explained.
+func (e absenceSpan) awaitsUp() bool { return e.unproven && e.Cause == Failing }
+
 // counted returns the times at which it counts against coverage.
 func (e absenceSpan) counted(down int64) batch.Span {
 	since := e.From
@@ -74,7 +77,9 @@ func (e absenceSpan) counted(down int64) batch.Span {
 func (e absenceSpan) overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
 func (e absenceSpan) hull(o absenceSpan) absenceSpan {
-	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval), e.untimed && o.untimed, e.unproven && e == o, e.imported && o.imported, e.merged || o.merged, e.ahead && o.ahead}
+	markers := e != o && e.awaitsUp() && o.awaitsUp() // They can still be taken back, but only all together.
+	return absenceSpan{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.interval, o.interval),
+		e.untimed && o.untimed, e.unproven && e == o || markers, e.imported && o.imported, e.merged || o.merged || markers, e.ahead && o.ahead}
 }
 
 // distance is how much precision merging two extents would lose. The older they are, the less it matters.
@@ -264,7 +269,7 @@ func (r *Roster) fill(p *Producer, samples []Sample) (changed bool) {
 }
 
 // revisit replaces the absences that concerns picks by what judge makes of them, series by series. An empty
-// span takes one back. Absences that have been merged are no longer unproven, since they stand for more.
+// span takes one back. Gaps that have been merged are no longer unproven, since they stand for more.
 func (r *Roster) revisit(in *Intake, concerns func(absenceSpan) bool, judge func(absenceSpan, int32) absenceSpan) {
 	p := in.Producer
 	picked := func(a *Absence) bool { return concerns(a.absenceSpan) }

@@ -114,8 +114,8 @@ func (in *Intake) standbyFailures(open map[labels.Labels]int) (times []int64) {
 		}
 	}
 	for _, a := range slices.Concat(p.unexplained, p.absences) { // Its series may have gone over to the other since.
-		if a.unproven && a.Cause == Failing {
-			reach = max(reach, a.From+1)
+		if a.awaitsUp() {
+			reach = max(reach, a.To)
 		}
 	}
 	for _, zero := range in.standby {
@@ -219,10 +219,12 @@ func (r *Roster) noteLateMarker(in *Intake, marker Sample) {
 func (r *Roster) noteMarker(in *Intake, i int32, marked, next int64) {
 	t := r.targetsOf(in)
 	outcome, _ := t.scrapeAt(i, marked)
+	e := afterMarker(marked, next)
 	if outcome != scrapeSucceeded {
-		r.noted.add(absenceSpan{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, unproven: outcome != scrapeFailed}, i)
+		e.unproven = outcome != scrapeFailed
+		r.noted.add(e, i)
 	} else {
-		r.keepUnexplained(in, i, marked, next)
+		r.keepUnexplained(in, i, e)
 	}
 	t.resumed(marked, next, r.clock)
 }
@@ -238,20 +240,32 @@ func (t *targetIndex) resumed(marked, next, clock int64) {
 func (r *Roster) clearMarkers(in *Intake, span batch.Span) {
 	work := len(in.Producer.series) * (1 + min(len(in.Samples), maxAbsences)) // One sample must not cost a pass for each absence.
 	r.revisit(in, func(e absenceSpan) bool {
-		return e.unproven && e.Cause == Failing && span.From <= e.From && e.From < span.To
+		return e.awaitsUp() && e.mayHaveMarkerIn(span)
 	}, func(e absenceSpan, i int32) absenceSpan {
 		if work--; work < 0 {
 			return e
 		}
 		switch outcome, _ := r.targetsOf(in).scrapeAt(i, e.From+1); outcome {
 		case scrapeSucceeded:
-			r.keepUnexplained(in, i, e.From+1, e.To+1)
+			if e.merged && !r.targetsOf(in).allSucceeded(i, e.Span) {
+				break
+			}
+			r.keepUnexplained(in, i, e)
 			e.To = e.From
 		case scrapeFailed:
 			e.unproven = false
 		}
 		return e
 	})
+}
+
+func (e absenceSpan) mayHaveMarkerIn(span batch.Span) bool {
+	return e.overlaps(span) && (e.merged || span.From <= e.From)
+}
+
+// afterMarker is the time from a stale marker until its series' next sample, while that may or may not be a failure.
+func afterMarker(marked, next int64) absenceSpan {
+	return absenceSpan{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, unproven: true}
 }
 
 // upSpan returns the times of the markers that a batch's ups may have news for. It comes before they extend their series.

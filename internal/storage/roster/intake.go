@@ -402,6 +402,7 @@ func (r *Roster) extend(in *Intake, sample *Sample, first bool) {
 	}
 	if s.last == batch.Never { // A late sender's new series are as late as its others.
 		s.delay = min(centisOf(r.clock-sample.T), max(p.delay, p.lateDelay))
+		r.borrowPace(in, sample)
 	}
 	if flags&unsealed == 0 {
 		s.delay, s.lastDelay = 0, 0
@@ -449,7 +450,7 @@ func (r *Roster) resume(in *Intake, sample *Sample) {
 		r.noteMarker(in, i, s.last, sample.T)
 	case s.status == ended:
 		if s.has(stale) && !s.has(isUp) && r.mended() {
-			r.keepUnexplained(in, i, s.last, sample.T)
+			r.keepUnexplained(in, i, afterMarker(s.last, sample.T))
 		}
 		for _, a := range p.absences { // It had not ended after all, so later steps' windows lack that time too.
 			if a.Cause == Overdue && a.From >= s.last && sample.T > a.To && a.series.has(i) {

@@ -44,6 +44,9 @@ func hasRoom(gap, interval int64) bool { return interval > 0 && gap >= 2*interva
 func (r *Roster) holdToPace(in *Intake, sample *Sample) bool {
 	p, s := in.Producer, &in.Producer.series[sample.Series]
 	gap := sample.T - s.last
+	if s.gaps[0] == 0 && !s.has(leftOut) { // It was only borrowed.
+		s.former = 0
+	}
 	if s.former == 0 && !s.leavesPace(gap) || !r.mended() || s.has(leftOut) {
 		return false
 	}
@@ -97,12 +100,32 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 	if len(p.absences)+len(r.noted) > 0 {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
-	remoteWrite := in.batch.Kind == batch.Push && in.stream == nil && !in.batch.Imported
-	if r.mended() && remoteWrite && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
-		!sample.isMarker() && !s.has(stale|inherited) && r.targetsOf(in).of(i) != nil {
+	if r.mended() && in.isRemoteWrite() && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
+		!sample.isMarker() && !s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil) {
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, interval: gap}, i)
 	}
 }
+
+func (in *Intake) isRemoteWrite() bool {
+	return in.batch.Kind == batch.Push && in.stream == nil && !in.batch.Imported
+}
+
+// borrowPace comes with a series' first sample. If that is from a scrape of a slow target, the second is not
+// due as soon as the producer's quickest series. It is no more than a guess, so nothing is named by it.
+func (r *Roster) borrowPace(in *Intake, sample *Sample) {
+	p, s := in.Producer, &in.Producer.series[sample.Series]
+	if !r.mended() || !in.isRemoteWrite() || s.has(isUp) {
+		return
+	}
+	for _, i := range r.targetsOf(in).of(sample.Series) {
+		if up := &p.series[i]; up.turnAt(sample.T) || up.replica != in.batch.HAReplica {
+			s.former = max(s.former, int32(min(up.usual(0), maxInterval)))
+		}
+	}
+}
+
+// firstPace is how long a pushed series with one sample is expected to take for its second.
+func (p *Producer) firstPace(s *series) int64 { return max(p.interval, int64(s.former)) }
 
 // slowed returns what a series will have missed, by its former interval, when its next sample comes. Queries do not wait for that.
 func (s *series) slowed() (e absenceSpan) {

@@ -31,7 +31,7 @@ type review struct {
 // expect returns up to when a series is complete, and when its next sample should arrive.
 func (p *Producer) expect(s *series) (mark, due int64) {
 	mark, due = batch.Forever, batch.Forever
-	usual := s.usual(p.interval)
+	usual := s.usual(p.firstPace(s))
 	if c := p.collectorOf(s); c != nil && s.has(stamped) {
 		return s.expectStamped(c)
 	} else if c != nil {

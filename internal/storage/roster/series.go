@@ -34,7 +34,7 @@ type series struct {
 	gaps    [2]int32        // between its newest three samples; 0 if unknown
 	replica batch.HAReplica // that its newest sample came from
 	heard   uint32          // when that arrived, in seconds
-	former  int32           // the interval that it is held to while its pace is in doubt, or 0; see pace.go
+	former  int32           // the interval that it is held to while its pace is in doubt, or its target's until it has one, or 0; see pace.go
 
 	delay, lastDelay centis // from a sample's time to its arrival: the usual one, and the latest
 

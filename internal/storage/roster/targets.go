@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -28,6 +29,7 @@ type targetIndex struct {
 	began      map[int64]recoveries // by the time of their first scrape
 	foreign    map[int64]*failure   // the same, of other producers' targets
 	openSince  []int64              // in order
+	beginnings []int64              // of all failures, in order, and then batch.Forever; nil until needed
 	failuresOf map[int32][]failure  // by up, in order
 	withLabel  map[jobLabel][]int32 // the ups; nil until needed
 	namesOfUps map[int32]labels.Labels
@@ -164,20 +166,20 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 		interval := s.usual(firstInterval)
 		by += interval + jitter(interval)
 	}
-	if until := t.recoveryBy(own, at, by); until == batch.Forever && toCome && c == nil { // Its next may be 1 again.
-		return scrapeAwaited, at
-	} else if until > at {
-		return scrapeFailed, until
-	}
+	until = t.recoveryBy(own, at, by)
 	// Labels can point to the wrong target, so they outweigh a failure of that very time only if it was that target's turn too.
-	if !itsTurn {
-		if ends, ok := t.began[at]; ok {
-			return scrapeFailed, ends.last
-		} else if f := t.foreign[at]; f != nil && by > at && anyOwn(func(up *series) bool { return up.last > at }) {
-			return scrapeFailed, by // The other replica has reached the target since.
-		} else if f != nil {
-			return scrapeFailed, f.to
-		}
+	switch ends, began := t.began[at]; {
+	case began && !itsTurn:
+		return scrapeFailed, max(until, ends.last)
+	case until == batch.Forever && toCome && c == nil: // Its next may be 1 again.
+		return scrapeAwaited, at
+	case until > at:
+		return scrapeFailed, until
+	case itsTurn || t.foreign[at] == nil:
+	case by > at && anyOwn(func(up *series) bool { return up.last > at }): // The other replica has reached the target since.
+		return scrapeFailed, by
+	default:
+		return scrapeFailed, t.foreign[at].to
 	}
 	if c != nil && c.fails(at) {
 		return scrapeFailed, batch.Forever
@@ -195,6 +197,31 @@ func (t *targetIndex) scrapeAt(i int32, at int64) (_ scrapeOutcome, until int64)
 		return scrapeUnknown, at
 	}
 	return scrapeSucceeded, at
+}
+
+// allSucceeded reports whether no marker of a series in a span, whatever its time, can be that of a failure.
+func (t *targetIndex) allSucceeded(i int32, span batch.Span) bool {
+	own := t.of(i)
+	if own == nil && t.next[0] <= span.To || t.givenUp(own, span.To) || t.droppedFailures.From < span.To && t.droppedFailures.To > span.From {
+		return false
+	} else if slices.ContainsFunc(own, func(up int32) bool { return t.series[up].goesOn() && t.series[up].last <= span.To }) {
+		return false
+	}
+	if t.beginnings == nil {
+		t.beginnings = slices.AppendSeq(slices.Collect(maps.Keys(t.began)), maps.Keys(t.foreign))
+		t.beginnings = append(t.beginnings, batch.Forever)
+		slices.Sort(t.beginnings)
+	}
+	if n, _ := slices.BinarySearch(t.beginnings, span.From); t.beginnings[n] <= span.To {
+		return false
+	}
+	hole := func(a *Absence) bool { return a.Cause != Failing && a.overlaps(span) && t.isOf(a, own) }
+	return !slices.ContainsFunc(t.absences, hole) && !slices.ContainsFunc(*t.noted, hole)
+}
+
+// isOf reports whether an absence is of one of some ups, or of any if they are nil.
+func (t *targetIndex) isOf(a *Absence, ups []int32) bool {
+	return slices.ContainsFunc(ups, a.series.has) || ups == nil && a.series.meets(t.ups)
 }
 
 // isApart reports whether a series follows one replica of a pair, and its up may follow the other.
@@ -260,8 +287,7 @@ func (t *targetIndex) holeEnd(ups []int32, at int64) int64 {
 	}
 	for _, all := range [...][]*Absence{t.absences, *t.noted} {
 		for _, a := range all {
-			if a.Cause != Failing && a.From < at && at <= a.To && a.To > end &&
-				(slices.ContainsFunc(ups, a.series.has) || ups == nil && a.series.meets(t.ups)) {
+			if a.Cause != Failing && a.From < at && at <= a.To && a.To > end && t.isOf(a, ups) {
 				end = a.To
 			}
 		}

@@ -14,15 +14,15 @@ import (
 const unexplainedLife = 2 * 3600_000
 
 // keepUnexplained takes the time from a marker that was read as an ending until its series' next sample.
-func (r *Roster) keepUnexplained(in *Intake, i int32, marked, next int64) {
-	p, t := in.Producer, r.targetsOf(in)
+func (r *Roster) keepUnexplained(in *Intake, i int32, e absenceSpan) {
+	p, t, marked := in.Producer, r.targetsOf(in), e.From+1
 	if in.batch.Kind != batch.Push || in.batch.Imported || slices.ContainsFunc(t.of(i), func(j int32) bool {
 		up := &p.series[j]
 		return up.first <= marked && marked <= up.last && p.isFrom(up, &p.series[i], marked)
 	}) {
 		return
 	}
-	p.unexplained.add(absenceSpan{Cause: Failing, Span: batch.Span{From: marked - 1, To: next - 1}, unproven: true}, i)
+	p.unexplained.add(e, i)
 }
 
 // explain names those of the times whose markers, in a span, have turned out to be those of a failure.
@@ -31,17 +31,17 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 	p := in.Producer
 	work := 2 * len(p.series) // One sample must not cost a pass for each.
 	for _, a := range p.unexplained {
-		if !a.overlaps(span) || a.unproven && a.From < span.From {
+		if !a.mayHaveMarkerIn(span) {
 			continue
 		}
 		for i := range slices.Clone(a.series).all {
 			t := r.targetsOf(in)
-			if work--; work >= 0 && a.unproven {
+			if work--; work >= 0 && !a.merged {
 				if outcome, _ := t.scrapeAt(i, a.From+1); outcome != scrapeFailed {
 					continue
 				}
 			}
-			r.noted.add(absenceSpan{Cause: Failing, Span: a.Span}, i)
+			r.noted.add(absenceSpan{Cause: Failing, Span: a.Span, merged: a.merged}, i)
 			t.resumed(a.From+1, a.To+1, r.clock)
 			a.series.remove(i)
 			in.filled = true
