@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/discovery"
@@ -113,6 +114,21 @@ func TestAHealthyTargetWithTimestampsOfItsOwnIsNeverNamedOrSealedTooSoon(t *test
 			}
 			l.scrape(1, all)
 			s.expectEverNamed("h", "")
+		}
+	})
+}
+
+func TestATargetThatHasCaughtUpLacksNothingBeforeItsNewestSample(t *testing.T) {
+	withSite(t, func(s *site) {
+		l := s.discover("15s", "/")
+		for range 4 {
+			l.scrape(1, stamped(3*time.Minute, "x"))
+		}
+		newest := stamped(time.Second, "x")
+		l.scrape(1, newest)
+		synctest.Wait()
+		if got := s.cluster.Watermark(); got != newest[0].stamp {
+			t.Errorf("it is complete until %d ms after its newest sample", got-newest[0].stamp)
 		}
 	})
 }

@@ -166,10 +166,17 @@ func (s *series) lastScrape() int64 {
 	return s.last
 }
 
-// beforeNextStamp returns a time before any that a stamped series' next sample may have.
+// beforeNextStamp returns a time before any that a stamped series' next sample may have. However long it has
+// lagged, that is not before its newest, since a collector reports timestamps that go back as a failure.
 func (s *series) beforeNextStamp() int64 {
-	return shortOf(s.heardAt()-rounding, s.interval()) - s.delay.millis()
+	before := s.beforeNextNote() - s.delay.millis()
+	if s.has(stale) {
+		return before
+	}
+	return max(before, s.last)
 }
+
+func (s *series) beforeNextNote() int64 { return shortOf(s.heardAt()-rounding, s.interval()) }
 
 // expectStamped is expect for a stamped series. It is late only once its collector is, or has gone past its next scrape.
 func (s *series) expectStamped(c *stream) (mark, due int64) {

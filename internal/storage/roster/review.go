@@ -268,6 +268,9 @@ func (v *review) seal() {
 			p.setStatus(s, delayed)
 			p.lacking, p.lateSeal, p.lateDelay = true, min(p.lateSeal, mark), max(p.lateDelay, delay)
 			mark += delay.millis()
+			if s.has(stamped) {
+				mark = min(mark, s.beforeNextNote())
+			}
 		default:
 			p.setStatus(s, expected)
 			p.delay = max(p.delay, delay)
