@@ -15,7 +15,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/archive"
 	"vouch/internal/storage/roster"
-	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
 
@@ -35,13 +34,16 @@ var errBuiltin = errors.New("it reads the cluster's own state, which no producer
 type Derived interface {
 	// Expand replaces the recorded names in a query.
 	Expand(ctx context.Context, expr string) (string, error)
-	// Archived replaces just the recorded names that have no archive. archives is nil if the query then mentions none that has.
-	Archived(ctx context.Context, expr string) (expanded string, archives archive.Set, err error)
+	// Merge follows Expand, if that is not all: its selectors see what was sent under recorded names too, and those names by patterns.
+	Merge(expr string, sent Sent) (string, error)
+	// Archived follows Expand too, and replaces just the recorded names that have no archive. archives is nil if the query then
+	// mentions none that has. sent may be nil, here and in Salvage.
+	Archived(expr string, sent Sent) (expanded string, archives archive.Set, err error)
 	// ArchiveFile is an archive.Loader.
 	ArchiveFile(ctx context.Context, name string) ([]byte, error)
 	// Salvage expands a query that has failed with coverage.Unknown for the recording rules that fail, where others record
 	// the same name, and has a warning for each. try evaluates a query at the same times.
-	Salvage(expr string, try func(expr string) error) (expanded string, warnings []string, err error)
+	Salvage(expr string, sent Sent, try func(expr string) error) (expanded string, warnings []string, err error)
 	// Builtin has the samples of the cluster's own metrics.
 	Builtin() storage.Queryable
 	// Undecided looks at the alerting rules whose ALERTS the selectors may see. It returns the first step that one has yet
@@ -61,11 +63,19 @@ func Failed(err error) bool {
 
 // salvage answers a request that has failed, if a recording rule is to blame whose namesakes are sound.
 func (e *Engine) salvage(ctx context.Context, req Request, failed *Answer, failure error) (*Answer, error) {
-	expanded, warnings, err := e.derived.Salvage(req.Expr, func(expr string) error {
-		probe := Request{Expr: expr, Grid: req.Grid, Options: req.Options, Quiet: true}
-		probe.MinCoverage = 0
-		_, err := e.answer(ctx, probe)
-		return err
+	a := e.newAttempt(req)
+	if _, err := a.expandAll(ctx); err != nil {
+		return failed, failure
+	}
+	var warnings []string
+	expanded, err := a.sent.expandWith(func(sent Sent) (expanded string, err error) {
+		expanded, warnings, err = e.derived.Salvage(req.Expr, sent, func(expr string) error {
+			probe := Request{Expr: expr, Grid: req.Grid, Options: req.Options, Quiet: true}
+			probe.MinCoverage = 0
+			_, err := e.answer(ctx, probe)
+			return err
+		})
+		return expanded, err
 	})
 	if refused, ok := errors.AsType[*refusal.Error](err); ok {
 		failed.Certificate.Refused = refused.Reason
@@ -96,6 +106,18 @@ func (e *Engine) expand(ctx context.Context, expr string) (string, error) {
 		return expr, nil
 	}
 	return e.derived.Expand(ctx, expr)
+}
+
+// expandAll replaces the recorded names in the request, and sets a.sent if that takes more than the rules.
+func (a *attempt) expandAll(ctx context.Context) (string, error) {
+	text, err := a.expand(ctx, a.req.Expr)
+	if err != nil || a.derived == nil {
+		return text, err
+	}
+	if a.sent, err = a.findSent(ctx, text); err != nil || a.sent == nil {
+		return text, err
+	}
+	return a.sent.expandWith(func(sent Sent) (string, error) { return a.derived.Merge(a.req.Expr, sent) })
 }
 
 // needsNoRules reports whether a query can do without the rules that an error says are unavailable: it reads no series.
@@ -143,8 +165,8 @@ func (a *attempt) holdForRules(asked int64) {
 	a.completeness.Watermark = min(a.completeness.Watermark, hold-1)
 }
 
-// warnOfDerived says what the answer lacks because of rules. text is the query as it was asked.
-func (a *attempt) warnOfDerived(ctx context.Context, text string) {
+// warnOfDerived says what the answer lacks because of rules.
+func (a *attempt) warnOfDerived() {
 	if a.derived == nil || a.alerting != nil {
 		return
 	}
@@ -154,29 +176,15 @@ func (a *attempt) warnOfDerived(ctx context.Context, text string) {
 	if a.carriedFrom != 0 && a.carriedFrom <= a.reads(a.grid).To {
 		warn("a rule has yet to decide its steps from %s on. ALERTS carries its last state over those, and may change.", timeText(a.carriedFrom))
 	}
-	replaced, unseen := a.derived.Shadows(text)
-	if len(unseen) > 0 {
-		warn("the series of recording rules are left out, since a selector sees them only by their exact name: %s.", strings.Join(unseen, ", "))
+	if a.sent == nil {
+		return
 	}
-	for _, selector := range replaced {
-		if a.hasSaved(ctx, selector) {
-			warn("samples that were sent as %s are left out, since a recording rule has that name. Select them with __name__=~.", selector)
-		}
+	if _, unseen := a.derived.Shadows(a.req.Expr); len(unseen) > 0 {
+		warn("the series of recording rules are left out, since this selector would see them only by their exact name: %s.", strings.Join(unseen, ", "))
 	}
-}
-
-// hasSaved reports whether some producer has a series that fits a selector, and samples at the times that the query reads.
-func (a *attempt) hasSaved(ctx context.Context, selector string) bool {
-	q, err := a.cache.get(ctx, selector, a.cfg.ProducerLabel, a.now, nil)
-	if err != nil || len(a.shards) == 0 {
-		return false
+	for _, selector := range a.sent.leftOut {
+		warn(`samples that were sent as %s are left out, since a recording rule has that name. Select them with __sent__="".`, selector)
 	}
-	for i, scope := range q.scopesFor(len(a.shards)) {
-		if a.shards[i] != shard.Omitted && a.shards[i].Roster().HasSeries(scope, a.reads(a.grid)) {
-			return true
-		}
-	}
-	return false
 }
 
 func (q *prepared) onlyBuiltin() bool { return q.builtins > 0 && q.builtins == len(q.selectors) }

@@ -50,14 +50,17 @@ type archivedSelector struct {
 
 // expandOrAlias replaces the recorded names in the request. It sets a.past if an archive has some of the steps.
 func (a *attempt) expandOrAlias(ctx context.Context) (string, error) {
-	if a.derived == nil || a.recorded != nil {
-		return a.expand(ctx, a.req.Expr)
+	expanded, err := a.expandAll(ctx)
+	if err != nil || a.derived == nil || a.recorded != nil {
+		return expanded, err
 	}
-	text, archives, err := a.derived.Archived(ctx, a.req.Expr)
-	if err != nil {
-		return "", err
-	} else if archives == nil {
-		return a.expand(ctx, a.req.Expr)
+	var archives archive.Set
+	text, err := a.sent.expandWith(func(sent Sent) (text string, err error) {
+		text, archives, err = a.derived.Archived(a.req.Expr, sent)
+		return text, err
+	})
+	if err != nil || archives == nil {
+		return expanded, err
 	}
 	if _, err := engine.ChargeParse(ctx, text); err != nil {
 		return "", err
@@ -73,7 +76,7 @@ func (a *attempt) expandOrAlias(ctx context.Context) (string, error) {
 	}
 	if resolved, err := engine.Resolve(expr, a.req.Grid); err != nil || !p.aim(resolved, a.req.Grid, 0) && !a.req.pastRetention {
 		a.unarchived = err == nil
-		return a.expand(ctx, a.req.Expr)
+		return expanded, nil
 	}
 	a.past, a.answer.Certificate.Verifiable = p, new(false)
 	return expr.String(), nil
@@ -111,7 +114,7 @@ func overInstant(function string, s *parser.VectorSelector) parser.Expr {
 // rename reports whether a selector is on an archived name.
 func (p *past) rename(s *parser.VectorSelector, archives archive.Set, instant bool) bool {
 	name := engine.MetricName(s.LabelMatchers)
-	if archives[name] == nil {
+	if archives[name] == nil || slices.ContainsFunc(s.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == engine.SentOnly }) {
 		return false
 	}
 	p.extended = p.extended || s.Anchored || s.Smoothed

@@ -48,6 +48,7 @@ type prepared struct {
 	rule atomic.Pointer[coverage.Rule] // nil until somebody is absent, and if it depends on the request
 
 	adHocPlan atomic.Pointer[adHocPlan]
+	emptyLook atomic.Pointer[emptyLook] // the last, if it is a selector
 
 	uses, usedAt atomic.Int64
 	ownBytes     int64

@@ -119,7 +119,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		req.pastRetention = true // Archiving is stuck, and has lost steps. They must be withheld like any other gap.
 		return e.answer(ctx, req)
 	}
-	a.warnOfDerived(ctx, req.Expr)
+	a.warnOfDerived()
 	if a.past != nil {
 		a.answer.Warnings = append(a.answer.Warnings, a.past.warnings()...)
 	}
@@ -147,6 +147,7 @@ type attempt struct {
 	plan       *plan.Plan
 	doubt      *Doubt            // nil unless the answer may be unconfirmed
 	past       *past             // nil unless it reads an archive
+	sent       *sentSeries       // nil unless its recorded names need more than their rules
 	recorded   *archive.Contents // taken out of req, which the canary may ask again
 	unarchived bool              // it names a rule that has an archive, but reads only later steps
 	// alerting has the options of an alerting rule. Its req is then that of a client that wants nothing withheld.

@@ -63,12 +63,9 @@ func (r *Ruler) publishArchives() {
 }
 
 // Archived implements query.Derived.
-func (r *Ruler) Archived(ctx context.Context, expr string) (string, archive.Set, error) {
-	if _, err := r.rulesFor(ctx); err != nil {
-		return "", nil, err
-	}
+func (r *Ruler) Archived(expr string, sent query.Sent) (string, archive.Set, error) {
 	if a := r.archived.Load(); a != nil {
-		if expanded, mentions, err := a.others.Expand(expr); mentions || err != nil {
+		if expanded, mentions, err := a.others.With(sent).Expand(expr); mentions || err != nil {
 			return expanded, a.archives, err
 		}
 	}

@@ -52,14 +52,23 @@ func (r *Ruler) Expand(ctx context.Context, expr string) (string, error) {
 	return rules.Recordings.Expand(expr)
 }
 
+// Merge implements query.Derived.
+func (r *Ruler) Merge(expr string, sent query.Sent) (string, error) {
+	rules := r.rules.Load()
+	if rules == nil {
+		return "", errNotReady
+	}
+	return rules.Recordings.With(sent).Expand(expr)
+}
+
 // Salvage implements query.Derived.
-func (r *Ruler) Salvage(expr string, try func(string) error) (expanded string, warnings []string, _ error) {
+func (r *Ruler) Salvage(expr string, sent query.Sent, try func(string) error) (expanded string, warnings []string, _ error) {
 	rules := r.rules.Load()
 	if rules == nil {
 		return "", nil, errNotReady
 	}
 	var undecided error
-	expanded, err := rules.Recordings.ExpandSound(expr, func(each *rule.Rule, alone string) bool {
+	expanded, err := rules.Recordings.With(sent).ExpandSound(expr, func(each *rule.Rule, alone string) bool {
 		err := try(alone)
 		if !query.Failed(err) {
 			undecided = cmp.Or(undecided, err)

@@ -71,18 +71,61 @@ func TestAlertsAreCertifiedOnlyAsFarAsTheyAreDecided(t *testing.T) {
 	d.wantValues("ALERTS", d.Now(), "", 1)
 }
 
-func TestNoAnswerIsCleanIfARecordedNameHidesSeries(t *testing.T) {
+func TestARecordedNameHasWhatWasSentUnderItToo(t *testing.T) {
 	d := newDesk(t, epoch)
-	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x), labels: {site: hq}}, {record: twice, expr: '2 * job:x'}]}]`)
+	d.load("f", `groups: [{name: g, rules: [{record: 'job:x', expr: sum(x), labels: {site: hq}}, {record: twice, expr: '2 * job:x'},
+		{record: 'job:y', expr: 'sum(x{instance="h"}) + 1', labels: {site: hq}}, {record: all, expr: 'sum({__name__=~"job:.*|all"})'}]}]`)
 	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h"} 1 1`)...)
 	d.wantValues(`job:x`, epoch, "", 1)
-	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `job:x{site="edge"} 41 41`)...)
-	d.wantValues(`job:x{site="edge"}`, epoch, "", 41)
-	d.wantValues(`job:x{site="hq"}`, epoch, "", 1)
-	d.wantValues(`job:x`, epoch, "left out", 1)
-	d.wantValues(`twice`, epoch, "left out", 2)
-	d.wantValues(`{__name__=~"job:.*"}`, epoch, "left out", 41)
-	d.wantValues(`{__name__=~"job:.*",site="edge"}`, epoch, "", 41)
+	d.wantValues(`{__name__=~"job:.*"}`, epoch, "", 1, 2)
+	d.Push(querytest.Series(t, epoch-11_000, 5*time.Second, `job:x{site="edge"} 41 41 41`+"\n"+`job:x{site="hq"} 7 7 7`+"\n"+`job:z 5 5 5`)...)
+	const at = epoch - 1000
+	d.wantValues(`job:x{site="edge"}`, at, "", 41)
+	d.wantValues(`job:x{site="hq"}`, at, "", 1)
+	d.wantValues(`job:x{__sent__=""}`, at, "", 7, 41)
+	d.wantValues(`job:x`, at, "", 1, 41)
+	d.wantValues(`twice`, at, "", 2, 82)
+	d.wantValues(`count_over_time((job:x[14s999ms]))`, at, "", 1, 3)
+	d.wantValues(`quantile_over_time(scalar(job:y) / 2, job:x[1m])`, at, "", 1, 41)
+	d.wantValues(`time() - timestamp(job:x offset 1s)`, at, "", 5, 14)
+	d.wantValues(`absent(job:x{site=~"e.*|hq"}) or absent_over_time(job:x{site=~"e.*|hq"}[2s])`, at, "")
+	d.wantValues(`{__name__=~"job:.*"}`, at, "", 1, 2, 5, 41)
+	d.wantValues(`{__name__=~"job:.*",site="edge"}`, at, "", 41)
+	d.wantValues(`all`, at, "", 49)
+	d.wantValues(`count_over_time({__name__=~"job:[yz]"}[1m])`, at, "left out", 3)
+}
+
+func TestTheResultsOfAPrometheusWithTheSameRuleAreNotCountedTwice(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum by (job) (x)}, {record: own, expr: 2 * x}]}]`)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `x{instance="h",job="j",site="hq",region="eu"} 1 1
+		r{job="j",site="hq",region="eu"} 1 1
+		own{instance="h",job="j",site="hq",region="eu"} 2 2`)...)
+	d.wantValues(`sum(own)`, epoch, "", 2)
+	d.wantValues(`sum(r)`, epoch, "left out", 1)
+	d.wantValues(`r{site="hq"}`, epoch, "", 1)
+	d.Push(querytest.Series(t, epoch-15_000, 15*time.Second, `r{job="j",site="edge",region="eu"} 40 40`)...)
+	d.wantValues(`sum(r)`, epoch, "left out", 41)
+	d.wantValues(`sum(max_over_time(r[1m]))`, epoch, "left out", 41)
+}
+
+func TestWhatWasSentUnderARecordedNameIsFoundAfterItsSeriesIsForgotten(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum(x)}]}]`)
+	d.Push(querytest.Series(t, epoch-30_000, 15*time.Second, `r{instance="h"} 41 41 stale`+"\n"+`x{instance="a"} 1 1 1`+"\n"+`y{instance="h"} 1 1 1`)...)
+	for range 200 {
+		d.Jump(d.Now() + 600_000)
+		d.Push(querytest.Series(t, d.Now(), 0, `y{instance="h"} 1`)...)
+	}
+	d.wantValues(`r`, epoch-15_000, "", 1, 41)
+}
+
+func TestARulePagesForWhatWasSentUnderARecordedName(t *testing.T) {
+	t.Parallel()
+	_, told := watchScript(t, 200, func(second int64, say func(string, ...any)) {
+		say("x{instance='h'} 1\nr{depot='edge'} %d", map[bool]int{true: 50, false: 1}[0 <= second && second < 60])
+	}, `record: r, expr: sum(x)`, `alert: High, expr: r > 40`, `alert: Low, expr: sum(r) < 2`, `alert: Any, expr: '{__name__=~"r|s"} == 1 unless on (depot) r{depot="edge"}'`)
+	wantTold(t, told, "firing Any at -105", "firing High edge at 0", "resolved High edge at 60")
 }
 
 func TestRecordedNamesKeepToTheStepsOfTheirRules(t *testing.T) {

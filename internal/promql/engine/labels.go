@@ -34,3 +34,6 @@ func MetricName(selector []*labels.Matcher) string {
 	}
 	return ""
 }
+
+// SentOnly is a label that no series has. A selector that asks for it to be empty sees what was sent, and no recording rule.
+const SentOnly = "__sent__"

@@ -26,6 +26,7 @@ type expansion struct {
 	path       []*Rule // the rules being expanded, outermost first
 	count      int
 	replaced   [][]*labels.Matcher
+	merged     []*parser.VectorSelector
 	err        error
 
 	// sound, if not nil, says which of a name's several rules are used. It gets a query that
@@ -38,6 +39,15 @@ func (x *expansion) expand(place *parser.Expr) {
 	if x.err != nil {
 		return
 	}
+	if s := reader(*place); x.recordings.sent != nil && s != nil && !slices.Contains(x.merged, s) {
+		x.merge(place, s)
+	} else {
+		x.replace(place)
+	}
+}
+
+// replace puts the rules in the place of their names.
+func (x *expansion) replace(place *parser.Expr) {
 	s := x.recorded(*place)
 	switch n := (*place).(type) {
 	case *parser.MatrixSelector:

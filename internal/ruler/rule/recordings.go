@@ -21,6 +21,7 @@ type Recordings struct {
 	byName   map[string][]*Rule
 	quoted   []string // names that are not words
 	retained []string // names that have a retention of their own
+	sent     Sent     // see With
 
 	mu         sync.RWMutex // guards the rest
 	expansions map[string]string
@@ -54,7 +55,7 @@ func (v *Recordings) Has(name string) bool { return v.byName[name] != nil }
 func (v *Recordings) selected(name string, matchers []*labels.Matcher) []*Rule {
 	return slices.DeleteFunc(slices.Clone(v.byName[name]), func(r *Rule) bool {
 		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-			return m.Name == model.MetricNameLabel && !m.Matches(r.Name) || r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name))
+			return m.Name == engine.SentOnly || m.Name == model.MetricNameLabel && !m.Matches(r.Name) || r.Labels.Has(m.Name) && !m.Matches(r.Labels.Get(m.Name))
 		})
 	})
 }
@@ -175,8 +176,8 @@ func (v *Recordings) makeRoom(bytes int) {
 
 // mentioned spares the queries that have nothing to do with recordings a second parse.
 func (v *Recordings) mentioned(text string) bool {
-	if len(v.byName) == 0 {
-		return false
+	if len(v.byName) == 0 || v.sent != nil {
+		return v.sent != nil
 	}
 	for word := range strings.FieldsFuncSeq(text, endsWord) {
 		if v.Has(word) {

@@ -11,8 +11,7 @@ import (
 	"vouch/internal/promql/engine"
 )
 
-// A selector sees either a rule's series or saved ones, and never both: a Prometheus that has the same rule sends
-// the same numbers under other external labels, and a sum would count them twice. So an answer says what it has left out.
+// In a plain expansion, a selector sees either a rule's series or saved ones. The shadows say where that may not be all; see With.
 type shadows struct{ replaced, unseen []string }
 
 // Shadows returns the selectors that Expand replaces in a query, which thus see no saved samples, and the first

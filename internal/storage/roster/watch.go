@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/wire/batch"
 )
 
@@ -34,24 +36,29 @@ func (p *published) holdsUp(s *Scope, d Demand) bool {
 		slices.ContainsFunc(p.catalog.absences, func(a *Absence) bool { return a.Cause == Delayed && s.touches(p.catalog, a) })
 }
 
-// HasSeries is like Overlaps at the newest position, but passes over the series that ended before the span.
-func (r *Roster) HasSeries(s *Scope, span batch.Span) (found bool) {
+// Series visits those in a scope that had not ended before a span, at the newest position. It reports whether it was never told to stop.
+func (r *Roster) Series(s *Scope, span batch.Span, visit func(labels.Labels) (more bool)) (more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refresh(r)
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return slices.ContainsFunc(s.producers(), func(producer int32) bool {
-		p := &r.published[producer]
-		for i := 0; i < len(s.selectors) && !found && p.Through > span.From && p.earliest <= span.To; i++ {
-			s.selectors[i].each(p.catalog, nil, func(series int) bool {
-				e := p.catalog.entries[series]
-				found = e.active() || int64(e.ended)*1000 > span.From
-				return !found
+	more = true
+	for _, producer := range s.producers() {
+		r.mu.RLock()
+		c, overlaps := r.published[producer].catalog, r.published[producer].Through > span.From && r.published[producer].earliest <= span.To
+		r.mu.RUnlock()
+		for i := 0; i < len(s.selectors) && more && overlaps; i++ {
+			s.selectors[i].each(c, nil, func(series int) bool {
+				if e := c.entries[series]; e.active() || int64(e.ended)*1000 > span.From {
+					more = visit(c.names.At(series))
+				}
+				return more
 			})
 		}
-		return found
-	})
+		if !more {
+			break
+		}
+	}
+	return more
 }
 
 // A Change is a producer entering a state, at a time of the log.
