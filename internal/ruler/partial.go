@@ -29,6 +29,7 @@ type observation struct {
 	withheld    []coverage.Withheld // the groups that lack too many producers
 	assessment  coverage.Assessment
 	present     promql.Vector // the results of assessment.Present, if they were needed
+	confirmed   bool          // and could be had
 	certificate *certificate.Certificate
 }
 
@@ -57,7 +58,7 @@ func (e *evaluator) see(ctx context.Context, r *rule.Rule, s *alert.State, g eng
 		return answer, nil, refusal.New(refusal.Stale, "the producers that are present are not complete yet; the step will be tried again")
 	} else if err == nil { // Otherwise those results are held back.
 		for i, at := range observations(second, g) {
-			all[i].present = at.results
+			all[i].present, all[i].confirmed = at.results, true
 		}
 	}
 	return answer, all, nil
@@ -124,16 +125,18 @@ func observations(answer *query.Answer, g engine.Grid) []observation {
 
 // A shortfall is what the withheld groups that a series is in have in common.
 type shortfall struct {
-	share float64 // the least coverage
-	dark  bool    // one has no producer that is sending
-	since int64   // the last of them began to be withheld
+	share   float64 // the least coverage
+	dark    bool    // one has no producer that is sending
+	since   int64   // the last of them began to be withheld
+	changed int64   // a producer last went
+	back    bool    // one is sending again, and lacks an earlier part of the window
 }
 
 func (at observation) shortfallOf(series labels.Labels) (s shortfall, withheld bool) {
 	s.share = 1
 	for _, w := range at.withheld {
 		if w.Covers(series) {
-			s, withheld = shortfall{min(s.share, w.Coverage), s.dark || w.Coverage == 0 && !w.Back, max(s.since, w.Since)}, true
+			s, withheld = shortfall{min(s.share, w.Coverage), s.dark || w.Coverage == 0 && !w.Back, max(s.since, w.Since), max(s.changed, w.Changed), s.back || w.Back}, true
 		}
 	}
 	return s, withheld
@@ -177,9 +180,11 @@ func (at observation) unknown(r *rule.Rule, a *alert.Alert) bool {
 	if !withheld || r.WhenPartial() == rule.Fire {
 		return false
 	}
-	// One that was true only while their last samples were read may have been raised by them.
+	// One that was true only while their last samples were read may have been raised by them. And those
+	// who have gone since, or are back with a gap, may be why it is false.
 	lastTrue := cmp.Or(a.FalseSince, a.UnknownSince, at.step) - r.Group.Interval
-	raisedWithout := a.RaisedPartial && lastTrue >= short.since+at.assessment.Fades
 	stillThere := slices.ContainsFunc(at.results, func(s promql.Sample) bool { return labels.Equal(s.Metric, a.Series) })
+	decidable := at.assessment.True != coverage.Unsure || at.assessment.Present != nil && (at.confirmed || !stillThere)
+	raisedWithout := a.RaisedPartial && decidable && !short.back && lastTrue >= short.changed+at.assessment.Fades
 	return short.share == 0 || !raisedWithout && (stillThere || at.assessment.False != coverage.Sure)
 }

@@ -202,3 +202,31 @@ func TestTheWithheldStepsOfARecordedNameSwayNoRule(t *testing.T) {
 		`alert: Least, expr: 'min_over_time(good[1h]) < 40'`, `alert: Own, expr: 'min_over_time(own[1h]) < 6'`)
 	wantTold(t, told, "firing Least at 435", "firing Own p0 at 435")
 }
+
+// The traffic is 60 a second throughout. Each alert is unknown for a moment, and then true of those who are left.
+func TestAnAlertDoesNotResolveAsMoreHostsGoOrComeBack(t *testing.T) {
+	t.Parallel()
+	for _, dark := range [][6]span{
+		{{180, 300}, {185, 460}, {20, 215}, {60, 200}, {195, 330}, {85, 120}},
+		{{150, 195}, {100, 185}, {30, 65}, {25, 345}, {85, 355}},
+		{{20, 225}, {20, 225}, {20, 225}, {20, 225}, {20, 225}},
+	} {
+		_, told := watchPods(t, six("p", func(i int, p *pod) { p.dark = dark[i] }), 600,
+			`alert: Busy, expr: 'sum(rate(requests_total[1m])) > 36'`,
+			`alert: Mean, expr: 'avg(rate(requests_total[2m])) > 5.4'`,
+			`alert: Joined, expr: 'sum(rate(requests_total[2m]) * on (instance) load) > 360'`,
+			`alert: Steady, expr: 'sum(rate(requests_total[1m])) / sum(rate(requests_total[3m])) > 0.6'`)
+		wantTold(t, told, "firing Busy at -105", "firing Mean at -105", "firing Joined at -105", "firing Steady at -105")
+	}
+}
+
+func TestAShortWindowThatIsWholeAgainIsNoSurgeOverALongOne(t *testing.T) {
+	t.Parallel()
+	pods := six("p", func(i int, p *pod) {
+		if i > 0 {
+			p.dark = span{20, 225}
+		}
+	})
+	_, told := watchPods(t, pods, 500, `alert: Surge, expr: 'sum(rate(requests_total[1m])) / sum(rate(requests_total[5m])) > 1.8'`)
+	wantTold(t, told)
+}

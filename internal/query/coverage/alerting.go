@@ -35,7 +35,7 @@ func (r *Rule) Judge(cache *Cache, completeness *roster.Completeness, least floa
 	}
 	if len(withheld) > 0 {
 		earlier, _ := r.forAlerts().Withhold(cache, completeness, least, engine.Grid{Start: g.Start - remembered, End: g.Start, Step: 1000})
-		date(withheld, joinRuns(earlier, 1000), g)
+		date(withheld, earlier, g)
 	}
 	if holes == nil && len(withheld) == 0 {
 		return nil, Assessment{}
@@ -90,16 +90,22 @@ func (r *Rule) Sifted(cache *Cache, completeness *roster.Completeness, least flo
 	return own.expr, placeholders
 }
 
-// date sets Since, given the runs up to the first step of g.
+// date sets Since and Changed, given the runs of seconds up to the first step of g.
 func date(withheld, earlier []Withheld, g engine.Grid) {
-	earlier = slices.DeleteFunc(earlier, func(w Withheld) bool { return w.To < g.Start })
-	runs := joinRuns(slices.Concat(earlier, withheld), g.Step)
-	for i, w := range withheld {
-		place, begins := slices.BinarySearchFunc(runs, w, byGroup)
-		if !begins {
-			place--
+	// began returns the start of the last of some runs of w's group that does not start after w.
+	began := func(runs []Withheld, w Withheld) int64 {
+		if place, begins := slices.BinarySearchFunc(runs, w, byGroup); !begins && place > 0 && sameGroup(runs[place-1], w) {
+			return runs[place-1].From
 		}
-		withheld[i].Since = runs[place].From
+		return w.From
+	}
+	slices.SortFunc(earlier, byGroup)
+	lasting := slices.DeleteFunc(joinRuns(slices.Clone(earlier), 1000), func(w Withheld) bool { return w.To < g.Start })
+	runs := joinRuns(slices.Concat(lasting, withheld), g.Step)
+	for i, w := range withheld {
+		if withheld[i].Since, withheld[i].Changed = began(runs, w), w.From; w.From == g.Start {
+			withheld[i].Changed = began(earlier, w)
+		}
 	}
 }
 

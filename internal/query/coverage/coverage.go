@@ -21,8 +21,9 @@ type Withheld struct {
 	Bare bool
 
 	// The rest is for alerting rules.
-	Since int64 // the group has been withheld from this time on
-	Back  bool  // some of its producers are sending again, and lack only an earlier part of the window
+	Since   int64 // the group has been withheld from this time on
+	Changed int64 // and none of its producers has gone after this one
+	Back    bool  // some of its producers are sending again, and lack only an earlier part of the window
 }
 
 // Covers reports whether a series is withheld at the steps of w.
@@ -111,7 +112,7 @@ func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least f
 	// Pairing takes a pass over all the producers, and is needed only once a group falls short.
 	replacements := sync.OnceValue(func() *pairing { return cache.pairing(completeness, r.producerLabel) })
 	return r.spread(g, func(o *operand, g engine.Grid) ([]Withheld, bool) {
-		return cache.producerCount(o).withhold(completeness, replacements, least, g)
+		return cache.producerCount(o).withhold(completeness, replacements, least, g, r.alerting)
 	})
 }
 

@@ -16,7 +16,7 @@ func covered(complete, missing int, least float64) bool {
 func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }
 
 // withhold returns the operand's groups that fall short. blank says that none is left at any step.
-func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pairing, least float64, g engine.Grid, alerting bool) (withheld []Withheld, blank bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.follow(r, g.Start)
@@ -29,7 +29,7 @@ func (t *producerCount) withhold(r *roster.Completeness, replacements func() *pa
 	dark := map[uint64]bool{} // by the pattern of the results
 	for _, group := range doubts {
 		before := len(withheld)
-		if withheld = group.judge(withheld, least, g); len(withheld) == before+1 {
+		if withheld = group.judge(withheld, least, g, alerting); len(withheld) == before+1 {
 			hash := group.pattern.hash()
 			dark[hash] = dark[hash] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
 		}
@@ -65,15 +65,16 @@ func (group *group) needs(least float64) float64 {
 	return least
 }
 
-// judge appends the runs of steps at which the group is withheld.
-func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []Withheld {
-	running := false
+// judge appends the runs of steps at which the group is withheld. For an alerting rule, a new one begins whenever
+// a further producer goes.
+func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, alerting bool) []Withheld {
+	running, wasAway := false, 0
 	for at, next := 0, 0; at < g.Len(); at = next {
-		complete, missing, replaced, back, through := 0, 0, 0, false, batch.Forever
+		complete, missing, replaced, back, through := 0, 0, 0, 0, batch.Forever
 		for _, c := range group.classes {
 			h, same := c.timeline.at(g.At(at))
 			complete, missing, through = complete+c.steady()+int(h.complete), missing+int(h.missing), min(through, same)
-			replaced, back = replaced+int(h.replaced), back || h.back > 0
+			replaced, back = replaced+int(h.replaced), back+int(h.back)
 		}
 		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)
 		if group.own { // Its one producer may not have been counted.
@@ -86,9 +87,10 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid) []W
 			running = false
 			continue
 		}
-		if !running || withheld[len(withheld)-1].Back != back {
-			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1, Back: back})
+		if !running || alerting && (missing-back > wasAway || (back > 0) != withheld[len(withheld)-1].Back) {
+			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1, Back: back > 0})
 		}
+		wasAway = missing - back
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))
 	}

@@ -280,6 +280,13 @@ func (a *assessor) alike(left, right []*use) bool {
 	feeds := func(side []*use, c *roster.Catalog) bool {
 		return slices.ContainsFunc(side, func(u *use) bool { return u.selects(c, nil) })
 	}
+	for _, whole := range all { // A short window may be whole again, and a producer would be left out of only the long one.
+		selected := func(p *roster.Absentee) bool { return whole.selects(p.Catalog, nil) }
+		longer := func(u *use) bool { return u.window > whole.window && slices.ContainsFunc(u.lacks, selected) }
+		if len(whole.lacks) == 0 && slices.ContainsFunc(all, longer) {
+			return false
+		}
+	}
 	var host *roster.Catalog
 	for c := range a.completeness.Complete() {
 		if feeds(left, c) && feeds(right, c) {
