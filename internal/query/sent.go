@@ -52,7 +52,8 @@ func (a *attempt) findSent(ctx context.Context, expanded string) (*sentSeries, e
 	g := a.req.Grid
 	g.Start = min(g.Start, a.now)
 	from := g.Start - engine.Lookback.Milliseconds()
-	if a.query = q; len(q.selectors) > 0 {
+	a.query = q
+	if len(q.selectors) > 0 {
 		from = min(from, a.reads(g).From)
 	}
 	s := &sentSeries{attempt: a, ctx: ctx, span: batch.Span{From: from - a.req.MaxStaleness.Milliseconds(), To: batch.Forever}}

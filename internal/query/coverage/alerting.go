@@ -103,7 +103,8 @@ func date(withheld, earlier []Withheld, g engine.Grid) {
 	lasting := slices.DeleteFunc(joinRuns(slices.Clone(earlier), 1000), func(w Withheld) bool { return w.To < g.Start })
 	runs := joinRuns(slices.Concat(lasting, withheld), g.Step)
 	for i, w := range withheld {
-		if withheld[i].Since, withheld[i].Changed = began(runs, w), w.From; w.From == g.Start {
+		withheld[i].Since, withheld[i].Changed = began(runs, w), w.From
+		if w.From == g.Start {
 			withheld[i].Changed = began(earlier, w)
 		}
 	}

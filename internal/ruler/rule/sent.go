@@ -141,8 +141,10 @@ func (x *expansion) senders(s *parser.VectorSelector) (others bool, copies []lab
 				sent.Series(sentWith(input, found[key]), func(labels.Labels) bool { feeds = true; return false })
 			}
 		}
-		if others = others || !feeds; feeds {
+		if feeds {
 			copies = append(copies, found[key])
+		} else {
+			others = true
 		}
 	}
 	return others, copies
@@ -166,14 +168,14 @@ func drops(e parser.Expr, label string) bool {
 			return false
 		}
 	case *parser.BinaryExpr:
-		if m := n.VectorMatching; n.Op == parser.LAND || n.Op == parser.LUNLESS {
+		switch m := n.VectorMatching; {
+		case m == nil || slices.Contains(m.Include, label):
+		case n.Op == parser.LAND, n.Op == parser.LUNLESS, m.Card == parser.CardManyToOne:
 			return drops(n.LHS, label)
-		} else if m != nil && m.Card == parser.CardOneToOne && slices.Contains(m.MatchingLabels, label) != m.On {
-			return true
-		} else if m != nil && m.Card == parser.CardManyToOne && !slices.Contains(m.Include, label) {
-			return drops(n.LHS, label)
-		} else if m != nil && m.Card == parser.CardOneToMany && !slices.Contains(m.Include, label) {
+		case m.Card == parser.CardOneToMany:
 			return drops(n.RHS, label)
+		case m.Card == parser.CardOneToOne && slices.Contains(m.MatchingLabels, label) != m.On:
+			return true
 		}
 	}
 	all := true
