@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 const paced = `x{instance="a"} 1`
@@ -273,4 +274,21 @@ func TestANewSeriesOfASlowJobIsNotDueWithAQuickOne(t *testing.T) {
 	s.want(`sum(x)`, 295, "1")
 	s.until(315)
 	s.wantNamed(`sum(x)`, 315, true)
+}
+
+func TestAProducerStaysCompleteAtOldStepsOnceItIsForgotten(t *testing.T) {
+	s := newScene(t)
+	s.Limits.Late, s.Limits.Retire = time.Minute, time.Minute
+	s.senders["b"] = &sender{series: `x{instance="b"} 1`, every: 5}
+	s.pushAt(paced, 5, 10, 15, 20, 60, 65)
+	s.senders["a"] = &sender{series: paced, every: 5}
+	s.until(100)
+	s.Retire("b")
+	delete(s.senders, "b")
+	if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(40))); err != nil {
+		t.Fatal(err)
+	}
+	s.until(1500)
+	_, err := s.Ask(`sum(x)`, querytest.At(fromStart(40)))
+	testkit.KnownIssue(t, "a-forgotten-producer-is-not-complete", err)
 }
