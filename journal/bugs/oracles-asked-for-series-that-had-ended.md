@@ -6,4 +6,4 @@
 
 **Fix.** A scrape is not owed if every scraped series had been signed off before it and has had no sample since. The ending of a scraped series always counts.
 
-**Test.** The seeds are in `TestSeedsThatFoundBugs` and `TestFleetsThatOnceFailed`.
+**Test.** The seeds are in `TestSeedsThatFoundBugs` and `TestSeedsOfAFleetThatOnceFailed`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type fleet struct {
 	sources []*source
 	spools  int
 	panels  []panel
+	untidy  bool // see untidy.go
 }
 
 var fleetQueries = []string{
@@ -76,11 +78,19 @@ func (f *fleet) happen(troubles []string) {
 			like.Delay = pick(f.world, 3*second, 20*second, 30*second, 2*minute)
 		}
 		like.unmarked = like.route == remoteWrite && f.chance(0.5)
+		if like.fleet = f; f.untidy {
+			like.drawQuirks()
+		}
 		for range f.between(1, 4) {
 			f.startLike(&like)
 		}
 	}
-	for _, expr := range fleetQueries {
+	queries, all := fleetQueries, maps.Clone(sourceTroubles)
+	if f.untidy {
+		queries = slices.Concat(queries, untidyQueries)
+		maps.Copy(all, untidyTroubles)
+	}
+	for _, expr := range queries {
 		f.panels = append(f.panels, panel{Query: plan.Query{Expr: expr, Step: 15 * time.Second, Range: pick(f.world, 0, 2*time.Minute, 20*time.Minute)}})
 	}
 	f.declare(f.panels, 0)
@@ -89,7 +99,7 @@ func (f *fleet) happen(troubles []string) {
 	for range 10 {
 		name := pick(f.world, troubles...)
 		for _, i := range f.random.Perm(len(f.sources)) {
-			if s := f.sources[i]; !s.gone && sourceTroubles[name](s) {
+			if s := f.sources[i]; !s.gone && all[name](s) {
 				f.reached[name]++
 				break
 			}
@@ -100,7 +110,8 @@ func (f *fleet) happen(troubles []string) {
 }
 
 func (f *fleet) startLike(s *source) *source {
-	return f.start(&source{id: fmt.Sprint(s.job, "-", len(f.sources)), job: s.job, cluster: s.cluster, route: s.route, Habits: s.Habits, unmarked: s.unmarked})
+	return f.start(&source{id: fmt.Sprint(s.job, "-", len(f.sources)), job: s.job, cluster: s.cluster, route: s.route, Habits: s.Habits, unmarked: s.unmarked,
+		quirks: quirks{honored: s.honored}})
 }
 
 func (f *fleet) visit() bool {
@@ -144,6 +155,11 @@ func (f *fleet) acked(b *batch.Batch, v batch.Verdict) {
 // each visits a batch's samples, but for the stale markers of failed scrapes, which no application produced.
 func (f *fleet) each(b *batch.Batch, visit func(*produced.Series, int64)) {
 	list := f.lists[b.Samples.Digest]
+	for _, n := range b.Samples.Notes {
+		if n.Kind == batch.Gone {
+			visit(f.ledger.Series(list[n.Series], produced.Habits{}), n.T)
+		}
+	}
 	var failed []int64
 	for i, l := range list {
 		for j, end := b.Samples.Bounds(i); j < end && l.Get("__name__") == "up"; j++ {
@@ -185,7 +201,11 @@ func (s *source) loseCollector() bool {
 	}
 	fate, cutOff := pick(s.world, "stopped", "killed", "killed with its spool"), pick(s.world, 0, 25*second)
 	away := s.lasting(fmt.Sprintf("is cut off for %s, and then its collector is %s", duration(cutOff), fate))
-	s.ledger.Silent(s.id, s.now, s.now+cutOff+away+s.Every+overdueAfter)
+	for _, job := range s.sources {
+		if job.owner() == s {
+			s.ledger.Silent(s.id, s.now, s.now+cutOff+away+job.Every+overdueAfter)
+		}
+	}
 	s.agent.link.cut = cutOff > 0
 	s.after(cutOff, func() {
 		s.collector, s.agent.link.cut, c.stopping, c.killed = nil, false, true, fate != "stopped"
@@ -196,7 +216,7 @@ func (s *source) loseCollector() bool {
 		if fate == "killed with its spool" {
 			c.dir = s.newSpool()
 		}
-		s.startCollector(c.dir)
+		s.startCollector(c.dir, fate != "killed with its spool")
 	})
 	return true
 }

@@ -20,11 +20,14 @@ var (
 	troubled = flag.String("troubles", "", "the troubles of TestFleets, between commas (default: each seed has some)")
 )
 
-func runFleet(t *testing.T, seed uint64) (*fleet, error) {
+func runFleet(t *testing.T, seed uint64, untidy bool) (*fleet, error) {
 	f, all := newFleet(seed, t.TempDir()), slices.Sorted(maps.Keys(sourceTroubles))
 	troubles := []string{all[int(seed)%len(all)]}
 	for range seed / uint64(len(all)) % 4 {
 		troubles = append(troubles, pick(f.world, all...))
+	}
+	if f.untidy = untidy; untidy {
+		troubles = append(troubles, pick(f.world, "failing scrapes", "dead collectors"), pick(f.world, slices.Sorted(maps.Keys(untidyTroubles))...))
 	}
 	if *troubled != "" {
 		troubles = strings.Split(*troubled, ",")
@@ -36,19 +39,23 @@ func runFleet(t *testing.T, seed uint64) (*fleet, error) {
 }
 
 // TestFleets holds every answer to what was produced, and not only to what was saved.
-func TestFleets(t *testing.T) {
+func TestFleets(t *testing.T) { testFleets(t, "Fleets", false) }
+
+func TestAnUntidyFleet(t *testing.T) { testFleets(t, "Untidy", true) }
+
+func testFleets(t *testing.T, name string, untidy bool) {
 	var mu sync.Mutex
 	reached := produced.Tally{}
 	t.Run("seed", func(t *testing.T) {
 		for seed := *first; seed < *first+*fleets; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				f, err := runFleet(t, seed)
+				f, err := runFleet(t, seed, untidy)
 				if *fleets == 1 {
 					t.Log("\n" + strings.Join(f.story, "\n"))
 				}
 				if err != nil {
-					t.Errorf("seed %d %v\nReplay it with: go test ./tools/sim -run Fleets -v -fleets 1 -first %d", seed, err, seed)
+					t.Errorf("seed %d %v\nReplay it with: go test ./tools/sim -run %s -v -fleets 1 -first %d", seed, err, name, seed)
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -61,7 +68,11 @@ func TestFleets(t *testing.T) {
 		}
 	})
 	t.Log(reached)
-	for _, name := range append(slices.Collect(maps.Keys(sourceTroubles)), produced.Clean, produced.Withheld, produced.Short,
+	troubles := slices.Collect(maps.Keys(sourceTroubles))
+	if untidy {
+		troubles = slices.Collect(maps.Keys(untidyTroubles))
+	}
+	for _, name := range append(troubles, produced.Clean, produced.Withheld, produced.Short,
 		"named as absent", "named as failing", "named as limited", "named as gap") {
 		if reached[name] == 0 && *fleets >= defaultFleets && *troubled == "" {
 			t.Errorf("no seed reached %q", name)
@@ -69,9 +80,9 @@ func TestFleets(t *testing.T) {
 	}
 }
 
-func TestFleetsThatOnceFailed(t *testing.T) {
+func TestSeedsOfAFleetThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{6701103} {
-		if _, err := runFleet(t, seed); err != nil {
+		if _, err := runFleet(t, seed, false); err != nil {
 			t.Errorf("seed %d %v", seed, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -28,6 +29,7 @@ const (
 type source struct {
 	*fleet
 	produced.Habits
+	quirks
 	id, job, cluster string
 	route            route
 	born             int64
@@ -64,10 +66,10 @@ type request struct {
 func (f *fleet) start(s *source) *source {
 	s.fleet, s.born, s.Scraped, f.sources = f, f.now, s.route == scraped, append(f.sources, s)
 	f.tell("%s starts: every %s, %s late", s, duration(s.Every), duration(s.Delay))
-	if s.Scraped {
+	if s.Scraped && s.shares == nil {
 		s.agent = &host{world: f.world, id: s.id}
 		s.agent.startClock()
-		s.startCollector(s.newSpool())
+		s.startCollector(s.newSpool(), false)
 	}
 	f.every(f.between(1, s.Every), s.Every, s.produce)
 	return s
@@ -83,17 +85,21 @@ func (s *source) newSpool() string {
 	return s.agent.newSpool()
 }
 
-func (s *source) startCollector(dir string) {
+func (s *source) startCollector(dir string, kept bool) {
 	sp, err := spool.Open(dir, 1<<20, s.now, discard)
 	s.must(err)
 	s.collector = &collector{host: s.agent, dir: dir,
 		sequencer: stream.NewSequencer(s.id, sp.Queue(s.id), duration(s.between(50, 350)), s.agent.time(), s.random, discard)}
-	s.scraped = nil
+	s.recall(kept && s.untidy)
 	s.collector.advance(nil)
 }
 
 func (s *source) series(name string, more ...string) *produced.Series {
-	return s.ledger.Series(labels.FromStrings(append(more, "__name__", name, producerLabel, s.id, "job", s.job, "cluster", s.cluster)...), s.Habits)
+	job := s.job
+	if s.honored && name != "up" {
+		job += "-exported"
+	}
+	return s.ledger.Series(labels.FromStrings(append(more, "__name__", name, producerLabel, s.id, "job", job, "cluster", s.cluster)...), s.Habits)
 }
 
 // read returns the application's series, after up.
@@ -110,6 +116,12 @@ func (s *source) read() []*produced.Series {
 }
 
 func (s *source) produce() bool {
+	if s.reloaded {
+		s.reloaded, s.loop = false, nil
+		s.every(s.between(1, s.Every-100), s.Every, s.produce)
+		return false
+	}
+	s.began = cmp.Or(s.began, s.now)
 	var now []*produced.Series
 	if !s.gone {
 		now = s.read()
@@ -124,12 +136,18 @@ func (s *source) produce() bool {
 		case "up":
 			v = map[bool]float64{false: 1}[s.failing]
 		}
-		series.Add(s.now, v)
-		r.samples = append(r.samples, stream.Sample{Labels: series.Labels, T: s.now, F: v})
+		sample := stream.Sample{Labels: series.Labels, T: s.now, F: v, Stamped: s.stamped(series)}
+		if sample.Stamped {
+			sample.T -= s.between(1, s.Every/3)
+		}
+		series.Add(sample.T, v)
+		r.samples = append(r.samples, sample)
 	}
 	for _, series := range s.live {
 		switch {
 		case slices.Contains(now, series):
+		case s.stamped(series):
+			series.LeftOut(s.now)
 		case s.route == otlp && !s.gone:
 			series.LeftOut(s.now)
 			r.ends = append(r.ends, series)
@@ -149,7 +167,10 @@ func (s *source) produce() bool {
 
 // scrape does as Prometheus's loop does. A scrape that fails has only up, and marks the others stale.
 func (s *source) scrape(samples []stream.Sample) {
-	if s.collector == nil || len(samples) == 0 {
+	if s.owner().collector == nil || len(samples) == 0 {
+		return
+	} else if s.untidy {
+		s.account(samples)
 		return
 	}
 	now := s.live

@@ -170,17 +170,19 @@ func (c *check) describe(group map[string]string, t int64) (text string) {
 // checkNamed requires a cause for every entry. One that is absent is named in every answer that it could match.
 // The others must lack something that the answer reads.
 func (c *check) checkNamed() error {
-	read := span{c.Start - c.window, c.End + 1}
 	for _, a := range c.reply.Certificate.Producers.Absent {
 		p := c.producers[a.ID]
 		if p == nil {
 			continue // It belongs to another part of the test.
 		}
-		lacks := func(s *Series) bool { return a.names(s) && slices.ContainsFunc(c.holes(s), read.overlaps) }
+		lacks := func(s *Series) bool {
+			read := span{c.Start - c.window - s.Lag, c.End + 1 + s.Lag}
+			return a.names(s) && slices.ContainsFunc(c.holes(s), read.overlaps) && c.troubled(s, read)
+		}
 		if (a.State == "absent" || a.State == "down") && (c.mayBeAbsent(p) || slices.ContainsFunc(p.series, c.untimed)) {
 			continue
 		}
-		if !slices.ContainsFunc(c.matching, func(s *Series) bool { return lacks(s) && c.troubled(s, read) }) {
+		if !slices.ContainsFunc(c.matching, lacks) {
 			return fmt.Errorf("%w: %+v%s", ErrBlameless, a, c.history(a))
 		}
 	}
@@ -220,7 +222,7 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		if !has(s.Labels, group) {
 			continue
 		}
-		at := span{t - 1, t + 1}
+		at := span{t - 1 - s.Lag, t + 1 + s.Lag}
 		// Until a collector has caught up, it is complete only as far as it has said, though later samples may be in.
 		catchingUp := slices.ContainsFunc(s.producer.silences, func(h span) bool {
 			return h.from-overdue < t && t <= h.from+downAfter && (h.to > c.Asked || t < h.to && c.mayBeAbsent(s.producer))
