@@ -1,6 +1,6 @@
 # A series that goes while its collector loses its folder is named for five minutes (open)
 
-**How it showed.** A collector came back with an empty, old or damaged `--dir`, and a series had left its target meanwhile. The healthy host was named, and the series' groups withheld, for five minutes. A restore that loses a stale marker does the same.
+**How it showed.** A collector came back with an empty, old or damaged `--dir`, and a series had left its target meanwhile. The healthy host was named, and the series' groups withheld, for five minutes. A restore that loses a stale marker does the same. If the target is failing when the collector comes back, its series stay named, unless they belong to another producer than its `up`, and something else still feeds that one: then they end after five minutes.
 
 **Cause.** Only the collector's files say which series a target had, so nobody writes the marker.
 

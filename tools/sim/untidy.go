@@ -122,7 +122,7 @@ func (s *source) addJob() bool {
 }
 
 func (s *source) reload() bool {
-	if !s.Scraped || s.reloaded {
+	if !s.Scraped || s.reloaded || s.loop == nil {
 		return false
 	}
 	s.tell("%s is reloaded, and gets another turn", s)

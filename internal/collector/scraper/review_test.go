@@ -46,7 +46,7 @@ func TestAReloadThatMovesATargetsTurnLeavesNoGap(t *testing.T) {
 		withSite(t, func(s *site) {
 			l := s.discover(c.before, "/")
 			for range 5 {
-				l.scrape(1, append(page("x"), stamped(time.Second, "y")...))
+				l.scrape(1, append(page("x", "goes@pod"), stamped(time.Second, "y", "too@pod")...))
 			}
 			l = s.discover(c.after, "/other")
 			if c.want == "" && c.pause > time.Second {
@@ -58,6 +58,7 @@ func TestAReloadThatMovesATargetsTurnLeavesNoGap(t *testing.T) {
 				l.scrape(1, append(page("x"), stamped(time.Second, "y")...))
 			}
 			s.expectEverNamed("h", c.want)
+			s.expectEverNamed("pod", c.want)
 		})
 	}
 }
@@ -273,5 +274,20 @@ func TestTheLastTargetOfASourceOnTheNetworkEndsIfItGoesDuringARestart(t *testing
 			symptom = fmt.Errorf("it is %v", state)
 		}
 		testkit.KnownIssue(s, "last-target-removed-during-a-restart", symptom)
+	})
+}
+
+func TestAFailureIsNamedThoughItsCollectorHasLostItsFolderAndItsSeriesHaveAnotherJob(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.discover("15s", "/").run(5, "x@h")
+		s.stop()
+		time.Sleep(2 * time.Minute)
+		s.dir = t.TempDir()
+		s.start()
+		l := s.discover("15s", "/")
+		l.fail(40)
+		s.expectNamed("h", "absent")
+		l.run(25)
+		s.expectNamed("h", "")
 	})
 }

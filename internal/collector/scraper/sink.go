@@ -147,9 +147,7 @@ func (a *appender) Commit() error {
 	defer t.scrapes.Add(-1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, found := range a.scrapes {
-		found.First = t.last == 0
-	}
+	t.first = t.last == 0
 	t.alignment = a.timestamper.follow(t.alignment)
 	a.timestamper.apply(a.scrapes, t.last)
 	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+a.appended-a.scrapes.samples()

@@ -39,6 +39,7 @@ type target struct {
 	saved    bool
 
 	alignment      // whose last is the time of its last scrape in this run, or 0
+	first     bool // that scrape was
 	failed    bool // that scrape did
 	// dropped counts the samples which that scrape had and we never saw, and droppedBefore those of the good
 	// scrape before. As many are usual if nothing is lacking for it.
@@ -179,7 +180,7 @@ func (s *sink) handOver(t *target, hold *stream.Hold, found scrapes, at, due int
 		s.save(t)
 	}
 	for _, scrape := range found {
-		scrape.At, scrape.Interval = at, t.interval
+		scrape.At, scrape.Interval, scrape.First = at, t.interval, t.first && at == t.last
 	}
 	before := t.next
 	t.next = nil

@@ -41,15 +41,21 @@ func (l lag) allowed(interval int64) int64 {
 	return (max(l.millis, min(interval, leastLag))/1000 + 2) * 1000
 }
 
+// intervalBefore is the interval to state for a scrape. If its target's turn has moved, and no scrape
+// was left out, that is one by which the wait was no gap: the shard allows an interval and a half.
+func (s *seriesState) intervalBefore(scrape *Scrape) int64 {
+	if gap := scrape.At - s.scraped; scrape.First && gap < s.every+scrape.Interval-holdMargin.Milliseconds() {
+		return max(scrape.Interval, gap*2/3+1)
+	}
+	return scrape.Interval
+}
+
 // noteSample tells the shard what it could not infer from a sample that is about to be added.
 func (w *window) noteSample(i int, sample Sample, scrape *Scrape) {
-	if scrape.Interval == 0 || sample.isMarker() {
+	state := &w.states[i]
+	interval := state.intervalBefore(scrape)
+	if scrape.Interval == 0 || sample.isMarker() && interval == scrape.Interval {
 		return
-	}
-	state, interval := &w.states[i], scrape.Interval
-	if gap := scrape.At - state.scraped; scrape.First && gap < state.every+interval-holdMargin.Milliseconds() {
-		// Its turn has moved, and no scrape was left out. The shard takes over an interval and a half for a gap.
-		interval = max(interval, gap*2/3+1)
 	}
 	state.scraped, state.every = scrape.At, scrape.Interval
 	switch off := sample.T - state.newest - interval; {

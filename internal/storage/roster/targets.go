@@ -306,7 +306,8 @@ func (t *targetIndex) stillFails(i int32) bool {
 		return t.recovery(own, batch.Forever-1) == batch.Forever
 	}
 	n, _ := slices.BinarySearch(t.openSince, s.last+1)
-	return n < len(t.openSince) && t.openSince[n] <= s.last+2*s.usual(firstInterval)+t.times.Overdue.Milliseconds()
+	// A collector that has come back without its folder no longer knows the series, however long it was away.
+	return n < len(t.openSince) && (t.collectorOf(s) != nil || t.openSince[n] <= s.last+2*s.usual(firstInterval)+t.times.Overdue.Milliseconds())
 }
 
 // targets lists the first few ups that have not ended.

@@ -225,7 +225,7 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		at := span{t - 1 - s.Lag, t + 1 + s.Lag}
 		// Until a collector has caught up, it is complete only as far as it has said, though later samples may be in.
 		catchingUp := slices.ContainsFunc(s.producer.silences, func(h span) bool {
-			return h.from-overdue < t && t <= h.from+downAfter && (h.to > c.Asked || t < h.to && c.mayBeAbsent(s.producer))
+			return h.from-overdue-s.producer.lag() < t && t <= h.from+downAfter && (h.to > c.Asked || t < h.to && c.mayBeAbsent(s.producer))
 		})
 		lacks := func(s *Series) bool {
 			return len(s.samples) > 0 && c.troubled(s, at) && slices.ContainsFunc(c.holes(s), at.overlaps)

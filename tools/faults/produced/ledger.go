@@ -54,6 +54,16 @@ type producer struct {
 	refusedNames map[string]bool
 }
 
+// lag is how far its slowest series may be behind its collector's seal, for timestamps of its own. See docs/collectors.md.
+func (p *producer) lag() (most int64) {
+	for _, s := range p.series {
+		if s.Lag > 0 {
+			most = max(most, min(s.Every, 30_000)+s.Lag)
+		}
+	}
+	return most
+}
+
 // A span is the times between two, both left out.
 type span struct{ from, to int64 }
 

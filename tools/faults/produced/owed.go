@@ -52,7 +52,7 @@ func (c *check) endedBy(s *Series, t int64) bool {
 	signedOff := i > 0 && s.samples[i-1].marker() && s.Scraped && s.samples[i-1].sent == Never
 	return lapsed(s) || signedOff || s.ended != nil && s.ended.t <= t || !slices.ContainsFunc(s.producer.series, func(other *Series) bool {
 		i, _ := other.search(t + 1)
-		return i > 0 && !other.samples[i-1].marker() && !lapsed(other)
+		return i > 0 && !other.samples[i-1].marker() && !lapsed(other) && (other.Lag == 0 || other.ended == nil || other.ended.t > t)
 	})
 }
 
