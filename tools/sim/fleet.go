@@ -72,13 +72,13 @@ func newFleet(seed uint64, dir string) *fleet {
 func (f *fleet) happen(troubles []string) {
 	f.servers[1].lag = pick[int64](f.world, 0, 200, 800)
 	for _, job := range []string{"api", "web", "db"} {
-		like := source{job: job, cluster: "east", route: pick(f.world, scraped, remoteWrite, otlp)}
+		like := source{fleet: f, job: job, cluster: "east", route: pick(f.world, scraped, remoteWrite, otlp)}
 		like.Every = pick(f.world, 5*second, 10*second, 15*second, 15*second, minute)
 		if like.route != scraped && f.chance(0.3) {
 			like.Delay = pick(f.world, 3*second, 20*second, 30*second, 2*minute)
 		}
 		like.unmarked = like.route == remoteWrite && f.chance(0.5)
-		if like.fleet = f; f.untidy {
+		if f.untidy {
 			like.drawQuirks()
 		}
 		for range f.between(1, 4) {

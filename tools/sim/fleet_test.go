@@ -27,7 +27,8 @@ func runFleet(t *testing.T, seed uint64, untidy bool) (*fleet, error) {
 	for range seed / uint64(len(all)) % 4 {
 		troubles = append(troubles, pick(f.world, all...))
 	}
-	if f.untidy = untidy; untidy {
+	f.untidy = untidy
+	if untidy {
 		// Refused series are remembered only roughly, and with several jobs that withholds groups which the ledger knows to be empty.
 		troubles = slices.DeleteFunc(troubles, func(name string) bool { return name == "limits" })
 		troubles = append(troubles, pick(f.world, "failing scrapes", "dead collectors"), pick(f.world, slices.Sorted(maps.Keys(untidyTroubles))...))
