@@ -19,6 +19,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // A network serves the hosts a, b and c in process, so that the tests can run on a fake clock.
@@ -519,4 +520,35 @@ func TestAHostGoesRoundItsShardsOwnersBeforeAnyOtherServer(t *testing.T) {
 			t.Errorf("from %s it tries %v first", preferred.url, first)
 		}
 	}
+}
+
+// twoClusters has the hosts a and b describe themselves as the only servers of different clusters.
+type twoClusters struct{ *network }
+
+func (n twoClusters) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Method != http.MethodGet {
+		return n.network.RoundTrip(req)
+	}
+	w, host := httptest.NewRecorder(), req.URL.Host
+	err := json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": true, "servers": []string{"http://" + host}, "history": host + "/1"})
+	return w.Result(), err
+}
+
+func TestNothingIsSentWhileTheSeedsAreOfDifferentClusters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u, err := New([]string{"http://a", "http://b"}, &http.Client{Transport: twoClusters{&network{}}}, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer cancel()
+		wg.Go(func() { u.Run(ctx) })
+		var symptom error
+		if _, err := u.Send(ctx, [][]byte{numbered(1)}); err == nil {
+			symptom = errors.New("a batch was acknowledged by one of two clusters")
+		}
+		testkit.KnownIssue(t, "seeds-of-two-clusters", symptom)
+	})
 }

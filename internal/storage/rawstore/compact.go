@@ -105,7 +105,9 @@ func (db *DB) dueForMerge() []*stored {
 	return nil
 }
 
-func (s *stored) mergeable() bool { return !s.obsolete() && !s.damaged.Load() && len(s.Lost) == 0 }
+func (s *stored) rewritable() bool { return !s.obsolete() && !s.damaged.Load() }
+
+func (s *stored) mergeable() bool { return s.rewritable() && len(s.Lost) == 0 }
 
 // A source is a segment whose bundles are known.
 type source struct {
@@ -149,13 +151,16 @@ func (db *DB) merge(ctx context.Context, inputs []*stored, deleted tombstones) e
 	}
 	for _, s := range inputs {
 		merged.spill, merged.through = s.spill, max(merged.through, s.through)
+		for _, lost := range deleted.stillLost(s) {
+			merged.Lost, merged.Span = append(merged.Lost, lost), merged.Span.Union(lost.Span)
+		}
 	}
 	for _, t := range deleted {
 		merged.cleaned = t.LastHead
 	}
 	db.mu.Lock()
 	i, kept := slices.Index(db.segments, inputs[0]), []*stored{merged}
-	if merged.Samples == 0 {
+	if merged.Samples == 0 && len(merged.Lost) == 0 {
 		defer release(kept)
 		kept = nil
 	}

@@ -7,7 +7,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/rawstore/catalog"
 )
@@ -171,5 +174,50 @@ func TestWhatWasSetAsideOutlastsTheNextTime(t *testing.T) {
 	}
 	if kept, _ := filepath.Glob(filepath.Join(f.dir, damagedDir, "*", segmentPrefix+"*")); len(kept) != had {
 		t.Errorf("%d files of %d are left", len(kept), had)
+	}
+}
+
+func TestAFileWithLostSamplesIsCleanedOfDeletedOnes(t *testing.T) {
+	f := withEverything(t)
+	f.close()
+	f.must(flipBit(f.segmentFiles()[0]))
+	db, _, err := Open(configFor(f.dir))
+	f.must(err)
+	defer db.Close()
+	_, _ = readAll(db, math.MinInt64) // It meets the damage.
+	_, err = db.Repair(t.Context())
+	f.must(err)
+	deleteAndClean := func(last int64) (lost int) {
+		f.must(db.Delete([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "n", ".+")}, math.MinInt64, last, func([]labels.Labels) {}))
+		for range 2 + len(db.segments) {
+			f.must(db.Compact(t.Context()))
+		}
+		if len(db.tombstones) > 0 {
+			t.Error("deleted samples are still on the disk")
+		}
+		_, lost = db.Damage()
+		return lost
+	}
+	scarred := db.segments[slices.IndexFunc(db.segments, func(s *stored) bool { return len(s.Lost) > 0 })]
+	lost := deleteAndClean(scarred.Lost[0].Span.Last - 1)
+	if _, err := readAll(db, math.MinInt64); lost == 0 || !errors.Is(err, ErrLost) {
+		t.Errorf("%d spans are still lost, and reading returned %v", lost, err)
+	}
+	if lost := deleteAndClean(math.MaxInt64); lost > 0 {
+		t.Errorf("%d spans that were deleted are still refused", lost)
+	}
+}
+
+func TestAMergeThatMeetsDamageFailsWhateverItReadsNext(t *testing.T) {
+	f := start(t)
+	for at := range int64(2) {
+		f.add(point{1, at + 1})
+		f.save()
+	}
+	inputs := slices.Clone(f.db.segments)
+	_, err := inputs[0].load()
+	f.must(errors.Join(err, os.Truncate(inputs[0].path, 0)))
+	if err := f.db.merge(t.Context(), inputs, nil); len(inputs) != 2 || !errors.Is(err, ErrDamaged) {
+		t.Errorf("merging %d segments returned %v", len(inputs), err)
 	}
 }

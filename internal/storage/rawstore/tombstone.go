@@ -95,9 +95,23 @@ type cleanSource struct {
 }
 
 func (s cleanSource) Read(r *bundle.ReadBuffer) error {
+	ofOthers := len(r.LostSpans)
 	err := s.source.Read(r)
 	s.hide(r, s.spill)
+	if !s.damaged.Load() { // It has added only the spans that it has lost for good, which merge passes on.
+		r.LostSpans = r.LostSpans[:ofOthers]
+	}
 	return err
+}
+
+// stillLost returns a segment's lost spans, less those that have been deleted whole.
+func (all tombstones) stillLost(s *stored) []bundle.LostSpan {
+	return slices.DeleteFunc(slices.Clone(s.Lost), func(lost bundle.LostSpan) bool {
+		id, slot := bundle.Of(lost.Ref)
+		return slices.ContainsFunc(all, func(t tombstone) bool {
+			return t.holdsFor(s) && t.Series[id].Has(slot) && lost.Span.Within(t.Span) == lost.Span
+		})
+	})
 }
 
 // clean writes one segment anew without its deleted samples, and drops the tombstones that hide nothing any more.
@@ -116,7 +130,7 @@ func (db *DB) clean(ctx context.Context) error {
 	})
 	var due []*stored
 	for _, s := range db.segments { // A checkpoint that is under way may be from before the deletion.
-		if !db.marked && s.mergeable() && slices.ContainsFunc(all, func(t tombstone) bool { return t.holdsFor(s) }) {
+		if !db.marked && s.rewritable() && slices.ContainsFunc(all, func(t tombstone) bool { return t.holdsFor(s) }) {
 			due = []*stored{s}
 		}
 	}

@@ -196,11 +196,26 @@ func (f *follower) admit(encoded []byte) (d decision, err error) {
 		return decision{verdict: invalid(err)}, nil
 	}
 	d.verdict, d.after, err = f.core.Admit(&f.batch)
+	if b := &f.batch; d.verdict.Outcome == batch.Gap && b.Kind == batch.Sequenced && f.followsBlanks() {
+		// It was saved at the time, and only the batch before it is lost. Its collector will not send it again.
+		_, _, err = f.core.Admit(&batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing})
+	}
 	if d.verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
 		f.samples.Add(uint64(max(0, len(f.batch.Samples.Times)-d.verdict.Refused)))
 		f.refused.Add(uint64(d.verdict.Refused))
 	}
 	return d, err
+}
+
+// followsBlanks reports whether the current record is from before a recovery, and after entries that this has emptied.
+func (f *follower) followsBlanks() bool {
+	position := f.core.Roster().Position()
+	for blank := range f.blanks {
+		if blank < position && !slices.ContainsFunc(f.breaks, func(end uint64) bool { return blank < end && end < position }) {
+			return f.core.Roster().Mended()
+		}
+	}
+	return false
 }
 
 // settle acts on our own records, now that they are published.

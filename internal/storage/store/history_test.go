@@ -5,9 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // A lone node is one whose log can be closed, harmed and opened again.
@@ -91,5 +96,44 @@ func TestARecoveryKeepsACheckpointThatLacksAFile(t *testing.T) {
 	n.forceJoin()
 	if _, err := os.Stat(filepath.Join(n.cfg.Dir, otherHistory)); err == nil {
 		t.Error("the only checkpoint was set aside")
+	}
+}
+
+func TestABlankedBatchOfACollectorDoesNotTakeTheLaterOnesWithIt(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	n.awaitReady()
+	began := time.Now().UnixMilli()
+	submit := func(b batch.Batch) (v batch.Verdict) {
+		b.Producer = "host"
+		eventually(t, "a batch is saved", func() bool {
+			verdicts, err := n.store.Load().Submit(t.Context(), [][]byte{b.AppendTo(nil)})
+			if err == nil {
+				v = verdicts[0]
+			}
+			return v.Outcome == batch.Saved
+		})
+		return v
+	}
+	epoch := submit(batch.Batch{Kind: batch.Open, Seq: 7}).Epoch
+	var saved []sample
+	for i := range int64(3) {
+		b := batch.Batch{Kind: batch.Sequenced, Epoch: epoch, Seq: uint64(i + 1), Seal: began + i}
+		b.Samples.Add(labels.FromStrings("__name__", "m", "instance", "host"), []promql.FPoint{{T: began + i, F: float64(began + i)}}, nil)
+		saved = append(saved, sample{"host", began + i})
+		submit(b)
+		n.close()
+		n.open() // Each start begins a new file of the log.
+		n.awaitReady()
+	}
+	n.close()
+	must(t, os.RemoveAll(filepath.Join(n.cfg.Dir, "shard-0")))
+	files, err := filepath.Glob(filepath.Join(n.log.Dir, "*.wal"))
+	must(t, err)
+	must(t, os.Truncate(files[1], 0))
+	n.forceJoin()
+	n.wantAtOnce([]sample{saved[0], saved[2]})
+	if n.samples()[saved[1]] {
+		t.Error("no batch was lost, so this shows nothing")
 	}
 }

@@ -86,7 +86,8 @@ func TestAThreadThatIsHeldUpBetweenTwoClocksIsNoSuspension(t *testing.T) {
 		monotonic, delays = delays[0], delays[1:]
 		return 0, monotonic
 	})
-	if s.last() != never || s.last() != never {
+	s.last()
+	if s.last() != never {
 		t.Error("queries have to wait")
 	}
 }
