@@ -12,7 +12,7 @@ import (
 )
 
 // checkField begins the last field of a file, which has the length and the checksum of all before it. Earlier versions ignore it.
-const checkField = `,"check":`
+const checkField = `,"checksum":`
 
 var errDamaged = errors.New("its checksum is wrong")
 
@@ -40,11 +40,11 @@ func readJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	var last struct{ Check [2]uint32 }
+	var last struct{ Checksum [2]uint32 }
 	if err := json.Unmarshal(text, &last); err != nil {
 		return err
 	}
-	if n := bytes.LastIndex(text, []byte(checkField)); n == int(last.Check[0]) && crc32.ChecksumIEEE(text[:n]) != last.Check[1] {
+	if n := bytes.LastIndex(text, []byte(checkField)); n == int(last.Checksum[0]) && crc32.ChecksumIEEE(text[:n]) != last.Checksum[1] {
 		return errDamaged
 	}
 	return json.Unmarshal(text, v)

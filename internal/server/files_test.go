@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -32,5 +34,15 @@ func TestNoFlippedBitOrCutChangesWhatAFileSays(t *testing.T) {
 				t.Fatalf("%q is believed", text)
 			}
 		}
+	}
+}
+
+func TestAServerReadsTheClockThatItHasSaved(t *testing.T) {
+	c := Config{Dir: t.TempDir()}
+	if err := writeJSON(c.clockFile(), clock.Saved{Time: time.Hour, Check: time.Hour}); err != nil {
+		t.Fatal(err)
+	}
+	if passed := c.openClock().Now(); !passed.Equal(time.Unix(3600, 0)) {
+		t.Errorf("the last time that it knows of is %s", passed)
 	}
 }
