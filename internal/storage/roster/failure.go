@@ -118,11 +118,13 @@ func (in *Intake) standbyFailures(open map[labels.Labels]int) (times []int64) {
 			reach = max(reach, a.To)
 		}
 	}
-	for _, zero := range in.standby {
-		n, fails := open[p.name(zero.Series)]
-		known := fails && p.failures[n].from <= zero.T
-		if zero.T <= reach && !known && len(times) < maxFailures && !slices.Contains(times, zero.T) {
-			times = append(times, zero.T)
+	for zeros := range bySeries(in.standby) {
+		n, fails := open[p.name(zeros[0].Series)]
+		for _, zero := range zeros {
+			known := fails && p.failures[n].from <= zero.T
+			if zero.T <= reach && !known && len(times) < maxFailures && !slices.Contains(times, zero.T) {
+				times = append(times, zero.T)
+			}
 		}
 	}
 	return times
