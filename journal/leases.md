@@ -4,7 +4,7 @@ An acknowledged sample must be in every later answer, though each server answers
 We built both a round trip to the log before each query and leases that make only late samples wait, and chose the leases.
 The 99th percentile of a dashboard was 15 ms with leases and 109 ms with the round trip.
 
-*Since this was written, a shard lives on three servers, and the others have [mirrors](mirrors.md) of it, under the same leases.*
+*Since this was written, a shard lives on three servers, and the others have [mirrors](mirrors.md) of it, under the same leases. The recording rules have [a lease of their own](bugs/an-acknowledged-rule-was-unseen.md).*
 
 ## The problem
 

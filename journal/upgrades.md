@@ -68,3 +68,12 @@ moves that work to a replica that has only been copying, and back to one that ha
 - Both builds come from one source, and no release has format 3. A change that forgets to raise the format is in both, and passes. From the next release on, the scenarios should begin on the last release's binary.
 - Only batches exist in two versions. Whoever first changes another encoding has to hand the cluster's format to its writer, and keep its old reader.
 - Collectors of the older format were run only in the fault suite: 5 servers and 15 producers, on one machine, without TLS.
+
+## From format 4 to 5
+
+`tools/clocks` opens three servers' folders, a spool and a backup that `e4d012a` wrote, and finds every sample that that commit finds. It sets the clocks back to their day.
+
+We also upgraded from that commit's binary by hand, once with three servers and once with a fourth that joined through an old one. Twelve hosts pushed through an old and a new gateway, three collectors scraped, and rules
+were changed meanwhile. Two servers went back before the format rose, and one collector changed its version several times. All servers ended with the same samples, none of 9,000 answers lacked an acknowledged one, and no false alert fired.
+
+Two things showed. A collector of 0.2 keeps no list of its series, so one that vanishes just as its collector is upgraded gets no stale marker. And a server computes its summaries again when it changes its version.

@@ -6,6 +6,6 @@
 
 **Fix.** A server holds a lease of 1.5 s on its rules, from a time at which half of the servers had no later edit than it has. That rides on the probes that servers already send each other, so queries outlive the alerts' log. An edit is acknowledged once every server has it, or a whole lease after a majority had it. A server that hears from too few renews its lease through the log, or refuses.
 
-**Test.** `TestNoServerAnswersByRulesThatAnAcknowledgedEditHasReplaced`, `TestAnEditThatAMajorityLacksIsNotAcknowledged` and `TestQueriesDoNotNeedTheAlertsLogWhileMostServersAreInTouch`.
+**Test.** `TestNoServerAnswersByRulesThatAnAcknowledgedEditHasReplaced`, `TestAnEditThatAMajorityLacksIsNotAcknowledged` and `TestQueriesDoNotNeedTheAlertsLogWhileMostServersAreInTouch`, and on real processes `TestAServerThatWasFrozenDoesNotAnswerByTheOldRules`.
 
 **Cost.** An edit takes 10 ms longer, or 1.75 s while a server is down, and is not acknowledged without a majority of the servers. A server that can reach neither half of the servers nor the alerts' log refuses queries even on a healthy shard. With `--barrier-reads`, a query also waits for that log. The reply to a probe has a new field.

@@ -131,3 +131,21 @@ func TestApplyingARuleFileNamesTheRulesThatItReplaces(t *testing.T) {
 	succeeds(t, c, []string{"rules", "apply", file("ours")}, "Loaded alerts.yml")
 	succeeds(t, c, []string{"rules", "apply", file("theirs")}, "no longer has these rules: ours.")
 }
+
+func TestAServerThatWasFrozenDoesNotAnswerByTheOldRules(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--gateways=0", "--shards=1")
+	frozen := c.Process("server-2").Pid
+	for i := range 3 {
+		name := fmt.Sprint("recorded", i)
+		harness.Must(t, syscall.Kill(frozen, syscall.SIGSTOP))
+		harness.Eventually(t, func() error {
+			return c.Server(0).PutRules(t.Context(), name, fmt.Appendf(nil, "groups: [{name: g, rules: [{record: %s, expr: vector(1)}]}]", name))
+		})
+		thaw := time.AfterFunc(200*time.Millisecond, func() { syscall.Kill(frozen, syscall.SIGCONT) })
+		if reply, err := c.Ask(2, name); err == nil && len(reply.Data.Series) != 1 {
+			t.Errorf("it answers %s", reply.JSON)
+		}
+		thaw.Stop()
+	}
+}
