@@ -114,7 +114,7 @@ func overInstant(function string, s *parser.VectorSelector) parser.Expr {
 // rename reports whether a selector is on an archived name.
 func (p *past) rename(s *parser.VectorSelector, archives archive.Set, instant bool) bool {
 	name := engine.MetricName(s.LabelMatchers)
-	if archives[name] == nil || slices.ContainsFunc(s.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == engine.SentOnly }) {
+	if archives[name] == nil || engine.SelectsSentOnly(s.LabelMatchers) {
 		return false
 	}
 	p.extended = p.extended || s.Anchored || s.Smoothed

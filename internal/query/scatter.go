@@ -28,7 +28,7 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 		expr, in.Placeholders = sifted, withheld
 	}
 	if silent := a.silentTargets(); len(silent) > 0 {
-		in.Raw = withZeros(in.Raw, silent)
+		expr, in.Raw = withoutZerosForPresence(expr), withZeros(in.Raw, silent)
 	} else if a.query.split != nil && sifted == nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)

@@ -33,6 +33,9 @@ func (e *Engine) Shards(ctx context.Context) ([]shard.Reader, error) {
 	return e.shardsFor(ctx, shard.Need{All: true})
 }
 
+// ProducerLabel is the cluster's.
+func (e *Engine) ProducerLabel() string { return e.cfg.ProducerLabel }
+
 // Now is the engine's time.
 func (e *Engine) Now() int64 { return e.cfg.Now().UnixMilli() }
 

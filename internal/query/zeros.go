@@ -25,9 +25,26 @@ import (
 
 var selectsUp = roster.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")})
 
-// asksPresence reports whether a function asks if its argument has samples. Zeros would say that it always has.
-func asksPresence(function string) bool {
-	return function == "absent" || function == "absent_over_time" || function == "present_over_time"
+// withoutZerosForPresence returns an expression in which the selectors that are only asked whether they have samples, like those
+// of absent(up) or absent(sum(up)), see what was sent. Zeros would say that they always have. A comparison on the way can use them.
+func withoutZerosForPresence(expr parser.Expr) parser.Expr {
+	expr = engine.Clone(expr)
+	var walk func(e parser.Expr, presence bool)
+	walk = func(e parser.Expr, presence bool) {
+		switch n := e.(type) {
+		case *parser.Call:
+			presence = presence || n.Func.Name == "absent" || n.Func.Name == "absent_over_time" || n.Func.Name == "present_over_time"
+		case *parser.BinaryExpr:
+			presence = presence && (!n.Op.IsComparisonOperator() || n.ReturnBool)
+		case *parser.VectorSelector:
+			if presence && engine.MetricName(n.LabelMatchers) == "up" {
+				n.LabelMatchers = append(slices.Clip(n.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, engine.SentOnly, ""))
+			}
+		}
+		engine.EachChild(e, func(child *parser.Expr) { walk(*child, presence) })
+	}
+	walk(expr, false)
+	return expr
 }
 
 // upSelectors returns the selectors of an expression that name `up`.
@@ -187,7 +204,7 @@ type zerosQuerier struct {
 }
 
 func (q zerosQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if engine.MetricName(matchers) != "up" || hints != nil && asksPresence(hints.Func) {
+	if engine.MetricName(matchers) != "up" || engine.SelectsSentOnly(matchers) {
 		return q.Querier.Select(ctx, sorted, hints, matchers...)
 	}
 	if hints != nil {

@@ -349,3 +349,17 @@ func TestFilesThatARecoveryHasUnlistedAreKept(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsSentUnderAnArchivedNameGetsIntoTheArchive(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	a := &archiving{Ruler: d.Ruler, name: "r", through: d.ledger.Archives["r"].Through()}
+	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `r{depot="edge"} 42x5 stale`)...)
+	a.noteRevisions(t.Context(), d.rules.Load().Recordings)
+	if a.revised == 0 {
+		t.Fatal("no step is to be done again")
+	}
+	must(0, a.redo(t.Context(), d.Ledger(), func(add *alert.Addition) error { d.record(alert.Record{Addition: add}); return nil }))
+	d.wantValues(`r{depot="edge"}`, epoch+8*archiveMinute, "archive", 42)
+}

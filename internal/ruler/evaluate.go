@@ -101,12 +101,16 @@ func (e *evaluator) decide(ctx context.Context, r *rule.Rule, s *alert.State, so
 	return d, nil
 }
 
-// observe fills in a decision.
-func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, at observation, d *alert.Decision) error {
+// observeAll fills in a decision from all the results, or fails.
+func (e *evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State, at observation, d *alert.Decision) error {
 	if limit := min(cmp.Or(max(r.Group.Limit, 0), maxInstances), maxInstances); len(at.results) > limit {
 		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.results), limit)
 	}
 	seen, bytes := make(map[string]bool, len(at.results)), 0
+	known := map[string]bool{}
+	for i := 0; at.full && i < len(s.Alerts); i++ {
+		known[s.Alerts[i].Key()] = true
+	}
 	for _, result := range at.results {
 		result, partial, taken := at.weigh(result)
 		paging := func(a alert.Alert) bool { return a.FiredAt != 0 && labels.Equal(a.Series, result.Metric) }
@@ -118,6 +122,10 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 		}
 		instance := e.instance(ctx, r, s, result, d.Step, maxDecisionBytes/4/len(at.results))
 		instance.Partial = partial
+		if at.full && !known[instance.Key()] {
+			d.HeldBack = true
+			continue
+		}
 		if bytes += instance.Size(); bytes > maxDecisionBytes {
 			return errTooLarge
 		}
@@ -126,9 +134,9 @@ func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, a
 		}
 		d.True, seen[instance.Key()] = append(d.True, instance), true
 	}
-	if d.Withheld = len(at.withheld) > 0 && r.WhenPartial() != rule.Fire; d.Withheld {
+	if d.Withheld = len(at.withheld) > 0 && r.WhenPartial() != rule.Fire || at.shed != nil || d.HeldBack; d.Withheld {
 		for i := range s.Alerts {
-			if a := &s.Alerts[i]; !seen[a.Key()] && at.unknown(r, a) {
+			if a := &s.Alerts[i]; !seen[a.Key()] && (at.unknown(r, a) || at.shed != nil && at.shed[string(a.Series.Bytes(nil))]) {
 				d.Unknown = append(d.Unknown, a.Key())
 			}
 		}

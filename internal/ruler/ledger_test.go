@@ -183,3 +183,62 @@ func TestAnAlertThatBeganAndEndedInAnOutageIsSentAsFiring(t *testing.T) {
 		t.Errorf("it is raised again until %s", a.EndsAt)
 	}
 }
+
+// decideOn decides the next step of a rule as if it had some results.
+func (d *desk) decideOn(name string, results []labels.Labels) *alert.State {
+	r, s := d.named(name)
+	at, decision := observation{certificate: &certificate.Certificate{}}, alert.Decision{Rule: r.ID, After: s.Last, Step: r.Next(s.Last)}
+	for _, l := range results {
+		at.results = append(at.results, promql.Sample{Metric: l})
+	}
+	if err := d.evaluator.observe(d.t.Context(), r, s, at, &decision); err != nil {
+		decision.Refuse(err)
+	}
+	d.ledger.Apply(d.ledger.Position+1, d.Now(), &alert.Record{Decisions: []alert.Decision{decision}})
+	return d.state(r.ID)
+}
+
+func seriesOf(host string, first, count int, junk string) (all []labels.Labels) {
+	for i := range count {
+		all = append(all, labels.FromStrings("instance", host, "n", fmt.Sprint(first+i), "junk", junk))
+	}
+	return all
+}
+
+func TestAHostThatFloodsARuleFailsItForNobodyElse(t *testing.T) {
+	t.Parallel()
+	for _, flood := range [][]labels.Labels{seriesOf("flood", 0, maxInstances+1, "x"), seriesOf("flood", 0, 400, strings.Repeat("<", 15_000))} {
+		d := newDesk(t, epoch)
+		d.load("r", `groups: [{name: g, rules: [{alert: Down, expr: up == 0}]}]`)
+		d.decideOn("Down", append(seriesOf("back", 0, 1, "x"), flood[0]))
+		s := d.decideOn("Down", append(seriesOf("dead", 0, 1, "x"), flood...))
+		var firing []string
+		for _, a := range s.Alerts {
+			firing = append(firing, a.Labels.Get("instance"))
+		}
+		if strings.Join(firing, " ") != "flood dead" || !s.HeldBack || !strings.HasPrefix(s.Missing, "flood") {
+			t.Errorf("%q fire, it lacks %q, and is refused for %q", firing, s.Missing, s.Refused)
+		}
+	}
+}
+
+func TestAlertsThatKeepFiringAreBounded(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	d.load("r", `groups: [{name: g, interval: 1m, rules: [{alert: Down, expr: up == 0, keep_firing_for: 8m}]}]`)
+	junk, most := strings.Repeat("<", 100_000), 0
+	var s *alert.State
+	for step := range 8 { // Each takes nearly half of what a decision may.
+		s = d.decideOn("Down", seriesOf("", 25*step, 25, junk))
+		most = max(most, len(s.Alerts))
+	}
+	if most > 125 || !s.HeldBack {
+		t.Errorf("it has had %d alerts of over 1 MB, and holds back none", most)
+	}
+	for range 8 {
+		s = d.decideOn("Down", seriesOf("dead", 0, 1, "x"))
+	}
+	if len(s.Alerts) != 1 {
+		t.Errorf("in the end it has %d alerts", len(s.Alerts))
+	}
+}

@@ -31,6 +31,9 @@ type observation struct {
 	present     promql.Vector // the results of assessment.Present, if they were needed
 	confirmed   bool          // and could be had
 	certificate *certificate.Certificate
+
+	shed map[string]bool // the series of the results that are left out as a flood; nil if none is
+	full bool            // the rule has room for no further alert
 }
 
 // see evaluates a rule on the steps of g. The answer has its certificate even beside an error.

@@ -26,7 +26,7 @@ func (a *archiving) noteRevisions(ctx context.Context, rules *rule.Recordings) {
 	if err != nil {
 		return
 	}
-	watch, err := a.cfg.Engine.Watch(shards, text)
+	watch, err := a.cfg.Engine.Watch(shards, text+" or "+a.selector()) // That is what was sent under the name.
 	if err != nil {
 		return
 	}

@@ -161,3 +161,11 @@ func TestAHostThatAloneIsTurnedAwayPagesOnlyOnceItStopsTrying(t *testing.T) {
 	s.until(400, 5, hostUp)
 	wantTold(t, s.heard, "firing Dead dead at 85", "firing Down dead at 95", "firing Down refused at 330", "firing Dead refused at 330")
 }
+
+func TestRulesOnThePresenceOfWhatIsMadeOfUpFireToo(t *testing.T) {
+	s := newStory(t, `record: r, expr: sum by (depot) (up)`, `alert: Gone, expr: 'absent_over_time(r[1m])'`,
+		`alert: Recorded, expr: 'absent(r{depot="d"})'`, `alert: Counted, expr: absent(count(up))`, `alert: NoneUp, expr: absent(r > 0)`)
+	s.until(100, 5, hostUp)
+	s.until(470, 0, "")
+	wantTold(t, s.heard, "firing NoneUp at 135", "firing Recorded d at 400", "firing Counted at 400", "firing Gone at 455")
+}

@@ -4,6 +4,6 @@
 
 **Cause.** A rule saw zeros for a silent target under every selector of `up`, so the series was never absent.
 
-**Fix.** The direct argument of `absent`, `absent_over_time` and `present_over_time` gets no zeros. `absent(up == 1)` keeps them.
+**Fix.** Under `absent`, `absent_over_time` and `present_over_time`, `up` gets no zeros. At first that held only for the direct argument, so `absent(count(up))` and the absence of a name that records `up` still never fired. `absent(up == 1)` keeps them.
 
-**Test.** `TestRulesOnThePresenceOfUpFireAsTheirQueriesDo` in `internal/ruler`.
+**Test.** `TestRulesOnThePresenceOfUpFireAsTheirQueriesDo` and `TestRulesOnThePresenceOfWhatIsMadeOfUpFireToo` in `internal/ruler`.

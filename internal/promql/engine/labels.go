@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -35,5 +37,11 @@ func MetricName(selector []*labels.Matcher) string {
 	return ""
 }
 
-// SentOnly is a label that no series has. A selector that asks for it to be empty sees what was sent, and no recording rule.
+// SentOnly is a label that no series has. A selector that asks for it to be empty sees what was sent, and nothing that a
+// rule or the cluster makes up.
 const SentOnly = "__sent__"
+
+// SelectsSentOnly reports whether a selector does.
+func SelectsSentOnly(selector []*labels.Matcher) bool {
+	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == SentOnly })
+}

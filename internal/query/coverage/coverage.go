@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -125,6 +126,11 @@ func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withhe
 		}
 		found, none := judge(o, g)
 		blank = blank || none
+		if e != engine.Unwrap(r.expr) && slices.Contains(o.by, model.MetricNameLabel) { // The name comes and goes further up.
+			for i := range found {
+				found[i].Pattern = drop(model.MetricNameLabel)(found[i].Pattern)
+			}
+		}
 		return found, true
 	}}.climb(r.expr, g)
 	blank = blank || slices.ContainsFunc(withheld, func(w Withheld) bool {

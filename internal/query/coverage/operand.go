@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
@@ -52,7 +53,10 @@ func newOperand(e parser.Expr, producerLabel string, alerting bool) *operand {
 	o := &operand{producerLabel: producerLabel, expr: e}
 	a, merges := e.(*parser.AggregateExpr)
 	if o.merges, o.grouped = merges, merges && !a.Without; o.grouped {
-		o.by = slices.DeleteFunc(slices.Clone(a.Grouping), schema.IsMetadataLabel)
+		_, named := engine.Unwrap(a.Expr).(*parser.VectorSelector) // Otherwise the name may have been dropped or changed.
+		o.by = slices.DeleteFunc(slices.Clone(a.Grouping), func(name string) bool {
+			return schema.IsMetadataLabel(name) && !(named && name == model.MetricNameLabel)
+		})
 	}
 	o.descend(e, source{})
 	o.sources = slices.DeleteFunc(slices.Clone(o.sources), func(s source) bool { return s.presence })

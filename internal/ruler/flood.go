@@ -1,0 +1,73 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+)
+
+// A rule's alerts are bounded in number and in bytes, and a producer chooses how many series it has, and how large. So that
+// one host cannot fail `up == 0` for the fleet, a rule that is over its bounds is decided without those that flood it.
+
+const (
+	// A producer floods a rule if it has more results than this, or more bytes of labels in its results and alerts.
+	floodResults, floodBytes = maxInstances / 10, 1 << 20
+	// maxStateBytes bounds a rule's alerts together with those that are no longer true, and keep firing.
+	maxStateBytes = 2 * maxDecisionBytes
+)
+
+// observe fills in a decision.
+func (e *evaluator) observe(ctx context.Context, r *rule.Rule, s *alert.State, at observation, d *alert.Decision) error {
+	blank, bytes := *d, 0
+	for i := range s.Alerts {
+		bytes += s.Alerts[i].Size()
+	}
+	at.full = bytes > maxStateBytes
+	err := e.observeAll(ctx, r, s, at, d)
+	if !errors.Is(err, errTooLarge) && len(at.results) <= maxInstances && bytes <= maxDecisionBytes {
+		return err
+	}
+	floods := e.floods(s, at.results)
+	flooding := func(result promql.Sample) bool { return floods[result.Metric.Get(e.engine.ProducerLabel())] }
+	others := slices.DeleteFunc(slices.Clone(at.results), flooding)
+	if len(others) == len(at.results) {
+		return err
+	}
+	shed := map[string]bool{}
+	for _, result := range at.results {
+		shed[string(result.Metric.Bytes(nil))] = flooding(result)
+	}
+	at.results, at.shed, *d = others, shed, blank
+	if err := e.observeAll(ctx, r, s, at, d); err != nil {
+		return err
+	}
+	d.HeldBack, d.Missing = true, alert.Some(slices.Sorted(maps.Keys(floods)))+", whose alerts are too many or too large"
+	return nil
+}
+
+// floods returns the producers that flood a rule.
+func (e *evaluator) floods(s *alert.State, results promql.Vector) map[string]bool {
+	label, count, bytes := e.engine.ProducerLabel(), map[string]int{}, map[string]uint64{}
+	for _, result := range results {
+		count[result.Metric.Get(label)]++
+		bytes[result.Metric.Get(label)] += result.Metric.ByteSize()
+	}
+	for _, a := range s.Alerts {
+		if a.TrueSince == 0 {
+			bytes[a.Series.Get(label)] += a.Series.ByteSize()
+		}
+	}
+	found := map[string]bool{}
+	for id := range count {
+		if id != "" && (count[id] > floodResults || bytes[id] > floodBytes) {
+			found[id] = true
+		}
+	}
+	return found
+}
