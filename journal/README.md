@@ -108,6 +108,7 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [seeds](seeds.md): what forty times as many seeds found once the rewritten parts met
 - [fault-check-2](fault-check-2.md): the independent check after the log, the roster and the summaries were rewritten
 - [fault-check-3](fault-check-3.md): the independent check of prefetching, deletion and the reboot guard, and what is still open
+- [promise-check-1](promise-check-1.md): the independent check of the promises during the fixes of 0.3.0, with each breach and what was not checked
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
 - [ci](ci.md): tests that pass on a busy machine
