@@ -22,14 +22,14 @@ var ofRecoveries = []scenario{
 	{name: "power-cut", about: "all lose power and two return, three times", script: func(s *stage) { powerCut(s, false) }, flags: []string{"--trust-volume"}, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
 	{name: "power-cut-all", about: "likewise without --trust-volume, so the two wait for the third", script: func(s *stage) { powerCut(s, true) }, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
 	{name: "silent-third", about: "one server stays silent while the other two restart, three times", script: silentThird, demands: healthyFleet},
-	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true},
+	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true, short: true},
 	{name: "backlogs", about: "collectors, and then servers, are killed as joined backlogs are delivered", script: backlogs, needsRoot: true},
-	{name: "old-witness", about: "one of the two servers that have some samples is frozen, and the other returns on an old disk", script: oldWitness, demands: healthyFleet},
+	{name: "old-witness", about: "one of the two servers that have some samples is frozen, and the other returns on an old disk", script: oldWitness, demands: healthyFleet, short: true},
 	{name: "old-snapshot", about: "likewise on a snapshot of its whole volume, without a reboot and with one", script: oldSnapshot, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
-	{name: "recover", about: "two servers lose their disks, an operator recovers, and then an old disk returns", script: recoverTwo},
+	{name: "recover", about: "two servers lose their disks, an operator recovers, and then an old disk returns", script: recoverTwo, short: true},
 	{name: "recover-at-once", about: "likewise, but the command is run on every server at the same moment", script: recoverAtOnce},
 	{name: "flip-logs", about: "bits flip in the logs of all three servers while they are down", script: flipLogs, demands: healthyFleet},
-	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed in mid-write", script: replaceTorn, shards: 12, demands: healthyFleet},
+	{name: "replace-torn", about: "one of three is removed, and in mid-move another is killed in mid-write", script: replaceTorn, shards: 12, demands: healthyFleet, short: true},
 }
 
 func allServers(s *stage) []*rig.Process { return s.Servers }

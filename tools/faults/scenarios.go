@@ -62,7 +62,7 @@ var ofThree = []scenario{
 	{name: "cardinality", about: "a pusher and a host each emit a million new series", script: cardinality, demands: overloaded},
 	{name: "alerts-kill", about: "kill, with alerts pending and firing", script: withAlerts(kill), demands: oneServerLost},
 	{name: "alerts-kill-all", about: "kill-all, likewise", script: withAlerts(killAll)},
-	{name: "alerts-pause", about: "pause, likewise", script: withAlerts(pause), demands: oneServerLost},
+	{name: "alerts-pause", about: "pause, likewise", script: withAlerts(pause), demands: oneServerLost, short: true},
 	{name: "alerts-partition", about: "partition, likewise", script: withAlerts(partition), demands: oneServerLost, needsRoot: true},
 	{name: "alerts-one-way", about: "one-way, likewise", script: withAlerts(oneWay), demands: oneServerLost, needsRoot: true},
 	{name: "alerts-old-disk", about: "old-disk, likewise", script: withAlerts(oldDisk), demands: oneServerLost},
