@@ -103,13 +103,14 @@ func (t trial) live(from int, series ...string) {
 	t.keep(1, 0, series...)
 }
 
-// ask returns a reply, which may be a refusal. params are like min_coverage=1.
+// ask returns a reply, which may be a refusal. params are like min_coverage=1. A trial keeps to one server,
+// since a write that is not yet acknowledged may show on one before it does on another.
 func (t trial) ask(expr string, params ...string) *client.Reply {
 	t.Helper()
 	form, err := url.ParseQuery(strings.Join(params, "&"))
 	harness.Must(t, err)
 	form.Set("query", expr)
-	reply, err := t.Server(len(expr)%len(t.Query)).Query(t.Context(), form)
+	reply, err := t.Server(len(t.Name())%len(t.Query)).Query(t.Context(), form)
 	harness.Must(t, err)
 	return reply
 }
@@ -171,4 +172,13 @@ func (t trial) await(expr, want string, params ...string) {
 		}
 	}
 	t.want(expr, want, params...)
+}
+
+// wantByNextStep is want for raw samples, and await for summaries, which answer at the last step of their grid.
+func (t trial) wantByNextStep(expr, want string, params ...string) {
+	t.Helper()
+	if got := gist(t.ask(expr, append(params, "source=exact")...)); got != want {
+		t.Errorf("%s %q, %d s after the start, with source=exact:\n got %s\nwant %s", expr, params, t.now(), got, want)
+	}
+	t.await(expr, want, params...)
 }

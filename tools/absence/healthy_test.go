@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	lasting  = flag.Duration("for", 55*time.Second, "how long the healthy fleet runs; from 6m, other tests wait for series to end")
+	lasting  = flag.Duration("for", 55*time.Second, "how long the healthy fleet runs; from 6m, and in CI, other tests wait for series to end")
 	interval = flag.Duration("interval", 2*time.Second, "between the healthy fleet's scrapes and exports")
 )
 

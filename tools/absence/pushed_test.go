@@ -52,13 +52,17 @@ func overdue(t trial) {
 		t.Errorf("it should be waited for: %s", r.JSON)
 	}
 	t.await(`sum(od)`, "11; od-b absent")
-	r := t.ask(`sum(od)`, "source=exact")
-	if c := r.Certificate; c.Producers.Required != 1 || c.Producers.AbsentCount != 1 || c.Producers.Absent[0].Through != float64(t.start.Unix()) ||
-		c.Watermark < float64(t.time(10).Unix()) || !strings.Contains(r.Warnings[len(r.Warnings)-1], "od-b") {
-		t.Errorf("the certificate is wrong: %s", r.JSON)
+	certifies := func(source string, watermark int) {
+		r := t.ask(`sum(od)`, source)
+		if c := r.Certificate; c.Producers.Required != 1 || c.Producers.AbsentCount != 1 || c.Producers.Absent[0].Through != float64(t.start.Unix()) ||
+			c.Watermark < float64(t.time(watermark).Unix()) || !strings.Contains(r.Warnings[len(r.Warnings)-1], "od-b") {
+			t.Errorf("with %s, the certificate is wrong: %s", source, r.JSON)
+		}
 	}
+	certifies("source=exact", 10)
 	t.want(`sum(od)`, "11; od-b absent", strict, t.at(-30))
-	t.await(`sum(od)`, "incomplete; od-b absent", strict)
+	t.wantByNextStep(`sum(od)`, "incomplete; od-b absent", strict)
+	certifies("source=auto", 1)
 	t.want(`sum(od{instance!="od-b"})`, "1", strict)
 	t.want(`od_other`, "1", strict)
 
@@ -200,7 +204,7 @@ func streams(t trial) {
 	t.push(t.samples(-minute, 0, 1, 1, `st{instance="st",cluster="west"}`, `up{instance="st",cluster="west"}`))
 	const named = `st absent {cluster="west"}`
 	t.await(`sum by (cluster) (st)`, "1; "+named+"; 1 withheld")
-	t.await(`sum(st{cluster="west"}) or vector(0)`, "incomplete; "+named)
+	t.wantByNextStep(`sum(st{cluster="west"}) or vector(0)`, "incomplete; "+named)
 	t.want(`sum(st{cluster="east"})`, "1", strict)
 }
 
@@ -210,7 +214,7 @@ func ending(t trial) {
 	t.live(0, `en{instance="en",pod="kept"}`)
 	t.await(`en_young`, `incomplete; en absent {__name__="en_young"}`)
 	t.want(`sum(en)`, `incomplete; en absent {__name__="en", pod="old"}`) // In a backlog, it may yet come by another queue.
-	if *lasting < 6*time.Minute {
+	if *lasting < 6*time.Minute && !harness.InCI() {
 		return
 	}
 	t.until(5*minute + 15)

@@ -48,7 +48,7 @@ func scrapeFails(t trial) {
 	x.page.Store("")
 	t.await(`sum(sf) or vector(0)`, "incomplete; "+named)
 	during := t.watermark(`up{job="sf"}`)
-	t.await(`up{job="sf"}`, "0", strict)
+	t.wantByNextStep(`up{job="sf"}`, "0", strict)
 	t.want(`sum(sf_ended) or vector(0)`, "0", strict)
 	x.page.Store("sf 1")
 	t.await(`sum(sf)`, "1", strict)

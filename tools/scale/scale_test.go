@@ -103,7 +103,7 @@ func runSmallFleet(t *testing.T, c *harness.Cluster, oneOffs string) *record.Rec
 			r.Answers = slices.DeleteFunc(r.Answers, func(a record.Answer) bool { return !s.suits(a) })
 			r.Answers = r.Answers[:min(len(r.Answers), 10)]
 			if len(r.Answers) == 0 {
-				t.Skip("this run drew no answer of that kind")
+				harness.Skip(t, "this run drew no answer of that kind")
 			}
 			for i := range r.Answers {
 				s.spoil(&r.Answers[i])
@@ -145,7 +145,11 @@ var spoilers = []spoiler{
 		return a.Certificate.Error.Kind == "relative" && hasPoints(a) && newest(&a).V > 0
 	}, func(a *record.Answer) { newest(a).V *= 1.03 }},
 	{"the answer is stale", "fresh", isSum, func(a *record.Answer) { a.End = int64(a.Certificate.Watermark) + 61_000 }},
-	{"an absent host is not named", "named", hasSilent, func(a *record.Answer) { a.Certificate.Producers.Absent, a.Certificate.Producers.AbsentCount = nil, 0 }},
+	{"one absent host is not named", "named", countsEachOnce, func(a *record.Answer) {
+		a.Certificate.Producers.Absent = a.Certificate.Producers.Absent[1:]
+		a.Certificate.Producers.AbsentCount--
+	}},
+	{"no absent host is named", "named", hasSilent, func(a *record.Answer) { a.Certificate.Producers.Absent, a.Certificate.Producers.AbsentCount = nil, 0 }},
 	{"acknowledged samples of the absent are left out", "named", hasAbsent, func(a *record.Answer) { a.Certificate.Producers.Absent[0].Through -= 30_000 }},
 	{"a complete group is withheld", "withheld", isSum, func(a *record.Answer) {
 		t := api.Millis(a.Asked.UnixMilli() - 60_001)
@@ -160,7 +164,13 @@ func hasAbsent(a record.Answer) bool { return a.Certificate.Producers.AbsentCoun
 
 // hasSilent leaves out a host that is back after a gap. That one is also counted among the required, so no count would miss it.
 func hasSilent(a record.Answer) bool {
-	return slices.ContainsFunc(a.Certificate.Producers.Absent, func(p api.Absent) bool { return p.State == "absent" && len(p.Labels) == 0 })
+	return slices.ContainsFunc(a.Certificate.Producers.Absent, isSilent)
+}
+
+func isSilent(p api.Absent) bool { return p.State == "absent" && len(p.Labels) == 0 }
+
+func countsEachOnce(a record.Answer) bool {
+	return hasAbsent(a) && !slices.ContainsFunc(a.Certificate.Producers.Absent, func(p api.Absent) bool { return !isSilent(p) })
 }
 
 func isSum(a record.Answer) bool {

@@ -79,12 +79,12 @@ func (a *answer) surelyLacks(_ *producer, through, t int64) bool {
 }
 
 // mayLack allows for a host that is sending its spool, and is complete only to where it stopped, and for the gap
-// around a scrape that is missing or a collector that was killed.
+// around a scrape that is missing.
 func (a *answer) mayLack(p *producer, through, t int64) bool {
 	for scrape := p.ScrapeAt(t); scrape <= p.ScrapeAt(t+sealBefore); scrape++ {
 		if p.ledger.Late[scrape] != 0 || !p.ledger.Has(scrape) {
 			return true
 		}
 	}
-	return t > through-sealBefore || slices.ContainsFunc(p.ledger.Restarts, func(at int64) bool { return at-sealBefore-sealAfter < t && t < at+sealBefore })
+	return t > through-sealBefore
 }

@@ -43,8 +43,6 @@ func account(r *record.Record, h world.Host, entries []host.Entry, skew api.Skew
 			}
 		case e.Event == host.Refused:
 			r.Broken = append(r.Broken, fmt.Sprintf("verdicts: the good samples of %s at %d were refused", h.Name, h.TimeOf(e.N)))
-		case e.Event == host.Started && ledger.Began != 0:
-			ledger.Restarts = append(ledger.Restarts, at.UnixMilli())
 		case e.Event == host.Pushes:
 			ledger.Pushes = true
 		case at.Before(r.Start):

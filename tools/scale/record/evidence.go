@@ -13,13 +13,12 @@ const OnTime = 6000
 
 // A Ledger says which of a host's scrapes are saved, and since when that is known.
 type Ledger struct {
-	Host     int
-	Pushes   bool            // and so marks the series of its old pods stale
-	Began    int64           // when it first sent anything
-	Restarts []int64         // when its process started again
-	Saved    []Scrapes       // in order
-	Late     map[int64]int64 // the latest, by the first server's clock, that each was acknowledged, if that was in the run and not on time
-	Unacked  []int64         // sent, but with no verdict. The audit adds to Saved those that it finds
+	Host    int
+	Pushes  bool            // and so marks the series of its old pods stale
+	Began   int64           // when it first sent anything
+	Saved   []Scrapes       // in order
+	Late    map[int64]int64 // the latest, by the first server's clock, that each was acknowledged, if that was in the run and not on time
+	Unacked []int64         // sent, but with no verdict. The audit adds to Saved those that it finds
 }
 
 // Scrapes are those from From to To, both included.

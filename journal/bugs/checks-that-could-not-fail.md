@@ -1,0 +1,18 @@
+# Some checks could not fail in CI, and others had been loosened
+
+**How it showed.** By reading. CI passed if it could not have namespaces, never reached the check of `--memory` or the ending of an overdue series, and ran no scenario with alerts, pauses, old disks, power cuts, moves, backups, recoveries or deletions.
+
+**Cause.** Tests skipped or returned early wherever they ran, and several limits had been widened after a failure.
+
+**Fix.** What lacks a program, a privilege or an answer to spoil now fails in CI. The check of memory runs once more without the race detector, and the trial waits for the ending. Seven more scenarios are `short`, each after ten passes in a row.
+`tools/scale` no longer excuses withholding around a restart, and hides a single absent host. The simulation's oracle excuses each refused sample on its own. The test of backlogs allows 3 minutes, of which it takes 2:47, and has its crowd of 300 again.
+Three trials demand at once from raw samples what summaries may take a step for. `power-cut-all` demands that the two refuse, and `prefetch-delete` records refusals and needs half of its sums answered.
+
+**Test.** They are the tests. Some remain as they were:
+
+- `prefetch` does not demand that a step was prefetched, since nothing outside a server can tell.
+- `prefetch-delete` still excuses `cut_expired` after a deletion.
+- `tools/scale` keeps its bound on queries in flight, beyond which a panel counts as failed, and its gradual warm-up. It cannot tell that a host which is back after a gap goes unnamed.
+- The simulation's oracle still excuses all of a producer's series for one's refused sample.
+
+**Cost.** CI takes about twice as long.
