@@ -89,11 +89,18 @@ func (n *Node) First(stream int) (first uint64) {
 	return first
 }
 
-// Votes reports whether each replica that this member owns has its vote, but for those that are moving here.
+// Votes reports whether each replica that this member owns or is handing over has its vote, but for those that are moving here.
 func (n *Node) Votes() bool {
 	for stream, r := range n.replicas {
 		s := n.Placement().Streams[stream]
-		if slices.Contains(s.Owners, n.cfg.Name) && s.To != n.cfg.Name && (r == nil || r.raft == nil || !r.isCounted()) {
+		if r != nil && r.raft != nil && r.isCounted() {
+			continue
+		}
+		if slices.Contains(s.Owners, n.cfg.Name) && s.To != n.cfg.Name {
+			return false
+		}
+		// A replica that is lost as it moves away is not refilled here, so the group lacks it until the destination votes.
+		if s.From == n.cfg.Name && !slices.ContainsFunc(n.group(stream).conf.Voters, func(id ID) bool { return belongsTo(id, s.To) }) {
 			return false
 		}
 	}

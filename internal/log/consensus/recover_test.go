@@ -343,3 +343,24 @@ func TestARolledBackVolumeWhoseOnlyWitnessIsEmptiedDoesNotForkTheLog(t *testing.
 	}
 	testkit.KnownIssue(t, "rolled-back-volume-and-emptied-witness", symptom)
 }
+
+func TestTheEmptiedSourceOfAMoveIsNotReadyUntilItsDestinationVotes(t *testing.T) {
+	eachSeed(t, 3, func(w *world, m []*member) {
+		late := w.join(m[0])
+		w.await("the new member is counted", func() bool { return !m[0].Node.Placement().Member(late.Config.Name).Joining })
+		w.leave(m[0], m[1])
+		for !m[0].Node.Placement().Streams[0].Moving() {
+			w.run(1)
+		}
+		late.Freeze()
+		w.run(second)
+		w.wipe(m[1])
+		w.start(m[1])
+		w.run(10 * second)
+		if m[1].Node.Votes() {
+			w.t.Error("it says that the next disk may be replaced, and x has two replicas")
+		}
+		late.Thaw()
+		w.settle()
+	})
+}
