@@ -169,3 +169,13 @@ func TestRulesOnThePresenceOfWhatIsMadeOfUpFireToo(t *testing.T) {
 	s.until(470, 0, "")
 	wantTold(t, s.heard, "firing NoneUp at 135", "firing Recorded d at 400", "firing Counted at 400", "firing Gone at 455")
 }
+
+func TestASenderThatTriesAgainSoonAfterOurOutageIsNotDead(t *testing.T) {
+	s := newStory(t, hostDead, depotDark)
+	s.until(100, 5, hostUp+"\n"+`up{instance="dead",depot="e"} 1`)
+	s.second += 90
+	s.Jump(s.Now() + 90_000)
+	s.until(210, 0, "")
+	s.until(300, 5, hostUp)
+	wantTold(t, s.heard, "firing Dead edead at 220", "firing Dark e at 220")
+}

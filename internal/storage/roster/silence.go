@@ -115,12 +115,19 @@ func (r *Roster) Silence(p Absentee, m Missing) Silence {
 	s.Interval = min(max(cmp.Or(s.Interval, firstInterval), 1000), engine.Lookback.Milliseconds())
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for _, outage := range r.shownOutages { // It makes no host down, and brings none back that was down before.
-		if outage.From < s.From {
-			s.From = max(s.From, outage.To+silentAfter)
+	s.From = r.clearOfOutages(s.From)
+	return s
+}
+
+// clearOfOutages moves the start of a silence to when senders have had time to try again. So an outage of
+// the shard makes no host down, and brings none back that was down before. The caller holds the lock.
+func (r *Roster) clearOfOutages(from int64) int64 {
+	for _, outage := range r.shownOutages {
+		if outage.From < from {
+			from = max(from, outage.To+silentAfter)
 		}
 	}
-	return s
+	return from
 }
 
 // mayBePause reports whether a gap may be only the time between two scrapes of a slow job, or of one that has slowed down.

@@ -178,6 +178,9 @@ func (r *Roster) changeTo(p *published, first, last Progress, wasLive bool, over
 	if c.State == Absent && (absentees || last.excuse.fresh) {
 		c.At = max(c.At, last.excuse.millis())
 	}
+	if c.State == Absent {
+		c.At = r.clearOfOutages(c.At)
+	}
 	return c
 }
 
