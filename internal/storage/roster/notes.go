@@ -64,7 +64,7 @@ func (in *Intake) dropRemovals() {
 }
 
 // dropStrayMarkers does the same for a Prometheus that has let go of a target, or fails to scrape it, while a collector has it.
-// The collector marks the series itself when it goes.
+// The collector marks the series itself when it goes. So one at the very time of its last or next scrape may be a copy of its own, and stays.
 func (in *Intake) dropStrayMarkers() {
 	p := in.Producer
 	if !slices.ContainsFunc(p.streams, func(c stream) bool { return !c.exports }) {
@@ -73,7 +73,8 @@ func (in *Intake) dropStrayMarkers() {
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		s := &p.series[marker.Series]
 		scraped := marker.isMarker() && p.collectorOf(s) != nil && s.status < failing && !s.has(stale)
-		return scraped && s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
+		copied := marker.T == s.last || marker.T == s.last+s.interval()
+		return scraped && !copied && s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
 	})
 }
 
