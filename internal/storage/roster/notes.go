@@ -73,6 +73,7 @@ func (in *Intake) dropStrayMarkers() {
 	in.Samples = slices.DeleteFunc(in.Samples, func(marker Sample) bool {
 		s := &p.series[marker.Series]
 		scraped := marker.isMarker() && p.collectorOf(s) != nil && s.status < failing && !s.has(stale)
+		scraped = scraped && (!s.has(unsealed) || s.has(stamped) || s.pushes > 0) // Else its collector has restarted, and not had it since.
 		copied := marker.T == s.last || marker.T == s.last+s.interval()
 		return scraped && !copied && s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
 	})

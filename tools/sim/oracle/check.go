@@ -104,7 +104,7 @@ func (c *check) checkFresh(o *Oracle) error {
 	}
 	var delay int64
 	for _, v := range c.views {
-		delay = max(delay, v.delay())
+		delay = max(delay, v.delay(), v.held())
 	}
 	least -= delay
 	if c.Step == 0 {

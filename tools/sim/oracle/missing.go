@@ -126,6 +126,20 @@ func (v *view) delay() (most int64) {
 	return most
 }
 
+// held is the most by which one of the producer's collectors has last said that a slow scrape holds its seal back. That is waited for.
+func (v *view) held() (most int64) {
+	last := map[batch.Stream]int64{}
+	for _, a := range v.heard {
+		if a.kind == batch.Sequenced && !a.replay {
+			last[a.stream] = a.held
+		}
+	}
+	for _, held := range last {
+		most = max(most, min(held, longestDelay))
+	}
+	return most
+}
+
 // firstOfBatches returns, newest first, the oldest sample of each batch among those that extended the series.
 func (s series) firstOfBatches() (first []sample) {
 	for _, x := range slices.Backward(s.samples) {

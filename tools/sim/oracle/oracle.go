@@ -85,6 +85,7 @@ type arrival struct {
 	replay   bool
 	news     bool // it had a seal, or a series' newest sample
 	seal     int64
+	held     int64 // how far a scrape in flight held that back
 	lost     []batch.Span
 	expired  []debt // scrapes that its seal was the first to claim, but that had grown too old
 	tooOld   []debt // samples that were refused for their age
@@ -163,7 +164,7 @@ func (o *Oracle) Decided(b *batch.Batch, position uint64, v batch.Verdict) error
 		return nil
 	}
 	p := o.producer(b.Producer)
-	a := arrival{position: position, kind: b.Kind, stream: b.Stream, seal: b.Seal, lost: b.Lost}
+	a := arrival{position: position, kind: b.Kind, stream: b.Stream, seal: b.Seal, held: b.Held, lost: b.Lost}
 	if b.Kind == batch.Sequenced {
 		key, content := [3]uint64{uint64(b.Stream), b.Epoch, b.Seq}, fmt.Sprint(b.Samples.Digest, b.Samples.Times)
 		if first, ok := p.admitted[key]; ok && first.content != content {
