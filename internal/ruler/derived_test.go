@@ -169,3 +169,29 @@ func TestAnArchiveIsShortenedOnlyByTheRuleThatAskedForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleThatReadsWhatWasSentIsLearned(t *testing.T) {
+	s := newStory(t, `record: r, expr: sum by (depot) (x)`, `alert: High, expr: r > 40`)
+	const edge = "\n" + `r{depot="edge"} 1`
+	for range 2 { // First the usual step, and then the rule's.
+		s.until(s.second+20, 5, hostUp+edge)
+		s.Declare(s.Seen()...)
+	}
+	before := s.exact
+	s.until(100, 5, hostUp+edge)
+	if s.exact > before {
+		t.Errorf("%d more steps were decided from raw samples", s.exact-before)
+	}
+}
+
+func TestASenderOfRecordedSeriesThatGoesDarkMutesNoPage(t *testing.T) {
+	s := newStory(t, `record: r, expr: sum by (depot) (x)`, `alert: High, expr: r > 40`, `alert: Total, expr: sum(r) > 40`)
+	s.until(30, 5, hostUp+"\n"+`r{depot="d"} 1`+"\n"+`r{depot="edge"} 1`)
+	for range 6 { // Until it is absent, the rules' steps are tried again.
+		s.Advance(5 * time.Second)
+		s.Push(querytest.Series(t, s.Now(), 0, hostUp)...)
+	}
+	s.second += 30
+	s.until(90, 5, `up{instance="h",depot="d"} 1`+"\n"+`x{instance="h",depot="d"} 50`)
+	wantTold(t, s.heard, "firing High d at 65", "firing Total at 65")
+}

@@ -148,7 +148,7 @@ func (at observation) shortfallOf(series labels.Labels) (s shortfall, withheld b
 func (at observation) needsPresent() bool {
 	return at.assessment.Present != nil && slices.ContainsFunc(at.results, func(result promql.Sample) bool {
 		s, withheld := at.shortfallOf(result.Metric)
-		return withheld && !s.dark
+		return withheld && (!s.dark || at.assessment.OrElse)
 	})
 }
 
@@ -159,7 +159,7 @@ func (at observation) weigh(result promql.Sample) (_ promql.Sample, _ *alert.Par
 		return result, nil, true
 	}
 	trust := at.assessment.True
-	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && !short.dark {
+	if i := slices.IndexFunc(at.present, func(s promql.Sample) bool { return labels.Equal(s.Metric, result.Metric) }); i >= 0 && (!short.dark || at.assessment.OrElse) {
 		result, trust = at.present[i], at.assessment.PresentTrue
 	}
 	taken = trust == coverage.Sure || trust == coverage.Estimated && !short.dark

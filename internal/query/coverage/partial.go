@@ -35,6 +35,8 @@ type Assessment struct {
 	// more trust, namely PresentTrue. It reads none of the others' last samples, which are stale.
 	Present     func() string
 	PresentTrue Trust
+	// OrElse says that Present may have a sure result even in a group that is dark, from the other side of an `or`.
+	OrElse bool
 	// Fades is how long the last samples of the missing producers go on bearing on the results that are trusted.
 	Fades int64
 }
@@ -84,10 +86,16 @@ func (a *assessor) assess(cache *Cache) Assessment {
 	for _, a.leftOut = range []leftOut{theAway, theLacking} {
 		if expr := a.decidable(a.expr); expr != nil {
 			o.PresentTrue, o.Present = a.bias(expr).there, sync.OnceValue(func() string { return a.without(expr, a.missing()) })
+			o.OrElse = o.PresentTrue == Sure && hasOr(expr)
 			break
 		}
 	}
 	return o
+}
+
+func hasOr(e parser.Expr) bool {
+	b, ok := e.(*parser.BinaryExpr)
+	return ok && b.Op == parser.LOR || slices.ContainsFunc(children(e), hasOr)
 }
 
 // An assessor follows the effect of missing producers up through one expression.
