@@ -199,6 +199,9 @@ func (s *source) loseCollector() bool {
 	if c == nil || s.agent.link.cut || c.stopping {
 		return false
 	}
+	if slices.ContainsFunc(s.sources, func(job *source) bool { return job.owner() == s && job.turning }) {
+		return false // That may be a gap between scrapes which the samples' own timestamps do not show to the ledger.
+	}
 	fate, cutOff := pick(s.world, "stopped", "killed", "killed with its spool"), pick(s.world, 0, 25*second)
 	away := s.lasting(fmt.Sprintf("is cut off for %s, and then its collector is %s", duration(cutOff), fate))
 	for _, job := range s.sources {

@@ -33,6 +33,7 @@ type quirks struct {
 	began    int64 // the time of its first samples
 	imported bool
 	reloaded bool       // its next scrape has another turn
+	turning  bool       // and that has yet to come
 	loop     *collector // that made its last scrape in this turn
 	failedAt int64      // the first of the scrapes that have failed since that collector started, or 0
 }
@@ -67,6 +68,9 @@ func (s *source) account(samples []stream.Sample) {
 	switch {
 	case failed && !marked && len(s.scraped) > 1:
 		s.failedAt, scrape.Failed = s.now, []int64{s.now}
+		for _, series := range s.scraped {
+			series.Failed(s.now)
+		}
 	case !failed && marked:
 		s.failedAt, scrape.Recovered = 0, []int64{s.failedAt}
 	}
@@ -87,7 +91,7 @@ func (s *source) account(samples []stream.Sample) {
 	if !failed || len(s.scraped) == 0 {
 		s.scraped = has
 	}
-	s.loop = c
+	s.loop, s.turning = c, false
 	c.advance([]stream.Scrape{scrape})
 }
 
@@ -110,7 +114,7 @@ func (s *source) recall(kept bool) {
 
 // addJob has a collector scrape another exporter of its host, at an interval of its own.
 func (s *source) addJob() bool {
-	if s.collector == nil || slices.ContainsFunc(s.sources, func(o *source) bool { return o != s && o.id == s.id }) {
+	if s.collector == nil || s.job == "node" || slices.ContainsFunc(s.sources, func(o *source) bool { return o != s && o.id == s.id }) {
 		return false
 	}
 	job := &source{fleet: s.fleet, id: s.id, job: "node", cluster: s.cluster, route: scraped}
@@ -122,11 +126,11 @@ func (s *source) addJob() bool {
 }
 
 func (s *source) reload() bool {
-	if !s.Scraped || s.reloaded || s.loop == nil {
+	if !s.Scraped || s.turning || s.loop == nil || s.loop != s.owner().collector {
 		return false
 	}
 	s.tell("%s is reloaded, and gets another turn", s)
-	s.reloaded = true
+	s.reloaded, s.turning = true, true
 	return true
 }
 

@@ -291,3 +291,20 @@ func TestAFailureIsNamedThoughItsCollectorHasLostItsFolderAndItsSeriesHaveAnothe
 		s.expectNamed("h", "")
 	})
 }
+
+func TestTheTimeBetweenLateHistoryAndAStampedSeriesFirstScrapeIsAGap(t *testing.T) {
+	for pause, want := range map[time.Duration]string{20 * time.Second: "", 3 * time.Minute: "gap"} {
+		withSite(t, func(s *site) {
+			b, last := batch.Batch{Producer: "pod", Kind: batch.Push}, ago(pause)
+			b.Samples.Add(named("x@pod"), []promql.FPoint{{T: last - 30_000}, {T: last - 15_000}, {T: last}}, nil)
+			if _, err := s.cluster.Send(s.Context(), [][]byte{b.AppendTo(nil)}); err != nil {
+				t.Fatal(err)
+			}
+			l := s.discover("15s", "/")
+			for range 5 {
+				l.scrape(1, stamped(5*time.Second, "x@pod"))
+			}
+			s.expectEverNamed("pod", want)
+		})
+	}
+}

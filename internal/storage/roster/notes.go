@@ -123,7 +123,10 @@ func (r *Roster) followScrapes(in *Intake) {
 		switch second := (n.T + rounding) / 1000; {
 		case !s.has(stamped):
 			s.flags, s.replica, s.pushes = s.flags&isUp|unsealed|stamped, 0, 0
-			if s.heard == 0 || s.heardAt() > n.T {
+			// Until now it was heard when its samples arrived, which for an import or a backlog is long after their scrapes.
+			if s.last != batch.Never && s.last < n.T-int64(n.Interval)-int64(max(n.Lag, n.Interval/2)) {
+				s.hear(s.last)
+			} else if s.heard == 0 || s.heardAt() > n.T {
 				s.hear(n.T)
 			}
 		case second < int64(s.heard), second == int64(s.heard) && n.Kind == batch.Stamped: // It is a replay, or another collector is ahead.

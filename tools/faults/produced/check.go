@@ -117,7 +117,7 @@ func (c *check) checkValues() error {
 		switch group := want.labels[p.series]; {
 		case c.ownsUp(group, p.t):
 			c.tally[Short]++
-		case c.excused(p):
+		case c.excused(p, true), c.excused(p, false):
 			c.tally[Excused]++
 		default:
 			return fmt.Errorf("%w: %.120s at %d is %s, and what was produced gives %s%s",
@@ -128,11 +128,11 @@ func (c *check) checkValues() error {
 }
 
 // excused reports whether a point is right but for series that had ended by its step, or depends on a sample
-// that is not owed and may be on its way.
-func (c *check) excused(p point) bool {
+// that is not owed and may be on its way. Without scraped, the series that collectors had are left as they were produced.
+func (c *check) excused(p point, scraped bool) bool {
 	ended := make([]byte, len(c.matching))
 	for i, s := range c.matching {
-		if c.endedBy(s, p.t) {
+		if c.endedBy(s, p.t) && (scraped || !s.Scraped) {
 			ended[i] = 1
 		}
 	}
@@ -230,8 +230,9 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		lacks := func(s *Series) bool {
 			return len(s.samples) > 0 && c.troubled(s, at) && slices.ContainsFunc(c.holes(s), at.overlaps)
 		}
+		justFailed := slices.ContainsFunc(s.failures, func(from int64) bool { return from <= t && t <= from+downAfter })
 		// One that is not waited for is complete only as far as its slowest series.
-		if catchingUp || (lacks(s) || c.tooLate(s) && slices.ContainsFunc(s.producer.series, lacks)) && t <= c.downSince(s, t)+s.Every+downAfter {
+		if catchingUp || (lacks(s) || c.tooLate(s) && slices.ContainsFunc(s.producer.series, lacks)) && (t <= c.downSince(s, t)+s.Every+s.Lag+downAfter || justFailed) {
 			lacking[s.producer] = true
 		} else if i, _ := s.search(t); i > 0 && i < len(s.samples) && c.saved(s.samples[i-1]) && !s.samples[i-1].marker() {
 			sure[s.producer] = true

@@ -87,6 +87,7 @@ type Series struct {
 	producer *producer
 	samples  []sample // by time
 	ended    *sample  // the complete export that first left it out
+	failures []int64  // the first scrape of each, if the ledger is told
 }
 
 type sample struct {
@@ -150,6 +151,13 @@ func (s *Series) LeftOut(t int64) {
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
 	s.ended = &sample{t: t, sent: Never, acked: Never}
+}
+
+// Failed notes the first of some scrapes that failed. After a gap or a reload, that is not one interval after the last sample.
+func (s *Series) Failed(t int64) {
+	s.ledger.mu.Lock()
+	defer s.ledger.mu.Unlock()
+	s.failures = append(s.failures, t)
 }
 
 // Sent notes that the sample of a time has left its sender.

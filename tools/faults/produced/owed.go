@@ -95,6 +95,8 @@ func (c *check) holes(s *Series) (all []span) {
 	last := s.samples[len(s.samples)-1]
 	if open || !last.marker() && (s.ended == nil || !c.saved(*s.ended)) {
 		all = append(all, span{from, Never})
+	} else if s.Lag > 0 && s.ended != nil && s.ended.sent > s.ended.t+s.Every { // The scrape that would have shown its end was not made, or failed.
+		all = append(all, span{from, s.ended.sent})
 	}
 	return slices.Concat(all, c.pauses(s), s.refusals())
 }
