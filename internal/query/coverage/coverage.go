@@ -117,14 +117,21 @@ func (r *Rule) Withhold(cache *Cache, completeness *roster.Completeness, least f
 	})
 }
 
+// What each operand withholds is copied at every node above it, outside the request's budget, and a reader chooses how many
+// operands there are. So a client's query with more than fewOperands, which withhold over maxFollowed groups in all, is withheld whole.
+const fewOperands, maxFollowed = 8, 1 << 17
+
 // spread follows what each operand withholds up to the query's results.
 func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
+	operands, total := 0, 0
+	tooMany := func() bool { return !r.alerting && operands > fewOperands && total > maxFollowed }
 	withheld = climber{weighs: r.alerting, leaveOut: r.leaveOut, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
 		o := r.operands[e]
-		if o == nil || len(o.sources) == 0 {
+		if o == nil || len(o.sources) == 0 || tooMany() {
 			return nil, o != nil
 		}
 		found, none := judge(o, g)
+		operands, total = operands+1, total+len(found)
 		blank = blank || none
 		if e != engine.Unwrap(r.expr) && slices.Contains(o.by, model.MetricNameLabel) { // The name comes and goes further up.
 			for i := range found {
@@ -133,6 +140,9 @@ func (r *Rule) spread(g engine.Grid, judge func(*operand, engine.Grid) ([]Withhe
 		}
 		return found, true
 	}}.climb(r.expr, g)
+	if tooMany() {
+		return []Withheld{{From: g.Start, To: g.At(g.Len() - 1)}}, true
+	}
 	blank = blank || slices.ContainsFunc(withheld, func(w Withheld) bool {
 		return len(w.Pattern) == 0 && !w.Bare && w.From == g.Start && w.To == g.At(g.Len()-1)
 	})
