@@ -18,6 +18,7 @@ import (
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // A scheduled push is sent so long after the start.
@@ -212,7 +213,7 @@ func TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends(t *testing.T) {
 	const interval, end = 4 * time.Second, 4 * time.Minute
 	for name, lacks := range map[string][]time.Duration{
 		"two holes":          {20, 100, 140, 160},
-		"many short holes":   {20, 24, 40, 44, 48, 52, 72, 76, 100, 108},
+		"many short holes":   {20, 24, 40, 44, 48, 52, 56, 60, 64, 68, 72, 76, 100, 108},
 		"it begins later":    {0, 160},
 		"it has one scrape":  {0, 236},
 		"it has two scrapes": {0, 120, 124, 236},
@@ -327,4 +328,111 @@ func TestEveryScrapeOfAPairIsSavedOnceWhateverEachLoses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// times lists when a series' saved samples were scraped, in seconds, with an s after each stale marker.
+func (g *gateway) times(metric string) (times []string) {
+	for _, p := range g.cluster.Saved()[fmt.Sprintf(`{__name__=%q, instance="h"}`, metric)].Floats {
+		times = append(times, fmt.Sprint((p.T-g.now)/1000))
+		if value.IsStaleNaN(p.F) {
+			times[len(times)-1] += "s"
+		}
+	}
+	return times
+}
+
+// Replica 2 takes over with one sample. Nothing follows the next sample of replica 1 to show the interval.
+func TestALoneSampleAfterAHandoverIsSaved(t *testing.T) {
+	for _, next := range []time.Duration{60 * time.Second, 70 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			const interval = 10 * time.Second
+			g.play(7*time.Minute, func(time.Duration) {}, g.scrapes("x", 1, 0, 41*time.Second, interval, 0),
+				g.scrapes("x", 2, 49*time.Second, 50*time.Second, interval, 0), g.scrapes("x", 1, next, next+1, interval, 5*time.Second))
+			if got, want := g.times("x"), []string{"0", "10", "20", "30", "40", "49", fmt.Sprint(next.Seconds())}; !slices.Equal(got, want) {
+				t.Errorf("saved %v, want %v", got, want)
+			}
+		})
+	}
+}
+
+// With one sample from each replica, only a day's wait tells that they are not of one scrape. The series has long ended by then.
+func TestASeriesIsNotForgottenWithItsHeldSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		for turn := range int64(28 * 6) {
+			now := time.Now().UnixMilli()
+			g.write(http.StatusNoContent, "", sample(now, 1, "__name__", "y", "instance", "h"))
+			if replica, ok := map[int64]string{0: "1", 12: "2"}[turn]; ok {
+				g.write(http.StatusNoContent, "", sample(now, 1, "__name__", "x", "instance", "h", "__replica__", replica))
+			}
+			for range 10 * 60 / 2 {
+				time.Sleep(2 * time.Second)
+				_, _ = g.cluster.Send(t.Context(), nil)
+			}
+		}
+		if got := g.times("x"); !slices.Equal(got, []string{"0", "7200"}) {
+			t.Errorf("saved %v", got)
+		}
+	})
+}
+
+// Replica 2 scrapes a series once more than replica 1, and sends that sample together with its marker.
+func TestASeriesThatOutlastsTheFollowedReplicasMarkerEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		marker := math.Float64frombits(value.StaleNaN)
+		followed := g.scrapes("x", 1, 0, 31*time.Second, 10*time.Second, 0)
+		followed[3].series.Samples[0].Value = marker
+		other := g.scrapes("x", 2, 33*time.Second, 34*time.Second, time.Minute, 11*time.Second)
+		other[0].series.Samples = append(other[0].series.Samples, prompb.Sample{Timestamp: g.now + 43_000, Value: marker})
+		g.play(time.Minute, func(time.Duration) {}, followed, other)
+		if got, want := g.times("x"), []string{"0", "10", "20", "30s", "33", "43s"}; !slices.Equal(got, want) {
+			t.Errorf("saved %v, want %v", got, want)
+		}
+	})
+}
+
+// Both replicas get a longer interval. Until each has shown it, that looks like a failover, which can add a sample.
+func TestAPairWhoseIntervalIsRaisedIsCountedOnce(t *testing.T) {
+	const interval, change, scrapes = 15 * time.Second, 2 * time.Minute, 20
+	for _, raised := range []time.Duration{25 * time.Second, 30 * time.Second, time.Minute} {
+		for _, phase := range []time.Duration{4 * time.Second, 11 * time.Second, raised / 2, raised - 10*time.Second} {
+			t.Run(fmt.Sprint(raised, " ", phase), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					g, end := newGateway(t), change+scrapes*raised
+					g.play(end+time.Minute, func(time.Duration) {},
+						g.scrapes("x", 1, 0, change, interval, 0), g.scrapes("x", 1, change, end, raised, 0),
+						g.scrapes("x", 2, 4*time.Second, change, interval, 0), g.scrapes("x", 2, change+phase, end, raised, 0))
+					if got, want := g.times("x"), int(change/interval)+scrapes; len(got) < want || len(got) > want+1 {
+						t.Errorf("%d samples are saved for %d scrapes: %v", len(got), want, got)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The first scrape at a longer interval passes for a failover, and the first at a shorter one for a repeat.
+func TestAPairIsCountedExactlyAsItsIntervalChanges(t *testing.T) {
+	const change, end = 3 * time.Minute, 6 * time.Minute
+	f := func(want int, pushes func(g *gateway) [][]scheduled) {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			g.play(2*end, func(time.Duration) {}, pushes(g)...)
+			var symptom error
+			if got := g.times("x"); len(got) != want {
+				symptom = fmt.Errorf("%d samples are saved for %d scrapes: %v", len(got), want, got)
+			}
+			testkit.KnownIssue(t, "pair-at-a-change-of-interval", symptom)
+		})
+	}
+	f(12+3, func(g *gateway) [][]scheduled {
+		return [][]scheduled{g.scrapes("x", 1, 0, change, 15*time.Second, 0), g.scrapes("x", 1, change, end, time.Minute, 0),
+			g.scrapes("x", 2, 4*time.Second, change, 15*time.Second, 0), g.scrapes("x", 2, change+11*time.Second, end, time.Minute, 0)}
+	})
+	f(3+12, func(g *gateway) [][]scheduled {
+		return [][]scheduled{g.scrapes("x", 1, 0, change+1, time.Minute, 0),
+			g.scrapes("x", 2, 4*time.Second, change, time.Minute, 0), g.scrapes("x", 2, change+15*time.Second, end, 15*time.Second, 0)}
+	})
 }

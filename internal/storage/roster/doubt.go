@@ -50,7 +50,7 @@ func (r *Roster) Settle(in *Intake, lookUp LookUp) error {
 	p, kept := in.Producer, in.Samples[:0]
 	surelyKept := r.clock - min(cmp.Or(r.limits.Keep, leastKept), leastKept).Milliseconds()*3/4
 	for _, s := range in.Samples {
-		old := r.mended() && s.Doubtful && s.T < surelyKept
+		old := r.mended() && s.Doubtful && s.T-s.reach() < surelyKept
 		in.unsure, s.replay = in.unsure || old, s.found != vacant
 		if s.found == conflicts {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)

@@ -85,23 +85,22 @@ func (r *Roster) elect(in *Intake) {
 		}
 		return s.T <= p.handover // It may be from another replica's time.
 	})
-	crowded := r.holdsTooMuch(p)
-	e := election{Producer: p, intervals: p.heldIntervals(r.mended()), mended: r.mended()}
+	e := r.newElection(p)
 	own, mixedUntil := len(in.Samples), p.handover
 	if p.leader == 0 || slices.ContainsFunc(p.held, func(h heldSample) bool {
 		due, needed := e.weigh(h)
-		return h.replica == replica && (needed == neededNow || needed == neededWhenLate && (crowded || r.late(p, due)))
+		return h.replica == replica && (needed == neededNow || needed == neededWhenLate && e.expired(due))
 	}) {
 		p.leader = replica
 	}
 	p.heldDue = batch.Forever
 	p.held = slices.DeleteFunc(p.held, func(h heldSample) bool {
 		switch due, needed := e.weigh(h); {
-		case needed == neededIfMissed, needed == undecided && e.passed(h) && (crowded || r.late(p, due)):
+		case needed == neededIfMissed:
 			in.Samples, mixedUntil = append(in.Samples, p.asRival(h.Sample, e.interval(h))), max(mixedUntil, h.T)
 		case needed == notNeeded && p.fill(h.Sample):
 			in.Samples, p.handover = append(in.Samples, h.Sample), max(p.handover, h.T)
-		case needed == notNeeded, needed == undecided && (crowded || r.late(p, due)):
+		case needed == notNeeded, needed == undecided && e.expired(due):
 		case needed != undecided && h.replica == replica && replica == p.leader:
 			in.Samples = append(in.Samples, h.Sample)
 		default:
@@ -156,7 +155,34 @@ func (r *Roster) isReplicaTooMany(p *Producer, replica batch.HAReplica) bool {
 type election struct {
 	*Producer
 	intervals map[replicaSeries]intervalEstimate
+	times     map[replicaSeries][]int64 // of the held samples, for the series that are slowing
+	revived   map[replicaSeries]int64   // the oldest held value that follows its series' stale marker
+	expired   func(due int64) bool      // there is no more time, or no more room, to wait for what was due
 	mended    bool
+}
+
+func (r *Roster) newElection(p *Producer) election {
+	crowded := r.holdsTooMuch(p)
+	e := election{Producer: p, intervals: p.heldIntervals(r.mended()), mended: r.mended(),
+		expired: func(due int64) bool { return crowded || r.late(p, due) }}
+	if !e.mended {
+		return e
+	}
+	e.times, e.revived = map[replicaSeries][]int64{}, map[replicaSeries]int64{}
+	for _, h := range p.held {
+		s, key := &p.series[h.Series], h.key()
+		if s.slowing() {
+			e.times[key] = append(e.times[key], h.T)
+		}
+		if s.has(stale) && h.T > s.last && !h.isMarker() {
+			e.revived[key] = min(h.T, cmp.Or(e.revived[key], batch.Forever))
+		}
+	}
+	for key, times := range e.times {
+		slices.Sort(times)
+		e.times[key] = slices.Compact(times)
+	}
+	return e
 }
 
 type need uint8
@@ -169,27 +195,97 @@ const (
 	neededNow                  // the series has ended for its replica, and goes on for this one
 )
 
-// weigh also says from when to count the sample's series as late.
+// weigh also says from when to count the sample's series as late. A sample has been acknowledged, so if nothing
+// has come to decide it by then, the best guess at its interval must.
 func (e election) weigh(h heldSample) (due int64, _ need) {
+	due, needed := e.weighSurely(h)
+	switch s := &e.series[h.Series]; {
+	case needed != undecided || !e.mended || !e.expired(due):
+		return due, needed
+	case e.passed(h):
+		return due, neededIfMissed
+	case h.T <= s.last+min(cmp.Or(s.interval(), e.guess(s)), maxInterval)/2:
+		return due, notNeeded
+	}
+	return due, neededWhenLate
+}
+
+func (e election) weighSurely(h heldSample) (due int64, _ need) {
 	s := &e.series[h.Series]
-	own, shown := s.ownInterval(), e.intervals[replicaSeries{h.replica, h.Series}].gap
+	own, shown := s.ownInterval(), e.intervals[h.key()].gap
 	interval := e.interval(h)
 	sameScrape := h.T <= s.last+interval/2
 	switch {
 	case e.passed(h) && shown == 0 && s.gaps[1] == 0: // A single gap may be the very hole.
-		return h.T + maxGap, undecided
+		return e.waitsUntil(h), undecided
 	case e.passed(h) && (s.has(stale) || h.T < s.last-interval/3):
+		if s.slowing() && e.paceAround(h) == 0 {
+			return max(h.T, s.heardAt()) + 3*min(int64(s.gaps[0]), maxInterval), undecided
+		}
 		return 0, neededIfMissed
-	case h.T <= s.last, s.flags&stale != 0 && h.isMarker():
+	case h.T <= s.last, s.has(stale) && h.isMarker() && h.T <= cmp.Or(e.revived[h.key()], batch.Forever):
 		return 0, notNeeded
-	case s.flags&stale != 0:
+	case s.has(stale):
 		return s.last, neededNow
 	case interval == 0, sameScrape && shown == 0 && own > maxInterval: // That may have been a pause.
-		return h.T + maxGap, undecided
+		return e.waitsUntil(h), undecided
+	case sameScrape && e.mended && own == 0 && h.T > s.last+cmp.Or(s.interval(), maxGap)/2: // The gap that was shown may be a hole.
+		return e.waitsUntil(h), undecided
 	case sameScrape:
 		return 0, notNeeded
+	case own != 0 && s.isSlowGap(e.gapAfter(h, -1)): // By its former interval, it would change hands at every scrape.
+		interval = int64(s.gaps[0])
+	case e.mended && own != 0 && shown == 0:
+		interval = s.interval()
 	}
 	return s.last + interval + s.delay.millis(), neededWhenLate
+}
+
+// waitsUntil says how long a sample waits for either replica to show its series' interval. That may have grown since it
+// was last shown. Twice the time since the series' last sample is then enough for one of the two, whatever their phases.
+func (e election) waitsUntil(h heldSample) int64 {
+	s := &e.series[h.Series]
+	if known := cmp.Or(s.interval(), int64(s.former)); e.mended && known != 0 {
+		return max(h.T, s.heardAt()) + min(max(maxInterval, 2*known, 2*(h.T-s.last)), maxGap)
+	}
+	return h.T + maxGap
+}
+
+// slowing reports whether a series' newest gap is too long for the interval that it is held to.
+func (s *series) slowing() bool {
+	return s.gaps[1] != 0 && int64(s.gaps[0]) > s.scrapeInterval() && !similar(int64(s.gaps[0]), s.scrapeInterval())
+}
+
+// isSlowGap reports whether a gap between another replica's samples is a multiple of the newest of a series that is slowing.
+func (s *series) isSlowGap(gap int64) bool {
+	slack := jitter(s.scrapeInterval())
+	return gap > slack && (gap+slack)%int64(s.gaps[0]) <= 2*slack
+}
+
+// gapAfter is the gap that follows the nth held sample of a replica from this one. It is 0 unless the series is slowing.
+func (e election) gapAfter(h heldSample, n int) int64 {
+	times := e.times[h.key()]
+	i, _ := slices.BinarySearch(times, h.T)
+	if i += n; i < 0 || i+1 >= len(times) {
+		return 0
+	}
+	return times[i+1] - times[i]
+}
+
+// paceAround tells why a series is slowing, by the gaps between another replica's samples. If those are as long,
+// the interval has been raised for both. If not, scrapes were lost. It returns the interval, or 0 if it is too soon to say.
+func (e election) paceAround(h heldSample) int64 {
+	s := &e.series[h.Series]
+	before, newest := s.scrapeInterval(), int64(s.gaps[0])
+	fits := func(n int) bool { return s.isSlowGap(e.gapAfter(h, n)) }
+	slow := func(n int) bool { return fits(n) && similar(e.gapAfter(h, n), newest) }
+	switch {
+	case similar(s.interval(), newest) && (slow(-1) && (slow(-2) || slow(0)) || slow(0) && slow(1)):
+		return newest
+	case similar(e.gapAfter(h, -1), before), similar(e.gapAfter(h, 0), before), e.gapAfter(h, 1) != 0 && !(fits(0) && fits(1)):
+		return before
+	}
+	return 0
 }
 
 // passed reports whether a sample may be a rival. Before format.Mended none is.
@@ -198,9 +294,12 @@ func (e election) passed(h heldSample) bool { return e.mended && h.T <= e.series
 // interval is that of a held sample's series, or 0 if neither replica has shown it.
 func (e election) interval(h heldSample) int64 {
 	s := &e.series[h.Series]
-	own, shown := s.ownInterval(), e.intervals[replicaSeries{h.replica, h.Series}].gap
+	own, shown := s.ownInterval(), e.intervals[h.key()].gap
 	if e.passed(h) { // A rival hands nothing over, so the interval from before a handover will do.
 		own = s.scrapeInterval()
+	}
+	if own != 0 && s.slowing() {
+		own = cmp.Or(e.paceAround(h), own)
 	}
 	return min(cmp.Or(own, shown), cmp.Or(shown, own))
 }
@@ -223,6 +322,8 @@ type replicaSeries struct {
 	series  int32
 }
 
+func (h heldSample) key() replicaSeries { return replicaSeries{h.replica, h.Series} }
+
 type intervalEstimate struct{ last, gap int64 }
 
 // heldIntervals finds the intervals that the held samples show, for the series that cannot be sure of their own.
@@ -235,7 +336,7 @@ func (p *Producer) heldIntervals(mended bool) (intervals map[replicaSeries]inter
 		if intervals == nil {
 			intervals = map[replicaSeries]intervalEstimate{}
 		}
-		key := replicaSeries{h.replica, h.Series}
+		key := h.key()
 		if before, ok := intervals[key]; !ok {
 			intervals[key] = intervalEstimate{last: h.T}
 		} else if h.T > before.last {
@@ -255,6 +356,16 @@ func (r *Roster) DropHeld(matchers []*labels.Matcher, span batch.Span) {
 			return span.From < h.T && h.T <= span.To && engine.Matches(matchers, p.name(h.Series))
 		})
 	}
+}
+
+// holding returns the series that must not be forgotten, since they have held samples.
+func (r *Roster) holding(p *Producer) (series seriesSet) {
+	for _, h := range p.held {
+		if r.mended() {
+			series.add(h.Series)
+		}
+	}
+	return series
 }
 
 // renumberHeld follows the series from their old positions in names to their present ones.

@@ -190,11 +190,18 @@ func (r *Roster) forget(p *Producer) {
 	if !heavy && p.state == Retired && p.complete > recent || !slices.ContainsFunc(p.series, old) {
 		return
 	}
-	names, all, places := p.names.List, p.series, make([]int32, len(p.series))
-	p.names, p.series, p.lists, p.active, p.bytes = p.names.Without(func(i int) bool { return old(all[i]) }), nil, nil, 0, 0
+	names, all, places, holding := p.names.List, p.series, make([]int32, len(p.series)), r.holding(p)
+	goes, some := func(i int) bool { return old(all[i]) && !holding.has(int32(i)) }, false
+	for i := range all {
+		some = some || goes(i)
+	}
+	if !some {
+		return
+	}
+	p.names, p.series, p.lists, p.active, p.bytes = p.names.Without(goes), nil, nil, 0, 0
 	for i, s := range all {
 		places[i] = -1
-		if old(s) {
+		if goes(i) {
 			p.forgotten = max(p.forgotten, s.last)
 		} else {
 			places[i] = int32(len(p.series))

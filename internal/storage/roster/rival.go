@@ -14,8 +14,12 @@ import (
 
 // asRival gives a sample its series' interval, or else the best guess at that.
 func (p *Producer) asRival(s Sample, interval int64) Sample {
-	s.rival = int32(min(cmp.Or(interval, p.series[s.Series].scrapeInterval(), p.interval, firstInterval), maxGap))
+	s.rival = int32(min(cmp.Or(interval, p.guess(&p.series[s.Series])), maxGap))
 	return s
+}
+
+func (p *Producer) guess(s *series) int64 {
+	return cmp.Or(s.scrapeInterval(), p.interval, firstInterval)
 }
 
 // reach is how far on either side of a doubtful sample the saved ones matter.

@@ -118,3 +118,22 @@ func TestADeletionTakesTheSamplesThatAreHeldForAFailover(t *testing.T) {
 		t.Errorf("the shard has %s", saved)
 	}
 }
+
+// The other replica's sample is recent, but the saved one for its scrape is old enough to have been dropped.
+func TestTheRosterIsTheSameWhetherOrNotTheRetentionHasDroppedASlowSeriesScrape(t *testing.T) {
+	const minute = 60_000
+	followed := pointsOf(1, promql.FPoint{T: start - 305*minute}, promql.FPoint{T: start - 215*minute}, promql.FPoint{T: start - 125*minute}, promql.FPoint{T: start - 35*minute})
+	standby := pointsOf(1, promql.FPoint{T: start - 85*minute})
+	followed.HAReplica, standby.HAReplica = 1, 2
+	var checkpoints [2][]byte
+	for i, horizon := range []int64{batch.Never, start - 120*minute} {
+		r, store := openWatched(t)
+		r.takeOne(t, start, followed)
+		store.horizon = horizon
+		r.takeOne(t, start+1000, standby)
+		checkpoints[i] = r.Checkpoint()
+	}
+	if !bytes.Equal(checkpoints[0], checkpoints[1]) {
+		t.Error("the rosters differ")
+	}
+}
