@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
 )
 
 // fromBothSources declares an expression on two shards that have some series at the epoch, and visits each source's answer.
@@ -137,4 +138,28 @@ func TestHistogramsWithDifferentZeroBucketsAddUpAlikeFromEitherSource(t *testing
 			t.Fatalf("from summaries %s, and from raw samples %s", got[0], got[1])
 		}
 	}
+}
+
+func TestTheRateOfAGaugeHistogramCountsAsInPrometheus(t *testing.T) {
+	const expr = "histogram_count(sum(rate(g[1m])))"
+	s := promql.Series{Metric: labels.FromStrings("__name__", "g", "instance", "a")}
+	for i, buckets := range [][]float64{{5, 1}, {1, 6}, {2, 6}} { // The first bucket falls, and the count does not.
+		s.Histograms = append(s.Histograms, promql.HPoint{T: epoch - int64(2-i)*15_000, H: &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType,
+			Count: buckets[0] + buckets[1], PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: buckets}})
+	}
+	parsed, _ := engine.Parse(expr)
+	want, _, _ := engine.Eval(t.Context(), parsed, querytest.At(epoch), engine.Input{Raw: engine.Memory([]promql.Series{s})})
+	r := querytest.New(t, 1, epoch)
+	r.Push(s)
+	r.Advance(2 * time.Second)
+	r.Engine.ScatterFrom(0)
+	a, err := r.Ask(expr, querytest.At(epoch), querytest.From(certificate.Exact))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if a.Value.String() != want.String() {
+		symptom = fmt.Errorf("it is %v, and in Prometheus %v", a.Value, want)
+	}
+	testkit.KnownIssue(t, "rate-of-a-gauge-histogram", symptom)
 }

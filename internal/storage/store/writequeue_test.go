@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestAHostTakesOnePlaceForTheBacklogsOfAllItsPorts(t *testing.T) {
@@ -117,4 +119,16 @@ func TestOneHostsUsualFloodKeepsOutNobodyWhileTheLogMoves(t *testing.T) {
 			t.Error("a light host was refused")
 		}
 	})
+}
+
+func TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood(t *testing.T) {
+	l := writeQueue{turnedAway: never}
+	for second := range 3600 {
+		l.refuse(&pendingBatch{producer: fmt.Sprint(second % 2)}, time.Duration(second)*time.Second)
+	}
+	var symptom error
+	if l.refusing(time.Hour) {
+		symptom = errors.New("after an hour, the shard still declares nobody absent")
+	}
+	testkit.KnownIssue(t, "two-senders-pause-absence", symptom)
 }

@@ -1,0 +1,9 @@
+# Two senders can keep a dead host from being named (open)
+
+**How it showed.** In a review of [the bound on one sender](one-sender-pauses-absence.md). While two hosts are refused in turn, their shard declares nobody absent, however long that lasts. A write token can pose as two hosts.
+
+**Cause.** A shard cannot tell two hostile senders from the start of an overload, in which hosts that it has not heard from may be waiting too.
+
+**Fix.** None. Any larger number of hosts would leave the write token as it is, and would name healthy hosts in a small overload.
+
+**Test.** `TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood` in `internal/storage/store`, which is expected to fail.
