@@ -345,3 +345,34 @@ func TestTheMarkersOfALongBacklogAreEndingsOnceTheirUpsHaveCome(t *testing.T) {
 		})
 	}
 }
+
+// One replica lost 80 to 290 s. In the other's backlog the series ends, comes back, and then fails.
+func TestAFailureInABacklogIsNamedAfterItsSeriesHasComeBack(t *testing.T) {
+	const x, up = "1 1 stale _ _ 1 1 1 stale _ _ _ 1 1 stale _ 1 1 _ _ 1 1", "1 1 1 1 1 1 1 1 0 0 0 0 1 1 1 1 1 1 _ _ 1 1"
+	for _, perBatch := range []int{1, 4, 22} {
+		t.Run(fmt.Sprint(perBatch), func(t *testing.T) {
+			s := newScene(t)
+			push := func(replica batch.HAReplica, first int, x, up string) {
+				b := &batch.Batch{Producer: "a", HAReplica: replica}
+				for _, series := range querytest.Series(t, fromStart(first), 10*time.Second, "x{instance='a'} "+x+"\nup{instance='a'} "+up) {
+					b.Samples.Add(series.Metric, series.Floats, nil)
+				}
+				s.Send(b)
+			}
+			for at := 10; at <= 330; at += 10 {
+				s.until(at)
+				if at < 80 || at >= 300 {
+					push(1, at, "1", "1")
+				}
+			}
+			for n, xs, ups := 0, strings.Fields(x), strings.Fields(up); n < len(xs); n += perBatch {
+				end := min(n+perBatch, len(xs))
+				push(2, 81+10*n, strings.Join(xs[n:end], " "), strings.Join(ups[n:end], " "))
+				s.Restart()
+			}
+			for n, value := range strings.Fields(up) {
+				s.wantNamed(`sum(x) or vector(0)`, 86+10*n, value != "1")
+			}
+		})
+	}
+}

@@ -131,3 +131,14 @@ func TestAFailureIsNamedThoughItsUpIsNotImportedWithIt(t *testing.T) {
 	onlyQueue := labels.MustNewMatcher(labels.MatchEqual, "__name__", "queue")
 	imported(t, scraped(t, queue+`up{instance="h",job="j"} 1x3 0 0 0 1x14`), 1000, onlyQueue).expectWithheld(20, 4, 5, 6)
 }
+
+// The series ends, and is back in the same slice, in the next, or after hours. Then it has a failure and a hole.
+func TestHistoryBeneathLiveSamplesIsNamedAfterItsSeriesHasComeBack(t *testing.T) {
+	for _, away := range []int64{2, 15, 600} {
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			all := scraped(t, fmt.Sprintf(`queue{instance="h"} 1x3 stale _x%d 1x3 stale _ _ 1x3 _ _ 1x9`+"\n"+`up{instance="h"} 1x3 1x%[1]d 1x3 0 0 0 1x3 _ _ 1x9`, away))
+			back := 5 + away
+			imported(t, all, back+18).expectWithheld(back+18, back+4, back+5, back+6, back+11, back+12)
+		})
+	}
+}

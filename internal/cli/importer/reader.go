@@ -153,8 +153,8 @@ func addSeries(to *batch.Samples, name labels.Labels, one *batch.Samples, n int,
 	to.Add(name, nil, nil)
 }
 
-// notes gives a series' interval at the first of n samples, and wherever it changes. All of its samples up
-// to a time are in one, and it reads on from there if it must.
+// notes gives a series' interval at the first of n samples, wherever it changes, and wherever the series is back after
+// a stale marker. All of its samples up to a time are in one, and it reads on from there if it must.
 func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Samples, n int, through int64) (notes []batch.Note, err error) {
 	key, readOn := name.Hash(), false
 	interval := r.paces[key].interval
@@ -162,26 +162,33 @@ func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Sampl
 		before := interval
 		interval = intervalAt(interval, func(k int) int64 {
 			if i+k+1 >= len(one.Times) && !readOn && !isMarker(one, len(one.Times)-1) {
-				readOn, err = true, r.readOn(ctx, name, one, through)
+				readOn, err = true, r.readOn(ctx, name, one, through, through+(provingGaps+1)*longestInterval)
 			}
 			if i+k+1 >= len(one.Times) || isMarker(one, i+k) {
 				return 0
 			}
 			return one.Times[i+k+1] - one.Times[i+k]
 		})
-		if interval != 0 && (interval != before || i == 0) && len(notes) < maxNotes {
+		if interval != 0 && (interval != before || i == 0) && len(notes) < maxNotes || i > 0 && isMarker(one, i-1) {
 			notes = append(notes, batch.Note{T: t, Interval: uint32(interval), Kind: batch.Scraped})
+		}
+	}
+	if isMarker(one, n-1) { // Or the shard would expect nothing more of it, and take its later holes for clean.
+		if len(one.Times) == n && err == nil {
+			err = r.readOn(ctx, name, one, through, math.MaxInt64)
+		}
+		if len(one.Times) > n {
+			notes = append(notes, batch.Note{T: one.Times[n], Interval: uint32(interval), Kind: batch.Scraped})
 		}
 	}
 	r.paces[key] = pace{one.Times[n-1], interval}
 	return notes, err
 }
 
-// readOn adds enough of a series' samples after a time to tell its interval.
-func (r *reader) readOn(ctx context.Context, name labels.Labels, one *batch.Samples, after int64) (err error) {
-	until := after + (provingGaps+1)*longestInterval
+// readOn adds enough of a series' samples between two times to tell its interval.
+func (r *reader) readOn(ctx context.Context, name labels.Labels, one *batch.Samples, after, until int64) (err error) {
 	if r.far == nil {
-		if r.far, err = r.from.Querier(after+1, until); err != nil {
+		if r.far, err = r.from.Querier(after+1, math.MaxInt64); err != nil {
 			return err
 		}
 	}

@@ -336,7 +336,9 @@ func (n *absenceBuilder) addRest(e absenceSpan, samples []Sample) (touched bool)
 		keep(s.T - 1)
 		e.interval = cmp.Or(int64(s.stated), e.interval)
 		e.From, touched = max(e.From, shortOf(s.T, e.interval)), true
-		if s.final || s.isMarker() && e.Cause == Overdue {
+		if s.final && s.resumes != 0 { // What follows its return is still to come.
+			e.From = min(max(e.From, s.resumes-1), e.To)
+		} else if s.final || s.isMarker() && e.Cause == Overdue {
 			e.From = e.To
 		}
 	}

@@ -195,6 +195,9 @@ func (r *Roster) markFinal(in *Intake) {
 				}
 			}
 		}
+		if s.resumes == 0 && i+1 < len(in.Samples) && in.Samples[i+1].Series == s.Series {
+			s.resumes = in.Samples[i+1].T
+		}
 		if ups := succeeded[s.T]; ups != nil {
 			own := r.targetsOf(in).of(s.Series)
 			outcome, _ := r.targetsOf(in).scrapeAt(s.Series, s.T)
@@ -213,7 +216,7 @@ func (r *Roster) markFinal(in *Intake) {
 // noteLateMarker is for one that its series has gone past. It has filled a part of a gap, though its scrape may have failed.
 func (r *Roster) noteLateMarker(in *Intake, marker Sample) {
 	if s := &in.Producer.series[marker.Series]; !marker.final && !s.has(isUp) {
-		r.noteMarker(in, marker.Series, marker.T, min(marker.T+s.usual(firstInterval), s.last))
+		r.noteMarker(in, marker.Series, marker.T, min(marker.T+cmp.Or(int64(marker.stated), s.usual(firstInterval)), s.last))
 	}
 }
 

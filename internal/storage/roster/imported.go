@@ -20,6 +20,7 @@ func (s *series) imported() bool { return s.pushes == onlyImported }
 var everExcused = excuse{until: math.MaxUint32, fresh: true}
 
 // readIntervals gives each of an import's samples, which are in order, the interval of the last note at or before it.
+// The note that follows a stale marker says when its series is back.
 func (in *Intake) readIntervals() {
 	var notes []batch.Note
 	for _, n := range in.batch.Samples.Notes {
@@ -37,6 +38,9 @@ func (in *Intake) readIntervals() {
 		}
 		if last.Series == uint32(s.Series) {
 			s.stated = int32(min(last.Interval, maxGap))
+		}
+		if s.isMarker() && len(notes) > 0 && notes[0].Series == uint32(s.Series) {
+			s.resumes = notes[0].T
 		}
 	}
 }

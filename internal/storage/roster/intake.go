@@ -70,9 +70,11 @@ type Sample struct {
 	// rival is 0 unless another replica may have supplied the same scrape at a time of its own. Then it is the series' interval.
 	rival  int32
 	stated int32 // the time to its series' next sample unless that is missing, if an import says so
-	T      int64
-	F      float64
-	H      *histogram.FloatHistogram
+	// resumes is when a stale marker's series has its next sample, or 0 if that is not known.
+	resumes int64
+	T       int64
+	F       float64
+	H       *histogram.FloatHistogram
 }
 
 func (s Sample) isMarker() bool {
@@ -323,7 +325,9 @@ func (r *Roster) Save(in *Intake, put func(storage.SeriesRef, labels.Labels, *Sa
 	failed, ups := r.noteFailures(in), in.upSpan()
 	r.followScrapes(in)
 	r.markFinal(in)
+	r.keepEndedGaps(in)
 	in.filled = r.fill(p, saved)
+	r.resumeGaps(in)
 	r.noteBeneath(p, saved)
 	if ups.From < ups.To {
 		r.extendAll(in, isUp, isUp) // First, since they say what the others' stale markers mean.

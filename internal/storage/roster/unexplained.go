@@ -31,7 +31,7 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 	p := in.Producer
 	work := 2 * len(p.series) // One sample must not cost a pass for each.
 	for _, a := range p.unexplained {
-		if !a.mayHaveMarkerIn(span) {
+		if a.Cause == Gap || !a.mayHaveMarkerIn(span) {
 			continue
 		}
 		for i := range slices.Clone(a.series).all {
@@ -45,6 +45,43 @@ func (r *Roster) explain(in *Intake, span batch.Span) {
 			t.resumed(a.From+1, a.To+1, r.clock)
 			a.series.remove(i)
 			in.filled = true
+		}
+	}
+}
+
+// keepEndedGaps is for a backlog with a marker that ends its series in the middle of a gap, and so closes that. The
+// series may be back in a later batch, so the rest of the gap is kept here too. An import says when a series is back.
+func (r *Roster) keepEndedGaps(in *Intake) {
+	p := in.Producer
+	for i := range in.Samples {
+		if s := &in.Samples[i]; s.final && s.resumes == 0 && !in.batch.Imported {
+			for _, a := range p.absences {
+				if a.Cause == Gap && a.interval > 0 && a.From-a.interval/2 < s.T && s.T <= a.To && a.series.has(s.Series) {
+					p.unexplained.add(absenceSpan{Cause: Gap, Span: batch.Span{From: s.T, To: a.To}, interval: a.interval}, s.Series)
+				}
+			}
+		}
+	}
+}
+
+// resumeGaps names the rest of such a gap again once its series has a value in it.
+func (r *Roster) resumeGaps(in *Intake) {
+	for _, a := range in.Producer.unexplained {
+		if a.Cause != Gap {
+			continue
+		}
+		for samples := range bySeries(in.Samples) {
+			i := samples[0].Series
+			back := slices.IndexFunc(samples, func(s Sample) bool { return a.From < s.T && s.T <= a.To && !s.isMarker() })
+			if back < 0 || !a.series.has(i) {
+				continue
+			}
+			if last := samples[len(samples)-1]; !last.final || last.T > a.To { // Or it has ended once more.
+				a.series.remove(i)
+			}
+			rest := a.absenceSpan
+			rest.From, in.filled = samples[back].T-1, true
+			r.noted.addRest(rest, samples[back:])
 		}
 	}
 }

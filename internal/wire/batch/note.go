@@ -24,6 +24,7 @@ const (
 	// Scraped gives the interval of a series that has a sample at T. It comes when the samples would mislead:
 	// with the first, and with one that does not follow the last by that interval.
 	// In an import it holds from that sample to the next, and for those after it in the batch until another note.
+	// The sample that follows a stale marker has one too, even if that sample is in a later batch.
 	Scraped NoteKind = iota
 	// Removed says that a series' stale marker at T is for a target that this collector no longer has. Another may.
 	Removed
