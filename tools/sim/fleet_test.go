@@ -85,7 +85,7 @@ func testFleets(t *testing.T, name string, untidy bool) {
 }
 
 func TestSeedsOfAFleetThatOnceFailed(t *testing.T) {
-	for seed, untidy := range map[uint64]bool{6701103: false, 9200065: true, 9301265: true, 9301273: true, 9303412: true} {
+	for seed, untidy := range map[uint64]bool{6701103: false, 9200065: true, 9301265: true, 9301273: true, 9303412: true, 9402711: true} {
 		if _, err := runFleet(t, seed, untidy); err != nil {
 			t.Errorf("seed %d %v", seed, err)
 		}

@@ -117,7 +117,7 @@ func (c *check) checkValues() error {
 		switch group := want.labels[p.series]; {
 		case c.ownsUp(group, p.t):
 			c.tally[Short]++
-		case c.excused(p, true), c.excused(p, false):
+		case c.excused(p):
 			c.tally[Excused]++
 		default:
 			return fmt.Errorf("%w: %.120s at %d is %s, and what was produced gives %s%s",
@@ -128,11 +128,11 @@ func (c *check) checkValues() error {
 }
 
 // excused reports whether a point is right but for series that had ended by its step, or depends on a sample
-// that is not owed and may be on its way. Without scraped, the series that collectors had are left as they were produced.
-func (c *check) excused(p point, scraped bool) bool {
+// that is not owed and may be on its way.
+func (c *check) excused(p point) bool {
 	ended := make([]byte, len(c.matching))
 	for i, s := range c.matching {
-		if c.endedBy(s, p.t) && (scraped || !s.Scraped) {
+		if c.endedBy(s, p.t) {
 			ended[i] = 1
 		}
 	}
