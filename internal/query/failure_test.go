@@ -376,3 +376,17 @@ func TestAFailureInABacklogIsNamedAfterItsSeriesHasComeBack(t *testing.T) {
 		})
 	}
 }
+
+// The marker is the series' third sample, so only that shows its interval.
+func TestAFirstGapIsNamedThoughItsSeriesEndsJustAfterIt(t *testing.T) {
+	s := newScene(t)
+	for n, x := range strings.Fields("1 _ _ 1 stale _ _") {
+		s.until(10 + 10*n)
+		if x != "_" {
+			s.pushEvery(10+10*n, 10, "x{instance='a'} "+x)
+		}
+		s.pushEvery(10+10*n, 10, "up{instance='a'} 1")
+	}
+	s.wantNamed(`sum(x)`, 25, true)
+	s.wantNamed(`sum(x)`, 45, false)
+}

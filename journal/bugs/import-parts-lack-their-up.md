@@ -4,7 +4,7 @@
 
 **Cause.** The import divided a slice by series, so the stale markers and the `up` that explains them went in different batches, and `up` came nearly last.
 
-**Fix.** A slice that must be divided sends its `up` first, and each part repeats it for the times of its markers. Where that `up` is another producer's, or `--match` leaves it out, the batch gives the times at which one turned to 0. Any other marker of a producer that has no `up` is an ending.
+**Fix.** A slice that must be divided sends its `up` first, and each part repeats it for the times of its markers. Where that `up` is another producer's, or `--match` leaves it out, the batch gives the times at which one turned to 0. Any other marker of a producer that has no `up` by that time is an ending.
 
 **Test.** `TestEveryPartOfABigTargetsSliceIsExplainedByItsUp` and `TestAFailureIsNamedThoughItsUpIsNotImportedWithIt` in `internal/cli/importer`.
 

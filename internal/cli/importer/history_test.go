@@ -130,6 +130,7 @@ func TestAFailureIsNamedThoughItsUpIsNotImportedWithIt(t *testing.T) {
 	}
 	onlyQueue := labels.MustNewMatcher(labels.MatchEqual, "__name__", "queue")
 	imported(t, scraped(t, queue+`up{instance="h",job="j"} 1x3 0 0 0 1x14`), 1000, onlyQueue).expectWithheld(20, 4, 5, 6)
+	imported(t, scraped(t, queue+`up{instance="h",job="j"} 1x3 0 0 0 1x14`), 18, onlyQueue).expectWithheld(20, 4, 5, 6)
 }
 
 // The series ends, and is back in the same slice, in the next, or after hours. Then it has a failure and a hole.

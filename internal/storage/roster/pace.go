@@ -101,7 +101,7 @@ func (r *Roster) judgeFirstGap(in *Intake, sample *Sample) {
 		in.prove(i, provenPace{interval: gap, first: first})
 	}
 	if r.mended() && in.isRemoteWrite() && first <= p.times.firstWait() && gap >= oneRound && hasRoom(first, gap) && s.keepsTime(first) &&
-		!sample.isMarker() && !s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil) {
+		!s.has(stale|inherited) && (s.has(isUp) || r.targetsOf(in).of(i) != nil) {
 		r.noted.add(absenceSpan{Cause: Gap, Span: batch.Span{From: shortOf(s.last-first, gap), To: s.last - 1}, interval: gap}, i)
 	}
 }
