@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 const (
@@ -142,4 +143,11 @@ func TestHistoryBeneathLiveSamplesIsNamedAfterItsSeriesHasComeBack(t *testing.T)
 			imported(t, all, back+18).expectWithheld(back+18, back+4, back+5, back+6, back+11, back+12)
 		})
 	}
+}
+
+// Remote write begins with the very scrape that ends the series.
+func TestAnEndingAtTheStartOfPushingIsNoGap(t *testing.T) {
+	m := imported(t, scraped(t, `queue{instance="h"} 1x5 stale _ _ 1x9`+"\n"+`up{instance="h"} 1x18`), 5)
+	_, err := m.Ask("sum(queue) or vector(0)", querytest.At(began+7*step+1000), querytest.MinCoverage(1))
+	testkit.KnownIssue(t, "ending-at-the-start-of-pushing", err)
 }
