@@ -31,6 +31,7 @@ var (
 	seed      = flag.Uint64("seed", 1, "of the queries")
 	memoryMiB = flag.Int("memory", 6<<10, "the MiB that one process may take")
 	limited   = flag.Bool("limited", false, "give the servers that bound as their --memory")
+	timed     = flag.Bool("timed", true, "fail if honest clients are slowed, which takes a quiet machine to judge")
 	planned   = flag.Bool("planned", true, "have hostile queries learned and declared too")
 )
 
@@ -57,7 +58,7 @@ func TestMain(m *testing.M) {
 
 func TestHostileQueriesLeaveOthersAlone(t *testing.T) {
 	if *attack == 0 {
-		t.Skip("it needs a quiet machine; give -attack")
+		t.Skip("it takes minutes, and much memory; give -attack")
 	}
 	flags := []string{"--hosts", "3", "--browser=false"}
 	if *limited {
@@ -192,7 +193,7 @@ func (p *report) compare(t *testing.T, usual *report) {
 			t.Errorf("%s, %d %s failed, the first with: %v", p.name, got.failed, what, got.first)
 		}
 		for _, share := range []float64{0.5, 0.99} {
-			if got, most := pair[0].quantile(share), slowdown*pair[1].quantile(share)+leeway; got > most {
+			if got, most := pair[0].quantile(share), slowdown*pair[1].quantile(share)+leeway; *timed && got > most {
 				t.Errorf("%s, the %g quantile of %s is %s, and may be %s", p.name, share, what, got, most)
 			}
 		}
