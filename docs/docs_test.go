@@ -32,15 +32,34 @@ func TestEveryAlertAndRefusalHasAnEntry(t *testing.T) {
 	f("../internal/wire/refusal/*.go", `Reason = "(\w+)"`)
 }
 
-func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
-	index, err := os.ReadFile("../journal/README.md")
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	entries, _ := filepath.Glob("../journal/*.md")
+	return string(text)
+}
+
+func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
+	for _, folder := range []string{"../journal/", "../journal/bugs/"} {
+		index := read(t, folder+"README.md")
+		entries, _ := filepath.Glob(folder + "*.md")
+		for _, entry := range entries {
+			if name := filepath.Base(entry); name != "README.md" && !strings.Contains(index, "]("+name+")") {
+				t.Errorf("%sREADME.md has no line for %s", folder, name)
+			}
+		}
+	}
+}
+
+func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
+	readme := read(t, "../README.md")
+	entries, _ := filepath.Glob("../journal/bugs/*.md")
 	for _, entry := range entries {
-		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(string(index), "]("+name+")") {
-			t.Errorf("journal/README.md has no line for %s", name)
+		title, _, _ := strings.Cut(read(t, entry), "\n")
+		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(readme, entry[len("../"):]); open != listed {
+			t.Errorf("%s: its title says open: %t; the README lists it: %t", entry, open, listed)
 		}
 	}
 }

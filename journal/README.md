@@ -113,4 +113,5 @@ Older entries use names that have since changed, and [the glossary](../docs/glos
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
 - [ci](ci.md): tests that pass on a busy machine
-- [bugs](bugs.md): each bug that mattered, how it was found, and its fix
+- [bugs](bugs.md): each bug that mattered up to version 0.2, how it was found, and its fix
+- [bugs/](bugs/README.md): one entry for each bug since, fixed or open

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
+	"vouch/tools/testkit"
 )
 
 // deleteSome deletes from the world's own record too. Its collectors go on computing partials from what they scraped.
@@ -120,4 +121,17 @@ func TestADeletionReachesTheAggregatesOfALongWindow(t *testing.T) {
 		from := epoch - (60+20*deleted)*minute
 		r.Delete(`x`, batch.Span{From: from, To: from + 10*minute})
 	}
+}
+
+func TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	r.Push(querytest.Series(t, epoch, 0, "x{instance='a'} 1\ny{instance='b'} 1")...)
+	r.Advance(2 * time.Second)
+	first, err := r.Ask("x", querytest.At(epoch))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Delete("y", batch.Span{From: batch.Never, To: batch.Forever})
+	_, err = r.Ask("x", querytest.At(epoch), func(r *query.Request) { r.Cut = first.Certificate.Cut })
+	testkit.KnownIssue(t, "any-deletion-ends-every-cut", err)
 }

@@ -61,3 +61,10 @@ func TestArchivedNamesakesKeepToTheirOwnSteps(t *testing.T) {
 	got := values(must(d.Ask(`count_over_time(r{depot="all"}[10m])`, querytest.At(epoch+25*archiveMinute), querytest.MinCoverage(0))))
 	testkit.KnownIssue(t, "archives-miss-some-steps", differs(got, 2))
 }
+
+func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T) {
+	s := newStory(t, hostDown)
+	s.until(240, 60, hostUp)
+	s.until(240+60+45, 0, "")
+	testkit.KnownIssue(t, "dead-pushed-targets-page-late", differs([]int{len(s.heard)}, 1))
+}

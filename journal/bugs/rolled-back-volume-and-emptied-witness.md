@@ -1,4 +1,4 @@
-# A rolled-back volume, an emptied disk and a lagging third server fork the log in silence
+# A rolled-back volume, an emptied disk and a lagging third server fork the log in silence (open)
 
 **How it showed.** In 1 of 3,400 harsh simulated runs. C is down while A and B acknowledge. A's volume is rolled back to a snapshot and A reboots. B's disk is lost. All three start, go on by themselves, and use the positions again. Nothing names the loss. **This is still open.**
 

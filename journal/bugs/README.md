@@ -1,0 +1,222 @@
+# Bugs since version 0.2
+
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The README](../../README.md#known-issues) has the open ones, worst first.
+
+## Open
+
+- [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
+- [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
+- [A cluster that has followed a wrong jump of its clocks stops once they are right](a-wrong-jump-that-was-followed.md)
+- [A deletion of any series ends every cut](any-deletion-ends-every-cut.md)
+- [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
+- [`count_values` judges the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
+- [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
+- [A series that is away just as its Prometheus begins to push can be named until it is back](ending-at-the-start-of-pushing.md)
+- [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
+- [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
+- [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
+- [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
+- [A range over a pattern of names lacks recorded series](ranges-of-recorded-and-sent-series.md)
+- [The count of a summed rate of a gauge histogram can differ from Prometheus's](rate-of-a-gauge-histogram.md)
+- [Series that a limit refused withhold groups that have no samples](refused-series-withhold-empty-groups.md)
+- [A rolled-back volume, an emptied disk and a lagging third server fork the log in silence](rolled-back-volume-and-emptied-witness.md)
+- [A collector whose servers are of two clusters sends to either](seeds-of-two-clusters.md)
+- [Some simulated runs name or withhold too much](seeds-that-name-too-much.md)
+- [A series that goes while its collector loses its folder is named for five minutes](series-that-goes-with-a-lost-folder.md)
+- [Two senders can keep a dead host from being named](two-senders-pause-absence.md)
+
+## Fixed
+
+- [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
+- [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
+- [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
+- [A duplicate match was no error from summaries](a-duplicate-match-is-no-error-from-summaries.md)
+- [A collector kept a stream for every pod that it had ever federated](a-federated-up-kept-its-stream-for-ever.md)
+- [A forwarded refusal lost the header with its reason](a-forwarded-refusal-lost-its-reason.md)
+- [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
+- [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
+- [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
+- [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
+- [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
+- [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
+- [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
+- [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
+- [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
+- [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
+- [The time after a scraped series' first sample was judged by a guess](a-scraped-series-first-gap-was-guessed-at.md)
+- [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)
+- [A sender that stalled for a second was named for good](a-short-stall-was-a-gap.md)
+- [A view that was slow to match could skip series, and stay open](a-slow-match-skipped-series.md)
+- [A healthy target that took 45 s to answer paged as a dead host](a-slow-scrape-paged-as-a-dead-host.md)
+- [The page's stacked graph and heatmap drew a withheld group as zero](a-stacked-graph-drew-a-withheld-group-as-zero.md)
+- [A target whose timestamps had caught up was withheld for a time that it had samples for](a-target-that-caught-up-was-withheld.md)
+- [A target that dates its own samples was named while healthy, and clean while failing](a-target-with-its-own-timestamps-was-misjudged.md)
+- [A collector that thawed sealed the scrapes that it had missed](a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
+- [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
+- [A wrong clock at boot deleted the spool of the run before](a-wrong-clock-deleted-an-earlier-runs-spool.md)
+- [A rule on the absence of `up` never fired](absent-up-never-pages.md)
+- [An alert that began and ended while rules caught up paged nobody](alert-within-a-catch-up.md)
+- [A CA file that was missing at the start silenced a server for good](alertmanager-ca-late.md)
+- [A clean answer about `ALERTS` changed under its own cut](alerts-change-under-a-cut.md)
+- [An alert resolved as more of its hosts went dark, or came back with a gap](alerts-resolved-as-more-hosts-went-dark.md)
+- [A server answered by rules that an acknowledged edit had replaced](an-acknowledged-rule-was-unseen.md)
+- [An acknowledged set was unseen on other servers, or not yet planned](an-acknowledged-set-was-unseen.md)
+- [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
+- [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
+- [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
+- [History that came after its steps were archived never got into the archive](archive-hides-later-history.md)
+- [A jump of the clocks expired the archives of recording rules](archives-expired-by-a-jump.md)
+- [After a visit to an empty cluster, a collector's batches were acknowledged and dropped](batches-were-acknowledged-as-replays-of-another-epoch.md)
+- [A recovery that blanked one batch of a collector gave up all its later ones](blanked-batch-took-later-ones.md)
+- [A recovery blanked the snapshot of the plan or the alerts, and no query was answered again](blanked-snapshot-stopped-all-queries.md)
+- [The bodies of requests were outside `--memory`](bodies-outside-memory.md)
+- [In a flood, connections were closed under their next request](busy-connections-reset.md)
+- [Summaries and caches outlived an import](caches-outlived-an-import.md)
+- [A rule on `ALERTS` was decided wrongly when it caught up](catch-up-misreads-alerts.md)
+- [Some checks could not fail in CI, and others had been loosened](checks-that-could-not-fail.md)
+- [`vouch backup --check` passed a backup that could not be restored](damaged-backup-called-whole.md)
+- [One damaged small file kept a server down](damaged-identity-kept-a-server-down.md)
+- [Dark hosts raised pages that they could explain, and ended one that they had raised](dark-hosts-sway-partial-rules.md)
+- [With the example for Alertmanager, any dead host muted every page that was held back](dead-host-mutes-held-back-pages.md)
+- [The documented recovery from two dead machines never ended](dead-machines-never-replaced.md)
+- [A deleted series came back from the standby of a pair](deleted-series-returns-from-standby.md)
+- [A deletion missed the summaries whose samples the retention had dropped](deletion-missed-summaries-past-retention.md)
+- [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
+- [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)
+- [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)
+- [The end of a gap paged falsely, and a short one held a rule for its whole window](end-of-a-gap-pages.md)
+- [Four valid pushes made every replica panic, again at each start](evicted-stream-panics.md)
+- [`explain` promised summaries that never answered](explain-promised-summaries.md)
+- [A read error was blamed on the query, and so on the rule](failed-read-blamed-the-query.md)
+- [After a read error that had passed, the log deleted a sound file](failed-read-deleted-the-log.md)
+- [One failing step stopped an archive, and took sound steps with it](failed-step-stops-archive.md)
+- [A target that a pair could not scrape was a clean zero](failure-in-a-pair.md)
+- [A failed scrape was clean if its `up` came late or was lost](failure-in-any-order.md)
+- [A failure stayed clean if its series came back before any word of it](failure-told-after-the-series-was-back.md)
+- [A failed scrape was clean if its series' labels differed from those of `up`](failure-under-honor-labels.md)
+- [Failures beyond the 64th were forgotten](failures-beyond-64.md)
+- [A series' first gap was judged by the pace of other series](first-gap.md)
+- [Lowering the retention did not free full disks](full-disks-not-freed.md)
+- [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
+- [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
+- [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
+- [A histogram could have buckets that no float falls into](histogram-indexes.md)
+- [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
+- [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)
+- [Nothing warned that the hosts' tokens were about to expire](hosts-tokens-expired-unannounced.md)
+- [Connections that declared a body and sent none kept out every writer](idle-uploads-keep-out-writers.md)
+- [Most of a slow job's imported history was withheld for good](import-guesses-intervals.md)
+- [An import paged for targets that had left days ago](import-pages-for-the-past.md)
+- [An import panicked on a block from which a range had been deleted](import-panics-on-a-tombstone.md)
+- [A big target's imported failures were a clean 0, and its ended series were gaps](import-parts-lack-their-up.md)
+- [A resumed import left out history, and succeeded](import-resumes-past-history.md)
+- [An import passed over a damaged block in silence](import-skips-an-unreadable-block.md)
+- [An import left out the newest hours of a Prometheus that takes late samples](import-skips-the-head.md)
+- [A server that had joined kept the flags of that day for ever](joined-server-kept-its-first-flags.md)
+- [A server was admitted, and then could not start](joiner-admitted-and-could-not-start.md)
+- [A collector that was killed at its first scrape forgot the run before](killed-at-first-scrape-forgot-the-run-before.md)
+- [One host could make the alerts' snapshot unreadable](large-alerts-brick-a-server.md)
+- [One ending in imported history made every later failure and hole of its series clean](late-ending-hid-later-holes.md)
+- [A rule that waited over 15 minutes for its producers fired and was never sent](late-rule-never-pages.md)
+- [A late sender's ending series made every query stale](late-sender-held-the-seal.md)
+- [A host was complete at steps before it had started](later-hosts-make-good-an-outage.md)
+- [Moving from Prometheus 2 silenced rules on le="1", and `vouch check` said nothing](le-renamed-by-moving.md)
+- [Learned queries held back the samples of collectors, and filled their memory](learned-queries-stalled-collectors.md)
+- [Learned regular expressions stopped the summaries of every shard](learned-regexes-stalled-summaries.md)
+- [A damaged entry stopped a log for good, and `vouch recover` refused to help](log-stuck-on-damage.md)
+- [Lookups lacked the recorded series that had been brief](lookups-lack-recorded-series.md)
+- [A pusher's lost samples were clean after two gaps, or if it came back off its schedule](lossy-pusher.md)
+- [A lost cold index never came back from the replica that had sent it](lost-cold-index-never-repaired.md)
+- [A failing target was clean five minutes after its collector had lost its folder](lost-folder-made-a-failure-clean.md)
+- [One lost span kept a shard from ever moving](lost-samples-blocked-moves.md)
+- [A file that had lost samples kept deleted ones on the disk](lost-span-kept-deleted-samples.md)
+- [One batch with a million lost spans stopped a shard for good](lost-spans-wedge-a-shard.md)
+- [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
+- [Many failing targets of one producer stopped its shard](many-failing-targets.md)
+- [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](metadata-fills-memory.md)
+- [Two wrong clocks of five set the time after a reboot, and so muted every page](minority-of-clocks-set-the-time.md)
+- [After a founder had moved, no server could join](moved-founder-blocked-joins.md)
+- [The finished move paged for a host without a name](moving-pages-for-a-nameless-host.md)
+- [Deleting a rule dropped its archive, if a namesake had a shorter retention](namesake-drops-archive.md)
+- [Series that each lacked another label filled the memory](narrowing-labels-ate-memory.md)
+- [New folders were not synced into their parents](new-folders-were-not-synced.md)
+- [A host was named whenever its slow job had a new series](new-series-of-a-slow-job.md)
+- [If the first server could not reach Alertmanager, nobody paged](notifier-cut-off.md)
+- [A panic in the notifier was swallowed, and no rule paged again](notifier-panic-swallowed.md)
+- [An outage was no longer withheld once it was forgotten or merged](old-outages-shown-as-zero.md)
+- [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
+- [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
+- [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
+- [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
+- [The chart let anybody in the cluster reload a collector and list its targets](open-status-port.md)
+- [The simulation's oracle blamed two right answers on wrong clocks](oracle-and-wrong-clocks.md)
+- [The simulation's oracle did not know that a slow scrape is waited for](oracle-did-not-know-that-slow-scrapes-are-waited-for.md)
+- [Two oracles asked for series that had ended](oracles-asked-for-series-that-had-ended.md)
+- [One bad OTLP point dropped the rest of its metric, which then became a clean 0](otlp-bad-point-drops-good-ones.md)
+- [An OTLP point without a time cost half a second, and the whole push](otlp-point-without-a-time.md)
+- [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
+- [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
+- [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
+- [A pair whose interval was raised was counted twice from then on](pair-doubled-by-a-longer-interval.md)
+- [A sample that was held for a failover was dropped if nothing followed it](pair-drops-held-samples.md)
+- [Scrapes of one replica got a 2xx, though the cluster had them from neither](pair-drops-scrapes.md)
+- [Importing one of a pair doubled the time in which both had pushed](pair-import-doubles.md)
+- [The advice for a pair of Prometheus servers doubled every page](pair-pages-twice.md)
+- [A producer's name could have any length, and a port any number of leading zeros](producers-names.md)
+- [A full server kept adding producers, and one host had the limits of 65,536](producers-pass-memory.md)
+- [A Prometheus that let go of a target hid the samples of its new collector](pushed-markers-hid-a-collectors-samples.md)
+- [Samples that were sent under one of Vouch's own names got into its answers](pushed-samples-under-own-names.md)
+- [New and removed targets of a Prometheus paged as dead](pushed-targets-page-as-dead.md)
+- [Many replicas, resources or attributes in one push cost by their square](pushes-that-cost-by-the-square.md)
+- [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
+- [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)
+- [A read error that passed lost samples for good](read-error-lost-samples.md)
+- [A recording rule hid the samples that were sent under its name, in clean answers](recorded-name-hides-samples.md)
+- [Ranges and times of recorded names were wrong](recorded-steps.md)
+- [A recovery emptied damaged entries without a word](recovery-blanked-entries-in-silence.md)
+- [A recovery that had lost the alerts' ledger deleted the archives' files](recovery-deleted-archive-files.md)
+- [A recovery discarded a whole shard because one of its files was missing](recovery-discarded-a-store-for-one-file.md)
+- [A recovery looked only at logs, and discarded the stores that did not fit](recovery-ignored-checkpoints.md)
+- [A recovery stopped a restored server whose backup had been deleted](recovery-stopped-restored-servers.md)
+- [Hosts that we had turned away paged as dead](refused-hosts-paged-as-dead.md)
+- [A sample that was too old was named for minutes after the next had been saved](refused-sample-outlasted-the-next.md)
+- [A reload ended a server that was still joining](reload-ended-a-joining-server.md)
+- [A reload of a job's timeout left healthy targets named for a gap](reload-moved-a-targets-turn.md)
+- [Remote read and look-ups lacked samples that had just been acknowledged](remote-read-lacked-acknowledged-samples.md)
+- [A removal never ended if the new server rebooted in mid-move](removal-stuck-after-a-reboot.md)
+- [A failing target that was removed without markers never ended](removed-failing-target.md)
+- [Removed founders founded a second cluster](removed-founders-founded-again.md)
+- [Two servers that were removed as they were cut off kept leases that nobody waited for](removed-servers-kept-lease.md)
+- [A removed target ended series that were still being scraped](removed-target-ended-anothers-series.md)
+- [A renewed certificate lacked the address that it was given](renewal-ignored-a-new-address.md)
+- [Deleted samples stayed on a replica that had repaired their file](repair-kept-deleted-samples.md)
+- [Replicas diverged after one had dropped an old file](replicas-diverge-after-retention.md)
+- [Three requests that Prometheus takes got a 400](requests-that-prometheus-takes-were-refused.md)
+- [A server that restarted with old rule files took the cluster's rules back](restart-reverts-rules.md)
+- [A server that started without a majority told nobody](restarted-survivor-silent.md)
+- [A forgotten flag, a restore or a server that had joined earlier shortened the retention](retention-shortened-by-nobody.md)
+- [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
+- [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
+- [One refused series with 60,000 labels stopped a shard](series-with-many-labels.md)
+- [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
+- [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
+- [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)
+- [A server passed queries to whoever answered at a peer's address](stranger-at-a-peers-address.md)
+- [Any newcomer could be taken for the successor of a dead host](stranger-replaces-a-dead-host.md)
+- [After a restart, summaries lacked dropped samples and no longer warned of the retention](summaries-lost-retention-warning.md)
+- [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
+- [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
+- [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)
+- [Two tests passed or failed by the phase of the clock](tests-that-depended-on-the-grid.md)
+- [Five tests could fail though Vouch was right](tests-that-failed-by-luck.md)
+- [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
+- [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
+- [`topk by (instance)` lost its order in summaries](topk-by-host-lost-its-order.md)
+- [Two recoveries at once erased the survivor](two-recoveries-at-once.md)
+- [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)
+- [`vouch verify` passed a sum that was off](verify-passed-a-sum-that-was-off.md)
+- [Planned queries with long windows made a small server refuse new series](window-caches-refused-series.md)
+- [What many operands withheld took memory outside the request's budget](withholding-was-outside-the-budget.md)
+- [A server that had been suspended called a stale answer fresh](woken-server-went-by-the-old-time.md)
+- [A clock that was briefly a month ahead deleted every sample, and stopped the cluster for a month](wrong-clock-deleted-samples.md)
+- [The zeros of `up` came too often, vanished too soon, and had no end](zeros-of-up-outweigh.md)
