@@ -69,6 +69,11 @@ func (*wiredRuler) Trim(context.Context, string, uint64) error    { return nil }
 
 // withWiredRulers gives a story five rulers, in simulated time.
 func withWiredRulers(t *testing.T, story func(t *testing.T, all []*wiredRuler)) {
+	withChangingMembers(t, func(string) []string { return []string{"a", "b", "c", "d", "e"} }, story)
+}
+
+// withChangingMembers does the same, and asks members whom each of the five takes for the cluster's.
+func withChangingMembers(t *testing.T, members func(of string) []string, story func(t *testing.T, all []*wiredRuler)) {
 	// The compressors make channels on their first use, which must not belong to the simulation.
 	must(0, errors.Join(statelog.Decode(statelog.Encode(0), new(int)), statelog.Decode(statelog.EncodeQuickly(0), new(int))))
 	synctest.Test(t, func(t *testing.T) {
@@ -82,7 +87,7 @@ func withWiredRulers(t *testing.T, story func(t *testing.T, all []*wiredRuler)) 
 			w := &wiredRuler{log: log}
 			c := control.New(control.Config{Log: w, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: silent})
 			w.Ruler = must(New(Config{
-				Name: name, Members: func() []string { return names }, Log: w, Control: c, ArchiveFiles: alone(t),
+				Name: name, Members: func() []string { return members(name) }, Log: w, Control: c, ArchiveFiles: alone(t),
 				Peers: func() []string { return slices.Delete(slices.Clone(names), i, i+1) }, Ask: func(string) {},
 				Engine: querytest.New(t, 1, time.Now().UnixMilli()).Engine, Options: query.Defaults(),
 				Format: format.Newest, Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: silent,

@@ -1,8 +1,11 @@
 package ruler
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,4 +70,57 @@ func TestAPushedTargetThatDiesPagesHalfAMinuteAfterItsScrapeWasDue(t *testing.T)
 	s.until(240, 60, hostUp)
 	s.until(240+60+45, 0, "")
 	testkit.KnownIssue(t, "dead-pushed-targets-page-late", differs([]int{len(s.heard)}, 1))
+}
+
+// sumBeside returns sum(r), under some rules and beside what a Prometheus with the same rules has sent.
+func sumBeside(t *testing.T, rules, sent string) []float64 {
+	d := newDesk(t, epoch)
+	d.load("f", "groups: [{name: g, rules: ["+rules+"]}]")
+	d.Push(querytest.Series(t, epoch, 0, `x{instance="h",job="j",region="eu"} 1`+"\n"+sent)...)
+	return values(must(d.Ask(`sum(r)`, querytest.At(epoch))))
+}
+
+func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules, sent string
+		want        float64
+	}{
+		"a constant": {`{record: r, expr: vector(5)}`, `r{region="eu"} 5`, 5},
+		"federated":  {`{record: r, expr: sum(x)}`, `r{job="federate",region="eu"} 1`, 1},
+		"a chain":    {`{record: q, expr: sum by (job) (x)}, {record: r, expr: sum(q)}`, `q{job="j",region="us"} 40` + "\n" + `r{region="us"} 40`, 41},
+		"absent":     {`{record: r, expr: absent(y)}`, `r{region="eu"} 1`, 1},
+		"a union":    {`{record: r, expr: sum by (job) (x) or 0 * y}`, `r{job="j",region="eu"} 1`, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownIssue(t, "copies-of-recorded-series-count-twice", differs(sumBeside(t, c.rules, c.sent), c.want))
+		})
+	}
+}
+
+// Of four servers, c and d are cut off together, and do not hear that e has joined.
+func TestHalfOfTheServersLoseTheirLeaseIfTheMembersChange(t *testing.T) {
+	var joined atomic.Bool
+	members := func(of string) []string {
+		if joined.Load() && of != "c" && of != "d" {
+			return []string{"a", "b", "c", "d", "e"}
+		}
+		return []string{"a", "b", "c", "d"}
+	}
+	withChangingMembers(t, members, func(t *testing.T, all []*wiredRuler) {
+		for _, w := range all[2:4] {
+			w.logless.Store(true)
+			w.side.Store(1)
+		}
+		joined.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), editTimeout)
+		defer cancel()
+		acknowledged := all[0].Put(ctx, "f", []byte(recordsTotal)) == nil
+		time.Sleep(time.Minute)
+		knows, err := all[2].knowsTotal(t.Context())
+		var symptom error
+		if acknowledged && !knows && err == nil {
+			symptom = errors.New("c answers by the old rules a minute after the edit was acknowledged")
+		}
+		testkit.KnownIssue(t, "half-keep-old-rules-as-members-change", symptom)
+	})
 }

@@ -1,0 +1,38 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
+)
+
+// A Prometheus sends its backlog after a collector has taken over its target. In that backlog x ends, minutes before.
+func TestAMarkerFromBeforeACollectorHadItsSeriesIsSaved(t *testing.T) {
+	const up, x = "up{instance='a',job='j'} ", "\nx{instance='a',job='j'} "
+	for name, sentEarlier := range map[string]bool{"all is late": false, "its end is late": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.senders["other"] = &sender{series: "y{instance='a',job='other'} 1", every: 10}
+			s.until(45)
+			if sentEarlier {
+				s.pushEvery(21, 10, up+"1 1 1"+x+"7 7 7")
+			}
+			s.until(200)
+			s.senders["a"] = &sender{series: up + "1" + x + "1", every: 10, scrapes: true}
+			s.until(240)
+			s.pushEvery(21, 10, up+"1x17"+x+"7 7 7 7 stale")
+			s.until(300)
+			a, err := s.Ask(`sum(x)`, querytest.At(fromStart(100)), querytest.MinCoverage(0))
+			if err != nil {
+				t.Fatal(err)
+			}
+			var symptom error
+			if a.Value.String() != "" {
+				symptom = fmt.Errorf("after its end, x is %v", a.Value)
+			}
+			testkit.KnownIssue(t, "late-marker-beneath-a-collector", symptom)
+		})
+	}
+}
