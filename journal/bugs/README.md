@@ -9,10 +9,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A cluster that has followed a wrong jump of its clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [A deletion of any series ends every cut](any-deletion-ends-every-cut.md)
 - [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
+- [Some results of a Prometheus with the same rules are counted twice](copies-of-recorded-series-count-twice.md)
 - [`count_values` judges the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
 - [A pushed target that dies pages later than 30 s after its scrape was due](dead-pushed-targets-page-late.md)
 - [A series that is away just as its Prometheus begins to push can be named until it is back](ending-at-the-start-of-pushing.md)
+- [Half of the servers keep their old rules if the members change while they are cut off](half-keep-old-rules-as-members-change.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
+- [A late stale marker is dropped though no collector had its series at that time](late-marker-beneath-a-collector.md)
 - [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
