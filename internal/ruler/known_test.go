@@ -84,15 +84,21 @@ func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
 	for name, c := range map[string]struct {
 		rules, sent string
 		want        float64
+		open        bool
 	}{
-		"a constant": {`{record: r, expr: vector(5)}`, `r{region="eu"} 5`, 5},
-		"federated":  {`{record: r, expr: sum(x)}`, `r{job="federate",region="eu"} 1`, 1},
-		"a chain":    {`{record: q, expr: sum by (job) (x)}, {record: r, expr: sum(q)}`, `q{job="j",region="us"} 40` + "\n" + `r{region="us"} 40`, 41},
-		"absent":     {`{record: r, expr: absent(y)}`, `r{region="eu"} 1`, 1},
-		"a union":    {`{record: r, expr: sum by (job) (x) or 0 * y}`, `r{job="j",region="eu"} 1`, 1},
+		"a constant": {`{record: r, expr: vector(5)}`, `r{region="eu"} 5`, 5, false},
+		"federated":  {`{record: r, expr: sum(x)}`, `r{job="federate",region="eu"} 1`, 1, false},
+		"a chain":    {`{record: q, expr: sum by (job) (x)}, {record: r, expr: sum(q)}`, `q{job="j",region="us"} 40` + "\n" + `r{region="us"} 40`, 41, false},
+		"absent":     {`{record: r, expr: absent(y)}`, `r{region="eu"} 1`, 1, true},
+		"a union":    {`{record: r, expr: sum by (job) (x) or 0 * y}`, `r{job="j",region="eu"} 1`, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testkit.KnownIssue(t, "copies-of-recorded-series-count-twice", differs(sumBeside(t, c.rules, c.sent), c.want))
+			err := differs(sumBeside(t, c.rules, c.sent), c.want)
+			if c.open {
+				testkit.KnownIssue(t, "copies-of-recorded-series-count-twice", err)
+			} else if err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }

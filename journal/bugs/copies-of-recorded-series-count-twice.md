@@ -4,6 +4,6 @@
 
 **Cause.** A sent series is taken for a copy only if the rule is sure to drop its extra labels, and one of the rule's raw inputs has them all. A Prometheus that sends only its results, for hosts that collectors scrape, cannot be told from one at the edge at all.
 
-**Fix.** None yet. Have that Prometheus drop the recorded names in `write_relabel_configs`.
+**Fix.** A constant is always a copy, the job of a federation is not looked for on the input, and recorded names count as inputs. The rest has none yet. Have that Prometheus drop the recorded names in `write_relabel_configs`.
 
-**Test.** `TestCopiesOfARulesResultsAreKnownWhateverTheRule` in `internal/ruler` is expected to fail.
+**Test.** `TestCopiesOfARulesResultsAreKnownWhateverTheRule` in `internal/ruler` is expected to fail for `absent` and `or`.

@@ -134,11 +134,16 @@ func (x *expansion) senders(s *parser.VectorSelector) (others bool, copies []lab
 		}
 		return !meant && len(found) < maxSenders || !others
 	})
+	inputs := append(parser.ExtractSelectors(rules), plain.replaced[1:]...) // The recorded names that it reads may be sent too.
 	for _, key := range slices.Sorted(maps.Keys(found)) {
-		feeds := false
-		for _, input := range parser.ExtractSelectors(rules) {
+		external := found[key]
+		if external.Len() > 1 { // Federation gives its own job to the series that have none.
+			external = labels.NewBuilder(external).Del(model.JobLabel).Labels()
+		}
+		feeds := len(inputs) == 0 // A constant is the same wherever it is evaluated.
+		for _, input := range inputs {
 			if !feeds {
-				sent.Series(sentWith(input, found[key]), func(labels.Labels) bool { feeds = true; return false })
+				sent.Series(sentWith(input, external), func(labels.Labels) bool { feeds = true; return false })
 			}
 		}
 		if feeds {
