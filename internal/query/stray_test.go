@@ -1,11 +1,9 @@
 package query_test
 
 import (
-	"fmt"
 	"testing"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 // A Prometheus sends its backlog after a collector has taken over its target. In that backlog x ends, minutes before.
@@ -25,14 +23,9 @@ func TestAMarkerFromBeforeACollectorHadItsSeriesIsSaved(t *testing.T) {
 			s.pushEvery(21, 10, up+"1x17"+x+"7 7 7 7 stale")
 			s.until(300)
 			a, err := s.Ask(`sum(x)`, querytest.At(fromStart(100)), querytest.MinCoverage(0))
-			if err != nil {
-				t.Fatal(err)
+			if err != nil || a.Value.String() != "" || a.Certificate.Producers.AbsentCount > 0 {
+				t.Errorf("after its end, x is %v and names %v (%v)", a.Value, a.Certificate.Producers.Absent, err)
 			}
-			var symptom error
-			if a.Value.String() != "" {
-				symptom = fmt.Errorf("after its end, x is %v", a.Value)
-			}
-			testkit.KnownIssue(t, "late-marker-beneath-a-collector", symptom)
 		})
 	}
 }

@@ -15,7 +15,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A series that is away just as its Prometheus begins to push can be named until it is back](ending-at-the-start-of-pushing.md)
 - [Half of the servers keep their old rules if the members change while they are cut off](half-keep-old-rules-as-members-change.md)
 - [A target that is removed while its collector is down can still page as dead](last-target-removed-during-a-restart.md)
-- [A late stale marker is dropped though no collector had its series at that time](late-marker-beneath-a-collector.md)
 - [One host's gap can raise a rule on a minimum](one-hosts-gap-sways-a-minimum.md)
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
@@ -120,6 +119,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A collector that was killed at its first scrape forgot the run before](killed-at-first-scrape-forgot-the-run-before.md)
 - [One host could make the alerts' snapshot unreadable](large-alerts-brick-a-server.md)
 - [One ending in imported history made every later failure and hole of its series clean](late-ending-hid-later-holes.md)
+- [A late stale marker was dropped though no collector had its series at that time](late-marker-beneath-a-collector.md)
 - [A rule that waited over 15 minutes for its producers fired and was never sent](late-rule-never-pages.md)
 - [A late sender's ending series made every query stale](late-sender-held-the-seal.md)
 - [A host was complete at steps before it had started](later-hosts-make-good-an-outage.md)

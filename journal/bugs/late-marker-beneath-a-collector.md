@@ -1,9 +1,9 @@
-# A late stale marker is dropped though no collector had its series at that time (open)
+# A late stale marker was dropped though no collector had its series at that time
 
 **How it showed.** A collector took over a target, and then its Prometheus sent a backlog in which a series had ended minutes before. The marker was acknowledged and not saved. The time after it was named as a gap, and with `min_coverage=0` had the series' last value. This came with [the dropping of stray markers](pushed-markers-hid-a-collectors-samples.md), and was in no release.
 
-**Cause.** A pushed marker is dropped up to 5 minutes before the collector's last scrape, whether or not the collector had the series then.
+**Cause.** A pushed marker was dropped up to 5 minutes before the collector's last scrape, whether or not the collector had the series then.
 
-**Fix.** None yet. Let the Prometheus drain its queue before a collector takes over.
+**Fix.** A marker is kept if it lies before its series' first sample, or in one of its gaps.
 
-**Test.** `TestAMarkerFromBeforeACollectorHadItsSeriesIsSaved` in `internal/query` is expected to fail.
+**Test.** `TestAMarkerFromBeforeACollectorHadItsSeriesIsSaved` in `internal/query`.

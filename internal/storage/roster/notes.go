@@ -75,7 +75,15 @@ func (in *Intake) dropStrayMarkers() {
 		scraped := marker.isMarker() && p.collectorOf(s) != nil && s.status < failing && !s.has(stale)
 		scraped = scraped && (!s.has(unsealed) || s.has(stamped) || s.pushes > 0) // Else its collector has restarted, and not had it since.
 		copied := marker.T == s.last || marker.T == s.last+s.interval()
-		return scraped && !copied && s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
+		near := s.lastScrape()-lookback < marker.T && marker.T < s.lastScrape()+s.interval()+p.times.Overdue.Milliseconds()
+		return scraped && !copied && near && !p.lacksScrape(marker.Series, marker.T)
+	})
+}
+
+// lacksScrape reports whether a time is before a series' first sample, or in one of its gaps. A marker hides nothing there.
+func (p *Producer) lacksScrape(i int32, at int64) bool {
+	return at < p.series[i].first || slices.ContainsFunc(p.absences, func(a *Absence) bool {
+		return a.Cause == Gap && !a.merged && a.From < at && at <= a.To && a.series.has(i)
 	})
 }
 
