@@ -128,7 +128,7 @@ func TestAFailureInHistoryBeneathALiveUpIsNamed(t *testing.T) {
 }
 
 func TestManyFailingTargetsAreAllNamed(t *testing.T) {
-	const targets = 100
+	const targets = 10_000
 	s := newScene(t)
 	all := func(name, value string) string {
 		var b strings.Builder
