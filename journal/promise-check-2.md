@@ -67,6 +67,6 @@ The recorder was not changed, so it will make these complaints again.
 - The two later fixes, and the 47 promises that these runs do not reach. The first check's scripts were not run again. They cover TLS and tokens, imports, upgrades, limits, and the real times of absence.
   Its late page for a slow pusher, and its script for the shard that stuck during a move, are among them.
 - Answers within 10 s of one loss were timed for only two faults, as the others overlapped or were too short. Both held.
-- Between 0.4% and 7% of a run's points had too many samples in doubt to be checked.
+- Between 0.3% and 7% of a run's points had too many samples in doubt to be checked.
 - The recorder's own test was not run again.
 - All that the first check left out: promises of speed and of shares, `--retention-bytes`, full disks, real power cuts, and any fleet of real size.
