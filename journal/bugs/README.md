@@ -5,6 +5,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ## Open
 
 - [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
+- [In a flood, a starved server can close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A cluster that has followed a wrong jump of its clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [A deletion of any series ends every cut](any-deletion-ends-every-cut.md)
