@@ -70,3 +70,8 @@ The recorder was not changed, so it will make these complaints again.
 - Between 0.3% and 7% of a run's points had too many samples in doubt to be checked.
 - The recorder's own test was not run again.
 - All that the first check left out: promises of speed and of shares, `--retention-bytes`, full disks, real power cuts, and any fleet of real size.
+
+## Afterwards
+
+Four more seeds ran on `39a14a4`, which has the two later fixes, with the same allowance. Seeds 9301, 9304 and 9303, which had a restore, held. Seed 9302, on six servers, found
+[a pair's first scrape saved twice](bugs/pair-half-an-interval-apart.md). That is fixed, after these runs.

@@ -164,6 +164,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pair whose interval was raised was counted twice from then on](pair-doubled-by-a-longer-interval.md)
 - [A sample that was held for a failover was dropped if nothing followed it](pair-drops-held-samples.md)
 - [Scrapes of one replica got a 2xx, though the cluster had them from neither](pair-drops-scrapes.md)
+- [A pair's first scrape was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart.md)
 - [Importing one of a pair doubled the time in which both had pushed](pair-import-doubles.md)
 - [The advice for a pair of Prometheus servers doubled every page](pair-pages-twice.md)
 - [A producer's name could have any length, and a port any number of leading zeros](producers-names.md)

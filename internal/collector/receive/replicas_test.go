@@ -436,3 +436,15 @@ func TestAPairIsCountedExactlyAsItsIntervalChanges(t *testing.T) {
 			g.scrapes("x", 2, 4*time.Second, change, time.Minute, 0), g.scrapes("x", 2, change+15*time.Second, end, 15*time.Second, 0)}
 	})
 }
+
+// Replica 2 is followed. Replica 1 scrapes just under half an interval earlier, and its pushes come late.
+func TestAPairHasNoTwoSamplesWithinHalfAnInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, phase, end = 10 * time.Second, 4840 * time.Millisecond, 3 * time.Minute
+		g := newGateway(t)
+		g.play(2*end, func(time.Duration) {}, g.scrapes("x", 1, 0, end, interval, 40*time.Second), g.scrapes("x", 2, phase, end, interval, 0))
+		if got := g.times("x"); len(got) != int(end/interval) {
+			t.Errorf("%d samples are saved for %d scrapes: %v", len(got), end/interval, got)
+		}
+	})
+}

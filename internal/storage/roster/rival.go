@@ -92,7 +92,12 @@ func (p *Producer) hasScrape(s *Sample, saved *scrapeTimes, d *doubts) bool {
 		after = saved.all[next]
 	}
 	// The two sides differ a little. Or a replica that is half an interval from the other could, by jitter, miss a hole on both.
-	if interval := int64(s.rival); s.T <= before+interval/2 || after <= s.T+interval/2-interval/50 || after < before+interval*3/2 {
+	// Before the first sample there is only one side.
+	interval, slack := int64(s.rival), int64(s.rival)/50
+	if before == batch.Never {
+		slack = 0
+	}
+	if s.T <= before+interval/2 || after <= s.T+interval/2-slack || after < before+interval*3/2 {
 		return true
 	}
 	// A gap of two intervals or more that is as long as one beside it, and was never missed, is from a time when the series was scraped less often.
