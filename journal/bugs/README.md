@@ -5,7 +5,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ## Open
 
 - [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
-- [In a flood, a starved server can close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A cluster that has followed a wrong jump of its clocks stops once they are right](a-wrong-jump-that-was-followed.md)
 - [A deletion of any series ends every cut](any-deletion-ends-every-cut.md)
@@ -41,6 +40,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A look at the past closed a declared view, or had it backfill for ever](a-look-at-the-past-closed-a-declared-view.md)
 - [A server without the shard refused a query with U+FFFD](a-mirror-refused-the-replacement-character.md)
 - [A learned query with nested joins hung every collector and server](a-nested-join-hung-collectors.md)
+- [In a flood, a starved server could close a new connection without a reply](a-new-connection-is-closed-in-a-flood.md)
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)

@@ -1,9 +1,11 @@
-# In a flood, a starved server can close a new connection without a reply (open)
+# In a flood, a starved server could close a new connection without a reply
 
 **How it showed.** One query of 750,426 in a flood lost its connection, on a machine with twice as much work as cores. Before [the fix for kept connections](busy-connections-reset.md), it was one in fifty.
 
-**Cause.** Most likely, the pool of connections whose credentials are not checked yet was full. It then closes its oldest, also one whose request has been read and waits for a core.
+**Cause.** When the pool of connections whose credentials are not checked yet was full, it closed its oldest, also one whose request had been read and waited for a core. Accepting waited only while the request was still in the kernel.
 
-**Fix.** None yet. Accepting could wait for such a connection, as it does for one with unread bytes.
+**Fix.** Accepting now waits from the arrival of a request until its reply, and a connection that waits for its client is closed first. The wait ends 10 s after the request began. It used to be 100 ms for each newcomer however old the request was, so strangers who never read their replies could hold a port to ten new connections a second.
 
-**Test.** `TestARequestThatAwaitsItsCheckIsNotClosedForANewcomer`, which is expected to fail.
+**Test.** `TestARequestThatAwaitsItsCheckIsNotClosedForANewcomer`, `TestASilentConnectionMakesWayBeforeAnOlderRequest`, `TestAStrangersRequestHoldsUpNewcomersOnlySoLong` and `TestNewcomersWaitWhileWeHaveYetToReadTheOldest`.
+
+**Cost.** Each read on an anonymous connection takes one more system call.

@@ -19,6 +19,8 @@ const (
 	maxAnonymous = 4096
 	// leastIdle is how long a connection must have had no request before it makes way. Any sooner, the next may be on its way.
 	leastIdle = 3 * time.Second
+	// longestTurn is how long a request without known credentials may hold up newcomers. A stranger can make one last for ever.
+	longestTurn = 10 * time.Second
 )
 
 // connections is a listener that bounds what clients can hold, in two pools that take nothing from each other.
@@ -45,12 +47,15 @@ type connection struct {
 	*net.TCPConn
 	of    *connections
 	known atomic.Bool // changes under of.mu
+	// parsing is set from the arrival of an anonymous connection's bytes until more are asked for.
+	parsing atomic.Bool
 
-	place     *list.Element // in anonymous or idle, or nil
-	bytes     int           // its part of anonymousBytes
-	closed    bool
-	holder    Grant // that made it known
-	idleSince time.Time
+	place  *list.Element // in anonymous or idle, or nil
+	bytes  int           // its part of anonymousBytes
+	closed bool
+	active bool      // it has a request that has not been answered
+	holder Grant     // that made it known
+	since  time.Time // when it took its place
 }
 
 // newConnections leaves over a quarter of the process's descriptors for files and for calls to peers.
@@ -62,7 +67,7 @@ func newConnections(l *net.TCPListener) *connections {
 }
 
 func (cs *connections) Accept() (net.Conn, error) {
-	for tries := 100; tries > 0 && cs.behind(); tries-- { // Newcomers can wait in the kernel's queue.
+	for cs.behind() { // Newcomers can wait in the kernel's queue.
 		time.Sleep(time.Millisecond)
 	}
 	tcp, err := cs.AcceptTCP()
@@ -71,35 +76,53 @@ func (cs *connections) Accept() (net.Conn, error) {
 	}
 	c := &connection{TCPConn: tcp, of: cs}
 	cs.mu.Lock()
-	c.place = cs.anonymous.PushBack(c)
+	c.place, c.since = cs.anonymous.PushBack(c), time.Now()
 	cs.mu.Unlock()
 	c.charge(anonymousCost)
 	return c, nil
 }
 
-// behind reports whether the pool is nearly full, and its oldest connection has sent something that we have yet to
-// read. It is then this process that is slow, and that connection may well have credentials.
+// behind reports whether the pool is nearly full, and its oldest connection waits for us.
+// It is then this process that is slow, and that connection may well have credentials.
 func (cs *connections) behind() bool {
 	cs.mu.Lock()
-	oldest, crowded := cs.anonymous.Front(), cs.anonymousBytes > cs.maxAnonymousBytes/4*3
-	cs.mu.Unlock()
-	return crowded && oldest.Value.(*connection).hasUnread()
+	defer cs.mu.Unlock()
+	return cs.anonymousBytes > cs.maxAnonymousBytes/4*3 && cs.anonymous.Front().Value.(*connection).awaitsReply()
+}
+
+// awaitsReply follows a request from the kernel to its handler, in that order, so that one that moves on is not missed.
+// The caller holds the lock.
+func (c *connection) awaitsReply() bool {
+	return time.Since(c.since) < longestTurn && (c.hasUnread() || c.parsing.Load() || c.active)
 }
 
 func (c *connection) hasUnread() bool {
 	unread := 0
 	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { unread, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) }) // It never blocks.
+		_ = raw.Control(func(fd uintptr) { unread, _ = peek(fd) })
 	}
 	return unread > 0
 }
 
+// peek never blocks.
+func peek(fd uintptr) (int, error) {
+	n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+	return n, err
+}
+
 // Read charges an anonymous connection for what it sends, since headers are held until they end.
 func (c *connection) Read(p []byte) (int, error) {
-	n, err := c.TCPConn.Read(p)
-	if n > 0 && !c.known.Load() {
-		c.charge(n)
+	if c.known.Load() {
+		return c.TCPConn.Read(p)
 	}
+	// A goroutine may wait long for a core as it returns from the kernel, so it says that it has bytes before it takes them.
+	c.parsing.Store(false)
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Read(func(fd uintptr) bool { _, err := peek(fd); return err != syscall.EAGAIN }) // Read meets any error again.
+	}
+	c.parsing.Store(true)
+	n, err := c.TCPConn.Read(p)
+	c.charge(n)
 	return n, err
 }
 
@@ -112,12 +135,26 @@ func (c *connection) charge(bytes int) {
 		cs.anonymousBytes += bytes
 	}
 	for cs.anonymousBytes > cs.maxAnonymousBytes {
-		excess = append(excess, cs.anonymous.Front().Value.(*connection).forget())
+		excess = append(excess, cs.leastMissed().forget())
 	}
 	cs.mu.Unlock()
 	for _, oldest := range excess {
 		oldest.TCPConn.Close()
 	}
+}
+
+// leastMissed is the oldest anonymous connection that awaits no reply, if one is found soon, or else the oldest.
+// The search stays in the older half, since the newest have had no time to speak.
+func (cs *connections) leastMissed() *connection {
+	const tries = 32
+	place := cs.anonymous.Front()
+	for range min(tries, (cs.anonymous.Len()+1)/2) {
+		if c := place.Value.(*connection); !c.awaitsReply() {
+			return c
+		}
+		place = place.Next()
+	}
+	return cs.anonymous.Front().Value.(*connection)
 }
 
 // recognize moves a connection among the known, and reports false if all of those are busy.
@@ -163,7 +200,7 @@ func (cs *connections) shareOf(g Grant) int {
 func (cs *connections) closeIdle(chosen func(*connection) bool) bool {
 	const tries = 1024
 	for place, n := cs.idle.Front(), 0; place != nil && n < tries; place, n = place.Next(), n+1 {
-		if c := place.Value.(*connection); time.Since(c.idleSince) < cs.leastIdle {
+		if c := place.Value.(*connection); time.Since(c.since) < cs.leastIdle {
 			break
 		} else if chosen(c) && !c.hasUnread() {
 			c.forget().TCPConn.Close()
@@ -181,14 +218,16 @@ func (c *connection) note(state http.ConnState) {
 	cs := c.of
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	c.active = state == http.StateActive
 	switch known := c.known.Load(); {
 	case c.closed:
 	case known && state == http.StateIdle:
-		c.place, c.idleSince = cs.idle.PushBack(c), time.Now()
+		c.place, c.since = cs.idle.PushBack(c), time.Now()
 	case known:
 		c.leavePlace()
 	case state == http.StateActive:
 		cs.anonymous.MoveToBack(c.place)
+		c.since = time.Now()
 	case state == http.StateIdle:
 		cs.anonymousBytes -= c.bytes - anonymousCost
 		c.bytes = anonymousCost

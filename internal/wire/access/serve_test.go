@@ -131,9 +131,11 @@ func TestNewcomersWaitWhileWeHaveYetToReadTheOldest(t *testing.T) {
 	client.Write([]byte("G"))
 	testkit.Within(time.Minute)(t, "the port is behind", p.pools.behind)
 	accepted.Read(make([]byte, 1))
-	if p.pools.behind() {
-		t.Error("it is still behind once it has read everything")
+	if !p.pools.behind() {
+		t.Error("a request that has been read and not parsed is taken for silence")
 	}
+	go accepted.Read(make([]byte, 1))
+	testkit.Within(longestTurn/2)(t, "the port has caught up, as it asks for more", func() bool { return !p.pools.behind() })
 }
 
 func TestAStrangerHasNoBody(t *testing.T) {
