@@ -34,7 +34,7 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {
 			value, annos, err := a.scatter(ctx, pieces, rest, from, in)
-			if _, uneven := errors.AsType[promql.ErrTooManySamples](err); !uneven && !engine.IsDuplicateMatch(err) {
+			if _, uneven := errors.AsType[promql.ErrTooManySamples](err); !uneven && !engine.IsDuplicateMatch(err) && !plan.MayMistakeResets(expr, annos) {
 				return value, annos, err
 			}
 		}

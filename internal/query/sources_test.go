@@ -17,7 +17,6 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 // fromBothSources declares an expression on two shards that have some series at the epoch, and visits each source's answer.
@@ -141,25 +140,30 @@ func TestHistogramsWithDifferentZeroBucketsAddUpAlikeFromEitherSource(t *testing
 }
 
 func TestTheRateOfAGaugeHistogramCountsAsInPrometheus(t *testing.T) {
-	const expr = "histogram_count(sum(rate(g[1m])))"
-	s := promql.Series{Metric: labels.FromStrings("__name__", "g", "instance", "a")}
-	for i, buckets := range [][]float64{{5, 1}, {1, 6}, {2, 6}} { // The first bucket falls, and the count does not.
-		s.Histograms = append(s.Histograms, promql.HPoint{T: epoch - int64(2-i)*15_000, H: &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType,
-			Count: buckets[0] + buckets[1], PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: buckets}})
+	var all []promql.Series
+	for _, host := range []string{"a", "b", "c", "d"} {
+		s := promql.Series{Metric: labels.FromStrings("__name__", "g", "instance", host)}
+		for i, buckets := range [][]float64{{5, 1}, {6, 1}, {2, 6}} { // The first bucket falls, and the count does not.
+			s.Histograms = append(s.Histograms, promql.HPoint{T: epoch - int64(2-i)*15_000, H: &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType,
+				Count: buckets[0] + buckets[1], PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: buckets}})
+		}
+		all = append(all, s)
 	}
-	parsed, _ := engine.Parse(expr)
-	want, _, _ := engine.Eval(t.Context(), parsed, querytest.At(epoch), engine.Input{Raw: engine.Memory([]promql.Series{s})})
-	r := querytest.New(t, 1, epoch)
-	r.Push(s)
+	r := querytest.New(t, 3, epoch)
+	r.Push(all...)
 	r.Advance(2 * time.Second)
 	r.Engine.ScatterFrom(0)
-	a, err := r.Ask(expr, querytest.At(epoch), querytest.From(certificate.Exact))
-	if err != nil {
-		t.Fatal(err)
+	for _, expr := range []string{
+		`histogram_count(sum(rate(g[1m])))`, `histogram_count(avg(irate(g[1m])))`, `histogram_count(sum(increase(g{instance="b"}[1m])))`,
+		`count_values("v", histogram_count(rate(g[1m])))`, `absent(resets(g[1m]) > 0)`, `timestamp(sum(resets(g[1m])) > 0)`,
+	} {
+		parsed, _ := engine.Parse(expr)
+		want, _, _ := engine.Eval(t.Context(), parsed, querytest.At(epoch), engine.Input{Raw: engine.Memory(all)})
+		r.Declare(plan.Query{Expr: expr})
+		for _, source := range []certificate.Source{certificate.Exact, certificate.Auto} {
+			if a, err := r.Ask(expr, querytest.At(epoch), querytest.From(source)); err != nil || a.Value.String() != want.String() {
+				t.Errorf("%s from %s is %v, %v, and in Prometheus %v", expr, source, a.Value, err, want)
+			}
+		}
 	}
-	var symptom error
-	if a.Value.String() != want.String() {
-		symptom = fmt.Errorf("it is %v, and in Prometheus %v", a.Value, want)
-	}
-	testkit.KnownIssue(t, "rate-of-a-gauge-histogram", symptom)
 }

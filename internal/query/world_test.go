@@ -118,7 +118,7 @@ func (w *world) send(h *host, through func(...promql.Series), series []promql.Se
 	through(series...)
 	for i, s := range series {
 		saved := &h.saved[i]
-		saved.Floats, saved.Histograms = append(saved.Floats, s.Floats...), append(saved.Histograms, s.Histograms...)
+		saved.Floats, saved.Histograms = append(saved.Floats, s.Floats...), append(saved.Histograms, querytest.AsKept(s.Histograms)...)
 		slices.SortFunc(saved.Floats, func(a, b promql.FPoint) int { return int(a.T - b.T) })
 		slices.SortFunc(saved.Histograms, func(a, b promql.HPoint) int { return int(a.T - b.T) })
 	}

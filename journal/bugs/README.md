@@ -19,7 +19,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A pair gains or loses a few scrapes as its interval changes](pair-at-a-change-of-interval.md)
 - [A Pushgateway's failure is clean if its up and its markers go through different gateways](pushgateway-failure-through-two-gateways.md)
 - [A range over a pattern of names lacks recorded series](ranges-of-recorded-and-sent-series.md)
-- [The count of a summed rate of a gauge histogram can differ from Prometheus's](rate-of-a-gauge-histogram.md)
 - [Series that a limit refused withhold groups that have no samples](refused-series-withhold-empty-groups.md)
 - [A rolled-back volume, an emptied disk and a lagging third server fork the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [A collector whose servers are of two clusters sends to either](seeds-of-two-clusters.md)
@@ -86,6 +85,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A deletion missed the summaries whose samples the retention had dropped](deletion-missed-summaries-past-retention.md)
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](emptied-source-of-a-move-was-ready.md)
+- [A histogram times infinity had other buckets from a collector than from its shard](empty-buckets-times-infinity.md)
 - [A collector could forget the producer label, and then delete its spool](empty-producer-label-cost-the-spool.md)
 - [The end of a gap paged falsely, and a short one held a rule for its whole window](end-of-a-gap-pages.md)
 - [Four valid pushes made every replica panic, again at each start](evicted-stream-panics.md)
@@ -174,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [New and removed targets of a Prometheus paged as dead](pushed-targets-page-as-dead.md)
 - [Many replicas, resources or attributes in one push cost by their square](pushes-that-cost-by-the-square.md)
 - [A failed scrape of a Pushgateway was clean](pushgateway-failure.md)
+- [The count of a summed rate of a gauge histogram differed from Prometheus's](rate-of-a-gauge-histogram.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](read-error-at-start-discarded-store.md)
 - [A read error that passed lost samples for good](read-error-lost-samples.md)
 - [A recording rule hid the samples that were sent under its name, in clean answers](recorded-name-hides-samples.md)

@@ -112,6 +112,7 @@ func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v 
 		if sample.H, err = batch.Storable(h, fh); err != nil {
 			return 0, err
 		}
+		sample.H.Compact(0) // The shard keeps no empty buckets, and partials must come from what it keeps: times Inf, each would be NaN.
 	}
 	if !sample.Fits() {
 		return 0, errTooLarge

@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/scrape"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/stream"
@@ -373,6 +376,21 @@ func TestAStaleMarkerThatDiesWithItsCollectorIsWrittenAgain(t *testing.T) {
 			s.expectMarkers("goes", 1)
 			s.expectNamed("h", "")
 			s.stop()
+		}
+	})
+}
+
+// Times Inf, an empty bucket is NaN. So partials that saw one would differ from what the shard computes.
+func TestAScrapedHistogramLosesItsEmptyBucketsAsOnTheShard(t *testing.T) {
+	withSite(t, func(s *site) {
+		l := s.discover("2s", "/")
+		a := s.sink.AppenderV2(scrape.ContextWithTarget(t.Context(), l.target)).(*appender)
+		h := &histogram.Histogram{Count: 2, PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: []int64{1, -1, 1}}
+		if _, err := a.Append(0, named("x"), 0, ago(0), 0, h, nil, storage.AOptions{}); err != nil {
+			s.Fatal(err)
+		}
+		if got := a.scrapes.of("h").Samples[0].H.PositiveBuckets; !slices.Equal(got, []float64{1, 1}) {
+			s.Errorf("its buckets are %v", got)
 		}
 	})
 }

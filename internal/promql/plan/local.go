@@ -7,9 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
 )
@@ -124,7 +126,7 @@ func summarizable(expr parser.Expr) (why error) {
 			return errors.New("it asks for raw samples")
 		}
 	}
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		var at *int64
 		var ahead bool
 		switch n := node.(type) {
@@ -135,6 +137,8 @@ func summarizable(expr parser.Expr) (why error) {
 		case *parser.Call:
 			if n.Func.Name == "info" {
 				why = errors.New("info() chooses its series while it runs")
+			} else if n.Func.Name == "resets" && slices.ContainsFunc(path, skipsBuckets) { // Unlike rate, it does not warn of a gauge.
+				why = errors.New("it counts resets under a function that has the engine read histograms without their buckets")
 			}
 		}
 		if at != nil {
@@ -185,6 +189,33 @@ func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
 // readsStatsOnly reports whether a function has the engine read histograms without their buckets.
 func readsStatsOnly(function string) bool {
 	return function == "histogram_count" || function == "histogram_sum" || function == "histogram_avg"
+}
+
+// skipsBuckets is true of those functions, and of the ones that look at no value at all.
+func skipsBuckets(n parser.Node) bool {
+	c, ok := n.(*parser.Call)
+	return ok && (readsStatsOnly(c.Func.Name) || c.Func.Name == "absent" || c.Func.Name == "timestamp" || c.Func.Name == "start_timestamp")
+}
+
+// MayMistakeResets reports whether the pieces of an expression, which gave these annotations, may have found other resets than
+// the whole would. The engine finds a counter's by its buckets in any case. It finds a gauge's by the count alone if the
+// functions above need no buckets, and a piece lacks some of those. Only text tells the annotations of other servers apart.
+func MayMistakeResets(expr parser.Expr, annos annotations.Annotations) bool {
+	for text := range annos {
+		if strings.HasPrefix(text, annotations.NativeHistogramNotCounterWarning.Error()) {
+			return calls(expr, readsStatsOnly)
+		}
+	}
+	return false
+}
+
+func calls(e parser.Expr, wanted func(function string) bool) (found bool) {
+	parser.Inspect(e, func(n parser.Node, _ []parser.Node) error {
+		c, is := n.(*parser.Call)
+		found = found || is && wanted(c.Func.Name)
+		return nil
+	})
+	return found
 }
 
 func hasRange(e parser.Expr) (found bool) {

@@ -50,6 +50,14 @@ func (c *collector) buffer(series []promql.Series) {
 			i, c.series = len(c.series), append(c.series, promql.Series{Metric: s.Metric})
 		}
 		c.series[i].Floats = append(c.series[i].Floats, s.Floats...)
-		c.series[i].Histograms = append(c.series[i].Histograms, s.Histograms...)
+		c.series[i].Histograms = append(c.series[i].Histograms, AsKept(s.Histograms)...)
 	}
+}
+
+// AsKept returns copies of some histograms without their empty buckets, which neither a collector nor a shard keeps.
+func AsKept(points []promql.HPoint) (kept []promql.HPoint) {
+	for _, p := range points {
+		kept = append(kept, promql.HPoint{T: p.T, H: p.H.Copy().Compact(0)})
+	}
+	return kept
 }
