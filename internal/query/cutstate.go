@@ -176,7 +176,7 @@ func (a *attempt) expired(err error) error {
 	case a.req.Cut == "":
 		return refusal.New(refusal.Unavailable, "this server is catching up; retry, or ask another")
 	}
-	return refusal.New(refusal.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart; ask again without cut", roster.CutLife).ForGood()
+	return refusal.New(refusal.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart or a deletion of samples that the query reads; ask again without cut", roster.CutLife).ForGood()
 }
 
 // setWatermark leaves off the steps after t, or moves an instant back to it.

@@ -15,7 +15,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
-	"vouch/tools/testkit"
 )
 
 // deleteSome deletes from the world's own record too. Its collectors go on computing partials from what they scraped.
@@ -124,14 +123,75 @@ func TestADeletionReachesTheAggregatesOfALongWindow(t *testing.T) {
 }
 
 func TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead(t *testing.T) {
-	r := querytest.New(t, 1, epoch)
-	r.Push(querytest.Series(t, epoch, 0, "x{instance='a'} 1\ny{instance='b'} 1")...)
+	const expr = `sum(sum_over_time(x{job="a"}[1m]))`
+	r, all := querytest.New(t, 2, epoch), batch.Span{From: batch.Never, To: batch.Forever}
+	for host := range 6 {
+		r.Push(querytest.Series(t, epoch-8*step, millis(step), strings.ReplaceAll("x{instance='H',job='a'} 1x8\nx{instance='H',job='b'} 1x8\ny{instance='H'} 1x8", "H", fmt.Sprint(host)))...)
+	}
 	r.Advance(2 * time.Second)
-	first, err := r.Ask("x", querytest.At(epoch))
+	first, err := refresh(r, expr, querytest.At(epoch), certificate.Exact, "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Delete("y", batch.Span{From: batch.Never, To: batch.Forever})
-	_, err = r.Ask("x", querytest.At(epoch), func(r *query.Request) { r.Cut = first.Certificate.Cut })
-	testkit.KnownIssue(t, "any-deletion-ends-every-cut", err)
+	for range 50 { // More than a roster lists one by one.
+		r.Delete(`y`, all)
+	}
+	r.Declare(plan.Query{Expr: expr})
+	r.Push(querytest.Series(t, epoch-second, 0, `x{instance="1",job="a"} 100`)...) // The summaries must be worked back to the cut.
+	r.Backfill()
+	check := func(after string, lasts bool) {
+		t.Helper()
+		for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
+			again, err := refresh(r, expr, querytest.At(epoch), source, first.Certificate.Cut)
+			if lasts && (err != nil || string(again.Data) != string(first.Data)) || !lasts && again.Certificate.Refused != refusal.CutExpired {
+				t.Errorf("from %s, after deleting %s: %s, %v", source, after, again.Data, err)
+			}
+		}
+	}
+	check("another metric", true)
+	r.Delete(`x{job="b"}`, all)
+	check("another job", true)
+	r.Delete(`x`, batch.Span{From: batch.Never, To: epoch - minute})
+	check("all up to its window", true)
+	r.Delete(`x{instance="3"}`, batch.Span{From: epoch - 1, To: epoch})
+	check("one of its samples", false)
+}
+
+// Whatever is deleted, an earlier cut gives its answer again or is refused.
+func TestNoDeletionChangesTheAnswerAtACut(t *testing.T) {
+	t.Parallel()
+	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts shardCount) {
+		w := newWorld(t, rng, time.Minute)
+		queries := randomQueries(w)[:30]
+		w.Declare(queries...)
+		w.step()
+		g, firsts := engine.Grid{Start: w.Now() - 3*minute, End: w.Now(), Step: step}, map[string]*query.Answer{}
+		for _, q := range queries {
+			if a, err := w.Ask(q.Expr, g, lenient, querytest.From(certificate.Exact)); err == nil {
+				firsts[q.Expr] = a
+			}
+		}
+		for range 2 {
+			w.deleteSome()
+			w.step()
+			if rng.IntN(2) == 0 {
+				w.Backfill()
+			}
+			for expr, first := range firsts {
+				for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
+					a, err := w.Ask(expr, g, lenient, querytest.From(source), func(r *query.Request) { r.Cut = first.Certificate.Cut })
+					counts[fmt.Sprint(a.Certificate.Source, a.Certificate.Refused)]++
+					got, want := querytest.Flatten(a.Value), querytest.Flatten(first.Value)
+					if places := got.Differences(want, a.Certificate.Error.Bound); err == nil && len(places) > 0 {
+						t.Errorf("%s from %s: %s", expr, a.Certificate.Source, got.Describe(want, places[0]))
+					} else if err != nil && a.Certificate.Refused != refusal.CutExpired {
+						t.Errorf("%s: %v", expr, err)
+					}
+				}
+			}
+		}
+	})
+	if total[string(certificate.Summary)] < 50 || total[string(certificate.Exact)] < 50 {
+		t.Error("too few cuts lasted to show anything")
+	}
 }

@@ -7,7 +7,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An old step can be withheld once a producer that was complete there is forgotten](a-forgotten-producer-is-not-complete.md)
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A cluster that has followed a wrong jump of its clocks stops once they are right](a-wrong-jump-that-was-followed.md)
-- [A deletion of any series ends every cut](any-deletion-ends-every-cut.md)
 - [An archive can miss an import, and has one interval for all the rules of its name](archives-miss-some-steps.md)
 - [Some results of a Prometheus with the same rules are counted twice](copies-of-recorded-series-count-twice.md)
 - [`count_values` judges the coverage of all its values as one](count-values-judges-its-groups-as-one.md)
@@ -65,6 +64,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An acknowledged set was unseen on other servers, or not yet planned](an-acknowledged-set-was-unseen.md)
 - [A range query for a time before 1678 took all memory](an-ancient-start-took-all-memory.md)
 - [A server that did not know the time could certify an answer](an-unknown-time-was-certified.md)
+- [A deletion of any series ended every cut](any-deletion-ends-every-cut.md)
 - [`vouch rules apply` replaced another team's file without a word](apply-replaced-rules-in-silence.md)
 - [History that came after its steps were archived never got into the archive](archive-hides-later-history.md)
 - [A jump of the clocks expired the archives of recording rules](archives-expired-by-a-jump.md)

@@ -1,9 +1,10 @@
-# A deletion of any series ends every cut (open)
+# A deletion of any series ended every cut
 
-**How it showed.** After a deletion, a query at an earlier cut is refused as `cut_expired`, though it reads none of the deleted series. A cut is meant to last 15 minutes, and a page links to one.
+**How it showed.** After a deletion, a query at an earlier cut was refused as `cut_expired`, though it read none of the deleted series. A cut is meant to last 15 minutes, and a page links to one.
 
-**Cause.** A shard keeps one position of its last deletion, and reads nothing from before that.
+**Cause.** A shard kept one position of its last deletion, and read nothing from before that.
 
-**Fix.** None was tried yet. The roster already lists what each deletion selected, so a read could be refused only if it may match one.
+**Fix.** The roster already listed what each deletion selected. A read of raw samples now has a guard, which fails only if one may match its selectors in its span. Summaries make the same check for each view, after their last read.
+A query that does read deleted samples is still refused. It could have its old answer only by showing them, and a deletion promises that no server will.
 
-**Test.** `TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead`, which is expected to fail.
+**Test.** `TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead` and `TestNoDeletionChangesTheAnswerAtACut` in `internal/query`. The fault suite no longer takes a deletion as an excuse for `cut_expired`.

@@ -11,7 +11,6 @@ Three trials demand at once from raw samples what summaries may take a step for.
 **Test.** They are the tests. Some remain as they were:
 
 - `prefetch` does not demand that a step was prefetched, since nothing outside a server can tell.
-- `prefetch-delete` still excuses `cut_expired` after a deletion.
 - `tools/scale` keeps its bound on queries in flight, beyond which a panel counts as failed, and its gradual warm-up. It cannot tell that a host which is back after a gap goes unnamed.
 - The simulation's oracle still excuses all of a producer's series for one's refused sample.
 

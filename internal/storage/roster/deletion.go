@@ -12,7 +12,7 @@ import (
 // A revision is found by its producer's series. That will not do here, since deleted series may be in no
 // catalog any more, so a deletion says what its series had in common.
 //
-// The raw store cannot show deleted samples to an earlier position, so a deletion ends all of those.
+// The raw store cannot show deleted samples to an earlier position, so a read there fails if it may have lost some.
 type deletion struct {
 	position uint64
 	span     batch.Span
@@ -50,7 +50,10 @@ func (r *Roster) DeleteMatching(matchers []*labels.Matcher, span batch.Span) {
 }
 
 func (r *Roster) noteDeletion(d deletion) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.deleting = append(r.deleting, d)
+	r.deletionsNoted.Add(1)
 	r.deletedAt.Store(r.position)
 	r.lendsFrom.Store(r.position)
 }
@@ -60,15 +63,20 @@ func (r *Roster) listDeletions(more []deletion) {
 	for _, d := range more {
 		r.deletions = append(r.deletions, d)
 		r.deletedAt.Store(d.position)
+		r.deletionsNoted.Add(1)
 		if len(r.deletions) > maxDeletions {
-			a, b := r.deletions[0], &r.deletions[1]
+			first := 0
+			if r.deletions[1].position > r.oldest { // The first stands for everything, so it must stay behind all cuts.
+				first = 1
+			}
+			a, b := r.deletions[first], &r.deletions[first+1]
 			b.span, b.series = batch.Span{From: min(a.span.From, b.span.From), To: max(a.span.To, b.span.To)}, a.series.union(b.series)
-			r.deletions = r.deletions[1:]
+			r.deletions = slices.Delete(r.deletions, first, first+1)
 		}
 	}
 }
 
-// Retains fails if samples that have been read so far may lack some that were there at a position.
+// Retains fails if anything at all has been deleted after a position.
 func (r *Roster) Retains(position uint64) error {
 	if position < r.deletedAt.Load() {
 		return ErrExpired
@@ -77,6 +85,7 @@ func (r *Roster) Retains(position uint64) error {
 }
 
 // Deleted bounds the times of the samples that the selectors may have lost after a position. From is after To if there are none.
+// It has every deletion that a read which is over may have met, published or not.
 func (r *Roster) Deleted(selectors []Selector, after uint64) batch.Span {
 	all := batch.Span{From: batch.Forever, To: batch.Never}
 	if r.Retains(after) == nil {
@@ -84,10 +93,42 @@ func (r *Roster) Deleted(selectors []Selector, after uint64) batch.Span {
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for _, d := range r.deletions {
-		if d.position > after && slices.ContainsFunc(selectors, func(s Selector) bool { return s.mayMatch(d.series) }) {
-			all = batch.Span{From: min(all.From, d.span.From), To: max(all.To, d.span.To)}
+	for _, list := range [][]deletion{r.deletions, r.deleting} {
+		for _, d := range list {
+			if d.position > after && slices.ContainsFunc(selectors, func(s Selector) bool { return s.mayMatch(d.series) }) {
+				all = batch.Span{From: min(all.From, d.span.From), To: max(all.To, d.span.To)}
+			}
 		}
 	}
 	return all
+}
+
+// A Guard tells a reader whether a deletion has taken some of what it reads. It is for one goroutine.
+type Guard struct {
+	roster    *Roster
+	position  uint64
+	span      batch.Span
+	selectors []Selector
+	harmless  uint64 // so many of the roster's deletions are known to be
+}
+
+// Guard returns one for a span as it was at a position. It covers no series yet.
+func (r *Roster) Guard(position uint64, span batch.Span) *Guard {
+	return &Guard{roster: r, position: position, span: span}
+}
+
+// Cover adds the series that some matchers select.
+func (g *Guard) Cover(matchers []*labels.Matcher) {
+	g.selectors, g.harmless = append(g.selectors, NewSelector(slices.Clone(matchers))), 0
+}
+
+// Err fails if the samples that have been read so far may lack some that were there at the position.
+func (g *Guard) Err() error {
+	if noted := g.roster.deletionsNoted.Load(); noted != g.harmless {
+		if gone := g.roster.Deleted(g.selectors, g.position); max(gone.From, g.span.From) < min(gone.To, g.span.To) {
+			return ErrExpired
+		}
+		g.harmless = noted
+	}
+	return nil
 }

@@ -16,6 +16,8 @@ import (
 type Mask struct {
 	// Through is the time of the newest sample that is not hidden.
 	Through int64
+	// Guard, if not nil, says which deletions matter to its reader. Otherwise all do.
+	Guard *Guard
 
 	roster   *Roster
 	producer *Producer
@@ -85,10 +87,12 @@ func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 	return m.found.hidden(), nil
 }
 
-// Err is Roster.Retains, for a reader that has found no samples to ask about.
+// Err reports a deletion, for a reader that has found no samples to ask about.
 func (m *Mask) Err() error {
 	if m.lends {
 		return nil
+	} else if m.Guard != nil {
+		return m.Guard.Err()
 	}
 	return m.roster.Retains(m.position)
 }

@@ -230,7 +230,7 @@ func (r *Roster) at(position uint64) (publication, bool) {
 	if i < 0 || r.publications[i].position != position {
 		i, ok = slices.BinarySearchFunc(r.publications, position, func(m publication, position uint64) int { return cmp.Compare(m.position, position) })
 	}
-	if !ok || position < max(r.oldest, r.deletions[len(r.deletions)-1].position) {
+	if !ok || position < r.oldest {
 		return publication{}, false
 	}
 	return r.publications[i], true

@@ -63,12 +63,13 @@ type Roster struct {
 	describedAt   map[batch.Metadata]int64 // when each description was last heard
 	metadataBytes int
 
-	refusedBytes  int // see maxRefusedBytes
-	refusal       atomic.Pointer[Refusal]
-	publishedLost atomic.Pointer[[]batch.Span]
-	deletedAt     atomic.Uint64 // the position of the last deletion, published or not
-	lendsFrom     atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
-	lateWanted    uint64        // another replica may borrow as of this position, or a later one
+	refusedBytes   int // see maxRefusedBytes
+	refusal        atomic.Pointer[Refusal]
+	publishedLost  atomic.Pointer[[]batch.Span]
+	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
+	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
+	lendsFrom      atomic.Uint64 // the first position since which all late batches were noted, and nothing was deleted
+	lateWanted     uint64        // another replica may borrow as of this position, or a later one
 
 	// Since the last Publish.
 	touched     []*Producer

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/batch"
 )
 
 // Latest returns the raw store as it is, for listing series and labels.
@@ -29,7 +30,8 @@ func (s *Shard) At(position uint64, through int64) storage.Queryable {
 		if err != nil {
 			return nil, err
 		}
-		return &maskedQuerier{q, s, position, through, map[string]*roster.Mask{}}, nil
+		guard := s.roster.Guard(position, batch.Span{From: max(mint, batch.Never+1) - 1, To: min(maxt, through)})
+		return &maskedQuerier{q, s, position, through, guard, map[string]*roster.Mask{}}, nil
 	})
 }
 
@@ -38,10 +40,12 @@ type maskedQuerier struct {
 	shard    *Shard
 	position uint64
 	through  int64
+	guard    *roster.Guard
 	masks    map[string]*roster.Mask
 }
 
 func (q *maskedQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	q.guard.Cover(matchers)
 	return &maskedSet{SeriesSet: q.Querier.Select(ctx, sorted, hints, matchers...), querier: q}
 }
 
@@ -63,7 +67,7 @@ func (s *maskedSet) Next() bool {
 		if mask, s.err = q.shard.roster.Mask(producer, q.position); s.err != nil {
 			return false
 		}
-		q.masks[producer] = mask
+		q.masks[producer], mask.Guard = mask, q.guard
 	}
 	s.current = &maskedSeries{series, mask, min(q.through, mask.Through)}
 	return true
@@ -72,7 +76,7 @@ func (s *maskedSet) Next() bool {
 func (s *maskedSet) At() storage.Series { return s.current }
 
 func (s *maskedSet) Err() error {
-	return cmp.Or(s.err, s.SeriesSet.Err(), s.querier.shard.roster.Retains(s.querier.position))
+	return cmp.Or(s.err, s.SeriesSet.Err(), s.querier.guard.Err())
 }
 
 type maskedSeries struct {

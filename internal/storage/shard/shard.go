@@ -76,7 +76,11 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 	s.collectors.plans = map[*roster.Producer]uint64{}
 	s.tables = tables.New(tables.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r, CountSeries: s.CountSeries(context.Background()),
 		Samples: func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (tables.Samples, error) {
-			return s.Samples(position, producer, names, refs)
+			samples, err := s.Samples(position, producer, names, refs)
+			if err == nil { // The tables look for deletions view by view, so this guard covers nothing.
+				samples.mask.Guard = r.Guard(position, batch.Span{})
+			}
+			return samples, err
 		}}, r.Position(), r.Clock())
 	s.show()
 	return s

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/summary"
 	"vouch/internal/sched/share"
 	"vouch/internal/sched/turns"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/tables/block"
 	"vouch/internal/wire/batch"
 )
@@ -388,6 +389,7 @@ func (j *Job) finish() (again bool) {
 		var extents [together]extent
 		for i, p := range pieces {
 			j.turns.Yield()
+			j.heedDeletions(p)
 			if b, ok := j.blockOf(p); ok {
 				extents[i] = extent{b, j.position}
 			} else if p.overBudget == "" && p.err == nil {
@@ -404,6 +406,15 @@ func (j *Job) finish() (again bool) {
 	j.pieces = redo
 	j.plan()
 	return redo != nil
+}
+
+// heedDeletions comes after a piece's last read, since a deletion is announced before any sample goes.
+func (j *Job) heedDeletions(p *piece) {
+	if j.deleted(p.table, p.grid, j.position) {
+		p.err, j.err = roster.ErrExpired, roster.ErrExpired
+	} else if p.repairing && j.deleted(p.table, p.grid, p.stale[0].position) {
+		p.redo = true
+	}
 }
 
 func (j *Job) blockOf(p *piece) (_ block.Block, ok bool) {

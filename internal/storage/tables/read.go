@@ -234,6 +234,9 @@ func (r *reader) look(again bool) (work bool) {
 	extents := r.validate(now.position)
 	if r.err != nil {
 		return false
+	} else if r.deleted(tb, g, r.position) { // If its series are gone, it has no feeders, and so seems to need nothing.
+		r.x.Stale = min(r.x.Stale, g.Start)
+		return false
 	}
 	if len(r.needs) == 0 {
 		r.give(r.sound)

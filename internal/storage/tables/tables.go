@@ -30,7 +30,7 @@ const retryClosed = 30 * 60_000
 type Config struct {
 	ProducerLabel string
 	Roster        *roster.Roster // for its deletions
-	// Samples reads a producer's series as they were at a position. It keeps refs up to date.
+	// Samples reads a producer's series as they were at a position. It keeps refs up to date, and need not notice deletions.
 	Samples func(position uint64, producer string, names shape.List, refs []storage.SeriesRef) (Samples, error)
 	// Series lists those of a producer's that may have samples in a span, and pass any matchers.
 	Series func(producer string, span batch.Span, matchers ...*labels.Matcher) ([]labels.Labels, error)

@@ -117,15 +117,15 @@ func (s *validator) sort(tb *table, extents []extent, from, to int64, sound []ex
 
 // deleted reports whether some steps may have read samples that were deleted after a position. They cannot be
 // repaired, as that would need those samples.
-func (s *validator) deleted(tb *table, g engine.Grid, after uint64) bool {
-	if s.cfg.Roster.Retains(after) == nil {
+func (t *Tables) deleted(tb *table, g engine.Grid, after uint64) bool {
+	if t.cfg.Roster.Retains(after) == nil {
 		return false
 	}
 	var selectors []roster.Selector
 	for _, matchers := range tb.view.Selectors() {
 		selectors = append(selectors, roster.NewSelector(matchers))
 	}
-	span := s.cfg.Roster.Deleted(selectors, after)
+	span := t.cfg.Roster.Deleted(selectors, after)
 	return span.From < span.To && stepsReading(tb, g, span.From+1, span.To).Len() > 0
 }
 

@@ -59,13 +59,10 @@ func (c *checker) refusal(q record.Query, reply record.Reply) {
 }
 
 // mayForget reports whether a cut may be gone by the end of its life so far. One restart is no excuse, since
-// a server asks the others. It is true also if the servers ran elsewhere, where we cannot see their faults,
-// or if series were being deleted.
+// a server asks the others. It is true also if the servers ran elsewhere, where we cannot see their faults.
+// A deletion is none either, since no question that is repeated reads what gets deleted.
 func (c *checker) mayForget(life span) bool {
 	const catchingUp = 10 * time.Second
-	if c.happened(record.Deleting, "", life.from.Add(-catchingUp), life.to) {
-		return true
-	}
 	died, harmed := false, map[string]bool{}
 	for _, e := range c.Events {
 		if !strings.HasPrefix(e.Subject, "server") || e.At.After(life.to) {

@@ -70,7 +70,7 @@ const (
 	Misjudged = "misjudged" // an answer about the troubled producers is not borne out by what they produced
 	Tallied   = "tallied"   // all those answers have been checked
 	BackingUp = "backup"    // a backup of the cluster begins
-	Deleting  = "deleting"  // a deletion of series is sent, which ends all earlier cuts
+	Deleting  = "deleting"  // a deletion of series is sent
 
 	MajorityLost = "majority lost"   // The cluster cannot know that it lost nothing from now,
 	Forced       = "recovery forced" // until this.
